@@ -890,6 +890,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "bug 137:")]
+    fn an_attempt_is_sent_only_with_as_much_time_as_the_last_one_needed() {
+        let (limit, before) = (ConcurrencyLimit::new(1), Instant::now());
+        limit.observe_outcome(ms(3_000));
+        let reserve = limit.lock().reserve(before);
+        assert!(reserve >= ms(3_000), "bug 137: one may be sent with {reserve:?} left");
+    }
+
+    #[test]
     fn a_limit_that_is_not_used_does_not_grow() {
         let shard = &mut Gate::default();
         (0..1_000).for_each(|_| _ = shard.observe(Trip::Votes, ms(1), Instant::now()));

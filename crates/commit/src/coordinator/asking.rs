@@ -79,6 +79,18 @@ impl Coordinator {
 
     pub(super) fn retry(&mut self, context: &mut Context) {
         self.retries = self.retries.saturating_add(1);
+        if self.outcome.is_none() && context.now >= self.withdraws_at() {
+            // The first is no repeat. A shard may seem behind only for holding the part back in silence.
+            match std::mem::replace(&mut self.has_withdrawn, true) {
+                false => self.withdraw(context),
+                true => context.repeat(|context| self.withdraw(context)),
+            }
+        }
+        context.repeat(|context| self.ask_again(context));
+        self.retry_later(context);
+    }
+
+    fn ask_again(&self, context: &mut Context) {
         if let Some((_, evidence)) = &self.outcome {
             // A replica that has not voted must hear the outcome first, or it would vote abort.
             for replica in self.unproven() {
@@ -87,20 +99,27 @@ impl Coordinator {
             }
             self.ask_for_proof(context);
         } else {
-            self.participants
-                .iter()
-                .for_each(|participant| self.ask_for_votes(participant, context));
+            self.still_asked().for_each(|participant| self.ask_for_votes(participant, context));
             self.ask_for_confirmations(context);
         }
-        self.retry_later(context);
+    }
+
+    fn still_asked(&self) -> impl Iterator<Item = &Participant> {
+        let thorough = self.retries >= THOROUGH_RETRY;
+        self.participants.iter().filter(move |it| thorough || it.tally.poll().commits() < OVERLAP)
+    }
+
+    /// From all that have not voted, since one that holds the part back for a full window does not say so.
+    fn withdraw(&self, context: &mut Context) {
+        for Participant { tally, .. } in self.still_asked() {
+            for replica in tally.shard.replicas().filter(|it| tally.lacks_vote(it.seat)) {
+                context.send(replica, Request::Withdraw { header: self.header.clone() });
+            }
+        }
     }
 
     fn ask_for_votes(&self, participant: &Participant, context: &mut Context) {
         let thorough = self.retries >= THOROUGH_RETRY;
-        if !thorough && participant.tally.poll().commits() >= OVERLAP {
-            return;
-        }
-        let may_withdraw = context.now >= self.withdraws_at();
         for replica in participant.tally.shard.replicas() {
             let heard = &participant.seats[replica.seat.index()];
             let lacks_vote = participant.tally.lacks_vote(replica.seat);
@@ -110,10 +129,6 @@ impl Coordinator {
                 Some(_) => context.now < self.grace_ends,
                 None => part.bytes() <= RESENT_PART_BYTES,
             });
-            // One that holds the part back for a full window does not say so.
-            if lacks_vote && may_withdraw {
-                context.send(replica, Request::Withdraw { header: self.header.clone() });
-            }
             let header = self.header.clone();
             match part {
                 Some(part) => context.send(replica, Request::Prepare { header, part }),

@@ -122,6 +122,7 @@ pub(crate) struct Coordinator {
     deadline: Timestamp,
     retries: u32,
     retry_at: Timestamp,
+    has_withdrawn: bool,
     /// What the votes call for, and until when something better is waited for.
     patience: Option<(Aim, Timestamp)>,
     /// What the log shard has been asked to decide, and when it first was.
@@ -163,6 +164,7 @@ impl Coordinator {
             deadline,
             retries: 0,
             retry_at: Timestamp::NEVER,
+            has_withdrawn: false,
             patience: None,
             logged: None,
             logged_at: None,
@@ -308,7 +310,7 @@ impl Coordinator {
             Some(_) if self.goal == Goal::Outcome => {
                 return Some(self.committed(None, context));
             }
-            _ if context.now >= self.retry_at => context.repeat(|context| self.retry(context)),
+            _ if context.now >= self.retry_at => self.retry(context),
             _ => {}
         }
         None

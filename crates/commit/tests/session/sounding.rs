@@ -1,15 +1,21 @@
 //! Telling when a shard is behind, and what is kept from it meanwhile.
 
-use ledgerline_commit::{Breadth, Goal};
+use std::collections::VecDeque;
+
+use ledgerline_commit::{Breadth, Done, Goal};
 use ledgerline_protocol::{
-    Answer, Entry, Query, Refusal, Reply, Request, ShardId, Subject, Tag, Target,
+    Answer, Entry, Query, Reason, Refusal, Reply, Request, ShardId, Subject, Tag, Target,
 };
-use ledgerline_samples::replica;
+use ledgerline_samples::{payment, replica};
 
 use crate::script::*;
 
 fn behind(script: &Script) -> Vec<u16> {
     script.session.behind().map(|shard| shard.0).collect()
+}
+
+fn is_withdraw(request: &Request) -> bool {
+    matches!(request, Request::Withdraw { .. })
 }
 
 fn latest_probe(script: &Script) -> Tag {
@@ -48,14 +54,42 @@ fn fall_behind(script: &mut Script) {
 
 #[test]
 fn a_shard_that_is_behind_is_sent_one_probe_a_second_and_nothing_again() {
-    for mut script in [Script::author(), Script::finisher(Goal::Outcome)] {
+    for (mut script, withdrawn_from) in
+        [(Script::author(), &ALL[..]), (Script::finisher(Goal::Outcome), &[])]
+    {
         fall_behind(&mut script);
         script.clear();
         lag(&mut script, 30);
+        assert_eq!(script.asked(0, is_withdraw), withdrawn_from);
         assert_eq!(script.asked(0, |it| matches!(it, Request::Health { .. })), ALL.repeat(3));
-        assert_eq!(script.asked(0, |_| true), ALL.repeat(3));
+        assert_eq!(script.asked(0, |it| !is_withdraw(it)), ALL.repeat(3));
         assert_eq!(script.asked(1, is_inquire)[..6], ALL);
     }
+}
+
+/// Shard 0 answers everything in 400 ms, but holds the part back for a full window until it is withdrawn.
+/// The attempt has as long as one that is sent at the last moment in an overload.
+#[test]
+fn a_part_that_is_held_back_in_silence_is_withdrawn_in_time_for_an_outcome() {
+    let mut script = Script::idle();
+    script.session.commit(payment(), script.now + ms(2_500));
+    script.step();
+    script.commits(1, &ALL);
+    let mut under_way = VecDeque::from([vec![], vec![], vec![]]);
+    while script.done.is_empty() {
+        under_way.push_back(std::mem::take(&mut script.sent));
+        lag(&mut script, 1);
+        for (to, request) in under_way.pop_front().unwrap() {
+            let seat = [to.seat.index() as u64];
+            match request {
+                _ if to.shard.0 != 0 => {}
+                Request::Health { tag } => answer(&mut script, &seat, tag),
+                Request::Withdraw { .. } => script.aborts(0, &seat, Reason::Overtaken),
+                _ => {}
+            }
+        }
+    }
+    assert!(matches!(script.done[..], [Done::Aborted { .. }]), "{:?}", script.done);
 }
 
 #[test]

@@ -1,0 +1,31 @@
+# 137. An overload leaves a few outcomes unknown
+
+**Open in part.** One cause is fixed. Nothing is lost or wrong, and the outcome can be asked for later. But D18 promises that overload leaves none unknown.
+
+**How it showed.** On 32 idle cores, `ledgerline bench --rate 10000 --seconds 15 --liars mixed --hostile-percent 6` saves about 70%. In 4 of 8 runs it left 1 to 3 of
+150,000 outcomes unknown, at b432ee3 and at 0299517 alike. We had authors print when each vote came, in smaller runs on a busy machine. Those showed two causes.
+
+**The first cause.** A replica that holds a part back for a full window says nothing, and under load it may do so for seconds. The author ends that wait with a `Withdraw` when half of its time has gone.
+But since [bug 95](95-overload-that-feeds-itself.md), a second of silence also makes the shard *behind*, and nothing is asked again of a replica until it has answered a probe. The withdrawal was
+dropped as such a repeat, and the next try came a second later. An attempt that is sent at the last moment of an overload has 2.5 s. So it withdrew at 1.25 s, just as the probe was under way, and then at 2.25 s, too late for an abort.
+
+**Fix.** An author's first withdrawal is always sent. Later ones are repeats, as before. It comes no sooner, so a write waits its turn for as long as it did.
+
+**Test.** `a_part_that_is_held_back_in_silence_is_withdrawn_in_time_for_an_outcome`, in `commit/tests/session/sounding.rs`. Bug 95's test that a shard which is behind is sent nothing again
+now expects exactly one withdrawal at each replica, and still nothing else.
+
+**Cost.** One more small message for each attempt, at a replica that is behind.
+
+**What is left.** The time that is [kept for an outcome](../unknown-outcomes.md) is a forecast, and is at most 2.5 s. Beside a liar nearly every commit takes a second round, and where each round takes over a second, that is too little.
+`an_attempt_is_sent_only_with_as_much_time_as_the_last_one_needed` is expected to fail. We did not lift the limit: a longer reserve refuses calls that could be served after any slow commit, which
+was [bug 66](66-shed-after-outage.md) and [bug 78](78-refused-after-a-stall.md). Nor would it help an attempt whose replicas slow down after it is sent.
+
+These are nine alternating runs of `--shards 4 --members 85 --rate 2400 --seconds 20`, with the same liars and hostile members, on 8 cores of a machine with three to five times the work that it has cores for.
+
+| | runs with an unknown outcome | unknown, of about 432,000 |
+|---|---|---|
+| before | 5 | 405 |
+| after | 2 | 4 |
+
+**That is no measure of the fix.** The other work varied, so that a run saved from 12,000 calls to 37,000, and 388 of the 405 came in two runs in which it starved the replicas. The four that were left had been sent with 1.8 to 3 s, and were waiting for
+their second round. The runs on an idle machine have not been repeated, so we do not know which cause they met.
