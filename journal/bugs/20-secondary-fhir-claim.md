@@ -108,3 +108,8 @@ A response that says so of the whole Claim now counts for nothing. One that says
 
 All are now refused, which is the cost. The cases are `a_response_counts_for_nothing_only_if_it_says_nothing_but_that_the_claim_is_not_its_own` and the test after it.
 All three models were run once on 300,000 claims in each format.
+
+**Found by a check of that fix,** with 174 ordinary claims in both formats that were priced by hand. A write-off of the whole Claim, such as sequestration, still counted twice if
+the `total` had the benefit as it was before: $28 for $30. The items' shares now count towards what a response accounts for, so that is refused. And the fix had refused such a
+write-off, or an offset beside a total of write-offs, even where it could change nothing. Those are priced again if there is one earlier plan:
+`the_items_shares_are_paid_beside_a_write_off_of_the_whole_claim_unless_that_would_cut_them`.

@@ -62,3 +62,7 @@ A check of that found a real bundle without `SVD06` taken for a packaged line if
 
 All but the third are now rejected, which is the cost. The tests are `no_figure_of_another_plan_is_passed_over`, the two after it, and
 `what_a_later_plan_has_turned_away_is_not_paid_on_a_line_that_was_settled`.
+
+**Found by a check of that fix.** In both formats, a secondary claim whose document failed the checks, and that was then corrected by hand, was priced as a primary one.
+It is now not priced if that document shows any other plan. The cost is that this also holds for a primary claim whose faulty document lists a later plan:
+`a_correction_by_hand_is_priced_after_a_faulty_document_only_if_that_showed_no_other_plan`.

@@ -34,7 +34,7 @@ pub(crate) fn check_lineage(lineage: &[Dated<Claim>]) -> Result<Shown, Error> {
     let is_read = |it: &[u8]| fhir::passes_for_claim(it) || x12::passes_for_claim(it);
     match lineage.iter().position(|claim| is_read(&claim.record.document)) {
         Some(0) => check(&lineage[0].record),
-        Some(place) if is_secondary(&lineage[place].record) => Err(Error::Document(
+        Some(place) if may_be_secondary(&lineage[place].record) => Err(Error::Document(
             "it corrects a secondary claim, and does not say what the other plans have left".into(),
         )),
         _ => Ok(Shown::default()),
@@ -43,4 +43,12 @@ pub(crate) fn check_lineage(lineage: &[Dated<Claim>]) -> Result<Shown, Error> {
 
 pub(crate) fn is_secondary(claim: &Claim) -> bool {
     check(claim).is_ok_and(|shown| shown.remainder.is_some())
+}
+
+/// A document that fails its checks may still show that the patient has another plan.
+fn may_be_secondary(claim: &Claim) -> bool {
+    match check(claim) {
+        Ok(shown) => shown.remainder.is_some(),
+        Err(_) => fhir::shows_other_plan(&claim.document) || x12::shows_other_plan(&claim.document),
+    }
 }

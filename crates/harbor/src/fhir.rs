@@ -19,6 +19,6 @@ pub use case::{Action, Settle};
 pub use file::{File, Receive, Rejected, read, read_all};
 #[cfg(test)]
 pub(crate) use resource::Resource;
-pub(crate) use resource::{passes_for_claim, shown_by};
+pub(crate) use resource::{passes_for_claim, shown_by, shows_other_plan};
 pub use response::ClaimResponse;
 pub use served::{claim_named, claim_resource, claim_summary, number_in, resource_id};

@@ -126,6 +126,12 @@ pub(crate) fn passes_for_claim(document: &[u8]) -> bool {
     has(b"CLM*") && has(b"LX*")
 }
 
+/// Whether it has any `SBR` but that of a primary payer, however unsound the rest of it is.
+pub(crate) fn shows_other_plan(document: &[u8]) -> bool {
+    let mut places = document.windows(5).filter_map(|it| it.strip_prefix(b"SBR*"));
+    places.next().is_some_and(|first| first != b"P") || places.next().is_some()
+}
+
 /// The 837 claim that is a claim's document, if that asks for what the claim bills. Codes may differ,
 /// by the hospital's directory.
 pub(crate) fn shown_by(claim: &crate::Claim) -> Result<Claim, &'static str> {

@@ -132,6 +132,33 @@ fn a_correction_that_leaves_out_the_first_plan_is_not_paid_in_full() {
     assert_eq!(desk.balance(), 0, "the first plan has left only $200");
 }
 
+/// Each document shows $1,850, and the claim bills $1,800.
+#[test]
+fn a_correction_by_hand_is_priced_after_a_faulty_document_only_if_that_showed_no_other_plan() {
+    let desk = Desk::open();
+    let x12 = |place: &str, plans: &str| {
+        format!(
+            "NM1*85*2*H*****XX*1234567893~SBR*{place}~NM1*IL*1*LOVELL*ADA****MI*W1001~\
+             NM1*PR*2*P*****PI*60054~CLM*A*1850***11:B:1~{plans}LX*1~SV1*HC:73721*1850*UN*1~"
+        )
+    };
+    let first = "SBR*P~AMT*D*800~AMT*EAF*200~";
+    let fhir = to_the_second_plan("A", "ClaimResponse/elsewhere").to_string();
+    let primary = resource("A", 1850).to_string();
+    let documents = [x12("S", first), x12("S", ""), x12("P", first), fhir, x12("P", ""), primary];
+    let is_priced = |(document, id): (String, u8)| {
+        let claim = |id| CLAIM.replace("m0/1", &format!("m0/{id}"));
+        let (faulty, next) = (claim(id), id + 10);
+        desk.said(&format!(
+            "claim submit {faulty} --line 73721=1800 --document {document} --as m7"
+        ));
+        desk.said(&format!("claim correct {faulty} {next} --line 73721=1850 --as m7"));
+        desk.run(&format!("claim adjudicate {}", claim(next))).status.success()
+    };
+    let priced = Vec::from_iter(documents.into_iter().zip(1..).map(is_priced));
+    assert_eq!(priced, [false, false, false, false, true, true]);
+}
+
 /// Each is of a bill for $1,850, of which the first plan has paid $800 and left $200.
 #[test]
 fn a_write_off_is_not_paid_however_the_earlier_responses_put_it() {

@@ -133,7 +133,7 @@ pub(super) fn remainder(
     let (mut unpaid, mut cents, mut shares) = (charges.iter().sum::<u64>(), None, Vec::new());
     for response in responses {
         let report = Report { response, lines: response.lines(claim, &charges)? };
-        report.check()?;
+        report.check(responses.len() == 1)?;
         let left = report.left()?;
         if report.only_passes_it_on() {
             cents = cents.or(Some(capped(unpaid)));
@@ -551,7 +551,7 @@ impl Report<'_> {
         self.response.declined() > 0 || (left < self.billed() && self.response.lists().any(is_open))
     }
 
-    fn check(&self) -> Result<(), Flaw> {
+    fn check(&self, is_only_plan: bool) -> Result<(), Flaw> {
         let response = self.response;
         response.paid_in_all().or(response.of_all_items(benefit)).ok_or(Flaw::Secondary)?;
         response.lists().try_for_each(check_entries)?;
@@ -565,7 +565,7 @@ impl Report<'_> {
         let whole = response.of_whole(submitted).filter(|_| response.add_item.is_empty());
         doubt(whole > Some(self.billed()), "is for a larger charge")?;
         self.check_charges()?;
-        self.check_payment()
+        self.check_payment(is_only_plan)
     }
 
     /// An item may be allowed more than its charge, but then has no write-off, and other items must make up for it.
@@ -577,14 +577,15 @@ impl Report<'_> {
                 && (line.sum(written_off) > Some(0)
                     || (self.lines.len() > 1 && accounted_for > billed))
         };
-        let is_over =
-            self.lines.iter().any(is_over) || (of_whole > 0 && self.paid() + of_whole > billed);
+        let shares: u64 = self.lines.iter().filter_map(|it| it.sum(named).min(it.share())).sum();
+        let is_over = self.lines.iter().any(is_over)
+            || (of_whole > 0 && self.paid() + of_whole + shares > billed);
         doubt(is_over, "accounts for more than was billed")?;
         let is_bundle = |line: &Line| self.lines.len() > 1 && line.share() > Some(line.charge);
         doubt(self.lines.iter().any(is_bundle), "leaves more of an item than its charge")
     }
 
-    fn check_payment(&self) -> Result<(), Flaw> {
+    fn check_payment(&self, is_only_plan: bool) -> Result<(), Flaw> {
         let response = self.response;
         let is_adjusted = response.of_whole(benefit).is_none()
             && response.payment.as_ref().is_some_and(Payment::is_adjusted);
@@ -593,6 +594,7 @@ impl Report<'_> {
         // A `payment` by itself may be less a fee or an offset.
         let is_short = response.shortfall() > self.taken_off();
         let is_in_doubt = match self.taken_off() {
+            0 if is_only_plan && self.leaves_only_its_items_shares() => false,
             0 => {
                 is_short && response.of_whole(benefit).or(response.of_whole(written_off)).is_some()
             }
@@ -601,9 +603,25 @@ impl Report<'_> {
         doubt(is_in_doubt, "does not give its items' benefits as they were paid")
     }
 
-    /// If it gives no share, it leaves all that it has neither paid nor written off.
+    /// Whether they are what is left, however much of a write-off of the whole Claim is in its items' benefits too.
+    fn leaves_only_its_items_shares(&self) -> bool {
+        let response = self.response;
+        let is_explained = response.of_whole(benefit).is_none()
+            || written_off(&response.adjudication) == Some(response.shortfall());
+        is_explained
+            && self
+                .shares()
+                .is_some_and(|it| Some(it) == self.patients_share() && it <= self.most())
+    }
+
+    /// What it has neither paid nor written off.
+    fn most(&self) -> u64 {
+        self.billed().saturating_sub(self.paid() + self.response.written_off())
+    }
+
+    /// If it gives no share, it leaves the most that it can.
     fn left(&self) -> Result<u64, Flaw> {
-        let most = self.billed().saturating_sub(self.paid() + self.response.written_off());
+        let most = self.most();
         let beside =
             Some(self.taken_off()).filter(|it| *it > 0).map(|it| it + self.shares().unwrap_or(0));
         let share = self.patients_share().max(beside);

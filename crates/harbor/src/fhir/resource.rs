@@ -162,6 +162,14 @@ pub(crate) fn passes_for_claim(document: &[u8]) -> bool {
         || serde_json::from_slice::<Value>(text).is_ok_and(|it| it["resourceType"] == "Claim")
 }
 
+/// Whether it has any `insurance` but a first one, however unsound the rest of it is.
+pub(crate) fn shows_other_plan(document: &[u8]) -> bool {
+    let text = document.strip_prefix(BYTE_ORDER_MARK).unwrap_or(document);
+    let claim: Value = serde_json::from_slice(text).unwrap_or_default();
+    let (first, second) = (&claim["insurance"][0], &claim["insurance"][1]);
+    !second.is_null() || !first["claimResponse"].is_null() || first["sequence"].as_u64() > Some(1)
+}
+
 /// The resource that is a claim's document, if that asks for what the claim bills. The reason why
 /// not names no patient.
 pub(crate) fn shown_by(claim: &Claim) -> Result<Resource, String> {

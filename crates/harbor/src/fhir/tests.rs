@@ -651,3 +651,34 @@ fn a_coding_may_lack_its_code() {
         json!([{ "claim": { "reference": "Claim/1" }, "relationship": { "coding": [words] } }]);
     assert!(changed("/related", related).is_err(), "it may be a correction");
 }
+
+/// The plan has taken $2 off the whole Claim, as for sequestration, or $10 off its payment for another claim.
+#[test]
+fn the_items_shares_are_paid_beside_a_write_off_of_the_whole_claim_unless_that_would_cut_them() {
+    let items =
+        |first: &[_], second: &[_]| json!([ruling(json!(1), first), ruling(json!(4), second)]);
+    let discounted = items(
+        &[("benefit", 64), ("CO", 20), ("PR", 16)],
+        &[("benefit", 32), ("CO", 10), ("PR", 8)],
+    );
+    let in_full = items(&[("benefit", 80), ("PR", 20)], &[("benefit", 40), ("PR", 10)]);
+    let unshared = items(&[("benefit", 64)], &[("benefit", 32)]);
+    let response = |items: &Value, own: &[_], total: &[_], paid: u32| {
+        let payment = json!({ "amount": { "value": paid } });
+        json!({ "item": items, "adjudication": entries(own), "total": entries(total), "payment": payment })
+    };
+    let cut = &[("CO", 2)];
+    let cases = [
+        (response(&discounted, cut, &[("benefit", 94)], 94), Some([16, 8])),
+        (response(&discounted, cut, &[], 94), Some([16, 8])),
+        (response(&discounted, &[], &[("CO", 30), ("PR", 24)], 86), Some([16, 8])),
+        // The rest may be a deductible.
+        (response(&discounted, cut, &[("benefit", 74)], 74), None),
+        (response(&unshared, cut, &[("eligible", 120), ("benefit", 94)], 94), None),
+        // The $2 are in the benefit too, and would come off the $30 that are left.
+        (response(&in_full, cut, &[("benefit", 118)], 118), None),
+        (response(&in_full, cut, &[("benefit", 120)], 118), None),
+        (response(&discounted, cut, &[("benefit", 96), ("CO", 32), ("PR", 24)], 94), None),
+    ];
+    assert_eq!(cases.each_ref().map(|it| left_after(&it.0)), cases.map(|it| it.1));
+}
