@@ -5,6 +5,7 @@ mod disk;
 mod plan;
 mod severable;
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fs;
 use std::ops::Range;
@@ -42,7 +43,8 @@ pub struct Injected {
     pub service_back_after_ms: Option<f64>,
     /// Where it cost a quorum: from its end until each replica that it struck had the seal of that time.
     pub sealing_after_ms: Option<f64>,
-    /// Where it cost one shard its quorum: whether each of the others saved a transaction meanwhile.
+    /// Where it cost one shard its quorum: whether each of the others saved a transaction meanwhile,
+    /// unless it was in an outage of its own.
     pub other_shards_went_on: Option<bool>,
     /// Why it could not be injected, or was not recovered from.
     pub trouble: Option<String>,
@@ -63,12 +65,15 @@ pub(crate) struct Injector<'a> {
     /// A fault on every shard takes this alone, and any other shares it.
     everything: RwLock<()>,
     shards: BTreeMap<ShardId, Mutex<()>>,
+    /// When each shard that has lost its quorum was saving again, or `u64::MAX` until it is.
+    back_at_us: RefCell<BTreeMap<ShardId, u64>>,
 }
 
 impl<'a> Injector<'a> {
     pub fn new(rig: &'a Rig, monitor: &'a Monitor<'a>, clock: Clock) -> Injector<'a> {
         let shards = rig.charter.shards().map(|shard| (shard, Mutex::default())).collect();
-        Injector { rig, monitor, clock, everything: RwLock::default(), shards }
+        let (everything, back_at_us) = Default::default();
+        Injector { rig, monitor, clock, everything, shards, back_at_us }
     }
 
     /// Returns once all are over and recovered from. A fault waits for the one before it in its
@@ -167,6 +172,7 @@ impl<'a> Injector<'a> {
             }
             FaultKind::QuorumLoss => {
                 injected.what = format!("{victim}, {second} and {third}");
+                self.back_at_us.borrow_mut().insert(victim.shard, u64::MAX);
                 kill()?;
                 let others = self.others_go_on(victim.shard, fault.length);
                 injected.other_shards_went_on = Some(tokio::join!(others, sleep(fault.length)).0);
@@ -233,8 +239,12 @@ impl<'a> Injector<'a> {
     async fn others_go_on(&self, lost: ShardId, length: Duration) -> bool {
         sleep(length / 2).await;
         let others = self.rig.charter.shards().filter(|shard| *shard != lost);
-        let probes = try_join_all(others.map(|shard| self.monitor.probe(shard)));
-        matches!(timeout(length / 2, probes).await, Ok(Ok(_)))
+        let began_us = self.clock.now_us();
+        let goes_on_or_was_struck_too = async |shard| {
+            matches!(timeout(length / 2, self.monitor.probe(shard)).await, Ok(Ok(())))
+                || self.back_at_us.borrow().get(&shard).is_some_and(|at_us| *at_us > began_us)
+        };
+        !join_all(others.map(goes_on_or_was_struck_too)).await.contains(&false)
     }
 
     async fn await_recovery(&self, fault: &Fault, injected: &mut Injected) -> Result<()> {
@@ -277,6 +287,7 @@ impl<'a> Injector<'a> {
             ensure!(start.elapsed() < PATIENCE, "shard {} is still {error}", shard.0);
             sleep(Duration::from_millis(50)).await;
         }
+        self.back_at_us.borrow_mut().insert(shard, self.clock.now_us());
         Ok(())
     }
 }
