@@ -59,7 +59,11 @@ fn a_shard_that_is_behind_is_sent_one_probe_a_second_and_nothing_again() {
     {
         fall_behind(&mut script);
         script.clear();
-        lag(&mut script, 30);
+        lag(&mut script, 14);
+        assert_eq!(script.asked(0, is_withdraw), []);
+        lag(&mut script, 1);
+        assert_eq!(script.asked(0, is_withdraw), withdrawn_from);
+        lag(&mut script, 15);
         assert_eq!(script.asked(0, is_withdraw), withdrawn_from);
         assert_eq!(script.asked(0, |it| matches!(it, Request::Health { .. })), ALL.repeat(3));
         assert_eq!(script.asked(0, |it| !is_withdraw(it)), ALL.repeat(3));
@@ -90,6 +94,19 @@ fn a_part_that_is_held_back_in_silence_is_withdrawn_in_time_for_an_outcome() {
         }
     }
     assert!(matches!(script.done[..], [Done::Aborted { .. }]), "{:?}", script.done);
+}
+
+/// The first went while the shard was behind, and was lost.
+#[test]
+fn a_withdrawal_is_repeated_once_the_shard_has_caught_up() {
+    let mut script = Script::author();
+    fall_behind(&mut script);
+    lag(&mut script, 19);
+    let probe = latest_probe(&script);
+    script.clear();
+    answer(&mut script, &ALL, probe);
+    script.run(1_000);
+    assert_eq!(script.asked(0, is_withdraw), ALL);
 }
 
 #[test]
