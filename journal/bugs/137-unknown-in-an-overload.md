@@ -9,15 +9,18 @@
 But since [bug 95](95-overload-that-feeds-itself.md), a second of silence also makes the shard *behind*, and nothing is asked again of a replica until it has answered a probe. The withdrawal was
 dropped as such a repeat, and the next try came a second later. An attempt that is sent at the last moment of an overload has 2.5 s. So it withdrew at 1.25 s, just as the probe was under way, and then at 2.25 s, too late for an abort.
 
-**Fix.** An author's first withdrawal is always sent. Later ones are repeats, as before. It comes no sooner, so a write waits its turn for as long as it did.
+**Fix.** An author's first withdrawal is always sent. Later ones are repeats, as before. It is still due when half of the time has gone.
 
 **Test.** `a_part_that_is_held_back_in_silence_is_withdrawn_in_time_for_an_outcome`, in `commit/tests/session/sounding.rs`. Bug 95's test that a shard which is behind is sent nothing again
-now expects exactly one withdrawal at each replica, and still nothing else.
+now expects exactly one withdrawal at each replica, at that time, and still nothing else. An independent check added `a_withdrawal_is_repeated_once_the_shard_has_caught_up`,
+and ran bug 95's slow test once with the fix and once without. Both passed.
 
-**Cost.** One more small message for each attempt, at a replica that is behind.
+**Cost.** One more small message for each attempt, at a replica that is behind. And a part that is still waiting there at half time is now aborted, as it is in any other shard.
+It used to wait on for a second or more, and might have committed. We have not measured how many did.
 
 **What is left.** The time that is [kept for an outcome](../unknown-outcomes.md) is a forecast, and is at most 2.5 s. Beside a liar nearly every commit takes a second round, and where each round takes over a second, that is too little.
-`an_attempt_is_sent_only_with_as_much_time_as_the_last_one_needed` is expected to fail. We did not lift the limit: a longer reserve refuses calls that could be served after any slow commit, which
+`an_attempt_is_sent_only_with_as_much_time_as_the_last_one_needed` is expected to fail. It shows only that limit, and no unknown outcome, so making it pass would not close this bug.
+We did not lift the limit: a longer reserve refuses calls that could be served after any slow commit, which
 was [bug 66](66-shed-after-outage.md) and [bug 78](78-refused-after-a-stall.md). Nor would it help an attempt whose replicas slow down after it is sent.
 
 These are nine alternating runs of `--shards 4 --members 85 --rate 2400 --seconds 20`, with the same liars and hostile members, on 8 cores of a machine with three to five times the work that it has cores for.
