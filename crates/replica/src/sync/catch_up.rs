@@ -104,7 +104,8 @@ struct PageRequest {
     /// Who has been asked for the page itself.
     asked_in_full: BySeat<bool>,
     widened: bool,
-    /// Only its very first answer is timed, or a liar could have it widened and so seem slow.
+    /// Only its very first answer is timed, or a liar could have it widened and so seem slow. A lone
+    /// source's is not, since that may be the liar.
     is_timed: bool,
     /// Each answer's digest, or `None` for a peer that does not have the page.
     answers: Tally<Option<Digest>>,
@@ -115,6 +116,7 @@ struct PageRequest {
 struct Overdue {
     tag: Tag,
     waited: Duration,
+    sources: usize,
     answers: Tally<()>,
 }
 
@@ -181,7 +183,7 @@ impl Replay {
     fn note_late_answer(&mut self, tag: Tag, seat: Seat) {
         let Some(overdue) = self.overdue.iter_mut().find(|it| it.tag == tag) else { return };
         overdue.answers.insert(seat, ());
-        if overdue.answers.len() >= VOUCH {
+        if overdue.answers.len() >= overdue.sources.min(VOUCH) {
             self.transfer = self.transfer.max(overdue.waited.min(LONGEST_TRANSFER));
         }
     }
@@ -498,7 +500,7 @@ impl Syncer {
             asked_first,
             asked_in_full,
             widened: false,
-            is_timed: false,
+            is_timed: sources < VOUCH,
             answers: Tally::default(),
             pages: BySeat::default(),
         }
@@ -536,6 +538,12 @@ impl Syncer {
 
     /// Stores the pages that are in and vouched for. For the rest, asks more widely, waits, or gives up.
     fn await_pages(&mut self, cx: &mut Context, replay: &mut Replay) {
+        // A lone source may be a liar, which is not waited for once there is another to ask.
+        if replay.requests.iter().any(|it| it.sources < sources_of(cx, &it.query)) {
+            replay.transfer = Duration::ZERO;
+            replay.overdue.clear();
+            return replay.fail(cx.now);
+        }
         let mut has_failed = false;
         for mut request in std::mem::take(&mut replay.requests) {
             let is_late = cx.now >= replay.deadline(&request);
@@ -550,8 +558,9 @@ impl Syncer {
             let have_answered = request.answers.len() >= request.sources;
             if request.is_over(is_late) {
                 if is_late && !has_failed {
-                    let (tag, waited) = (request.tag, cx.now.since(request.sent_at));
-                    replay.overdue.push_front(Overdue { tag, waited, answers: Tally::default() });
+                    let PageRequest { tag, sources, sent_at, .. } = request;
+                    let (waited, answers) = (cx.now.since(sent_at), Tally::default());
+                    replay.overdue.push_front(Overdue { tag, waited, sources, answers });
                     replay.overdue.truncate(OVERDUE);
                 }
                 has_failed = true;

@@ -458,6 +458,116 @@ fn also_if_a_gap_keeps_the_third_from_the_end_of_that_keys_time() {
     lose_two_disks_while_two_are_copying(true);
 }
 
+/// No one lies. The pages of a write reach none of those `behind`, while so many keys are rotated in turn.
+/// Two disks are lost before the last successor has copied anything.
+fn lose_two_disks_while_far_behind(mut world: World, behind: &[ReplicaId], rotated: &[ReplicaId]) {
+    let [one, other, ..] = cast();
+    let deaf = behind.to_vec();
+    world.drop_if(move |it| {
+        deaf.iter().any(|deaf| it.is_to(*deaf)) && matches!(it.peer(), Some(Peer::Page { .. }))
+    });
+    behind.iter().for_each(|replica| world.crash(*replica));
+    save(&mut world, KEY, "saved");
+    world.run_for(ms(30_000));
+    behind.iter().for_each(|replica| world.start(*replica));
+    for (number, seat) in rotated.iter().enumerate() {
+        if number + 1 == rotated.len() {
+            drop_peer(&mut world, |peer| matches!(peer, Peer::Page { .. }));
+        }
+        let begins = rotate(&mut world, *seat).unwrap();
+        run_to(&mut world, begins + ms(10_000));
+        assert!(world.is_seated(*seat));
+    }
+    for replica in [one, other] {
+        world.wipe(replica);
+        world.start(replica);
+    }
+    world.heal();
+    assert!(world.run_within(ms(120_000), all_serve), "bug 135: the shard has stopped for good");
+    assert_eq!(value_at(&mut world, one, KEY).as_deref(), Some("saved"));
+    world.settle();
+}
+
+#[test]
+fn also_if_the_two_have_been_behind_since_long_before_the_change() {
+    lose_two_disks_while_far_behind(with_a_sealed_record(), &cast()[4..], &cast()[2..3]);
+}
+
+#[test]
+#[should_panic(expected = "bug 135:")]
+fn also_if_the_two_have_applied_no_epoch_at_all() {
+    lose_two_disks_while_far_behind(World::new(Setup::default()), &cast()[4..], &cast()[2..3]);
+}
+
+#[test]
+#[should_panic(expected = "bug 135:")]
+fn also_if_the_two_have_missed_two_changes_of_keys() {
+    lose_two_disks_while_far_behind(with_a_sealed_record(), &cast()[4..], &cast()[2..4]);
+}
+
+#[test]
+#[should_panic(expected = "bug 135:")]
+fn also_if_one_replica_is_behind_all_the_history_that_is_kept() {
+    let mut setup = Setup::default();
+    setup.timing.retention_epochs = 6;
+    let mut world = World::new(setup);
+    world.run_for(ms(15_000));
+    lose_two_disks_while_far_behind(world, &cast()[5..], &cast()[2..3]);
+}
+
+/// Reports and seals are lost by sender, receiver and epoch, around one change of keys or two. Then either
+/// two disks are lost, or the liar falls silent and a disk is put back.
+#[test]
+fn no_loss_of_reports_around_a_change_of_keys_stops_the_seals() {
+    for seed in 0..100 {
+        let ((mut world, [l, r, rotated, ..], begins), mut dice) = (rotating(), Dice::new(seed));
+        save(&mut world, KEY, "saved");
+        let (image, first) = (world.disk_image(r), world.charter().epoch_of(begins));
+        let mut rules = Vec::from_iter(dice.chance(0.5).then(|| stop_hand_overs(&mut world)));
+        if dice.chance(0.7) {
+            rules.push(drop_peer(&mut world, |peer| matches!(peer, Peer::Seal(_))));
+        }
+        for _ in 0..dice.index(40) {
+            let (from, to, epoch) =
+                (dice.pick(&cast()), dice.pick(&cast()), first - 3 + dice.index(6) as u64);
+            let is_to_all = dice.chance(0.3);
+            rules.push(world.drop_if(move |it| {
+                let is_on_it =
+                    matches!(it.statement(), Some(Statement::Report(it)) if it.epoch == epoch);
+                is_on_it && it.is_from(from) && (is_to_all || it.is_to(to))
+            }));
+        }
+        // So that there is a run to report.
+        let outage = drop_reports_on(&mut world, first - 3);
+        run_to(&mut world, begins + dice.up_to(ms(6_000)));
+        world.lift(outage);
+        world.run_for(dice.up_to(ms(4_000)));
+        if dice.chance(0.5) {
+            let mut terms = world.next_terms(world.now() + ms(500));
+            World::replace_in(&mut terms, dice.pick(&[rotated, cast()[3]]));
+            let change = world.propose(terms).submission(AUTHOR, world.now() + ms(2));
+            world.prepare(&change, cast());
+            world.run_for(dice.up_to(ms(8_000)));
+        }
+        if dice.chance(0.5) {
+            for lost in [l, dice.pick(&[r, cast()[4]])] {
+                world.wipe(lost);
+                world.start(lost);
+            }
+            rules.into_iter().for_each(|rule| world.lift(rule));
+            assert!(world.run_within(ms(60_000), all_serve), "seed {seed}");
+        } else if dice.chance(0.5) {
+            world.take_over(l);
+            world.restart(r);
+        } else {
+            deny_positions(&mut world, l);
+            world.roll_back(r, &image);
+            world.start(r);
+        }
+        world.settle();
+    }
+}
+
 /// No one lies. The second key is rotated before the first one's successor has rejoined.
 #[test]
 fn a_shard_survives_the_loss_of_a_disk_while_two_successors_are_rejoining() {

@@ -1,14 +1,15 @@
 //! Only two peers have what a replica lacks. They may be the last two sound ones that work, or a liar
 //! and a disk with an altered row, and the replica cannot tell which.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use ledgerline_protocol::{
     Digest, Draft, Message, Page, Peer, Phase, ReplicaId, Seal, Statement, Write, decode, encode,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Fate, Setup, World, ms};
+use ledgerline_sim::{Dice, Fate, Setup, World, ms};
 
 use crate::script::*;
 
@@ -254,4 +255,162 @@ fn a_lone_source_is_heard_only_at_the_end_of_one_keys_time_and_passes_no_altered
     assert!(hears_out_a_lone_liar(1, 0));
     assert!(!hears_out_a_lone_liar(1, 1));
     assert!(!hears_out_a_lone_liar(2, 0));
+}
+
+/// Two replicas miss a busy epoch and the end of a key's time, where the seals stop. Only the liar's
+/// beacons and pages reach them.
+fn two_beside_a_lone_liar() -> World {
+    let mut world = with_a_sealed_record();
+    let [l, _, rotated, _, behind @ ..] = cast();
+    let deleted = save(&mut world, DELETED, "old");
+    world.run_until_sealed(deleted.ts());
+    world.corrupt(l);
+    behind.iter().for_each(|it| world.crash(*it));
+    write_a_busy_epoch(&mut world);
+    let mut terms = world.next_terms(world.now() + ms(500));
+    World::replace_in(&mut terms, rotated);
+    let first = world.charter().epoch_of(terms.begins());
+    world.drop_if(
+        move |it| matches!(it.statement(), Some(Statement::Report(it)) if it.epoch >= first),
+    );
+    let change = world.propose(terms).submission(AUTHOR, world.now() + ms(2));
+    assert_saved(&world.commit(&change));
+    world.run_for(ms(15_000));
+    world.drop_if(move |it| {
+        let is_data = matches!(it.peer(), Some(Peer::Beacon(_) | Peer::Page { .. }));
+        is_data && !it.is_from(l) && behind.iter().any(|copier| it.is_to(*copier))
+    });
+    world
+}
+
+fn spoil(page: &mut Page, dice: &mut Dice) {
+    let rows = &mut page.rows;
+    let longest = if dice.chance(0.5) { 3 } else { rows.len() };
+    let [one, other] = [longest, rows.len()].map(|it| dice.index(it.min(rows.len())));
+    match dice.index(9) {
+        0 => drop(rows.remove(one)),
+        1 => rows.insert(other, rows[one].clone()),
+        2 => rows.swap(one, other),
+        3 => rows[one].1 = rows[other].1.clone(),
+        4 => rows[one].1 = None,
+        5 => rows[one].1.get_or_insert_default().push(0),
+        6 => {
+            rows.truncate(one);
+            page.more = false;
+        }
+        _ => {
+            let row = rows[one].1.get_or_insert(vec![0]);
+            let place = dice.index(row.len());
+            row[place] ^= 1 << dice.index(8);
+        }
+    }
+}
+
+/// The world compares each store with the others' at every seal that it reaches.
+#[test]
+fn whatever_a_lone_liar_does_to_its_pages_the_copy_is_exact() {
+    let [l, _, _, a, behind @ ..] = cast();
+    for seed in 0..20 {
+        let (mut world, dice) = (two_beside_a_lone_liar(), RefCell::new(Dice::new(seed)));
+        rewrite_peer_from(&mut world, l, move |peer| {
+            let Peer::Page { digest, page: Some(page), .. } = peer else { return };
+            let dice = &mut *dice.borrow_mut();
+            if dice.chance(0.7) {
+                spoil(page, dice);
+                let is_seal = |key: &[u8]| key[0] == b'h' && key[9..] == [0; 4];
+                let is_unreadable = |(key, row): &(Vec<u8>, Option<Vec<u8>>)| {
+                    is_seal(key) && row.as_ref().is_none_or(|it| decode::<(u8, Seal)>(it).is_err())
+                };
+                if !page.rows.iter().any(is_unreadable) {
+                    *digest = digest_of(page);
+                }
+            }
+        });
+        behind.iter().for_each(|it| world.start(*it));
+        let have_copied =
+            |world: &World| behind.iter().all(|it| world.count(*it, Event::CaughtUp) > 0);
+        assert!(world.run_within(ms(200_000), have_copied), "seed {seed}");
+        for copier in behind {
+            assert_eq!(world.count(copier, Event::FullCopy), 0);
+            for key in [KEY, DELETED, COUNTER] {
+                assert_eq!(world.stored_row(copier, key), world.stored_row(a, key), "seed {seed}");
+            }
+        }
+        assert!(behind.iter().any(|it| world.count(*it, Event::PageDisputed) > 0));
+        world.settle();
+    }
+}
+
+/// A copy cannot be abandoned, and the shard needs these two.
+#[test]
+fn a_lone_liar_that_lures_two_into_a_copy_and_falls_silent_stops_nothing() {
+    let (mut world, [l, _, _, _, behind @ ..]) = (two_beside_a_lone_liar(), cast());
+    drop_peer(
+        &mut world,
+        |peer| matches!(peer, Peer::Page { page: Some(page), .. } if page.rows[0].0[0] != b'h'),
+    );
+    behind.iter().for_each(|it| world.start(*it));
+    world.run_for(ms(5_000));
+    for copier in behind {
+        assert_eq!(world.stored_row(copier, COUNTER), world.stored_row(l, COUNTER));
+        assert_eq!(world.count(copier, Event::CaughtUp), 0);
+    }
+    world.take_over(l);
+    cast()[1..].iter().for_each(|it| world.restart(*it));
+    world.settle();
+}
+
+/// How long the two take once they can hear their honest peers again, after the liar has sent them a row
+/// at a time for two minutes, ever more slowly. Or else it has sent nothing.
+fn wait_after_a_lone_liar(is_dribbling: bool) -> Duration {
+    let (mut world, [l, _, _, _, behind @ ..]) = (two_beside_a_lone_liar(), cast());
+    let (began, delay) = (world.now(), Rc::new(Cell::new(ms(0))));
+    let slowness = delay.clone();
+    world.rule(move |packet| {
+        let is_from_liar = packet.is_from(l);
+        let Message::Peer(peer) = &mut packet.message else { return Fate::Pass };
+        match &mut **peer {
+            Peer::Page { digest, page: Some(page), .. } if is_from_liar && is_dribbling => {
+                page.rows.truncate(1);
+                *digest = digest_of(page);
+                Fate::Delay(slowness.get())
+            }
+            Peer::Page { .. } if is_from_liar => Fate::Drop,
+            _ => Fate::Pass,
+        }
+    });
+    behind.iter().for_each(|it| world.start(*it));
+    while world.now() < began + ms(120_000) {
+        delay.set(ms(800) + world.now().since(began) / 2);
+        world.run_for(ms(100));
+    }
+    world.take_over(l);
+    world.heal();
+    let healed = world.now();
+    // The first answers are lost, so it shows if the liar has made them more patient.
+    let loss = drop_peer(&mut world, |peer| matches!(peer, Peer::Page { .. }));
+    world.run_for(ms(2_000));
+    world.lift(loss);
+    let have_copied = |world: &World| behind.iter().all(|it| world.count(*it, Event::CaughtUp) > 0);
+    assert!(world.run_within(ms(600_000), have_copied));
+    world.now().since(healed)
+}
+
+#[test]
+fn a_lone_liar_wastes_no_time_once_there_are_others_to_ask() {
+    assert!(wait_after_a_lone_liar(false) < ms(10_000));
+    let waited = wait_after_a_lone_liar(true);
+    assert!(waited < ms(10_000), "they waited for {waited:?}");
+}
+
+#[test]
+fn a_lone_source_is_waited_for_however_narrow_its_link() {
+    let (mut world, [_, _, _, _, behind @ ..]) = (two_beside_a_lone_liar(), cast());
+    world.rule(|packet| match packet.peer() {
+        Some(Peer::Page { page: Some(_), .. }) => Fate::Delay(ms(8_000)),
+        _ => Fate::Pass,
+    });
+    behind.iter().for_each(|it| world.start(*it));
+    let have_copied = |world: &World| behind.iter().all(|it| world.count(*it, Event::CaughtUp) > 0);
+    assert!(world.run_within(ms(200_000), have_copied), "no page is ever in time");
 }
