@@ -25,4 +25,7 @@ Only `import` was wrong, 9 times. Two more came from reading, and were then run.
   while seals are stopped the command exits with 7. In Rust, a denial from `amend` still speaks only for its own call.
 - `outcome` and `receipt` exited with 1 for a saved transaction whose proof they could not print or keep, as on the same full disk. They now exit with 7.
 
+**Found by a third check.** That wait ignored `--timeout`, so with epochs of an hour it lasted hours. It now ends then, with 7. And with epochs shorter than the lead of the change's timestamp, a denial
+could skip the wait: `that_denial_waits_however_short_the_epochs_and_not_past_the_timeout`. `nor_does_a_change_to_the_charter` had lost its case of a charter that cannot be written, and has it again.
+
 A command that saves a file piece by piece still has one code, which is that of a piece that failed. Repeating it saves nothing twice.

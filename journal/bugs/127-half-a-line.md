@@ -16,4 +16,4 @@ that line when they start: `half_a_line_that_a_crash_has_left_does_not_spoil_the
 
 **Found by a second check.** Half a line stayed in an access log that can only be appended to (`chattr +a`), and in a read log whose disk was full when its replica started.
 Both logs now look for one before each write, and no longer only at the start: `nor_does_one_that_could_not_be_cut_off`, and the read log's test above.
-That costs one more read of a byte for each write.
+That costs one more read of a byte for each write. A third check gave that test back its exact comparison after two starts.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail, ensure};
-use ledgerline_client::{Client, Error};
+use ledgerline_client::{Client, Error, Outage};
 use ledgerline_protocol::{
     Charter, CharterError, MemberId, Party, Proposal, Terms, Timestamp, Violation, limits,
 };
@@ -234,7 +234,8 @@ async fn submit(proposal: &Proposal, member: &Member, force: bool) -> anyhow::Re
         proposal.check(charter)?;
         guard_quorums(&client, charter, &proposal.terms, force).await?;
     }
-    let chain = match patiently(member.timeout, async || amend(&client, proposal).await).await {
+    let attempt = async || amend(&client, proposal, member.timeout).await;
+    let chain = match patiently(member.timeout, attempt).await {
         Ok(chain) => chain,
         Err(error @ Error::Denied(_)) => return Err(error.into()),
         Err(error) => {
@@ -247,13 +248,19 @@ async fn submit(proposal: &Proposal, member: &Member, force: bool) -> anyhow::Re
 
 /// When it is too late to submit a change, an earlier attempt may still be undecided. No replica that
 /// voted for that seals the change's first epoch without knowing, so the denial waits for those seals.
-async fn amend(client: &Client, proposal: &Proposal) -> Result<Arc<Charter>, Error> {
+async fn amend(
+    client: &Client,
+    proposal: &Proposal,
+    patience: Duration,
+) -> Result<Arc<Charter>, Error> {
     let result = client.amend(proposal).await;
     let charter = client.charter();
     let first = charter.epoch_of(proposal.terms.begins());
-    let is_late = first <= charter.epoch_of(client.now()) + charter.notice_epochs() + 1;
+    let latest_ts = client.now() + charter.timing().horizon();
+    let is_late = first < charter.epoch_of(latest_ts) + charter.notice_epochs();
     if is_late && matches!(result, Err(Error::Denied(Violation::Notice))) {
-        snapshot_after(client, charter.end_of(first).date()).await?;
+        let sealed = snapshot_after(client, charter.end_of(first).date());
+        tokio::time::timeout(patience, sealed).await.or(Err(Outage::TimedOut))??;
         return client.amend(proposal).await;
     }
     result

@@ -91,6 +91,10 @@ fn nor_is_a_secret_of_another_form_or_a_key_in_place_of_its_files_name() {
             format!("-----BEGIN PRIVATE KEY----- {key} -----END PRIVATE KEY-----"),
             "gateway --charter CHARTER --tls-certificate FILE --tls-key FILE",
         ),
+        (format!("{key} = 1"), "status --charter FILE"),
+        (format!("threshold = '{key}'"), "replica --charter FILE --key FILE --data never"),
+        (format!("terms = '{key}'"), "charter diff FILE --log-format json"),
+        (format!("{key:?}"), "gateway --charter CHARTER --key KEY --directory FILE"),
         (String::new(), "status --charter CHARTER"),
         (String::new(), "gateway --charter CHARTER"),
         (String::new(), &format!("status --charter CHARTER --key \"{key}\"")),
@@ -99,6 +103,7 @@ fn nor_is_a_secret_of_another_form_or_a_key_in_place_of_its_files_name() {
     ] {
         fs::write(&file, &contents).unwrap();
         let words = words.replace("FILE", file.to_str().unwrap()).replace("CHARTER", charter);
+        let words = words.replace("KEY", cluster.member_key_path(MemberId(0)).to_str().unwrap());
         let mut command = Command::new(BINARY);
         let output = command.args(words.split(' ')).env("LEDGERLINE_KEY", key).output().unwrap();
         assert_eq!(output.status.code(), Some((!words.ends_with("--help")).into()), "{words}");

@@ -6,6 +6,7 @@ use std::sync::LazyLock;
 
 use ledgerline_protocol::WIRE_VERSION;
 use ledgerline_replica::DISK_FORMAT;
+use ledgerline_transport::without_keys;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
 
@@ -40,7 +41,7 @@ pub fn prepare(format: LogFormat, level: &str) {
 
 /// Reports the error that ends the program.
 pub fn fail(format: LogFormat, error: &anyhow::Error) -> ExitCode {
-    let words = on_one_line(&format!("{error:#}"));
+    let words = on_one_line(&without_keys(&format!("{error:#}")));
     match format {
         LogFormat::Json => tracing::error!("{words}"),
         // Unlike `eprintln!`, this does not panic when the error is that the disk is full.

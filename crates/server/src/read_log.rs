@@ -202,7 +202,15 @@ mod tests {
     fn half_a_line_that_a_crash_has_left_does_not_spoil_the_next() {
         let file = tempfile::NamedTempFile::new().unwrap();
         fs::write(&file, "{\"key").unwrap();
+        for _ in 0..2 {
+            let charter = ledgerline_samples::charter().clone();
+            ReadLog::start(file.path(), charter, Counter::default()).unwrap();
+        }
+        append(file.path(), "{}\n").unwrap();
+        assert_eq!(fs::read_to_string(&file).unwrap(), "{\"key\n{}\n");
+
         // The disk may have been full when it started.
+        fs::write(&file, "{\"key").unwrap();
         let log = log_at(file.path().into());
         for _ in 0..2 {
             log.note(Timestamp(1), reads(1));

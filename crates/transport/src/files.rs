@@ -12,11 +12,13 @@ use zeroize::Zeroizing;
 /// Not the group, through which service managers and container platforms hand over secrets.
 const OTHERS: u32 = 0o007;
 
+const KEY_DIGITS: usize = 128;
+
 #[derive(Debug, thiserror::Error)]
 pub enum FileError {
     #[error("cannot read {0}: {1}")]
     Unreadable(PathBuf, io::Error),
-    #[error("{0}: {1}")]
+    #[error("{path}: {why}", path = .0.display(), why = without_keys(&.1.to_string()))]
     Charter(PathBuf, CharterError),
     #[error("{0} is not a key file, which holds 128 hexadecimal digits")]
     Key(PathBuf),
@@ -46,6 +48,15 @@ pub fn write_key(path: impl AsRef<Path>, key: &SecretKey) -> io::Result<()> {
     file.write_all(b"\n")
 }
 
+/// Leaves out whatever has the form of a secret key. An error may quote a file that was given by mistake.
+pub fn without_keys(text: &str) -> String {
+    let pieces = text.split_inclusive(|it: char| !it.is_ascii_hexdigit()).flat_map(|piece| {
+        let rest = piece.trim_start_matches(|it: char| it.is_ascii_hexdigit());
+        if piece.len() - rest.len() < KEY_DIGITS { [piece, ""] } else { ["(hidden)", rest] }
+    });
+    pieces.collect()
+}
+
 fn read(path: &Path) -> Result<String, FileError> {
     // Some programs keep the quotes around a value in a file of variables.
     let name = path.to_str().map(|name| name.trim_matches(['"', '\'']));
@@ -53,4 +64,18 @@ fn read(path: &Path) -> Result<String, FileError> {
         Some(_) => FileError::KeyAsName,
         None => FileError::Unreadable(path.into(), error),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_error_in_a_charter_shows_a_public_key_and_hides_a_secret_one() {
+        for (digits, shown) in [(64, "a".repeat(64)), (KEY_DIGITS, "(hidden)".into())] {
+            let error = Charter::from_toml(&format!("'é{}é' = 1", "a".repeat(digits))).unwrap_err();
+            let said = FileError::Charter("file".into(), error).to_string();
+            assert!(said.contains(&format!("`é{shown}é`")), "{said}");
+        }
+    }
 }

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use ledgerline_client::{Error, Expiry, Header, Outage, Refusal};
 use ledgerline_gateway::json::Base64;
+use ledgerline_transport::without_keys;
 use serde::Serialize;
 
 use super::output::{ascii_json, printable};
@@ -87,7 +88,8 @@ impl Failure {
     pub fn of(error: &anyhow::Error) -> Failure {
         let cause = error.downcast_ref::<Failure>().cloned();
         let cause = cause.or_else(|| error.downcast_ref().map(Failure::of_ledger));
-        Failure { detail: format!("{error:#}"), ..cause.unwrap_or_else(|| Failure::other("")) }
+        let detail = without_keys(&format!("{error:#}"));
+        Failure { detail, ..cause.unwrap_or_else(|| Failure::other("")) }
     }
 
     fn of_ledger(error: &Error) -> Failure {

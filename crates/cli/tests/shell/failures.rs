@@ -5,7 +5,8 @@ use std::time::SystemTime;
 
 use ledgerline_cluster::Plan;
 use ledgerline_protocol::{
-    Contradiction, Decision, Draft, MemberId, Proposal, Signer, Stamp, Statement, Write, encode,
+    Contradiction, Decision, Draft, MemberId, Proposal, Signer, Stamp, Statement, Timing, Write,
+    encode,
 };
 use serde_json::{Value, json};
 
@@ -77,6 +78,9 @@ fn nor_does_a_change_to_the_charter() {
     let output = submit.stdout(full).output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.code() == Some(7) && said.contains("it is saved, but"), "{said}");
+    std::os::unix::fs::symlink("charter", desk.file("link")).unwrap();
+    let unkept = "charter submit proposal --charter link --key cluster/keys/m0.key";
+    desk.fails(unkept, 7, "it is saved, but then something else failed: cannot write");
     assert!(desk.said(&format!("charter fetch {flags}")).starts_with("Version 2"));
 }
 
@@ -114,6 +118,38 @@ fn a_change_is_not_denied_as_too_late_while_an_earlier_attempt_may_yet_commit() 
     let is_saved = desk.said(&format!("charter fetch {flags}")).starts_with("Version 2");
     assert_eq!(settled.status.code(), Some((!is_saved).into()), "{settled:?}");
     assert!(!is_saved || matches!(in_doubt.status.code(), Some(0 | 7)), "{in_doubt:?}");
+}
+
+/// With short epochs, the lead of its timestamp alone can make it too late.
+#[test]
+fn that_denial_waits_however_short_the_epochs_and_not_past_the_timeout() {
+    for (epoch_ms, spare_epochs, timeout, code) in [(3_600_000, -1, "10s", 7), (100, 5, "120s", 1)]
+    {
+        let timing = Timing { epoch_ms, skew_ms: 2_000, ..Timing::default() };
+        let desk = Desk::new(&Plan { timing, ..Plan::default() });
+        let charter = desk.cluster.charter();
+        desk.write("charter", charter.to_toml());
+        let notice = charter.notice_epochs().saturating_add_signed(spare_epochs);
+        let mut proposal = Proposal::new(charter.successor(charter.epoch_of(now()) + notice));
+        (0..charter.terms().threshold)
+            .for_each(|it| proposal.sign(desk.cluster.member_key(MemberId(it))));
+        desk.write("proposal", proposal.to_toml());
+        let flags = format!("--charter charter --key cluster/keys/m0.key --timeout {timeout}");
+        let output = desk.run(&format!("charter submit proposal {flags}"));
+        assert_eq!(output.status.code(), Some(code), "{output:?}");
+        assert!(code == 7 || now() > proposal.terms.begins(), "it did not wait: {output:?}");
+    }
+}
+
+#[test]
+fn a_key_that_a_file_has_in_quotes_is_not_printed() {
+    let desk = Desk::new(&Plan::default());
+    let key = fs::read_to_string(desk.file("cluster/keys/m0.key")).unwrap();
+    desk.write("secret", format!("{:?}", key.trim()));
+    for words in ["import secret", "fhir submit secret --directory secret --json"] {
+        let said = String::from_utf8(desk.run(words).stderr).unwrap();
+        assert!(said.contains("(hidden)") && !said.contains(&key[..16]), "{said}");
+    }
 }
 
 #[test]
