@@ -113,3 +113,9 @@ All three models were run once on 300,000 claims in each format.
 the `total` had the benefit as it was before: $28 for $30. The items' shares now count towards what a response accounts for, so that is refused. And the fix had refused such a
 write-off, or an offset beside a total of write-offs, even where it could change nothing. Those are priced again if there is one earlier plan:
 `the_items_shares_are_paid_beside_a_write_off_of_the_whole_claim_unless_that_would_cut_them`.
+
+**Found by a check of that fix,** with 63,648 ways to put a ruling on two items. A deductible of the whole Claim that only the `total` gave, and that had come off the `payment`,
+was taken for an offset and not paid: $24 for $34. The fix had let that in again beside a write-off, and without one it had never been refused. It now is. The cost is that
+a real fee or offset beside such a `total` is refused too: `a_share_that_only_the_total_gives_is_not_taken_for_a_fee_or_an_offset`.
+One that its own `adjudication` gave was paid as little if the items named no share and only the `total` said what was `eligible`. That is refused as well:
+`a_deductible_of_the_whole_claim_does_not_hide_the_rest_of_what_is_eligible`.

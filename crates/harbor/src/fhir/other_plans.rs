@@ -594,6 +594,7 @@ impl Report<'_> {
         // A `payment` by itself may be less a fee or an offset.
         let is_short = response.shortfall() > self.taken_off();
         let is_in_doubt = match self.taken_off() {
+            0 if is_short && self.total_may_hold_the_shortfall() => true,
             0 if is_only_plan && self.leaves_only_its_items_shares() => false,
             0 => {
                 is_short && response.of_whole(benefit).or(response.of_whole(written_off)).is_some()
@@ -601,6 +602,14 @@ impl Report<'_> {
             _ => is_short || is_adjusted,
         };
         doubt(is_in_doubt, "does not give its items' benefits as they were paid")
+    }
+
+    /// Whether what was not paid of its items' benefits may be a share that only its `total` gives.
+    fn total_may_hold_the_shortfall(&self) -> bool {
+        let response = self.response;
+        written_off(&response.adjudication) != Some(response.shortfall())
+            && (cost_sharing(&response.total) > Some(0)
+                || stated(&response.total) > Some(self.most()))
     }
 
     /// Whether they are what is left, however much of a write-off of the whole Claim is in its items' benefits too.
@@ -626,6 +635,8 @@ impl Report<'_> {
             Some(self.taken_off()).filter(|it| *it > 0).map(|it| it + self.shares().unwrap_or(0));
         let share = self.patients_share().max(beside);
         let left = share.map_or(most, |share| share.min(most));
+        let unpaid = self.response.of_whole(eligible).map(|it| it.saturating_sub(self.paid()));
+        doubt(beside.is_some() && unpaid.is_some_and(|it| left < it.min(most)), TWO_SHARES)?;
         self.check_inferred(left).map(|()| left)
     }
 

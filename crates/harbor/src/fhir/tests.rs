@@ -682,3 +682,41 @@ fn the_items_shares_are_paid_beside_a_write_off_of_the_whole_claim_unless_that_w
     ];
     assert_eq!(cases.each_ref().map(|it| left_after(&it.0)), cases.map(|it| it.1));
 }
+
+/// The plan has taken a deductible of $10 off the whole Claim, so $34 are left, and not the items' $24.
+#[test]
+fn a_share_that_only_the_total_gives_is_not_taken_for_a_fee_or_an_offset() {
+    let items = json!([
+        ruling(json!(1), &[("eligible", 80), ("benefit", 64), ("coinsurance", 16)]),
+        ruling(json!(4), &[("eligible", 40), ("benefit", 32), ("coinsurance", 8)]),
+    ]);
+    let left = |own: &[_], total: &[_], paid: u32| {
+        let (own, payment) = (entries(own), json!({ "amount": { "value": paid } }));
+        left_after(
+            &json!({ "item": items, "adjudication": own, "total": entries(total), "payment": payment }),
+        )
+    };
+    let in_full = json!({
+        "item": [ruling(json!(1), &[("benefit", 80), ("PR", 20)]), ruling(json!(4), &[("benefit", 40), ("PR", 10)])],
+        "total": entries(&[("PR", 40)]), "payment": { "amount": { "value": 110 } },
+    });
+    let refused = [
+        left(&[("CO", 2)], &[("deductible", 10)], 84),
+        left(&[], &[("CO", 30), ("deductible", 10)], 86),
+        left(&[], &[("deductible", 10)], 86),
+        left_after(&in_full),
+    ];
+    assert_eq!(refused, [None; 4]);
+    // All that is missing is the write-off.
+    assert_eq!(left(&[("CO", 2)], &[("coinsurance", 24)], 94), Some([16, 8]));
+}
+
+/// $34 of the $120 that are eligible have not been paid, and the items have room for only $24 until the deductible comes off them.
+#[test]
+fn a_deductible_of_the_whole_claim_does_not_hide_the_rest_of_what_is_eligible() {
+    let response = json!({
+        "item": [ruling(json!(1), &[("benefit", 64), ("CO", 20)]), ruling(json!(4), &[("benefit", 32), ("CO", 10)])],
+        "adjudication": entries(&[("deductible", 10)]), "total": entries(&[("eligible", 120), ("benefit", 86)]),
+    });
+    assert_eq!(left_after(&response), None);
+}
