@@ -21,6 +21,9 @@ const INBOX_MESSAGES: usize = 2_000;
 /// A replica that asks this many times in a row to be woken at once, for nothing, is spinning.
 const SPINNING_TICKS: u32 = 5_000;
 
+/// So is one whose store fails this many times in a row, with no tick that works in between.
+const SPINNING_FAILURES: u32 = 20;
+
 /// The least that a tick takes. What arrives meanwhile is handled together in the next.
 pub const TICK: Duration = Duration::from_micros(200);
 
@@ -75,6 +78,8 @@ pub struct Node {
     pub mac_keys: Arc<MacKeys>,
     signer: Signer,
     job: Duration,
+    /// How many of its processes have failed since a tick last worked.
+    failures: u32,
     /// The events of its earlier processes.
     past_events: BTreeMap<&'static str, u64>,
 }
@@ -96,6 +101,7 @@ impl Node {
             signer: Signer::new(charter.consortium(), id, &key),
             mac_keys: Arc::new(MacKeys::new(charter.clone(), id, &key)),
             job: hardware.job,
+            failures: 0,
             past_events: BTreeMap::new(),
         }
     }
@@ -200,7 +206,11 @@ impl Node {
             };
             message.into_iter().for_each(|message| process.replica.receive(from, message));
         }
-        let mut effects = process.replica.step(process.told)?;
+        let mut effects = process.replica.step(process.told).inspect_err(|error| {
+            self.failures += 1;
+            assert!(self.failures < SPINNING_FAILURES, "{} fails at every start: {error}", self.id);
+        })?;
+        self.failures = 0;
         if process.replica.charter().version() > self.charter.version() {
             self.charter = process.replica.charter().clone();
         }

@@ -1,10 +1,12 @@
 //! Readers of records that were sealed before they began, which four replicas confirm.
 
+use std::time::Duration;
+
 use ledgerline_adversary::{LiarKind, Misbehaviour};
 use ledgerline_commit::{Breadth, Done, Doubt};
 use ledgerline_protocol::{Answer, Check, Draft, Key, Query, Target, Version};
 use ledgerline_replica::Event;
-use ledgerline_sim::{Beginning, Setup, World, client, ms};
+use ledgerline_sim::{Beginning, Setup, Ticket, World, client, ms};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -14,9 +16,20 @@ use crate::script::*;
 
 const FAR: &str = "rec/r1/g/y";
 
+/// A check counts the answers to a reader's own reads only if the first was asked for this recently.
+const ANSWERS_COUNT_FOR: Duration = Check::SEALED_SPAN.checked_div(3).unwrap();
+
 fn read(world: &mut World, key: &str) -> (Key, Version) {
+    let ticket = start_read(world, key);
+    end_read(world, key, ticket)
+}
+
+fn start_read(world: &mut World, key: &str) -> Ticket {
     let query = Query { target: Target::Key(key.into()), at: None };
-    let ticket = world.start_read(HONEST, query, Breadth::Narrow);
+    world.start_read(HONEST, query, Breadth::Narrow)
+}
+
+fn end_read(world: &mut World, key: &str, ticket: Ticket) -> (Key, Version) {
     let Done::Read(Ok(Answer::Entry(entry))) = world.wait(ticket) else { panic!("no answer") };
     (key.into(), entry.version())
 }
@@ -91,6 +104,24 @@ fn attack_20_answers_given_beside_a_prepared_write_confirm_a_reader() {
     assert!(result.is_err());
 }
 
+/// Each read waits for the write, so one after another they are too old to count in any case.
+#[test]
+fn attack_20_fresh_answers_given_beside_a_prepared_write_confirm_a_reader() {
+    let (mut world, [old, _]) = sealed_records();
+    hold_outcomes(&mut world);
+    world.run(RIVAL, draft([], [(X, put("saved"))]));
+    let (beginning, began) = (world.beginning(HONEST), world.now());
+    let tickets = [(); 8].map(|()| {
+        world.run_for(ms(1));
+        start_read(&mut world, X)
+    });
+    tickets.into_iter().for_each(|ticket| assert_eq!(end_read(&mut world, X, ticket), old));
+    assert!(world.now().since(began) < ANSWERS_COUNT_FOR);
+    let result = confirm(&mut world, &[old], beginning);
+    world.settle();
+    assert!(result.is_err());
+}
+
 #[test]
 fn attack_20_a_record_is_sealed_only_after_its_reader_began() {
     let (mut world, _) = sealed_records();
@@ -100,6 +131,30 @@ fn attack_20_a_record_is_sealed_only_after_its_reader_began() {
     world.run_for(ms(5_000));
     // It learns of that seal from both shards.
     let [_, new] = [X, FAR].map(|key| read(&mut world, key));
+    let result = confirm(&mut world, &[old, new], beginning);
+    world.settle();
+    assert!(result.is_err());
+}
+
+/// The write is dated in an epoch that is about to close, so the answers from before it still count.
+#[test]
+fn attack_20_a_record_is_sealed_just_after_its_reader_began() {
+    let (mut world, _) = sealed_records();
+    let charter = Setup::default().charter();
+    let end = charter.end_of(charter.epoch_of(world.now()));
+    world.run_for((end + charter.timing().close_after() - ms(400)).since(world.now()));
+    let (beginning, began) = (world.beginning(HONEST), world.now());
+    let old = (0..20).map(|_| read(&mut world, X)).last().unwrap();
+    let both = draft([], [(X, put("new")), (FAR, put("new"))]);
+    let write = world.build_at(RIVAL, &both, end - ms(1));
+    world.start_commit(&write);
+    world.run_for((began + ms(900)).since(world.now()));
+    let has_applied = |it| world.health(it).applied >= charter.epoch_of(write.header.ts());
+    assert!(seats(0).into_iter().chain(seats(1)).all(has_applied));
+    // It learns of that seal from both shards.
+    let [_, new] = [X, FAR].map(|key| read(&mut world, key));
+    assert_eq!(new.1, Version::Written(write.header.stamp()));
+    assert!(world.now().since(began) < ANSWERS_COUNT_FOR);
     let result = confirm(&mut world, &[old, new], beginning);
     world.settle();
     assert!(result.is_err());
