@@ -28,4 +28,7 @@ Only `import` was wrong, 9 times. Two more came from reading, and were then run.
 **Found by a third check.** That wait ignored `--timeout`, so with epochs of an hour it lasted hours. It now ends then, with 7. And with epochs shorter than the lead of the change's timestamp, a denial
 could skip the wait: `that_denial_waits_however_short_the_epochs_and_not_past_the_timeout`. `nor_does_a_change_to_the_charter` had lost its case of a charter that cannot be written, and has it again.
 
+**Found by a fourth check.** A seat's change that `submit` held back for its shard's quorum exited with 1 while an earlier attempt was undecided, and that one then took effect.
+That refusal now exits with 7, at a first attempt too, since the command cannot tell: `nor_does_a_seats_change_that_is_held_back_for_its_quorum_pass_for_one_that_failed`.
+
 A command that saves a file piece by piece still has one code, which is that of a piece that failed. Repeating it saves nothing twice.

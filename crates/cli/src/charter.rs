@@ -232,7 +232,10 @@ async fn submit(proposal: &Proposal, member: &Member, force: bool) -> anyhow::Re
     let charter = client.charter();
     if charter.chain().all(|version| *version.terms() != proposal.terms) {
         proposal.check(charter)?;
-        guard_quorums(&client, charter, &proposal.terms, force).await?;
+        guard_quorums(&client, charter, &proposal.terms, force).await.map_err(|error| {
+            let detail = format!("it was not sent, though an earlier attempt may count: {error}");
+            Failure::new(Exit::Unknown, detail)
+        })?;
     }
     let attempt = async || amend(&client, proposal, member.timeout).await;
     let chain = match patiently(member.timeout, attempt).await {

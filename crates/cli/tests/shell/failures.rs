@@ -120,6 +120,25 @@ fn a_change_is_not_denied_as_too_late_while_an_earlier_attempt_may_yet_commit() 
     assert!(!is_saved || matches!(in_doubt.status.code(), Some(0 | 7)), "{in_doubt:?}");
 }
 
+#[test]
+fn nor_does_a_seats_change_that_is_held_back_for_its_quorum_pass_for_one_that_failed() {
+    let desk = Desk::new(&Plan::new(2, 8));
+    let charter = desk.cluster.charter().clone();
+    let mut author = Direct::connect(&desk.cluster, 0);
+    let mut terms = charter.successor(charter.epoch_of(now()) + charter.notice_epochs() + 2);
+    terms.shards[1].replicas[5].address = "127.0.0.1:9".into();
+    let mut proposal = Proposal::new(terms);
+    (0..charter.terms().threshold)
+        .for_each(|it| proposal.sign(desk.cluster.member_key(MemberId(it))));
+    author.prepare(&proposal.submission(MemberId(0), now()), &Vec::from_iter(charter.shards()));
+    (0..3).for_each(|seat| desk.cluster.pause(replica(1, seat)).unwrap());
+    desk.write("proposal", proposal.to_toml());
+    desk.write("charter", charter.to_toml());
+    let output = desk.run("charter submit proposal --charter charter --key cluster/keys/m0.key");
+    (0..3).for_each(|seat| desk.cluster.resume(replica(1, seat)).unwrap());
+    assert_eq!(output.status.code(), Some(7), "{output:?}");
+}
+
 /// With short epochs, the lead of its timestamp alone can make it too late.
 #[test]
 fn that_denial_waits_however_short_the_epochs_and_not_past_the_timeout() {
