@@ -55,6 +55,8 @@ pub struct Process {
     /// The time that the replica was last told, which must not go back.
     pub told: Timestamp,
     inbox: Vec<(Address, Message)>,
+    /// Whose replicas its transport lets in. As in the server, that changes only between ticks.
+    pub seats: Arc<Charter>,
     /// The tick that is waiting for its log to be synced.
     syncing: Option<Effects>,
     idle_ticks: u32,
@@ -134,7 +136,8 @@ impl Node {
         let told = self.clock.read(now);
         let (paused, inbox, syncing, idle_ticks) = Default::default();
         let replica = recovery.start(told);
-        self.process = Some(Process { replica, paused, told, inbox, syncing, idle_ticks });
+        let seats = replica.seats().clone();
+        self.process = Some(Process { replica, seats, paused, told, inbox, syncing, idle_ticks });
         self.wake = now;
     }
 
@@ -223,8 +226,9 @@ impl Node {
 
     /// The second half of a tick. Returns what it signed, and what had to wait for the sync.
     pub fn finish_step(&mut self) -> Outgoing {
-        let effects = self.process.as_mut().and_then(|process| process.syncing.take());
-        let durable = effects.expect("a tick has begun").persist(&mut self.log);
+        let process = self.process.as_mut().expect("only a running node wakes");
+        let durable = process.syncing.take().expect("a tick has begun").persist(&mut self.log);
+        process.seats = process.replica.seats().clone();
         durable.expect("the power is on").sign(&self.signer)
     }
 

@@ -40,6 +40,8 @@ pub struct Effects {
     clear_log: bool,
     records: Vec<(Epoch, WalRecord)>,
     prune_through: Option<Epoch>,
+    /// Even if no message waits for it.
+    must_sync: bool,
     after_sync: Durable,
     /// Unsigned messages that bind us, as most statements do.
     after_witnesses: Messages,
@@ -73,10 +75,10 @@ impl Effects {
 
     /// Whether [`persist`](Self::persist) will wait for the disk.
     pub fn will_sync(&self) -> bool {
-        !self.records.is_empty() && !self.after_sync.is_empty()
+        self.must_sync || (!self.records.is_empty() && !self.after_sync.is_empty())
     }
 
-    /// Appends the tick's records, and syncs them if any message depends on the log.
+    /// Appends the tick's records, and syncs them if anything depends on the log.
     pub fn persist(self, log: &mut impl Log) -> io::Result<Durable> {
         let mut durable = self.after_sync;
         if self.clear_log {
@@ -88,7 +90,7 @@ impl Effects {
             record.serialize(&mut encoded)?;
             log.append(epoch, &encoded)?;
         }
-        if !durable.is_empty() {
+        if self.must_sync || !durable.is_empty() {
             log.sync()?;
             if let Some(epoch) = self.prune_through {
                 log.prune(epoch)?;
@@ -110,6 +112,10 @@ impl Effects {
 
     pub(crate) fn log(&mut self, needed_through: Epoch, record: WalRecord) {
         self.records.push((needed_through, record));
+    }
+
+    pub(crate) fn sync_log(&mut self) {
+        self.must_sync = true;
     }
 
     pub(crate) fn clear_log(&mut self) {

@@ -77,6 +77,7 @@ impl<S: Store> Replica<S> {
 
     /// Does all that is due. After an error the replica must not be used again.
     pub fn step(&mut self, now: Timestamp) -> Result<Effects, StoreError> {
+        let seats = self.seats().version();
         self.cx.begin_tick(now);
         let (messages, position) = (self.inbox.len(), self.cx.gate.hard_state().position);
         self.messages.make_up_for((self.cx.stopwatch)().saturating_sub(self.last_tick_ended));
@@ -103,6 +104,10 @@ impl<S: Store> Replica<S> {
         }
         self.reads.answer_released(&mut self.cx, &mut self.txns);
         self.guard_statements(position);
+        // An old key leaves for good once it is turned away, so the seal of its time must outlast a power cut.
+        if self.seats().version() != seats {
+            self.cx.effects.sync_log();
+        }
         self.last_tick_ended = (self.cx.stopwatch)();
         self.end_tick()
     }
@@ -252,7 +257,8 @@ impl<S: Store> Replica<S> {
     }
 
     /// The version of the charter whose replicas we are to be connected with. It goes for other
-    /// shards' seats too, since we need their old keys only for what we have yet to seal.
+    /// shards' seats too, since we need their old keys only for what we have yet to seal. The driver
+    /// must follow a change only once it has persisted the effects of the step that made it.
     pub fn seats(&self) -> &Arc<Charter> {
         self.lifecycle.seats(&self.cx)
     }

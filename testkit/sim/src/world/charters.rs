@@ -90,7 +90,7 @@ impl World {
     }
 
     fn seats_at(&self, replica: ReplicaId) -> Option<&Arc<Charter>> {
-        self.node(replica).process.as_ref().map(|process| process.replica.seats())
+        self.node(replica).process.as_ref().map(|process| &process.seats)
     }
 
     /// Whether `judge`'s transport would have a connection with the key that runs as `other`. One

@@ -338,6 +338,19 @@ fn also_if_the_last_epoch_of_the_old_key_is_sealed_before_the_one_before_it() {
     assert!(world.run_within(ms(60_000), all_serve), "bug 134: the shard has stopped for good");
 }
 
+/// No one lies. The power fails just as the old key has gone, and two disks with it.
+#[test]
+fn an_old_key_is_let_go_only_on_a_seal_that_outlasts_a_power_cut() {
+    let (mut world, [one, other, rotated, ..], begins) = rotating();
+    run_to(&mut world, begins);
+    world.run_until(|world| world.is_seated(rotated));
+    cast().into_iter().for_each(|replica| world.crash(replica));
+    [one, other].into_iter().for_each(|replica| world.wipe(replica));
+    cast().into_iter().for_each(|replica| world.start(replica));
+    assert!(world.run_within(ms(60_000), all_serve), "bug 140: the shard has stopped for good");
+    world.settle();
+}
+
 fn drop_reports_on(world: &mut World, epoch: Epoch) -> Rule {
     world.drop_if(
         move |it| matches!(it.statement(), Some(Statement::Report(it)) if it.epoch == epoch),
