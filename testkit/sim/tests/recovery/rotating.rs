@@ -423,6 +423,54 @@ fn replicas_that_lack_the_link_leave_no_gap_in_the_old_keys_time_either() {
     assert_survives_two_lost_disks(world, &[reports]);
 }
 
+/// Only the old key has prepared a transaction that the other shard logs. It is slow to finish it, and
+/// meanwhile that shard seals the old time, and turns it away.
+fn strand_an_old_key(lost: &[ReplicaId], silent: &[ReplicaId]) {
+    let (mut world, rotated) = (World::new(Setup { shards: 2, ..Setup::default() }), cast()[2]);
+    let mut terms = world.next_terms(world.now() + ms(500));
+    World::replace_in(&mut terms, rotated);
+    let begins = terms.begins();
+    let change = world.propose(terms).submission(AUTHOR, world.now() + ms(2));
+    world.commit(&change);
+    run_to(&mut world, begins - ms(50));
+    let finisher = world.drop_if(move |it| it.is_from(rotated) && it.request().is_some());
+    let build = |number: u32| {
+        let writes = [0, 1].map(|it| (format!("rec/r{it}/g/{number}").into(), Write::Delete));
+        world.build(OTHER, &Draft { writes: writes.into(), ..Draft::default() })
+    };
+    let stranded = (0..100).map(build).find(|it| it.header.log_shard() != SHARD).unwrap();
+    world.prepare(&stranded, [rotated]);
+    for liar in silent {
+        world.corrupt(*liar);
+        world.take_over(*liar);
+    }
+    for replica in lost {
+        world.wipe(*replica);
+        world.start(*replica);
+    }
+    world.run_for(ms(5_000));
+    world.lift(finisher);
+    let is_back = world.run_within(ms(60_000), |world| world.is_seated(rotated));
+    assert!(is_back, "bug 139: the old key's time is never sealed");
+}
+
+#[test]
+fn an_old_key_that_another_shard_has_turned_away_is_not_needed_beside_one_lost_disk() {
+    strand_an_old_key(&cast()[..1], &[]);
+}
+
+#[test]
+#[should_panic(expected = "bug 139:")]
+fn a_shard_survives_two_lost_disks_although_another_has_turned_its_old_key_away() {
+    strand_an_old_key(&cast()[..2], &[]);
+}
+
+#[test]
+#[should_panic(expected = "bug 139:")]
+fn and_also_one_lost_disk_beside_a_silent_liar() {
+    strand_an_old_key(&cast()[..1], &cast()[1..2]);
+}
+
 /// One replica is down, one report is lost, and the liar withholds its own on that epoch alone.
 #[test]
 fn a_liar_cannot_have_an_old_key_let_go_by_signing_only_the_end_of_a_run() {
