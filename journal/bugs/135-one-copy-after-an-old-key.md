@@ -23,6 +23,8 @@ It found two faults in how long a lone source is waited for, and both are fixed:
   Test: `a_lone_liar_wastes_no_time_once_there_are_others_to_ask`.
 - An honest peer whose pages took 8 s was never waited for long enough, since that took two late answers. Test: `a_lone_source_is_waited_for_however_narrow_its_link`.
 
+A second check, by reading, found that a liar which withdraws its claim in time can still have one later request wait for about a minute, if no two honest peers can answer it.
+
 **Still open.** The shard still stops for good if two disks are lost after the old key has gone and before its successor has the data, and besides that:
 
 | who is behind | why it cannot copy | the test that is expected to fail |

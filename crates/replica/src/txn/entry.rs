@@ -60,7 +60,7 @@ pub(super) struct Pending {
     pub justification: Option<Box<Justification>>,
     /// If that is a narrow abort: until when we put off our ack, and look for commit votes.
     pub looks_until: Option<Timestamp>,
-    /// Whether a replica has paid for us to finish it meanwhile, although we do not hold it.
+    /// Whether a replica has paid for us to finish it, although we do not hold it.
     pub is_looked_into: bool,
     pub tab: Tab,
     /// Kept, since a part that has to wait is judged again and again.

@@ -16,7 +16,7 @@ use super::entry::Pending;
 use super::{Transaction, Transactions};
 use crate::context::Context;
 use crate::io::{Event, Timer};
-use crate::policy::{Ending, FINISHERS};
+use crate::policy::{Ending, FINISHERS, Work};
 use crate::safety::finality::Decided;
 use crate::safety::vote_rules::Lock;
 
@@ -186,6 +186,24 @@ impl Transactions {
             _ => Need::Idle(epoch),
         };
         self.finishers.line.insert((need, cx.turn(stamp), stamp));
+    }
+
+    /// Takes up what an old key has asked about, if that key pays. It may be alone in holding it, and other
+    /// shards turn it away once they have sealed its time, although ours may still need its report.
+    pub(super) fn finish_for_old_key(&mut self, cx: &mut Context, asker: Address, header: &Header) {
+        let Address::Replica(peer) = asker else { return };
+        let key_at = |time| cx.charter.at(time).replica(peer).key;
+        if peer.shard == cx.me.shard
+            && header.shards().any(|shard| shard != peer.shard)
+            && key_at(header.ts()) != key_at(cx.now.max(header.ts()))
+            && let Some(known) = self.table.get_mut(&header.stamp())
+            && known.state.outcome().is_none()
+            && !is_ours_to_finish(&known)
+            && cx.policy.spend_one(asker.party(), Work::Hearsay, cx.now)
+        {
+            known.pending.is_looked_into = true;
+            self.line_up(cx, header.stamp());
+        }
     }
 
     /// Lets go of all who are waiting for a transaction that cannot be finished for now.

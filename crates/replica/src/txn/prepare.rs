@@ -193,6 +193,7 @@ impl Transactions {
         self.answer_with_vote(cx, from, header);
         cx.send_statement(from, header, confirmation);
         self.revive_agreement(cx, from, header);
+        self.finish_for_old_key(cx, from, header);
         Ok(())
     }
 

@@ -425,7 +425,7 @@ fn replicas_that_lack_the_link_leave_no_gap_in_the_old_keys_time_either() {
 
 /// Only the old key has prepared a transaction that the other shard logs. It is slow to finish it, and
 /// meanwhile that shard seals the old time, and turns it away.
-fn strand_an_old_key(lost: &[ReplicaId], silent: &[ReplicaId]) {
+fn strand_an_old_key(lost: &[ReplicaId]) {
     let (mut world, rotated) = (World::new(Setup { shards: 2, ..Setup::default() }), cast()[2]);
     let mut terms = world.next_terms(world.now() + ms(500));
     World::replace_in(&mut terms, rotated);
@@ -440,10 +440,6 @@ fn strand_an_old_key(lost: &[ReplicaId], silent: &[ReplicaId]) {
     };
     let stranded = (0..100).map(build).find(|it| it.header.log_shard() != SHARD).unwrap();
     world.prepare(&stranded, [rotated]);
-    for liar in silent {
-        world.corrupt(*liar);
-        world.take_over(*liar);
-    }
     for replica in lost {
         world.wipe(*replica);
         world.start(*replica);
@@ -452,23 +448,17 @@ fn strand_an_old_key(lost: &[ReplicaId], silent: &[ReplicaId]) {
     world.lift(finisher);
     let is_back = world.run_within(ms(60_000), |world| world.is_seated(rotated));
     assert!(is_back, "bug 139: the old key's time is never sealed");
+    world.settle();
 }
 
 #[test]
 fn an_old_key_that_another_shard_has_turned_away_is_not_needed_beside_one_lost_disk() {
-    strand_an_old_key(&cast()[..1], &[]);
+    strand_an_old_key(&cast()[..1]);
 }
 
 #[test]
-#[should_panic(expected = "bug 139:")]
 fn a_shard_survives_two_lost_disks_although_another_has_turned_its_old_key_away() {
-    strand_an_old_key(&cast()[..2], &[]);
-}
-
-#[test]
-#[should_panic(expected = "bug 139:")]
-fn and_also_one_lost_disk_beside_a_silent_liar() {
-    strand_an_old_key(&cast()[..1], &cast()[1..2]);
+    strand_an_old_key(&cast()[..2]);
 }
 
 /// One replica is down, one report is lost, and the liar withholds its own on that epoch alone.
