@@ -23,6 +23,7 @@ mod quorums;
 mod rejoining;
 mod relaying;
 mod rotating;
+mod rotating_under_load;
 mod script;
 mod sealing;
 mod short_chains;

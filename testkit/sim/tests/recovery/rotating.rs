@@ -351,6 +351,30 @@ fn an_old_key_is_let_go_only_on_a_seal_that_outlasts_a_power_cut() {
     world.settle();
 }
 
+/// No one lies. Only one replica has the last seal. It shows that to two that are starting, and the three turn the old key away.
+#[test]
+#[should_panic(expected = "bug 140:")]
+fn an_old_key_is_not_let_go_on_a_seal_that_was_only_shown() {
+    let (mut world, [one, other, rotated, a, b, _], begins) = rotating();
+    let last = world.charter().epoch_of(begins) - 1;
+    let unsealed = world.drop_if(move |it| {
+        let is_late = matches!(it.statement(), Some(Statement::Report(it)) if it.epoch >= last);
+        !it.is_to(one) && (is_late || matches!(it.peer(), Some(Peer::Seal(_))))
+    });
+    let unwelcome =
+        world.drop_if(move |it| !it.is_from(one) && matches!(it.peer(), Some(Peer::Welcome(_))));
+    world.run_until(|world| world.health(one).applied >= last);
+    assert!(!world.is_seated(rotated));
+    [a, b].into_iter().for_each(|replica| world.restart(replica));
+    world.run_within(ms(3_000), |world| world.is_seated(rotated));
+    cast().into_iter().for_each(|replica| world.crash(replica));
+    [one, other].into_iter().for_each(|replica| world.wipe(replica));
+    [unsealed, unwelcome].into_iter().for_each(|rule| world.lift(rule));
+    cast().into_iter().for_each(|replica| world.start(replica));
+    assert!(world.run_within(ms(60_000), all_serve), "bug 140: the shard has stopped for good");
+    world.settle();
+}
+
 fn drop_reports_on(world: &mut World, epoch: Epoch) -> Rule {
     world.drop_if(
         move |it| matches!(it.statement(), Some(Statement::Report(it)) if it.epoch == epoch),
