@@ -34,3 +34,27 @@ The same runs, on another day.
 
 So 5,000 a second no longer held. But 213b7f9's median was also about 15% longer than on the first day, so these runs do not tell how much of that the later fixes cost.
 In the run that saved 77%, 2 outcomes were unknown. Its cores waited for their host about three times as long as in any other run of c7f5eee.
+
+Four alternating runs of b432ee3 and 0299517, which ships the same code as c7f5eee, showed that it was the machine. Both were slower still, and alike.
+
+| version | p99 ms at 5,000 | saved of 10,000 | unknown there, in each run |
+|---|---|---|---|
+| b432ee3 | 325 to 395 | 66 to 77% | 1, 2, 0, 0 |
+| 0299517 | 327 to 423 | 69 to 74% | 0, 3, 0, 2 |
+
+Those unknown outcomes are [bug 137](137-unknown-in-an-overload.md).
+
+## With every fix
+
+The same three alternating runs as at first. 155bf08 is the last change to shipped code.
+
+| rate | version | saved | p50 ms | p99 ms | within 250 ms |
+|---|---|---|---|---|---|
+| 2,500 | 213b7f9 | 100% | 12 to 16 | 30 to 106 | 3 of 3 |
+| | 155bf08 | over 99.99% | 78 to 84 | 162 to 203 | 3 of 3 |
+| 5,000 | 213b7f9 | 100% | 20 to 24 | 44 to 54 | 3 of 3 |
+| | 155bf08 | over 99.98% | 139 to 201 | 236, 239 and 627 | **2 of 3** |
+| 10,000 | 213b7f9 | over 99.99% | 47 to 53 | 94 to 121 | 3 of 3 |
+| | 155bf08 | 88 to 92% | 340 to 436 | over 1% were not saved | **0 of 3** |
+
+No outcome was unknown, but the machine was as quick as on the first day, when none was either. In the run that missed at 5,000, its cores waited for their host over ten times as long as in the other two.
