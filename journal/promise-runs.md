@@ -1,6 +1,6 @@
 # Earlier runs of the check from outside
 
-[The check](../docs/promises.md) grew from 15 promises to 43. These are its runs before `c7f5eee`, oldest first. Most were of a version that
+[The check](../docs/promises.md) grew from 15 promises to 43. These are its runs before `6afe86e`, oldest first. Most were of a version that
 committed on five votes.
 
 ## What it had found
@@ -126,3 +126,25 @@ These were made once each, with `--restart-in-rotation`. The third had 10 cores,
 | `bbc9378` | `--liar mixed --seed 734202` | 6,529 of 7,033 | 2.7 s | 4.8 s | all 39 |
 
 With bugs 5, 7 and 8 put back, it broke the promises on batches, reused keys and feeds.
+
+**On `c7f5eee`,** an independent check recorded 459,083 calls in 17 runs, with this harness and with one that was written without reading the code. It had
+kills, pauses, power cuts, bad links and clocks, lost, old, damaged and full disks, rotations, liars and deserters. Nothing was lost, wrong or forbidden.
+With eight clusters on 32 cores, four runs had 26 calls on keys of their own fail beside a quorum, which is among [the known issues](../README.md#known-issues).
+With 8 cores each, the same seeds had none. At 3,200 calls a second beside a silent liar, crashes and lost disks left no outcome unknown, and no seal over 4.8 s old.
+
+**On `0299517`,** another recorded 275,049 calls in 11 such runs, with new seeds and 8 cores each. Nothing was lost, wrong or forbidden. One call on keys of its own was
+refused beside four working replicas: [bug 133](bugs/133-own-keys-on-four.md). At 8,000 calls a second on one shard beside a liar, damaged disks left no
+outcome unknown, and no seal over 4.0 s old; 86% were saved, and 87% without the damage.
+
+## The matrix at `0299517`
+
+It passed 17 of its 22 rows. In one run, on an Intel Xeon, 1,600,467 transactions met 40 faults. Every audit was clean, and no outcome was unknown beside five working replicas.
+
+| row | what it missed | why |
+|---|---|---|
+| `kill-each` | One second had a p99 of 1,194 ms | No processor to spare. At 2,500 a second the worst had 378 ms |
+| `restart-all`, `everything` | A call took 5,169 ms to end, and one 5,191 | Starved clients: 1% of calls began over 450 ms late, and a call keeps 500 ms in hand. At 2,500 a second, the longest of `restart-all` took 4,713 ms |
+| `liar+rolling` | 2 of 199,514 were refused, with four replicas working | Probably [bug 133](bugs/133-own-keys-on-four.md). The benchmark does not record the reason |
+| `quorum-loss` | Another shard did not go on | The benchmark was wrong: it also asked a shard that an earlier fault still had down. It no longer holds that against the row |
+
+`restart-all` kills every replica four times in 13 s, and saved 60%, or 85% at 2,500 a second. With five votes it saved 99.98%.

@@ -32,3 +32,6 @@ These are nine alternating runs of `--shards 4 --members 85 --rate 2400 --second
 
 **That is no measure of the fix.** The other work varied, so that a run saved from 12,000 calls to 37,000, and 388 of the 405 came in two runs in which it starved the replicas. The four that were left had been sent with 1.8 to 3 s, and were waiting for
 their second round. The runs on an idle machine have not been repeated, so we do not know which cause they met.
+
+An independent check ran `bench --shards 1 --rate 8000 --seconds 30 --liars mixed --faults corrupt` once at 6afe86e, with the fix, on 30 nearly idle cores. Of 239,823 calls, 21,571 ended as unavailable and 1 as unknown.
+Without the damage all were saved. We take that for this bug, but have not traced it.

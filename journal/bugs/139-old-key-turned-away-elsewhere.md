@@ -3,6 +3,7 @@
 Nothing was lost or wrong, but the shard did not serve again. That broke D28.
 
 **How it showed.** An independent check rotated a key on real processes, under load, and had two other replicas of that shard lose their disks around the change.
+That was once, at 0299517, amid lossy links and a power cut. The logs show the other shard turning the old key away, but no transaction, so the cause is the simulator's.
 
 **Cause.** A replica goes by its own shard's seals for the keys of every shard. So another shard turned the old key away once *it* had sealed the old time. If only the old key
 held a transaction that the other shard logs, it could never decide it, and so never reported that epoch. Beside two lost disks it is the fourth that the seal needs.
