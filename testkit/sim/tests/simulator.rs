@@ -35,6 +35,17 @@ fn a_slice_of_seeds_that_trade_passes() {
     }
 }
 
+/// One of the four knows an outcome, and spills it before it has heard two peers move to the next view.
+#[test]
+#[should_panic(expected = "bug 141:")]
+fn four_decide_although_the_one_that_knows_the_outcome_spills_it() {
+    let seed = 1_000_007_007_989;
+    if let Some(failure) = random::sweep(seed..seed + 1, 1, 1, |_| {}).failures.first() {
+        assert!(!failure.violation.starts_with("four make no progress"), "bug 141: {failure}");
+        panic!("{failure}");
+    }
+}
+
 /// A long sweep fails unless these are reached, and only one seed in a thousand tries.
 #[test]
 fn a_seed_that_crowds_the_locks_reaches_their_limits() {
