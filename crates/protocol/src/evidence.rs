@@ -12,17 +12,17 @@ use crate::{
 
 /// Signatures on one statement by distinct replicas of one shard, in the order of their seats.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Certificate(#[borsh(deserialize_with = "at_most::<REPLICAS, _>")] pub Vec<Signature>);
+pub struct Signatures(#[borsh(deserialize_with = "at_most::<REPLICAS, _>")] pub Vec<Signature>);
 
-impl FromIterator<Signature> for Certificate {
+impl FromIterator<Signature> for Signatures {
     fn from_iter<I: IntoIterator<Item = Signature>>(signatures: I) -> Self {
         let mut signatures = Vec::from_iter(signatures);
         signatures.sort_by_key(|signature| signature.seat);
-        Certificate(signatures)
+        Signatures(signatures)
     }
 }
 
-impl Certificate {
+impl Signatures {
     /// Checks that there are `at_least` so many signatures, and that every one is good.
     pub fn verify(
         &self,
@@ -54,19 +54,19 @@ impl Certificate {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Votes {
     /// Fast votes if the decision is commit, and otherwise abort votes.
-    pub first: Certificate,
+    pub first: Signatures,
     /// Late votes, which count only for a commit.
-    pub slow: Certificate,
+    pub slow: Signatures,
 }
 
-impl From<Certificate> for Votes {
-    fn from(first: Certificate) -> Votes {
-        Votes { first, slow: Certificate::default() }
+impl From<Signatures> for Votes {
+    fn from(first: Signatures) -> Votes {
+        Votes { first, slow: Signatures::default() }
     }
 }
 
 impl Votes {
-    pub fn certificates(&self) -> [&Certificate; 2] {
+    pub fn certificates(&self) -> [&Signatures; 2] {
         [&self.first, &self.slow]
     }
 
@@ -111,7 +111,7 @@ impl Votes {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Appeal {
     pub commits: Votes,
-    pub aborts: Certificate,
+    pub aborts: Signatures,
 }
 
 impl Appeal {
@@ -214,7 +214,7 @@ impl Justification {
     }
 
     /// Each certificate, with the shard that it claims to be from.
-    pub fn certificates(&self, header: &Header) -> Vec<(ShardId, &Certificate)> {
+    pub fn certificates(&self, header: &Header) -> Vec<(ShardId, &Signatures)> {
         let votes = self.votes(header).into_iter();
         votes.flat_map(|(shard, votes)| votes.certificates().map(|it| (shard, it))).collect()
     }
@@ -246,10 +246,10 @@ pub enum Evidence {
     /// So many votes that the opposite decision can never be justified.
     Fast(Justification),
     /// Matching confirmations of one view from the log shard.
-    Slow { view: View, decision: Decision, confirmations: Certificate },
+    Slow { view: View, decision: Decision, confirmations: Signatures },
     /// The word of replicas of one touched shard, enough to include an honest one, that they have
     /// seen evidence. It is why no replica has to store any.
-    Vouched { shard: ShardId, decision: Decision, outcomes: Certificate },
+    Vouched { shard: ShardId, decision: Decision, outcomes: Signatures },
     /// A touched shard's seal.
     Sealed(Box<Receipt>),
 }
@@ -287,7 +287,7 @@ impl Evidence {
     }
 
     /// Each certificate, with the shard that it claims to be from. The header may be unchecked.
-    pub fn certificates(&self, header: &Header) -> Vec<(ShardId, &Certificate)> {
+    pub fn certificates(&self, header: &Header) -> Vec<(ShardId, &Signatures)> {
         match self {
             Evidence::Fast(votes) => votes.certificates(header),
             Evidence::Slow { .. } if header.shards().len() == 0 => Vec::new(),

@@ -53,7 +53,7 @@ pub use draft::{Draft, Submission};
 pub use ed25519::Ed25519;
 pub use encoding::{DecodeError, WIRE_VERSION, decode, decode_counting, decode_stored, encode};
 pub use evidence::{
-    Appeal, Appealed, Certificate, Evidence, Final, Justification, Justified, Votes,
+    Appeal, Appealed, Evidence, Final, Justification, Justified, Signatures, Votes,
 };
 pub use feed::{Change, FeedPage, FeedQuery, Place, Scope};
 pub use folder_mark::FolderMark;

@@ -6,7 +6,7 @@ use crate::encoding::at_most;
 use crate::limits::SHARDS;
 use crate::quorum::OVERLAP;
 use crate::{
-    Certificate, Decision, Evidence, Header, Invalid, Receipt, ShardId, Statement, Strength, Tally,
+    Decision, Evidence, Header, Invalid, Receipt, ShardId, Signatures, Statement, Strength, Tally,
     Verified, Verifier, Votes,
 };
 
@@ -29,7 +29,7 @@ pub enum ShardProof {
     /// For the log shard, where the finality is its confirmations: they are a quorum's already.
     Confirmed,
     /// For a shard whose fourth commit vote was a liar's, and was not signed for the author.
-    Outcomes(Certificate),
+    Outcomes(Signatures),
 }
 
 impl Proof {
@@ -77,7 +77,7 @@ impl Proof {
 
 impl Verified<Proof> {
     /// Each touched shard, with its share of the proof and the quorum that signed that.
-    pub fn quorums(&self) -> impl Iterator<Item = (ShardId, &ShardProof, Certificate)> {
+    pub fn quorums(&self) -> impl Iterator<Item = (ShardId, &ShardProof, Signatures)> {
         self.header.shards().zip(&self.shards).map(|(shard, proof)| {
             let signatures = match (proof, &self.finality) {
                 (ShardProof::Votes(votes), _) => {

@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::merkle::{Path, Tree};
 use crate::quorum::OVERLAP;
 use crate::{
-    Certificate, Decision, Digest, Epoch, Final, Hasher, Header, Invalid, ShardId, Statement,
+    Decision, Digest, Epoch, Final, Hasher, Header, Invalid, ShardId, Signatures, Statement,
     TransactionId, Verified, Verifier,
 };
 
@@ -35,7 +35,7 @@ impl Report {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Seal {
     pub report: Report,
-    pub signatures: Certificate,
+    pub signatures: Signatures,
 }
 
 impl Seal {

@@ -2,9 +2,9 @@
 
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Certificate, Contradiction, Decision, Digest, Evidence, Hasher, Header, Justification,
-    Position, Proof, Reason, Receipt, Relayed, ReplicaId, Reply, Seal, SealedIds, ShardId,
-    ShardProof, Signed, Statement, TransactionId, View, Votes,
+    Contradiction, Decision, Digest, Evidence, Hasher, Header, Justification, Position, Proof,
+    Reason, Receipt, Relayed, ReplicaId, Reply, Seal, SealedIds, ShardId, ShardProof, Signatures,
+    Signed, Statement, TransactionId, View, Votes,
 };
 
 use crate::{TS, charter, mac_keys, payment, replica, signer};
@@ -42,7 +42,7 @@ pub fn relayed(
 }
 
 /// The signatures of the shard's first `signers` seats.
-pub fn certificate(shard: ShardId, statement: Statement, signers: usize) -> Certificate {
+pub fn certificate(shard: ShardId, statement: Statement, signers: usize) -> Signatures {
     shard.replicas().take(signers).map(|replica| signed(replica, statement).signature).collect()
 }
 
@@ -60,7 +60,7 @@ pub fn mixed_votes(
 ) -> Votes {
     let slow_vote = Statement::SlowVote { stamp: header.stamp() };
     let slow = certificate(shard, slow_vote, first + slow).0.split_off(first);
-    Votes { slow: Certificate(slow), ..votes(header, shard, decision, first) }
+    Votes { slow: Signatures(slow), ..votes(header, shard, decision, first) }
 }
 
 pub fn confirmations(header: &Header, view: View, decision: Decision, signers: usize) -> Evidence {

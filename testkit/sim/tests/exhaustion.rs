@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Appeal, Certificate, Check, Contents, Contradiction, Decision, Draft, Epoch, Evidence, Header,
-    Item, Justification, Key, KeyRange, MemberId, Part, Peer, Position, Query, Reason, Refusal,
-    ReplicaId, Reply, Request, Scan, SealedIds, ShardId, Signed, Statement, Submission, Target,
-    Timestamp, Value, Version, Write, limits, scan_version,
+    Appeal, Check, Contents, Contradiction, Decision, Draft, Epoch, Evidence, Header, Item,
+    Justification, Key, KeyRange, MemberId, Part, Peer, Position, Query, Reason, Refusal,
+    ReplicaId, Reply, Request, Scan, SealedIds, ShardId, Signatures, Signed, Statement, Submission,
+    Target, Timestamp, Value, Version, Write, limits, scan_version,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, World, client, ms, raw, replica};
@@ -356,7 +356,7 @@ fn aborted_elsewhere(world: &mut World, count: usize) -> Vec<(Header, Justificat
         }
     }
     let justify = |header: Header| {
-        let votes = Certificate::from_iter(votes[&header.stamp()].iter().cloned());
+        let votes = Signatures::from_iter(votes[&header.stamp()].iter().cloned());
         (header, Justification::Abort { shard: ShardId(1), votes: votes.into() })
     };
     headers.into_iter().map(justify).collect()
@@ -396,7 +396,7 @@ fn good_signatures_in_requests_that_are_refused_buy_only_so_many_verifications()
         world.sign(liar, Statement::Position(Position { sequence, ..Position::default() }))
     };
     let signatures: Vec<_> = (0..6_000).map(|sequence| sign(sequence).signature).collect();
-    for votes in signatures.chunks(6).map(|six| Certificate(six.to_vec())) {
+    for votes in signatures.chunks(6).map(|six| Signatures(six.to_vec())) {
         let justification = Justification::Abort { shard: ShardId(0), votes: votes.into() };
         world.send(raw(HOSTILE), victim, Request::Log { header: header.clone(), justification });
     }
@@ -480,8 +480,8 @@ fn forged_evidence_buys_only_so_many_verifications() {
         signed.signature.seat = replica(0, seat).seat;
         signed
     };
-    let votes: Certificate = (1..6).map(|seat| forge(Decision::Abort, seat).signature).collect();
-    let commits: Certificate = (2..5).map(|seat| forge(Decision::Commit, seat).signature).collect();
+    let votes: Signatures = (1..6).map(|seat| forge(Decision::Abort, seat).signature).collect();
+    let commits: Signatures = (2..5).map(|seat| forge(Decision::Commit, seat).signature).collect();
     let appeal = Appeal { commits: commits.into(), aborts: votes.clone() };
     let justification = Justification::Abort { shard: ShardId(0), votes: votes.into() };
     let (first, second) = (forge(Decision::Commit, 2), forge(Decision::Abort, 2));

@@ -3,7 +3,7 @@
 use ledgerline_client::ProofKind;
 use ledgerline_gateway::json::date;
 use ledgerline_protocol::{
-    Certificate, Charter, Contradiction, Evidence, Item, Proof, ShardId, ShardProof, Submission,
+    Charter, Contradiction, Evidence, Item, Proof, ShardId, ShardProof, Signatures, Submission,
     Value, Verified, Version, Write,
 };
 
@@ -131,7 +131,7 @@ fn shard(charter: &Charter, id: ShardId) -> String {
     format!("shard {} (region {})", id.0, charter.shard(id).region)
 }
 
-fn signers(charter: &Charter, shard: ShardId, certificate: &Certificate) -> String {
+fn signers(charter: &Charter, shard: ShardId, certificate: &Signatures) -> String {
     let operators = certificate.operators(shard, charter);
     format!("the {} replicas run by {}", operators.len(), operators.join(", "))
 }

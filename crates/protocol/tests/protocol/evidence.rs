@@ -5,8 +5,8 @@ use std::sync::Arc;
 use ledgerline_protocol::Decision::{self, Abort, Commit};
 use ledgerline_protocol::Invalid::{self, Mismatch, NotFinal, Quorum, Signature};
 use ledgerline_protocol::{
-    Appeal, Certificate, Charter, ConsortiumId, Contradiction, Digest, Epoch, Evidence, Header,
-    Justification, LastViews, Past, Proof, ShardId, ShardProof, Statement, Submission, Verifier,
+    Appeal, Charter, ConsortiumId, Contradiction, Digest, Epoch, Evidence, Header, Justification,
+    LastViews, Past, Proof, ShardId, ShardProof, Signatures, Statement, Submission, Verifier,
     Votes, decode, encode,
 };
 use ledgerline_samples::{
@@ -56,7 +56,7 @@ fn check_votes(votes: impl Into<Votes>, expected: Invalid) {
 }
 
 /// Three good votes, and a fourth that is this replica's signature on this statement.
-fn three_and(shard: u16, seat: u64, statement: Statement) -> Certificate {
+fn three_and(shard: u16, seat: u64, statement: Statement) -> Signatures {
     let mut votes = votes(&header(), FIRST, Commit, 3).first;
     votes.0.push(signed(replica(shard, seat), statement).signature);
     votes

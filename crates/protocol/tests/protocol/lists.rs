@@ -9,9 +9,9 @@ use ledgerline_protocol::limits::{PART_KEYS, PART_SCANS, SHARDS};
 use ledgerline_protocol::lists::{ALL_REPLICAS, CHARTER_ENTRIES, EVENTS, PATH_SIBLINGS};
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    Certificate, Check, Contents, Digest, Evidence, Header, Health, Justification, Key, KeyRange,
-    Message, Part, Party, Peer, Reply, Request, Scan, ShardId, Shared, Stranded, Submission,
-    Version, Violation, Votes, decode, encode, limits,
+    Check, Contents, Digest, Evidence, Header, Health, Justification, Key, KeyRange, Message, Part,
+    Party, Peer, Reply, Request, Scan, ShardId, Shared, Signatures, Stranded, Submission, Version,
+    Violation, Votes, decode, encode, limits,
 };
 use ledgerline_samples::{INSURER, TS, charter, contradiction, messages, payment, replica};
 
@@ -97,7 +97,7 @@ fn every_list_in_every_message_is_refused_by_its_count() {
 
 #[test]
 fn the_walk_finds_a_list_that_has_no_limit_however_deep_it_lies() {
-    type Deep = (u32, String, Result<Option<(Certificate, Vec<u16>)>, u32>, Vec<u8>);
+    type Deep = (u32, String, Result<Option<(Signatures, Vec<u16>)>, u32>, Vec<u8>);
     assert_eq!(Walk::of::<Deep>().unlimited.len(), 1);
 }
 
@@ -117,7 +117,7 @@ fn the_largest_evidence_and_health_that_can_be_true_are_decoded() {
     for signed in [&mut lie.first, &mut lie.second] {
         signed.signature.path.siblings = vec![Digest::default(); PATH_SIBLINGS];
     }
-    let votes = Votes::from(Certificate(vec![lie.first.signature.clone(); REPLICAS]));
+    let votes = Votes::from(Signatures(vec![lie.first.signature.clone(); REPLICAS]));
     let evidence = Evidence::Fast(Justification::Commit(vec![votes; SHARDS]));
     assert!(decodes(Request::Decide { header: header.clone(), evidence }));
 

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 
 use ledgerline_protocol::quorum::OVERLAP;
 use ledgerline_protocol::{
-    Appeal, Certificate, Decision, Digest, Evidence, Header, Justification, Mac, Poll, Relayed,
-    ReplicaId, Request, Seat, ShardId, Signature, Signed, Statement, Strength, Submission,
+    Appeal, Decision, Digest, Evidence, Header, Justification, Mac, Poll, Relayed, ReplicaId,
+    Request, Seat, ShardId, Signature, Signatures, Signed, Statement, Strength, Submission,
     Timestamp, Timing, Verified, VoteKind, Votes,
 };
 
@@ -195,7 +195,7 @@ impl Script {
         self.said.get(&(shard, statement.digest()))
     }
 
-    fn certificate(&self, shard: ShardId, statement: Statement) -> Certificate {
+    fn certificate(&self, shard: ShardId, statement: Statement) -> Signatures {
         let signers = self.signers(shard, statement).into_iter().flat_map(Signers::values);
         signers.map(|(signature, _)| signature.clone()).collect()
     }

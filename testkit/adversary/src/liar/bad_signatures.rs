@@ -3,7 +3,7 @@
 //! Half of what it sends is good, so that others keep listening to it.
 
 use ledgerline_protocol::{
-    Address, Certificate, Evidence, Justification, Message, Peer, Reply, Request, Seat, Signature,
+    Address, Evidence, Justification, Message, Peer, Reply, Request, Seat, Signature, Signatures,
 };
 use rand::RngExt;
 
@@ -62,7 +62,7 @@ fn passed_on(message: &mut Message) -> Option<&mut Signature> {
     certificate.0.first_mut()
 }
 
-fn votes(justification: &mut Justification) -> Option<&mut Certificate> {
+fn votes(justification: &mut Justification) -> Option<&mut Signatures> {
     match justification {
         Justification::Commit(shards) => Some(&mut shards.first_mut()?.first),
         Justification::Abort { votes, .. } => Some(&mut votes.first),

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Answer, Certificate, Change, Contents, Entry, FeedPage, Header, Listed, MemberId, Part, Place,
-    Reason, Row, Seat, Signature, Stamp, Timestamp, TransactionId, Value, Violation, Write,
+    Answer, Change, Contents, Entry, FeedPage, Header, Listed, MemberId, Part, Place, Reason, Row,
+    Seat, Signature, Signatures, Stamp, Timestamp, TransactionId, Value, Violation, Write,
 };
 use rand::RngExt;
 
@@ -73,7 +73,7 @@ pub fn transaction(wire: &mut Wire, real: &(Header, Arc<Part>), ts: Timestamp) -
 }
 
 /// A whole shard's certificate from one signature: under every seat, or over and over.
-pub fn certificate(signature: &Signature, under_every_seat: bool) -> Certificate {
+pub fn certificate(signature: &Signature, under_every_seat: bool) -> Signatures {
     let seat = |seat| if under_every_seat { seat } else { signature.seat };
     Seat::all().map(|other| Signature { seat: seat(other), ..signature.clone() }).collect()
 }

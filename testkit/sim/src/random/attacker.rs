@@ -7,8 +7,8 @@ use std::cmp::Reverse;
 
 use ledgerline_protocol::quorum::OVERLAP;
 use ledgerline_protocol::{
-    Address, Certificate, Decision, Evidence, Header, LastViews, Mac, Message, Past, Peer, Relayed,
-    ReplicaId, Request, Seal, ShardId, Signed, Stamp, Statement, View,
+    Address, Decision, Evidence, Header, LastViews, Mac, Message, Past, Peer, Relayed, ReplicaId,
+    Request, Seal, ShardId, Signatures, Signed, Stamp, Statement, View,
 };
 
 use super::paths::Path;
@@ -166,7 +166,7 @@ impl Run {
         let view = self.dice.within(0..=self.highest_view(header).into()) as View;
         let mut outcomes = self.world.certificate(shard, Statement::Outcome { stamp, decision });
         if self.dice.chance(0.3) {
-            outcomes = Certificate([outcomes.0.clone(), outcomes.0].concat());
+            outcomes = Signatures([outcomes.0.clone(), outcomes.0].concat());
         }
         if self.dice.chance(0.5) {
             let said =

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Appeal, Certificate, Charter, Decision, Epoch, Evidence, Header, Health, Justification, Key,
-    MemberId, Phase, Relayed, ReplicaId, Report, Request, ShardId, Signed, Statement, Timestamp,
+    Appeal, Charter, Decision, Epoch, Evidence, Header, Health, Justification, Key, MemberId,
+    Phase, Relayed, ReplicaId, Report, Request, ShardId, Signatures, Signed, Statement, Timestamp,
     Verifier, View, VoteKind, Votes,
 };
 use ledgerline_replica::{Event, Replica, Store};
@@ -143,7 +143,7 @@ impl World {
 
     /// The most that an attacker could assemble: the signatures of all in `shard` who have signed
     /// `statement`, and of its faulty replica.
-    pub fn certificate(&self, shard: ShardId, statement: Statement) -> Certificate {
+    pub fn certificate(&self, shard: ShardId, statement: Statement) -> Signatures {
         let signed = shard.replicas().filter_map(|replica| {
             let said = self.statements(replica).iter().find(|said| said.statement == statement);
             said.cloned().or_else(|| self.is_faulty(replica).then(|| self.sign(replica, statement)))

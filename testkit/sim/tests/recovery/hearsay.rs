@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Certificate, Decision, Digest, Draft, Evidence, Hasher, Header, Justification, MemberId,
-    Message, Peer, Reply, Request, ShardId, Stamp, Statement, Submission, TransactionId, Version,
+    Decision, Digest, Draft, Evidence, Hasher, Header, Justification, MemberId, Message, Peer,
+    Reply, Request, ShardId, Signatures, Stamp, Statement, Submission, TransactionId, Version,
     Write,
 };
 use ledgerline_replica::Event;
@@ -30,7 +30,7 @@ fn aborted_elsewhere(world: &mut World, rounds: usize, at_once: usize) -> Vec<Re
         for header in headers {
             let abort = Statement::Vote { stamp: header.stamp(), decision: Decision::Abort };
             let replies = world.inbox(raw(OTHER))[seen..].iter().filter_map(|it| it.reply());
-            let votes = Certificate::from_iter(replies.filter_map(|reply| match reply {
+            let votes = Signatures::from_iter(replies.filter_map(|reply| match reply {
                 Reply::Signed { signed, .. } if signed.statement == abort => {
                     Some(signed.signature.clone())
                 }
