@@ -1,4 +1,4 @@
-# Every target builds the whole workspace with the release profile. Another profile, or another
+# Every target but `core` builds the whole workspace with the release profile. Another profile, or another
 # set of packages and so of features, would compile RocksDB again, which takes half a CPU-hour.
 CARGO_FLAGS := --release --workspace --locked
 
@@ -8,7 +8,7 @@ ifeq ($(MAKELEVEL),0)
 export PATH := $(PATH):$(HOME)/.cargo/bin
 endif
 
-.PHONY: slow-tests dist test-dist test-fresh-system install-python planted matrix promises fuzz build quick test test-python lint demo setup
+.PHONY: slow-tests dist test-dist test-fresh-system install-python planted matrix promises fuzz build core quick test test-python lint demo setup
 
 build: setup
 	cargo build $(CARGO_FLAGS)
@@ -31,6 +31,13 @@ quick: setup
 	scripts/cargo-tool.sh nextest run $(CARGO_FLAGS) --lib $(QUICK_TESTS:%=--test %) \
 		--filterset 'not test(a_slice_of_seeds_passes)' --status-level fail
 	target/release/ledgerline-sim --seeds 100
+
+# The tests of the crates that do not link RocksDB, in a target folder of their own. `make core TEST=NAME` runs only some.
+CORE_CRATES := protocol commit replica client sim adversary model
+core: export CARGO_TARGET_DIR := target/core
+core: export CARGO_INCREMENTAL := 1
+core:
+	cargo test --release --locked --no-fail-fast $(CORE_CRATES:%=--package ledgerline-%) -- $(TEST)
 
 test: lint build
 	scripts/test-tools.sh
