@@ -1,5 +1,5 @@
 //! The attacks that broke the drafts of deciding with four replicas.
-//! `planted/quorums.toml` puts each draft back.
+//! A row of `planted/` puts each draft back.
 
 use ledgerline_commit::{Done, Goal};
 use ledgerline_protocol::Decision::{Abort, Commit};

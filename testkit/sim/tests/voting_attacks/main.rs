@@ -1,5 +1,5 @@
 //! Attacks on reading and voting, numbered as in `docs/attacks.md`, each run against the state
-//! machines that ship. `planted/voting.toml` removes each defence, and names the test that notices.
+//! machines that ship. A row of `planted/` removes each defence, and names the test that notices.
 
 mod budgets;
 mod busy_counters;
