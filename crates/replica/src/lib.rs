@@ -50,4 +50,5 @@ pub use io::{
 pub use node::{Recovery, Replica};
 pub use policy::Stopwatch;
 pub use read::Disclosure;
+pub use safety::rounds::{Claim, FIRST_LED_ROUND, Rounds};
 pub use sync::{Checked, Compared, Flaw, Salvage, SealedCopy};

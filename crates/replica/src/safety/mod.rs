@@ -10,6 +10,7 @@
 //! | a reader that takes no lock misses no write | [`read_rules`] |
 //! | a replica never takes back what it has said | [`txn_state`] |
 //! | the log shard cannot decide both ways | [`view_change`] |
+//! | a shard reaches one verdict on a part | [`rounds`] |
 //! | a replica learns only true outcomes | [`finality`] |
 //! | a seal is exactly what committed | [`seal_rules`] |
 //! | a replica that lost its disk contradicts nothing | [`sign_gate`], [`lease`], [`clearing`] |
@@ -20,6 +21,7 @@ pub(crate) mod clearing;
 pub(crate) mod finality;
 pub(crate) mod lease;
 pub(crate) mod read_rules;
+pub(crate) mod rounds;
 pub(crate) mod seal_rules;
 pub(crate) mod sign_gate;
 pub(crate) mod tenure;
