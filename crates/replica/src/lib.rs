@@ -25,30 +25,30 @@
 //! | `read` | `Reads` | Answers reads and feeds |
 //! | `txn` | `Transactions` | Votes on transactions, decides them, and finishes those that stall |
 //! | `context` | `Context` | What all of the above are handed: the clocks, the outbox and the four below |
-//! | `policy` | `Policy` | Limits what one party can make a replica hold, do or wait for |
+//! | `admit` | `Policy` | Limits what one party can make a replica hold, do or wait for |
 //! | `state` | `Ledger` | Committed data, and the locks on it |
 //! | `io` | [`Effects`] | What a tick asks of its driver, and of the disk |
 //! | `safety` | `Gate` | The rules that promises 1 to 3 rest on. It uses no other folder |
 
+mod admit;
 mod context;
 mod epoch;
 mod io;
 mod lifecycle;
 mod node;
-mod policy;
 mod read;
 mod safety;
 mod state;
 mod sync;
 mod txn;
 
+pub use admit::Stopwatch;
 pub use context::{DISK_FORMAT, Screen, Screened};
 pub use io::{
     BackgroundRead, Change, Durable, Effects, Event, Events, Fetch, Lane, Log, ROW_WORK_BYTES,
     RowChange, Rows, Scanned, Snapshot, Store, StoreError, Visit, founding_record,
 };
 pub use node::{Recovery, Replica};
-pub use policy::Stopwatch;
 pub use read::Disclosure;
 pub use safety::rounds::{Claim, FIRST_LED_ROUND, Rounds};
 pub use sync::{Checked, Compared, Flaw, Salvage, SealedCopy};

@@ -12,7 +12,7 @@ const FOLDERS: [&str; 11] = [
     "read",
     "txn",
     "context",
-    "policy",
+    "admit",
     "state",
     "io",
     "safety",

@@ -16,8 +16,8 @@ use ledgerline_protocol::{
     Timestamp, Verifier, VoteKind,
 };
 
+use crate::admit::{Policy, Rota, Stopwatch, Work};
 use crate::io::{Effects, Event, Events, Peers, Store, Timers};
-use crate::policy::{Policy, Rota, Stopwatch, Work};
 use crate::safety::read_rules::Marks;
 use crate::safety::sign_gate::Gate;
 use crate::safety::vote_rules::Vote;

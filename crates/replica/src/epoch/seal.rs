@@ -13,9 +13,9 @@ use ledgerline_protocol::{
 
 use super::slices::Sliced;
 use super::{Epochs, check_chain};
+use crate::admit::PASSING_WORK_BYTES;
 use crate::context::Context;
 use crate::io::{BySeat, Event, WalRecord};
-use crate::policy::PASSING_WORK_BYTES;
 use crate::safety::seal_rules::{self, RUN_EPOCHS};
 use crate::safety::sign_gate::Stage;
 use crate::txn::Transactions;

@@ -13,10 +13,10 @@ use ledgerline_protocol::{
 };
 
 use super::{Lifecycle, witness};
+use crate::admit::{PASSING_WORK_BYTES, verdict_work_bytes, weight, whole_room_bytes};
 use crate::context::Context;
 use crate::epoch::Epochs;
 use crate::io::{BySeat, Effects, Event};
-use crate::policy::{PASSING_WORK_BYTES, verdict_work_bytes, weight, whole_room_bytes};
 use crate::safety::finality::Decided;
 use crate::safety::sign_gate::Stage;
 use crate::safety::vote_rules::Verdict;

@@ -3,8 +3,8 @@
 use ledgerline_protocol::{Peer, Position, ReplicaId, Seat, Signed, Statement};
 
 use super::Lifecycle;
+use crate::admit::{POSITION_GAP, POSITIONS_AT_ONCE};
 use crate::context::Context;
-use crate::policy::{POSITION_GAP, POSITIONS_AT_ONCE};
 use crate::safety::sign_gate::Stage;
 
 pub(super) fn position_in(signed: &Signed) -> Option<Position> {

@@ -5,9 +5,9 @@ use ledgerline_protocol::{
 };
 
 use super::Replica;
+use crate::admit::{SHIFTS_WAITED, Work};
 use crate::context::Context;
 use crate::io::Store;
-use crate::policy::{SHIFTS_WAITED, Work};
 use crate::read::CheckRequest;
 use crate::txn::{Transactions, Votes, equivocation};
 use crate::{epoch, lifecycle};

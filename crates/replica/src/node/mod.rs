@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use ledgerline_protocol::{Address, Charter, Health, Message, Phase, Position, Timestamp};
 
+use crate::admit::Rota;
 use crate::context::{Context, Finding, Screen, Screened};
 use crate::epoch::{self, Epochs};
 use crate::io::{Effects, Event, Events, Store, StoreError, Timer, Unwitnessed, WalRecord};
 use crate::lifecycle::{self, Lifecycle};
-use crate::policy::Rota;
 use crate::read::{Disclosure, Prefetcher, Reads};
 use crate::safety::sign_gate::Moment;
 use crate::sync::Syncer;

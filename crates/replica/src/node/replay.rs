@@ -5,9 +5,9 @@ use std::sync::Arc;
 use ledgerline_protocol::{MacKeys, Timestamp, Verifier, decode_stored};
 
 use super::Replica;
+use crate::admit::Stopwatch;
 use crate::context::Context;
 use crate::io::{Effects, Store, WalRecord};
-use crate::policy::Stopwatch;
 
 /// A replica that is reading its log.
 pub struct Recovery<S>(Replica<S>);

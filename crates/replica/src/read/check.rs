@@ -12,9 +12,9 @@ use ledgerline_protocol::{
 use super::serve::{
     ANSWER_WORK_BYTES, Disclosure, Disclosures, check_right, is_past_fence, refuse_scan,
 };
+use crate::admit::{Rota, SHIFTS_WAITED};
 use crate::context::Context;
 use crate::io::Event;
-use crate::policy::{Rota, SHIFTS_WAITED};
 use crate::safety::read_rules::{self, Sight};
 use crate::safety::vote_rules::Lock;
 use crate::state::{CutShort, Reach};

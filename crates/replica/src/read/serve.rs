@@ -11,9 +11,9 @@ use ledgerline_protocol::{
 use super::check::{CheckRequest, Checks};
 use super::feed::feed_page;
 use super::line::{Calls, Line};
+use crate::admit::Work;
 use crate::context::Context;
 use crate::io::{Event, Timer};
-use crate::policy::Work;
 use crate::safety::vote_rules::Lock;
 use crate::state::CutShort;
 use crate::txn::Transactions;

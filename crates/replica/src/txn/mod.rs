@@ -1,22 +1,14 @@
 //! A transaction's life at a replica, from first hearing of it until its epoch is applied.
 //!
-//! It is voted on in `prepare`, perhaps after `waiting`, and its outcome is learned in `decide`. The rest
+//! It is voted on in `vote`, perhaps after `waiting`, and its outcome is learned in `resolve`. The rest
 //! is for when that goes wrong: `fetch` asks peers for what did not arrive, `spreading` tells them of adds
 //! that they may lack, `finisher` takes over from an author that has stalled, `appeal` breaks split votes,
 //! `fallback` has the log shard agree, and `spill` makes room while seals are held up.
 
-mod appeal;
-mod decide;
-mod entry;
-pub(crate) mod equivocation;
-mod fallback;
-mod fetch;
-mod finisher;
-mod prepare;
-mod spill;
-mod spreading;
+mod agree;
+mod resolve;
 mod table;
-mod waiting;
+mod vote;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeBounds};
@@ -25,14 +17,18 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use ledgerline_protocol::{Charter, Epoch, Header, Part, SealedIds, Stamp, Stranded};
 
+use crate::admit::{Charge, Rota};
 use crate::context::Context;
 use crate::io::{Event, Name, Timer, WalRecord};
-use crate::policy::{Charge, Rota};
 use crate::safety::seal_rules;
 use crate::safety::txn_state::Fact;
 use crate::safety::vote_rules::Lock;
-pub(crate) use decide::Votes;
-pub(crate) use entry::Transaction;
+pub(crate) use agree::equivocation;
+use agree::{appeal, fallback};
+pub(crate) use resolve::Votes;
+use resolve::{fetch, finisher, spreading};
+pub(crate) use table::entry::Transaction;
+use table::spill;
 
 pub(crate) struct Transactions {
     table: table::Table,

@@ -1,5 +1,9 @@
 //! Deciding: the log shard's first ack, and learning outcomes.
 
+pub(super) mod fetch;
+pub(super) mod finisher;
+pub(super) mod spreading;
+
 use std::sync::Arc;
 
 use ledgerline_protocol::{
@@ -7,14 +11,15 @@ use ledgerline_protocol::{
     Relayed, Reply, Statement,
 };
 
-use super::entry::{Pending, add_asker, has_honest_replica};
-use super::{Transactions, equivocation};
+use crate::admit::{Ending, Work};
 use crate::context::Context;
 use crate::io::{Event, Timer};
-use crate::policy::{Ending, Work};
 use crate::safety::finality::Decided;
 use crate::safety::txn_state::Fact;
 use crate::safety::vote_rules::Lock;
+use crate::txn::Transactions;
+use crate::txn::agree::equivocation;
+use crate::txn::table::entry::{Pending, add_asker, has_honest_replica};
 
 /// The two forms in which votes reach the log shard.
 pub(crate) enum Votes {
@@ -34,7 +39,7 @@ impl Votes {
 }
 
 /// Evidence that proves nothing is as dear as a forgery, even if each signature in it is good.
-pub(super) fn reject_evidence(cx: &mut Context, from: Address) -> Refusal {
+pub(crate) fn reject_evidence(cx: &mut Context, from: Address) -> Refusal {
     cx.policy.spend(from.party(), Work::Forgery, 1, cx.now);
     Refusal::Invalid
 }
@@ -142,7 +147,7 @@ impl Transactions {
     }
 
     /// Acks the justified decision that we were shown, if it is our first. The clock has reached it.
-    pub(super) fn ack_if_justified(&mut self, cx: &mut Context, header: &Header) {
+    pub(crate) fn ack_if_justified(&mut self, cx: &mut Context, header: &Header) {
         let transaction = self.load_or_add(cx, header);
         if let (None, Some(justified)) = (transaction.state.view(), transaction.pending.justified)
             && !self.look_before_abort(cx, header)
@@ -266,7 +271,7 @@ impl Transactions {
         self.learn_from(cx, Ending::ByReplicas, header, outcome);
     }
 
-    pub(super) fn learn_from(
+    pub(crate) fn learn_from(
         &mut self,
         cx: &mut Context,
         ending: Ending,
@@ -321,7 +326,7 @@ impl Transactions {
     }
 
     /// Takes the part, which matches the header, of a transaction that we know to be committed.
-    pub(super) fn take_committed_part(
+    pub(crate) fn take_committed_part(
         &mut self,
         cx: &mut Context,
         header: &Header,

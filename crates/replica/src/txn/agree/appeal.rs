@@ -14,15 +14,15 @@ use ledgerline_protocol::{
     Timestamp,
 };
 
-use super::Transactions;
-use super::decide::reject_evidence;
-use super::entry::{Askers, add_asker};
-use super::prepare::freshness;
 use crate::context::Context;
 use crate::io::{BySeat, Event, Timer};
 use crate::safety::txn_state::Fact;
 use crate::safety::vote_rules::{self, LateRuling, Lock, Obstacle};
 use crate::state::{Handle, Locks, Reach};
+use crate::txn::Transactions;
+use crate::txn::resolve::reject_evidence;
+use crate::txn::table::entry::{Askers, add_asker};
+use crate::txn::vote::freshness;
 
 /// How long they are given to arrive, and how often they are asked for.
 const WRITERS_AWAITED_FOR: Duration = Duration::from_millis(20);
@@ -36,7 +36,7 @@ const RATION_TRIED_EVERY: Duration = Duration::from_millis(50);
 
 /// The appeals of undecided transactions. None is durable, since whoever needs one repeats it.
 #[derive(Default)]
-pub(super) struct Appeals {
+pub(crate) struct Appeals {
     open: BTreeMap<Stamp, Case>,
     /// Their keys, whether or not we have voted commit. Nothing that conflicts gets a commit vote.
     keys: Locks,
@@ -211,12 +211,12 @@ impl Transactions {
     }
 
     /// Whether we take this part from a peer. The appeal shows that it is its author's.
-    pub(super) fn wants_appealed_part(&self, stamp: Stamp) -> bool {
+    pub(crate) fn wants_appealed_part(&self, stamp: Stamp) -> bool {
         self.appeals.has(stamp) && self.table[&stamp].state.has_voted_abort()
     }
 
     /// Clears the way for an appealed transaction, and casts our late vote if we can.
-    pub(super) fn pursue_appeal(&mut self, cx: &mut Context, header: &Header) {
+    pub(crate) fn pursue_appeal(&mut self, cx: &mut Context, header: &Header) {
         let stamp = header.stamp();
         let Some(case) = self.appeals.open.get_mut(&stamp) else { return };
         let transaction = &self.table[&stamp];
@@ -248,7 +248,7 @@ impl Transactions {
 
     /// An appeal can be shown long after its transaction was decided. Unless we hold that one, no
     /// finisher of ours would find out, and it would keep its rivals from their keys until the seal.
-    pub(super) fn ask_if_decided(&mut self, cx: &mut Context, appealed: Stamp) {
+    pub(crate) fn ask_if_decided(&mut self, cx: &mut Context, appealed: Stamp) {
         if self.table[&appealed].lock != Lock::Prepared {
             self.fetch(cx, appealed);
         }

@@ -11,13 +11,13 @@ use ledgerline_protocol::{
     Epoch, KeyRange, Message, Part, Peer, Request, Scan, Stamp, Write, encode,
 };
 
-use super::{Transaction, Transactions};
+use crate::admit::TRANSACTION_BYTES;
 use crate::context::Context;
 use crate::io::Event;
-use crate::policy::TRANSACTION_BYTES;
 use crate::safety::vote_rules::Lock;
 use crate::state::page_format::PAGE_BYTES;
 use crate::state::{ScratchRows, schema};
+use crate::txn::{Transaction, Transactions};
 
 /// Closed epochs whose commits may wait in memory for their seals. Nothing else of theirs may, since
 /// anyone can go on adding aborted transactions to a closed epoch.
@@ -37,7 +37,7 @@ const BATCH_BYTES: usize = 8 << 20;
 /// A name and a value.
 type Row = (Vec<u8>, Vec<u8>);
 
-pub(super) struct Spill {
+pub(crate) struct Spill {
     beyond_bytes: usize,
     /// Every closed epoch through this one has been looked at for spilling.
     swept_through: Epoch,
@@ -142,7 +142,7 @@ fn first_to_spill_whole(cx: &Context) -> Epoch {
 }
 
 /// While seals are held up nothing leaves the disk, and every part takes room, even one that only reads.
-pub(super) fn has_room(cx: &Context) -> bool {
+pub(crate) fn has_room(cx: &Context) -> bool {
     cx.closed() < first_to_spill_whole(cx) || cx.ledger.has_room_to_spill()
 }
 
@@ -222,7 +222,7 @@ impl Transactions {
         cx.ledger.spilled_through().is_some_and(is_within) && self.table.get(&stamp).is_none()
     }
 
-    pub(super) fn is_spilled_commit(&self, cx: &Context, stamp: Stamp) -> bool {
+    pub(crate) fn is_spilled_commit(&self, cx: &Context, stamp: Stamp) -> bool {
         // Nothing of its row need be decoded.
         let mut is_there = false;
         if self.may_be_spilled(cx, stamp) {
@@ -241,7 +241,7 @@ impl Transactions {
     }
 
     /// It may spill any other transaction that it has brought back.
-    pub(super) fn restore(&mut self, cx: &mut Context, stamp: Stamp) {
+    pub(crate) fn restore(&mut self, cx: &mut Context, stamp: Stamp) {
         if !self.may_be_spilled(cx, stamp) {
             return;
         }
@@ -268,7 +268,7 @@ impl Transactions {
         }
     }
 
-    pub(super) fn restore_commits(&mut self, cx: &mut Context, epoch: Epoch) {
+    pub(crate) fn restore_commits(&mut self, cx: &mut Context, epoch: Epoch) {
         let stamps = cx.stamps(epoch, epoch);
         self.take_spilled_commits(cx, stamps, Self::bring_back);
     }
@@ -312,7 +312,7 @@ impl Transactions {
     }
 
     /// What did not commit is left until the whole spill goes. Nothing looks for it in an applied epoch.
-    pub(super) fn drop_spilled_through(&mut self, cx: &mut Context, epoch: Epoch) {
+    pub(crate) fn drop_spilled_through(&mut self, cx: &mut Context, epoch: Epoch) {
         match cx.ledger.spilled_through() {
             None => {}
             Some(through) if through <= epoch => cx.ledger.clear_spill(),

@@ -11,9 +11,9 @@ use ledgerline_protocol::{
 };
 use smallvec::SmallVec;
 
+use crate::admit::{Charge, Tab, weight};
 use crate::context::Context;
 use crate::io::BySeat;
-use crate::policy::{Charge, Tab, weight};
 use crate::safety::txn_state::TxnState;
 use crate::safety::vote_rules::{Lock, Verdict};
 use crate::state::Handle;
@@ -23,35 +23,35 @@ use crate::state::Handle;
 const ASKERS: usize = 8;
 
 /// Nearly always just the author.
-pub(super) type Askers = SmallVec<[Address; 1]>;
+pub(crate) type Askers = SmallVec<[Address; 1]>;
 
 /// The encoded fields are those that the log can rebuild, which is all that spilling has to keep.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Transaction {
-    pub(super) header: Header,
-    pub(super) part: Option<Arc<Part>>,
-    pub(super) part_logged: bool,
+    pub(crate) header: Header,
+    pub(crate) part: Option<Arc<Part>>,
+    pub(crate) part_logged: bool,
     /// Our position when its last fact was logged, unless that has been read back from a disk.
     #[borsh(skip)]
-    pub(super) logged_after: Option<Position>,
-    pub(super) state: TxnState,
+    pub(crate) logged_after: Option<Position>,
+    pub(crate) state: TxnState,
     /// What it takes of its author's room. Nothing, if anyone could have made it up.
     #[borsh(skip)]
-    pub(super) charge: Charge,
+    pub(crate) charge: Charge,
     /// The peers that have told us the outcome, and so need no help in reaching it.
     #[borsh(skip)]
-    pub(super) known_to: BySeat<bool>,
+    pub(crate) known_to: BySeat<bool>,
     #[borsh(skip)]
-    pub(super) lock: Lock,
+    pub(crate) lock: Lock,
     #[borsh(skip)]
-    pub(super) handle: Handle,
+    pub(crate) handle: Handle,
     #[borsh(skip)]
-    pub(super) pending: Pending,
+    pub(crate) pending: Pending,
 }
 
 /// What matters only until the transaction is decided.
 #[derive(Default)]
-pub(super) struct Pending {
+pub(crate) struct Pending {
     /// Who is waiting for our vote, and for our confirmations.
     pub vote_askers: Askers,
     pub confirmation_askers: Askers,
@@ -77,7 +77,7 @@ pub(super) struct Pending {
     pub votes_heard: BTreeSet<(ReplicaId, VoteKind)>,
 }
 
-pub(super) fn add_asker(askers: &mut Askers, asker: Address, header: &Header) {
+pub(crate) fn add_asker(askers: &mut Askers, asker: Address, header: &Header) {
     let rivals = |it: &Address| match it {
         Address::Member { member, .. } => Some(*member == header.author()),
         Address::Replica(_) => None,
@@ -89,7 +89,7 @@ pub(super) fn add_asker(askers: &mut Askers, asker: Address, header: &Header) {
 }
 
 /// Whether they include an honest replica.
-pub(super) fn has_honest_replica(askers: &Askers) -> bool {
+pub(crate) fn has_honest_replica(askers: &Askers) -> bool {
     let shards = askers.iter().filter_map(|asker| match asker {
         Address::Replica(replica) => Some(replica.shard),
         Address::Member { .. } => None,
@@ -98,7 +98,7 @@ pub(super) fn has_honest_replica(askers: &Askers) -> bool {
 }
 
 impl Transaction {
-    pub(super) fn new(header: Header) -> Transaction {
+    pub(crate) fn new(header: Header) -> Transaction {
         Transaction {
             header,
             part: None,
@@ -142,7 +142,7 @@ impl Transaction {
         self.pending.tab.is_stuck()
     }
 
-    pub(super) fn as_stranded(&self) -> Stranded {
+    pub(crate) fn as_stranded(&self) -> Stranded {
         let heard = &self.pending.votes_heard;
         let falls_short = |shard: &ShardId| {
             let votes = heard.iter().filter(|(voter, _)| voter.shard == *shard);
@@ -155,7 +155,7 @@ impl Transaction {
     }
 
     /// Charges its author for what it now takes in memory.
-    pub(super) fn weigh(&mut self, cx: &mut Context) {
+    pub(crate) fn weigh(&mut self, cx: &mut Context) {
         let charge =
             Charge { bytes: weight(self.part.as_deref()), is_committed: self.is_committed() };
         cx.policy.reweigh(
@@ -166,7 +166,7 @@ impl Transaction {
     }
 
     /// Frees the room of a part that holds no key. Should it commit after all, peers have it.
-    pub(super) fn drop_part(&mut self, cx: &mut Context) {
+    pub(crate) fn drop_part(&mut self, cx: &mut Context) {
         assert_eq!(self.lock, Lock::None, "its locks are found by its part");
         if self.part.take().is_some() {
             self.weigh(cx);
@@ -187,11 +187,11 @@ impl Transaction {
     }
 
     /// The lock on its keys that follows from what is known of it.
-    pub(super) fn due_lock(&self) -> Lock {
+    pub(crate) fn due_lock(&self) -> Lock {
         if self.part.is_none() { Lock::None } else { self.state.lock().unwrap_or(self.lock) }
     }
 
-    pub(super) fn outcome_statement(&self) -> Option<Statement> {
+    pub(crate) fn outcome_statement(&self) -> Option<Statement> {
         let stamp = self.header.stamp();
         self.state.outcome().map(|decision| Statement::Outcome { stamp, decision })
     }

@@ -3,17 +3,17 @@
 
 use ledgerline_protocol::{Access, Address, Header, Part, Party, Reason, Reply, Stamp, Timestamp};
 
-use super::Transactions;
-use super::entry::has_honest_replica;
-use super::prepare::freshness;
+use crate::admit::{Objection, Work};
 use crate::context::Context;
 use crate::io::{Event, Timer};
-use crate::policy::{Objection, Work};
 use crate::safety::vote_rules::{self, Freshness, Lock, Obstacle, Ruling, Vote};
+use crate::txn::Transactions;
+use crate::txn::table::entry::has_honest_replica;
+use crate::txn::vote::freshness;
 
 /// What the locks that conflict with a part come to.
 #[derive(Default)]
-pub(super) struct Rivals {
+pub(crate) struct Rivals {
     /// The worst for the voting rules. The rest is for the policy.
     pub obstacle: Option<Obstacle>,
     exist: bool,
@@ -46,7 +46,7 @@ impl Rivals {
 }
 
 /// Keeps new readers from what a part writes until its author tries again, if it could have committed.
-pub(super) fn keep_place(cx: &mut Context, header: &Header, part: &Part) {
+pub(crate) fn keep_place(cx: &mut Context, header: &Header, part: &Part) {
     let may_check = cx.policy.check(Party::Member(header.author()), part, cx.now).is_ok();
     if may_check
         && freshness(cx, header.stamp(), part, cx.reach(part.scans.len())) == Freshness::Current
@@ -57,7 +57,7 @@ pub(super) fn keep_place(cx: &mut Context, header: &Header, part: &Part) {
 
 impl Transactions {
     /// Whether a part may have the lock, or the place in the queue, that the voting rules would give it.
-    pub(super) fn review(
+    pub(crate) fn review(
         &mut self,
         cx: &mut Context,
         header: &Header,
@@ -109,7 +109,7 @@ impl Transactions {
     }
 
     /// Objects to a part whose locks are too many to go through. They are counted, and not visited.
-    pub(super) fn require_few_locks(
+    pub(crate) fn require_few_locks(
         &self,
         cx: &mut Context,
         header: &Header,
@@ -147,7 +147,7 @@ impl Transactions {
     /// that, while it waits for a reader here or at any other replica. Any sooner, it was its author's
     /// doing or another shard's denial, which must not shut readers out. But one that was deferred held no
     /// key meanwhile, so readers could overtake it at any replica at any time.
-    pub(super) fn keep_place_if_cut_short(&self, cx: &mut Context, header: &Header) {
+    pub(crate) fn keep_place_if_cut_short(&self, cx: &mut Context, header: &Header) {
         let known = &self.table[&header.stamp()];
         let has_waited = matches!(known.lock, Lock::Queued | Lock::Prepared)
             && cx.policy.may_have_waited(&known.pending.tab, cx.now)
@@ -162,7 +162,7 @@ impl Transactions {
     }
 
     /// A part must give way to an `appealed` transaction.
-    pub(super) fn displace(
+    pub(crate) fn displace(
         &mut self,
         cx: &mut Context,
         header: &Header,
@@ -180,7 +180,7 @@ impl Transactions {
     /// turned away at once. A write of a much-read record splits the votes of the readers that arrive
     /// with it. It keeps them from a late vote only if it is prepared at other replicas, which then
     /// try to finish it. So it gives way once it has stalled and they ask.
-    pub(super) fn may_outwait_appeals(&self, cx: &mut Context, stamp: Stamp, part: &Part) -> bool {
+    pub(crate) fn may_outwait_appeals(&self, cx: &mut Context, stamp: Stamp, part: &Part) -> bool {
         let stalls_at = cx.policy.stalls_at(stamp, cx.now, cx.clock);
         if cx.now < stalls_at {
             cx.timers.set(stamp, Timer::Vote, stalls_at);
@@ -189,13 +189,13 @@ impl Transactions {
             && (cx.now < stalls_at || !self.is_being_finished(stamp))
     }
 
-    pub(super) fn hold_back(&mut self, cx: &mut Context, stamp: Stamp, until: Timestamp) {
+    pub(crate) fn hold_back(&mut self, cx: &mut Context, stamp: Stamp, until: Timestamp) {
         cx.events.note(Event::HeldBack);
         self.set_lock(cx, stamp, Lock::None);
         cx.timers.set(stamp, Timer::Vote, cx.now + until.since(cx.clock));
     }
 
-    pub(super) fn queue(&mut self, cx: &mut Context, header: &Header, earlier: Stamp) {
+    pub(crate) fn queue(&mut self, cx: &mut Context, header: &Header, earlier: Stamp) {
         let stamp = header.stamp();
         cx.events.note(Event::Waited);
         self.set_lock(cx, stamp, Lock::Queued);
@@ -226,12 +226,12 @@ impl Transactions {
 
     /// Whether honest finishers are asking for our vote. If we were to hold it back, it would stay in
     /// someone's way elsewhere.
-    pub(super) fn is_being_finished(&self, stamp: Stamp) -> bool {
+    pub(crate) fn is_being_finished(&self, stamp: Stamp) -> bool {
         has_honest_replica(&self.table[&stamp].pending.vote_askers)
     }
 
     /// Names the undecided transaction that is in this one's way, and sees that it gets finished.
-    pub(super) fn note_blocked(&mut self, cx: &mut Context, header: &Header, blocker: Stamp) {
+    pub(crate) fn note_blocked(&mut self, cx: &mut Context, header: &Header, blocker: Stamp) {
         let is_undecided = |lock| matches!(lock, Lock::Prepared | Lock::Queued);
         let Some(by) = self.table.get(&blocker).filter(|it| is_undecided(it.lock)) else {
             return;
@@ -241,7 +241,7 @@ impl Transactions {
     }
 
     /// Tells its author that we have the part, and why there is no commit vote.
-    pub(super) fn say_blocked(&self, cx: &mut Context, header: &Header, by: Option<&Header>) {
+    pub(crate) fn say_blocked(&self, cx: &mut Context, header: &Header, by: Option<&Header>) {
         let askers = &self.table[&header.stamp()].pending.vote_askers;
         for asker in askers.iter().filter(|asker| matches!(asker, Address::Member { .. })) {
             cx.effects.reply(*asker, Reply::Blocked { id: header.id(), by: by.cloned() });
@@ -249,12 +249,12 @@ impl Transactions {
     }
 
     /// Those that are waiting for a transaction.
-    pub(super) fn waiters_of(&self, stamp: Stamp) -> impl Iterator<Item = Stamp> {
+    pub(crate) fn waiters_of(&self, stamp: Stamp) -> impl Iterator<Item = Stamp> {
         let pairs = self.waiters.range((stamp, Stamp::default())..);
         pairs.take_while(move |(awaited, _)| *awaited == stamp).map(|(_, waiter)| *waiter)
     }
 
-    pub(super) fn wake_waiters(&mut self, stamp: Stamp) {
+    pub(crate) fn wake_waiters(&mut self, stamp: Stamp) {
         for waiter in Vec::from_iter(self.waiters_of(stamp)) {
             self.waiters.remove(&(stamp, waiter));
             self.due.insert(waiter);

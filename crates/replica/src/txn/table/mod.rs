@@ -1,15 +1,18 @@
 //! The transactions in memory. Handlers find them by hash, and epochs walk them in serial order.
 
+pub(super) mod entry;
+pub(super) mod spill;
+
 use std::collections::BTreeSet;
 use std::ops::{Index, RangeBounds};
 
 use foldhash::HashMap;
 use ledgerline_protocol::Stamp;
 
-use super::Transaction;
+use crate::txn::Transaction;
 
 #[derive(Default)]
-pub(super) struct Table {
+pub(crate) struct Table {
     by_stamp: HashMap<Stamp, Box<Transaction>>,
     order: BTreeSet<Stamp>,
 }

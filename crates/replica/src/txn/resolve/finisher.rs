@@ -12,13 +12,13 @@ use ledgerline_protocol::{
     Stamp, Subject, Tag, Timestamp,
 };
 
-use super::entry::Pending;
-use super::{Transaction, Transactions};
+use crate::admit::{Ending, FINISHERS, Work};
 use crate::context::Context;
 use crate::io::{Event, Timer};
-use crate::policy::{Ending, FINISHERS, Work};
 use crate::safety::finality::Decided;
 use crate::safety::vote_rules::Lock;
+use crate::txn::table::entry::Pending;
+use crate::txn::{Transaction, Transactions};
 
 /// The order in which transactions are finished.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,7 +33,7 @@ enum Need {
     Stuck,
 }
 
-pub(super) struct Finishers {
+pub(crate) struct Finishers {
     session: Session,
     tags: BTreeMap<Stamp, Tag>,
     headers: BTreeMap<Tag, Header>,
@@ -125,7 +125,7 @@ impl Transactions {
     }
 
     /// Starts the clock on a transaction that has just become prepared.
-    pub(super) fn watch(&mut self, cx: &mut Context, stamp: Stamp) {
+    pub(crate) fn watch(&mut self, cx: &mut Context, stamp: Stamp) {
         let transaction = self.table.get_mut(&stamp).expect("it is prepared");
         transaction.pending.tab.prepared(cx.now);
         self.finishers.fresh.push_back((cx.now, stamp));
@@ -156,7 +156,7 @@ impl Transactions {
     }
 
     /// The same, but no replica is to begin before `earliest`.
-    pub(super) fn hasten_from(
+    pub(crate) fn hasten_from(
         &mut self,
         cx: &mut Context,
         stamp: Stamp,
@@ -172,7 +172,7 @@ impl Transactions {
     }
 
     /// Has a transaction finished as soon as there is room, if it is still undecided.
-    pub(super) fn line_up(&mut self, cx: &mut Context, stamp: Stamp) {
+    pub(crate) fn line_up(&mut self, cx: &mut Context, stamp: Stamp) {
         let Some(known) = self.table.get_mut(&stamp).filter(is_ours_to_finish) else { return };
         let (session, now) = (&mut self.finishers.session, cx.now);
         if !known.header.shards().all(|shard| session.reachable(shard, now)) {
@@ -190,7 +190,7 @@ impl Transactions {
 
     /// Takes up what an old key has asked about, if that key pays. It may be alone in holding it, and other
     /// shards turn it away once they have sealed its time, although ours may still need its report.
-    pub(super) fn finish_for_old_key(&mut self, cx: &mut Context, asker: Address, header: &Header) {
+    pub(crate) fn finish_for_old_key(&mut self, cx: &mut Context, asker: Address, header: &Header) {
         let Address::Replica(peer) = asker else { return };
         let key_at = |time| cx.charter.at(time).replica(peer).key;
         if peer.shard == cx.me.shard
@@ -279,7 +279,7 @@ impl Transactions {
     }
 
     /// Stops all our own efforts to get a transaction decided.
-    pub(super) fn stop_chasing(&mut self, cx: &mut Context, stamp: Stamp) {
+    pub(crate) fn stop_chasing(&mut self, cx: &mut Context, stamp: Stamp) {
         cx.timers.cancel(stamp, Timer::Finish);
         if let Some(tag) = self.finishers.tags.remove(&stamp) {
             self.finishers.headers.remove(&tag);

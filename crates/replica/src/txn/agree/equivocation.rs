@@ -14,7 +14,7 @@ use crate::state::schema;
 type Row = (Contradiction, Option<PublicKey>);
 
 /// If both decisions are justified, someone may have voted for both.
-pub(super) fn compare(
+pub(crate) fn compare(
     cx: &mut Context,
     header: &Header,
     first: &Justification,

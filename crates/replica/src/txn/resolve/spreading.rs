@@ -10,17 +10,17 @@ use ledgerline_protocol::lists::NAMED_ADDS;
 use ledgerline_protocol::quorum::VOUCH;
 use ledgerline_protocol::{Decision, Peer, ReplicaId, Stamp, Write};
 
-use super::Transactions;
 use crate::context::Context;
 use crate::io::BySeat;
 use crate::safety::finality::Decided;
 use crate::safety::vote_rules::Lock;
+use crate::txn::Transactions;
 
 /// How many names we keep of each peer's, while we wait for a second.
 const REMEMBERED: usize = 4 * NAMED_ADDS;
 
 #[derive(Default)]
-pub(super) struct Spreading {
+pub(crate) struct Spreading {
     /// What we are to name at the end of this tick.
     news: Vec<Stamp>,
     /// The newest that each peer has named, of those that we did not hold.
@@ -37,7 +37,7 @@ impl Spreading {
 
 impl Transactions {
     /// We are about to learn an outcome, which some peers may have had no vote in.
-    pub(super) fn spread(&mut self, outcome: Decided) {
+    pub(crate) fn spread(&mut self, outcome: Decided) {
         let held = self.table.get(&outcome.stamp()).filter(|it| it.lock == Lock::Prepared);
         let mut writes = held.iter().flat_map(|it| &it.part).flat_map(|part| part.writes());
         if outcome.decision() == Decision::Commit

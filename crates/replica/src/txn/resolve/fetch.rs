@@ -8,12 +8,12 @@ use ledgerline_protocol::{
     Decision, Header, Part, Party, Peer, ReplicaId, Signed, Stamp, Statement, Tally,
 };
 
-use super::Transactions;
+use crate::admit::{SPARE_PART_BYTES, Work, weight};
 use crate::context::Context;
 use crate::io::{Event, Timer};
-use crate::policy::{SPARE_PART_BYTES, Work, weight};
 use crate::safety::finality::Decided;
 use crate::safety::vote_rules::Lock;
+use crate::txn::Transactions;
 
 /// Attempts are this far apart at first, and further each time.
 const RETRY_STEP: Duration = Duration::from_millis(30);
@@ -27,7 +27,7 @@ const UNVOUCHED_ATTEMPTS: u32 = 6;
 const FEW_FETCHES: usize = 256;
 
 #[derive(Default)]
-pub(super) struct Fetch {
+pub(crate) struct Fetch {
     attempts: u32,
     is_only_cited: bool,
     outcomes: Tally<Decision>,
@@ -48,14 +48,14 @@ impl Transactions {
     }
 
     /// The same for the writer of a version that a part has read. A crowd can make up thousands a second.
-    pub(super) fn fetch_cited(&mut self, cx: &mut Context, writer: Stamp) {
+    pub(crate) fn fetch_cited(&mut self, cx: &mut Context, writer: Stamp) {
         if !self.fetches.contains_key(&writer) {
             self.fetch(cx, writer);
             self.fetches.entry(writer).and_modify(|fetch| fetch.is_only_cited = true);
         }
     }
 
-    pub(super) fn fetch_again(&mut self, cx: &mut Context, stamp: Stamp) {
+    pub(crate) fn fetch_again(&mut self, cx: &mut Context, stamp: Stamp) {
         let known = self.table.get(&stamp);
         let needs_outcome = known.is_none_or(|known| known.state.outcome().is_none());
         let committed = known.is_some_and(|known| known.lacks_committed_part());

@@ -12,13 +12,14 @@ use ledgerline_protocol::{
     Tally, Timestamp, View,
 };
 
-use super::{Transactions, equivocation};
+use crate::admit::Work;
 use crate::context::Context;
 use crate::io::{BySeat, Event, Timer};
-use crate::policy::Work;
 use crate::safety::finality::Decided;
 use crate::safety::txn_state::Fact;
 use crate::safety::view_change::{Heard, Proposal, ViewState};
+use crate::txn::Transactions;
+use crate::txn::agree::equivocation;
 
 /// How long view 0 is given once it is known to be slow. Each later view gets twice as long, up to a
 /// limit: views climb throughout an outage, and two leaders in a row may be silent after it.
@@ -33,7 +34,7 @@ const REPEAT_EVERY: Duration = Duration::from_millis(300);
 const DOUBT_FOR: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-pub(super) struct Fallback {
+pub(crate) struct Fallback {
     heard: Heard,
     /// Our own proposal in the last view that we led.
     proposed: Option<(View, Decision, Vec<Signed>)>,
@@ -71,7 +72,7 @@ impl Fallback {
 
 impl Transactions {
     /// Starts to talk if the transaction is still undecided in a while.
-    pub(super) fn doubt(&mut self, cx: &mut Context, stamp: Stamp) {
+    pub(crate) fn doubt(&mut self, cx: &mut Context, stamp: Stamp) {
         if !self.fallbacks.entry(stamp).or_default().talks {
             cx.timers.set(stamp, Timer::Fallback, cx.now + cx.policy.paced(DOUBT_FOR));
         }
@@ -79,7 +80,7 @@ impl Transactions {
 
     /// Someone asks about a transaction that we have acked. It may have been decided with the liar's
     /// help, and its votes may justify no `Log` without that, so only our acks lead to the outcome.
-    pub(super) fn revive_agreement(&mut self, cx: &mut Context, asker: Address, header: &Header) {
+    pub(crate) fn revive_agreement(&mut self, cx: &mut Context, asker: Address, header: &Header) {
         let stamp = header.stamp();
         let state = &self.table[&stamp].state;
         // Within the grace, a liar could start the talk about every transaction.
@@ -100,7 +101,7 @@ impl Transactions {
     }
 
     /// Forgets the acks of a transaction whose outcome we have learned, unless they are in dispute.
-    pub(super) fn end_agreement(&mut self, cx: &mut Context, stamp: Stamp) {
+    pub(crate) fn end_agreement(&mut self, cx: &mut Context, stamp: Stamp) {
         if self.fallbacks.get(&stamp).is_some_and(|fallback| fallback.is_quiet()) {
             self.fallbacks.remove(&stamp);
             cx.timers.cancel(stamp, Timer::Fallback);
@@ -108,7 +109,7 @@ impl Transactions {
     }
 
     /// Acks our first decision.
-    pub(super) fn ack(&mut self, cx: &mut Context, header: &Header, decision: Decision) {
+    pub(crate) fn ack(&mut self, cx: &mut Context, header: &Header, decision: Decision) {
         let (stamp, ours) = (header.stamp(), ViewState::first(decision));
         self.record(cx, header, Fact::view(ours));
         self.doubt(cx, stamp);
@@ -149,7 +150,7 @@ impl Transactions {
         }
     }
 
-    pub(super) fn repeat_view(&mut self, cx: &mut Context, stamp: Stamp) {
+    pub(crate) fn repeat_view(&mut self, cx: &mut Context, stamp: Stamp) {
         let undecided = self.table.get(&stamp).is_some_and(|known| known.state.outcome().is_none());
         if undecided && cx.epoch_of(stamp) > cx.sealed() {
             self.fallbacks.entry(stamp).or_default().talks = true;
@@ -271,7 +272,7 @@ impl Transactions {
     }
 
     /// Takes whatever step the messages heard so far call for. The clock has reached `ts`.
-    pub(super) fn advance_agreement(&mut self, cx: &mut Context, header: &Header) {
+    pub(crate) fn advance_agreement(&mut self, cx: &mut Context, header: &Header) {
         let stamp = header.stamp();
         let Some(fallback) = self.fallbacks.get(&stamp) else { return };
         let state = &self.table[&stamp].state;
@@ -312,7 +313,7 @@ impl Transactions {
         self.propose_if_leader(cx, header, ours.view());
     }
 
-    pub(super) fn leave_view(&mut self, cx: &mut Context, stamp: Stamp) {
+    pub(crate) fn leave_view(&mut self, cx: &mut Context, stamp: Stamp) {
         let Some(known) = self.table.get(&stamp).filter(|it| it.state.outcome().is_none()) else {
             return;
         };

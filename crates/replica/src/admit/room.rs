@@ -62,7 +62,7 @@ mod tests {
     use ledgerline_protocol::{Contents, Key};
 
     use super::*;
-    use crate::policy::limits::SHARED_ROOM_BYTES;
+    use crate::admit::limits::SHARED_ROOM_BYTES;
 
     /// Takes all that it can, and says how much that was.
     fn grab(room: &mut Room<SHARED_ROOM_BYTES>, member: MemberId) -> usize {

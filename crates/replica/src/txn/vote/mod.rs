@@ -1,5 +1,7 @@
 //! Voting. The rules are in `safety/vote_rules.rs`, and here is all that leads up to a vote.
 
+pub(super) mod waiting;
+
 use std::iter;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,25 +11,25 @@ use ledgerline_protocol::{
     ReplicaId, Stamp, Version,
 };
 
-use super::Transactions;
-use super::entry::add_asker;
-use super::waiting::{Rivals, keep_place};
-use crate::context::Context;
-use crate::io::{Event, Timer};
-use crate::policy::{
+use crate::admit::{
     FEW_STEPS, Objection, SPARE_PART_BYTES, STEP_WORK_BYTES, TRANSACTION_BYTES, Work,
     verdict_work_bytes, weight,
 };
+use crate::context::Context;
+use crate::io::{Event, Timer};
 use crate::safety::finality::Decided;
 use crate::safety::txn_state::Fact;
 use crate::safety::vote_rules::{self, Ballot, Freshness, Lock, Obstacle, Ruling, Verdict, Vote};
 use crate::state::{CutShort, Reach};
+use crate::txn::Transactions;
+use crate::txn::table::entry::add_asker;
+use crate::txn::vote::waiting::{Rivals, keep_place};
 
 /// How long a replica that is behind waits for its peers to supply a version.
 const VERSION_PATIENCE: Duration = Duration::from_millis(100);
 
 /// The worst among all of a part's reads.
-pub(super) fn freshness(cx: &Context, stamp: Stamp, part: &Part, reach: Reach) -> Freshness {
+pub(crate) fn freshness(cx: &Context, stamp: Stamp, part: &Part, reach: Reach) -> Freshness {
     let mut worst = Freshness::Current;
     let reads = part.items.iter().filter_map(|item| Some((&item.key, (item, item.read?))));
     let looked = cx.ledger.look_at_each(reads, reach, |_, (item, read)| {
@@ -213,7 +215,7 @@ impl Transactions {
     }
 
     /// Sends our vote now, or when there is one, and the outcome if we know it.
-    pub(super) fn answer_with_vote(&mut self, cx: &mut Context, to: Address, header: &Header) {
+    pub(crate) fn answer_with_vote(&mut self, cx: &mut Context, to: Address, header: &Header) {
         let transaction = self.load_or_add(cx, header);
         let (vote, outcome) = (transaction.state.vote(), transaction.outcome_statement());
         let askers = transaction.pending.vote_askers.len();
@@ -441,7 +443,7 @@ impl Transactions {
     }
 
     /// What rule 1 says of a part. It is applied once, however often the part is judged.
-    pub(super) fn verdict(&mut self, cx: &mut Context, header: &Header, part: &Part) -> Verdict {
+    pub(crate) fn verdict(&mut self, cx: &mut Context, header: &Header, part: &Part) -> Verdict {
         let kept = &mut self.load_or_add(cx, header).pending.verdict;
         if let Some(verdict) = kept.filter(|it| it.holds_for(&cx.charter, cx.me.shard, header)) {
             return verdict;
