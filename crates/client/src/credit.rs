@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::{join, try_join};
 use ledgerline_commit::Breadth;
-use ledgerline_protocol::{CreditLine, Draft, Entry, Fields, Key, Round, Write};
+use ledgerline_protocol::{CreditLine, CreditRound, Draft, Entry, Fields, Key, Write};
 use tokio::sync::MutexGuard;
 use tokio::time::timeout;
 
@@ -22,7 +22,7 @@ struct Debit {
 }
 
 impl Debit {
-    fn round(&self, entry: &Entry) -> Option<Round> {
+    fn round(&self, entry: &Entry) -> Option<CreditRound> {
         let record = if let Entry::Record { value, .. } = entry { Fields::of(value) } else { None };
         self.line.open_round(record).filter(|round| self.amount <= round.budget())
     }
@@ -134,7 +134,7 @@ impl Client {
             _ => self.unsealed_headroom(&debit, refusals).await?,
         };
         let Debit { amount, line: CreditLine { limit, round, debits, .. }, .. } = debit;
-        let begun = Round { debited: total_of(&debited) + amount, headroom, limit };
+        let begun = CreditRound { debited: total_of(&debited) + amount, headroom, limit };
         draft.writes.insert(round, Write::Put(begun.to_value()));
         draft.read(debits, &debited);
         Ok(())

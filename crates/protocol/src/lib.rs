@@ -35,6 +35,7 @@ mod rules;
 mod seal;
 mod shared;
 mod signing;
+mod starts;
 mod statement;
 mod table;
 mod tally;
@@ -77,10 +78,11 @@ pub use rules::Violation;
 pub use seal::{Membership, Receipt, Report, Seal, SealedIds};
 pub use shared::{Net, Shared, Transfer};
 pub use signing::{Signature, SignedRoot, Signer};
+pub use starts::{Quorum, StartNumber, Viewpoint};
 pub use statement::{Decision, LastViews, Past, Position, Signed, Statement, View};
 pub use table::{
-    Cover, CreditLine, Fields, IDEMPOTENCY_TABLE, Index, Kind, Location, Mistake, Round, RuleId,
-    Steps, TableId, TableTerms, TransferTerms,
+    Cover, CreditLine, CreditRound, Fields, IDEMPOTENCY_TABLE, Index, Kind, Location, Mistake,
+    RuleId, Steps, TableId, TableTerms, TransferTerms,
 };
 pub use tally::Tally;
 pub use time::{ClockOffset, Epoch, Timestamp};

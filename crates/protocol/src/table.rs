@@ -14,7 +14,7 @@ mod terms;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-pub use self::credit::{Cover, CreditLine, Round};
+pub use self::credit::{Cover, CreditLine, CreditRound};
 pub use self::declared::RuleId;
 pub(crate) use self::declared::{Consequences, Writer};
 pub(crate) use self::expression::Records;

@@ -1,7 +1,7 @@
 //! Credit limits: how far below 0 a counter may go, while debits and credits run side by side.
 //!
 //! No replica sees every debit, so none can check the balance. Instead the account's life is cut
-//! into [`Round`]s. A round begins with a known headroom, and each replica casts first commit votes
+//! into [`CreditRound`]s. A round begins with a known headroom, and each replica casts first commit votes
 //! for debits of up to 2/5 of that. Every commit has 2 first votes from the 5 honest replicas, so
 //! the round's debits come to no more than 5 × 2/5 ÷ 2 of the headroom.
 //!
@@ -78,7 +78,7 @@ impl Credit {
 
 /// What is known of an account since the debit that last locked it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Round {
+pub struct CreditRound {
     /// The total of all debits before the round, that one included.
     pub debited: i128,
     /// How much more could then be taken without passing the limit, at the least.
@@ -87,15 +87,15 @@ pub struct Round {
     pub limit: i128,
 }
 
-impl Round {
-    fn from_fields(fields: Fields) -> Option<Round> {
+impl CreditRound {
+    fn from_fields(fields: Fields) -> Option<CreditRound> {
         let [debited, headroom, limit] =
             ["debited", "headroom", "limit"].map(|it| fields.number(it));
-        Some(Round { debited: debited?, headroom: headroom?, limit: limit? })
+        Some(CreditRound { debited: debited?, headroom: headroom?, limit: limit? })
     }
 
     pub fn to_value(self) -> Value {
-        let Round { debited, headroom, limit } = self;
+        let CreditRound { debited, headroom, limit } = self;
         format!("debited={debited} headroom={headroom} limit={limit}").into()
     }
 
@@ -109,7 +109,7 @@ impl Round {
 #[derive(Clone, Debug)]
 pub struct CreditLine {
     pub limit: i128,
-    /// The key of its [`Round`].
+    /// The key of its [`CreditRound`].
     pub round: Key,
     /// The key of the counter of all that was ever taken from it.
     pub debits: Key,
@@ -143,9 +143,11 @@ impl Location<'_> {
 impl CreditLine {
     /// The round that debits may join, given what its key holds. Before any record there is the
     /// first, which began with a balance of 0.
-    pub fn open_round(&self, record: Option<Fields>) -> Option<Round> {
-        let first = Round { debited: 0, headroom: self.highest, limit: self.highest };
-        record.map_or(Some(first), Round::from_fields).filter(|round| round.limit == self.limit)
+    pub fn open_round(&self, record: Option<Fields>) -> Option<CreditRound> {
+        let first = CreditRound { debited: 0, headroom: self.highest, limit: self.highest };
+        record
+            .map_or(Some(first), CreditRound::from_fields)
+            .filter(|round| round.limit == self.limit)
     }
 
     /// Rule 1 for a debit: it has read the round that it joins, or writes one that is no overdraft.

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use ledgerline_protocol::{
-    Charter, Contents, Cover, Draft, Entry, Header, Item, Key, KeyRange, MemberId, Part, Round,
-    ShardId, Shared, Stamp, Steps, Submission, TableTerms, Target, Terms, Transfer, Version,
+    Charter, Contents, Cover, CreditRound, Draft, Entry, Header, Item, Key, KeyRange, MemberId,
+    Part, ShardId, Shared, Stamp, Steps, Submission, TableTerms, Target, Terms, Transfer, Version,
     Violation, Write, limits,
 };
 use ledgerline_samples::{TS, terms};
@@ -333,7 +333,7 @@ fn a_table_that_is_everywhere_is_read_in_one_shard_and_written_in_all() {
 
 #[test]
 fn a_debit_joins_a_round_or_begins_one_that_is_no_overdraft() {
-    let debit = |round: Option<Round>| {
+    let debit = |round: Option<CreditRound>| {
         let mut writes = vec![("purse/m0", Write::Add(-30)), ("purse/SELLER", Write::Add(30))];
         writes.extend(round.map(|round| ("purse.round/m0", Write::Put(round.to_value()))));
         build(BUYER, &writes)
@@ -353,7 +353,7 @@ fn a_debit_joins_a_round_or_begins_one_that_is_no_overdraft() {
     denied(without("purse.debits/m0"), Violation::Derived);
     denied(without("purse.round/m0"), Violation::Unquoted);
 
-    let round = Round { debited: 930, headroom: 70, limit: 1_000 };
+    let round = CreditRound { debited: 930, headroom: 70, limit: 1_000 };
     let beginning = |round| {
         edited(debit(Some(round)), |_, part| {
             let items = part.items.iter_mut().filter(|item| item.key == debits);
@@ -363,8 +363,8 @@ fn a_debit_joins_a_round_or_begins_one_that_is_no_overdraft() {
     let balance = Cover::Balance { debits: debits.clone(), debited: 900, account, balance: -900 };
     assert_eq!(covers(beginning(round)), [balance]);
     denied(debit(Some(round)), Violation::Derived);
-    denied(beginning(Round { headroom: -1, ..round }), Violation::CreditLimit);
-    denied(beginning(Round { limit: 2_000, ..round }), Violation::CreditLimit);
+    denied(beginning(CreditRound { headroom: -1, ..round }), Violation::CreditLimit);
+    denied(beginning(CreditRound { limit: 2_000, ..round }), Violation::CreditLimit);
     denied(build(BUYER, &[("purse.round/m0", Write::Put(round.to_value()))]), Violation::Derived);
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_protocol::{Draft, Entry, Fields, Key, MemberId, Round, Write};
+use ledgerline_protocol::{CreditRound, Draft, Entry, Fields, Key, MemberId, Write};
 
 use crate::CREDIT_LIMIT;
 use crate::dice::Dice;
@@ -87,9 +87,10 @@ impl Bill {
         };
         let (debited, headroom) =
             (self.total(&debits) + self.amount, balance + CREDIT_LIMIT - self.amount);
-        draft
-            .writes
-            .insert(round, Write::Put(Round { debited, headroom, limit: CREDIT_LIMIT }.to_value()));
+        draft.writes.insert(
+            round,
+            Write::Put(CreditRound { debited, headroom, limit: CREDIT_LIMIT }.to_value()),
+        );
         draft.read(debits.clone(), &self.seen[&debits]);
         draft
     }

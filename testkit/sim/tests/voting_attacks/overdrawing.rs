@@ -2,7 +2,7 @@
 
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::Version::Absent;
-use ledgerline_protocol::{Draft, Reason, ReplicaId, Round, Submission, Write};
+use ledgerline_protocol::{CreditRound, Draft, Reason, ReplicaId, Submission, Write};
 use ledgerline_sim::{CREDIT_LIMIT, Setup, World, ms, raw, trade_tables};
 
 use crate::script::*;
@@ -22,7 +22,7 @@ fn joining(world: &mut World, amount: i64) -> Submission {
 
 fn beginning(world: &mut World, amount: i64, debited: i128, headroom: i128) -> Draft {
     let mut draft = draft([], transfer(amount));
-    let round = Round { debited, headroom, limit: CREDIT_LIMIT }.to_value();
+    let round = CreditRound { debited, headroom, limit: CREDIT_LIMIT }.to_value();
     draft.writes.insert("purse.round/m7".into(), Write::Put(round));
     draft.read("purse.debits/m7".into(), &world.get(ATTACKER, "purse.debits/m7"));
     draft
