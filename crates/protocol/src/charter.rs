@@ -27,6 +27,8 @@ pub struct Charter {
     terms: Terms,
     begins: Timestamp,
     rekeyed_at: Timestamp,
+    /// For each replica, in order.
+    seated: Vec<Seated>,
     origin: Option<Box<(Arc<Charter>, Amendment)>>,
     tables: Vec<Table>,
     table_ids: HashMap<String, TableId>,
@@ -35,6 +37,13 @@ pub struct Charter {
     members: HashMap<String, MemberId>,
     expelled: Vec<bool>,
     parties: HashMap<PublicKey, Party>,
+}
+
+/// The version of the charter that gave a key its seat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Seated {
+    pub version: u32,
+    pub begins: Timestamp,
 }
 
 impl Charter {

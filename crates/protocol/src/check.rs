@@ -7,7 +7,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::at_most;
 use crate::limits::{PART_KEYS, PART_SCANS};
-use crate::quorum::{CLEARANCES, OVERLAP};
 use crate::{Charter, Key, Scan, ShardId, Timestamp, Timing, Version, Violation};
 
 /// What a transaction has read, and the time at which it wants its place in the order of stamps.
@@ -109,11 +108,6 @@ impl Check {
     pub fn reading(mut self, counters: Vec<Key>, timing: &Timing) -> Check {
         self.reads.retain(|(key, _)| !counters.contains(key));
         Check { at: Pause::next(timing, self.at).begins, counters, ..self }
-    }
-
-    /// How many replicas of each shard must clear it.
-    pub fn quorum(&self) -> usize {
-        if self.is_sealed { OVERLAP } else { CLEARANCES }
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &Key> {

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Charter, Decision, Invalid, Party, ReplicaId, ShardId, Signed, Statement, Timestamp, Verifier,
+    Charter, Invalid, Party, ReplicaId, ShardId, Signed, Statement, Timestamp, Verifier, format6,
 };
 
 /// Two statements that no honest replica would both sign.
@@ -51,25 +51,22 @@ impl Contradiction {
     }
 }
 
-/// Reports are not compared: an honest replica reports again when it learns of more commits.
+/// Reports are not compared: an honest replica reports again when it learns of more commits. And one
+/// that has lost its disk may give up a round that it acked in an earlier start.
 fn contradict(first: &Signed, second: &Signed) -> bool {
-    use Statement::{Ack, Confirm, Outcome, SlowVote, ViewChange, Vote};
-    let same_question = match (first.statement, second.statement) {
-        (Vote { stamp: a, .. }, Vote { stamp: b, .. })
-        | (Outcome { stamp: a, .. }, Outcome { stamp: b, .. }) => a == b,
-        // A late vote may follow an abort, but never goes with a fast vote.
-        (Vote { stamp: a, decision }, SlowVote { stamp: b })
-        | (SlowVote { stamp: b }, Vote { stamp: a, decision }) => {
-            a == b && decision == Decision::Commit
+    use Statement::{Ack, Format6, Outcome, Vote};
+    let seat = first.signature.seat;
+    let start = |signed: &Signed| signed.signature.viewpoint().map(|it| it.start_of(seat));
+    let clash = match (first.statement, second.statement) {
+        (Outcome { stamp: a, decision: one }, Outcome { stamp: b, decision: other }) => {
+            a == b && one != other
         }
-        (Ack { stamp: a, view: v, .. }, Ack { stamp: b, view: w, .. })
-        | (Confirm { stamp: a, view: v, .. }, Confirm { stamp: b, view: w, .. })
-        | (ViewChange { stamp: a, view: v, .. }, ViewChange { stamp: b, view: w, .. }) => {
-            (a, v) == (b, w)
+        (Ack { stamp: a, round: acked }, Vote { stamp: b, round: voted })
+        | (Vote { stamp: b, round: voted }, Ack { stamp: a, round: acked }) => {
+            a == b && acked.checked_add(1) == Some(voted) && start(first) == start(second)
         }
+        (Format6(one), Format6(other)) => format6::contradict(one, other),
         _ => false,
     };
-    same_question
-        && first.signature.seat == second.signature.seat
-        && first.statement != second.statement
+    clash && seat == second.signature.seat
 }

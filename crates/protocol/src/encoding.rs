@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::limits;
 
 /// Changes whenever frames, messages or proofs change incompatibly. Two ends talk only if theirs match.
-pub const WIRE_VERSION: u32 = 6;
+pub const WIRE_VERSION: u32 = 7;
 
 #[derive(Debug, thiserror::Error)]
 #[error("malformed encoding: {0}")]
@@ -61,6 +61,11 @@ pub(crate) fn at_most<const MOST: usize, T: BorshDeserialize>(
         list.push(T::deserialize_reader(reader)?);
     }
     Ok(list)
+}
+
+/// Decodes an enum whose first byte, the `tag`, has been read already.
+pub(crate) fn with_tag<T: borsh::de::EnumExt>(tag: u8, reader: &mut impl Read) -> io::Result<T> {
+    T::deserialize_variant(reader, tag)
 }
 
 /// [`at_most`], for a map.

@@ -5,6 +5,7 @@
 
 mod amendment;
 mod audit;
+mod batch;
 mod charter;
 mod check;
 mod contradiction;
@@ -14,6 +15,7 @@ mod encoding;
 mod evidence;
 mod feed;
 mod folder_mark;
+pub mod format6;
 mod hash;
 mod identity;
 mod key;
@@ -24,7 +26,6 @@ pub mod merkle;
 mod message;
 mod part;
 mod peer;
-mod poll;
 mod proof;
 mod proof_kind;
 pub mod quorum;
@@ -41,21 +42,21 @@ mod table;
 mod tally;
 mod time;
 mod transaction;
+mod verdict;
 mod verifier;
 
 pub use amendment::{Amendment, Endorsement, Proposal};
 pub use audit::{AuditAnswer, AuditQuery, Comparison, Tallies, Walk};
+pub use batch::{Batch, Said, SignedBatch, Step};
 pub use charter::{
-    Charter, CharterError, MemberTerms, ReplicaTerms, ShardTerms, Succession, Terms, Timing,
+    Charter, CharterError, MemberTerms, ReplicaTerms, Seated, ShardTerms, Succession, Terms, Timing,
 };
 pub use check::{Check, Finding, Pause};
 pub use contradiction::Contradiction;
 pub use draft::{Draft, Submission};
 pub use ed25519::Ed25519;
 pub use encoding::{DecodeError, WIRE_VERSION, decode, decode_counting, decode_stored, encode};
-pub use evidence::{
-    Appeal, Appealed, Evidence, Final, Justification, Justified, Signatures, Votes,
-};
+pub use evidence::{Approvals, Evidence, Final, Shown};
 pub use feed::{Change, FeedPage, FeedQuery, Place, Scope};
 pub use folder_mark::FolderMark;
 pub use hash::{Digest, Hasher};
@@ -63,23 +64,23 @@ pub use identity::{Address, ConsortiumId, MemberId, Party, ReplicaId, Seat, Shar
 pub use key::{Key, KeyRange};
 pub use keypair::{BackupKey, ExchangeKey, PartsKey, PublicKey, RowKey, SecretKey};
 pub use message::{
-    Health, Message, Phase, Reason, Refusal, Reply, Request, Stranded, Subject, Tag,
+    Ack, Health, Message, Phase, Quiet, Reason, Reasons, Refusal, Reply, Request, Stranded,
+    Subject, Tag,
 };
 pub use part::{Contents, Part, Salt};
 pub use peer::{
-    Beacon, HandOver, Listed, Memory, Page, PageQuery, Peer, Selection, Watermark, Welcome,
+    Beacon, HandOver, Listed, Memory, Page, PageQuery, Peer, Selection, Show, Watermark, Welcome,
 };
-pub use poll::{Poll, Strength, VoteKind};
 pub use proof::{Proof, ShardProof};
 pub use proof_kind::ProofKind;
 pub use read::{Answer, Entry, Query, Row, Target, scan_version};
-pub use relay::{Garbled, Mac, MacKeys, Relayed};
+pub use relay::{Garbled, Mac, MacKeys, Macs, Relayed, RelayedAck};
 pub use rules::Violation;
 pub use seal::{Membership, Receipt, Report, Seal, SealedIds};
 pub use shared::{Net, Shared, Transfer};
-pub use signing::{Signature, SignedRoot, Signer};
+pub use signing::{Signature, SignedRoot, SignedTree, Signer};
 pub use starts::{Quorum, StartNumber, Viewpoint};
-pub use statement::{Decision, LastViews, Past, Position, Signed, Statement, View};
+pub use statement::{Decision, Position, Round, Signed, Statement};
 pub use table::{
     Cover, CreditLine, CreditRound, Fields, IDEMPOTENCY_TABLE, Index, Kind, Location, Mistake,
     RuleId, Steps, TableId, TableTerms, TransferTerms,
@@ -87,4 +88,5 @@ pub use table::{
 pub use tally::Tally;
 pub use time::{ClockOffset, Epoch, Timestamp};
 pub use transaction::{Access, Header, Item, Scan, Stamp, TransactionId, Value, Version, Write};
+pub use verdict::{Certificate, Signatures, Verdict};
 pub use verifier::{Invalid, Scheme, SignedMessage, Verified, Verifier};

@@ -18,11 +18,11 @@ pub const EVENTS: usize = 256;
 /// The sealed reports in one answer to an auditor.
 pub const REPORTS: usize = 256;
 
-/// The writers that a peer names at once.
-pub const WRITERS: usize = 256;
+/// The votes and acks in one batch. What is left waits for the next.
+pub const BATCH_STATEMENTS: usize = 16_384;
 
-/// The committed adds that a peer names at once.
-pub const NAMED_ADDS: usize = 256;
+/// The other statements under a batch's root. What is left gets a root of its own.
+pub const BATCH_LEAVES: usize = 16_384;
 
 /// The headers in one listing of an epoch.
 pub const LISTED_HEADERS: usize = 4_096;

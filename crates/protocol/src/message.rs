@@ -5,12 +5,13 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::at_most;
-use crate::limits::PART_KEYS;
+use crate::limits::{PART_KEYS, SHARDS};
 use crate::lists::{ALL_REPLICAS, EVENTS};
+use crate::quorum::REPLICAS;
 use crate::{
-    Amendment, Answer, Appeal, AuditAnswer, AuditQuery, Check, Contradiction, Digest, Entry, Epoch,
-    Evidence, Finding, Garbled, Header, Justification, Mac, Part, Peer, Query, Receipt, Relayed,
-    ReplicaId, Seal, ShardId, Signed, Stamp, Timestamp, TransactionId, Violation,
+    Amendment, Answer, AuditAnswer, AuditQuery, Check, Contradiction, Digest, Entry, Epoch,
+    Evidence, Finding, Garbled, Header, Macs, Part, Peer, Query, Receipt, Relayed, ReplicaId, Seal,
+    Seat, ShardId, Signed, Stamp, Timestamp, TransactionId, Verdict, Viewpoint, Violation,
 };
 
 /// Chosen by whoever asks, to recognize the reply.
@@ -43,8 +44,8 @@ impl From<Peer> for Message {
 
 /// To a replica, from a member or from a replica that is finishing a transaction.
 ///
-/// `Prepare`, `Inquire`, `Appeal` and `Log` are each answered with [`Reply::Sealed`] once the epoch is
-/// sealed, and before that with what is asked for, plus a signed outcome if the replica knows it.
+/// `Prepare` and `Inquire` are each answered with [`Reply::Sealed`] once the epoch is sealed, and before
+/// that with the replica's ack, the verdict or the outcome, as soon as it has one.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
     /// Asks for the answer itself if `full`, and otherwise only for its digest.
@@ -64,17 +65,12 @@ pub enum Request {
         header: Header,
         part: Arc<Part>,
     },
-    /// Asks for the votes and the confirmation that a replica has. One that has no part says nothing
-    /// until the grace is over, and votes abort if asked after that.
+    /// Asks how far a transaction has come. A replica that lacks the part says so at once, and votes
+    /// no once the grace is over.
     Inquire {
         header: Header,
     },
-    /// Asks the log shard to decide, and for its confirmations.
-    Log {
-        header: Header,
-        justification: Justification,
-    },
-    /// Announces the outcome. It has no reply.
+    /// Brings the other shards' verdicts, or the outcome. It has no reply.
     Decide {
         header: Header,
         evidence: Evidence,
@@ -93,15 +89,11 @@ pub enum Request {
     },
     /// Hands in evidence of lying, to be kept. It has no reply.
     Accuse(Box<Contradiction>),
-    /// `Log`, with MACs in place of signatures.
-    LogRelayed {
-        header: Header,
-        votes: Relayed,
-    },
-    /// `Decide`, with MACs in place of signatures.
+    /// `Decide`, with MACs in place of signatures. It is answered only if they do not convince.
     DecideRelayed {
         header: Header,
-        evidence: Relayed,
+        #[borsh(deserialize_with = "at_most::<SHARDS, _>")]
+        verdicts: Vec<Relayed>,
     },
     Audit {
         tag: Tag,
@@ -111,15 +103,9 @@ pub enum Request {
     Amendment {
         version: u32,
     },
-    /// Asks a replica at which the transaction is still waiting its turn to vote abort. Only the
-    /// author may send it.
+    /// Asks a replica that has not voted yet to vote no. Only the author may send it.
     Withdraw {
         header: Header,
-    },
-    /// Asks the replicas that voted abort for late votes, and the others to clear the way for them.
-    Appeal {
-        header: Header,
-        appeal: Appeal,
     },
 }
 
@@ -129,11 +115,9 @@ pub enum Reply {
         tag: Tag,
         digest: Digest,
         answer: Option<Answer>,
-        /// If it is a key's newest state, and the replica has voted for no write of it that is still
-        /// undecided: an epoch that the shard has sealed.
-        quiet: Option<Epoch>,
+        quiet: Option<Quiet>,
     },
-    /// No write to the keys that is stamped after `newest` has this replica's commit vote.
+    /// No write to the keys that is stamped after `newest` is held by this replica.
     Checked {
         tag: Tag,
         round: u8,
@@ -142,14 +126,20 @@ pub enum Reply {
         /// With a clearance, what each of the check's counters holds.
         #[borsh(deserialize_with = "at_most::<PART_KEYS, _>")]
         counters: Vec<Entry>,
+        viewpoint: Viewpoint,
     },
-    /// A vote, a confirmation or an outcome. An abort vote comes with its reason, and the first two
-    /// with a MAC for each of the header's replicas.
-    Signed {
-        signed: Signed,
-        reason: Option<Reason>,
-        #[borsh(deserialize_with = "at_most::<ALL_REPLICAS, _>")]
-        macs: Vec<Mac>,
+    Ack(Box<Ack>),
+    /// For an asker that this replica's ack may not bring to the verdict.
+    Verdict {
+        stamp: Stamp,
+        verdict: Verdict,
+        reasons: Reasons,
+    },
+    /// A signed outcome.
+    Outcome(Box<Signed>),
+    /// The answer to `Inquire` from a replica that has not been sent the part.
+    Lacks {
+        id: TransactionId,
     },
     /// The transaction `id` is waiting for, or was refused because of, one that anyone may finish. Or
     /// else it is waiting for the end of a pause.
@@ -197,6 +187,26 @@ pub enum Reply {
     },
 }
 
+/// Says that an answer is the key's newest state, and that the replica holds no undecided write of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Quiet {
+    /// An epoch that the shard has sealed.
+    pub sealed: Epoch,
+    pub viewpoint: Viewpoint,
+}
+
+/// A replica's ack, for an author or an inquirer to count and to pass on.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ack {
+    pub signed: Signed,
+    pub macs: Macs,
+    pub reasons: Reasons,
+}
+
+/// Why replicas of the sender's shard voted no, as far as the sender has heard. Nothing signs them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Reasons(#[borsh(deserialize_with = "at_most::<REPLICAS, _>")] pub Vec<(Seat, Reason)>);
+
 /// What a reply is about.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
@@ -213,9 +223,6 @@ impl Request {
             Request::Prepare { header, .. }
             | Request::Inquire { header }
             | Request::Withdraw { header }
-            | Request::Appeal { header, .. }
-            | Request::Log { header, .. }
-            | Request::LogRelayed { header, .. }
             | Request::Decide { header, .. }
             | Request::DecideRelayed { header, .. } => Some(header),
             _ => None,
@@ -233,11 +240,14 @@ impl Reply {
             | Reply::Header { tag, .. }
             | Reply::NewestSeal { tag, .. }
             | Reply::Health { tag, .. } => Some(Subject::Tag(*tag)),
-            Reply::Blocked { id, .. } | Reply::Sealed { id, .. } | Reply::Garbled { id, .. } => {
-                Some(Subject::Transaction(*id))
-            }
-            Reply::Signed { signed, .. } => {
-                signed.statement.stamp().map(|stamp| Subject::Transaction(stamp.id))
+            Reply::Blocked { id, .. }
+            | Reply::Sealed { id, .. }
+            | Reply::Garbled { id, .. }
+            | Reply::Lacks { id } => Some(Subject::Transaction(*id)),
+            Reply::Verdict { stamp, .. } => Some(Subject::Transaction(stamp.id)),
+            Reply::Ack(ack) => ack.signed.statement.stamp().map(|it| Subject::Transaction(it.id)),
+            Reply::Outcome(signed) => {
+                signed.statement.stamp().map(|it| Subject::Transaction(it.id))
             }
             Reply::Refused { subject, .. } => Some(*subject),
             Reply::CharterVersion(_) | Reply::Amendment(_) => None,
@@ -245,7 +255,7 @@ impl Reply {
     }
 }
 
-/// Why a replica voted abort.
+/// Why a replica voted no.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error, BorshSerialize, BorshDeserialize,
 )]
@@ -285,8 +295,6 @@ pub enum Refusal {
     Invalid,
     #[error("the timestamp is too far ahead of the replica's clock")]
     TooFarAhead,
-    #[error("only the author may abort or appeal a transaction this early")]
-    WithinGrace,
     #[error("the replica is starting, catching up, or cut off from its peers")]
     NotReady,
     #[error("this member has used up its budget at the replica")]
@@ -300,12 +308,12 @@ pub enum Refusal {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Phase {
-    /// Asking its peers whether its disk is current.
+    /// Gathering its peers' hand-overs.
     Starting,
     /// Rebuilding after it found its disk stale.
     Rejoining,
     CatchingUp,
-    /// Too few peers have witnessed its position lately.
+    /// It has heard too few peers lately.
     Isolated,
     Serving,
 }

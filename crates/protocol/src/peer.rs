@@ -5,11 +5,11 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::at_most;
-use crate::lists::{LISTED_HEADERS, NAMED_ADDS, PAGE_KEYS, PAGE_ROWS, WRITERS};
+use crate::lists::{LISTED_HEADERS, PAGE_KEYS, PAGE_ROWS};
 use crate::quorum::REPLICAS;
 use crate::{
-    Decision, Digest, Epoch, Hasher, Header, Key, Part, Position, Seal, Signed, Stamp, Tag,
-    Timestamp, View,
+    Batch, Certificate, Digest, Epoch, Hasher, Header, Key, Part, Seal, Signed, Stamp, Tag,
+    Timestamp, Verdict,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -19,9 +19,6 @@ pub enum Peer {
         nonce: Tag,
     },
     Welcome(Welcome),
-    /// A signed position, to be stored and acknowledged.
-    Position(Signed),
-    Witnessed(Position),
     Beacon(Beacon),
 
     /// "Tell me this transaction's outcome, and its part too if `with_part`."
@@ -40,35 +37,10 @@ pub enum Peer {
         part: Arc<Part>,
     },
 
-    /// "Which committed transactions, before `before`, wrote what this one read?" For a late vote.
-    WantWriters {
+    Batch(Arc<Batch>),
+    Show {
         stamp: Stamp,
-        before: Stamp,
-    },
-    /// The latest of those that are not sealed, latest first.
-    Writers {
-        stamp: Stamp,
-        #[borsh(deserialize_with = "at_most::<WRITERS, _>")]
-        writers: Vec<Stamp>,
-    },
-
-    /// The sender's ack in view 0, which it sends once.
-    Ack {
-        header: Header,
-        signed: Signed,
-    },
-    /// The sender's ack, confirmation or view change, for a transaction that is slow to be decided.
-    Fallback {
-        header: Header,
-        signed: Signed,
-    },
-    /// A leader's proposal, with the view changes that allow it.
-    Propose {
-        header: Header,
-        view: View,
-        decision: Decision,
-        #[borsh(deserialize_with = "at_most::<REPLICAS, _>")]
-        view_changes: Vec<Signed>,
+        quorum: Show,
     },
 
     /// A signed report.
@@ -108,11 +80,13 @@ pub enum Peer {
         after: Option<Stamp>,
     },
     HandOver(HandOver),
-    /// `Witnessed`, from one that has yet to rejoin, and so may go back to a disk that knows nothing of it.
-    Seconded(Position),
+}
 
-    /// "These add to counters, and have committed, perhaps without your vote."
-    Added(#[borsh(deserialize_with = "at_most::<NAMED_ADDS, _>")] Vec<Stamp>),
+/// A quorum that a peer may have missed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Show {
+    Certificate(Certificate),
+    Verdict(Verdict),
 }
 
 /// The answer to [`Peer::Hello`].

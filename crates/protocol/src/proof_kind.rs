@@ -18,9 +18,8 @@ impl ProofKind {
     /// The fewest keys of one shard with which an author can make such a proof of its own aborted
     /// transaction, after the event.
     ///
-    /// Honest replicas vote to commit transactions that then abort, so a forger has votes to build
-    /// on. It lacks only the word that they were final, and *f* + 1 replicas can give that. It cannot
-    /// do with fewer, or *f* liars could. No honest replica ever seals an aborted transaction, so a
+    /// Two honest replicas may ack a round that their shard then gives up, so a forger has acks to
+    /// build on, and lacks only *f* + 1 more. No honest replica ever seals an aborted transaction, so a
     /// forger must sign all of a seal.
     pub fn keys_to_forge(self) -> usize {
         match self {

@@ -1,7 +1,7 @@
-//! Votes and confirmations as a client relays them: under MACs, which cost a thousandth of
-//! what signatures do, and convince only the replica that they were made for.
+//! Acks as an author relays them to the other shards: under MACs, which cost a thousandth of what
+//! signatures do, and convince only the replica that they were made for.
 
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::sync::{Arc, OnceLock};
 
 use aws_lc_rs::hkdf::KeyType;
@@ -12,10 +12,10 @@ use zeroize::Zeroizing;
 
 use crate::encoding::{at_most, count_up_to};
 use crate::lists::ALL_REPLICAS;
-use crate::quorum::{OVERLAP, REPLICAS};
+use crate::quorum::REPLICAS;
 use crate::{
-    Charter, Decision, Digest, Final, Header, Justified, Poll, PublicKey, ReplicaId, Seat,
-    SecretKey, ShardId, Statement, Strength, Timestamp, VoteKind, encode,
+    Charter, Decision, Digest, Hasher, Header, PublicKey, ReplicaId, Round, Seat, SecretKey,
+    ShardId, Shown, Stamp, Tally, Timestamp, Viewpoint, encode,
 };
 
 /// 128-bit SipHash-2-4 of a statement's digest, under a key that only two replicas have.
@@ -97,17 +97,14 @@ impl MacKeys {
         })
     }
 
-    /// A MAC on `statement` for each of the header's [`replicas`](Header::replicas), in order.
-    /// The header must have passed [`Header::check`].
-    pub fn macs(&self, header: &Header, statement: &Statement) -> Vec<Mac> {
-        self.macs_on(header, &statement.digest())
-    }
-
-    /// The same, for the statement with this `digest`.
-    pub fn macs_on(&self, header: &Header, digest: &Digest) -> Vec<Mac> {
-        let (mut macs, ts) = (Vec::with_capacity(header.shards().len() * REPLICAS), header.ts());
-        header.replicas().for_each(|to| macs.push(mac(&self.pair(to, ts).outgoing, digest)));
-        macs
+    /// The MACs of our ack, for each replica of the header's other shards, in order. The header must
+    /// have passed [`Header::check`].
+    pub fn macs(&self, header: &Header, round: Round, viewpoint: &Viewpoint) -> Macs {
+        let (digest, ts) = (relayed_ack(header.stamp(), round, viewpoint), header.ts());
+        let mut macs = Vec::with_capacity((header.shards().len() - 1) * REPLICAS);
+        let recipients = header.replicas().filter(|to| to.shard != self.me.shard);
+        recipients.for_each(|to| macs.push(mac(&self.pair(to, ts).outgoing, &digest)));
+        Macs(macs)
     }
 
     /// A MAC on `digest` that `other` would make alike for us.
@@ -122,119 +119,102 @@ impl MacKeys {
     }
 }
 
-/// One vote or confirmation, with the MACs that its signers made for the recipient.
+/// What a MAC is made on.
+fn relayed_ack(stamp: Stamp, round: Round, viewpoint: &Viewpoint) -> Digest {
+    Hasher::new("relayed ack").with(&(stamp, round, viewpoint)).finish()
+}
+
+/// One ack's MACs, for each replica of the transaction's other shards.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Macs(#[borsh(deserialize_with = "at_most::<ALL_REPLICAS, _>")] pub Vec<Mac>);
+
+impl Macs {
+    /// The one for `recipient`, among those that a replica of `sender` made.
+    pub fn get(&self, header: &Header, sender: ShardId, recipient: ReplicaId) -> Option<Mac> {
+        let mut others = header.shards().filter(|shard| *shard != sender);
+        let place = others.position(|shard| shard == recipient.shard)?;
+        self.0.get(place * REPLICAS + recipient.seat.index()).copied()
+    }
+}
+
+/// Acks of one round of one shard, with the MACs that their senders made for the recipient.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Relayed {
-    pub statement: Statement,
-    /// Strictly sorted by signer.
-    #[borsh(deserialize_with = "decode_macs")]
-    pub macs: Vec<(ReplicaId, Mac)>,
-    /// Likewise for late votes, where the statement is a vote to commit.
-    #[borsh(deserialize_with = "decode_macs")]
-    pub slow: Vec<(ReplicaId, Mac)>,
+    pub shard: ShardId,
+    pub round: Round,
+    #[borsh(serialize_with = "encode_acks", deserialize_with = "decode_acks")]
+    pub acks: Vec<RelayedAck>,
 }
 
-/// Reads each entry in one piece, which is several times faster than field by field.
-fn decode_macs(reader: &mut impl Read) -> io::Result<Vec<(ReplicaId, Mac)>> {
-    let count = count_up_to(ALL_REPLICAS, reader)?;
-    let mut macs = Vec::with_capacity(count.min(4 * REPLICAS));
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RelayedAck {
+    pub seat: Seat,
+    pub viewpoint: Viewpoint,
+    pub mac: Mac,
+}
+
+/// A viewpoint is left out if it is the one before, as it nearly always is.
+fn encode_acks(acks: &[RelayedAck], writer: &mut impl Write) -> io::Result<()> {
+    (acks.len() as u32).serialize(writer)?;
+    let mut last = None;
+    acks.iter().try_for_each(|RelayedAck { seat, viewpoint, mac }| {
+        let is_new = last.replace(viewpoint) != Some(viewpoint);
+        (seat, is_new.then_some(viewpoint), mac).serialize(writer)
+    })
+}
+
+fn decode_acks(reader: &mut impl Read) -> io::Result<Vec<RelayedAck>> {
+    let count = count_up_to(REPLICAS, reader)?;
+    let mut acks: Vec<RelayedAck> = Vec::with_capacity(count);
     for _ in 0..count {
-        let mut entry = [0; 19];
-        reader.read_exact(&mut entry)?;
-        let [low, high, seat, mac @ ..] = entry;
-        let shard = ShardId(u16::from_le_bytes([low, high]));
-        macs.push((shard.replica(Seat::decoded(seat)?), Mac(mac)));
+        let (seat, stated, mac) = BorshDeserialize::deserialize_reader(reader)?;
+        let last = acks.last().map(|ack| ack.viewpoint);
+        let viewpoint = Option::or(stated, last).filter(|_| stated != last);
+        let misplaced = || io::Error::new(io::ErrorKind::InvalidData, "a viewpoint is misplaced");
+        acks.push(RelayedAck { seat, viewpoint: viewpoint.ok_or_else(misplaced)?, mac });
     }
-    Ok(macs)
+    Ok(acks)
 }
 
-/// Too few of the relayed MACs were good. These signers' were not. Each may be named for two votes.
+/// Too few of the relayed MACs were good. These senders' were not.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Garbled(
-    #[borsh(deserialize_with = "at_most::<{ 2 * ALL_REPLICAS }, _>")] pub Vec<ReplicaId>,
-);
+pub struct Garbled(#[borsh(deserialize_with = "at_most::<ALL_REPLICAS, _>")] pub Vec<ReplicaId>);
 
 impl Relayed {
-    /// The counterpart of [`Justification::verify`](crate::Justification::verify).
-    pub fn justifies(&self, header: &Header, keys: &MacKeys) -> Result<Justified, Garbled> {
-        let count = self.count(header, keys)?;
-        let Some(decision) = count.votes(Strength::Justified) else { return Err(count.garbled) };
-        let is_wide = |poll: Poll| {
-            poll.supports(Decision::Abort, Strength::Justified) && !poll.is_narrow_abort()
-        };
-        let is_narrow_abort = decision == Decision::Abort && !count.polls(decision).any(is_wide);
-        Ok(Justified { decision, is_narrow_abort })
-    }
-
-    /// The counterpart of [`Evidence::verify`](crate::Evidence::verify), for the fast and slow paths.
-    pub fn decides(&self, header: &Header, keys: &MacKeys) -> Result<Final, Garbled> {
-        let count = self.count(header, keys)?;
-        let decision = match self.statement {
-            Statement::Confirm { decision, .. } => {
-                (count.good(&self.macs, header.log_shard()).count() >= OVERLAP).then_some(decision)
-            }
-            _ => count.votes(Strength::Final),
-        };
-        decision.map(Final).ok_or(count.garbled)
-    }
-
-    fn count<'a>(&'a self, header: &'a Header, keys: &MacKeys) -> Result<Count<'a>, Garbled> {
-        let is_in_order = |macs: &[(ReplicaId, Mac)]| {
-            macs.is_sorted_by(|a, b| a.0 < b.0)
-                && macs.iter().all(|(signer, _)| header.touches(signer.shard))
-        };
-        let well_formed = header.check(&keys.charter).is_ok()
-            && self.statement.stamp() == Some(header.stamp())
-            && is_in_order(&self.macs)
-            && is_in_order(&self.slow);
-        if !well_formed {
-            return Err(Garbled::default());
-        }
+    /// The counterpart of [`Evidence::verify`](crate::Evidence::verify), for verdicts that are in the
+    /// order of their shards.
+    pub fn verify(relayed: &[Relayed], header: &Header, keys: &MacKeys) -> Result<Shown, Garbled> {
+        let is_well_formed = header.check(&keys.charter).is_ok()
+            && relayed.is_sorted_by(|a, b| a.shard < b.shard)
+            && relayed.iter().all(|it| header.touches(it.shard));
         let mut garbled = Garbled::default();
-        let slow_vote = VoteKind::Slow.statement(header.stamp());
-        for (statement, macs) in [(self.statement, &self.macs), (slow_vote, &self.slow)] {
-            if !macs.is_empty() {
-                let digest = statement.digest();
-                let bad =
-                    macs.iter().filter(|(by, mac)| !keys.holds(*by, header.ts(), &digest, *mac));
-                garbled.0.extend(bad.map(|(signer, _)| *signer));
+        if !is_well_formed {
+            return Err(garbled);
+        }
+        let short = relayed.iter().filter(|it| !it.has_quorum(header, keys, &mut garbled)).count();
+        let verdicts = relayed.iter().map(|it| (it.shard, Decision::of_round(it.round)));
+        if short == 0 { Ok(Shown::by(header, verdicts)) } else { Err(garbled) }
+    }
+
+    /// As with roots, a sender with a longer chain is not counted, though its MAC may be good.
+    fn has_quorum(&self, header: &Header, keys: &MacKeys, garbled: &mut Garbled) -> bool {
+        let mut good = Tally::default();
+        for acks in self.acks.chunk_by(|a, b| a.viewpoint == b.viewpoint) {
+            let viewpoint = &acks[0].viewpoint;
+            let digest = relayed_ack(header.stamp(), self.round, viewpoint);
+            for ack in acks.iter().filter(|_| viewpoint.chain <= keys.charter.version()) {
+                let sender = self.shard.replica(ack.seat);
+                let seated = keys.charter.at(header.ts()).seated(sender).version;
+                if viewpoint.start_of(ack.seat).seated() == seated
+                    && keys.holds(sender, header.ts(), &digest, ack.mac)
+                {
+                    good.insert(ack.seat, viewpoint);
+                } else {
+                    garbled.0.push(sender);
+                }
             }
         }
-        Ok(Count { relayed: self, header, garbled })
-    }
-}
-
-struct Count<'a> {
-    relayed: &'a Relayed,
-    header: &'a Header,
-    garbled: Garbled,
-}
-
-impl Count<'_> {
-    fn good(&self, macs: &[(ReplicaId, Mac)], shard: ShardId) -> impl Iterator<Item = Seat> {
-        let signers = macs.iter().map(|(signer, _)| signer);
-        let good = signers.filter(move |it| it.shard == shard && !self.garbled.0.contains(it));
-        good.map(|signer| signer.seat)
-    }
-
-    /// Each shard's good votes, if they are votes for `decision`.
-    fn polls(&self, decision: Decision) -> impl Iterator<Item = Poll> {
-        let Relayed { macs, slow, .. } = self.relayed;
-        self.header.shards().map(move |shard| {
-            let first = self.good(macs, shard).map(|seat| (seat, VoteKind::first(decision)));
-            let slow = self.good(slow, shard).map(|seat| (seat, VoteKind::Slow));
-            Poll::new(self.header, first.chain(slow))
-        })
-    }
-
-    fn votes(&self, strength: Strength) -> Option<Decision> {
-        let Statement::Vote { decision, .. } = self.relayed.statement else { return None };
-        let supports = |poll: Poll| poll.supports(decision, strength);
-        let enough = match decision {
-            Decision::Commit => self.polls(decision).all(supports),
-            Decision::Abort => self.polls(decision).any(supports),
-        };
-        enough.then_some(decision)
+        good.quorum(|viewpoint| Some(viewpoint)).is_some()
     }
 }
 

@@ -23,9 +23,6 @@ impl Request {
     fn is_between_replicas(&self) -> bool {
         match self {
             Request::Inquire { .. }
-            | Request::Appeal { .. }
-            | Request::Log { .. }
-            | Request::LogRelayed { .. }
             | Request::Decide { .. }
             | Request::DecideRelayed { .. }
             | Request::Accuse(_)
@@ -45,7 +42,10 @@ impl Request {
 impl Reply {
     fn is_between_replicas(&self) -> bool {
         match self {
-            Reply::Signed { .. }
+            Reply::Ack(_)
+            | Reply::Verdict { .. }
+            | Reply::Outcome(_)
+            | Reply::Lacks { .. }
             | Reply::Blocked { .. }
             | Reply::Sealed { .. }
             | Reply::Garbled { .. }

@@ -6,7 +6,7 @@ use crate::merkle::{Path, Tree};
 use crate::quorum::OVERLAP;
 use crate::{
     Decision, Digest, Epoch, Final, Hasher, Header, Invalid, ShardId, Signatures, Statement,
-    TransactionId, Verified, Verifier,
+    TransactionId, Verified, Verifier, format6,
 };
 
 /// The transactions that committed in one epoch of one shard.
@@ -44,7 +44,11 @@ impl Seal {
     }
 
     fn check(&self, verifier: &mut Verifier) -> Result<(), Invalid> {
-        self.signatures.verify(self.report.shard, Statement::Report(self.report), OVERLAP, verifier)
+        let (shard, report) = (self.report.shard, Statement::Report(self.report));
+        match format6::signed(&self.signatures) {
+            true => self.signatures.verify(shard, report, OVERLAP, verifier),
+            false => self.signatures.verify_quorum(shard, report, verifier),
+        }
     }
 }
 

@@ -1,25 +1,35 @@
 //! Signing many statements with one Ed25519 signature.
 
 use std::fmt;
+use std::io::{self, Read, Write};
 
 use aws_lc_rs::signature::Ed25519KeyPair;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::merkle::{Path, Tree};
-use crate::{ConsortiumId, Digest, Hasher, ReplicaId, Seat, SecretKey, Signed, Statement};
+use crate::{
+    ConsortiumId, Digest, Hasher, ReplicaId, Seat, SecretKey, Signed, Statement, Viewpoint, format6,
+};
 
-/// A replica's signature on the Merkle root of one batch of statements.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+/// A replica's signature on the Merkle root of one tick's statements.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct SignedRoot {
     pub root: Digest,
     pub count: u32,
     pub ed25519: [u8; 64],
+    /// Only a root of [`format6`] has none.
+    pub viewpoint: Option<Viewpoint>,
 }
 
 impl SignedRoot {
     /// What Ed25519 signs.
     pub fn message(&self, consortium: ConsortiumId, signer: ReplicaId) -> Digest {
-        Hasher::new("ledgerline batch").with(&(consortium, signer, self.root, self.count)).finish()
+        let signed = (consortium, signer, self.root, self.count);
+        match &self.viewpoint {
+            Some(viewpoint) => Hasher::new("ledgerline root").with(&signed).with(viewpoint),
+            None => Hasher::new(format6::ROOT_DOMAIN).with(&signed),
+        }
+        .finish()
     }
 }
 
@@ -30,11 +40,79 @@ impl fmt::Debug for SignedRoot {
 }
 
 /// A replica's signature on one statement. The signer's shard is known from the context.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Signature {
     pub seat: Seat,
     pub batch: SignedRoot,
     pub path: Path,
+}
+
+impl Signature {
+    /// What the signer knew. Only a signature of [`format6`] has none.
+    pub fn viewpoint(&self) -> Option<&Viewpoint> {
+        self.batch.viewpoint.as_ref()
+    }
+}
+
+/// Set in the byte of the seat if a viewpoint follows. So stored seals and proofs keep their bytes.
+const HAS_VIEWPOINT: u8 = 0x80;
+
+impl BorshSerialize for Signature {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let SignedRoot { root, count, ed25519, viewpoint } = &self.batch;
+        let seat = self.seat.index() as u8;
+        match viewpoint {
+            Some(viewpoint) => (seat | HAS_VIEWPOINT, viewpoint).serialize(writer)?,
+            None => seat.serialize(writer)?,
+        }
+        (root, count, ed25519, &self.path).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Signature {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let first = u8::deserialize_reader(reader)?;
+        let seat = Seat::decoded(first & !HAS_VIEWPOINT)?;
+        let has_viewpoint = first & HAS_VIEWPOINT != 0;
+        let viewpoint = has_viewpoint.then(|| Viewpoint::deserialize_reader(reader)).transpose()?;
+        let (root, count, ed25519, path) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Signature { seat, batch: SignedRoot { root, count, ed25519, viewpoint }, path })
+    }
+}
+
+/// All the statements under one signed root, from which each one's signature can be cut.
+pub struct SignedTree {
+    pub(crate) seat: Seat,
+    pub(crate) root: SignedRoot,
+    pub(crate) tree: Tree,
+}
+
+impl SignedTree {
+    /// The tree of the statements with these `digests`, under a signature that nothing has checked.
+    pub(crate) fn new(
+        seat: Seat,
+        viewpoint: Viewpoint,
+        mut digests: Vec<Digest>,
+        ed25519: [u8; 64],
+    ) -> SignedTree {
+        // Equal leaves would give one statement two paths, and a proof a byte that can change.
+        digests.sort_unstable();
+        digests.dedup();
+        let tree = Tree::new(digests);
+        let viewpoint = Some(viewpoint);
+        let root = SignedRoot { root: tree.root(), count: tree.count(), ed25519, viewpoint };
+        SignedTree { seat, root, tree }
+    }
+
+    /// The signature on the statement with this `digest`, if that is among them.
+    pub fn signature(&self, digest: &Digest) -> Option<Signature> {
+        let index = self.tree.leaves().binary_search(digest).ok()?;
+        Some(Signature { seat: self.seat, batch: self.root, path: self.tree.path(index) })
+    }
+
+    pub fn signed(&self, statement: Statement) -> Option<Signed> {
+        Some(Signed { statement, signature: self.signature(&statement.digest())? })
+    }
 }
 
 /// Signs for one replica.
@@ -49,35 +127,26 @@ impl Signer {
         Signer { consortium, replica, pair: key.signing_pair() }
     }
 
-    /// Signs the statements with these `digests` at the price of one, and gives their signatures in the
-    /// same order.
-    pub fn sign_digests(&self, digests: &[Digest]) -> impl Iterator<Item = Signature> {
-        // Equal leaves would give one statement two paths, and a proof a byte that can change.
-        let mut leaves = digests.to_vec();
-        leaves.sort_unstable();
-        leaves.dedup();
-        let tree = Tree::new(leaves);
+    pub fn replica(&self) -> ReplicaId {
+        self.replica
+    }
 
-        let mut batch = SignedRoot { root: tree.root(), count: tree.count(), ed25519: [0; 64] };
-        if !digests.is_empty() {
-            let message = batch.message(self.consortium, self.replica);
-            batch.ed25519.copy_from_slice(self.pair.sign(&message.0).as_ref());
-        }
-        digests.iter().map(move |digest| {
-            let index = tree.leaves().binary_search(digest).expect("every statement is a leaf");
-            Signature { seat: self.replica.seat, batch, path: tree.path(index) }
-        })
+    /// Signs the statements with these `digests` at the price of one.
+    pub fn sign_digests(&self, viewpoint: Viewpoint, digests: Vec<Digest>) -> SignedTree {
+        let mut tree = SignedTree::new(self.replica.seat, viewpoint, digests, [0; 64]);
+        let message = tree.root.message(self.consortium, self.replica);
+        tree.root.ed25519.copy_from_slice(self.pair.sign(&message.0).as_ref());
+        tree
     }
 
     /// The same, for the statements themselves.
-    pub fn sign(&self, statements: Vec<Statement>) -> Vec<Signed> {
-        let digests = Vec::from_iter(statements.iter().map(Statement::digest));
-        let signed = statements.into_iter().zip(self.sign_digests(&digests));
-        signed.map(|(statement, signature)| Signed { statement, signature }).collect()
+    pub fn sign(&self, viewpoint: Viewpoint, statements: Vec<Statement>) -> Vec<Signed> {
+        let tree = self.sign_digests(viewpoint, statements.iter().map(Statement::digest).collect());
+        statements.into_iter().map(|it| tree.signed(it).expect("each is a leaf")).collect()
     }
 
-    /// Signs a batch of one.
-    pub fn sign_one(&self, statement: Statement) -> Signed {
-        self.sign(vec![statement]).remove(0)
+    /// Signs one statement by itself.
+    pub fn sign_one(&self, viewpoint: Viewpoint, statement: Statement) -> Signed {
+        self.sign(viewpoint, vec![statement]).remove(0)
     }
 }

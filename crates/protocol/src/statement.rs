@@ -1,10 +1,12 @@
 //! Everything that a replica ever signs.
 
 use std::fmt;
+use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Charter, Digest, Hasher, Report, Signature, Stamp, Timestamp, VoteKind};
+use crate::encoding::with_tag;
+use crate::{Charter, Digest, Hasher, Report, Signature, Stamp, StartNumber, Timestamp, format6};
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
@@ -14,8 +16,16 @@ pub enum Decision {
     Abort,
 }
 
+/// One of a shard's attempts at a verdict on one part. They count from 0.
+pub type Round = u32;
+
 impl Decision {
     pub const BOTH: [Decision; 2] = [Decision::Commit, Decision::Abort];
+
+    /// An even round can only decide yes, and an odd round only no.
+    pub fn of_round(round: Round) -> Decision {
+        if round.is_multiple_of(2) { Decision::Commit } else { Decision::Abort }
+    }
 
     pub fn opposite(self) -> Decision {
         match self {
@@ -25,63 +35,76 @@ impl Decision {
     }
 }
 
-/// A round of deciding one transaction. View 0 has no leader; each later one has.
-pub type View = u32;
-
-/// For each decision, the last view in which a replica said it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct LastViews([Option<View>; 2]);
-
-impl LastViews {
-    pub fn of(self, decision: Decision) -> Option<View> {
-        self.0[decision as usize]
-    }
-
-    pub fn with(mut self, view: View, decision: Decision) -> LastViews {
-        self.0[decision as usize] = Some(view);
-        self
-    }
-
-    /// The last thing that it said.
-    pub fn latest(self) -> Option<(View, Decision)> {
-        Decision::BOTH.into_iter().filter_map(|it| Some((self.of(it)?, it))).max()
-    }
-}
-
-/// What a replica has said of one transaction in the views before its present one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Past {
-    pub acked: LastViews,
-    pub confirmed: LastViews,
-}
-
-/// How far a replica's log has come. Later positions compare greater; an empty disk is at zero.
+/// How far a replica's log is synced. Later positions compare greater; an empty disk is at zero.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
 pub struct Position {
-    pub started: Timestamp,
+    /// A start that the replica has finished.
+    pub start: StartNumber,
     pub sequence: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Statement {
-    /// "My shard's part of this transaction can (not) commit."
-    Vote { stamp: Stamp, decision: Decision },
-    /// "I adopted this decision in this view."
-    Ack { stamp: Stamp, view: View, decision: Decision },
-    /// "I have entered this view, and this is what I said before it."
-    ViewChange { stamp: Stamp, view: View, past: Past },
+    /// In round 0: "My shard's part can commit, and I hold it." In a later round: "I have given up
+    /// the round before."
+    Vote { stamp: Stamp, round: Round },
+    /// "I have this round's certificate, and will never give the round up."
+    Ack { stamp: Stamp, round: Round },
     /// "I have seen this decision made final."
     Outcome { stamp: Stamp, decision: Decision },
     /// "These are the transactions that I know committed in this epoch."
     Report(Report),
     /// "My log is durable this far."
     Position(Position),
-    /// "My shard's part can commit after all, though I voted abort." It never counts for a fast commit.
-    SlowVote { stamp: Stamp },
-    /// "I have seen a quorum ack this decision in this view."
-    Confirm { stamp: Stamp, view: View, decision: Decision },
+    /// "I am starting, under this number."
+    Hello(StartNumber),
+    /// One that is found only in stored evidence of lying.
+    Format6(format6::Statement),
+}
+
+/// The first byte of each encoding. The other bytes below 8 are those of [`format6::Statement`].
+mod tag {
+    pub const OUTCOME: u8 = 3;
+    pub const REPORT: u8 = 4;
+    pub const VOTE: u8 = 8;
+    pub const ACK: u8 = 9;
+    pub const POSITION: u8 = 10;
+    pub const HELLO: u8 = 11;
+}
+
+impl BorshSerialize for Statement {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Statement::Vote { stamp, round } => (tag::VOTE, stamp, round).serialize(writer),
+            Statement::Ack { stamp, round } => (tag::ACK, stamp, round).serialize(writer),
+            Statement::Outcome { stamp, decision } => {
+                (tag::OUTCOME, stamp, decision).serialize(writer)
+            }
+            Statement::Report(report) => (tag::REPORT, report).serialize(writer),
+            Statement::Position(position) => (tag::POSITION, position).serialize(writer),
+            Statement::Hello(start) => (tag::HELLO, start).serialize(writer),
+            Statement::Format6(statement) => statement.serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for Statement {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        fn field<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<T> {
+            T::deserialize_reader(reader)
+        }
+        Ok(match field(reader)? {
+            tag::VOTE => Statement::Vote { stamp: field(reader)?, round: field(reader)? },
+            tag::ACK => Statement::Ack { stamp: field(reader)?, round: field(reader)? },
+            tag::OUTCOME => Statement::Outcome { stamp: field(reader)?, decision: field(reader)? },
+            tag::REPORT => Statement::Report(field(reader)?),
+            tag::POSITION => Statement::Position(field(reader)?),
+            tag::HELLO => Statement::Hello(field(reader)?),
+            other => Statement::Format6(with_tag(other, reader)?),
+        })
+    }
 }
 
 impl Statement {
@@ -94,12 +117,13 @@ impl Statement {
         match self {
             Statement::Vote { stamp, .. }
             | Statement::Ack { stamp, .. }
-            | Statement::ViewChange { stamp, .. }
-            | Statement::SlowVote { stamp }
-            | Statement::Confirm { stamp, .. }
             | Statement::Outcome { stamp, .. } => stamp.ts,
             Statement::Report(report) => charter.end_of(report.epoch - 1),
-            Statement::Position(position) => position.started,
+            // An old key may start again after its time, so its number says whose word this is.
+            Statement::Position(Position { start, .. }) | Statement::Hello(start) => {
+                charter.beginning_of(start.seated())
+            }
+            Statement::Format6(statement) => statement.time(),
         }
     }
 
@@ -107,69 +131,53 @@ impl Statement {
     pub fn stamp(&self) -> Option<Stamp> {
         match *self {
             Statement::Vote { stamp, .. }
-            | Statement::SlowVote { stamp }
             | Statement::Ack { stamp, .. }
-            | Statement::Confirm { stamp, .. }
-            | Statement::ViewChange { stamp, .. }
             | Statement::Outcome { stamp, .. } => Some(stamp),
-            Statement::Report(_) | Statement::Position(_) => None,
+            Statement::Report(_) | Statement::Position(_) | Statement::Hello(_) => None,
+            Statement::Format6(statement) => statement.stamp(),
         }
     }
 
     /// The decision that it speaks for.
     pub fn decision(&self) -> Option<Decision> {
         match *self {
-            Statement::Vote { decision, .. }
-            | Statement::Ack { decision, .. }
-            | Statement::Confirm { decision, .. }
-            | Statement::Outcome { decision, .. } => Some(decision),
-            Statement::SlowVote { .. } => Some(Decision::Commit),
-            Statement::ViewChange { .. } | Statement::Report(_) | Statement::Position(_) => None,
-        }
-    }
-
-    /// The vote that it is.
-    pub fn vote_kind(&self) -> Option<VoteKind> {
-        match *self {
-            Statement::Vote { decision, .. } => Some(VoteKind::first(decision)),
-            Statement::SlowVote { .. } => Some(VoteKind::Slow),
+            Statement::Vote { round, .. } | Statement::Ack { round, .. } => {
+                Some(Decision::of_round(round))
+            }
+            Statement::Outcome { decision, .. } => Some(decision),
             _ => None,
         }
-    }
-
-    /// Whether clients relay it to other replicas, so that it is sent to them with MACs.
-    pub fn is_relayed(&self) -> bool {
-        self.vote_kind().is_some() || matches!(self, Statement::Confirm { .. })
     }
 }
 
 /// A sentence, for whoever has to judge a contradiction.
 impl fmt::Display for Statement {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let word = |decision| if decision == Decision::Commit { "commit" } else { "abort" };
         formatter.write_str(&match *self {
-            Statement::Vote { stamp, decision } => {
-                format!("A vote to {} transaction {}.", word(decision), stamp.id)
+            Statement::Vote { stamp, round: 0 } => {
+                format!("A vote to commit transaction {}.", stamp.id)
             }
-            Statement::Ack { stamp, view, decision } => {
-                format!("An ack, in view {view}, to {} transaction {}.", word(decision), stamp.id)
+            Statement::Vote { stamp, round } => {
+                format!("A vote that gives up round {} of transaction {}.", round - 1, stamp.id)
             }
-            Statement::SlowVote { stamp } => {
-                format!("A slow vote to commit transaction {}.", stamp.id)
-            }
-            Statement::Confirm { stamp, view, decision } => {
-                let (decision, id) = (word(decision), stamp.id);
-                format!("A confirmation, in view {view}, to {decision} transaction {id}.")
-            }
-            Statement::ViewChange { stamp, view, past } => {
-                format!("A change to view {view} of transaction {}, after {past:?}.", stamp.id)
+            Statement::Ack { stamp, round } => {
+                format!("An ack of round {round} of transaction {}.", stamp.id)
             }
             Statement::Outcome { stamp, decision } => {
                 format!("The final outcome {} for transaction {}.", word(decision), stamp.id)
             }
             Statement::Report(report) => format!("A report on epoch {}.", report.epoch),
             Statement::Position(position) => format!("Position {} of its log.", position.sequence),
+            Statement::Hello(start) => format!("The number {start:?} for its start."),
+            Statement::Format6(statement) => statement.to_string(),
         })
+    }
+}
+
+pub(crate) fn word(decision: Decision) -> &'static str {
+    match decision {
+        Decision::Commit => "commit",
+        Decision::Abort => "abort",
     }
 }
 

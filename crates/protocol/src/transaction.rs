@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use crate::encoding::count_up_to;
 use crate::{
     Charter, ConsortiumId, Digest, Fields, Hasher, Invalid, Key, KeyRange, MemberId, Part,
-    ReplicaId, Seat, ShardId, Shared, Timestamp, View, limits,
+    ReplicaId, Round, Seat, ShardId, Shared, Timestamp, limits,
 };
 
 /// The hash of a header.
@@ -33,13 +33,13 @@ pub struct TransactionId(pub Digest);
 
 impl TransactionId {
     /// Independent numbers drawn from the id, to spread duties evenly.
-    fn draw(self, which: usize) -> u64 {
+    pub(crate) fn draw(self, which: usize) -> u64 {
         u32::from_le_bytes(self.0.0.as_chunks().0[which]).into()
     }
 
-    /// The log shard's replica that leads `view` for this transaction.
-    pub fn leader(self, view: View) -> Seat {
-        Seat::wrapping(self.draw(1) + u64::from(view))
+    /// The seat that leads `round` for this transaction, in each shard.
+    pub fn leader(self, round: Round) -> Seat {
+        Seat::wrapping(self.draw(1) + u64::from(round))
     }
 }
 
@@ -182,17 +182,11 @@ impl Header {
         self.0.0.parts.contains(&(shard, part.digest()))
     }
 
-    /// Whether it may be a change to the charter, which has no fast commit and no late votes.
+    /// Whether it may be a change to the charter.
     /// Its mark is that what its shards share is empty and unsalted, and voting rule 1 insists on that.
     pub fn changes_charter(&self) -> bool {
         static OF_A_CHANGE: LazyLock<Digest> = LazyLock::new(|| Shared::default().digest());
         self.shared() == *OF_A_CHANGE
-    }
-
-    /// The shard that decides it if the votes do not. Only for a header that passed [`check`](Self::check).
-    pub fn log_shard(&self) -> ShardId {
-        let parts = &self.0.0.parts;
-        parts[self.id().draw(0) as usize % parts.len()].0
     }
 
     /// Whether it is of this consortium, and names a version of the charter that we lack.

@@ -34,6 +34,8 @@ pub enum Invalid {
     Mismatch,
     #[error("nothing shows that the commit is final")]
     NotFinal,
+    #[error("a signer has a later version of the charter")]
+    LongerChain,
 }
 
 /// Something whose signatures have been checked. Only this crate can make one.
@@ -68,7 +70,7 @@ pub trait Scheme: Send {
 }
 
 /// The cache holds the signature's bytes too, or a good root could carry a bad signature into a
-/// proof that then fails elsewhere. And it holds when the governing charter began, or a root that
+/// proof that then fails elsewhere. And it holds when the signer's key was seated, or a root that
 /// was good under a retired key would pass for good under its successor.
 type Root = (ReplicaId, Timestamp, SignedRoot);
 
@@ -87,6 +89,7 @@ pub struct Verifier {
     /// Who passed on a bad signature, and until which batch they are kept out of batches. It is the
     /// sender and not the signer, because anyone can put garbage under another's name.
     quarantined: HashMap<Party, u64>,
+    refuses_longer_chains: bool,
     batches: u64,
     verifications: u64,
     failures: u64,
@@ -107,6 +110,7 @@ impl Verifier {
             expected: HashMap::default(),
             followed: VecDeque::new(),
             quarantined: HashMap::default(),
+            refuses_longer_chains: false,
             batches: 0,
             verifications: 0,
             failures: 0,
@@ -120,6 +124,13 @@ impl Verifier {
     /// Goes by a longer chain from now on.
     pub fn follow(&mut self, charter: Arc<Charter>) {
         self.charter = charter;
+    }
+
+    /// From now on, counts no root whose signer has a longer chain. A replica needs this, since it
+    /// may have missed a change of keys, and judges bare stamps. Anyone else has a header, whose
+    /// version honest signers have checked.
+    pub fn refuse_longer_chains(&mut self) {
+        self.refuses_longer_chains = true;
     }
 
     /// Ed25519 signatures verified so far, singly or in batches.
@@ -139,12 +150,33 @@ impl Verifier {
 
     /// Whether checking this signature would cost no verification.
     pub fn knows(&self, shard: ShardId, about: Timestamp, signature: &Signature) -> bool {
-        let root = self.root(shard, about, signature);
-        self.young.contains(&root) || self.old.contains(&root)
+        let root = self.root(shard.replica(signature.seat), about, &signature.batch);
+        root.is_ok_and(|root| self.is_cached(&root))
     }
 
-    fn root(&self, shard: ShardId, about: Timestamp, signature: &Signature) -> Root {
-        (shard.replica(signature.seat), self.charter.at(about).begins(), signature.batch)
+    fn is_cached(&self, root: &Root) -> bool {
+        self.young.contains(root) || self.old.contains(root)
+    }
+
+    /// Fails if no signature could make it count. A signer's own start number must bear the version
+    /// that seated its key, or an old key could pass for a later start than its successor's.
+    fn root(
+        &self,
+        signer: ReplicaId,
+        about: Timestamp,
+        root: &SignedRoot,
+    ) -> Result<Root, Invalid> {
+        self.charter.has_shard(signer.shard).then_some(()).ok_or(Invalid::Signature)?;
+        let seated = self.charter.at(about).seated(signer);
+        match &root.viewpoint {
+            Some(it) if self.refuses_longer_chains && it.chain > self.charter.version() => {
+                Err(Invalid::LongerChain)
+            }
+            Some(it) if it.start_of(signer.seat).seated() != seated.version => {
+                Err(Invalid::Signature)
+            }
+            _ => Ok((signer, seated.begins, *root)),
+        }
     }
 
     /// Queues a signature from `shard`, passed on by `sender`, for the next batch.
@@ -155,11 +187,21 @@ impl Verifier {
         about: Timestamp,
         signature: &Signature,
     ) {
-        if self.charter.has_shard(shard)
-            && !self.knows(shard, about, signature)
+        self.expect_root(sender, shard.replica(signature.seat), about, &signature.batch);
+    }
+
+    pub(crate) fn expect_root(
+        &mut self,
+        sender: Party,
+        signer: ReplicaId,
+        about: Timestamp,
+        root: &SignedRoot,
+    ) {
+        if let Ok(root) = self.root(signer, about, root)
+            && !self.is_cached(&root)
             && !self.distrusts(sender)
         {
-            self.expected.insert(self.root(shard, about, signature), sender);
+            self.expected.insert(root, sender);
         }
     }
 
@@ -190,10 +232,18 @@ impl Verifier {
         statement: Digest,
         signature: &Signature,
     ) -> Result<(), Invalid> {
-        let valid = self.charter.has_shard(shard)
-            && self.is_under_root(statement, signature)
-            && (self.knows(shard, about, signature)
-                || self.verify_roots([self.root(shard, about, signature)].into_iter()));
+        self.is_under_root(statement, signature).then_some(()).ok_or(Invalid::Signature)?;
+        self.check_root(shard.replica(signature.seat), about, &signature.batch)
+    }
+
+    pub(crate) fn check_root(
+        &mut self,
+        signer: ReplicaId,
+        about: Timestamp,
+        root: &SignedRoot,
+    ) -> Result<(), Invalid> {
+        let root = self.root(signer, about, root)?;
+        let valid = self.is_cached(&root) || self.verify_roots([root].into_iter());
         valid.then_some(()).ok_or(Invalid::Signature)
     }
 
@@ -217,7 +267,7 @@ impl Verifier {
         self.check(shard, statement.time(&self.charter), statement.digest(), signature)
     }
 
-    /// Checks that `signer`, and no other, signed this.
+    /// Checks that `signer`, and no other, signed this, in today's format.
     pub fn verify(
         &mut self,
         signer: ReplicaId,
@@ -226,6 +276,7 @@ impl Verifier {
         if signed.signature.seat != signer.seat {
             return Err(Invalid::Mismatch);
         }
+        signed.signature.viewpoint().ok_or(Invalid::Signature)?;
         self.check_signed(signer.shard, &signed)?;
         Ok(Verified(signed))
     }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Charter, CharterError, ReplicaTerms, Succession, Terms};
+use super::{Charter, CharterError, ReplicaTerms, Seated, Succession, Terms};
+use crate::quorum::REPLICAS;
 use crate::{
     Amendment, ConsortiumId, Epoch, Party, Proposal, PublicKey, ReplicaId, TableTerms, Timestamp,
     Verifier, decode, encode, limits,
@@ -95,7 +96,12 @@ impl Charter {
         let next = proposal.endorsed_successor_of(self)?;
         let rekeyed_at =
             self.rekeyed_by(&next.terms).next().map_or(self.rekeyed_at, |_| next.begins);
-        Ok(Charter { rekeyed_at, origin: Some(Box::new((self.clone(), amendment))), ..next })
+        let seated = Vec::from_iter(self.replicas().map(|seat| {
+            let is_kept = self.replica(seat).key == next.replica(seat).key;
+            if is_kept { self.seated(seat) } else { next.seated(seat) }
+        }));
+        let origin = Some(Box::new((self.clone(), amendment)));
+        Ok(Charter { rekeyed_at, seated, origin, ..next })
     }
 
     pub fn version(&self) -> u32 {
@@ -110,6 +116,17 @@ impl Charter {
     /// Since when every seat has had the key that this version gives it.
     pub fn rekeyed_at(&self) -> Timestamp {
         self.rekeyed_at
+    }
+
+    /// When `replica` was given the key that it has in this version. Panics unless its shard exists.
+    pub fn seated(&self, replica: ReplicaId) -> Seated {
+        self.seated[usize::from(replica.shard.0) * REPLICAS + replica.seat.index()]
+    }
+
+    /// The first timestamp that `version` governs. A version that this chain lacks is taken for the nearest.
+    pub fn beginning_of(&self, version: u32) -> Timestamp {
+        let found = self.chain().find(|charter| charter.version() <= version);
+        found.map_or(Timestamp::default(), Charter::begins)
     }
 
     /// The seats to which `terms`, of any version of this chain, give other keys.

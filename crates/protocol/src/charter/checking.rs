@@ -2,7 +2,8 @@
 
 use std::collections::HashSet;
 
-use super::{Charter, MemberTerms, ReplicaTerms, ShardTerms, Terms, Timing};
+use super::{Charter, MemberTerms, ReplicaTerms, Seated, ShardTerms, Terms, Timing};
+use crate::quorum::REPLICAS;
 use crate::{MemberId, Mistake, Party, PublicKey, ReplicaId, ShardId, TableId, limits, table};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -94,10 +95,12 @@ impl Charter {
             return Err(CharterError::Timing);
         }
         let (tables, table_ids, shards, regions, members, parties) = Default::default();
+        let seated = Seated { version: terms.version, begins: terms.begins() };
         let mut charter = Charter {
             terms: terms.clone(),
             begins: terms.begins(),
             rekeyed_at: terms.begins(),
+            seated: vec![seated; terms.shards.len() * REPLICAS],
             origin: None,
             expelled: vec![false; terms.members.len()],
             tables,
