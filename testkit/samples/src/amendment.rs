@@ -1,9 +1,8 @@
 //! A change to the charter.
 
-use ledgerline_protocol::Decision::Commit;
-use ledgerline_protocol::{Amendment, Epoch, Proof, Proposal, ShardProof, Terms, Timestamp};
+use ledgerline_protocol::{Amendment, Epoch, Proposal, Terms, Timestamp};
 
-use crate::{INSURER, TS, charter, confirmations, key, votes};
+use crate::{INSURER, TS, charter, key, proof};
 
 /// The next version's terms, with the least notice at [`TS`]. Seat 3 of shard 1 has the key "heir".
 pub fn next_terms() -> Terms {
@@ -25,9 +24,6 @@ pub fn amendment(proposal: Proposal) -> Amendment {
 }
 
 pub fn amendment_at(proposal: Proposal, ts: Timestamp) -> Amendment {
-    let header = proposal.submission(INSURER, ts).header;
-    let voted = |shard| ShardProof::Votes(votes(&header, shard, Commit, 4));
-    let shards = header.shards().map(voted).collect();
-    let finality = Some(confirmations(&header, 0, Commit, 4));
-    Amendment { proposal, proof: Proof { header, shards, finality } }
+    let proof = proof(&proposal.submission(INSURER, ts).header);
+    Amendment { proposal, proof }
 }

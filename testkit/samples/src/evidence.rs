@@ -1,76 +1,87 @@
 //! Whatever the replicas could sign, true or not.
 
-use ledgerline_protocol::Decision::{Abort, Commit};
+use ledgerline_protocol::Decision::Commit;
+use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    Contradiction, Decision, Digest, Evidence, Hasher, Header, Justification, Position, Proof,
-    Reason, Receipt, Relayed, ReplicaId, Reply, Seal, SealedIds, ShardId, ShardProof, Signatures,
-    Signed, Statement, TransactionId, View, Votes,
+    Ack, Certificate, Contradiction, Decision, Digest, Evidence, Hasher, Header, Position, Proof,
+    Reason, Reasons, Receipt, Relayed, RelayedAck, ReplicaId, Reply, Round, Seal, SealedIds,
+    ShardId, ShardProof, Signatures, Signed, StartNumber, Statement, TransactionId, Verdict,
+    Viewpoint,
 };
 
 use crate::{TS, charter, mac_keys, payment, replica, signer};
 
-/// Signs in a batch with other statements, so that the signature has a path.
+/// That of a shard in which each replica has started once.
+pub fn viewpoint() -> Viewpoint {
+    let version = charter().version();
+    Viewpoint { chain: version, starts: [StartNumber::new(version, TS, 0); REPLICAS] }
+}
+
+/// That of a replica which has heard that the one in `seat` has started again.
+pub fn viewpoint_after_restart(seat: usize) -> Viewpoint {
+    let mut viewpoint = viewpoint();
+    viewpoint.starts[seat] = StartNumber::new(charter().version(), TS, 1);
+    viewpoint
+}
+
 pub fn signed(replica: ReplicaId, statement: Statement) -> Signed {
-    let others = (0..2).map(|sequence| Statement::Position(Position { started: TS, sequence }));
-    signer(replica).sign([statement].into_iter().chain(others).collect()).remove(0)
+    signed_from(viewpoint(), replica, statement)
 }
 
-/// A vote, a confirmation or an outcome about `header`, as `replica` would send it.
-pub fn reply(
-    replica: ReplicaId,
-    header: &Header,
-    statement: Statement,
-    reason: Option<Reason>,
-) -> Reply {
-    let macs = match statement {
-        Statement::Outcome { .. } => Vec::new(),
-        _ => mac_keys(replica).macs(header, &statement),
-    };
-    Reply::Signed { signed: signed(replica, statement), reason, macs }
+/// Signs in a batch with other statements, so that the signature has a path.
+pub fn signed_from(viewpoint: Viewpoint, replica: ReplicaId, statement: Statement) -> Signed {
+    let start = viewpoint.start_of(replica.seat);
+    let others = (0..2).map(|sequence| Statement::Position(Position { start, sequence }));
+    signer(replica).sign(viewpoint, [statement].into_iter().chain(others).collect()).remove(0)
 }
 
-/// The MACs that `signers` would make for `recipient`, which is one of the header's replicas.
+/// An ack of `header`, as `replica` would send it if the first two seats had given this `reason`.
+pub fn ack(replica: ReplicaId, header: &Header, round: Round, reason: Option<Reason>) -> Reply {
+    let signed = signed(replica, Statement::Ack { stamp: header.stamp(), round });
+    let macs = mac_keys(replica).macs(header, round, &viewpoint());
+    let heard = replica.shard.replicas().take(2).filter_map(|it| Some((it.seat, reason?)));
+    Reply::Ack(Box::new(Ack { signed, macs, reasons: Reasons(heard.collect()) }))
+}
+
+/// The MACs that the shard's first `signers` seats would make for `recipient`, of another shard.
 pub fn relayed(
     header: &Header,
-    statement: Statement,
-    signers: impl IntoIterator<Item = ReplicaId>,
+    (shard, round): (ShardId, Round),
+    signers: usize,
     recipient: ReplicaId,
 ) -> Relayed {
-    let place = header.replicas().position(|replica| replica == recipient).expect("it is touched");
-    let mac = |signer| (signer, mac_keys(signer).macs(header, &statement)[place]);
-    Relayed { statement, macs: signers.into_iter().map(mac).collect(), slow: Vec::new() }
+    let ack = |signer: ReplicaId| {
+        let macs = mac_keys(signer).macs(header, round, &viewpoint());
+        let mac = macs.get(header, shard, recipient).expect("the recipient's shard is touched");
+        RelayedAck { seat: signer.seat, viewpoint: viewpoint(), mac }
+    };
+    Relayed { shard, round, acks: shard.replicas().take(signers).map(ack).collect() }
 }
 
 /// The signatures of the shard's first `signers` seats.
-pub fn certificate(shard: ShardId, statement: Statement, signers: usize) -> Signatures {
+pub fn signatures(shard: ShardId, statement: Statement, signers: usize) -> Signatures {
     shard.replicas().take(signers).map(|replica| signed(replica, statement).signature).collect()
 }
 
-pub fn votes(header: &Header, shard: ShardId, decision: Decision, signers: usize) -> Votes {
-    certificate(shard, Statement::Vote { stamp: header.stamp(), decision }, signers).into()
+pub fn certificate(header: &Header, shard: ShardId, round: Round, signers: usize) -> Certificate {
+    let vote = Statement::Vote { stamp: header.stamp(), round };
+    Certificate { round, votes: signatures(shard, vote, signers) }
 }
 
-/// First votes from the shard's first seats, and late votes from the `slow` seats after those.
-pub fn mixed_votes(
-    header: &Header,
-    shard: ShardId,
-    decision: Decision,
-    first: usize,
-    slow: usize,
-) -> Votes {
-    let slow_vote = Statement::SlowVote { stamp: header.stamp() };
-    let slow = certificate(shard, slow_vote, first + slow).0.split_off(first);
-    Votes { slow: Signatures(slow), ..votes(header, shard, decision, first) }
+pub fn verdict(header: &Header, shard: ShardId, round: Round, signers: usize) -> Verdict {
+    let ack = Statement::Ack { stamp: header.stamp(), round };
+    Verdict { round, acks: signatures(shard, ack, signers) }
 }
 
-pub fn confirmations(header: &Header, view: View, decision: Decision, signers: usize) -> Evidence {
-    let said = Statement::Confirm { stamp: header.stamp(), view, decision };
-    Evidence::Slow { view, decision, confirmations: certificate(header.log_shard(), said, signers) }
+/// The proof of a commit that met no trouble.
+pub fn proof(header: &Header) -> Proof {
+    let shards = header.shards().map(|shard| ShardProof::Verdict(verdict(header, shard, 0, 4)));
+    Proof::new(header.clone(), shards.collect())
 }
 
 pub fn outcomes(header: &Header, shard: ShardId, decision: Decision, signers: usize) -> Evidence {
     let outcome = Statement::Outcome { stamp: header.stamp(), decision };
-    Evidence::Vouched { shard, decision, outcomes: certificate(shard, outcome, signers) }
+    Evidence::Vouched { shard, decision, outcomes: signatures(shard, outcome, signers) }
 }
 
 /// From a seal of the header's epoch that holds a few other transactions.
@@ -78,44 +89,31 @@ pub fn receipt(header: &Header, shard: ShardId, decision: Decision) -> Box<Recei
     let others = (0..4u8).map(|number| TransactionId(Hasher::new("other").with(&number).finish()));
     let ids = SealedIds::new(others.chain((decision == Commit).then_some(header.id())));
     let report = ids.report(shard, charter().epoch_of(header.ts()), Digest([3; 32]));
-    let seal = Seal { report, signatures: certificate(shard, Statement::Report(report), 4) };
+    let seal = Seal { report, signatures: signatures(shard, Statement::Report(report), 4) };
     Box::new(Receipt { seal, membership: ids.membership(header.id()) })
 }
 
-/// Replica s1-3 votes both ways on the [`payment`].
+/// Replica s1-3 acks round 0 of the [`payment`], and gives it up.
 pub fn contradiction() -> Contradiction {
     let stamp = payment().header.stamp();
-    let [first, second] =
-        [Commit, Abort].map(|decision| signed(replica(1, 3), Statement::Vote { stamp, decision }));
+    let said = [Statement::Ack { stamp, round: 0 }, Statement::Vote { stamp, round: 1 }];
+    let [first, second] = said.map(|statement| signed(replica(1, 3), statement));
     Contradiction { shard: ShardId(1), first, second }
 }
 
 /// Every kind of proof of the [`payment`], by name.
 pub fn proofs() -> Vec<(&'static str, Proof)> {
     let header = &payment().header;
-    let all_votes =
-        |signers| header.shards().map(move |shard| votes(header, shard, Commit, signers));
-    let voted = |signers| all_votes(signers).map(ShardProof::Votes).collect::<Vec<_>>();
+    let acked = |shard, round| ShardProof::Verdict(verdict(header, ShardId(shard), round, 4));
     let sealed = |shard| ShardProof::Receipt(receipt(header, ShardId(shard), Commit));
-    let proof = |shards, finality| Proof { header: header.clone(), shards, finality };
-    let mut confirmed = voted(4);
-    confirmed[usize::from(header.log_shard().0)] = ShardProof::Confirmed;
-    let six_votes = Evidence::Fast(Justification::Commit(all_votes(6).collect()));
-    let seal = Evidence::Sealed(receipt(header, ShardId(1), Commit));
     let committed = Statement::Outcome { stamp: header.stamp(), decision: Commit };
-    let told =
-        vec![voted(4).remove(0), ShardProof::Outcomes(certificate(ShardId(1), committed, 4))];
-    let late = header.shards().map(|it| ShardProof::Votes(mixed_votes(header, it, Commit, 3, 1)));
-    vec![
-        ("six-votes", proof(voted(6), None)),
-        ("fast", proof(voted(4), Some(six_votes))),
-        ("slow", proof(voted(4), Some(confirmations(header, 2, Commit, 4)))),
-        ("vouched", proof(voted(5), Some(outcomes(header, ShardId(0), Commit, 2)))),
-        ("sealed", proof(voted(4), Some(seal))),
-        ("mixed", proof(vec![voted(4).remove(0), sealed(1)], None)),
-        ("receipts", proof(vec![sealed(0), sealed(1)], None)),
-        ("confirmed", proof(confirmed, Some(confirmations(header, 0, Commit, 4)))),
-        ("late", proof(late.collect(), Some(confirmations(header, 0, Commit, 4)))),
-        ("outcomes", proof(told, Some(confirmations(header, 0, Commit, 4)))),
-    ]
+    let told = ShardProof::Outcomes(signatures(ShardId(1), committed, 4));
+    let shares = [
+        ("verdicts", [acked(0, 0), acked(1, 0)]),
+        ("later-round", [acked(0, 0), acked(1, 2)]),
+        ("outcomes", [acked(0, 0), told]),
+        ("mixed", [acked(0, 0), sealed(1)]),
+        ("receipts", [sealed(0), sealed(1)]),
+    ];
+    shares.map(|(name, shards)| (name, Proof::new(header.clone(), shards.into()))).into()
 }

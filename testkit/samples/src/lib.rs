@@ -12,7 +12,7 @@ pub use consortium::{
     HOSPITAL, INSURER, TS, build, charter, key, mac_keys, payment, replica, signer, terms, verifier,
 };
 pub use evidence::{
-    certificate, confirmations, contradiction, mixed_votes, outcomes, proofs, receipt, relayed,
-    reply, signed, votes,
+    ack, certificate, contradiction, outcomes, proof, proofs, receipt, relayed, signatures, signed,
+    signed_from, verdict, viewpoint, viewpoint_after_restart,
 };
-pub use messages::messages;
+pub use messages::{batch, messages};

@@ -4,19 +4,18 @@ use std::sync::Arc;
 
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Answer, Appeal, AuditAnswer, AuditQuery, Beacon, Change, Check, Contents, Digest, Entry, Epoch,
-    Evidence, FeedPage, FeedQuery, Finding, Garbled, HandOver, Header, Health, Item, Justification,
-    KeyRange, LastViews, Listed, Memory, Message, Page, PageQuery, Part, Past, Peer, Phase, Place,
-    Position, Query, Reason, Refusal, Reply, Request, Row, Scan, Seal, Selection, ShardId, Signed,
-    Statement, Stranded, Subject, Tallies, Target, Version, Violation, Walk, Watermark, Welcome,
+    Answer, AuditAnswer, AuditQuery, Batch, Beacon, Change, Check, Contents, Digest, Entry, Epoch,
+    Evidence, FeedPage, FeedQuery, Finding, Garbled, HandOver, Header, Health, Item, KeyRange,
+    Listed, Memory, Message, Page, PageQuery, Part, Peer, Phase, Place, Position, Query, Quiet,
+    Reason, Reasons, Refusal, Reply, Request, Row, Said, Scan, Seal, Seat, Selection, ShardId,
+    Show, Signed, Statement, Step, Stranded, Subject, Tallies, Target, Version, Violation, Walk,
+    Watermark, Welcome,
 };
 
 use crate::{
-    TS, amendment, confirmations, contradiction, mac_keys, mixed_votes, next_terms, outcomes,
-    payment, proposal, receipt, relayed, replica, reply, signed, votes,
+    TS, ack, amendment, certificate, contradiction, mac_keys, next_terms, outcomes, payment,
+    proposal, receipt, relayed, replica, signed, signer, verdict, viewpoint,
 };
-
-const POSITION: Position = Position { started: TS, sequence: 9 };
 
 type Named<T> = Vec<(&'static str, T)>;
 
@@ -51,6 +50,10 @@ fn seal() -> Seal {
     receipt(&header(), ShardId(0), Commit).seal
 }
 
+fn position() -> Position {
+    Position { start: viewpoint().starts[1], sequence: 9 }
+}
+
 fn said(statement: Statement) -> Signed {
     signed(replica(0, 1), statement)
 }
@@ -61,15 +64,9 @@ fn requests() -> Named<Request> {
     let audit = |query| Request::Audit { tag: 6, query };
     let walk = Walk { nonce: 7, history_from: Some(Epoch(1)) };
     let decide = |evidence| Request::Decide { header: header.clone(), evidence };
-    let abort =
-        |signers| Justification::Abort { shard, votes: votes(header, shard, Abort, signers) };
-    let (stamp, log_shard) = (header.stamp(), header.log_shard());
-    let relay =
-        |statement| relayed(header, statement, log_shard.replicas(), replica(log_shard.0, 0));
-    let objections = relay(Statement::Vote { stamp, decision: Abort });
-    let evidence = relay(Statement::Confirm { stamp, view: 0, decision: Commit });
-    let commits = mixed_votes(header, shard, Commit, 2, 1);
-    let appeal = Appeal { commits, aborts: votes(header, shard, Abort, 1).first };
+    let stamp = header.stamp();
+    let yes = Evidence::Verdicts(vec![(shard, verdict(header, shard, 0, 4))]);
+    let verdicts = vec![relayed(header, (shard, 1), 4, replica(1, 0))];
     let from = Place { epoch: Epoch(1), after: Some("note/r0/m0/1".into()) };
     let feed = FeedQuery { shard, prefix: "note".into(), from, through: Epoch(2) };
     let reads = [("note/r0/m0/1".into(), Version::Written(stamp))].into();
@@ -83,12 +80,9 @@ fn requests() -> Named<Request> {
         ("read-turn", read(Target::Turn { key: "note/r0/m0/1".into(), since: TS }, None)),
         ("check", Request::Check { tag: 1, round: 1, check: Arc::new(check) }),
         ("prepare", Request::Prepare { header: header.clone(), part: part() }),
-        ("appeal", Request::Appeal { header: header.clone(), appeal }),
         ("withdraw", Request::Withdraw { header: header.clone() }),
         ("inquire", Request::Inquire { header: header.clone() }),
-        ("log", Request::Log { header: header.clone(), justification: abort(3) }),
-        ("decide-fast", decide(Evidence::Fast(abort(5)))),
-        ("decide-slow", decide(confirmations(header, 0, Commit, 4))),
+        ("decide-verdicts", decide(yes)),
         ("decide-vouched", decide(outcomes(header, shard, Abort, 2))),
         ("decide-sealed", decide(Evidence::Sealed(receipt(header, shard, Abort)))),
         ("find-header", Request::FindHeader { tag: 2, stamp: header.stamp() }),
@@ -97,8 +91,7 @@ fn requests() -> Named<Request> {
         ("audit-reports", audit(AuditQuery::Reports { through: Epoch(3) })),
         ("audit-page", audit(AuditQuery::Page { walk, number: 2, at: Epoch(3) })),
         ("accuse", Request::Accuse(Box::new(contradiction()))),
-        ("log-relayed", Request::LogRelayed { header: header.clone(), votes: objections }),
-        ("decide-relayed", Request::DecideRelayed { header: header.clone(), evidence }),
+        ("decide-relayed", Request::DecideRelayed { header: header.clone(), verdicts }),
         ("amendment", Request::Amendment { version: 2 }),
     ]
 }
@@ -109,13 +102,14 @@ fn replies() -> Named<Reply> {
         tag: 1,
         digest: answer.digest(),
         answer: Some(answer),
-        quiet: Some(Epoch(2)),
+        quiet: Some(Quiet { sealed: Epoch(2), viewpoint: viewpoint() }),
     };
     let rows = vec![Row { key: "note/r0/m0/2".into(), stamp, value: "row".into() }];
     let record = Some((stamp, "row".into()));
     let changes = vec![Change { key: "note/r0/m0/2".into(), epoch: Epoch(1), record }];
     let page = FeedPage { changes, next: Place::start_of(Epoch(3)) };
-    let vote = Statement::Vote { stamp, decision: Abort };
+    let (no, reasons) =
+        (verdict(header, ShardId(0), 1, 4), vec![(Seat::wrapping(2), Reason::Closed)]);
     let audit = |answer| Reply::Audit { tag: 6, answer: Box::new(answer) };
     let macs = mac_keys(replica(0, 1)).tallies(TS, Digest([6; 32]), Digest([7; 32]));
     let health = Health {
@@ -148,10 +142,13 @@ fn replies() -> Named<Reply> {
                 finding: Finding::Clear,
                 newest: TS,
                 counters: vec![Entry::Absent],
+                viewpoint: viewpoint(),
             },
         ),
-        ("vote", reply(replica(0, 1), header, vote, Some(Reason::Denied(Violation::Amount)))),
-        ("slow-vote", reply(replica(0, 1), header, Statement::SlowVote { stamp }, None)),
+        ("ack", ack(replica(0, 1), header, 1, Some(Reason::Denied(Violation::Amount)))),
+        ("verdict", Reply::Verdict { stamp, verdict: no, reasons: Reasons(reasons) }),
+        ("outcome", Reply::Outcome(Box::new(said(Statement::Outcome { stamp, decision: Abort })))),
+        ("lacks", Reply::Lacks { id: stamp.id }),
         ("blocked", Reply::Blocked { id: stamp.id, by: Some(header.clone()) }),
         ("sealed", Reply::Sealed { id: stamp.id, receipt: receipt(header, ShardId(0), Commit) }),
         ("header", Reply::Header { tag: 2, header: header.clone() }),
@@ -169,28 +166,30 @@ fn replies() -> Named<Reply> {
 fn on_transactions() -> Named<Peer> {
     let stamp = header().stamp();
     let outcome = said(Statement::Outcome { stamp, decision: Commit });
-    let ack = said(Statement::Ack { stamp, view: 0, decision: Commit });
-    let past = Past { acked: LastViews::default().with(0, Commit), ..Past::default() };
-    let change = said(Statement::ViewChange { stamp, view: 1, past });
+    let show = |quorum| Peer::Show { stamp, quorum };
     vec![
         ("fetch", Peer::Fetch { stamp, with_part: true }),
         ("outcome", Peer::Outcome { header: header(), outcome }),
         ("part", Peer::Part { header: header(), part: part() }),
-        ("added", Peer::Added(vec![stamp])),
-        ("want-writers", Peer::WantWriters { stamp, before: stamp }),
-        ("writers", Peer::Writers { stamp, writers: vec![stamp] }),
-        ("ack", Peer::Ack { header: header(), signed: ack }),
-        ("fallback", Peer::Fallback { header: header(), signed: change.clone() }),
-        (
-            "propose",
-            Peer::Propose {
-                header: header(),
-                view: 1,
-                decision: Commit,
-                view_changes: vec![change],
-            },
-        ),
+        ("batch", Peer::Batch(batch())),
+        ("show-certificate", show(Show::Certificate(certificate(&header(), ShardId(0), 0, 4)))),
+        ("show-verdict", show(Show::Verdict(verdict(&header(), ShardId(0), 2, 4)))),
     ]
+}
+
+/// Of replica s0-1.
+pub fn batch() -> Arc<Batch> {
+    let (stamp, step) = (header().stamp(), Step::Vote);
+    let no = Said { stamp, round: 1, step, reason: None, is_held: false, is_repeat: true };
+    let ack = Said { step: Step::Ack, is_repeat: false, ..no };
+    let batch = Batch {
+        said: vec![Said { reason: Some(Reason::StaleRead), ..no }, ack],
+        other_leaves: vec![Digest([8; 32])],
+        nonce: Some(7),
+        echoes: [(Seat::wrapping(4), 6)].into_iter().collect(),
+        ..Batch::new(viewpoint(), position())
+    };
+    signer(replica(0, 1)).sign_batch(batch).batch().clone()
 }
 
 fn on_seals() -> Named<Peer> {
@@ -215,7 +214,7 @@ fn on_seals() -> Named<Peer> {
 }
 
 fn on_restarts() -> Named<Peer> {
-    let position = said(Statement::Position(POSITION));
+    let position = said(Statement::Position(position()));
     let welcome = Welcome {
         nonce: 7,
         clock: TS,
@@ -245,9 +244,6 @@ fn on_restarts() -> Named<Peer> {
     vec![
         ("hello", Peer::Hello { nonce: 7 }),
         ("welcome", Peer::Welcome(welcome)),
-        ("position", Peer::Position(position)),
-        ("witnessed", Peer::Witnessed(POSITION)),
-        ("seconded", Peer::Seconded(POSITION)),
         ("beacon", Peer::Beacon(beacon)),
         ("want-hand-over", Peer::WantHandOver { fence: TS, after: Some(header().stamp()) }),
         ("hand-over", Peer::HandOver(hand_over)),
