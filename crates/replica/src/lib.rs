@@ -31,6 +31,7 @@
 //! | `safety` | `Gate` | The rules that promises 1 to 3 rest on. It uses no other folder |
 
 mod admit;
+mod agree;
 mod context;
 mod epoch;
 mod io;
@@ -40,7 +41,7 @@ mod read;
 mod safety;
 mod state;
 mod sync;
-mod txn;
+mod table;
 
 pub use admit::Stopwatch;
 pub use context::{DISK_FORMAT, Screen, Screened};

@@ -3,18 +3,18 @@
 //! A tick only says what is to be logged and signed. Encoding, MACs, Merkle paths and the signature
 //! come afterwards, for the whole batch, on whichever thread the driver likes.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
+use foldhash::HashSet;
+use ledgerline_protocol::lists::BATCH_LEAVES;
 use ledgerline_protocol::{
-    Address, Epoch, Header, MacKeys, Message, Peer, Position, Reason, ReplicaId, Reply, Signed,
-    Signer, Stamp, Statement,
+    Ack, Address, Batch, Digest, Epoch, Header, MacKeys, Message, Peer, Reasons, ReplicaId, Reply, Round,
+    Signed, SignedTree, Signer, Statement, Step, Viewpoint,
 };
 
 use super::{Log, WalRecord};
-use crate::safety::lease::binds;
 
 /// The most messages that a tick makes room for beforehand.
 const EXPECTED_MESSAGES: usize = 1_024;
@@ -26,7 +26,8 @@ type Messages = Vec<(Address, Message)>;
 
 /// Where a statement goes, once it has been signed.
 enum Envelope {
-    Reply { to: Address, header: Header, reason: Option<Reason> },
+    Ack { to: Address, header: Header, round: Round, reasons: Reasons },
+    Outcome { to: Address },
     Peers(Telling),
 }
 
@@ -43,15 +44,6 @@ pub struct Effects {
     /// Even if no message waits for it.
     must_sync: bool,
     after_sync: Durable,
-    /// Unsigned messages that bind us, as most statements do.
-    after_witnesses: Messages,
-}
-
-/// What binds us, and waits until peers have witnessed a position that covers its grounds.
-#[derive(Default)]
-pub(crate) struct Unwitnessed {
-    /// By the last position that was taken before its grounds were logged.
-    held: BTreeMap<Position, Durable>,
 }
 
 /// Messages whose grounds are on disk.
@@ -60,7 +52,9 @@ pub(crate) struct Unwitnessed {
 pub struct Durable {
     unsigned: Messages,
     statements: Vec<(Statement, Envelope)>,
-    mac_keys: Option<Arc<MacKeys>>,
+    batch: Option<Batch>,
+    /// What we knew at the end of the tick, and the keys for the MACs of our acks.
+    speaker: Option<(Viewpoint, Arc<MacKeys>)>,
 }
 
 fn from_peer(peer: Peer) -> Message {
@@ -135,8 +129,8 @@ impl Effects {
         self.send(to, Message::Reply(reply));
     }
 
-    pub(crate) fn reply_after_witnesses(&mut self, to: Address, reply: Reply) {
-        self.after_witnesses.push((to, Message::Reply(reply)));
+    pub(crate) fn reply_after_sync(&mut self, to: Address, reply: Reply) {
+        self.after_sync.unsigned.push((to, Message::Reply(reply)));
     }
 
     pub(crate) fn tell(&mut self, peer: ReplicaId, message: Peer) {
@@ -147,24 +141,24 @@ impl Effects {
         self.after_sync.unsigned.push((Address::Replica(peer), from_peer(message)));
     }
 
-    pub(crate) fn tell_after_witnesses(&mut self, peer: ReplicaId, message: Peer) {
-        self.after_witnesses.push((Address::Replica(peer), from_peer(message)));
-    }
-
-    pub(crate) fn reply_signed(
-        &mut self,
-        to: Address,
-        header: &Header,
-        statement: Statement,
-        reason: Option<Reason>,
-    ) {
-        let envelope = Envelope::Reply { to, header: header.clone(), reason };
+    pub(crate) fn reply_ack(&mut self, to: Address, header: &Header, round: Round, reasons: Reasons) {
+        let statement = Statement::Ack { stamp: header.stamp(), round };
+        let envelope = Envelope::Ack { to, header: header.clone(), round, reasons };
         self.after_sync.statements.push((statement, envelope));
     }
 
-    /// The keys for the MACs of those statements that clients relay.
-    pub(crate) fn relay_under(&mut self, mac_keys: Arc<MacKeys>) {
-        self.after_sync.mac_keys = Some(mac_keys);
+    pub(crate) fn reply_outcome(&mut self, to: Address, outcome: Statement) {
+        self.after_sync.statements.push((outcome, Envelope::Outcome { to }));
+    }
+
+    /// Sends the tick's one batch to every replica of the shard, ourselves included.
+    pub(crate) fn send_batch(&mut self, batch: Batch) {
+        assert!(self.after_sync.batch.replace(batch).is_none(), "a tick has one batch");
+    }
+
+    /// All of the tick's statements bear this `viewpoint`.
+    pub(crate) fn sign_as(&mut self, viewpoint: Viewpoint, mac_keys: Arc<MacKeys>) {
+        self.after_sync.speaker = Some((viewpoint, mac_keys));
     }
 
     pub(crate) fn tell_signed(
@@ -183,69 +177,76 @@ impl Effects {
 
     /// Drops the statements that may not be signed, and says whether there were any.
     pub(crate) fn withhold_unless(&mut self, allowed: impl Fn(&Statement) -> bool) -> bool {
-        let statements = &mut self.after_sync.statements;
-        let before = statements.len();
+        let before = self.after_sync.count();
+        let Durable { statements, batch, .. } = &mut self.after_sync;
         statements.retain(|(statement, _)| allowed(statement));
-        statements.len() < before
-    }
-}
-
-impl Unwitnessed {
-    /// Takes all that binds us out of the `effects` of a tick that began at `position`. What is said of a
-    /// transaction rests only on the facts about it, which may have been `logged_after` an earlier one.
-    pub fn hold(
-        &mut self,
-        effects: &mut Effects,
-        position: Position,
-        logged_after: impl Fn(Stamp) -> Option<Position>,
-    ) {
-        for binding in effects.after_sync.statements.extract_if(.., |(it, _)| binds(it)) {
-            let before = binding.0.stamp().and_then(&logged_after).unwrap_or(position);
-            self.held.entry(before.min(position)).or_default().statements.push(binding);
+        batch.take_if(|batch| !allowed(&Statement::Position(batch.position)));
+        if let Some(batch) = batch {
+            batch.said.retain(|said| allowed(&said.statement()));
         }
-        for message in effects.after_witnesses.drain(..) {
-            self.held.entry(position).or_default().unsigned.push(message);
-        }
-    }
-
-    /// Whether it takes a later `position` than this to cover all that waits.
-    pub fn is_past(&self, position: Position) -> bool {
-        self.held.range(position..).next().is_some()
-    }
-
-    /// Puts back all that a `witnessed` position covers.
-    pub fn release(&mut self, effects: &mut Effects, witnessed: Position) {
-        for (_, held) in self.held.extract_if(..witnessed, |_, _| true) {
-            effects.after_sync.statements.extend(held.statements);
-            effects.after_sync.unsigned.extend(held.unsigned);
-        }
+        self.after_sync.count() < before
     }
 }
 
 impl Durable {
-    fn is_empty(&self) -> bool {
-        self.statements.is_empty() && self.unsigned.is_empty()
+    /// The statements to sign. A batch has its position too.
+    fn count(&self) -> usize {
+        self.statements.len() + self.batch.as_ref().map_or(0, |batch| 1 + batch.said.len())
     }
 
-    /// Signs all of the tick's statements under one root.
+    fn is_empty(&self) -> bool {
+        self.count() == 0 && self.unsigned.is_empty()
+    }
+
+    /// Signs all of the tick's statements under one root, or under two if a batch cannot hold them.
     pub fn sign(self, signer: &Signer) -> Vec<(Address, Message)> {
-        let mut messages = self.unsigned;
-        messages.reserve(self.statements.len());
-        let digests = Vec::from_iter(self.statements.iter().map(|(it, _)| it.digest()));
-        let signatures = signer.sign_digests(&digests).zip(&digests);
-        for ((statement, envelope), (signature, digest)) in
-            self.statements.into_iter().zip(signatures)
-        {
-            let signed = Signed { statement, signature };
-            match envelope {
-                Envelope::Reply { to, header, reason } => {
-                    let keys = self.mac_keys.as_ref().filter(|_| signed.statement.is_relayed());
-                    let macs = keys.map_or(Vec::new(), |it| it.macs_on(&header, digest));
-                    messages.push((to, Reply::Signed { signed, reason, macs }.into()));
-                }
-                Envelope::Peers(telling) => telling(signed, &mut messages),
-            }
+        let Durable { unsigned: mut messages, mut statements, batch, speaker } = self;
+        let Some((viewpoint, mac_keys)) = speaker else { return messages };
+        messages.reserve(statements.len());
+        if let Some(batch) = batch {
+            let rest = statements.split_off(statements.len().min(BATCH_LEAVES));
+            let other_leaves = leaves_beside(&batch, &statements);
+            let signed = signer.sign_batch(Batch { viewpoint, other_leaves, ..batch });
+            let message = from_peer(Peer::Batch(signed.batch().clone()));
+            messages.extend(signer.replica().shard.replicas().map(|it| (it.into(), message.clone())));
+            deliver(statements, &signed, (&viewpoint, &mac_keys), &mut messages);
+            statements = rest;
+        }
+        if !statements.is_empty() {
+            let digests = statements.iter().map(|(statement, _)| statement.digest()).collect();
+            let tree = signer.sign_digests(viewpoint, digests);
+            deliver(statements, &tree, (&viewpoint, &mac_keys), &mut messages);
         }
         messages
+    }
+}
+
+/// The digests of those `statements` that are not in the `batch`, as nearly all acks for authors are.
+fn leaves_beside(batch: &Batch, statements: &[(Statement, Envelope)]) -> Vec<Digest> {
+    let acks = batch.said.iter().filter(|said| said.step == Step::Ack);
+    let acks = HashSet::from_iter(acks.map(|said| (said.stamp, said.round)));
+    let is_beside = |statement: &&Statement| match **statement {
+        Statement::Ack { stamp, round } => !acks.contains(&(stamp, round)),
+        _ => true,
+    };
+    statements.iter().map(|(statement, _)| statement).filter(is_beside).map(Statement::digest).collect()
+}
+
+fn deliver(
+    statements: Vec<(Statement, Envelope)>,
+    tree: &SignedTree,
+    (viewpoint, mac_keys): (&Viewpoint, &MacKeys),
+    messages: &mut Messages,
+) {
+    for (statement, envelope) in statements {
+        let signed = tree.signed(statement).expect("every statement is a leaf");
+        match envelope {
+            Envelope::Ack { to, header, round, reasons } => {
+                let macs = mac_keys.macs(&header, round, viewpoint);
+                messages.push((to, Reply::Ack(Box::new(Ack { signed, macs, reasons })).into()));
+            }
+            Envelope::Outcome { to } => messages.push((to, Reply::Outcome(Box::new(signed)).into())),
+            Envelope::Peers(telling) => telling(signed, messages),
+        }
     }
 }

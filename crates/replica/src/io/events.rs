@@ -22,14 +22,17 @@ macro_rules! events {
 events! {
     VotedCommit "voted_commit",
     VotedAbort "voted_abort",
-    /// Was shown votes that justify neither decision.
-    Appealed "appealed",
-    /// Voted commit after an appeal, having voted abort.
-    VotedLate "voted_late",
-    /// Asked its peers for the commits that it lacks for a late vote.
-    WritersAsked "writers_asked",
-    /// Voted abort on a transaction that conflicts with an appealed one.
-    Displaced "displaced",
+    /// Gave up round 0 after voting yes.
+    GaveUpAfterYes "gave_up_after_yes",
+    GaveUpLaterRound "gave_up_later_round",
+    /// Learned a verdict of round 2 or later.
+    LateVerdict "late_verdict",
+    /// Repeated a vote or an ack for want of a verdict.
+    Repeated "repeated",
+    /// Took a certificate or a verdict that a peer showed it.
+    Shown "shown",
+    /// Dropped a peer's batch or statement that was beyond its budget.
+    PeerThrottled "peer_throttled",
     /// A transaction was still undecided here, or lacked its part, when its epoch closed.
     UnsettledAtClose "unsettled_at_close",
     /// A transaction waited for an earlier one.
@@ -67,19 +70,13 @@ events! {
     BehindReader "behind_reader",
     /// Fetched several rows at once from a store that has been waiting for its disk.
     ReadAhead "read_ahead",
-    AbortWithinGrace "abort_within_grace",
     /// Relayed MACs did not convince it.
     MacsGarbled "macs_garbled",
     FinisherStarted "finisher_started",
     PartFetched "part_fetched",
     OutcomeFetched "outcome_fetched",
-    FallbackView1 "fallback_view_1",
-    FallbackView2 "fallback_view_2_or_later",
-    /// Took a first decision from peers' fallback messages.
-    DecisionAdopted "decision_adopted",
-    /// Answered the fallback message of a peer that did not know the outcome yet.
+    /// Answered a peer's repeat.
     PeerHelped "peer_helped",
-    ProposalAcked "proposal_acked",
     ContradictionKept "contradiction_kept",
     ReportMismatch "report_mismatch",
     ReportedAgain "reported_again",

@@ -12,11 +12,10 @@ pub use disk::{
     BackgroundRead, Change, Fetch, Lane, Log, ROW_WORK_BYTES, Scanned, Snapshot, Store, StoreError,
     Visit,
 };
-pub(crate) use effects::Unwitnessed;
 pub use effects::{Durable, Effects};
 pub use events::{Event, Events};
 pub(crate) use peers::{BySeat, Peers};
 pub use rows::{RowChange, Rows};
 pub(crate) use timers::{Timer, Timers};
 pub use wal_record::founding_record;
-pub(crate) use wal_record::{Name, WalRecord};
+pub(crate) use wal_record::{Citation, Cited, Name, WalRecord};

@@ -13,9 +13,6 @@ pub(crate) enum Timer {
     Reads,
     Finish,
     Fetch,
-    /// Repeat our fallback message.
-    Fallback,
-    NextView,
 }
 
 #[derive(Default)]

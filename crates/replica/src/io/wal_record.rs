@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_protocol::{Epoch, Header, Part, Seal, Stamp, encode};
+use ledgerline_protocol::quorum::OVERLAP;
+use ledgerline_protocol::{Batch, Epoch, Header, Part, Seal, Seat, Signature, Stamp, encode};
 
 use crate::safety::sign_gate::HardState;
 use crate::safety::txn_state::Fact;
@@ -15,9 +16,25 @@ pub(crate) enum WalRecord {
         name: Name,
         part: Option<Arc<Part>>,
         fact: Fact,
+        /// The signatures of the certificate or the verdict that it brings.
+        cited: Option<Cited>,
     },
     Sealed(Seal),
     HardState(Box<HardState>),
+    /// A batch of one seat's votes and acks, which later records cite by its number.
+    Batch {
+        number: u64,
+        seat: Seat,
+        batch: Arc<Batch>,
+    },
+}
+
+pub(crate) type Cited = [Citation; OVERLAP];
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Citation {
+    InBatch { number: u64, place: u32 },
+    Alone(Box<Signature>),
 }
 
 /// What a founder's log begins with, and the epoch through which that is needed. It says that the
@@ -30,7 +47,16 @@ pub fn founding_record() -> (Epoch, Vec<u8>) {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Name {
     Header(Header),
-    /// An earlier record has the header. If that one has been pruned, this one could have been too,
-    /// because both are of the same epoch.
+    /// The header is not known yet, or an earlier record has it. If that one has been pruned, this one
+    /// could have been too, because both are of the same epoch.
     Stamp(Stamp),
+}
+
+impl Name {
+    pub fn stamp(&self) -> Stamp {
+        match self {
+            Name::Header(header) => header.stamp(),
+            Name::Stamp(stamp) => *stamp,
+        }
+    }
 }

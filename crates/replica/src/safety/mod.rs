@@ -9,7 +9,6 @@
 //! | two conflicting transactions cannot both commit | [`vote_rules`] |
 //! | a reader that takes no lock misses no write | [`read_rules`] |
 //! | a replica never takes back what it has said | [`txn_state`] |
-//! | the log shard cannot decide both ways | [`view_change`] |
 //! | a shard reaches one verdict on a part | [`rounds`] |
 //! | a replica learns only true outcomes | [`finality`] |
 //! | a seal is exactly what committed | [`seal_rules`] |
@@ -26,6 +25,5 @@ pub(crate) mod seal_rules;
 pub(crate) mod sign_gate;
 pub(crate) mod tenure;
 pub(crate) mod txn_state;
-pub(crate) mod view_change;
 pub(crate) mod vote_rules;
 pub(crate) mod watermark;

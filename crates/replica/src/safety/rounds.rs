@@ -9,8 +9,9 @@
 //! `testkit/model` searches every run of six of them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_protocol::Round;
 
-type Round = u32;
+
 
 /// The first round in which a replica acks only after the round's leader has.
 pub const FIRST_LED_ROUND: Round = 3;

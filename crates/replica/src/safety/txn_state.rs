@@ -1,15 +1,15 @@
-//! **Invariant: a replica never changes its first vote on a transaction, what it has said in a view,
-//! or an outcome that it has learned. Only an abort vote is followed by a late one. And it keeps its locks from a commit vote until the outcome.**
+//! **Invariant: a replica never goes back to a round that it has left, nor changes a verdict or an outcome
+//! that it has learned. And it keeps the locks of a part that it holds until the outcome.**
 //!
 //! Each change is a [`Fact`], which is logged before anything that follows from it is signed. The same
 //! [`TxnState::absorb`] acts on it live and in replay, so a restart keeps the invariant too.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_protocol::Decision;
+use ledgerline_protocol::{Decision, Round};
 
 use super::finality::Decided;
-use super::view_change::ViewState;
-use super::vote_rules::{Ballot, LateBallot, Lock, Vote};
+use super::rounds::Rounds;
+use super::vote_rules::Lock;
 
 /// One step in a transaction's life at this replica.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -17,27 +17,23 @@ pub(crate) struct Fact(Step);
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 enum Step {
-    Voted(Vote),
-    HandedOver,
-    View(ViewState),
+    Held,
+    Rounds(Rounds),
+    Verdict(Round),
     Outcome(Decision),
-    VotedLate,
 }
 
 impl Fact {
-    /// A peer listed it in a hand-over, so it is locked in place of a vote that we may have lost.
-    pub const HANDED_OVER: Fact = Fact(Step::HandedOver);
+    /// The part locks its keys until the outcome. To hold a part is always safe, and to vote yes is not.
+    pub const HELD: Fact = Fact(Step::Held);
 
-    pub fn vote(ballot: Ballot) -> Fact {
-        Fact(Step::Voted(ballot.vote()))
+    pub fn rounds(rounds: Rounds) -> Fact {
+        Fact(Step::Rounds(rounds))
     }
 
-    pub fn late_vote(_: LateBallot) -> Fact {
-        Fact(Step::VotedLate)
-    }
-
-    pub fn view(view: ViewState) -> Fact {
-        Fact(Step::View(view))
+    /// A quorum has acked this round.
+    pub fn verdict(round: Round) -> Fact {
+        Fact(Step::Verdict(round))
     }
 
     pub fn outcome(outcome: Decided) -> Fact {
@@ -50,47 +46,49 @@ impl Fact {
 
     /// Whether it locks the transaction's keys, so that replaying it takes the part.
     pub fn needs_part(self) -> bool {
-        self.is_commit()
-            || matches!(self.0, Step::Voted(Vote::Commit) | Step::VotedLate | Step::HandedOver)
+        self.is_commit() || matches!(self.0, Step::Held)
+    }
+
+    /// Whether it can be true only of a transaction whose header is known.
+    pub fn needs_header(self) -> bool {
+        matches!(self.0, Step::Held | Step::Outcome(_))
     }
 }
 
-/// All that a replica has said and learned about one transaction.
+/// All that a replica must remember of what it has said and learned about one transaction.
 #[derive(Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct TxnState {
-    vote: Option<Vote>,
-    voted_late: bool,
-    handed_over: bool,
-    view: Option<ViewState>,
+    has_held: bool,
+    rounds: Rounds,
+    verdict: Option<Round>,
     outcome: Option<Decision>,
 }
 
 impl TxnState {
-    pub fn vote(&self) -> Option<Vote> {
-        self.vote
+    pub fn rounds(&self) -> Rounds {
+        self.rounds
     }
 
-    pub fn has_voted_abort(&self) -> bool {
-        matches!(self.vote, Some(Vote::Abort(_)))
-    }
-
-    /// Whether a commit vote follows our abort. Once the commit is final, that is safe in any case.
-    pub fn has_late_vote(&self) -> bool {
-        self.voted_late || (self.has_voted_abort() && self.outcome == Some(Decision::Commit))
-    }
-
-    pub fn is_handed_over(&self) -> bool {
-        self.handed_over
-    }
-
-    pub fn view(&self) -> Option<ViewState> {
-        self.view
+    /// The round that a quorum has acked.
+    pub fn verdict(&self) -> Option<Round> {
+        self.verdict
     }
 
     pub fn outcome(&self) -> Option<Decision> {
         self.outcome
     }
 
+    /// Whether it holds the part, and has no outcome.
+    pub fn is_held(&self) -> bool {
+        self.has_held && self.outcome.is_none()
+    }
+
+    /// Whether it may have said something of the part, or has taken over from a start that may have.
+    pub fn has_taken_part(&self) -> bool {
+        self.has_held || !self.rounds.is_blank()
+    }
+
+    /// Only then may it vote yes.
     pub fn is_blank(&self) -> bool {
         *self == TxnState::default()
     }
@@ -98,10 +96,9 @@ impl TxnState {
     /// Whether `fact` takes nothing back.
     pub fn admits(&self, fact: Fact) -> bool {
         match fact.0 {
-            Step::Voted(vote) => self.vote.is_none_or(|cast| cast == vote),
-            Step::VotedLate => self.has_voted_abort(),
-            Step::HandedOver => true,
-            Step::View(next) => self.view.is_none_or(|view| view.may_become(next)),
+            Step::Held => true,
+            Step::Rounds(later) => self.rounds.may_become(later),
+            Step::Verdict(round) => self.verdict.is_none_or(|known| known == round),
             Step::Outcome(decision) => self.outcome.is_none_or(|known| known == decision),
         }
     }
@@ -109,23 +106,19 @@ impl TxnState {
     pub fn absorb(&mut self, fact: Fact) {
         assert!(self.admits(fact), "{fact:?} contradicts {self:?}");
         match fact.0 {
-            Step::Voted(vote) => self.vote = Some(vote),
-            Step::VotedLate => self.voted_late = true,
-            Step::HandedOver => self.handed_over = true,
-            Step::View(view) => self.view = Some(view),
+            Step::Held => self.has_held = true,
+            Step::Rounds(rounds) => self.rounds = rounds,
+            Step::Verdict(round) => self.verdict = Some(round),
             Step::Outcome(decision) => self.outcome = Some(decision),
         }
     }
 
     /// The lock that it must have. `None` while nothing binds us, and it may queue or not.
     pub fn lock(&self) -> Option<Lock> {
-        match (self.outcome, self.vote) {
-            (Some(Decision::Commit), _) => Some(Lock::Committed),
-            (Some(Decision::Abort), _) => Some(Lock::None),
-            (None, _) if self.handed_over || self.voted_late => Some(Lock::Prepared),
-            (None, Some(Vote::Commit)) => Some(Lock::Prepared),
-            (None, Some(Vote::Abort(_))) => Some(Lock::None),
-            (None, None) => None,
+        match self.outcome {
+            Some(Decision::Commit) => Some(Lock::Committed),
+            Some(Decision::Abort) => Some(Lock::None),
+            None => self.has_held.then_some(Lock::Prepared),
         }
     }
 }
@@ -133,12 +126,8 @@ impl TxnState {
 #[cfg(test)]
 mod tests {
     use ledgerline_protocol::Decision::{Abort, Commit};
-    use ledgerline_protocol::Reason;
 
     use super::*;
-
-    const YES: Step = Step::Voted(Vote::Commit);
-    const NO: Step = Step::Voted(Vote::Abort(Reason::Closed));
 
     fn after(steps: &[Step]) -> TxnState {
         let mut state = TxnState::default();
@@ -146,20 +135,24 @@ mod tests {
         state
     }
 
+    fn given_up() -> Step {
+        let mut rounds = Rounds::default();
+        rounds.give_up();
+        Step::Rounds(rounds)
+    }
+
     #[test]
     fn nothing_that_was_said_or_learned_is_taken_back() {
-        let acked = |decision| Step::View(ViewState::first(decision));
         for (first, second, admitted) in [
-            (YES, NO, false),
-            (NO, YES, false),
-            (YES, Step::VotedLate, false),
-            (NO, Step::VotedLate, true),
-            (YES, Step::Outcome(Abort), true),
-            (NO, Step::Outcome(Commit), true),
+            (Step::Held, given_up(), true),
+            (given_up(), Step::Held, true),
+            (given_up(), Step::Rounds(Rounds::default()), false),
+            (Step::Verdict(0), Step::Verdict(1), false),
+            (Step::Held, Step::Outcome(Abort), true),
+            (given_up(), Step::Outcome(Commit), true),
             (Step::Outcome(Commit), Step::Outcome(Commit), true),
             (Step::Outcome(Commit), Step::Outcome(Abort), false),
             (Step::Outcome(Abort), Step::Outcome(Commit), false),
-            (acked(Commit), acked(Abort), false),
         ] {
             assert_eq!(after(&[first]).admits(Fact(second)), admitted, "{first:?}, {second:?}");
         }
@@ -167,21 +160,20 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "contradicts")]
-    fn a_second_vote_is_a_panic() {
-        after(&[NO, YES]);
+    fn a_second_outcome_is_a_panic() {
+        after(&[Step::Outcome(Commit), Step::Outcome(Abort)]);
     }
 
     #[test]
-    fn the_keys_are_locked_from_a_commit_vote_until_the_outcome() {
+    fn the_keys_of_a_held_part_are_locked_until_the_outcome() {
         for (steps, lock) in [
             (&[][..], None),
-            (&[YES], Some(Lock::Prepared)),
-            (&[NO], Some(Lock::None)),
-            (&[NO, Step::VotedLate], Some(Lock::Prepared)),
-            (&[Step::HandedOver, NO], Some(Lock::Prepared)),
-            (&[YES, Step::View(ViewState::first(Abort))], Some(Lock::Prepared)),
-            (&[YES, Step::Outcome(Abort)], Some(Lock::None)),
-            (&[NO, Step::Outcome(Commit)], Some(Lock::Committed)),
+            (&[given_up()], None),
+            (&[Step::Held], Some(Lock::Prepared)),
+            (&[Step::Held, given_up()], Some(Lock::Prepared)),
+            (&[Step::Held, Step::Verdict(1)], Some(Lock::Prepared)),
+            (&[Step::Held, Step::Outcome(Abort)], Some(Lock::None)),
+            (&[given_up(), Step::Outcome(Commit)], Some(Lock::Committed)),
         ] {
             assert_eq!(after(steps).lock(), lock, "{steps:?}");
         }

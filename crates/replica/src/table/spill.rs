@@ -1,6 +1,6 @@
 //! Keeping memory bounded while seals are held up, by moving old transactions to the store.
 //!
-//! A spilled transaction is only a cache of the log. It comes back when anyone asks about it, and
+//! A spilled entry keeps all that it had heard, and its timer. It comes back when anyone speaks of it, and
 //! if it has committed, when its epoch is the next to be sealed. Anyone can make up the others without
 //! end, so they lie apart, where nothing has to go through them. All are scratch rows, so none is lost unseen.
 
@@ -8,16 +8,16 @@ use std::collections::VecDeque;
 use std::ops::{ControlFlow, Range};
 
 use ledgerline_protocol::{
-    Epoch, KeyRange, Message, Part, Peer, Request, Scan, Stamp, Write, encode,
+    Epoch, Message, Part, Peer, Request, Stamp, Write, encode,
 };
 
+use super::{Entry, Handle, Table};
 use crate::admit::TRANSACTION_BYTES;
 use crate::context::Context;
 use crate::io::Event;
 use crate::safety::vote_rules::Lock;
 use crate::state::page_format::PAGE_BYTES;
 use crate::state::{ScratchRows, schema};
-use crate::txn::{Transaction, Transactions};
 
 /// Closed epochs whose commits may wait in memory for their seals. Nothing else of theirs may, since
 /// anyone can go on adding aborted transactions to a closed epoch.
@@ -71,11 +71,7 @@ fn subject(message: &Message) -> Option<Stamp> {
         Message::Request(request) => request.header().map(|header| header.stamp()),
         Message::Peer(peer) => match &**peer {
             Peer::Fetch { stamp, .. } => Some(*stamp),
-            Peer::Outcome { header, .. }
-            | Peer::Part { header, .. }
-            | Peer::Ack { header, .. }
-            | Peer::Fallback { header, .. }
-            | Peer::Propose { header, .. } => Some(header.stamp()),
+            Peer::Outcome { header, .. } | Peer::Part { header, .. } => Some(header.stamp()),
             _ => None,
         },
         Message::Reply(_) => None,
@@ -93,29 +89,12 @@ fn write_rows(stamp: Stamp, part: &Part) -> impl Iterator<Item = Row> {
     })
 }
 
-/// The rows that stand for the locks on what a spilled commit has read, where late votes find them.
-fn read_rows(stamp: Stamp, part: &Part) -> impl Iterator<Item = Row> {
-    // A record that it has written conflicts by that row. An add may have read its counter too.
-    let keys = part
-        .items
-        .iter()
-        .filter(|item| item.read.is_some() && matches!(item.write, None | Some(Write::Add(_))));
-    let keys = keys.map(move |item| {
-        let row = schema::stamped(schema::SPILLED_READS, item.key.as_str(), stamp);
-        (row, encode(&None::<KeyRange>))
-    });
-    let ranges = part.scans.iter().zip(0..).map(move |(Scan { range, .. }, number)| {
-        (schema::spilled_range(&range.prefix, stamp, number), encode(&Some(range)))
-    });
-    keys.chain(ranges)
-}
-
-fn all_rows(transaction: &Transaction) -> impl Iterator<Item = Row> {
-    let stamp = transaction.header.stamp();
-    let row = schema::spilled(transaction.is_committed(), stamp);
-    let committed = transaction.committed_part().into_iter();
-    let rows = committed.flat_map(move |it| write_rows(stamp, it).chain(read_rows(stamp, it)));
-    rows.chain([(row, encode(transaction))])
+fn all_rows(entry: &Entry) -> impl Iterator<Item = Row> {
+    let stamp = entry.stamp;
+    let row = schema::spilled(entry.is_committed(), stamp);
+    let committed = entry.committed_part().into_iter();
+    let rows = committed.flat_map(move |it| write_rows(stamp, it));
+    rows.chain([(row, encode(entry))])
 }
 
 /// The range that has just a transaction's own row, if it is spilled.
@@ -125,11 +104,11 @@ fn own_row(committed: bool, stamp: Stamp) -> Range<Vec<u8>> {
 }
 
 /// Also says whether it is full, so that there may be more.
-fn next_batch<'a>(transactions: impl Iterator<Item = &'a Transaction>) -> (Vec<Stamp>, bool) {
+fn next_batch<'a>(entries: impl Iterator<Item = &'a Entry>) -> (Vec<Stamp>, bool) {
     let (mut stamps, mut bytes) = (Vec::new(), 0);
-    for transaction in transactions {
-        stamps.push(transaction.header.stamp());
-        bytes += transaction.committed_part().map_or(0, |part| part.bytes());
+    for entry in entries {
+        stamps.push(entry.stamp);
+        bytes += entry.committed_part().map_or(0, |part| part.bytes());
         if stamps.len() >= BATCH || bytes >= BATCH_BYTES {
             return (stamps, true);
         }
@@ -146,11 +125,24 @@ pub(crate) fn has_room(cx: &Context) -> bool {
     cx.closed() < first_to_spill_whole(cx) || cx.ledger.has_room_to_spill()
 }
 
-fn delete_spilled(cx: &mut Context, transactions: &[Transaction]) {
-    cx.ledger.delete_scratch(&transactions.iter().flat_map(all_rows).collect());
+/// The first batch of the spilled commits in a range, or of the others, and whether it is full.
+fn spilled(cx: &Context, committed: bool, stamps: Range<Stamp>) -> (Vec<Entry>, bool) {
+    let (mut entries, mut bytes, mut is_full) = (Vec::new(), 0, false);
+    let rows = schema::spilled(committed, stamps.start)..schema::spilled(committed, stamps.end);
+    cx.ledger.scan_scratch(&rows, &mut |_, row| {
+        entries.extend(cx.ledger.parse::<Entry>(row));
+        bytes += row.len();
+        is_full = entries.len() >= BATCH || bytes >= PAGE_BYTES;
+        if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    });
+    (entries, is_full)
 }
 
-impl Transactions {
+fn delete_spilled(cx: &mut Context, entries: &[Entry]) {
+    cx.ledger.delete_scratch(&entries.iter().flat_map(all_rows).collect());
+}
+
+impl Table {
     pub fn spill_beyond(&mut self, bytes: usize) {
         self.spill.beyond_bytes = bytes;
     }
@@ -162,8 +154,9 @@ impl Transactions {
 
     /// Spills a batch if seals are held up and memory is short, and says whether there may be more to spill.
     pub fn spill(&mut self, cx: &mut Context) -> bool {
+        self.make_room_to_restore(cx);
         let (first, last) = (first_to_spill_whole(cx), cx.closed());
-        let bytes = cx.policy.held_bytes().max(self.table.len() * TRANSACTION_BYTES);
+        let bytes = cx.policy.held_bytes().max(self.len() * TRANSACTION_BYTES);
         if last < first || last <= self.spill.swept_through || bytes < self.spill.beyond_bytes {
             return false;
         }
@@ -171,8 +164,8 @@ impl Transactions {
         let Range { start, end } = cx.stamps(cx.ledger.applied() + 1, last);
         let start =
             self.spill.sweep_reached.take().filter(|it| (start..end).contains(it)).unwrap_or(start);
-        let old = self.table.range(start..end).filter(|(_, it)| self.may_spill(cx, it));
-        let (stamps, is_full) = next_batch(old.map(|(_, transaction)| transaction));
+        let old = self.range(start..end).filter(|it| self.may_spill(cx, it));
+        let (stamps, is_full) = next_batch(old);
         if !is_full {
             self.spill.swept_through = last;
         } else {
@@ -190,36 +183,29 @@ impl Transactions {
         cx.events.note(Event::Spilled);
         let mut batch = ScratchRows::new();
         for stamp in stamps {
-            let mut transaction = self.evict(cx, stamp);
-            if !transaction.is_committed() {
-                (transaction.part, transaction.part_logged) = (None, false);
+            let mut entry = self.evict(cx, stamp);
+            if !entry.is_committed() {
+                (entry.part, entry.part_logged) = (None, false);
             }
-            let writes = transaction.part.iter().flat_map(|part| part.writes());
+            let writes = entry.part.iter().flat_map(|part| part.writes());
             writes.for_each(|(key, _)| cx.ledger.note_spilled_write(key));
-            batch.extend(all_rows(&transaction));
+            batch.extend(all_rows(&entry));
         }
         cx.ledger.write_spilled(cx.closed(), &batch);
     }
 
-    /// Of one in a closed epoch. Spilling one that is in the fallback would forget what our peers have
-    /// said of it. Whoever is still owed a vote on a commit asks again.
-    fn may_spill(&self, cx: &Context, transaction: &Transaction) -> bool {
-        let stamp = transaction.header.stamp();
-        // One that we have confirmed without any talk has no timer, so nothing would ever end it.
-        let is_disputed = transaction.state.outcome().is_none()
-            && self.fallbacks.get(&stamp).zip(transaction.state.view()).is_some_and(
-                |(fallback, ours)| !fallback.is_quiet() || ours.confirmation(stamp).is_none(),
-            );
-        let is_wanted = match transaction.is_committed() {
-            true => cx.epoch_of(stamp) < first_to_spill_whole(cx),
-            false => is_disputed || self.appeals.has(stamp) || self.due.contains(&stamp),
+    /// Of one in a closed epoch. What a stage has yet to look at is spilled by the next sweep.
+    fn may_spill(&self, cx: &Context, entry: &Entry) -> bool {
+        let is_wanted = match entry.is_committed() {
+            true => cx.epoch_of(entry.stamp) < first_to_spill_whole(cx),
+            false => entry.lock != Lock::None || self.to_vote.contains(&entry.stamp),
         };
-        !is_wanted && !self.unsettled.contains(&stamp)
+        !is_wanted && entry.is_queued == [false; 2] && !self.unsettled.contains(&entry.stamp)
     }
 
-    fn may_be_spilled(&self, cx: &Context, stamp: Stamp) -> bool {
+    pub fn may_be_spilled(&self, cx: &Context, stamp: Stamp) -> bool {
         let is_within = |through| (cx.ledger.applied() + 1..=through).contains(&cx.epoch_of(stamp));
-        cx.ledger.spilled_through().is_some_and(is_within) && self.table.get(&stamp).is_none()
+        cx.ledger.spilled_through().is_some_and(is_within) && self.find(stamp).is_none()
     }
 
     pub(crate) fn is_spilled_commit(&self, cx: &Context, stamp: Stamp) -> bool {
@@ -240,29 +226,28 @@ impl Transactions {
             && subject(message).is_some_and(|stamp| self.may_be_spilled(cx, stamp))
     }
 
-    /// It may spill any other transaction that it has brought back.
-    pub(crate) fn restore(&mut self, cx: &mut Context, stamp: Stamp) {
+    pub(super) fn restore(&mut self, cx: &mut Context, stamp: Stamp) -> Option<Handle> {
         if !self.may_be_spilled(cx, stamp) {
-            return;
+            return None;
         }
         let mut get = |committed| {
             let (found, work_bytes) = cx.ledger.first_scratch(&own_row(committed, stamp));
             self.spill.searched_bytes += work_bytes;
             found
         };
-        if let Some(transaction) = get(true).or_else(|| get(false)) {
-            self.make_room_to_restore(cx);
-            self.bring_back(cx, vec![transaction]);
-            self.spill.restored.push_back((stamp, self.spill.restored_bytes));
-            self.spill.restored_bytes += self.table[&stamp].charge.bytes.max(TRANSACTION_BYTES);
-        }
+        let entry = get(true).or_else(|| get(false))?;
+        self.bring_back(cx, vec![entry]);
+        let handle = self.find(stamp)?;
+        self.spill.restored.push_back((stamp, self.spill.restored_bytes));
+        self.spill.restored_bytes += self[handle].charge.bytes.max(TRANSACTION_BYTES);
+        Some(handle)
     }
 
     fn make_room_to_restore(&mut self, cx: &mut Context) {
         let total_bytes = self.spill.restored_bytes;
         let is_old = |(_, before): &mut (Stamp, usize)| total_bytes - *before > RESTORED_BYTES;
         while let Some((stamp, _)) = self.spill.restored.pop_front_if(is_old) {
-            if self.table.get(&stamp).is_some_and(|known| self.may_spill(cx, known)) {
+            if self.get(stamp).is_some_and(|known| self.may_spill(cx, known)) {
                 self.move_out(cx, vec![stamp]);
             }
         }
@@ -276,7 +261,7 @@ impl Transactions {
     /// Brings back one batch of the commits in `rest`, and takes them off it.
     pub fn restore_some_commits(&mut self, cx: &mut Context, rest: &mut Range<Stamp>) {
         let commits = self.spilled_commits(cx, rest.clone());
-        rest.start = commits.last().map_or(rest.end, |last| last.header.stamp().next());
+        rest.start = commits.last().map_or(rest.end, |last| last.stamp.next());
         if !commits.is_empty() {
             self.bring_back(cx, commits);
         }
@@ -287,27 +272,28 @@ impl Transactions {
         &mut self,
         cx: &mut Context,
         mut rest: Range<Stamp>,
-        take: fn(&mut Self, &mut Context, Vec<Transaction>),
+        take: fn(&mut Self, &mut Context, Vec<Entry>),
     ) {
         loop {
             let commits = self.spilled_commits(cx, rest.clone());
             let Some(last) = commits.last() else { return };
-            rest.start = last.header.stamp().next();
+            rest.start = last.stamp.next();
             take(self, cx, commits);
         }
     }
 
-    fn bring_back(&mut self, cx: &mut Context, transactions: Vec<Transaction>) {
+    fn bring_back(&mut self, cx: &mut Context, entries: Vec<Entry>) {
         cx.events.note(Event::Restored);
-        delete_spilled(cx, &transactions);
-        for mut transaction in transactions {
-            let (stamp, lock) = (transaction.header.stamp(), transaction.due_lock());
-            assert_ne!(lock, Lock::Prepared, "what is prepared is never spilled");
-            if transaction.part.is_some() {
-                transaction.weigh(cx);
+        delete_spilled(cx, &entries);
+        for mut entry in entries {
+            let lock = entry.due_lock();
+            assert_ne!(lock, Lock::Prepared, "what is held is never spilled");
+            if entry.part.is_some() {
+                entry.weigh(cx);
             }
-            self.table.get_or_add(stamp, || transaction);
-            self.set_lock(cx, stamp, lock);
+            let handle = self.insert(entry);
+            self.set_lock(cx, handle, lock);
+            self.resume_entry(cx, handle);
         }
     }
 
@@ -324,16 +310,35 @@ impl Transactions {
     }
 
     /// The first batch of the spilled commits in a range.
-    pub fn spilled_commits(&self, cx: &Context, stamps: Range<Stamp>) -> Vec<Transaction> {
-        let (mut transactions, mut bytes) = (Vec::new(), 0);
-        let rows = schema::spilled(true, stamps.start)..schema::spilled(true, stamps.end);
-        cx.ledger.scan_scratch(&rows, &mut |_, row| {
-            transactions.extend(cx.ledger.parse::<Transaction>(row));
-            bytes += row.len();
-            let full = transactions.len() >= BATCH || bytes >= PAGE_BYTES;
-            if full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        });
-        transactions
+    pub fn spilled_commits(&self, cx: &Context, stamps: Range<Stamp>) -> Vec<Entry> {
+        spilled(cx, true, stamps).0
+    }
+
+    /// Shows `look` the first entries of a range in serial order, spilled or not, until it breaks off or a
+    /// batch has been read from the store. Says where to go on, unless it has shown them all.
+    pub fn visit(
+        &self,
+        cx: &Context,
+        stamps: Range<Stamp>,
+        mut look: impl FnMut(&Entry) -> ControlFlow<()>,
+    ) -> Option<Stamp> {
+        let batches = [true, false].map(|committed| spilled(cx, committed, stamps.clone()));
+        let full = batches.iter().filter(|(_, is_full)| *is_full);
+        let cut = full.filter_map(|(entries, _)| Some(entries.last()?.stamp.next())).min();
+        let end = cut.unwrap_or(stamps.end);
+        let mut read = Vec::from_iter(batches.iter().flat_map(|(entries, _)| entries));
+        read.retain(|entry| entry.stamp < end);
+        read.sort_unstable_by_key(|entry| entry.stamp);
+        let mut read = read.into_iter().peekable();
+        let mut in_memory = self.range(stamps.start..end).peekable();
+        loop {
+            let kept = in_memory.peek().map(|entry| entry.stamp);
+            let next = read.next_if(|entry| kept.is_none_or(|kept| entry.stamp < kept));
+            let Some(entry) = next.or_else(|| in_memory.next()) else { return cut };
+            if look(entry).is_break() {
+                return Some(entry.stamp.next());
+            }
+        }
     }
 }
 

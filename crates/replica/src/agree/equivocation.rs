@@ -2,43 +2,28 @@
 
 use std::ops::ControlFlow;
 
-use ledgerline_protocol::{
-    Contradiction, Header, Justification, Party, PublicKey, Signature, Signed, VoteKind,
-};
+use ledgerline_protocol::{Contradiction, Party, PublicKey, Seat, Signed, Statement};
 
 use crate::context::Context;
 use crate::io::Event;
 use crate::state::schema;
+use crate::table::Entry;
 
 /// A contradiction, and the key that it was verified under.
 type Row = (Contradiction, Option<PublicKey>);
 
-/// If both decisions are justified, someone may have voted for both.
-pub(crate) fn compare(
-    cx: &mut Context,
-    header: &Header,
-    first: &Justification,
-    second: &Justification,
-) {
-    if first.decision() == second.decision() {
-        return;
-    }
-    let votes = |justification: &Justification| -> Vec<_> {
-        let sign = |(kind, signature): (VoteKind, &Signature)| Signed {
-            statement: kind.statement(header.stamp()),
-            signature: signature.clone(),
-        };
-        let signed = justification.votes(header).into_iter().flat_map(|(shard, votes)| {
-            votes.kinds(justification.decision()).map(move |vote| (shard, sign(vote)))
-        });
-        signed.collect()
-    };
-    let (firsts, seconds) = (votes(first), votes(second));
-    for (shard, first) in &firsts {
-        for (_, second) in seconds.iter().filter(|(other, _)| other == shard) {
-            if let Some(contradiction) = Contradiction::between(*shard, first, second) {
-                keep(cx, contradiction);
-            }
+/// Keeps the evidence if a replica has both acked a round and given it up, in one start.
+pub(super) fn compare(cx: &mut Context, entry: &Entry, seat: Seat) {
+    let (stamp, talk) = (entry.stamp, &entry.talk);
+    if let (Some(ack), Some(vote)) = (talk.acks.get(seat), talk.votes.get(seat))
+        && vote.round.checked_sub(1) == Some(ack.round)
+    {
+        let statement = Statement::Ack { stamp, round: ack.round };
+        let first = Signed { statement, signature: ack.proof.signature() };
+        let statement = Statement::Vote { stamp, round: vote.round };
+        let second = Signed { statement, signature: vote.proof.signature() };
+        if let Some(contradiction) = Contradiction::between(cx.me.shard, &first, &second) {
+            keep(cx, contradiction);
         }
     }
 }

@@ -5,13 +5,13 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use foldhash::quality::FixedState;
-use ledgerline_protocol::{Contents, Entry, Item, Key, Timestamp, Version};
+use ledgerline_protocol::{Contents, Entry, Item, Key, KeyRange, Scan, Timestamp, Version};
 
 use super::*;
 use crate::io::{Change, Rows};
 use crate::state::map_store::Map;
 use crate::state::schema::Stored;
-use crate::state::{Handle, Ledger, Locks, Reach};
+use crate::state::{Handle, Ledger, Reach};
 
 /// Some begin as others do.
 const RECORDS: [&str; 5] = ["a/1/1", "a/1/10", "a/1/2", "a/10/1", "a/2/1"];
@@ -67,7 +67,7 @@ impl Model {
     /// Spills a commit, or brings it back.
     fn shift(&mut self, stamp: Stamp) {
         let (ledger, (part, lock)) = (&mut self.ledger, self.unsealed.get_mut(&stamp).unwrap());
-        let rows = write_rows(stamp, part).chain(read_rows(stamp, part));
+        let rows = write_rows(stamp, part);
         if let Some(mut handle) = lock.take() {
             ledger.locks_mut().change(stamp, part, &mut handle, Lock::Committed, Lock::None);
             part.writes().for_each(|(key, _)| ledger.note_spilled_write(key));
@@ -125,16 +125,6 @@ impl Model {
         let found = rows.into_iter().map(|it| Entry::Record { stamp: it.stamp, value: it.value });
         assert!(found.eq(entries.filter(|entry| *entry != Entry::Absent)));
     }
-
-    /// The spill must say of a late vote what the locks of its commits would have.
-    fn assert_overtaking(&self, mine: Stamp, part: &Part) {
-        let mut locks = Locks::default();
-        for (stamp, part) in self.spilled().filter(|(stamp, _)| *stamp > mine) {
-            locks.change(stamp, part, &mut Handle::default(), Lock::None, Lock::Committed);
-        }
-        let is_overtaken = self.ledger.is_overtaken_by_spilled(mine, part, Reach::USUAL).unwrap();
-        assert_eq!(is_overtaken, locks.obstacle(mine, part).is_some());
-    }
 }
 
 #[test]
@@ -155,7 +145,6 @@ fn commits_that_come_late_and_are_spilled_and_sealed_read_as_they_would_from_a_l
             _ => {}
         }
         model.assert_reads(draw(3));
-        model.assert_overtaking(any, &part(draw(4)));
     }
     assert_eq!(model.ledger.check(), Ok(()));
 }

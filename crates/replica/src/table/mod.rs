@@ -1,0 +1,299 @@
+//! The transactions that a replica knows of, from first hearing of each until its epoch is applied.
+//!
+//! A message finds its [`Entry`] once, and the stages then go by its [`Handle`]. Every durable change is a
+//! fact, made in `facts` or `rounds`. A stage wakes another through the queues here. `spill` makes room
+//! while seals are held up.
+
+mod askers;
+mod entry;
+mod facts;
+mod pending;
+mod proofs;
+mod rounds;
+mod spill;
+mod talk;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::{Index, IndexMut, Range, RangeBounds};
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use ledgerline_protocol::{Address, Epoch, Header, Part, Said, SealedIds, Stamp};
+use slab::Slab;
+
+use crate::admit::Charge;
+use crate::context::Context;
+use crate::safety::vote_rules::Lock;
+pub(crate) use askers::Askers;
+pub(crate) use entry::Entry;
+pub(crate) use pending::Pending;
+pub(crate) use proofs::{KeptBatch, PATH_BYTES, Proof, Proofs, batch_bytes};
+pub(crate) use spill::has_room;
+pub(crate) use talk::{Heard, Talk};
+
+/// Names an entry until that is applied or spilled, which no lookup brings about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Handle {
+    slot: u32,
+    /// Tells the entries that have had one slot apart.
+    serial: u32,
+}
+
+/// A stage that is woken by handle. Voting goes by the order of stamps.
+#[derive(Clone, Copy)]
+pub(crate) enum Stage {
+    Agree,
+    Resolve,
+}
+
+#[derive(Default)]
+pub(crate) struct Table {
+    slab: Slab<(u32, Entry)>,
+    serial: u32,
+    by_stamp: HashMap<Stamp, Handle>,
+    order: BTreeMap<Stamp, Handle>,
+    /// Those that hold up a report: held and undecided, or committed with no part here.
+    unsettled: BTreeSet<Stamp>,
+    /// The parts to judge, in this order, as soon as the clock has reached them. Also those that were
+    /// waiting for a vote, and can no longer have one.
+    pub to_vote: BTreeSet<Stamp>,
+    queues: [VecDeque<Handle>; 2],
+    /// Who has just asked for our ack or the verdict.
+    pub to_answer: Vec<(Handle, Address)>,
+    /// Our votes and acks, until a batch takes them.
+    pub unsent: Vec<Said>,
+    /// Pairs of a transaction and one that is waiting for it.
+    waiters: BTreeSet<(Stamp, Stamp)>,
+    /// Those that have got out of the way of reads, until the reads have been told.
+    pub unlocked: Vec<Stamp>,
+    /// The ids that we know to have committed in the next epoch to apply.
+    committed_ids: Option<(Epoch, Arc<SealedIds>)>,
+    /// The starts that this process has finished.
+    starts: u32,
+    logged: proofs::LoggedBatches,
+    spill: spill::Spill,
+}
+
+impl Index<Handle> for Table {
+    type Output = Entry;
+
+    fn index(&self, handle: Handle) -> &Entry {
+        self.live(handle).expect("a handle does not outlast its entry")
+    }
+}
+
+impl IndexMut<Handle> for Table {
+    fn index_mut(&mut self, handle: Handle) -> &mut Entry {
+        let (serial, entry) = &mut self.slab[handle.slot as usize];
+        assert_eq!(*serial, handle.serial, "a handle does not outlast its entry");
+        entry
+    }
+}
+
+impl Table {
+    /// How many are in memory.
+    pub fn len(&self) -> usize {
+        self.slab.len()
+    }
+
+    /// The entry of a handle that was kept from an earlier tick, if it is still in memory.
+    pub fn live(&self, handle: Handle) -> Option<&Entry> {
+        let (serial, entry) = self.slab.get(handle.slot as usize)?;
+        (*serial == handle.serial).then_some(entry)
+    }
+
+    /// One that is in memory.
+    pub fn find(&self, stamp: Stamp) -> Option<Handle> {
+        self.by_stamp.get(&stamp).copied()
+    }
+
+    /// The same, for a look at it.
+    pub fn get(&self, stamp: Stamp) -> Option<&Entry> {
+        self.find(stamp).map(|handle| &self[handle])
+    }
+
+    /// Those in memory, in serial order.
+    pub fn range(&self, stamps: impl RangeBounds<Stamp>) -> impl Iterator<Item = &Entry> {
+        self.order.range(stamps).map(|(_, handle)| &self[*handle])
+    }
+
+    /// What we know of a transaction. If it was spilled, this reads the store.
+    pub fn load(&mut self, cx: &mut Context, stamp: Stamp) -> Option<Handle> {
+        self.find(stamp).or_else(|| self.restore(cx, stamp))
+    }
+
+    /// The same, with a blank entry if we knew nothing.
+    pub fn add(&mut self, cx: &mut Context, stamp: Stamp) -> Handle {
+        self.load(cx, stamp).unwrap_or_else(|| self.add_new(stamp))
+    }
+
+    /// For a stamp that has just failed to [`load`](Self::load).
+    pub fn add_new(&mut self, stamp: Stamp) -> Handle {
+        self.insert(Entry::new(stamp, Talk { start: self.starts, ..Talk::default() }))
+    }
+
+    /// The entry of a `header` that names this shard, which it keeps.
+    pub fn load_or_add(&mut self, cx: &mut Context, header: &Header) -> Handle {
+        let handle = self.add(cx, header.stamp());
+        self.keep_header(handle, header);
+        handle
+    }
+
+    /// Gives an entry its `header`, which names this shard, unless it has it.
+    pub fn keep_header(&mut self, handle: Handle, header: &Header) {
+        if self[handle].header.is_none() {
+            self[handle].header = Some(header.clone());
+            self.wake_if_decided(handle);
+        }
+    }
+
+    /// Gives an entry that has its header the part which that names, unless it has it.
+    pub fn keep_part(&mut self, cx: &mut Context, handle: Handle, part: Arc<Part>) {
+        let entry = &mut self[handle];
+        if entry.part.is_none() {
+            entry.part = Some(part);
+            entry.weigh(cx);
+            self.wake_if_decided(handle);
+        }
+    }
+
+    fn wake_if_decided(&mut self, handle: Handle) {
+        if self[handle].state.verdict().is_some() {
+            self.wake(Stage::Resolve, handle);
+        }
+    }
+
+    /// An author or an inquirer wants our ack or the verdict, now and from now on. The entry has its header.
+    /// Says whether that asker is new.
+    pub fn ask(&mut self, cx: &Context, handle: Handle, from: Address) -> bool {
+        let entry = &mut self[handle];
+        entry.talk.asked_at = Some(cx.now);
+        entry.talk.named_at.get_or_insert(cx.now);
+        let is_new = entry.askers.add(from, entry.header().author());
+        if entry.state.verdict().is_some() || entry.rounds().cert().is_some() {
+            self.to_answer.push((handle, from));
+        }
+        self.wake(Stage::Agree, handle);
+        is_new
+    }
+
+    fn insert(&mut self, entry: Entry) -> Handle {
+        self.serial = self.serial.wrapping_add(1);
+        let (stamp, serial) = (entry.stamp, self.serial);
+        let handle = Handle { slot: self.slab.insert((serial, entry)) as u32, serial };
+        assert!(self.by_stamp.insert(stamp, handle).is_none(), "a stamp has one entry");
+        self.order.insert(stamp, handle);
+        handle
+    }
+
+    /// Has a `stage` look at an entry, once however often it is woken.
+    pub fn wake(&mut self, stage: Stage, handle: Handle) {
+        if !std::mem::replace(&mut self[handle].is_queued[stage as usize], true) {
+            self.queues[stage as usize].push_back(handle);
+        }
+    }
+
+    pub fn next_for(&mut self, stage: Stage) -> Option<Handle> {
+        loop {
+            let handle = self.queues[stage as usize].pop_front()?;
+            if self.live(handle).is_some() {
+                self[handle].is_queued[stage as usize] = false;
+                return Some(handle);
+            }
+        }
+    }
+
+    /// Whether agreeing or resolving has been woken since it last ran.
+    pub fn has_woken(&self) -> bool {
+        self.queues.iter().any(|queue| !queue.is_empty())
+    }
+
+    /// Has all of these judged again, since whatever kept us from voting on them has gone.
+    pub fn reconsider(&mut self, stamps: Range<Stamp>) {
+        self.to_vote.extend(self.order.range(stamps).map(|(stamp, _)| *stamp));
+    }
+
+    /// Has the `waiter` judged again once the `awaited` one is out of its way.
+    pub fn wait_for(&mut self, awaited: Stamp, waiter: Stamp) {
+        self.waiters.insert((awaited, waiter));
+    }
+
+    pub fn waiters_of(&self, stamp: Stamp) -> impl Iterator<Item = Stamp> {
+        let pairs = self.waiters.range((stamp, Stamp::default())..);
+        pairs.take_while(move |(awaited, _)| *awaited == stamp).map(|(_, waiter)| *waiter)
+    }
+
+    pub fn wake_waiters(&mut self, stamp: Stamp) {
+        for waiter in Vec::from_iter(self.waiters_of(stamp)) {
+            self.waiters.remove(&(stamp, waiter));
+            self.to_vote.insert(waiter);
+        }
+    }
+
+    /// Wakes all waiters before `end`, whose epochs are closing. A waiter comes after what it waits for.
+    pub fn wake_waiters_before(&mut self, end: Stamp) {
+        let refused = self.waiters.extract_if(..(end, end), |(_, waiter)| *waiter < end);
+        self.to_vote.extend(refused.map(|(_, waiter)| waiter));
+    }
+
+    pub fn drain_unlocked(&mut self) -> impl Iterator<Item = Stamp> {
+        self.unlocked.drain(..)
+    }
+
+    pub fn unsettled(&self) -> &BTreeSet<Stamp> {
+        &self.unsettled
+    }
+
+    /// The ids that we know to have committed in the epoch after the applied one.
+    pub fn committed_ids(&mut self, cx: &mut Context) -> Arc<SealedIds> {
+        let epoch = cx.ledger.applied() + 1;
+        if let Some((_, ids)) = self.committed_ids.as_ref().filter(|(counted, _)| *counted == epoch)
+        {
+            return ids.clone();
+        }
+        self.restore_commits(cx, epoch);
+        let committed = self.range(cx.stamps(epoch, epoch)).filter(|it| it.is_committed());
+        let ids = Arc::new(SealedIds::new(committed.map(|it| it.stamp.id)));
+        self.committed_ids = Some((epoch, ids.clone()));
+        ids
+    }
+
+    /// Takes a transaction, and all that hangs on it, out of memory.
+    pub fn evict(&mut self, cx: &mut Context, stamp: Stamp) -> Entry {
+        let handle = self.by_stamp.remove(&stamp).expect("only a known one is evicted");
+        self.set_lock(cx, handle, Lock::None);
+        self.order.remove(&stamp);
+        self.unsettled.remove(&stamp);
+        let (_, mut entry) = self.slab.remove(handle.slot as usize);
+        if let Some(header) = &entry.header {
+            cx.policy.close_tab(header, &mut entry.pending.tab);
+            cx.policy.reweigh(header.author(), entry.charge, Charge::default());
+        }
+        entry
+    }
+
+    /// Drops all that is left of the epochs through `epoch`, with a last `look` at each transaction.
+    pub fn drop_through(
+        &mut self,
+        cx: &mut Context,
+        epoch: Epoch,
+        look: impl Fn(&mut Context, &Entry),
+    ) {
+        self.drop_spilled_through(cx, epoch);
+        let end = cx.stamps(epoch, epoch).end;
+        while let Some((&stamp, &handle)) = self.order.range(..end).next() {
+            look(cx, &self[handle]);
+            self.evict(cx, stamp);
+        }
+        self.to_vote = self.to_vote.split_off(&end);
+    }
+
+    /// Forgets all that a log said, which is about to be cleared.
+    pub fn forget_all(&mut self, cx: &mut Context) {
+        while let Some((&stamp, _)) = self.order.first_key_value() {
+            self.evict(cx, stamp);
+        }
+        self.committed_ids = None;
+        cx.ledger.clear_spill();
+    }
+}
