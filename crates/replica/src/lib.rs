@@ -38,10 +38,12 @@ mod io;
 mod lifecycle;
 mod node;
 mod read;
+mod resolve;
 mod safety;
 mod state;
 mod sync;
 mod table;
+mod vote;
 
 pub use admit::Stopwatch;
 pub use context::{DISK_FORMAT, Screen, Screened};

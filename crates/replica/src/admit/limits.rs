@@ -36,9 +36,9 @@ pub(super) const WAIT_GRACES: u32 = 2;
 pub(super) const LONGEST_WAIT_GRACES: u32 = 4;
 
 /// It is stretched only so far that a write which waits in vain is still saved in this time. To be aborted
-/// and to commit, both on the slow path, takes it so many round trips.
+/// and to commit takes it so many round trips.
 pub(super) const WRITE_GRACES: u32 = 10;
-pub(super) const RETRY_ROUND_TRIPS: u32 = 14;
+pub(super) const RETRY_ROUND_TRIPS: u32 = 6;
 
 /// How long after its `ts` a write that is waiting still lets earlier parts in, in round trips to our
 /// peers. But it is at most this share of the grace.
@@ -56,13 +56,9 @@ pub(super) const URGENT_GRACES: f64 = 0.025;
 
 /// Under load, no timer that gives up on others runs out in fewer round trips than this. One that did
 /// so before they could have answered would only add to the load.
-pub(super) const PATIENT_ROUND_TRIPS: u32 = 8;
+pub(super) const PATIENT_ROUND_TRIPS: u32 = 6;
 
-/// Of those, how many the leader of view 1 has for its proposal. That waits for no witness.
-pub(super) const PROPOSAL_ROUND_TRIPS: u32 = 3;
-
-/// The least for a timer that must outlast the finishing of a transaction. Each vote, ack and confirmation
-/// in that waits for its witnesses first.
+/// The least for a timer that must outlast the finishing of a transaction, with a round that is given up.
 pub(super) const FINISHING_ROUND_TRIPS: u32 = 2 * PATIENT_ROUND_TRIPS;
 
 /// Readers that have stood in a record's line for so long go before its next update.
@@ -84,13 +80,13 @@ pub(super) const WASTE_FORGIVEN_IN: Duration = Duration::from_secs(120);
 pub(super) const REST_GRACES: u32 = 6;
 pub(super) const REST_EVERY_GRACES: u32 = 20;
 
-/// The most finishers that run at once. What holds up no one gets half, and what is stuck an eighth more.
-pub(crate) const FINISHERS: usize = 256;
+/// The most finishers that run at once for transactions whose shards have lost their quorum.
+pub(crate) const FINISHERS_IN_VAIN: usize = 32;
 
 /// How long before a pause a reader may ask for it.
 pub(super) const PAUSE_NOTICE_GRACES: u32 = 5;
 
-/// How far into a pause an add that is stamped before it may still get a commit vote.
+/// How far into a pause an add that is stamped before it may still get a yes vote.
 pub(super) const LATE_ADD_GRACES: f64 = 0.25;
 
 // Memory.
@@ -160,9 +156,6 @@ const fn rate(per_s: u64, burst_ms: u64) -> Rate {
 pub(super) const READING: Rate = rate(160 << 20, 200);
 pub(super) const FORGERIES: Rate = rate(50, 1_000);
 pub(super) const BATCHED: Rate = rate(2_000, 1_000);
-
-/// The attempts at one late vote are so far apart that they take this much of their author's quota.
-pub(super) const LATE_VOTE_BYTES_PER_S: u64 = READING.per_s / 4;
 
 /// An honest peer signs once in a tick, and repeats whatever matters.
 pub(super) const PEER_SIGNATURES: Rate = rate(500, 1_000);

@@ -1,4 +1,4 @@
-//! What holds a hostile party back. It can refuse a request, delay a vote or have us vote abort, and
+//! What holds a hostile party back. It can refuse a request, delay a vote or have us vote no, and
 //! nothing else, so only promise 4 rests on it. See `docs/protocol/stalls.md`.
 //!
 //! [`Policy`] is the only way in, and `limits` has every number. It is made of:
@@ -37,18 +37,18 @@ use ledgerline_protocol::{
 };
 
 use crate::safety::lease::LEASE;
-use crate::safety::vote_rules::{Verdict, Vote};
+use crate::safety::vote_rules::Validity;
 pub(crate) use buckets::Work;
 use limits::{
     BACKLOG_UNIT_BYTES, CHANGE_WORK_BYTES, DEAR_BYTES, FEW_KEYS, FEW_LOCKS, FINISHER_GRACES,
-    FINISHING_ROUND_TRIPS, IDLE_GRACES, IDLE_STAGGER, LATE_ADD_GRACES, LATE_VOTE_BYTES_PER_S,
+    FINISHING_ROUND_TRIPS, IDLE_GRACES, IDLE_STAGGER, LATE_ADD_GRACES,
     LOCKS_MET, LONGEST_WAIT_GRACES, NEW_TERMS_BYTES, PATIENT_ROUND_TRIPS, PAUSE_NOTICE_GRACES,
-    PROPOSAL_ROUND_TRIPS, READERS_WAIT_GRACES, RETRY_ROUND_TRIPS, SHARED_ROOM_BYTES,
+    READERS_WAIT_GRACES, RETRY_ROUND_TRIPS, SHARED_ROOM_BYTES,
     UNDER_WAY_GRACES, UNDER_WAY_ROUND_TRIPS, URGENT_GRACES, URGENT_ROUND_TRIPS, URGENT_STAGGER,
     WAIT_GRACES, WRITE_GRACES,
 };
 pub(crate) use limits::{
-    FEW_STEPS, FINISHERS, PASSING_WORK_BYTES, POSITION_GAP, POSITIONS_AT_ONCE, SHIFTS_WAITED,
+    FEW_STEPS, FINISHERS_IN_VAIN, PASSING_WORK_BYTES, POSITION_GAP, POSITIONS_AT_ONCE, SHIFTS_WAITED,
     SPARE_PART_BYTES, STEP_WORK_BYTES, TRANSACTION_BYTES, whole_room_bytes,
 };
 pub(crate) use room::weight;
@@ -56,11 +56,11 @@ pub(crate) use rota::Rota;
 pub use rota::Stopwatch;
 
 /// What rule 1 has cost, in bytes of reading.
-pub(crate) fn verdict_work_bytes(verdict: &Verdict, part: &Part) -> usize {
-    part.charter_record().map_or(verdict.steps() * STEP_WORK_BYTES, |_| CHANGE_WORK_BYTES)
+pub(crate) fn validity_work_bytes(validity: &Validity, part: &Part) -> usize {
+    part.charter_record().map_or(validity.steps() * STEP_WORK_BYTES, |_| CHANGE_WORK_BYTES)
 }
 
-/// All that the policy can do to a vote. There is no way to ask for a commit.
+/// All that the policy can do to a vote. There is no way to ask for a yes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Objection {
     Abort(Reason),
@@ -70,13 +70,14 @@ pub(crate) enum Objection {
     Defer(Timestamp),
 }
 
-/// How a transaction came to its outcome.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// How a transaction came to its outcome, from best to worst for its author.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Ending {
-    /// A member showed us the evidence.
-    ByMember,
-    ByReplicas,
-    /// Our own finisher aborted it, because replicas had never been sent their parts.
+    /// It needed no finisher.
+    #[default]
+    ByItself,
+    ByFinisher,
+    /// It aborted because replicas had never been sent their parts.
     Abandoned,
 }
 
@@ -108,6 +109,10 @@ pub(crate) struct Tab {
 impl Tab {
     pub fn prepared(&mut self, now: Timestamp) {
         self.prepared_at = Some(now);
+    }
+
+    pub fn prepared_at(&self) -> Option<Timestamp> {
+        self.prepared_at
     }
 
     pub fn is_in_the_way(&self) -> bool {
@@ -146,8 +151,6 @@ pub(crate) struct Policy {
     large_parts: large::LargeParts,
     buckets: buckets::Buckets,
     dear: dear::DearJobs,
-    /// Those of them that are late votes. A seal may wait for one, so no other job can use up their share.
-    dear_late_votes: dear::DearJobs,
 }
 
 impl Policy {
@@ -166,7 +169,6 @@ impl Policy {
             large_parts: Default::default(),
             buckets,
             dear: dear::DearJobs::default(),
-            dear_late_votes: dear::DearJobs::default(),
         }
     }
 
@@ -225,7 +227,7 @@ impl Policy {
 
     /// A part may hold no key, nor queue for one, until it has a slot in its author's windows. It waits for as
     /// long as a holder can take, unless a replica `has_asked` for the vote, and so may hold its keys meanwhile.
-    pub fn seat(
+    pub fn take_slots(
         &mut self,
         header: &Header,
         tab: &mut Tab,
@@ -306,17 +308,17 @@ impl Policy {
         &mut self.reservations
     }
 
-    /// We have voted. Only a commit vote keeps the slots. A part that was throttled stays in the backlog
+    /// We have voted, no if there is a `reason`. Only a yes keeps the slots. A part that was throttled stays in the backlog
     /// until it is decided or sealed, so that the rest of a flood is refused, which costs us less.
-    pub fn voted(&mut self, header: &Header, tab: &mut Tab, vote: Vote) {
+    pub fn voted(&mut self, header: &Header, tab: &mut Tab, reason: Option<Reason>) {
         self.leave_queue(header.author(), tab);
-        match vote {
-            Vote::Commit => self.windows.leave_backlog(header, &mut tab.slots),
-            Vote::Abort(Reason::Throttled) => {
+        match reason {
+            None => self.windows.leave_backlog(header, &mut tab.slots),
+            Some(Reason::Throttled) => {
                 self.large_parts.leave(header.author(), &mut tab.load);
                 self.windows.give_back(header, &mut tab.slots, |_| true)
             }
-            Vote::Abort(_) => self.close_tab(header, tab),
+            Some(_) => self.close_tab(header, tab),
         }
     }
 
@@ -349,13 +351,6 @@ impl Policy {
         wait.max(self.round_trip * PATIENT_ROUND_TRIPS)
     }
 
-    /// The author can have the liar lead view 1. So of that view's time, only a part is given to the proposal,
-    /// and the rest once it `has_come`.
-    pub fn step_of_first_view(&self, least: Duration, has_come: bool) -> Duration {
-        let rest = PATIENT_ROUND_TRIPS - PROPOSAL_ROUND_TRIPS;
-        least.max(self.round_trip * if has_come { rest } else { PROPOSAL_ROUND_TRIPS })
-    }
-
     /// For how long the replica that has this `turn` leaves a transaction that is in no one's way.
     pub fn patience(&self, turn: u32) -> Duration {
         let stagger = self
@@ -375,7 +370,8 @@ impl Policy {
         self.grace * READERS_WAIT_GRACES
     }
 
-    fn urgent(&self) -> Duration {
+    /// For how long after a part is held its outcome is not yet overdue.
+    pub fn urgent(&self) -> Duration {
         (self.round_trip * URGENT_ROUND_TRIPS).max(self.grace.mul_f64(URGENT_GRACES))
     }
 
@@ -389,13 +385,19 @@ impl Policy {
         now + (stamp.ts + self.stall()).since(clock)
     }
 
-    /// For how long an ack of a narrow abort, or an old appeal, is put off while we ask our peers.
-    pub fn look(&self) -> Duration {
-        self.paced(self.grace)
-    }
-
     pub fn finisher_life(&self) -> Duration {
         (self.grace * FINISHER_GRACES).max(self.longest_stall())
+    }
+
+    /// When a finisher that begins now gives up. The first counts from when the part was held.
+    pub fn finisher_deadline(&self, tab: &Tab, now: Timestamp) -> Timestamp {
+        let since = tab.prepared_at.filter(|_| !tab.is_stuck).unwrap_or(now);
+        (since + self.finisher_life()).max(now + self.paced(self.grace))
+    }
+
+    /// How long after its shard's yes the replica that has this `turn` finishes what is in someone's way.
+    pub fn after_verdict(&self, turn: u32) -> Duration {
+        self.urgent().mul_f64(0.5 + URGENT_STAGGER * f64::from(turn))
     }
 
     /// Finishing has failed, which is not its author's doing. It keeps its slots only for the shards
@@ -437,7 +439,7 @@ impl Policy {
         }
         if ending == Ending::Abandoned && !tab.is_stuck {
             self.windows.penalize(author, &tab.slots, now);
-        } else if (ending, decision) == (Ending::ByMember, Decision::Commit) {
+        } else if (ending, decision) == (Ending::ByItself, Decision::Commit) {
             self.windows.reward(header, now);
             self.lock_time.reward(author);
         }
@@ -567,7 +569,6 @@ impl Policy {
     /// One job has ended at this `time` by the stopwatch, and the next begins.
     pub fn end_job(&mut self, time: Duration, now: Timestamp) {
         self.dear.end_job(time, now);
-        self.dear_late_votes.end_job(time, now);
     }
 
     /// The most that a member's request may read, if dear jobs have had their share of the time.
@@ -578,26 +579,6 @@ impl Policy {
     /// Whether that is so, or this tick is long.
     pub fn is_pressed(&self, now: Timestamp) -> bool {
         self.dear.have_had_their_share(now) || self.buckets.is_tick_long(now)
-    }
-
-    /// The most that a late vote may read, if dear ones have had their share of the time.
-    pub fn late_ration_bytes(&self, now: Timestamp) -> Option<usize> {
-        self.dear_late_votes.have_had_their_share(now).then_some(DEAR_BYTES)
-    }
-
-    /// Charges for an attempt at a late vote, and says how long the next is to wait.
-    pub fn spend_on_late_vote(
-        &mut self,
-        author: MemberId,
-        bytes: usize,
-        now: Timestamp,
-    ) -> Duration {
-        self.spend(Party::Member(author), Work::Checking, bytes, now);
-        // One that was cut short has read a little over its ration.
-        if self.late_ration_bytes(now).is_none() {
-            self.dear_late_votes.note(bytes);
-        }
-        Duration::from_millis(bytes as u64 * 1_000 / LATE_VOTE_BYTES_PER_S)
     }
 
     /// Spends one unit if the party may, and says whether it did.

@@ -66,12 +66,13 @@ fn with(part: &Part, access: Access) -> impl Iterator<Item = &Key> {
 }
 
 impl Reservations {
-    pub fn reserve(&mut self, author: MemberId, part: &Part, now: Timestamp) {
+    /// Keeps the keys that `part` writes, if they are among `these`.
+    pub fn reserve(&mut self, author: MemberId, part: &Part, these: impl Fn(&Key) -> bool, now: Timestamp) {
         if self.resting.as_ref().is_some_and(|resting| resting.contains(&author)) {
             return;
         }
         let count = self.counts.entry(author).or_default();
-        for key in with(part, Access::Write).take(RESERVED_KEYS - *count) {
+        for key in with(part, Access::Write).filter(|key| these(key)).take(RESERVED_KEYS - *count) {
             let first = self.kept.get(key).map_or(now, |kept| kept.first);
             self.kept.insert(key.clone(), Kept { owner: author, first, last: now });
             self.made.push_back((now, author, key.clone()));
@@ -84,7 +85,7 @@ impl Reservations {
     pub fn renew(&mut self, author: MemberId, part: &Part, now: Timestamp) {
         let is_its_own = |key| self.owner(key) == Some(author);
         if with(part, Access::Write).any(is_its_own) {
-            self.reserve(author, part, now);
+            self.reserve(author, part, |_| true, now);
         }
     }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    Address, Charter, Epoch, Header, MacKeys, Party, Refusal, ReplicaId, Stamp, Statement,
+    Address, Charter, Epoch, Header, MacKeys, MemberId, Party, Refusal, ReplicaId, Stamp, Statement,
     Timestamp, Verifier, VoteKind,
 };
 
@@ -185,6 +185,12 @@ impl<S: Store + ?Sized> Context<S> {
     /// Refuses a party that has asked for too much reading lately.
     pub fn require_work_budget(&self, from: Address) -> Result<(), Refusal> {
         self.may_ask_for_work(from.party()).then_some(()).ok_or(Refusal::Throttled)
+    }
+
+    /// Charges an author for all that the ledger has read since the last charge.
+    pub fn charge_for_checking(&mut self, author: MemberId) {
+        let work_bytes = self.ledger.locks().take_work_bytes() + self.ledger.take_work_bytes();
+        self.policy.spend(Party::Member(author), Work::Checking, work_bytes, self.now);
     }
 
     pub fn spend_work(&mut self, party: Party, bytes: usize) {

@@ -1,4 +1,4 @@
-//! The checks on parts and outcomes that need nothing of a replica's state, made ahead of the tick.
+//! The checks on parts and verdicts that need nothing of a replica's state, made ahead of the tick.
 //!
 //! A driver with a thread to spare makes them there, for a whole batch. Whatever it has not checked,
 //! the tick checks when it gets that far. So screening changes where the work is done, and no answer.
@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use ledgerline_protocol::{
-    Address, Charter, Final, Header, MacKeys, Message, Part, Party, Request, Stamp,
+    Address, Charter, Header, MacKeys, Message, Part, Party, Relayed, Request, Shown, Stamp,
 };
 
-use crate::safety::vote_rules::Verdict;
+use crate::safety::vote_rules::Validity;
 
 /// No quota has been asked yet, so a part with more items, or slow rules, is left until its author's has.
 const SCREENED_ITEMS: usize = 64;
@@ -26,9 +26,9 @@ pub struct Screen {
 #[derive(Default)]
 pub struct Screened {
     /// What rule 1 says of the parts that are the ones their headers name.
-    verdicts: HashMap<Stamp, Verdict>,
+    validities: HashMap<Stamp, Validity>,
     /// What relayed MACs have shown, and under which version of the charter.
-    outcomes: HashMap<(Stamp, u32), Final>,
+    shown: HashMap<(Stamp, u32), Shown>,
 }
 
 impl Screen {
@@ -37,13 +37,13 @@ impl Screen {
         for (from, message) in batch {
             match message {
                 Message::Request(Request::Prepare { header, part }) => {
-                    let verdict = self.verdict(from, header, part);
-                    screened.verdicts.extend(verdict.map(|it| (header.stamp(), it)));
+                    let validity = self.validity(from, header, part);
+                    screened.validities.extend(validity.map(|it| (header.stamp(), it)));
                 }
-                Message::Request(Request::DecideRelayed { header, evidence }) => {
+                Message::Request(Request::DecideRelayed { header, verdicts }) => {
                     let about = (header.stamp(), self.charter.version());
-                    let outcome = evidence.decides(header, &self.mac_keys).ok();
-                    screened.outcomes.extend(outcome.map(|it| (about, it)));
+                    let shown = Relayed::verify(verdicts, header, &self.mac_keys);
+                    shown.into_iter().for_each(|shown| screened.keep(about, shown));
                 }
                 _ => {}
             }
@@ -51,42 +51,52 @@ impl Screen {
         screened
     }
 
-    fn verdict(&self, from: Address, header: &Header, part: &Part) -> Option<Verdict> {
+    fn validity(&self, from: Address, header: &Header, part: &Part) -> Option<Validity> {
         let shard = self.mac_keys.owner().shard;
         let is_plain = from.party() == Party::Member(header.author())
             && part.items.len() <= SCREENED_ITEMS
             && part.charter_record().is_none()
             && header.check(&self.charter).is_ok()
             && header.names(shard, part);
-        is_plain.then(|| Verdict::if_cheap(&self.charter, shard, header, part))?
+        is_plain.then(|| Validity::if_cheap(&self.charter, shard, header, part))?
     }
 }
 
 impl Screened {
     pub(crate) fn is_empty(&self) -> bool {
-        self.verdicts.is_empty()
+        self.validities.is_empty()
     }
 
     pub fn join(&mut self, other: Screened) {
-        self.verdicts.extend(other.verdicts);
-        self.outcomes.extend(other.outcomes);
+        self.validities.extend(other.validities);
+        other.shown.into_iter().for_each(|(about, shown)| self.keep(about, shown));
+    }
+
+    /// Anyone can show less than the author has, and must not put that in its place.
+    fn keep(&mut self, about: (Stamp, u32), shown: Shown) {
+        match (self.shown.get_mut(&about), shown) {
+            (Some(Shown::Outcome(_)), _) => {}
+            (Some(Shown::Approvals(kept)), Shown::Approvals(more)) => kept.join(&more),
+            (_, shown) => _ = self.shown.insert(about, shown),
+        }
     }
 
     /// On the part that `header` names.
-    pub(crate) fn verdict(&self, header: &Header) -> Option<Verdict> {
-        self.verdicts.get(&header.stamp()).copied()
+    pub(crate) fn validity(&self, header: &Header) -> Option<Validity> {
+        self.validities.get(&header.stamp()).copied()
     }
 
-    /// A longer chain may have retired the keys that showed it.
-    pub(crate) fn outcome(&self, header: &Header, charter: &Charter) -> Option<Final> {
-        self.outcomes.get(&(header.stamp(), charter.version())).copied()
+    /// It is given once, since other messages on that transaction may show more. A longer chain may have
+    /// retired the keys that showed it.
+    pub(crate) fn shown(&mut self, header: &Header, charter: &Charter) -> Option<Shown> {
+        self.shown.remove(&(header.stamp(), charter.version()))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::{Decision, MemberId, Relayed, ReplicaId, Seat, Statement};
-    use ledgerline_samples::{amendment, charter, mac_keys, next_terms, payment, proposal};
+    use ledgerline_protocol::{MemberId, RelayedAck, ReplicaId, Seat};
+    use ledgerline_samples::{amendment, charter, mac_keys, next_terms, payment, proposal, viewpoint};
 
     use super::*;
 
@@ -95,25 +105,30 @@ mod tests {
     }
 
     #[test]
-    fn an_outcome_takes_good_macs_and_lapses_when_the_chain_of_charters_grows() {
+    fn a_verdict_takes_good_macs_and_lapses_when_the_chain_of_charters_grows() {
         let header = payment().header;
-        let statement = Statement::Vote { stamp: header.stamp(), decision: Decision::Commit };
-        let macs = header.replicas().map(|by| (by, keys_of(by).macs(&header, &statement)[0]));
-        let evidence = Relayed { statement, macs: macs.collect(), slow: Vec::new() };
-        let decide = Request::DecideRelayed { header: header.clone(), evidence }.into();
-        let screened = |place| {
-            let me = header.replicas().nth(place).unwrap();
+        let [ours, theirs, ..] = Vec::from_iter(header.shards())[..] else { panic!("it crosses") };
+        let (recipient, viewpoint) = (ours.replica(Seat::wrapping(0)), viewpoint());
+        let ack = |by: ReplicaId| {
+            let mac = keys_of(by).macs(&header, 0, &viewpoint).get(&header, theirs, recipient);
+            RelayedAck { seat: by.seat, viewpoint, mac: mac.unwrap() }
+        };
+        let acks = theirs.replicas().map(ack).collect();
+        let verdicts = vec![Relayed { shard: theirs, round: 0, acks }];
+        let decide = Request::DecideRelayed { header: header.clone(), verdicts }.into();
+        let screened = |seat| {
+            let me = ours.replica(Seat::wrapping(seat));
             let screen = Screen { charter: charter().clone(), mac_keys: keys_of(me) };
             screen.check([(Address::Replica(me), &decide)])
         };
         let longer = charter().amended(amendment(proposal(next_terms()))).unwrap();
-        assert!(screened(0).outcome(&header, charter()).is_some());
-        assert!(screened(0).outcome(&header, &longer).is_none());
-        assert!(screened(1).outcome(&header, charter()).is_none());
+        assert!(screened(0).shown(&header, charter()).is_some());
+        assert!(screened(0).shown(&header, &longer).is_none());
+        assert!(screened(1).shown(&header, charter()).is_none());
     }
 
     #[test]
-    fn there_is_a_verdict_only_on_the_part_that_a_header_names_and_from_its_author() {
+    fn there_is_a_validity_only_on_the_part_that_a_header_names_and_from_its_author() {
         let (header, parts) = (payment().header, payment().parts);
         let [(shard, named), (_, other), ..] = &parts[..] else { panic!("it crosses shards") };
         let screen = Screen {
@@ -125,8 +140,8 @@ mod tests {
             screen.check([(Address::Member { member, connection: 0 }, &prepare.into())])
         };
         let (author, stranger) = (header.author(), MemberId(header.author().0 + 1));
-        assert!(screened(author, named).verdict(&header).is_some());
-        assert!(screened(author, other).verdict(&header).is_none());
-        assert!(screened(stranger, named).verdict(&header).is_none());
+        assert!(screened(author, named).validity(&header).is_some());
+        assert!(screened(author, other).validity(&header).is_none());
+        assert!(screened(stranger, named).validity(&header).is_none());
     }
 }

@@ -10,15 +10,15 @@ use ledgerline_protocol::{
 };
 
 use super::serve::{
-    ANSWER_WORK_BYTES, Disclosure, Disclosures, check_right, is_past_fence, refuse_scan,
+    ANSWER_WORK_BYTES, Disclosure, Disclosures, check_right, refuse_scan,
 };
 use crate::admit::{Rota, SHIFTS_WAITED};
 use crate::context::Context;
 use crate::io::Event;
 use crate::safety::read_rules::{self, Sight};
 use crate::safety::vote_rules::Lock;
-use crate::state::{CutShort, Reach};
-use crate::txn::{Transaction, Transactions};
+use crate::state::{CutShort, Found, Reach};
+use crate::table::{Entry, Table};
 
 pub(crate) struct CheckRequest {
     pub from: Address,
@@ -49,12 +49,12 @@ impl Checks {
         self.arrived.push(request);
     }
 
-    pub fn answer(&mut self, cx: &mut Context, txns: &mut Transactions, told: &mut Disclosures) {
+    pub fn answer(&mut self, cx: &mut Context, table: &mut Table, told: &mut Disclosures) {
         self.rota.retain(SHIFTS_WAITED, |_| true);
         let mut arrived =
             std::mem::take(&mut self.arrived).into_iter().map(|it| (it.from.party(), it));
         while let Some(request) = self.rota.next(cx.lap(), &mut arrived) {
-            self.examine(cx, txns, told, request, None);
+            self.examine(cx, table, told, request, None);
         }
         cx.end_shift(&self.rota);
         let begun = self.waiting.iter().take_while(|((pause, ..), _)| pause.begins <= cx.clock);
@@ -63,7 +63,7 @@ impl Checks {
                 match self.take(cx, name).expect("it is waiting") {
                     Waiting { is_cleared: true, .. } => {}
                     Waiting { request, until, .. } => {
-                        self.examine(cx, txns, told, request, Some(until));
+                        self.examine(cx, table, told, request, Some(until));
                     }
                 }
             }
@@ -86,7 +86,7 @@ impl Checks {
     fn examine(
         &mut self,
         cx: &mut Context,
-        txns: &mut Transactions,
+        table: &mut Table,
         told: &mut Disclosures,
         request: CheckRequest,
         waits_until: Option<Timestamp>,
@@ -113,7 +113,7 @@ impl Checks {
             finding = Finding::Pending;
         }
         if (finding == Finding::Clear || has_begun) && cx.policy.would_pass_an_add(check, cx.clock)
-            || awaited.iter().any(|add| txns.get(*add).is_some_and(Transaction::is_stuck))
+            || awaited.iter().any(|add| table.get(*add).is_some_and(Entry::is_stuck))
         {
             finding = Finding::Stale;
         }
@@ -132,16 +132,17 @@ impl Checks {
             if cx.policy.pause(member, pause, until, check, cx.clock) {
                 awaited.sort_unstable();
                 awaited.dedup();
-                awaited.into_iter().for_each(|add| txns.hasten(cx, add, true));
+                awaited.into_iter().for_each(|add| table.hasten(cx, add, true));
                 let waiting = Waiting { request, member, is_cleared, until };
                 self.waiting.insert((pause, from, tag), waiting);
             } else if !is_cleared {
                 finding = Finding::Stale;
             }
         }
-        let reply = Reply::Checked { tag, round, finding, newest, counters };
+        let viewpoint = cx.viewpoint();
+        let reply = Reply::Checked { tag, round, finding, newest, counters, viewpoint };
         match finding {
-            Finding::Clear if leaves_marks => cx.effects.reply_after_witnesses(from, reply),
+            Finding::Clear if leaves_marks => cx.effects.reply_after_sync(from, reply),
             Finding::Pending if waits_until.is_some() => {}
             _ => cx.effects.reply(from, reply),
         }
@@ -219,8 +220,8 @@ impl Inspection<'_> {
         let settled = cx.closed().max(cx.sealed()).max(cx.ledger.metadata().frontier);
         let (at, unsealed_from) = (check.at, cx.charter.end_of(settled));
         let (finding, newest) = match at {
-            _ if check.is_sealed && is_past_fence(cx) => (Finding::Clear, unsealed_from),
-            _ if at < unsealed_from || check.is_sealed => {
+            _ if check.is_sealed => (Finding::Clear, unsealed_from),
+            _ if at < unsealed_from => {
                 (Finding::Stale, cx.clock.max(unsealed_from))
             }
             _ if at > cx.clock => (Finding::Pending, unsealed_from),
@@ -234,10 +235,13 @@ impl Inspection<'_> {
             Some(version) => inspection.key(key, version),
             None => inspection.weigh_writes(key, Sight::Open),
         })?;
-        check.scans.iter().try_for_each(|scan| inspection.range(scan, reach))?;
-        // Any other check takes 5 replicas, which include a sound voter of whatever has committed.
-        if check.is_sealed
-            && !cx.may_vouch(None, check.reads.iter().map(|(key, _)| key), &[], reach)?
+        let mut ranges = Vec::new();
+        for scan in &check.scans {
+            ranges.extend(inspection.range(scan, reach)?);
+        }
+        // We may be the only honest one of its 4 that voted for a write, and have lost that row.
+        if inspection.finding == Finding::Clear
+            && !cx.may_vouch(None, check.keys(), &ranges, reach)?
         {
             inspection.note(Finding::Stale);
         }
@@ -274,13 +278,17 @@ impl Inspection<'_> {
         }
     }
 
-    fn range(&mut self, scan: &Scan, reach: Reach) -> Result<(), CutShort> {
+    fn range<'a>(&mut self, scan: &'a Scan, reach: Reach) -> Result<Option<Found<'a>>, CutShort> {
         let ledger = &self.cx.ledger;
         let written = ledger.locks().written_in(&scan.range);
         written.for_each(|key| self.weigh_writes(key, Sight::Everything));
-        if self.finding == Finding::Clear && ledger.confirm(scan, reach)?.is_none() {
+        if self.finding != Finding::Clear {
+            return Ok(None);
+        }
+        let found = ledger.confirm(scan, reach)?;
+        if found.is_none() {
             self.note(Finding::Stale);
         }
-        Ok(())
+        Ok(found)
     }
 }

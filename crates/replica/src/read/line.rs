@@ -12,7 +12,7 @@ use ledgerline_protocol::{Access, Address, Key, Stamp, Tag, Timestamp};
 
 use super::serve::{Parked, last_write};
 use crate::context::Context;
-use crate::txn::Transactions;
+use crate::table::Table;
 
 /// The most that wait for a turn at one record.
 const PLACES: usize = 1_024;
@@ -94,7 +94,7 @@ impl Line {
     pub fn advance(
         &mut self,
         cx: &mut Context,
-        txns: &mut Transactions,
+        table: &mut Table,
         key: &Key,
         calls: &mut Calls,
     ) {
@@ -106,14 +106,14 @@ impl Line {
             self.dismiss(cx.now, calls);
         }
         match cx.ledger.locks().last_writer(key) {
-            Some(writer) if txns.get(writer).is_some_and(|it| it.is_stuck()) => {
+            Some(writer) if table.get(writer).is_some_and(|it| it.is_stuck()) => {
                 self.dismiss(Timestamp::NEVER, calls);
             }
             Some(_) => {
                 self.turn = None;
                 let holder = cx.ledger.locks().prepared(key, Access::Write);
                 if let Some(holder) = holder.filter(|it| self.hastened.replace(*it) != Some(*it)) {
-                    txns.hasten(cx, holder, true);
+                    table.hasten(cx, holder, true);
                 }
             }
             None => self.call_next(cx, key, calls),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use ledgerline_commit::PARKED_FOR;
 use ledgerline_protocol::{
-    Access, Address, Answer, Key, MemberId, Part, Phase, Query, Refusal, Reply, Stamp, Subject,
+    Access, Address, Answer, Key, MemberId, Part, Phase, Query, Quiet, Refusal, Reply, Stamp, Subject,
     Tag, Target, Timestamp, Violation,
 };
 
@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::io::{Event, Timer};
 use crate::safety::vote_rules::Lock;
 use crate::state::CutShort;
-use crate::txn::Transactions;
+use crate::table::Table;
 
 /// The reads that may wait, whosever they are. Beyond them each member has [`Work::Parking`].
 const PARKED_READS: usize = 16_384;
@@ -106,11 +106,6 @@ pub(super) fn check_right(cx: &Context, member: MemberId, target: &Target) -> Re
     Ok(())
 }
 
-/// Whether every vote that we may have forgotten is in an epoch that we have applied.
-pub(super) fn is_past_fence(cx: &Context) -> bool {
-    cx.gate.hard_state().fence < cx.charter.end_of(cx.ledger.applied())
-}
-
 /// Charges for a scan that was cut short. The range is clear again once what is locked or deleted there
 /// has been sealed, and the store has found its way past.
 pub(super) fn refuse_scan(cx: &mut Context, from: Address) -> Refusal {
@@ -122,8 +117,7 @@ pub(super) fn refuse_scan(cx: &mut Context, from: Address) -> Refusal {
 /// Whether the answer will also do as the clearance of a check whose time is sealed.
 fn is_quiet(cx: &Context, query: &Query) -> bool {
     let (Target::Key(key), None) = (&query.target, query.at) else { return false };
-    is_past_fence(cx)
-        && cx.ledger.locks().changes(key).all(|(_, lock)| lock != Lock::Prepared)
+    cx.ledger.locks().changes(key).all(|(_, lock)| lock != Lock::Prepared)
         && cx.may_vouch(None, [key].into_iter(), &[], cx.reach(0)).unwrap_or(false)
 }
 
@@ -190,7 +184,7 @@ impl Reads {
     pub fn on_read(
         &mut self,
         cx: &mut Context,
-        txns: &mut Transactions,
+        table: &mut Table,
         from: Address,
         tag: Tag,
         query: Query,
@@ -206,7 +200,7 @@ impl Reads {
             Target::Range { .. } | Target::Changes(_) => return self.answer(cx, &read),
         };
         let may_wait = read.query.at.is_none()
-            && !awaited.and_then(|writer| txns.get(writer)).is_some_and(|it| it.is_stuck())
+            && !awaited.and_then(|writer| table.get(writer)).is_some_and(|it| it.is_stuck())
             && cx.phase() == Phase::Serving
             && (awaited.is_some() || self.is_spoken_for(cx, key, member))
             && (self.count + self.in_line < PARKED_READS
@@ -217,7 +211,7 @@ impl Reads {
         let (key, until, follows) = (key.clone(), cx.now + PARKED_FOR, last_write(cx, key));
         match (self.line_up(cx, Parked { read, member, key, until, follows }), awaited) {
             (None, _) => {}
-            (Some(parked), Some(writer)) => self.park(cx, txns, parked, writer),
+            (Some(parked), Some(writer)) => self.park(cx, table, parked, writer),
             (Some(parked), None) => return self.answer(cx, &parked.read),
         }
         cx.events.note(Event::ReadParked);
@@ -274,15 +268,15 @@ impl Reads {
         self.checks.push(request);
     }
 
-    pub fn answer_checks(&mut self, cx: &mut Context, txns: &mut Transactions) {
-        self.checks.answer(cx, txns, &mut self.disclosures);
+    pub fn answer_checks(&mut self, cx: &mut Context, table: &mut Table) {
+        self.checks.answer(cx, table, &mut self.disclosures);
     }
 
-    fn park(&mut self, cx: &mut Context, txns: &mut Transactions, parked: Parked, writer: Stamp) {
+    fn park(&mut self, cx: &mut Context, table: &mut Table, parked: Parked, writer: Stamp) {
         let holder = cx.ledger.locks().prepared(&parked.key, Access::Write).unwrap_or(writer);
-        txns.hasten(cx, holder, true);
+        table.hasten(cx, holder, true);
         // A write that is still waiting gets as long to be decided as one that has its keys.
-        let queued = txns.get(writer).filter(|it| it.lock() == Lock::Queued);
+        let queued = table.get(writer).filter(|it| it.lock == Lock::Queued);
         let waits = queued.map(|it| cx.policy.waits_until(it.header()).since(cx.clock));
         let patience = waits.unwrap_or_default() + cx.policy.paced(cx.charter.timing().grace());
         cx.timers.set(writer, Timer::Reads, parked.until.min(cx.now + patience));
@@ -297,18 +291,18 @@ impl Reads {
         }
     }
 
-    fn release_unlocked(&mut self, cx: &mut Context, txns: &mut Transactions) {
-        txns.drain_unlocked().for_each(|writer| self.release(cx, writer));
+    fn release_unlocked(&mut self, cx: &mut Context, table: &mut Table) {
+        table.drain_unlocked().for_each(|writer| self.release(cx, writer));
     }
 
     /// The reads that wait for this writer have waited long enough.
-    pub fn stop_waiting_for(&mut self, cx: &mut Context, txns: &mut Transactions, writer: Stamp) {
-        self.release_unlocked(cx, txns);
+    pub fn stop_waiting_for(&mut self, cx: &mut Context, table: &mut Table, writer: Stamp) {
+        self.release_unlocked(cx, table);
         self.release(cx, writer);
     }
 
-    pub fn answer_released(&mut self, cx: &mut Context, txns: &mut Transactions) {
-        self.release_unlocked(cx, txns);
+    pub fn answer_released(&mut self, cx: &mut Context, table: &mut Table) {
+        self.release_unlocked(cx, table);
         for parked in std::mem::take(&mut self.released) {
             self.count -= 1;
             let from = parked.read.from;
@@ -317,20 +311,20 @@ impl Reads {
             if let Some(writer) = next {
                 cx.spend_work(from.party(), ANSWER_WORK_BYTES);
                 let follows = last_write(cx, &parked.key);
-                self.park(cx, txns, Parked { follows, ..parked }, writer);
+                self.park(cx, table, Parked { follows, ..parked }, writer);
                 continue;
             }
             if let Some(parked) = self.line_up(cx, parked) {
                 self.answer_late(cx, &parked);
             }
         }
-        self.advance_lines(cx, txns);
+        self.advance_lines(cx, table);
     }
 
-    fn advance_lines(&mut self, cx: &mut Context, txns: &mut Transactions) {
+    fn advance_lines(&mut self, cx: &mut Context, table: &mut Table) {
         let mut calls = std::mem::take(&mut self.calls);
         self.lines.retain(|key, line| {
-            line.advance(cx, txns, key, &mut calls);
+            line.advance(cx, table, key, &mut calls);
             !line.is_empty()
         });
         self.in_line = self.lines.values().map(Line::len).sum();
@@ -397,7 +391,8 @@ impl Reads {
             }
             Target::Changes(query) => Answer::Changes(Box::new(feed_page(cx, read.from, query)?)),
         };
-        let quiet = is_quiet(cx, &read.query).then(|| cx.ledger.applied());
+        let quiet = is_quiet(cx, &read.query)
+.then(|| Quiet { sealed: cx.ledger.applied(), viewpoint: cx.viewpoint() });
         let work_bytes =
             ANSWER_WORK_BYTES + cx.ledger.take_work_bytes() + cx.ledger.locks().take_work_bytes();
         cx.spend_work(read.from.party(), work_bytes);

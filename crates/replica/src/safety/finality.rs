@@ -5,10 +5,9 @@
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::quorum::VOUCH;
-use ledgerline_protocol::{Decision, Final, Stamp, Tally};
+use ledgerline_protocol::{Approvals, Decision, Final, Header, ShardId, Stamp, Tally};
 
 use super::txn_state::TxnState;
-use super::view_change::Heard;
 
 /// A transaction, and the decision on it that nothing can change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,9 +31,18 @@ impl Decided {
         }
     }
 
-    /// We are of its log shard, and have heard the confirmations ourselves.
-    pub fn by_confirmations(stamp: Stamp, heard: &Heard) -> Option<Decided> {
-        heard.decided().map(|decision| Decided { stamp, decision })
+    /// Our `shard` has said no, or it and all `others` have said yes. Anyone can get a no from a shard
+    /// that the header does not name.
+    pub fn by_verdicts(
+        header: &Header,
+        shard: ShardId,
+        verdict: Option<Decision>,
+        others: &Approvals,
+    ) -> Option<Decided> {
+        let decision = verdict.filter(|_| header.touches(shard))?;
+        let is_whole = || header.shards().all(|it| it == shard || others.contains(it));
+        (decision == Decision::Abort || is_whole())
+            .then_some(Decided { stamp: header.stamp(), decision })
     }
 
     /// Enough peers say that they have learned it to include an honest one.
@@ -60,8 +68,25 @@ impl Decided {
 mod tests {
     use ledgerline_protocol::Decision::{Abort, Commit};
     use ledgerline_protocol::Seat;
+    use ledgerline_samples::payment;
 
     use super::*;
+
+    #[test]
+    fn a_touched_shards_no_is_final_and_its_yes_is_not() {
+        let header = payment().header;
+        let touched = header.shards().next().unwrap();
+        let untouched = (0..).map(ShardId).find(|it| !header.touches(*it)).unwrap();
+        for (shard, verdict, expected) in [
+            (touched, None, None),
+            (touched, Some(Commit), None),
+            (touched, Some(Abort), Some(Abort)),
+            (untouched, Some(Abort), None),
+        ] {
+            let decided = Decided::by_verdicts(&header, shard, verdict, &Approvals::default());
+            assert_eq!(decided.map(Decided::decision), expected, "{shard:?} says {verdict:?}");
+        }
+    }
 
     #[test]
     fn one_peers_word_is_not_enough() {

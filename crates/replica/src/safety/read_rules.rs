@@ -1,12 +1,10 @@
-//! **Invariant: a replica that has cleared a reader at some time holds no commit vote for a write
-//! that the reader missed, and casts no first one for a write stamped at or before that time.**
+//! **Invariant: a replica that has cleared a reader at some time holds no write that the reader
+//! missed, and votes yes on no write that is stamped at or before that time.**
 //!
-//! A reader needs 5 clearances in each shard, so 4 from honest replicas. Anything that could already
-//! commit has 3 honest voters, and the reader has met it. Anything else that is stamped before the
-//! reader can get at most 2 first commit votes, which is too few even for an appeal. So late votes
-//! need not heed [`Marks`], and they must not, or a reader could leave a transaction undecided.
+//! A reader needs 4 clearances in each shard, and a write 4 yes votes, so they share an honest replica.
+//! If that voted first, the reader has met the write. If not, the write is stamped after the reader.
 //!
-//! A reader whose time is sealed has only to meet what could commit when it began, which any 4 replicas show.
+//! A reader whose time is sealed leaves no mark, since nothing can commit before it.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
@@ -94,7 +92,7 @@ impl Marks {
         self.newest = self.newest.max(check.at);
     }
 
-    /// Drops the marks of epochs that are closed, in which no first vote can be for commit.
+    /// Drops the marks of epochs that are closed, in which we vote yes no more.
     pub fn forget_through(&mut self, closed: Epoch) {
         self.by_epoch.retain(|epoch, _| *epoch > closed);
     }

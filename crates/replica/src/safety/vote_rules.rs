@@ -1,63 +1,21 @@
-//! **Invariant: a replica never votes commit on a transaction while one that conflicts with it is
-//! prepared there, nor on one whose reads or place in the order a committed one has overtaken.**
+//! **Invariant: a replica never votes yes on a transaction while it holds one that conflicts with it,
+//! nor on one whose reads or place in the order a commit or a cleared reader has overtaken.**
 //!
-//! Every commit has 4 voters in each shard, so two committed transactions that conflict share an
-//! honest one. By this invariant it voted for the second only once the first was decided, and only
+//! Every commit has 4 yes votes in each shard, so two committed transactions that conflict share an
+//! honest voter. By this invariant it voted for the second only once the first was decided, and only
 //! if the second had seen the first's writes. So they are serializable, in the order of their stamps.
-//! The one exception is [`passes_rivals_from`], where the two share another honest voter. Changes to the
-//! charter that have the same terms [do not conflict](super::tenure::Tenure::copies_of).
+//! Changes to the charter that have the same terms [do not conflict](super::tenure::Tenure::copies_of).
 //!
-//! A first vote is cast with a [`Ballot`] and a late one with a [`LateBallot`], and only this file can
-//! make one that says commit.
+//! A yes vote takes a [`Ballot`], and only [`rule`] makes one. A no vote is always safe.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_protocol::quorum::FAULTS;
 use ledgerline_protocol::{
-    Appealed, Charter, Decision, Epoch, Header, Part, Reason, Seat, ShardId, Stamp, Steps,
-    Timestamp, TransactionId, Version, Violation, VoteKind, limits,
+    Charter, Epoch, Header, Part, Reason, ShardId, Stamp, Steps, TransactionId, Version, Violation,
+    limits,
 };
 
-use super::finality::Decided;
-use super::sign_gate::{HardState, is_behind};
-
-/// A first vote.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Vote {
-    Commit,
-    Abort(Reason),
-}
-
-impl Vote {
-    pub fn into_parts(self) -> (VoteKind, Option<Reason>) {
-        match self {
-            Vote::Commit => (VoteKind::Fast, None),
-            Vote::Abort(reason) => (VoteKind::Abort, Some(reason)),
-        }
-    }
-}
-
-/// A vote that may be cast.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Ballot(Vote);
-
-impl Ballot {
-    /// Voting abort is always safe.
-    pub fn abort(reason: Reason) -> Ballot {
-        Ballot(Vote::Abort(reason))
-    }
-
-    /// So is voting for an outcome that is final. Its author may need the vote for a proof.
-    pub fn echo(outcome: Decided) -> Ballot {
-        match outcome.decision() {
-            Decision::Commit => Ballot(Vote::Commit),
-            Decision::Abort => Ballot::abort(Reason::Overtaken),
-        }
-    }
-
-    pub fn vote(self) -> Vote {
-        self.0
-    }
-}
+/// The right to vote yes.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Ballot(());
 
 /// How firmly a transaction holds its keys.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -66,7 +24,7 @@ pub(crate) enum Lock {
     None,
     /// It is waiting its turn. Later ones queue behind it. Earlier ones could safely pass it.
     Queued,
-    /// We voted commit, and it is undecided.
+    /// We hold its part, and it has no outcome.
     Prepared,
     /// Nothing that comes before it may commit any more.
     Committed,
@@ -117,16 +75,16 @@ pub(crate) fn freshness(read: Version, ours: Version) -> Freshness {
 /// Rule 1: the part obeys the limits and the tables. The answer depends only on the transaction and
 /// the chain of charters, so it can be found on any thread, and kept until the chain grows.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Verdict {
+pub(crate) struct Validity {
     about: (TransactionId, ShardId, u32),
     answer: Result<(), Violation>,
     steps: usize,
 }
 
-impl Verdict {
+impl Validity {
     /// `part` must be the one that `header` names for `shard`.
-    pub fn of(charter: &Charter, shard: ShardId, header: &Header, part: &Part) -> Verdict {
-        Verdict::within(limits::PART_STEPS, charter, shard, header, part).expect("it is the limit")
+    pub fn of(charter: &Charter, shard: ShardId, header: &Header, part: &Part) -> Validity {
+        Validity::within(limits::PART_STEPS, charter, shard, header, part).expect("it is the limit")
     }
 
     /// The same, unless that takes more steps than the part has bytes, which the transport has rationed.
@@ -135,8 +93,8 @@ impl Verdict {
         shard: ShardId,
         header: &Header,
         part: &Part,
-    ) -> Option<Verdict> {
-        Verdict::within(part.bytes(), charter, shard, header, part)
+    ) -> Option<Validity> {
+        Validity::within(part.bytes(), charter, shard, header, part)
     }
 
     /// The same, unless that takes over `most` steps. To run out is a violation only at the limit.
@@ -146,12 +104,12 @@ impl Verdict {
         shard: ShardId,
         header: &Header,
         part: &Part,
-    ) -> Option<Verdict> {
+    ) -> Option<Validity> {
         let steps = Steps::up_to(most.min(limits::PART_STEPS));
         let answer = part.check_within(charter, header, shard, &steps);
         let about = (header.id(), shard, charter.version());
         let is_whole = !steps.have_run_out() || most >= limits::PART_STEPS;
-        is_whole.then_some(Verdict { about, answer, steps: steps.taken() })
+        is_whole.then_some(Validity { about, answer, steps: steps.taken() })
     }
 
     pub fn steps(&self) -> usize {
@@ -167,148 +125,79 @@ impl Verdict {
     }
 }
 
-/// A part that obeys rules 1 and 2.
-pub(crate) struct Admitted(());
+/// A part that obeys rule 1, in an epoch that is open.
+pub(crate) struct Eligible(());
 
-/// Rule 1, and rule 2: its epoch is not closed.
-pub(crate) fn admit(
+/// The rules that need no look at a part's keys.
+pub(crate) fn eligible(
     charter: &Charter,
     shard: ShardId,
     closed: Epoch,
     header: &Header,
-    verdict: Verdict,
-) -> Result<Admitted, Reason> {
-    assert!(verdict.holds_for(charter, shard, header), "the verdict is another's, or outdated");
-    verdict.answer.map_err(Reason::Denied)?;
+    validity: Validity,
+) -> Result<Eligible, Reason> {
+    assert!(validity.holds_for(charter, shard, header), "the validity is another's, or outdated");
+    validity.answer.map_err(Reason::Denied)?;
     if charter.epoch_of(header.ts()) <= closed {
         return Err(Reason::Closed);
     }
-    Ok(Admitted(()))
+    Ok(Eligible(()))
+}
+
+/// What a replica finds at a part's keys and ranges. [`rule`] asks only for what it needs, cheapest first.
+pub(crate) trait Lookup {
+    /// Whether a reader has been cleared past one of its writes. See [`read_rules`](super::read_rules).
+    fn is_behind_reader(&mut self) -> bool;
+    /// The worst among the locks that conflict with it.
+    fn obstacle(&mut self) -> Option<Obstacle>;
+    /// The worst among its reads.
+    fn freshness(&mut self) -> Freshness;
+    /// Whether each of its debits is within this replica's share of the account's credit limit.
+    fn is_covered(&mut self) -> bool;
 }
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Ruling {
-    Cast(Ballot),
-    /// Vote abort, because of this later transaction.
+    Yes(Ballot),
+    No(Reason),
+    /// Vote no, because of a reader's mark.
+    BehindReader,
+    /// Vote no, because of this later transaction.
     Overtaken(Stamp),
     WaitFor(Stamp),
-    /// It read this transaction's write, which we do not have.
-    Behind(Stamp),
+    /// Abstain: it read this transaction's write, which we do not have.
+    Lacking(Stamp),
+    /// Abstain: its reads match ours, but ours may be old.
+    Doubtful,
 }
 
-/// Rule 3: every read is current. Rule 4: it comes after every committed transaction that it
-/// conflicts with. Rule 5: nothing that it conflicts with is undecided.
-///
-/// `obstacle` and `reads` are the worst among all of the part's keys and ranges.
-pub(crate) fn rule(
-    _: Admitted,
-    obstacle: Option<Obstacle>,
-    reads: impl FnOnce() -> Freshness,
-) -> Ruling {
-    let earlier = match obstacle {
+/// Rule 2: it comes after every cleared reader of what it writes. Rule 3: every read is current.
+/// Rule 4: it comes after every committed transaction that it conflicts with. Rule 5: nothing that it
+/// conflicts with is undecided. Rule 6: its debits are covered.
+pub(crate) fn rule(_: Eligible, lookup: &mut impl Lookup) -> Ruling {
+    if lookup.is_behind_reader() {
+        return Ruling::BehindReader;
+    }
+    let earlier = match lookup.obstacle() {
         Some(Obstacle::Later(later)) => return Ruling::Overtaken(later),
         Some(Obstacle::Earlier(earlier)) => Some(earlier),
         None => None,
     };
-    let stale = Ruling::Cast(Ballot::abort(Reason::StaleRead));
-    match (reads(), earlier) {
-        (Freshness::Stale | Freshness::Doubtful, _) => stale,
-        (Freshness::Unknown, _) => Ruling::Cast(Ballot::abort(Reason::Throttled)),
+    match (lookup.freshness(), earlier) {
+        (Freshness::Stale, _) | (Freshness::Different, None) => Ruling::No(Reason::StaleRead),
+        (Freshness::Unknown, _) => Ruling::No(Reason::Throttled),
+        (Freshness::Doubtful, _) => Ruling::Doubtful,
         (_, Some(earlier)) => Ruling::WaitFor(earlier),
-        (Freshness::Current, None) => Ruling::Cast(Ballot(Vote::Commit)),
-        (Freshness::Ahead(writer), None) => Ruling::Behind(writer),
-        (Freshness::Different, None) => stale,
-    }
-}
-
-/// A commit vote that may follow our abort vote.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct LateBallot(());
-
-/// A part that may have a late vote, if rules 3 to 5 hold.
-pub(crate) struct AdmittedLate(());
-
-/// A late vote skips rule 2, and so needs two guards of its own in its place:
-///
-/// - We have not reported on its epoch. A seal's 4 reporters and a commit's 4 voters share an honest
-///   replica, which must have voted first.
-/// - Its appeal stands without the vote of any peer that we have given a hand-over for its time. So
-///   2 honest peers hold it, and one of them has listed it for that peer. This must hold now, and
-///   not only when the appeal came, since we may have handed over without it in between.
-pub(crate) fn admit_late(
-    charter: &Charter,
-    shard: ShardId,
-    hard: &HardState,
-    (header, verdict): (&Header, Verdict),
-    appeal: &Appealed,
-) -> Option<AdmittedLate> {
-    let remembers = |seat| {
-        let key = &charter.at(header.ts()).replica(shard.replica(seat)).key;
-        let seated_at = charter.admitted(key).unwrap_or(Timestamp::NEVER);
-        hard.handed_over.get(seat).is_none_or(|fence| !is_behind(*fence, seated_at, header.ts()))
-    };
-    let is_admitted = charter.epoch_of(header.ts()) > hard.reported
-        && appeal.stands(remembers)
-        && verdict.holds_for(charter, shard, header)
-        && verdict.is_valid();
-    is_admitted.then_some(AdmittedLate(()))
-}
-
-/// From what time on a prepared rival does not hold up a late vote.
-///
-/// Beside two lost disks, nothing after a change of keys is decided until the time before it is sealed. So
-/// a transaction of that time must not wait for one. Nor need it: either one of the two peers that say they
-/// are `stale` lies, or no one does. So the appeal's 3 other voters are honest, and any 4 include one of them.
-pub(crate) fn passes_rivals_from(
-    charter: &Charter,
-    header: &Header,
-    appeal: &Appealed,
-    stale: &[Seat],
-) -> Timestamp {
-    let is_safe = stale.len() > FAULTS && appeal.stands(|seat| !stale.contains(&seat));
-    let change = charter.rekeyed_at();
-    if is_safe && header.ts() < change { change } else { Timestamp::NEVER }
-}
-
-#[derive(Debug, PartialEq, Eq)]
-pub(crate) enum LateRuling {
-    Cast(LateBallot),
-    /// Earlier or later. If it is a later one that has committed, the wait never ends.
-    WaitFor(Stamp),
-    /// It may have read a write that we do not have.
-    Behind,
-    /// A scan was cut short, or we doubt our rows. It has to be tried again.
-    Unknown,
-    Never,
-}
-
-/// Rules 3 to 5 for a late vote. Rule 2 lets a replica give up the locks of commits in closed epochs,
-/// so `is_overtaken` must look among those too, or say that it could not tell.
-pub(crate) fn rule_late(
-    _: AdmittedLate,
-    obstacle: Option<Obstacle>,
-    reads: impl FnOnce() -> Freshness,
-    is_overtaken: impl FnOnce() -> Option<bool>,
-) -> LateRuling {
-    if let Some(Obstacle::Earlier(rival) | Obstacle::Later(rival)) = obstacle {
-        return LateRuling::WaitFor(rival);
-    }
-    match reads() {
-        Freshness::Current => match is_overtaken() {
-            Some(false) => LateRuling::Cast(LateBallot(())),
-            Some(true) => LateRuling::Never,
-            None => LateRuling::Unknown,
-        },
-        Freshness::Ahead(_) | Freshness::Different => LateRuling::Behind,
-        Freshness::Doubtful | Freshness::Unknown => LateRuling::Unknown,
-        Freshness::Stale => LateRuling::Never,
+        (Freshness::Ahead(writer), None) => Ruling::Lacking(writer),
+        (Freshness::Current, None) if !lookup.is_covered() => Ruling::No(Reason::Uncovered),
+        (Freshness::Current, None) => Ruling::Yes(Ballot(())),
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::{Appeal, Digest, Seat};
-    use ledgerline_samples::{amendment, charter, next_terms, payment, proposal, verifier, votes};
+    use ledgerline_protocol::{Digest, Timestamp};
+    use ledgerline_samples::{amendment, charter, next_terms, payment, proposal};
 
     use super::*;
 
@@ -349,82 +238,86 @@ mod tests {
         }
     }
 
+    #[derive(Clone, Copy, Debug)]
+    struct Found {
+        is_behind_reader: bool,
+        obstacle: Option<Obstacle>,
+        reads: Freshness,
+        is_covered: bool,
+    }
+
+    const CLEAR: Found = Found {
+        is_behind_reader: false,
+        obstacle: None,
+        reads: Freshness::Current,
+        is_covered: true,
+    };
+
+    impl Lookup for Found {
+        fn is_behind_reader(&mut self) -> bool {
+            self.is_behind_reader
+        }
+
+        fn obstacle(&mut self) -> Option<Obstacle> {
+            self.obstacle
+        }
+
+        fn freshness(&mut self) -> Freshness {
+            self.reads
+        }
+
+        fn is_covered(&mut self) -> bool {
+            self.is_covered
+        }
+    }
+
     #[test]
-    fn commit_takes_current_reads_and_no_obstacle() {
+    fn yes_takes_current_reads_and_no_obstacle() {
         let (earlier, later) = (Some(Obstacle::Earlier(at(1))), Some(Obstacle::Later(at(3))));
-        let stale = || Ruling::Cast(Ballot::abort(Reason::StaleRead));
+        let stale = || Ruling::No(Reason::StaleRead);
         for (obstacle, reads, expected) in [
-            (None, Freshness::Current, Ruling::Cast(Ballot(Vote::Commit))),
-            (None, Freshness::Ahead(at(1)), Ruling::Behind(at(1))),
+            (None, Freshness::Current, Ruling::Yes(Ballot(()))),
+            (None, Freshness::Ahead(at(1)), Ruling::Lacking(at(1))),
             (None, Freshness::Different, stale()),
             (None, Freshness::Stale, stale()),
-            (None, Freshness::Unknown, Ruling::Cast(Ballot::abort(Reason::Throttled))),
-            (None, Freshness::Doubtful, Ruling::Cast(Ballot::abort(Reason::StaleRead))),
+            (None, Freshness::Unknown, Ruling::No(Reason::Throttled)),
+            (None, Freshness::Doubtful, Ruling::Doubtful),
             (earlier, Freshness::Current, Ruling::WaitFor(at(1))),
             (earlier, Freshness::Different, Ruling::WaitFor(at(1))),
             (earlier, Freshness::Stale, stale()),
             (later, Freshness::Current, Ruling::Overtaken(at(3))),
         ] {
-            assert_eq!(rule(Admitted(()), obstacle, || reads), expected, "{obstacle:?}");
+            let mut found = Found { obstacle, reads, ..CLEAR };
+            assert_eq!(rule(Eligible(()), &mut found), expected, "{found:?}");
         }
     }
 
     #[test]
-    fn a_late_vote_waits_for_any_rival_and_takes_current_reads() {
-        let (earlier, later) = (Some(Obstacle::Earlier(at(1))), Some(Obstacle::Later(at(3))));
-        for (obstacle, reads, is_overtaken, expected) in [
-            (None, Freshness::Current, Some(false), LateRuling::Cast(LateBallot(()))),
-            (None, Freshness::Current, Some(true), LateRuling::Never),
-            (None, Freshness::Current, None, LateRuling::Unknown),
-            (None, Freshness::Unknown, Some(false), LateRuling::Unknown),
-            (None, Freshness::Doubtful, Some(false), LateRuling::Unknown),
-            (None, Freshness::Stale, Some(false), LateRuling::Never),
-            (None, Freshness::Ahead(at(1)), Some(false), LateRuling::Behind),
-            (None, Freshness::Different, Some(false), LateRuling::Behind),
-            (earlier, Freshness::Current, Some(false), LateRuling::WaitFor(at(1))),
-            (later, Freshness::Current, Some(false), LateRuling::WaitFor(at(3))),
+    fn yes_takes_no_mark_and_covered_debits() {
+        for (mut found, expected) in [
+            (Found { is_behind_reader: true, ..CLEAR }, Ruling::BehindReader),
+            (Found { is_covered: false, ..CLEAR }, Ruling::No(Reason::Uncovered)),
         ] {
-            assert_eq!(rule_late(AdmittedLate(()), obstacle, || reads, || is_overtaken), expected);
+            assert_eq!(rule(Eligible(()), &mut found), expected, "{found:?}");
         }
     }
 
     #[test]
-    fn there_is_no_late_vote_after_a_report_or_on_the_word_of_a_peer_that_has_forgotten() {
+    fn a_validity_lapses_when_the_chain_of_charters_grows() {
         let (header, (shard, part)) = (&payment().header, &payment().parts[0]);
-        let (ts, epoch) = (header.ts(), charter().epoch_of(header.ts()));
-        let commits = votes(header, *shard, Decision::Commit, 3);
-        let appeal = Appeal { commits, aborts: votes(header, *shard, Decision::Abort, 1).first };
-        let appeal = appeal.verify(header, *shard, &mut verifier()).unwrap();
-        for (reported, (seat, fence), admitted) in [
-            (epoch - 1, (3, ts), true),
-            (epoch, (3, ts), false),
-            (epoch - 1, (2, ts), false),
-            (epoch - 1, (2, Timestamp(ts.0 - 1)), true),
-        ] {
-            let handed_over = [(Seat::wrapping(seat), fence)].into_iter().collect();
-            let hard = HardState { closed: epoch, reported, handed_over, ..HardState::default() };
-            let verdict = Verdict::of(charter(), *shard, header, part);
-            let late = admit_late(charter(), *shard, &hard, (header, verdict), &appeal);
-            assert_eq!(late.is_some(), admitted, "{reported}, seat {seat}");
-        }
-    }
-
-    #[test]
-    fn a_verdict_lapses_when_the_chain_of_charters_grows() {
-        let (header, (shard, part)) = (&payment().header, &payment().parts[0]);
-        let verdict = Verdict::of(charter(), *shard, header, part);
+        let validity = Validity::of(charter(), *shard, header, part);
         let longer = charter().amended(amendment(proposal(next_terms()))).unwrap();
-        assert!(verdict.holds_for(charter(), *shard, header));
-        assert!(!verdict.holds_for(&longer, *shard, header));
+        assert!(validity.holds_for(charter(), *shard, header));
+        assert!(!validity.holds_for(&longer, *shard, header));
     }
 
     #[test]
-    fn nothing_is_admitted_into_a_closed_epoch_or_another_shard() {
+    fn nothing_is_eligible_in_a_closed_epoch_or_another_shard() {
         let (header, parts) = (payment().header, payment().parts);
         let epoch = charter().epoch_of(header.ts());
-        let verdict = |shard| Verdict::of(charter(), shard, &header, &parts[0].1);
+        let validity = |shard| Validity::of(charter(), shard, &header, &parts[0].1);
         let refusal =
-            |shard, closed| admit(charter(), shard, closed, &header, verdict(shard)).err();
+            |shard, closed| eligible(charter(), shard, closed, &header, validity(shard)).err();
         assert_eq!(refusal(parts[0].0, epoch - 1), None);
         assert_eq!(refusal(parts[0].0, epoch), Some(Reason::Closed));
         assert!(matches!(refusal(parts[1].0, epoch - 1), Some(Reason::Denied(_))));

@@ -18,7 +18,7 @@ use std::ops::{Index, IndexMut, Range, RangeBounds};
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use ledgerline_protocol::{Address, Epoch, Header, Part, Said, SealedIds, Stamp};
+use ledgerline_protocol::{Address, Epoch, Header, MemberId, Part, Said, SealedIds, Stamp};
 use slab::Slab;
 
 use crate::admit::Charge;
@@ -57,6 +57,8 @@ pub(crate) struct Table {
     /// The parts to judge, in this order, as soon as the clock has reached them. Also those that were
     /// waiting for a vote, and can no longer have one.
     pub to_vote: BTreeSet<Stamp>,
+    /// Writers whose versions we lack, each with the author of a part that cites it.
+    pub cited: Vec<(Stamp, MemberId)>,
     queues: [VecDeque<Handle>; 2],
     /// Who has just asked for our ack or the verdict.
     pub to_answer: Vec<(Handle, Address)>,

@@ -1,16 +1,83 @@
-//! What voting and resolving keep about a transaction until it is decided. It is never logged or spilled.
+//! What voting and finishing keep about a transaction until its outcome. None of it is logged or spilled.
 
-use ledgerline_protocol::{Reason, Timestamp};
+use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use crate::admit::Tab;
+use ledgerline_protocol::{Approvals, Part, Reason, ReplicaId, Stamp, Timestamp};
+
+use super::{Handle, Table};
+use crate::admit::{Ending, Tab};
+use crate::context::Context;
+use crate::io::Timer;
+use crate::safety::finality::Decided;
+use crate::safety::txn_state::Fact;
+use crate::safety::vote_rules::Validity;
 
 #[derive(Default)]
 pub(crate) struct Pending {
     pub tab: Tab,
-    /// Whether its part is waiting here for a pause or a slot.
+    /// Kept, since a part that has to wait is judged again and again.
+    pub validity: Option<Validity>,
+    /// Whether its part has come in time for a vote, and whether it is still waiting for that.
+    pub was_taken_in: bool,
+    pub is_unvoted: bool,
+    /// Whether it is waiting here for a pause or a slot.
     pub is_held_back: bool,
-    /// The limit on its part's wait for a key, a slot or a pause, by the shard's clock.
+    /// The limit of its present wait for a key, a pause or a slot, by the shard's clock.
     pub waits_until: Option<Timestamp>,
-    /// Why we abstain on this part, if we do.
+    /// Why we abstain on it, if we do.
     pub abstains: Option<Reason>,
+    /// Whether its vote has ever been put off because its author is overdrawn.
+    pub was_deferred: bool,
+    /// Whether it was waiting for a key when round 0 ended here.
+    pub was_dequeued: bool,
+    /// Whether its author has asked for a no vote.
+    pub is_withdrawn: bool,
+    /// The last writer of a version that it read for which we have asked our peers.
+    pub awaited_writer: Option<Stamp>,
+    /// The other shards that have said yes.
+    pub approvals: Approvals,
+    pub ending: Ending,
+    /// Whether our turn to finish it has come before our shard's verdict.
+    pub awaits_verdict: bool,
+    /// Who has sent our finishers an ack or a verdict, unverified. This serves only to tell operators.
+    pub answered: BTreeSet<ReplicaId>,
+    /// Whether a peer has paid for us to finish it, although we do not hold it.
+    pub is_adopted: bool,
+}
+
+impl Pending {
+    pub fn note_ending(&mut self, ending: Ending) {
+        self.ending = self.ending.max(ending);
+    }
+}
+
+impl Table {
+    /// Gives an entry the part that its header names, if it has committed without.
+    pub fn keep_committed_part(&mut self, cx: &mut Context, handle: Handle, part: Arc<Part>) {
+        let entry = &self[handle];
+        let outcome = Decided::recalled(entry.stamp, entry.state());
+        if let Some(outcome) = outcome.filter(|_| entry.lacks_committed_part()) {
+            self.keep_part(cx, handle, part);
+            self.record(cx, handle, Fact::outcome(outcome));
+        }
+    }
+
+    /// Has a held transaction finished soon. A read or a part `is_waiting` for it, or else a seal or a peer is.
+    pub fn hasten(&mut self, cx: &mut Context, stamp: Stamp, is_waiting: bool) {
+        self.hasten_from(cx, stamp, is_waiting, Timestamp::default());
+    }
+
+    /// The same, but no replica is to begin before it has stalled.
+    pub fn hasten_once_stalled(&mut self, cx: &mut Context, stamp: Stamp, is_waiting: bool) {
+        self.hasten_from(cx, stamp, is_waiting, cx.policy.stalls_at(stamp, cx.now, cx.clock));
+    }
+
+    fn hasten_from(&mut self, cx: &mut Context, stamp: Stamp, is_waiting: bool, from: Timestamp) {
+        let Some(handle) = self.find(stamp) else { return };
+        let tab = &mut self[handle].pending.tab;
+        if let Some(at) = cx.policy.hasten(tab, is_waiting, cx.turn(stamp), cx.now) {
+            cx.timers.set(stamp, Timer::Finish, at.max(from));
+        }
+    }
 }

@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::io::Event;
 use crate::safety::rounds::{Claim, Rounds};
 use crate::safety::txn_state::Fact;
-use crate::safety::vote_rules::{Ballot, Vote};
+use crate::safety::vote_rules::Ballot;
 
 /// A quorum in step among what was `heard`, of a round that is later than `after`.
 fn quorum(heard: &Tally<Heard>, after: Option<Round>) -> Option<(Round, Proofs)> {
@@ -23,17 +23,17 @@ fn quorum(heard: &Tally<Heard>, after: Option<Round>) -> Option<(Round, Proofs)>
 
 impl Table {
     /// Casts our vote of round 0, or gives that round up. The entry [may vote](super::Entry::may_vote).
-    pub fn cast(&mut self, cx: &mut Context, handle: Handle, ballot: Ballot) {
+    pub fn cast(&mut self, cx: &mut Context, handle: Handle, vote: Result<Ballot, Reason>) {
         assert!(self[handle].may_vote(), "it is too late for a first vote");
-        match ballot.vote() {
-            Vote::Commit => {
+        match vote {
+            Ok(_) => {
                 cx.events.note(Event::VotedCommit);
                 let talk = &mut self[handle].talk;
                 (talk.said, talk.voted_yes_at) = (Some(Claim::Vote(0)), Some(cx.now));
                 self.hold(cx, handle);
                 self.say(cx, handle, Claim::Vote(0));
             }
-            Vote::Abort(reason) => self.give_up(cx, handle, Some(reason)),
+            Err(reason) => self.give_up(cx, handle, Some(reason)),
         }
         self.wake(Stage::Agree, handle);
     }

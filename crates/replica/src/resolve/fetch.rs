@@ -1,0 +1,210 @@
+//! Asking peers for a part, or an outcome, that did not reach us.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_protocol::quorum::REPLICAS;
+use ledgerline_protocol::{
+    Decision, Header, MemberId, Part, Party, Peer, ReplicaId, Signed, Stamp, Statement, Tally,
+};
+
+use super::Resolver;
+use crate::admit::{SPARE_PART_BYTES, Work, weight};
+use crate::context::Context;
+use crate::io::{Event, Timer};
+use crate::safety::finality::Decided;
+use crate::safety::vote_rules::Lock;
+use crate::table::{Entry, Table};
+use crate::vote;
+
+/// Attempts are this far apart at first, and further each time.
+const RETRY_STEP: Duration = Duration::from_millis(30);
+const LONGEST_RETRY: Duration = Duration::from_millis(500);
+
+/// A transaction that no one vouches for may not exist, so we ask for only so many, and so often.
+const UNVOUCHED_FETCHES: usize = 8_192;
+const UNVOUCHED_ATTEMPTS: u32 = 6;
+
+/// While there are more fetches than this, we ask only once for what only a part has cited.
+const FEW_FETCHES: usize = 256;
+
+/// Why we want a transaction's outcome, from the weakest reason to the strongest.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Interest {
+    /// We do not: the fetch is for the part.
+    #[default]
+    None,
+    /// A part says that it read the transaction's write.
+    Cited,
+    /// A peer says that it committed.
+    Listed,
+}
+
+#[derive(Default)]
+pub(super) struct Fetch {
+    attempts: u32,
+    interest: Interest,
+    outcomes: Tally<Decision>,
+    /// One that came before anything showed that its author had sent it.
+    pub part: Option<Arc<Part>>,
+}
+
+/// Whether we lack a part that an honest peer has held, and that we have a use for.
+fn needs_part(entry: &Entry) -> bool {
+    entry.part.is_none()
+        && match entry.outcome().or(entry.verdict_says()) {
+            Some(decision) => decision == Decision::Commit,
+            None => entry.wants_part && entry.may_vote(),
+        }
+}
+
+impl Resolver {
+    /// Sets about getting whichever of the outcome and the part we lack.
+    pub fn fetch(&mut self, cx: &mut Context, table: &mut Table, stamp: Stamp) {
+        self.fetch_outcome(cx, table, stamp, Interest::Listed);
+    }
+
+    /// The same for the `writer` of a version that a part has read. A crowd can make up thousands a second.
+    pub(super) fn fetch_cited(
+        &mut self,
+        cx: &mut Context,
+        table: &mut Table,
+        writer: Stamp,
+        author: MemberId,
+    ) {
+        let before = table.restored_bytes();
+        self.fetch_outcome(cx, table, writer, Interest::Cited);
+        let restored_bytes = table.restored_bytes() - before;
+        cx.policy.spend(Party::Member(author), Work::Checking, restored_bytes, cx.now);
+        if restored_bytes > 0 && !self.fetches.contains_key(&writer) {
+            table.wake_waiters(writer);
+        }
+    }
+
+    fn fetch_outcome(&mut self, cx: &mut Context, table: &mut Table, stamp: Stamp, why: Interest) {
+        let is_vouched = table.load(cx, stamp).is_some_and(|handle| needs_part(&table[handle]));
+        if is_vouched || self.fetches.len() < UNVOUCHED_FETCHES || self.fetches.contains_key(&stamp)
+        {
+            let fetch = self.fetches.entry(stamp).or_default();
+            let before = fetch.interest;
+            fetch.interest = before.max(why);
+            if before == Interest::None {
+                self.ask_peers(cx, table, stamp);
+            }
+        }
+    }
+
+    /// The author's own copy is often only a little behind its shard's verdict, so that gets a moment.
+    pub(super) fn fetch_part_if_needed(&mut self, cx: &mut Context, entry: &Entry) {
+        if needs_part(entry) && !self.fetches.contains_key(&entry.stamp) {
+            self.fetches.insert(entry.stamp, Fetch::default());
+            let is_overdue = entry.wants_part || cx.clock > entry.stamp.ts + cx.policy.urgent() * 2;
+            let delay = if is_overdue { Duration::ZERO } else { cx.policy.urgent() / 2 };
+            cx.timers.set(entry.stamp, Timer::Fetch, cx.now + delay);
+        }
+    }
+
+    pub(super) fn ask_peers(&mut self, cx: &mut Context, table: &Table, stamp: Stamp) {
+        let are_many = self.fetches.len() > FEW_FETCHES;
+        let Some(fetch) = self.fetches.get_mut(&stamp) else { return };
+        let entry = table.get(stamp);
+        let is_vouched = entry.is_some_and(needs_part);
+        let wants_outcome = fetch.interest > Interest::None
+            && entry.is_none_or(|entry| entry.outcome().is_none())
+            && (is_vouched || fetch.attempts < UNVOUCHED_ATTEMPTS);
+        if !is_vouched && !wants_outcome || cx.epoch_of(stamp) <= cx.ledger.applied() {
+            self.fetches.remove(&stamp);
+            return;
+        }
+        // One peer at a time is asked for the part, which may be large.
+        let lacks_part = is_vouched || fetch.part.is_none() && entry.is_none_or(|it| it.part.is_none());
+        let source = source(cx, stamp, entry, fetch.attempts);
+        let only_listens = are_many && fetch.interest == Interest::Cited && !is_vouched;
+        for peer in cx.me.peers().filter(|_| !only_listens) {
+            let with_part = lacks_part && peer == source;
+            if wants_outcome || with_part {
+                cx.effects.tell(peer, Peer::Fetch { stamp, with_part });
+            }
+        }
+        fetch.attempts += 1;
+        cx.timers.set(stamp, Timer::Fetch, cx.now + LONGEST_RETRY.min(RETRY_STEP * fetch.attempts));
+    }
+
+    pub fn on_outcome(
+        &mut self,
+        cx: &mut Context,
+        table: &mut Table,
+        peer: ReplicaId,
+        header: &Header,
+        outcome: Signed,
+    ) {
+        let stamp = header.stamp();
+        let Statement::Outcome { stamp: about, decision } = outcome.statement else { return };
+        let is_open = table.get(stamp).is_none_or(|entry| entry.outcome().is_none());
+        let Some(fetch) = self.fetches.get_mut(&stamp).filter(|_| about == stamp && is_open) else {
+            return;
+        };
+        if cx.verifier.verify(peer, outcome).is_err() {
+            return;
+        }
+        fetch.outcomes.insert(peer.seat, decision);
+        if let Some(outcome) = Decided::by_vouching(stamp, &fetch.outcomes) {
+            cx.events.note(Event::OutcomeFetched);
+            self.learn(cx, table, header, outcome);
+        }
+    }
+
+    pub fn on_part(&mut self, cx: &mut Context, table: &mut Table, header: &Header, part: Arc<Part>) {
+        let stamp = header.stamp();
+        let Some(fetch) = self.fetches.get_mut(&stamp) else { return };
+        if !cx.may_learn_of(header) || !header.names(cx.me.shard, &part) {
+            return;
+        }
+        cx.events.note(Event::PartFetched);
+        if table.load(cx, stamp).is_some_and(|handle| needs_part(&table[handle])) {
+            // If its author's limits refuse it, the shard's verdict will bring it all the same.
+            if vote::take_part(cx, table, header, part).is_err() {
+                let handle = table.load_or_add(cx, header);
+                table[handle].wants_part = false;
+            }
+        } else {
+            // Nothing shows that its author sent it, so it must never be voted on.
+            fetch.part = Some(part).filter(|part| weight(Some(part)) <= SPARE_PART_BYTES);
+        }
+    }
+}
+
+/// Whom to ask for a part. Those that we heard vote yes go first, since the author chose the id.
+fn source(cx: &Context, stamp: Stamp, entry: Option<&Entry>, attempt: u32) -> ReplicaId {
+    let mut peers = Vec::from_iter(cx.me.peers());
+    peers.rotate_left(stamp.id.leader(0).index() % (REPLICAS - 1));
+    let has_voted_yes = |peer: &ReplicaId| {
+        entry.and_then(|it| it.talk.votes.get(peer.seat)).is_some_and(|vote| vote.round == 0)
+    };
+    peers.sort_by_key(|peer| (cx.is_absent(peer.seat), !has_voted_yes(peer)));
+    peers[attempt as usize % peers.len()]
+}
+
+/// A peer that asks about what we hold is waiting for it, so we see that it gets finished.
+pub(crate) fn on_fetch(
+    cx: &mut Context,
+    table: &mut Table,
+    peer: ReplicaId,
+    stamp: Stamp,
+    with_part: bool,
+) {
+    let may_send_part = with_part && cx.may_ask_for_work(Party::Replica(peer));
+    let Some(entry) = table.load(cx, stamp).map(|handle| &table[handle]) else { return };
+    let Some(header) = entry.header.clone() else { return };
+    let is_held = matches!(entry.lock, Lock::Prepared | Lock::Committed);
+    if let Some(part) = entry.part.clone().filter(|_| may_send_part && is_held) {
+        cx.spend_work(Party::Replica(peer), part.bytes());
+        cx.effects.tell(peer, Peer::Part { header: header.clone(), part });
+    }
+    match entry.outcome_statement() {
+        Some(outcome) => {
+            cx.effects.tell_signed([peer], outcome, |outcome| Peer::Outcome { header, outcome });
+        }
+        None => table.hasten_once_stalled(cx, stamp, false),
+    }
+}

@@ -1,0 +1,262 @@
+//! Finishing transactions that their authors left undecided.
+//!
+//! A finisher inquires of every touched shard, and passes the answers on. It runs the author's own state
+//! machine. A replica has one only for what it holds, so members' windows bound their number.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use ledgerline_commit::{Done, Goal, Session};
+use ledgerline_protocol::quorum::OVERLAP;
+use ledgerline_protocol::{
+    Address, Charter, Header, Message, Proof, Reason, ReplicaId, Reply, ShardId, Stamp, Stranded,
+    Subject, Tag, Timestamp, TransactionId,
+};
+
+use super::Resolver;
+use crate::admit::{Ending, FINISHERS_IN_VAIN, Work};
+use crate::context::Context;
+use crate::io::{Event, Timer};
+use crate::safety::finality::Decided;
+use crate::safety::vote_rules::Lock;
+use crate::table::{Entry, Handle, Table};
+
+pub(super) struct Finishers {
+    session: Session,
+    running: HashMap<TransactionId, (Stamp, Tag)>,
+    headers: BTreeMap<Tag, Header>,
+    /// The search for the proof of a change to the charter.
+    proving: Option<Tag>,
+    /// What was lately held, and since when.
+    fresh: VecDeque<(Timestamp, Stamp)>,
+    /// Those that run although a shard which they need has lost its quorum.
+    in_vain: BTreeSet<Tag>,
+}
+
+fn is_ours_to_finish(entry: &Entry) -> bool {
+    entry.is_held() || entry.pending.is_adopted
+}
+
+impl Finishers {
+    pub fn new(charter: Arc<Charter>, seed: u64) -> Finishers {
+        let (running, headers, proving, fresh, in_vain) = Default::default();
+        let session = Session::new(charter, seed);
+        Finishers { session, running, headers, proving, fresh, in_vain }
+    }
+
+    /// Starts the clock on a transaction that has just become held, or has just got its shard's yes.
+    pub fn watch(&mut self, cx: &mut Context, table: &mut Table, handle: Handle) {
+        let Entry { stamp, ref mut pending, .. } = table[handle];
+        if pending.tab.prepared_at().is_none() {
+            pending.tab.prepared(cx.now);
+            self.fresh.push_back((cx.now, stamp));
+            let is_queued = |waiter| table.get(waiter).is_some_and(|it| it.lock == Lock::Queued);
+            if table.waiters_of(stamp).any(is_queued) {
+                table.hasten(cx, stamp, true);
+            }
+        } else if std::mem::take(&mut pending.awaits_verdict) {
+            // Its author has the verdict no sooner than we, and needs a moment to pass it on.
+            let after = cx.policy.after_verdict(cx.turn(stamp));
+            cx.timers.set(stamp, Timer::Finish, cx.now + after);
+        }
+    }
+
+    /// Sets the time at which to finish what is past its grace, even if no one waits for it. Nearly all
+    /// are decided before then, and so never get a timer.
+    pub fn set_idle_timers(&mut self, cx: &mut Context, table: &Table) {
+        let grace = cx.charter.timing().grace();
+        let is_old = |(at, _): &mut (Timestamp, Stamp)| *at + grace <= cx.now;
+        while let Some((held_at, stamp)) = self.fresh.pop_front_if(is_old) {
+            if let Some(entry) = table.get(stamp).filter(|entry| entry.is_held()) {
+                let is_first = entry.header().shards().next() == Some(cx.me.shard);
+                let turn = cx.turn(stamp) + if is_first { 0 } else { 3 };
+                cx.timers.set(stamp, Timer::Finish, held_at + cx.policy.patience(turn));
+            }
+        }
+    }
+
+    fn start(&mut self, cx: &mut Context, header: &Header, deadline: Timestamp) -> Tag {
+        let (_, tag) = self.running.entry(header.id()).or_insert_with(|| {
+            cx.events.note(Event::FinisherStarted);
+            let tag = self.session.finish(header.clone(), Goal::Outcome, deadline);
+            self.headers.insert(tag, header.clone());
+            (header.stamp(), tag)
+        });
+        *tag
+    }
+
+    /// Stops all our own efforts to get a transaction decided.
+    pub fn stop(&mut self, cx: &mut Context, stamp: Stamp) {
+        cx.timers.cancel(stamp, Timer::Finish);
+        if let Some(&(_, tag)) = self.running.get(&stamp.id) {
+            self.session.cancel(tag);
+            self.forget(tag);
+        }
+    }
+
+    fn forget(&mut self, tag: Tag) -> Option<Header> {
+        self.in_vain.remove(&tag);
+        self.headers.remove(&tag).inspect(|header| _ = self.running.remove(&header.id()))
+    }
+
+    /// Lets go of all who are waiting for a transaction that cannot be finished for now, and tries again later.
+    fn give_up(&mut self, cx: &mut Context, table: &mut Table, handle: Handle) {
+        let entry = &mut table[handle];
+        let (stamp, header) = (entry.stamp, entry.header().clone());
+        if !entry.is_stuck() {
+            cx.events.note(Event::Stuck);
+        }
+        let (session, now) = (&mut self.session, cx.now);
+        // One of the last four may be a liar that only answers probes. Without them, our own shard needs no room.
+        let is_short = header.shards().any(|it| it != cx.me.shard && !session.has_spare(it));
+        let is_up = |it| session.reachable(it, now);
+        cx.policy.give_up(&header, &mut entry.pending.tab, is_short, is_up);
+        table.wake_waiters(stamp);
+        table.unlocked.push(stamp);
+        let rest = cx.charter.timing().grace() * (1 + cx.turn(stamp));
+        cx.timers.set(stamp, Timer::Finish, cx.now + rest);
+    }
+}
+
+impl Resolver {
+    /// The chain of charters that the finishers go by. It may be longer than the context's.
+    pub fn finishers_charter(&self) -> &Arc<Charter> {
+        self.finishers.session.charter()
+    }
+
+    pub fn follow(&mut self, charter: &Arc<Charter>) {
+        self.finishers.session.follow(charter);
+    }
+
+    pub fn finishers_wake(&self) -> Timestamp {
+        self.finishers.session.next_wake()
+    }
+
+    /// Another replica's answer to one of our finishers.
+    pub fn on_reply(&mut self, cx: &Context, table: &mut Table, from: ReplicaId, reply: Reply) {
+        if let Some(Subject::Transaction(id)) = reply.subject()
+            && let Some(handle) = self.finishers.running.get(&id).and_then(|it| table.find(it.0))
+            && table[handle].header.as_ref().is_some_and(|header| header.touches(from.shard))
+        {
+            let pending = &mut table[handle].pending;
+            match reply {
+                Reply::Lacks { .. } => cx.policy.note_lack(&mut pending.tab, from, cx.now),
+                Reply::Ack(_) | Reply::Verdict { .. } => _ = pending.answered.insert(from),
+                _ => {}
+            }
+        }
+        self.finishers.session.receive(from, reply);
+    }
+
+    /// Sets about proving a committed change to the charter, unless that is under way.
+    pub fn prove(&mut self, cx: &Context, header: &Header) {
+        let Finishers { session, proving, .. } = &mut self.finishers;
+        proving.get_or_insert_with(|| {
+            session.finish(header.clone(), Goal::Proof, cx.now + cx.policy.finisher_life())
+        });
+    }
+
+    /// Starts a finisher for any transaction that names this shard, unless it has one.
+    pub fn finish(&mut self, cx: &mut Context, header: &Header) {
+        self.finishers.start(cx, header, cx.now + cx.policy.finisher_life());
+    }
+
+    /// It is our turn to finish a transaction.
+    pub(super) fn finish_if_open(&mut self, cx: &mut Context, table: &mut Table, stamp: Stamp) {
+        let Some(handle) = table.find(stamp).filter(|it| is_ours_to_finish(&table[*it])) else {
+            return;
+        };
+        let (finishers, entry) = (&mut self.finishers, &mut table[handle]);
+        if finishers.running.contains_key(&stamp.id) {
+            return;
+        }
+        // Our own shard reaches its verdict unasked. Once that is overdue, we want to know who lacks the part.
+        let stalls_at = cx.policy.stalls_at(stamp, cx.now, cx.clock);
+        if entry.verdict_says().is_none() && cx.now < stalls_at {
+            entry.pending.awaits_verdict = true;
+            return cx.timers.set(stamp, Timer::Finish, stalls_at);
+        }
+        let header = entry.header().clone();
+        let deadline = cx.policy.finisher_deadline(&entry.pending.tab, cx.now);
+        if header.shards().all(|shard| finishers.session.reachable(shard, cx.now)) {
+            finishers.start(cx, &header, deadline);
+            return;
+        }
+        finishers.give_up(cx, table, handle);
+        // Any number may be waiting for that shard, and only a receipt or our peers' outcomes can end one.
+        if finishers.in_vain.len() < FINISHERS_IN_VAIN {
+            let tag = finishers.start(cx, &header, deadline);
+            finishers.in_vain.insert(tag);
+        }
+    }
+
+    /// Takes up what an old key has asked about, if that key pays. Other shards turn it away once they have
+    /// sealed its time, although ours may still need its report.
+    pub(super) fn finish_for_old_key(
+        &mut self,
+        cx: &mut Context,
+        table: &mut Table,
+        handle: Handle,
+        asker: Address,
+    ) {
+        let (Address::Replica(peer), entry) = (asker, &mut table[handle]) else { return };
+        let (stamp, header) = (entry.stamp, entry.header());
+        let key_at = |time| cx.charter.at(time).replica(peer).key;
+        if peer.shard == cx.me.shard
+            && header.shards().any(|shard| shard != peer.shard)
+            && key_at(stamp.ts) != key_at(cx.now.max(stamp.ts))
+            && entry.outcome().is_none()
+            && !is_ours_to_finish(entry)
+            && cx.policy.spend_one(asker.party(), Work::Hearsay, cx.now)
+        {
+            entry.pending.is_adopted = true;
+            self.finish_if_open(cx, table, stamp);
+        }
+    }
+
+    /// Returns the proof of a change to the charter, if that has just been found.
+    pub fn step_finishers(&mut self, cx: &mut Context, table: &mut Table) -> Option<Proof> {
+        let step = self.finishers.session.step(cx.now, &mut cx.verifier);
+        for (to, request) in step.requests {
+            cx.effects.send(Address::Replica(to), Message::Request(request));
+        }
+        let mut proved = None;
+        for (tag, done) in step.done {
+            if self.finishers.proving.take_if(|proving| *proving == tag).is_some() {
+                if let Done::Committed { proof: Some(proof), .. } = done {
+                    proved = Some(proof.into_inner());
+                }
+                continue;
+            }
+            let Some(header) = self.finishers.forget(tag) else { continue };
+            if let Some(outcome) = Decided::by_finisher(header.stamp(), &done) {
+                let ending = match done {
+                    Done::Aborted { reason: Some(Reason::Abandoned), .. } => Ending::Abandoned,
+                    _ => Ending::ByFinisher,
+                };
+                self.learn_as(cx, table, &header, outcome, ending);
+            } else if let Some(handle) = table.find(header.stamp())
+                && is_ours_to_finish(&table[handle])
+            {
+                self.finishers.give_up(cx, table, handle);
+            }
+        }
+        proved
+    }
+}
+
+/// The oldest few that are unsettled although their epochs have closed.
+pub(crate) fn stranded(cx: &Context, table: &Table) -> Vec<Stranded> {
+    let closed = table.unsettled().range(..cx.stamps(cx.closed(), cx.closed()).end);
+    let describe = |entry: &Entry| {
+        let (header, answered) = (entry.header(), &entry.pending.answered);
+        let falls_short = |shard: &ShardId| {
+            entry.is_stuck() && answered.iter().filter(|it| it.shard == *shard).count() < OVERLAP
+        };
+        let replicas = header.shards().filter(falls_short).flat_map(ShardId::replicas);
+        let awaited = replicas.filter(|it| !answered.contains(it)).collect();
+        Stranded { header: header.clone(), awaited }
+    };
+    closed.take(Stranded::NAMED).filter_map(|stamp| table.get(*stamp)).map(describe).collect()
+}

@@ -1,0 +1,314 @@
+//! Rows 1 and 2: from a part's arrival to our vote on it.
+//!
+//! A part is first [admitted](admission), which can only delay it or end in a no. Then the rules of
+//! `safety/vote_rules.rs` say what it gets, from what `lookup` finds. `waiting` queues it for a key.
+
+mod admission;
+mod lookup;
+mod waiting;
+
+use std::collections::BTreeSet;
+use std::iter;
+use std::sync::Arc;
+
+use ledgerline_protocol::{Address, Decision, Header, Part, Party, Reason, Refusal, Stamp};
+
+use crate::admit::{Objection, Rota, SPARE_PART_BYTES, TRANSACTION_BYTES, Work, weight};
+use crate::context::Context;
+use crate::io::Event;
+use crate::safety::vote_rules::{self, Ballot, Lock, Ruling};
+use crate::table::{Handle, Table};
+use lookup::Keys;
+pub(crate) use waiting::keep_place;
+
+/// A part that is being judged.
+#[derive(Clone, Copy)]
+struct Case<'a> {
+    handle: Handle,
+    header: &'a Header,
+    part: &'a Part,
+}
+
+#[derive(Default)]
+pub(crate) struct Voter {
+    /// The parts that a long tick has left for the next.
+    rota: Rota<Stamp>,
+    /// Those that came while we abstained from all yes votes.
+    abstained: BTreeSet<Stamp>,
+}
+
+pub(crate) fn on_prepare(
+    cx: &mut Context,
+    table: &mut Table,
+    from: Address,
+    header: &Header,
+    part: Arc<Part>,
+) -> Result<Handle, Refusal> {
+    // The author's connection stands in for its signature.
+    if from.party() != Party::Member(header.author()) || !header.names(cx.me.shard, &part) {
+        return Err(Refusal::Invalid);
+    }
+    // That connection was admitted by the charter of this moment, but `ts` says whose key counts.
+    let (today, then) = (cx.charter.at(cx.now), cx.charter.at(header.ts()));
+    if today.version() != then.version() && today.key_of(from.party()) != then.key_of(from.party())
+    {
+        return Err(Refusal::Invalid);
+    }
+    take_part(cx, table, header, part)
+}
+
+/// Takes the part that `header` names for our shard. Its author sent it, to us or to an honest peer.
+pub(crate) fn take_part(
+    cx: &mut Context,
+    table: &mut Table,
+    header: &Header,
+    part: Arc<Part>,
+) -> Result<Handle, Refusal> {
+    let weight = weight(Some(&part));
+    if let Some(handle) = table.load(cx, header.stamp())
+        && let entry = &table[handle]
+        && (entry.part.is_some() || !entry.may_vote())
+    {
+        let is_wanted = match entry.verdict_says() {
+            _ if entry.outcome().is_some() => false,
+            Some(decision) => decision == Decision::Commit,
+            None => weight <= SPARE_PART_BYTES && cx.policy.has_room(header.author(), weight),
+        };
+        table.keep_header(handle, header);
+        match is_wanted {
+            true => table.keep_part(cx, handle, part),
+            false => table.keep_committed_part(cx, handle, part),
+        }
+        return Ok(handle);
+    }
+    let Some(tab) = cx.policy.take_in(header, weight, cx.now) else {
+        cx.events.note(Event::PartRefused);
+        return Err(Refusal::Throttled);
+    };
+    let handle = table.load_or_add(cx, header);
+    table.keep_part(cx, handle, part);
+    let pending = &mut table[handle].pending;
+    (pending.tab, pending.validity) = (tab, cx.screened.validity(header));
+    (pending.was_taken_in, pending.is_unvoted) = (true, true);
+    table.to_vote.insert(header.stamp());
+    Ok(handle)
+}
+
+/// The entry of a transaction that `party` has named. Headers are unsigned, so the party pays for one
+/// that is new. An author can also pay with its room, so that it can end whatever we have refused.
+pub(crate) fn named_by(
+    cx: &mut Context,
+    table: &mut Table,
+    party: Party,
+    header: &Header,
+) -> Result<Handle, Refusal> {
+    if table.load(cx, header.stamp()).is_some() || cx.policy.spend_one(party, Work::Unknown, cx.now)
+    {
+        return Ok(table.load_or_add(cx, header));
+    }
+    if party != Party::Member(header.author())
+        || !cx.policy.has_room(header.author(), TRANSACTION_BYTES)
+    {
+        return Err(Refusal::Throttled);
+    }
+    let handle = table.load_or_add(cx, header);
+    table[handle].weigh(cx);
+    Ok(handle)
+}
+
+/// An author whose time is running out would rather have an abort than no answer.
+pub(crate) fn on_withdraw(
+    cx: &mut Context,
+    table: &mut Table,
+    from: Address,
+    header: &Header,
+) -> Result<(), Refusal> {
+    if from.party() != Party::Member(header.author()) {
+        return Err(Refusal::Invalid);
+    }
+    let handle = named_by(cx, table, from.party(), header)?;
+    if table[handle].may_vote() {
+        cx.events.note(Event::Withdrawn);
+        table[handle].pending.is_withdrawn = true;
+        table.to_vote.insert(header.stamp());
+    }
+    Ok(())
+}
+
+/// Queues the adds whose pause has ended, and says whether there are any.
+pub(crate) fn resume_adds(cx: &mut Context, table: &mut Table) -> bool {
+    let resumed = cx.policy.take_resumed();
+    table.to_vote.extend(&resumed);
+    !resumed.is_empty()
+}
+
+impl Voter {
+    /// Votes on all that the clock has reached, in serial order.
+    pub fn step(&mut self, cx: &mut Context, table: &mut Table) {
+        while self.abstained.first().is_some_and(|it| cx.epoch_of(*it) <= cx.sealed()) {
+            self.abstained.pop_first();
+        }
+        while self.abstained.last().is_some_and(|it| !cx.abstains(it.ts)) {
+            table.to_vote.extend(self.abstained.pop_last());
+        }
+        table.to_vote.extend(cx.policy.take_turns(cx.now));
+        while let Some(stamp) = self.rota.next(cx.lap(), iter::from_fn(|| next_due(cx, table))) {
+            self.consider(cx, table, stamp);
+        }
+        cx.end_shift(&self.rota);
+        if let Some(stamp) = table.to_vote.first() {
+            cx.wake_by(cx.now + stamp.ts.since(cx.clock));
+        }
+    }
+
+    fn consider(&mut self, cx: &mut Context, table: &mut Table, stamp: Stamp) {
+        let Some(handle) = table.find(stamp) else { return };
+        let entry = &mut table[handle];
+        if !entry.may_vote() {
+            self.abstained.remove(&stamp);
+            return dismiss(cx, table, handle);
+        }
+        if stamp.ts > cx.clock {
+            // It was put off, and the shard's clock has gone back since.
+            table.to_vote.insert(stamp);
+            return;
+        }
+        let pending = &mut entry.pending;
+        (pending.is_held_back, pending.waits_until, pending.abstains) = (false, None, None);
+        if pending.is_withdrawn && cx.may_speak_of(stamp) {
+            let reason = if entry.part.is_some() { Reason::Overtaken } else { Reason::Abandoned };
+            return vote(cx, table, handle, Err(reason));
+        }
+        let (Some(header), Some(part)) = (entry.header.clone(), entry.part.clone()) else { return };
+        if cx.abstains(stamp.ts) {
+            self.abstained.insert(stamp);
+            table.set_lock(cx, handle, Lock::None);
+        } else if cx.may_speak_of(stamp) {
+            judge(cx, table, Case { handle, header: &header, part: &part });
+        }
+    }
+}
+
+/// With its author, whose time it takes.
+fn next_due(cx: &mut Context, table: &mut Table) -> Option<(Party, Stamp)> {
+    let is_due = |stamp: &Stamp| stamp.ts <= cx.clock;
+    loop {
+        if !table.to_vote.first().is_some_and(is_due) {
+            // No votes have given slots back.
+            table.to_vote.extend(cx.policy.take_turns(cx.now));
+        }
+        let stamp = table.to_vote.first().is_some_and(is_due).then(|| table.to_vote.pop_first())??;
+        if let Some(header) = table.get(stamp).and_then(|entry| entry.header.as_ref()) {
+            return Some((Party::Member(header.author()), stamp));
+        }
+    }
+}
+
+fn judge(cx: &mut Context, table: &mut Table, case: Case) {
+    let Case { handle, header, part } = case;
+    let ruling = admit_and_rule(cx, table, case);
+    cx.charge_for_checking(header.author());
+    match ruling {
+        Ok(Ruling::Yes(ballot)) => vote(cx, table, handle, Ok(ballot)),
+        Ok(Ruling::No(reason)) | Err(Objection::Abort(reason)) => {
+            vote(cx, table, handle, Err(reason));
+        }
+        Ok(Ruling::BehindReader) => {
+            cx.events.note(Event::BehindReader);
+            vote(cx, table, handle, Err(Reason::Overtaken));
+        }
+        Ok(Ruling::Overtaken(later)) => {
+            waiting::note_blocked(cx, table, handle, later);
+            vote(cx, table, handle, Err(Reason::Overtaken));
+        }
+        Ok(Ruling::WaitFor(earlier)) => waiting::queue(cx, table, case, earlier),
+        Ok(Ruling::Lacking(writer)) if may_await(cx, table, case, writer) => {
+            cx.events.note(Event::Behind);
+            abstain(cx, table, handle);
+            table.wait_for(writer, header.stamp());
+            if table[handle].pending.awaited_writer.replace(writer) != Some(writer) {
+                table.cited.push((writer, header.author()));
+            }
+        }
+        Ok(Ruling::Lacking(_)) => vote(cx, table, handle, Err(Reason::StaleRead)),
+        Ok(Ruling::Doubtful) => {
+            cx.events.note(Event::ReadDoubted);
+            abstain(cx, table, handle);
+        }
+        Err(Objection::HoldBack(_)) if table[handle].askers.has_honest_replica() => {
+            vote(cx, table, handle, Err(Reason::Overtaken));
+        }
+        Err(Objection::HoldBack(until)) => waiting::hold_back(cx, table, handle, until),
+        Err(Objection::Defer(until)) => {
+            table[handle].pending.was_deferred = true;
+            waiting::hold_back(cx, table, handle, until);
+        }
+    }
+}
+
+fn admit_and_rule(cx: &mut Context, table: &mut Table, case: Case) -> Result<Ruling, Objection> {
+    let Case { handle, header, part } = case;
+    let validity = admission::validity(cx, &mut table[handle].pending, header, part)?;
+    let eligible = vote_rules::eligible(&cx.charter, cx.me.shard, cx.closed(), header, validity)
+        .map_err(Objection::Abort)?;
+    admission::admit(cx, table, case)?;
+
+    let mut keys = Keys::new(cx, header, part, table[handle].lock);
+    let ruling = match vote_rules::rule(eligible, &mut keys) {
+        Ruling::No(Reason::StaleRead) => Ruling::No(keys.taken().unwrap_or(Reason::StaleRead)),
+        ruling => ruling,
+    };
+    let rivals = keys.rivals;
+    waiting::review(cx, table, case, &rivals, &ruling)?;
+    Ok(ruling)
+}
+
+/// Whether the version that `writer` wrote may yet reach us. If not, it is old or made up.
+fn may_await(cx: &Context, table: &Table, case: Case, writer: Stamp) -> bool {
+    let is_settled =
+        table.get(writer).is_some_and(|it| it.outcome().is_some() && !it.lacks_committed_part());
+    writer < case.header.stamp()
+        && cx.epoch_of(writer) > cx.ledger.applied_or_applying()
+        && !is_settled
+}
+
+/// A no that comes only from our being behind would count beside the liar's. The version may be made
+/// up, so no one is kept queueing behind the part meanwhile.
+fn abstain(cx: &mut Context, table: &mut Table, handle: Handle) {
+    table[handle].pending.abstains = Some(Reason::StaleRead);
+    table.set_lock(cx, handle, Lock::None);
+}
+
+fn vote(cx: &mut Context, table: &mut Table, handle: Handle, vote: Result<Ballot, Reason>) {
+    let reason = vote.as_ref().err().copied();
+    let entry = &mut table[handle];
+    entry.pending.is_unvoted = false;
+    let header = entry.header.as_ref().expect("it was judged by its header");
+    cx.policy.voted(header, &mut entry.pending.tab, reason);
+    table.cast(cx, handle, vote);
+    let Some(reason) = reason else { return };
+    table.set_lock(cx, handle, Lock::None);
+    if reason == Reason::Throttled {
+        cx.events.note(Event::Throttled);
+    }
+    // One that has only lost a race here often commits all the same.
+    let lost_race = matches!(reason, Reason::Overtaken | Reason::StaleRead | Reason::Taken { .. });
+    if !lost_race || table[handle].charge.bytes > SPARE_PART_BYTES {
+        table[handle].drop_part(cx);
+    }
+}
+
+/// Takes a part out of every queue, because round 0 has ended here without our vote.
+fn dismiss(cx: &mut Context, table: &mut Table, handle: Handle) {
+    let entry = &mut table[handle];
+    let pending = &mut entry.pending;
+    let (true, Some(header)) = (std::mem::take(&mut pending.is_unvoted), &entry.header) else {
+        return;
+    };
+    (pending.is_held_back, pending.waits_until) = (false, None);
+    cx.policy.close_tab(header, &mut pending.tab);
+    if entry.lock == Lock::Queued {
+        pending.was_dequeued = true;
+        table.set_lock(cx, handle, Lock::None);
+    }
+}

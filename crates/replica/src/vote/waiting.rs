@@ -1,0 +1,141 @@
+//! Parts that cannot be voted on yet: held back by the policy, or queued for a key. Every such wait
+//! has an end, and whoever is waited for gets finished.
+
+use ledgerline_protocol::{Access, Address, Header, Key, Part, Party, Reason, Reply, Stamp, Timestamp};
+
+use super::Case;
+use super::lookup::{Rivals, freshness};
+use crate::admit::Objection;
+use crate::context::Context;
+use crate::io::{Event, Timer};
+use crate::safety::vote_rules::{Freshness, Lock, Ruling};
+use crate::table::{Entry, Handle, Table};
+
+/// Keeps new readers from what a part writes until its author tries again, if it could have committed.
+pub(crate) fn keep_place(cx: &mut Context, header: &Header, part: &Part) {
+    let may_check = cx.policy.check(Party::Member(header.author()), part, cx.now).is_ok();
+    if may_check
+        && freshness(cx, header.stamp(), part, cx.reach(part.scans.len())) == Freshness::Current
+    {
+        // A later write of a key may be this one's next attempt.
+        let locks = cx.ledger.locks();
+        let is_last = |key: &Key| locks.writes(key).next().is_none_or(|it| it.0 < header.stamp());
+        cx.policy.reservations(cx.now).reserve(header.author(), part, is_last, cx.now);
+    }
+}
+
+/// Whether a part may have the lock, or the place in the queue, that the voting rules would give it.
+/// A write that a reader has turned away keeps its place.
+pub(super) fn review(
+    cx: &mut Context,
+    table: &mut Table,
+    case: Case,
+    rivals: &Rivals,
+    ruling: &Ruling,
+) -> Result<(), Objection> {
+    let Case { handle, header, part } = case;
+    let awaited = match ruling {
+        Ruling::WaitFor(earlier) => table.get(*earlier),
+        Ruling::Yes(_) => None,
+        Ruling::BehindReader => return Ok(keep_place(cx, header, part)),
+        Ruling::Overtaken(_) if rivals.has_later_reader => return Ok(keep_place(cx, header, part)),
+        _ => return Ok(()),
+    };
+    // Whatever its timestamp, or a stream of backdated readers could starve the write.
+    let is_shut_out = rivals.waiting_write.is_some_and(|it| cx.policy.shuts_at(it) <= cx.clock);
+    // A reservation bars a reader that has queued too, or those behind one attempt would hold up the next.
+    let would_pass =
+        table[handle].lock == Lock::None && is_shut_out || cx.policy.reservations(cx.now).bar(part);
+    if would_pass || awaited.is_some_and(|it| it.is_stuck()) {
+        Err(Objection::Abort(Reason::Overtaken))
+    } else if awaited.is_some() && cx.clock >= cx.policy.waits_until(header) {
+        keep_place(cx, header, part);
+        wake_queued_readers(cx, table, part);
+        Err(Objection::Abort(Reason::Overtaken))
+    } else if awaited.is_some() {
+        // An outage overdraws an honest member too, and a much-read key is never free by chance.
+        let queued = cx.policy.let_queue(header.author(), cx.now);
+        queued.inspect_err(|_| keep_place(cx, header, part))?;
+        require_unswamped(cx, table, case, rivals.undecided)?;
+        let tab = &mut table[handle].pending.tab;
+        cx.policy.queue(header.author(), tab, rivals.undecided, cx.now);
+        Ok(())
+    } else if rivals.exist {
+        cx.policy.share_key(header, table[handle].askers.has_honest_replica(), cx.now, cx.clock)
+    } else {
+        Ok(())
+    }
+}
+
+/// Those that wait for other keys must meet a write's reservation now, and not when their waits end.
+fn wake_queued_readers(cx: &Context, table: &mut Table, write: &Part) {
+    cx.ledger.locks().conflicts(write, |other, access, lock| {
+        table.to_vote.extend((access == Access::Read && lock == Lock::Queued).then_some(other));
+    });
+}
+
+/// Objects to a part whose `locks` are too many to go through.
+pub(super) fn require_unswamped(
+    cx: &mut Context,
+    table: &Table,
+    Case { handle, header, part }: Case,
+    locks: usize,
+) -> Result<(), Objection> {
+    if cx.policy.is_swamped(header.author(), &table[handle].pending.tab, locks) {
+        cx.events.note(Event::Swamped);
+        keep_place(cx, header, part);
+        return Err(Objection::Abort(Reason::Overtaken));
+    }
+    Ok(())
+}
+
+/// Has a part judged again by this time of the shard's clock.
+fn wait_until(cx: &mut Context, entry: &mut Entry, until: Timestamp) {
+    entry.pending.waits_until = Some(until);
+    cx.timers.set(entry.stamp, Timer::Vote, cx.now + until.since(cx.clock));
+}
+
+pub(super) fn hold_back(cx: &mut Context, table: &mut Table, handle: Handle, until: Timestamp) {
+    cx.events.note(Event::HeldBack);
+    table.set_lock(cx, handle, Lock::None);
+    table[handle].pending.is_held_back = true;
+    wait_until(cx, &mut table[handle], until);
+}
+
+pub(super) fn queue(cx: &mut Context, table: &mut Table, case: Case, earlier: Stamp) {
+    let Case { handle, header, .. } = case;
+    cx.events.note(Event::Waited);
+    table.set_lock(cx, handle, Lock::Queued);
+    table.wait_for(earlier, header.stamp());
+    wait_until(cx, &mut table[handle], cx.policy.waits_until(header));
+    note_blocked(cx, table, handle, earlier);
+    hasten_all_before(cx, table, case);
+}
+
+/// Those before a part may be many, and must not be finished one after another. Most of them are
+/// honest and about to be decided, so each is left alone until it has stalled.
+fn hasten_all_before(cx: &mut Context, table: &mut Table, Case { header, part, .. }: Case) {
+    let mut holders = Vec::new();
+    cx.ledger.locks().conflicts(part, |other, _, lock| {
+        holders.extend((lock == Lock::Prepared).then_some(other));
+    });
+    cx.charge_for_checking(header.author());
+    holders.sort_unstable();
+    holders.dedup();
+    holders.into_iter().for_each(|holder| table.hasten_once_stalled(cx, holder, true));
+}
+
+/// Names the undecided transaction that is in this one's way, and sees that it gets finished.
+pub(super) fn note_blocked(cx: &mut Context, table: &mut Table, handle: Handle, blocker: Stamp) {
+    let is_undecided = |lock| matches!(lock, Lock::Prepared | Lock::Queued);
+    let Some(by) = table.get(blocker).filter(|it| is_undecided(it.lock)) else { return };
+    say_blocked(cx, &table[handle], by.header.as_ref());
+    table.hasten(cx, blocker, true);
+}
+
+/// Tells its author that we have the part, and why there is no yes vote.
+pub(super) fn say_blocked(cx: &mut Context, entry: &Entry, by: Option<&Header>) {
+    for asker in entry.askers.iter().filter(|asker| matches!(asker, Address::Member { .. })) {
+        cx.effects.reply(asker, Reply::Blocked { id: entry.stamp.id, by: by.cloned() });
+    }
+}
