@@ -8,7 +8,7 @@ use super::Context;
 use crate::io::Store;
 use crate::state::{CutShort, Found, Reach, Watermarks};
 
-/// A transaction that is older needs scratch rows to be read for its late vote.
+/// What was sealed before that goes to scratch rows, if it is still needed.
 const IN_MEMORY_FOR: Duration = Duration::from_secs(10);
 
 /// Only seals that are held up leave the watermark further behind than this.

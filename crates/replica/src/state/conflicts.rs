@@ -122,22 +122,6 @@ impl Locks {
         part.items.iter().filter_map(|item| Some(self.on(&item.key)?.count(item.access()))).sum()
     }
 
-    /// The worst of them for the voting rules.
-    pub fn obstacle(&self, stamp: Stamp, part: &Part) -> Option<Obstacle> {
-        self.obstacle_before(Timestamp::NEVER, stamp, part)
-    }
-
-    /// The same, but for those from `time` on that are undecided.
-    pub fn obstacle_before(&self, time: Timestamp, stamp: Stamp, part: &Part) -> Option<Obstacle> {
-        let mut worst = None;
-        self.conflicts(part, |other, _, lock| {
-            if other.ts < time || lock == Lock::Committed {
-                worst = worst.max(obstacle(stamp, other, lock));
-            }
-        });
-        worst
-    }
-
     fn pass(&self, locks: usize) {
         self.work_bytes.update(|work| work + locks * LOCK_WORK_BYTES);
     }
@@ -187,6 +171,7 @@ mod tests {
     use ledgerline_protocol::{Contents, Item, Timestamp, Version};
 
     use super::*;
+    use crate::safety::vote_rules::obstacle;
 
     const KEYS: [&str; 8] = ["a/0", "a/1", "a/2", "a/3", "a/4", "a/5", "a/6", "a/7"];
 
@@ -276,7 +261,9 @@ mod tests {
                 let rivals = rivals.filter(|it| it.1.access().conflicts_with(item.access()));
                 rivals.map(|(other, _, lock)| obstacle(mine, other, lock))
             });
-            assert_eq!(locks.obstacle(mine, &part), obstacles.max().flatten(), "at step {step}");
+            let mut worst = None;
+locks.conflicts(&part, |other, _, lock| worst = worst.max(obstacle(mine, other, lock)));
+assert_eq!(worst, obstacles.max().flatten(), "at step {step}");
         }
     }
 }

@@ -631,29 +631,6 @@ impl<S: Store + ?Sized> Ledger<S> {
         writes
     }
 
-    /// The unsealed transactions that gave what `part` reads its present versions.
-    pub fn writers(&self, part: &Part) -> BTreeSet<Stamp> {
-        let (mut keys, mut named) = (Vec::new(), BTreeSet::new());
-        for item in &part.items {
-            match item.read {
-                // To look it up would load its document.
-                Some(Version::Written(writer)) if self.may_have_spilled(&item.key) => {
-                    named.extend((writer > self.unsealed_from()).then_some(writer));
-                }
-                Some(_) => keys.push(item.key.clone()),
-                None => {}
-            }
-        }
-        let loaded_before = self.loaded_bytes.get();
-        part.scans.iter().for_each(|scan| keys.extend(self.unsealed_keys(&scan.range)));
-        let writes = Vec::from_iter(keys.iter().flat_map(|key| self.unsealed_writes(key)));
-        self.note_work((keys.len() + named.len()) * KEY_WORK_BYTES);
-        self.note_work(writes.len() * WRITE_WORK_BYTES + self.loaded_bytes.get() - loaded_before);
-        let adds = keys.iter().filter(|key| self.may_have_spilled(key));
-        named.extend(writes.into_iter().map(|(stamp, _)| stamp).chain(self.spilled_adders(adds)));
-        named
-    }
-
     /// Goes through a request's keys, unless the store has to load too much for them. The next attempt
     /// gets further: a record's version stays in the cache without its document, and adds are added up.
     pub fn look_at_each<'a, T>(

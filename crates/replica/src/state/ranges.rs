@@ -48,12 +48,6 @@ impl Reach {
         let locks = bytes / KEY_WORK_BYTES;
         Reach { range_bytes: bytes / ranges.max(1), loaded_bytes: bytes, locks }
     }
-
-    pub fn doubled(self) -> Reach {
-        let [range_bytes, loaded_bytes, locks] =
-            [self.range_bytes, self.loaded_bytes, self.locks].map(|it| it.saturating_mul(2));
-        Reach { range_bytes, loaded_bytes, locks }
-    }
 }
 
 /// A scan has got to the end of its [`Reach`], and says nothing of its range.
@@ -178,47 +172,6 @@ impl<'a, S: Store + ?Sized> Walk<'a, S> {
         };
         std::iter::from_fn(move || next().transpose())
     }
-
-    /// Whether any of the `rows` `conflicts`.
-    fn has_any(
-        &self,
-        rows: Range<Vec<u8>>,
-        mut conflicts: impl FnMut(&[u8]) -> bool,
-    ) -> Result<bool, CutShort> {
-        let mut has_one = false;
-        self.ledger.note_work(SEEK_WORK_BYTES);
-        self.visit(&rows, &mut |_, row| {
-            has_one = conflicts(row);
-            if has_one { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        })?;
-        Ok(has_one)
-    }
-
-    fn is_written_after(&self, stamp: Stamp, key: &Key) -> Result<bool, CutShort> {
-        let records = schema::stamped_after(schema::SPILLED_WRITES, key.as_str(), stamp);
-        let adds = schema::spilled_adds(key, Some(stamp), first_after(Timestamp::NEVER));
-        Ok(self.ledger.may_have_spilled(key)
-            && (self.has_any(records, |_| true)? || self.has_any(adds, |_| true)?))
-    }
-
-    /// Whether a spilled commit that is stamped after `stamp` conflicts with one item.
-    fn is_overtaken(&self, stamp: Stamp, item: &Item) -> Result<bool, CutShort> {
-        let (key, access) = (item.key.as_str(), item.access());
-        // A counter is written by adds alone, and those conflict only with its readers.
-        if access != Access::Add && self.is_written_after(stamp, &item.key)? {
-            return Ok(true);
-        }
-        let holds_key = |row: &[u8]| {
-            let range = self.ledger.parse::<Option<KeyRange>>(row).flatten();
-            range.is_none_or(|range| range.contains(key))
-        };
-        for name in item.key.prefixes().chain([key]).filter(|_| access != Access::Read) {
-            if self.has_any(schema::stamped_after(schema::SPILLED_READS, name, stamp), holds_key)? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
 }
 
 fn first_records(
@@ -277,50 +230,5 @@ impl<S: Store + ?Sized> Ledger<S> {
         let still_holds = !more && scan_version(&rows) == scan.version;
         let records = rows.into_iter().map(|row| (row.key, row.stamp));
         Ok(still_holds.then(|| Found { range: &scan.range, records: records.collect() }))
-    }
-
-    /// The keys in a range that may have unsealed writes, as far as the usual reach.
-    pub(super) fn unsealed_keys(&self, range: &KeyRange) -> Vec<Key> {
-        let walk = self.walk(None, Reach::USUAL);
-        walk.keys(range, &[schema::SPILLED_WRITES]).map_while(Result::ok).collect()
-    }
-
-    /// The transactions whose adds to these keys are spilled, as far as the usual reach.
-    pub(super) fn spilled_adders<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> Vec<Stamp> {
-        let (walk, mut adders) = (self.walk(None, Reach::USUAL), Vec::new());
-        let mut rows = keys.map(|key| self.unsealed_adds(key));
-        let _ = rows.try_for_each(|rows| {
-            walk.visit(&rows, &mut |_, row| {
-                adders.extend(self.parse::<(Stamp, Write)>(row).map(|(stamp, _)| stamp));
-                ControlFlow::Continue(())
-            })
-        });
-        adders
-    }
-
-    /// Rule 4, for the commits whose locks went when they were spilled.
-    pub fn is_overtaken_by_spilled(
-        &self,
-        stamp: Stamp,
-        part: &Part,
-        reach: Reach,
-    ) -> Result<bool, CutShort> {
-        if self.spilled_through().is_none() {
-            return Ok(false);
-        }
-        let walk = self.walk(None, reach);
-        for item in &part.items {
-            if walk.is_overtaken(stamp, item)? {
-                return Ok(true);
-            }
-        }
-        for scan in &part.scans {
-            for key in walk.keys(&scan.range, &[schema::SPILLED_WRITES]) {
-                if walk.is_written_after(stamp, &key?)? {
-                    return Ok(true);
-                }
-            }
-        }
-        Ok(false)
     }
 }

@@ -1,6 +1,6 @@
 //! What the sealed history wrote lately, to hold the store's rows against. `safety/watermark.rs` says what for.
 //!
-//! Memory has the last few seconds of it. While held-up seals resume, a late vote needs all that was written since
+//! Memory has the last few seconds of it. While held-up seals resume, an add is held against all that was written since
 //! the hold-up began, so what is older goes to scratch rows.
 
 use std::collections::BTreeMap;

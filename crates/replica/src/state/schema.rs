@@ -35,14 +35,12 @@ pub(crate) const SPILLED: u8 = b't';
 pub(crate) const SPILLED_ADDS: u8 = b'a';
 /// Any other of its writes, by its key and then newest first.
 pub(crate) const SPILLED_WRITES: u8 = b'w';
-/// The same for a key that it only read, and by its prefix for a range: an `Option<KeyRange>`.
-pub(crate) const SPILLED_READS: u8 = b'r';
 /// A sealed write to a record that has left memory, by its key and then newest first: a `LastWrite`.
 pub(crate) const OLDER_WRITES: u8 = b'o';
 /// The same for counters, by the number of their bucket.
 pub(crate) const OLDER_ADDS: u8 = b'p';
 
-pub(crate) const SPILL: [u8; 4] = [SPILLED, SPILLED_ADDS, SPILLED_WRITES, SPILLED_READS];
+pub(crate) const SPILL: [u8; 3] = [SPILLED, SPILLED_ADDS, SPILLED_WRITES];
 
 const STAMP_BYTES: usize = 40;
 
@@ -127,7 +125,7 @@ pub(crate) fn spilled(committed: bool, stamp: Stamp) -> Vec<u8> {
     [SPILLED, committed.into()].into_iter().chain(sortable(stamp)).collect()
 }
 
-/// A row of [`SPILLED_WRITES`] or [`SPILLED_READS`], or how one of [`OLDER_WRITES`] begins.
+/// A row of [`SPILLED_WRITES`], or how one of [`OLDER_WRITES`] begins.
 pub(crate) fn stamped(space: u8, name: &str, stamp: Stamp) -> Vec<u8> {
     let mut row = keyed(space, name);
     row.reserve(1 + STAMP_BYTES);
@@ -156,11 +154,6 @@ pub(crate) fn spilled_add(key: &Key, stamp: Stamp) -> Vec<u8> {
 /// The rows of the adds to `key` that lie between two stamps.
 pub(crate) fn spilled_adds(key: &Key, after: Option<Stamp>, before: Stamp) -> Range<Vec<u8>> {
     spilled_add(key, after.map_or_else(Stamp::default, Stamp::next))..spilled_add(key, before)
-}
-
-/// A transaction can scan several ranges under one prefix.
-pub(crate) fn spilled_range(prefix: &Key, stamp: Stamp, number: u8) -> Vec<u8> {
-    [stamped(SPILLED_READS, prefix.as_str(), stamp), vec![number]].concat()
 }
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -93,7 +93,7 @@ fn a_key_or_a_range_is_held_against_the_last_write_wherever_that_lies() {
 }
 
 #[test]
-fn a_late_vote_reads_little_however_long_the_hold_up_and_its_rows_go_with_it() {
+fn an_old_watermark_reads_little_however_long_the_hold_up_and_its_rows_go_with_it() {
     let mut ledger = after_a_hold_up(false);
     let (keys, little) = ([counter(0)], Reach::within(32 << 10, 1));
     assert!(!ledger.shows_writes_after(Epoch(0), keys.iter(), &[], little).unwrap());
