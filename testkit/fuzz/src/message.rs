@@ -1,7 +1,8 @@
 //! A message has exactly one encoding, and the checks that a receiver runs on it never panic.
 
 use ledgerline_protocol::{
-    Decision, Header, Message, Part, Peer, Reply, Request, ShardId, Signed, decode, encode,
+    Decision, Header, Message, Part, Peer, Relayed, Reply, Request, ShardId, Show, Shown, Signed,
+    SignedBatch, Stamp, decode, encode,
 };
 use ledgerline_samples::{charter, mac_keys, messages, replica};
 
@@ -26,26 +27,14 @@ fn check_request(request: Request) {
     match request {
         Request::Read { query, .. } => _ = query.target.shard(charter()),
         Request::Prepare { header, part } => check_part(&header, &part),
-        Request::Appeal { header, appeal } => {
-            let appealed = with_verifier(|verifier| appeal.verify(&header, ShardId(0), verifier));
-            assert!(appealed.is_err() || header == *payment_header(), "a forged appeal");
-        }
-        Request::Log { header, justification } => {
-            justification.certificates(&header);
-            _ = with_verifier(|verifier| justification.verify(&header, verifier));
-        }
         Request::Decide { header, evidence } => {
-            evidence.certificates(&header);
-            let decided = with_verifier(|verifier| evidence.verify(&header, verifier));
+            let shown = with_verifier(|verifier| evidence.verify(&header, verifier));
             // A seal shows the abort of every transaction that is not in it.
-            let is_commit = decided.is_ok_and(|decided| decided.decision() == Decision::Commit);
-            assert!(!is_commit || header == *payment_header(), "forged evidence");
+            assert!(!shown.is_ok_and(is_a_yes) || header == *payment_header(), "forged evidence");
         }
-        Request::LogRelayed { header, votes: relayed }
-        | Request::DecideRelayed { header, evidence: relayed } => {
-            let keys = mac_keys(replica(payment_header().log_shard().0, 0));
-            let convinces =
-                relayed.justifies(&header, keys).is_ok() | relayed.decides(&header, keys).is_ok();
+        Request::DecideRelayed { header, verdicts } => {
+            let shown = Relayed::verify(&verdicts, &header, mac_keys(replica(1, 0)));
+            let convinces = shown.is_ok() && !verdicts.is_empty();
             assert!(!convinces || header == *payment_header(), "forged MACs");
         }
         Request::Accuse(accusation) => _ = with_verifier(|verifier| accusation.verify(verifier)),
@@ -53,10 +42,19 @@ fn check_request(request: Request) {
     }
 }
 
+fn is_a_yes(shown: Shown) -> bool {
+    match shown {
+        Shown::Outcome(outcome) => outcome.decision() == Decision::Commit,
+        Shown::Approvals(approvals) => approvals.shards().next().is_some(),
+    }
+}
+
 fn check_reply(reply: Reply) {
     match reply {
         Reply::Answer { answer: Some(answer), .. } => _ = answer.digest(),
-        Reply::Signed { signed, .. } => check_signed(&signed),
+        Reply::Ack(ack) => check_signed(&ack.signed),
+        Reply::Outcome(signed) => check_signed(&signed),
+        Reply::Verdict { stamp, verdict, .. } => check_show(stamp, Show::Verdict(verdict)),
         Reply::Sealed { receipt, .. } => {
             _ = with_verifier(|verifier| receipt.verify(payment_header(), verifier));
         }
@@ -67,16 +65,31 @@ fn check_reply(reply: Reply) {
 fn check_peer(peer: Peer) {
     match peer {
         Peer::Part { header, part } => check_part(&header, &part),
-        Peer::Position(signed) | Peer::Report(signed) => check_signed(&signed),
+        Peer::Batch(batch) => {
+            let (sender, said) = (replica(0, 1), batch.said.clone());
+            let batch = SignedBatch::new(sender.seat, batch);
+            let is_good = with_verifier(|verifier| batch.verify(sender, verifier).is_ok());
+            let is_known = said.iter().all(|it| it.stamp == payment_header().stamp());
+            assert!(!is_good || is_known, "a forged batch");
+        }
+        Peer::Show { stamp, quorum } => check_show(stamp, quorum),
+        Peer::Report(signed) => check_signed(&signed),
         Peer::Seal(seal) => _ = with_verifier(|verifier| seal.verify(verifier)),
         _ => {}
     }
 }
 
+fn check_show(stamp: Stamp, quorum: Show) {
+    let is_good = with_verifier(|verifier| match quorum {
+        Show::Certificate(certificate) => certificate.verify(ShardId(0), stamp, verifier).is_ok(),
+        Show::Verdict(verdict) => verdict.verify(ShardId(0), stamp, verifier).is_ok(),
+    });
+    assert!(!is_good || stamp == payment_header().stamp(), "a forged quorum");
+}
+
 /// The part is checked whether or not it matches the header, since an author can make it match.
 fn check_part(header: &Header, part: &Part) {
     if header.check(charter()).is_ok() {
-        assert!(charter().has_shard(header.log_shard()));
         header.shards().for_each(|shard| _ = part.check(charter(), header, shard));
     }
 }

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Charter, CharterError, Decision, Epoch, Header, Kind, MacKeys, Proposal, Relayed, Signer,
-    Statement, TableTerms, Terms, Timestamp, Verifier,
+    Charter, CharterError, Epoch, Header, Kind, MacKeys, Proposal, Relayed, RelayedAck, Signer,
+    StartNumber, Statement, TableTerms, Terms, Timestamp, Verifier,
 };
 use ledgerline_samples::{
     INSURER, TS, amendment, charter, contradiction, key, mac_keys, next_terms, proofs, proposal,
-    replica,
+    relayed, replica, viewpoint,
 };
 
 type Edit = fn(&mut Terms);
@@ -98,19 +98,23 @@ fn the_file_holds_the_whole_chain_and_old_proofs_verify_against_it() {
 
 #[test]
 fn the_time_of_a_statement_says_whose_signature_and_mac_count() {
-    let (chain, seat, recipient) = (amended(), replica(1, 3), replica(1, 0));
+    let (chain, seat, recipient) = (amended(), replica(1, 3), replica(0, 0));
     let counts = |name: &str, ts: Timestamp| {
-        let parts = vec![(seat.shard, Default::default())];
+        let parts = [recipient, seat].map(|it| (it.shard, Default::default())).into();
         let header = Header::new(chain.name_at(ts), INSURER, ts, parts, Default::default());
-        let statement = Statement::Vote { stamp: header.stamp(), decision: Decision::Abort };
-        let signed = Signer::new(chain.consortium(), seat, &key(name)).sign_one(statement);
-        let mac = |keys: &MacKeys| (keys.owner(), keys.macs(&header, &statement)[0]);
-        let macs =
-            vec![mac(mac_keys(recipient)), mac(&MacKeys::new(chain.clone(), seat, &key(name)))];
+        // It claims the number that the seat's rightful key would have.
+        let mut viewpoint = viewpoint();
+        viewpoint.starts[3] = StartNumber::new(chain.at(ts).version(), TS, 0);
+        let statement = Statement::Ack { stamp: header.stamp(), round: 1 };
+        let signed =
+            Signer::new(chain.consortium(), seat, &key(name)).sign_one(viewpoint, statement);
+        let macs = MacKeys::new(chain.clone(), seat, &key(name)).macs(&header, 1, &viewpoint);
+        let mut acks = relayed(&header, (seat.shard, 1), 3, recipient);
+        acks.acks.push(RelayedAck { seat: seat.seat, viewpoint, mac: macs.0[0] });
         let keys = mac_keys(recipient).following(chain.clone());
         [
             Verifier::new(chain.clone(), [1; 32]).verify(seat, signed).is_ok(),
-            Relayed { statement, macs, slow: vec![] }.justifies(&header, &keys).is_ok(),
+            Relayed::verify(&[acks], &header, &keys).is_ok(),
         ]
     };
     assert_eq!([counts("s1-3", TS), counts("heir", chain.begins())], [[true; 2]; 2]);

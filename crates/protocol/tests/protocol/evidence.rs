@@ -1,17 +1,18 @@
-//! Certificates, evidence and proofs.
+//! Certificates, verdicts, evidence and proofs.
 
 use std::sync::Arc;
 
 use ledgerline_protocol::Decision::{self, Abort, Commit};
-use ledgerline_protocol::Invalid::{self, Mismatch, NotFinal, Quorum, Signature};
+use ledgerline_protocol::Invalid::{self, Mismatch, Quorum, Signature};
 use ledgerline_protocol::{
-    Appeal, Charter, ConsortiumId, Contradiction, Digest, Epoch, Evidence, Header, Justification,
-    LastViews, Past, Proof, ShardId, ShardProof, Signatures, Statement, Submission, Verifier,
-    Votes, decode, encode,
+    Certificate, Charter, ConsortiumId, Contradiction, Digest, Epoch, Evidence, Header, Proof,
+    Round, ShardId, ShardProof, Signatures, Statement, Submission, Verdict, Verifier, decode,
+    encode,
 };
 use ledgerline_samples::{
-    HOSPITAL, TS, certificate, charter, confirmations, contradiction, mixed_votes, next_terms,
-    outcomes, payment, proofs, proposal, receipt, replica, signed, terms, verifier, votes,
+    HOSPITAL, TS, certificate, charter, contradiction, outcomes, payment, proof, proofs, receipt,
+    replica, signatures, signed, signed_from, terms, verdict, verifier, viewpoint,
+    viewpoint_after_restart,
 };
 
 const FIRST: ShardId = ShardId(0);
@@ -27,65 +28,62 @@ fn header_for(shards: &[u16]) -> Header {
     Header::new(charter().name_at(TS), HOSPITAL, TS, parts, Digest::default())
 }
 
-fn commits(signers: [usize; 2]) -> Justification {
-    let certificate = |(shard, signers)| votes(&header(), shard, Commit, signers);
-    Justification::Commit(header().shards().zip(signers).map(certificate).collect())
+/// For each shard, so many acks of that round.
+fn verdicts(acks: &[(ShardId, Round, usize)]) -> Evidence {
+    let of = |&(shard, round, signers)| (shard, verdict(&header(), shard, round, signers));
+    Evidence::Verdicts(acks.iter().map(of).collect())
 }
 
-fn aborts(shard: ShardId, signers: usize) -> Justification {
-    Justification::Abort { shard, votes: votes(&header(), shard, Abort, signers) }
+fn shown(evidence: Evidence) -> Result<Option<Decision>, Invalid> {
+    evidence.verify(&header(), &mut verifier()).map(|it| it.outcome().map(|it| it.decision()))
 }
 
 #[track_caller]
 fn check(evidence: Evidence, expected: Result<Decision, Invalid>) {
-    assert_eq!(evidence.verify(&header(), &mut verifier()).map(|it| it.decision()), expected);
+    assert_eq!(shown(evidence), expected.map(Some));
 }
 
-/// Changes a proof of 4 votes from each shard and 4 confirmations.
+/// Changes a proof of 4 acks from each shard.
 #[track_caller]
 fn check_proof(change: impl FnOnce(&mut Proof), expected: Invalid) {
-    let (_, mut proof) = proofs().into_iter().find(|(name, _)| *name == "slow").unwrap();
+    let mut proof = proof(&header());
     change(&mut proof);
     assert_eq!(proof.verify(&mut verifier()).err(), Some(expected));
 }
 
-/// Puts these votes in place of the first shard's.
+/// Puts these in place of the first shard's acks of round 0.
 #[track_caller]
-fn check_votes(votes: impl Into<Votes>, expected: Invalid) {
-    check_proof(|proof| proof.shards[0] = ShardProof::Votes(votes.into()), expected);
+fn check_acks(acks: Signatures, expected: Invalid) {
+    check_proof(|it| it.shards[0] = ShardProof::Verdict(Verdict { round: 0, acks }), expected);
 }
 
-/// Three good votes, and a fourth that is this replica's signature on this statement.
+/// Three good acks, and a fourth that is this replica's signature on this statement.
 fn three_and(shard: u16, seat: u64, statement: Statement) -> Signatures {
-    let mut votes = votes(&header(), FIRST, Commit, 3).first;
-    votes.0.push(signed(replica(shard, seat), statement).signature);
-    votes
+    let mut acks = verdict(&header(), FIRST, 0, 3).acks;
+    acks.0.push(signed(replica(shard, seat), statement).signature);
+    acks
 }
 
 #[test]
-fn a_decision_is_justified_by_exactly_enough_votes() {
-    for (justification, expected) in [
-        (commits([4, 4]), Ok(Commit)),
-        (commits([6, 3]), Err(Quorum)),
-        (aborts(SECOND, 2), Ok(Abort)),
-        (aborts(SECOND, 1), Err(Quorum)),
-        (aborts(UNTOUCHED, 6), Err(Mismatch)),
-        (Justification::Commit(vec![votes(&header(), FIRST, Commit, 6)]), Err(Mismatch)),
-    ] {
-        let justified = justification.verify(&header(), &mut verifier());
-        assert_eq!(justified.map(|it| it.decision()), expected);
-    }
+fn a_transaction_commits_on_every_shards_yes_and_aborts_on_any_ones_no() {
+    check(verdicts(&[(FIRST, 0, 4), (SECOND, 2, 4)]), Ok(Commit));
+    check(verdicts(&[(FIRST, 0, 4), (SECOND, 1, 4)]), Ok(Abort));
+    check(verdicts(&[(SECOND, 3, 4)]), Ok(Abort));
+    assert_eq!(shown(verdicts(&[(FIRST, 0, 6)])), Ok(None));
+    assert_eq!(shown(verdicts(&[(FIRST, 0, 6), (UNTOUCHED, 0, 6)])), Ok(None));
+    assert_eq!(shown(verdicts(&[(FIRST, 0, 6), (FIRST, 0, 6)])), Err(Mismatch));
+}
+
+#[test]
+fn an_untouched_shards_no_shows_nothing() {
+    assert_eq!(shown(verdicts(&[(UNTOUCHED, 1, 6)])), Ok(None));
 }
 
 #[test]
 fn a_decision_is_final_on_exactly_enough_signatures() {
-    check(Evidence::Fast(commits([6, 6])), Ok(Commit));
-    check(Evidence::Fast(commits([6, 5])), Err(Quorum));
-    check(Evidence::Fast(aborts(FIRST, 5)), Ok(Abort));
-    check(Evidence::Fast(aborts(FIRST, 4)), Err(Quorum));
+    check(verdicts(&[(FIRST, 0, 6), (SECOND, 0, 3)]), Err(Quorum));
+    check(verdicts(&[(FIRST, 1, 3)]), Err(Quorum));
     for decision in [Commit, Abort] {
-        check(confirmations(&header(), 1, decision, 4), Ok(decision));
-        check(confirmations(&header(), 1, decision, 3), Err(Quorum));
         check(outcomes(&header(), SECOND, decision, 2), Ok(decision));
         check(outcomes(&header(), SECOND, decision, 1), Err(Quorum));
         let mut receipt = receipt(&header(), SECOND, decision);
@@ -95,64 +93,46 @@ fn a_decision_is_final_on_exactly_enough_signatures() {
     }
 }
 
-/// What one shard's first and late votes justify, and what they make final.
-fn shown(header: &Header, decision: Decision, votes: Votes) -> [bool; 2] {
-    let justification = match decision {
-        Commit => Justification::Commit(vec![votes]),
-        Abort => Justification::Abort { shard: FIRST, votes },
-    };
-    let justified = justification.verify(header, &mut verifier()).is_ok();
-    [justified, Evidence::Fast(justification).verify(header, &mut verifier()).is_ok()]
-}
-
 #[test]
-fn late_votes_help_to_justify_only_a_commit_and_make_nothing_final() {
-    let header = &header_for(&[0]);
-    for (decision, first, slow, expected) in [
-        (Commit, 3, 1, [true, false]),
-        (Commit, 0, 4, [true, false]),
-        (Commit, 5, 1, [true, false]),
-        (Commit, 2, 1, [false, false]),
-        (Abort, 2, 1, [true, false]),
-        (Abort, 4, 2, [true, false]),
-        (Abort, 1, 5, [false, false]),
-    ] {
-        let votes = mixed_votes(header, FIRST, decision, first, slow);
-        assert_eq!(shown(header, decision, votes), expected, "{decision:?} {first} {slow}");
+fn votes_are_a_certificate_and_never_a_verdict() {
+    let verify = |it: Certificate| it.verify(FIRST, header().stamp(), &mut verifier()).err();
+    for round in 0..2 {
+        assert_eq!(verify(certificate(&header(), FIRST, round, 4)), None);
+        assert_eq!(verify(certificate(&header(), FIRST, round, 3)), Some(Quorum));
+        let acks = certificate(&header(), FIRST, round, 6).votes;
+        check(Evidence::Verdicts(vec![(FIRST, Verdict { round, acks })]), Err(Signature));
     }
-    // A replica that voted both first and late is one replica.
-    let late = mixed_votes(header, FIRST, Commit, 0, 3).slow;
-    let votes = Votes { slow: late, ..votes(header, FIRST, Commit, 3) };
-    assert_eq!(shown(header, Commit, votes), [false, false]);
 }
 
 #[test]
-fn a_change_to_the_charter_has_no_fast_commit_no_slow_vote_and_no_appeal() {
-    let nets = proposal(next_terms()).submission(HOSPITAL, TS).header.shared();
-    let parts = vec![(FIRST, Digest::default())];
-    let header = &Header::new(charter().name_at(TS), HOSPITAL, TS, parts, nets);
-    assert_eq!(shown(header, Commit, votes(header, FIRST, Commit, 6)), [true, false]);
-    assert_eq!(shown(header, Commit, mixed_votes(header, FIRST, Commit, 3, 3)), [false, false]);
-    assert_eq!(shown(header, Abort, votes(header, FIRST, Abort, 1)), [true, false]);
-    assert_eq!(appeal(header, 3, 0, 1).verify(header, FIRST, &mut verifier()), Err(Quorum));
-}
+fn no_kind_of_quorum_counts_an_earlier_start_beside_one_that_knows_of_a_later() {
+    let (header, stamp) = (header(), header().stamp());
+    // The fourth signer knows of a later start of this seat.
+    for (restarted, expected) in [(0, Err(Quorum)), (3, Ok(())), (5, Ok(()))] {
+        let quorum = |statement| {
+            let mut quorum = signatures(FIRST, statement, 3);
+            let viewpoint = viewpoint_after_restart(restarted);
+            quorum.0.push(signed_from(viewpoint, replica(0, 3), statement).signature);
+            quorum
+        };
+        let votes = Certificate { round: 0, votes: quorum(Statement::Vote { stamp, round: 0 }) };
+        assert_eq!(votes.verify(FIRST, stamp, &mut verifier()).map(drop), expected);
 
-fn appeal(header: &Header, fast: usize, slow: usize, aborts: usize) -> Appeal {
-    let commits = mixed_votes(header, FIRST, Commit, fast, slow);
-    Appeal { commits, aborts: votes(header, FIRST, Abort, aborts).first }
-}
-
-#[test]
-fn an_appeal_is_three_commit_votes_and_an_abort_of_the_shard_that_is_shown_it() {
-    let header = &header();
-    let verify = |appeal: Appeal, shard| appeal.verify(header, shard, &mut verifier());
-    let appealed = verify(appeal(header, 2, 1, 1), FIRST).unwrap();
-    assert!(
-        appealed.stands(|seat| seat.index() != 3) && !appealed.stands(|seat| seat.index() != 2)
-    );
-    assert_eq!(verify(appeal(header, 2, 0, 3), FIRST), Err(Quorum));
-    assert_eq!(verify(appeal(header, 3, 0, 0), FIRST), Err(Quorum));
-    assert_eq!(verify(appeal(header, 3, 0, 1), SECOND), Err(Signature));
+        let mut sealed = receipt(&header, FIRST, Commit);
+        sealed.seal.signatures = quorum(Statement::Report(sealed.seal.report));
+        for share in [
+            ShardProof::Verdict(Verdict {
+                round: 0,
+                acks: quorum(Statement::Ack { stamp, round: 0 }),
+            }),
+            ShardProof::Outcomes(quorum(Statement::Outcome { stamp, decision: Commit })),
+            ShardProof::Receipt(sealed),
+        ] {
+            let mut proof = proof(&header);
+            proof.shards[0] = share;
+            assert_eq!(proof.verify(&mut verifier()).map(drop), expected);
+        }
+    }
 }
 
 #[test]
@@ -160,7 +140,7 @@ fn a_seal_of_another_shard_or_epoch_shows_no_abort() {
     check(Evidence::Sealed(receipt(&header(), UNTOUCHED, Abort)), Err(Mismatch));
     let mut earlier = receipt(&header(), FIRST, Abort);
     earlier.seal.report.epoch = Epoch(2);
-    earlier.seal.signatures = certificate(FIRST, Statement::Report(earlier.seal.report), 4);
+    earlier.seal.signatures = signatures(FIRST, Statement::Report(earlier.seal.report), 4);
     check(Evidence::Sealed(earlier), Err(Mismatch));
 }
 
@@ -168,67 +148,52 @@ fn a_seal_of_another_shard_or_epoch_shows_no_abort() {
 fn a_proof_needs_a_quorum_from_every_shard_and_finality() {
     let header = &header();
     let sealed = |shard, decision| ShardProof::Receipt(receipt(header, shard, decision));
-    check_votes(votes(header, FIRST, Commit, 3), Quorum);
+    check_acks(verdict(header, FIRST, 0, 3).acks, Quorum);
+    check_acks(certificate(header, FIRST, 0, 6).votes, Signature);
+    check_proof(|it| it.shards[0] = ShardProof::Verdict(verdict(header, FIRST, 1, 6)), Mismatch);
     check_proof(|proof| drop(proof.shards.pop()), Mismatch);
     check_proof(|proof| proof.shards[0] = sealed(SECOND, Commit), Mismatch);
     check_proof(|proof| proof.shards[0] = sealed(FIRST, Abort), Mismatch);
-    check_proof(|proof| proof.finality = None, NotFinal);
-    check_proof(|proof| proof.finality = Some(confirmations(header, 0, Abort, 5)), NotFinal);
-    let nearly_fast = |proof: &mut Proof| {
-        let shards = [votes(header, FIRST, Commit, 5), votes(header, SECOND, Commit, 6)];
-        (proof.shards, proof.finality) = (shards.map(ShardProof::Votes).into(), None);
-    };
-    check_proof(nearly_fast, NotFinal);
 }
 
 #[test]
-fn outcomes_stand_in_for_a_shards_votes_only_as_its_own_quorum_for_commit() {
+fn outcomes_stand_in_for_a_shards_acks_only_as_its_own_quorum_for_commit() {
     let stamp = header().stamp();
     let saw = |shard, decision, signers| {
-        ShardProof::Outcomes(certificate(shard, Statement::Outcome { stamp, decision }, signers))
+        ShardProof::Outcomes(signatures(shard, Statement::Outcome { stamp, decision }, signers))
     };
     check_proof(|proof| proof.shards[0] = saw(FIRST, Commit, 3), Quorum);
-    check_proof(|proof| proof.shards[0] = saw(FIRST, Abort, 4), Invalid::Signature);
-    check_proof(|proof| proof.shards[0] = saw(SECOND, Commit, 4), Invalid::Signature);
-    let as_if_fast = |proof: &mut Proof| {
-        (proof.shards, proof.finality) =
-            (vec![saw(FIRST, Commit, 6), saw(SECOND, Commit, 6)], None);
-    };
-    check_proof(as_if_fast, NotFinal);
+    check_proof(|proof| proof.shards[0] = saw(FIRST, Abort, 4), Signature);
+    check_proof(|proof| proof.shards[0] = saw(SECOND, Commit, 4), Signature);
 }
 
 #[test]
-fn attack_05_a_certificate_cannot_count_a_signer_twice() {
-    let vote = Statement::Vote { stamp: header().stamp(), decision: Commit };
-    check_votes(three_and(0, 2, vote), Quorum);
-    check_votes(three_and(0, 0, vote), Quorum);
-    let mut renamed = three_and(0, 2, vote);
+fn attack_05_a_quorum_cannot_count_a_signer_twice() {
+    let ack = Statement::Ack { stamp: header().stamp(), round: 0 };
+    check_acks(three_and(0, 2, ack), Quorum);
+    check_acks(three_and(0, 0, ack), Quorum);
+    let mut renamed = three_and(0, 2, ack);
     renamed.0[3].seat = replica(0, 3).seat;
-    check_votes(renamed, Signature);
+    check_acks(renamed, Signature);
+    let Evidence::Vouched { shard, decision, outcomes } = outcomes(&header(), FIRST, Abort, 1)
+    else {
+        unreachable!()
+    };
+    let outcomes = Signatures([outcomes.0.clone(), outcomes.0].concat());
+    check(Evidence::Vouched { shard, decision, outcomes }, Err(Quorum));
 }
 
 #[test]
-fn attack_05_a_certificate_cannot_mix_shards_transactions_or_statements() {
+fn attack_05_a_quorum_cannot_mix_shards_transactions_rounds_or_statements() {
     let (stamp, other) = (header().stamp(), header_for(&[0, 1]).stamp());
-    check_votes(three_and(1, 3, Statement::Vote { stamp, decision: Commit }), Signature);
-    check_votes(three_and(0, 3, Statement::Vote { stamp: other, decision: Commit }), Signature);
-    check_votes(three_and(0, 3, Statement::Vote { stamp, decision: Abort }), Signature);
-    check_votes(three_and(0, 3, Statement::Outcome { stamp, decision: Commit }), Signature);
+    check_acks(three_and(1, 3, Statement::Ack { stamp, round: 0 }), Signature);
+    check_acks(three_and(0, 3, Statement::Ack { stamp: other, round: 0 }), Signature);
+    check_acks(three_and(0, 3, Statement::Ack { stamp, round: 1 }), Signature);
+    check_acks(three_and(0, 3, Statement::Ack { stamp, round: 2 }), Signature);
+    check_acks(three_and(0, 3, Statement::Vote { stamp, round: 0 }), Signature);
+    check_acks(three_and(0, 3, Statement::Outcome { stamp, decision: Commit }), Signature);
     check_proof(|proof| proof.shards.swap(0, 1), Signature);
     check(outcomes(&header(), UNTOUCHED, Abort, 6), Err(Mismatch));
-}
-
-#[test]
-fn attack_05_confirmations_must_be_of_one_view_and_from_the_log_shard() {
-    let (stamp, log_shard) = (header().stamp(), header().log_shard());
-    let confirm = |view| Statement::Confirm { stamp, view, decision: Abort };
-    let slow = |confirmations| Evidence::Slow { view: 1, decision: Abort, confirmations };
-    let mut mixed = certificate(log_shard, confirm(1), 3);
-    mixed.0.push(signed(replica(log_shard.0, 4), confirm(2)).signature);
-    check(slow(mixed), Err(Signature));
-    check(slow(certificate(ShardId(1 - log_shard.0), confirm(1), 5)), Err(Signature));
-    let ack = Statement::Ack { stamp, view: 1, decision: Abort };
-    check(slow(certificate(log_shard, ack, 6)), Err(Signature));
 }
 
 #[test]
@@ -243,49 +208,44 @@ fn attack_05_nothing_carries_over_to_another_consortium_with_the_same_keys() {
 }
 
 #[test]
-fn attack_24_a_header_cannot_name_a_log_shard_that_does_not_exist() {
-    let evidence = confirmations(&header(), 0, Abort, 5);
+fn attack_24_a_header_cannot_name_a_shard_that_does_not_exist() {
     for shards in [&[][..], &[3], &[0, 3], &[3, 0], &[0, u16::MAX, 1]] {
         let header = header_for(shards);
         assert_eq!(header.check(charter()), Err(Invalid::Header));
-        assert_eq!(evidence.verify(&header, &mut verifier()), Err(Invalid::Header));
-        assert_eq!(evidence.certificates(&header).is_empty(), shards.is_empty());
+        for evidence in [verdicts(&[]), verdicts(&[(FIRST, 1, 5)])] {
+            assert_eq!(evidence.verify(&header, &mut verifier()), Err(Invalid::Header));
+        }
     }
-    for shards in [&[2][..], &[0, 2], &[0, 1, 2]] {
-        assert!(shards.contains(&header_for(shards).log_shard().0));
-    }
+    let nowhere = Evidence::Verdicts(vec![(ShardId(u16::MAX), verdict(&header(), FIRST, 1, 4))]);
+    check(nowhere, Err(Signature));
 }
 
 #[test]
 fn only_two_answers_to_one_question_by_one_replica_are_a_contradiction() {
     assert_eq!(contradiction().verify(&mut verifier()), Ok(replica(1, 3)));
     let (stamp, other) = (header().stamp(), header_for(&[0]).stamp());
-    let vote = |stamp, decision| Statement::Vote { stamp, decision };
-    let ack = |view, decision| Statement::Ack { stamp, view, decision };
-    let confirm = |view, decision| Statement::Confirm { stamp, view, decision };
-    let change = |view, decision| {
-        let past = Past { acked: LastViews::default().with(0, decision), ..Past::default() };
-        Statement::ViewChange { stamp, view, past }
-    };
-    let slow = Statement::SlowVote { stamp };
+    let vote = |round| Statement::Vote { stamp, round };
+    let ack = |round| Statement::Ack { stamp, round };
     let outcome = |decision| Statement::Outcome { stamp, decision };
-    for (first, second, second_signer, expected) in [
-        (ack(1, Commit), ack(1, Abort), replica(0, 0), Ok(())),
-        (change(1, Commit), change(1, Abort), replica(0, 0), Ok(())),
-        (confirm(1, Commit), confirm(1, Abort), replica(0, 0), Ok(())),
-        (vote(stamp, Commit), slow, replica(0, 0), Ok(())),
-        (vote(stamp, Abort), slow, replica(0, 0), Err(Mismatch)),
-        (ack(1, Commit), confirm(1, Abort), replica(0, 0), Err(Mismatch)),
-        (outcome(Commit), outcome(Abort), replica(0, 0), Ok(())),
-        (ack(1, Commit), ack(1, Commit), replica(0, 0), Err(Mismatch)),
-        (ack(1, Commit), ack(2, Abort), replica(0, 0), Err(Mismatch)),
-        (change(1, Commit), ack(1, Abort), replica(0, 0), Err(Mismatch)),
-        (vote(stamp, Commit), outcome(Abort), replica(0, 0), Err(Mismatch)),
-        (vote(stamp, Commit), vote(other, Abort), replica(0, 0), Err(Mismatch)),
-        (vote(stamp, Commit), vote(stamp, Abort), replica(0, 1), Err(Mismatch)),
-        (vote(stamp, Commit), vote(stamp, Abort), replica(1, 0), Err(Signature)),
+    let (itself, restarted) = ((replica(0, 0), viewpoint()), viewpoint_after_restart);
+    for (first, second, (signer, viewpoint), expected) in [
+        (ack(0), vote(1), itself, Ok(())),
+        (vote(3), ack(2), itself, Ok(())),
+        (ack(0), vote(1), (replica(0, 0), restarted(1)), Ok(())),
+        (outcome(Commit), outcome(Abort), (replica(0, 0), restarted(0)), Ok(())),
+        (ack(0), vote(1), (replica(0, 0), restarted(0)), Err(Mismatch)),
+        (vote(0), vote(1), itself, Err(Mismatch)),
+        (ack(0), vote(2), itself, Err(Mismatch)),
+        (ack(1), vote(1), itself, Err(Mismatch)),
+        (ack(0), ack(1), itself, Err(Mismatch)),
+        (ack(Round::MAX), vote(0), itself, Err(Mismatch)),
+        (ack(0), outcome(Abort), itself, Err(Mismatch)),
+        (outcome(Abort), outcome(Abort), itself, Err(Mismatch)),
+        (ack(0), Statement::Vote { stamp: other, round: 1 }, itself, Err(Mismatch)),
+        (ack(0), vote(1), (replica(0, 1), itself.1), Err(Mismatch)),
+        (ack(0), vote(1), (replica(1, 0), itself.1), Err(Signature)),
     ] {
-        let (first, second) = (signed(replica(0, 0), first), signed(second_signer, second));
+        let (first, second) = (signed(itself.0, first), signed_from(viewpoint, signer, second));
         let contradiction = Contradiction { shard: FIRST, first, second };
         assert_eq!(contradiction.verify(&mut verifier()).map(drop), expected);
     }

@@ -3,7 +3,7 @@
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{Proof, ProofKind, ShardId, ShardProof, Statement};
-use ledgerline_samples::{certificate, outcomes, payment, proofs, receipt, signed, verifier};
+use ledgerline_samples::{payment, proof, receipt, signatures, signed, verdict, verifier};
 
 const SHARD: ShardId = ShardId(1);
 
@@ -18,11 +18,12 @@ fn cheapest(forge: impl Fn(usize) -> Vec<Proof>) -> (usize, ProofKind) {
 
 #[test]
 fn two_keys_forge_a_proof_of_votes() {
-    // These votes leave the outcome open, or the proof would verify with no keys.
-    let (_, open) = proofs().into_iter().find(|(name, _)| *name == "slow").unwrap();
+    // Four replicas gave up round 0, so two honest ones can have acked it.
+    let header = payment().header;
     let forge = |keys| {
-        let finality = (keys > 0).then(|| outcomes(&open.header, SHARD, Commit, keys));
-        vec![Proof { finality, ..open.clone() }]
+        let mut forged = proof(&header);
+        forged.shards[1] = ShardProof::Verdict(verdict(&header, SHARD, 0, 2 + keys));
+        vec![forged]
     };
     assert_eq!(cheapest(forge), (2, ProofKind::Votes));
     assert_eq!(ProofKind::Votes.keys_to_forge(), 2);
@@ -33,11 +34,14 @@ fn it_takes_four_keys_to_forge_a_receipt() {
     let header = payment().header;
     let (stamp, true_seal) = (header.stamp(), receipt(&header, SHARD, Abort).seal);
     // All that honest replicas may have signed about it.
-    let at_hand =
-        [Statement::Vote { stamp, decision: Commit }, Statement::Report(true_seal.report)];
+    let at_hand = [
+        Statement::Vote { stamp, round: 0 },
+        Statement::Ack { stamp, round: 0 },
+        Statement::Report(true_seal.report),
+    ];
     let false_report = Statement::Report(receipt(&header, SHARD, Commit).seal.report);
     let forge = |keys| {
-        let leaked = certificate(SHARD, false_report, keys);
+        let leaked = signatures(SHARD, false_report, keys);
         let padded = at_hand.map(|statement| {
             let honest = SHARD.replicas().skip(keys).map(|it| signed(it, statement).signature);
             leaked.0.iter().cloned().chain(honest).collect()
@@ -53,13 +57,10 @@ fn it_takes_four_keys_to_forge_a_receipt() {
         misplaced.seal = true_seal.clone();
         receipts.push(misplaced);
 
-        // It is even given the other shard's receipt, and two keys' word that it is final.
+        // It is even given the other shard's receipt.
         let other = ShardProof::Receipt(receipt(&header, ShardId(0), Commit));
-        let proof = |forged| Proof {
-            header: header.clone(),
-            shards: vec![other.clone(), ShardProof::Receipt(forged)],
-            finality: Some(outcomes(&header, SHARD, Commit, 2)),
-        };
+        let proof =
+            |forged| Proof::new(header.clone(), vec![other.clone(), ShardProof::Receipt(forged)]);
         receipts.into_iter().map(proof).collect()
     };
     assert_eq!(cheapest(forge), (4, ProofKind::Receipt));

@@ -9,9 +9,9 @@ use ledgerline_protocol::limits::{PART_KEYS, PART_SCANS, SHARDS};
 use ledgerline_protocol::lists::{ALL_REPLICAS, CHARTER_ENTRIES, EVENTS, PATH_SIBLINGS};
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    Check, Contents, Digest, Evidence, Header, Health, Justification, Key, KeyRange, Message, Part,
-    Party, Peer, Reply, Request, Scan, ShardId, Shared, Signatures, Stranded, Submission, Version,
-    Violation, Votes, decode, encode, limits,
+    Check, Contents, Digest, Evidence, Header, Health, Key, KeyRange, Message, Part, Party, Peer,
+    Reply, Request, Scan, ShardId, Shared, Signatures, Stranded, Submission, Verdict, Version,
+    Violation, decode, encode, limits,
 };
 use ledgerline_samples::{INSURER, TS, charter, contradiction, messages, payment, replica};
 
@@ -117,8 +117,9 @@ fn the_largest_evidence_and_health_that_can_be_true_are_decoded() {
     for signed in [&mut lie.first, &mut lie.second] {
         signed.signature.path.siblings = vec![Digest::default(); PATH_SIBLINGS];
     }
-    let votes = Votes::from(Signatures(vec![lie.first.signature.clone(); REPLICAS]));
-    let evidence = Evidence::Fast(Justification::Commit(vec![votes; SHARDS]));
+    let verdict =
+        Verdict { round: 0, acks: Signatures(vec![lie.first.signature.clone(); REPLICAS]) };
+    let evidence = Evidence::Verdicts(header.shards().map(|it| (it, verdict.clone())).collect());
     assert!(decodes(Request::Decide { header: header.clone(), evidence }));
 
     let stranded = Stranded { awaited: header.replicas().collect(), header };
@@ -143,7 +144,7 @@ fn sample_health() -> Health {
 fn a_liars_long_path_or_long_list_of_awaited_replicas_is_not_decoded() {
     let (header, mut signed) = (payment().header, contradiction().first);
     signed.signature.path.siblings = vec![Digest::default(); PATH_SIBLINGS + 1];
-    assert!(!decodes(Peer::Ack { header: header.clone(), signed }));
+    assert!(!decodes(Peer::Outcome { header: header.clone(), outcome: signed }));
 
     let stranded = vec![Stranded { header, awaited: vec![replica(0, 0); ALL_REPLICAS + 1] }];
     let health = Box::new(Health { stranded, ..sample_health() });

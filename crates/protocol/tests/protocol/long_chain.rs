@@ -3,11 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ledgerline_protocol::Decision::Commit;
-use ledgerline_protocol::{
-    Amendment, Charter, MemberTerms, Proof, Proposal, ReplicaTerms, ShardProof, ShardTerms, Terms,
-};
-use ledgerline_samples::{INSURER, confirmations, key, replica, terms, votes};
+use ledgerline_protocol::{Charter, MemberTerms, Proposal, ReplicaTerms, ShardTerms, Terms};
+use ledgerline_samples::{amendment_at, key, replica, terms};
 
 /// One change a week, for four years.
 const LINKS: u32 = 200;
@@ -40,13 +37,7 @@ fn amended(chain: &Arc<Charter>) -> Arc<Charter> {
     let ts = chain.begins().max(chain.terms().founded) + Duration::from_secs(7 * 86_400);
     let mut proposal = Proposal::new(chain.successor(chain.epoch_of(ts) + chain.notice_epochs()));
     (0..chain.terms().threshold).for_each(|number| proposal.sign(&key(&format!("m{number}"))));
-    let header = proposal.submission(INSURER, ts).header;
-    let shards =
-        header.shards().map(|it| ShardProof::Votes(votes(&header, it, Commit, 4))).collect();
-    let finality = Some(confirmations(&header, 0, Commit, 4));
-    Arc::new(
-        chain.amended(Amendment { proposal, proof: Proof { header, shards, finality } }).unwrap(),
-    )
+    Arc::new(chain.amended(amendment_at(proposal, ts)).unwrap())
 }
 
 #[test]

@@ -5,7 +5,7 @@ use ledgerline_protocol::{
     Decision, Digest, Epoch, Hasher, Membership, Receipt, Seal, SealedIds, ShardId, Statement,
     TransactionId,
 };
-use ledgerline_samples::{certificate, payment, verifier};
+use ledgerline_samples::{payment, signatures, verifier};
 use proptest::prelude::*;
 
 fn leaves(count: usize) -> Vec<Digest> {
@@ -65,7 +65,7 @@ fn check(below: u8, present: bool, above: u8) {
         .collect();
     let ids = SealedIds::new(all.iter().rev().copied());
     let report = ids.report(ShardId(0), Epoch(3), Digest::default());
-    let seal = Seal { report, signatures: certificate(ShardId(0), Statement::Report(report), 4) };
+    let seal = Seal { report, signatures: signatures(ShardId(0), Statement::Report(report), 4) };
 
     let tree = Tree::new(all.iter().map(|id| id.0).collect());
     let neighbours = all.iter().enumerate().map(|(index, id)| Some((*id, tree.path(index))));

@@ -1,17 +1,20 @@
-//! Votes and confirmations under MACs, and the proof in which confirmations stand for the log shard.
+//! Acks under MACs.
 
 use std::sync::Arc;
 
-use ledgerline_protocol::Decision::{self, Abort, Commit};
+use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Charter, ConsortiumId, Garbled, Header, Invalid, MacKeys, Proof, Relayed, ReplicaId, SecretKey,
-    ShardId, ShardProof, Statement, decode, encode,
+    Charter, ConsortiumId, Digest, Garbled, Header, MacKeys, Relayed, RelayedAck, ReplicaId, Round,
+    SecretKey, ShardId, Shown, StartNumber, Viewpoint, decode, encode,
 };
 use ledgerline_samples::{
-    confirmations, mac_keys, outcomes, payment, proofs, relayed, replica, terms, verifier,
+    HOSPITAL, TS, charter, mac_keys, payment, relayed, replica, terms, viewpoint,
+    viewpoint_after_restart,
 };
 
 use crate::evidence::check_every_byte;
+
+const OTHER: ShardId = ShardId(1);
 
 fn header() -> Header {
     payment().header
@@ -21,118 +24,105 @@ fn me() -> ReplicaId {
     replica(0, 2)
 }
 
-fn vote(decision: Decision) -> Statement {
-    Statement::Vote { stamp: header().stamp(), decision }
+/// The MACs of so many seats of the other shard.
+fn from(round: Round, signers: usize) -> Relayed {
+    relayed(&header(), (OTHER, round), signers, me())
 }
 
-fn confirmation(decision: Decision) -> Statement {
-    Statement::Confirm { stamp: header().stamp(), view: 1, decision }
+/// Three acks of round 0, and a fourth that was made from this `viewpoint`.
+fn three_and(viewpoint: Viewpoint) -> Relayed {
+    let (header, sender) = (header(), replica(1, 3));
+    let mac = mac_keys(sender).macs(&header, 0, &viewpoint).get(&header, OTHER, me()).unwrap();
+    let mut acks = from(0, 3);
+    acks.acks.push(RelayedAck { seat: sender.seat, viewpoint, mac });
+    acks
 }
 
-/// The MACs of so many seats of each of the two shards.
-fn from(statement: Statement, counts: [usize; 2]) -> Relayed {
-    let header = header();
-    let signers = header.shards().zip(counts).flat_map(|(shard, n)| shard.replicas().take(n));
-    relayed(&header, statement, signers, me())
+fn shows(relayed: Relayed) -> Result<Shown, Garbled> {
+    Relayed::verify(&[relayed], &header(), mac_keys(me()))
 }
-
-/// What it justifies, and what it decides.
-fn shows(relayed: &Relayed) -> (Option<Decision>, Option<Decision>) {
-    let (header, keys) = (header(), mac_keys(me()));
-    let justified = relayed.justifies(&header, keys).ok().map(|it| it.decision());
-    (justified, relayed.decides(&header, keys).ok().map(|it| it.decision()))
-}
-
-const NOTHING: (Option<Decision>, Option<Decision>) = (None, None);
 
 #[test]
-fn macs_need_exactly_the_quorums_that_signatures_do() {
-    let log_side = usize::from(header().log_shard().0);
-    for counts in (0..=6).flat_map(|first| (0..=6).map(move |second| [first, second])) {
-        let (least, most) = (counts[0].min(counts[1]), counts[0].max(counts[1]));
-        let commit = ((least >= 4).then_some(Commit), (least >= 6).then_some(Commit));
-        assert_eq!(shows(&from(vote(Commit), counts)), commit, "{counts:?}");
-        let abort = ((most >= 2).then_some(Abort), (most >= 5).then_some(Abort));
-        assert_eq!(shows(&from(vote(Abort), counts)), abort, "{counts:?}");
-        for decision in [Commit, Abort] {
-            let confirmed = (None, (counts[log_side] >= 4).then_some(decision));
-            assert_eq!(shows(&from(confirmation(decision), counts)), confirmed, "{counts:?}");
+fn macs_need_exactly_the_quorum_that_signatures_do() {
+    for (round, signers) in (0..4).flat_map(|round| (0..=6).map(move |it| (round, it))) {
+        match shows(from(round, signers)) {
+            Err(_) => assert!(signers < 4),
+            Ok(Shown::Approvals(approvals)) => {
+                assert!(signers >= 4 && round % 2 == 0 && approvals.shards().eq([OTHER]));
+            }
+            Ok(Shown::Outcome(outcome)) => {
+                assert!(signers >= 4 && round % 2 == 1);
+                assert_ne!(outcome.decision(), Commit);
+            }
         }
     }
 }
 
 #[test]
-fn slow_votes_count_under_macs_as_they_do_in_signatures() {
-    let slow = from(Statement::SlowVote { stamp: header().stamp() }, [6, 6]).macs;
-    let with = |decision, first: [usize; 2], slow: &[_]| {
-        shows(&Relayed { slow: slow.to_vec(), ..from(vote(decision), first) })
-    };
-    assert_eq!(with(Commit, [3, 5], &slow[3..6]), (Some(Commit), None));
-    assert_eq!(with(Commit, [3, 5], &slow[..3]), NOTHING);
-    assert_eq!(with(Commit, [5, 6], &slow[5..6]), (Some(Commit), None));
-    assert_eq!(with(Abort, [1, 1], &slow), NOTHING);
+fn macs_count_only_in_step() {
+    assert!(shows(three_and(viewpoint_after_restart(3))).is_ok());
+    assert_eq!(shows(three_and(viewpoint_after_restart(0))), Err(Garbled::default()));
+
+    let mut disguised = three_and(viewpoint_after_restart(0));
+    disguised.acks[3].viewpoint = viewpoint();
+    assert_eq!(shows(disguised), Err(Garbled(vec![replica(1, 3)])));
 }
 
 #[test]
-fn only_votes_and_confirmations_about_this_transaction_count() {
-    let (stamp, decision) = (header().stamp(), Commit);
-    let mut other = stamp;
-    other.ts.0 += 1;
-    for statement in [
-        Statement::Outcome { stamp, decision },
-        Statement::Ack { stamp, view: 1, decision },
-        Statement::SlowVote { stamp },
-        Statement::Vote { stamp: other, decision },
-        Statement::Confirm { stamp: other, view: 0, decision },
-    ] {
-        assert_eq!(shows(&from(statement, [6, 6])), NOTHING, "{statement:?}");
-    }
+fn a_mac_does_not_count_with_a_longer_chain_or_a_number_of_another_version() {
+    assert_eq!(shows(three_and(Viewpoint { chain: 2, ..viewpoint() })), Err(Garbled::default()));
+    let mut inflated = viewpoint();
+    inflated.starts[3] = StartNumber::new(2, TS, 0);
+    assert_eq!(shows(three_and(inflated)), Err(Garbled(vec![replica(1, 3)])));
+}
+
+#[test]
+fn only_acks_of_this_round_and_transaction_count() {
+    assert!(shows(Relayed { round: 1, ..from(0, 6) }).is_err());
+    let parts = header().shards().map(|shard| (shard, Digest::default())).collect();
+    let other = Header::new(charter().name_at(TS), HOSPITAL, TS, parts, Digest::default());
+    assert!(shows(relayed(&other, (OTHER, 1), 6, me())).is_err());
+    assert_eq!(shows(from(1, 6)).unwrap().outcome().unwrap().decision(), Abort);
 }
 
 #[test]
 fn a_signer_counts_once_and_only_from_a_touched_shard() {
-    let objections =
-        |signers: &[ReplicaId]| relayed(&header(), vote(Abort), signers.to_vec(), me());
-    let (liar, other) = (replica(0, 0), replica(1, 0));
-    assert_eq!(shows(&objections(&[liar; 4])), NOTHING);
-    assert_eq!(shows(&objections(&[liar, other, liar])), NOTHING);
-    assert_eq!(shows(&objections(&Vec::from_iter(ShardId(2).replicas()))), NOTHING);
-
-    let mut stranger = objections(&[liar, other]);
-    stranger.macs[1].0 = replica(u16::MAX, 0);
-    assert_eq!(shows(&stranger), NOTHING);
+    let mut repeated = from(1, 3);
+    repeated.acks.extend_from_within(..);
+    assert!(shows(repeated).is_err());
+    for shard in [2, u16::MAX].map(ShardId) {
+        assert!(shows(Relayed { shard, ..from(1, 6) }).is_err());
+    }
 }
 
 #[test]
 fn a_mac_convinces_only_its_recipient_and_cannot_be_reflected() {
     let header = header();
-    assert_eq!(shows(&relayed(&header, vote(Commit), header.replicas(), replica(0, 3))), NOTHING);
+    assert!(shows(relayed(&header, (OTHER, 0), 6, replica(0, 3))).is_err());
 
-    let own = mac_keys(me()).macs(&header, &vote(Commit));
-    let reflected = Relayed {
-        statement: vote(Commit),
-        macs: header.replicas().zip(own).collect(),
-        slow: vec![],
-    };
-    let others = Garbled(header.replicas().filter(|signer| *signer != me()).collect());
-    assert_eq!(reflected.justifies(&header, mac_keys(me())), Err(others));
+    let (own, mut reflected) = (mac_keys(me()).macs(&header, 0, &viewpoint()), from(0, 6));
+    reflected.acks.iter_mut().zip(own.0).for_each(|(ack, mac)| ack.mac = mac);
+    assert_eq!(shows(reflected), Err(Garbled(OTHER.replicas().collect())));
 }
 
 #[test]
 fn a_bad_mac_is_named_and_does_not_spoil_the_good_ones() {
-    let mut votes = from(vote(Commit), [6, 5]);
-    votes.macs[7].1 = from(vote(Abort), [6, 6]).macs[7].1;
-    assert_eq!(shows(&votes), (Some(Commit), None));
-    let complaint = votes.decides(&header(), mac_keys(me())).err();
-    assert_eq!(complaint, Some(Garbled(vec![replica(1, 1)])));
+    let spoiled = |signers| {
+        let mut acks = from(0, signers);
+        acks.acks[1].mac = from(1, 6).acks[1].mac;
+        shows(acks)
+    };
+    assert!(spoiled(5).is_ok());
+    assert_eq!(spoiled(4), Err(Garbled(vec![replica(1, 1)])));
 }
 
 #[test]
-fn relayed_votes_with_any_byte_changed_fail() {
-    let header = header();
-    check_every_byte("the votes", encode(&from(vote(Commit), [4, 4])), |bytes| {
-        decode::<Relayed>(bytes).is_ok_and(|it| it.justifies(&header, mac_keys(me())).is_ok())
-    });
+fn relayed_acks_with_any_byte_changed_fail() {
+    for acks in [from(0, 4), three_and(viewpoint_after_restart(3))] {
+        check_every_byte("the acks", encode(&acks), |bytes| {
+            decode::<Relayed>(bytes).is_ok_and(|it| shows(it).is_ok())
+        });
+    }
 }
 
 #[test]
@@ -142,7 +132,7 @@ fn keys_take_the_secret_and_are_bound_to_the_consortium() {
         let mut terms = terms();
         terms.consortium = ConsortiumId([consortium; 16]);
         let charter = Arc::new(Charter::new(terms).unwrap());
-        MacKeys::new(charter, me(), key).macs(&header(), &vote(Commit))
+        MacKeys::new(charter, me(), key).macs(&header(), 0, &viewpoint()).0
     };
     let usual = macs(1, &key);
     for other in [macs(2, &key), macs(1, &SecretKey::from_seed([8; 32]))] {
@@ -155,26 +145,8 @@ fn keys_come_from_the_exchange_secret_and_not_from_the_signing_key() {
     let macs = |signing: &str, exchange: &str| {
         let key = SecretKey::from_hex(&(signing.repeat(32) + &exchange.repeat(32))).unwrap();
         let charter = Arc::new(Charter::new(terms()).unwrap());
-        MacKeys::new(charter, me(), &key).macs(&header(), &vote(Commit))
+        MacKeys::new(charter, me(), &key).macs(&header(), 0, &viewpoint()).0
     };
     assert_eq!(macs("01", "02"), macs("03", "02"));
     assert!(macs("01", "02").iter().zip(macs("01", "03")).all(|(one, other)| *one != other));
-}
-
-#[test]
-fn confirmations_stand_only_for_the_log_shard_and_only_if_they_commit() {
-    let (_, confirmed) = proofs().into_iter().find(|(name, _)| *name == "confirmed").unwrap();
-    let verify = |proof: Proof| proof.verify(&mut verifier()).err();
-    let with = |finality| verify(Proof { finality, ..confirmed.clone() });
-    let header = header();
-    assert_eq!(with(Some(confirmations(&header, 3, Commit, 4))), None);
-    assert_eq!(with(Some(confirmations(&header, 0, Commit, 3))), Some(Invalid::Quorum));
-    assert_eq!(with(Some(confirmations(&header, 0, Abort, 5))), Some(Invalid::NotFinal));
-    assert_eq!(
-        with(Some(outcomes(&header, header.log_shard(), Commit, 6))),
-        Some(Invalid::Mismatch)
-    );
-    assert_eq!(with(None), Some(Invalid::Mismatch));
-    let everywhere = Proof { shards: vec![ShardProof::Confirmed; 2], ..confirmed.clone() };
-    assert_eq!(verify(everywhere), Some(Invalid::Mismatch));
 }

@@ -4,7 +4,7 @@ use ledgerline_protocol::{
     Digest, Ed25519, Invalid, Party, Position, PublicKey, Scheme, ShardId, Signed, SignedMessage,
     Statement, Timestamp,
 };
-use ledgerline_samples::{TS, charter, replica, signer, verifier};
+use ledgerline_samples::{charter, replica, signer, verifier, viewpoint};
 
 const SHARD: ShardId = ShardId(0);
 
@@ -34,12 +34,12 @@ pub fn bytes(text: &str) -> [u8; 32] {
 }
 
 fn position(sequence: u64) -> Statement {
-    Statement::Position(Position { started: TS, sequence })
+    Statement::Position(Position { start: viewpoint().starts[0], sequence })
 }
 
 /// Signed under a root of its own.
 fn good(seat: u64, sequence: u64) -> Signed {
-    signer(replica(0, seat)).sign_one(position(sequence))
+    signer(replica(0, seat)).sign_one(viewpoint(), position(sequence))
 }
 
 fn bad(seat: u64, sequence: u64) -> Signed {
@@ -110,7 +110,8 @@ fn attack_08_other_crafted_signatures_fail_in_a_batch_and_alone_alike() {
 fn a_batch_of_statements_costs_one_verification() {
     let statements: Vec<_> = (0..100).map(|sequence| position(sequence % 60)).collect();
     let mut verifier = verifier();
-    for (signed, statement) in signer(replica(0, 2)).sign(statements.clone()).iter().zip(statements)
+    for (signed, statement) in
+        signer(replica(0, 2)).sign(viewpoint(), statements.clone()).iter().zip(statements)
     {
         assert_eq!(signed.signature.batch.count, 60, "equal statements share a leaf");
         assert_eq!(verifier.verify(replica(0, 2), signed.clone()).unwrap().statement, statement);
@@ -164,7 +165,7 @@ fn attack_29_a_root_for_every_vote_cannot_swell_the_cache() {
             party(5),
             SHARD,
             Timestamp(0),
-            &liar.sign_one(position(sequence)).signature,
+            &liar.sign_one(viewpoint(), position(sequence)).signature,
         );
         if sequence % 100 == 99 {
             verifier.verify_expected();
@@ -177,8 +178,8 @@ fn attack_29_a_root_for_every_vote_cannot_swell_the_cache() {
 #[test]
 fn a_path_that_was_just_followed_vouches_for_nothing_else() {
     let (mut verifier, signer) = (verifier(), signer(replica(0, 0)));
-    let signed = signer.sign((0..4).map(position).collect()).remove(0);
-    let other_batch = signer.sign((4..8).map(position).collect())[0].signature.batch;
+    let signed = signer.sign(viewpoint(), (0..4).map(position).collect()).remove(0);
+    let other_batch = signer.sign(viewpoint(), (4..8).map(position).collect())[0].signature.batch;
     assert_eq!(verifier.check_signed(SHARD, &signed), Ok(()));
 
     let mut changed = [(); 4].map(|()| signed.clone());
