@@ -1,0 +1,121 @@
+//! What one peer's batches can make a replica verify, hash and remember.
+
+use std::time::Duration;
+
+use ledgerline_protocol::{Batch, Seat, Timestamp};
+
+use crate::context::Context;
+use crate::io::BySeat;
+use crate::table::{Entry, batch_bytes};
+
+/// So much in a second, and so much at once.
+#[derive(Clone, Copy)]
+pub(super) struct Rate {
+    pub per_s: u64,
+    pub burst: u64,
+}
+
+/// What a replica sends. Four at once let the steps of one transaction follow each other.
+pub(super) const SENT_BATCHES: Rate = Rate { per_s: 400, burst: 4 };
+
+/// What it takes from each peer, whose batches may pile up on the way. The bytes are those of 170,000
+/// statements a second, which is several times what one replica can judge.
+const BATCHES: Rate = Rate { per_s: 500, burst: 1_000 };
+const BYTES: Rate = Rate { per_s: 8 << 20, burst: 16 << 20 };
+
+/// The stamps that a peer is the first to name, and that no one else has vouched for since. Of parts that it
+/// holds, it may name more at once than all the windows at one replica hold.
+const HELD_STAMPS: Rate = Rate { per_s: 2_000, burst: 10_000 };
+const OTHER_STAMPS: Rate = Rate { per_s: 200, burst: 1_000 };
+
+impl Rate {
+    fn time_for(self, amount: u64) -> Duration {
+        Duration::from_micros(amount * 1_000_000 / self.per_s)
+    }
+}
+
+/// The time by which all that was spent will have been earned.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Bucket(Timestamp);
+
+impl Bucket {
+    pub fn opens_at(self, rate: Rate) -> Timestamp {
+        self.0 - rate.time_for(rate.burst - 1)
+    }
+
+    /// Spends `amount` unless the bucket is empty, and says whether it did.
+    pub fn spend(&mut self, rate: Rate, amount: u64, now: Timestamp) -> bool {
+        let is_open = self.opens_at(rate) <= now;
+        if is_open {
+            self.0 = self.0.max(now) + rate.time_for(amount);
+        }
+        is_open
+    }
+}
+
+#[derive(Default)]
+struct Budget {
+    batches: Bucket,
+    bytes: Bucket,
+    held_stamps: Bucket,
+    other_stamps: Bucket,
+}
+
+impl Budget {
+    /// They are apart, or members that make an honest peer vote no could keep us from hearing its yes votes.
+    fn for_stamps(&mut self, is_held: bool) -> (&mut Bucket, Rate) {
+        match is_held {
+            true => (&mut self.held_stamps, HELD_STAMPS),
+            false => (&mut self.other_stamps, OTHER_STAMPS),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Budgets(BySeat<Budget>);
+
+impl Budgets {
+    pub fn pay_for_batch(&mut self, peer: Seat, batch: &Batch, now: Timestamp) -> bool {
+        let Budget { batches, bytes, .. } = &mut self.0[peer];
+        bytes.opens_at(BYTES) <= now
+            && batches.spend(BATCHES, 1, now)
+            && bytes.spend(BYTES, batch_bytes(batch) as u64, now)
+    }
+
+    pub fn pay_for_stamp(&mut self, peer: Seat, is_held: bool, now: Timestamp) -> bool {
+        let (bucket, rate) = self.0[peer].for_stamps(is_held);
+        bucket.spend(rate, 1, now)
+    }
+
+    /// A peer's vote often overtakes the part. It gets back what it paid once the part, or a second yes
+    /// vote, shows that a member's window has paid.
+    pub fn refund_if_real(&mut self, cx: &Context, entry: &mut Entry) {
+        let is_real = entry.part.is_some() || entry.talk.vouched_at.is_some();
+        if let Some((peer, is_held)) = entry.talk.paid_by.take_if(|_| is_real) {
+            let (bucket, rate) = self.0[peer].for_stamps(is_held);
+            bucket.0 = (bucket.0 - rate.time_for(1)).max(cx.now.min(bucket.0));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_samples::TS;
+
+    use super::*;
+
+    #[test]
+    fn a_bucket_gives_its_burst_at_once_and_then_its_rate() {
+        let mut bucket = Bucket::default();
+        let mut spent_at = |now| (0..100).filter(|_| bucket.spend(SENT_BATCHES, 1, now)).count();
+        let times = [0, 2, 5, 1_000].map(|ms| TS + Duration::from_millis(ms));
+        assert_eq!(times.map(&mut spent_at), [4, 0, 2, 4]);
+    }
+
+    #[test]
+    fn stamps_that_a_peer_does_not_hold_leave_room_for_those_that_it_does() {
+        let (mut budgets, peer) = (Budgets::default(), Seat::wrapping(1));
+        let mut named = |is_held| (0..50_000).filter(|_| budgets.pay_for_stamp(peer, is_held, TS)).count();
+        assert_eq!([named(false), named(true)], [1_000, 10_000]);
+    }
+}

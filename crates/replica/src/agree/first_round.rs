@@ -1,0 +1,58 @@
+//! When to give up round 0.
+//!
+//! The round must always end. But a liar, even beside an outage, must not be able to abort a part that four
+//! honest replicas get within the grace and find good, unless the fifth votes no.
+
+use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, VOUCH};
+use ledgerline_protocol::{Decision, Reason, Timestamp};
+
+use crate::context::Context;
+use crate::table::{Entry, Talk};
+
+/// With so many peers out, round 0 can have no certificate.
+const BLOCKING: usize = REPLICAS - OVERLAP + 1;
+
+/// How many peers have given up round 0, and how many are *out*: those, and the absent that have not spoken.
+fn peers_out(cx: &Context, talk: &Talk) -> (usize, usize) {
+    let (mut given_up, mut absent) = (0, 0);
+    for peer in cx.me.peers().map(|peer| peer.seat) {
+        match talk.votes.get(peer).or(talk.acks.get(peer)) {
+            Some(heard) => given_up += usize::from(Decision::of_round(heard.round) == Decision::Abort),
+            None => absent += usize::from(cx.is_absent(peer)),
+        }
+    }
+    (given_up, given_up + absent)
+}
+
+/// When that is by our own clock, as things stand, and the reason to give. We are still in round 0.
+pub(super) fn ends_at(cx: &Context, entry: &Entry) -> Option<(Timestamp, Option<Reason>)> {
+    let (talk, pending, ts) = (&entry.talk, &entry.pending, entry.stamp.ts);
+    let (given_up, out) = peers_out(cx, talk);
+    if out >= BLOCKING {
+        return Some((cx.now, pending.abstains));
+    }
+    let (timing, wait) = (cx.charter.timing(), cx.wait());
+    // Under load a part may reach everyone long after its `ts`, and a peer's vote may overtake it.
+    let earliest = talk.voted_yes_at.or(talk.named_at)? + wait;
+    let by_our_clock = |time: Timestamp| earliest.max(cx.now + time.since(cx.clock));
+
+    let has_voted = talk.voted_yes_at.is_some();
+    let abstains = !has_voted && (pending.abstains.is_some() || cx.abstains(ts));
+    let late = ts + timing.grace() + timing.skew() + wait;
+    let limit = cx.policy.waits_until(ts).max(pending.waits_until.unwrap_or_default());
+    // A part that an honest peer holds is fetched after one wait, and has another to come.
+    let fetched = talk.vouched_at.map_or(earliest, |vouched_at| vouched_at + 2 * wait);
+    let last = by_our_clock(late.max(limit + timing.skew() + wait));
+    let timers = [
+        (has_voted && given_up >= VOUCH, earliest, None),
+        ((out >= VOUCH || abstains) && !pending.is_held_back, by_our_clock(late), pending.abstains),
+        (
+            entry.part.is_none() && !abstains,
+            by_our_clock(ts + timing.grace()).max(fetched).min(last),
+            Some(Reason::Abandoned),
+        ),
+        (true, last, pending.abstains),
+    ];
+    let running = timers.into_iter().filter(|(runs, ..)| *runs);
+    running.map(|(_, at, reason)| (at, reason)).min_by_key(|(at, _)| *at)
+}

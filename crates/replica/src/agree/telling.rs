@@ -1,0 +1,146 @@
+//! All that a replica sends of its rounds: batches and certificates to peers, and acks and verdicts to askers.
+
+use std::time::Duration;
+
+use ledgerline_protocol::lists::BATCH_STATEMENTS;
+use ledgerline_protocol::quorum::OVERLAP;
+use ledgerline_protocol::{
+    Address, Party, Peer, Reasons, ReplicaId, Reply, Round, Seat, Show, Timestamp,
+};
+
+use super::FIRST_SHOWN_ROUND;
+use super::budgets::{Bucket, SENT_BATCHES};
+use crate::context::Context;
+use crate::io::Event;
+use crate::safety::rounds::Claim;
+use crate::table::{Entry, Handle, PATH_BYTES, Table, Talk};
+
+/// An asker repeats its question every second, so one that has not for this long has gone.
+const ASKER_LIFE: Duration = Duration::from_secs(2);
+
+/// Repeats are a wait apart at first. While a shard has no quorum they are many, and slow down to this.
+const SLOWEST_REPEAT: Duration = Duration::from_millis(300);
+
+/// Until then they are this share of the transaction's age apart.
+const REPEAT_BACKOFF: u32 = 4;
+
+/// Puts what we have said in a batch, unless we have just sent several.
+pub(super) fn send_batch(cx: &mut Context, table: &mut Table, pace: &mut Bucket) {
+    let is_due = |cx: &Context, table: &Table| !table.unsent.is_empty() || cx.batch_is_due();
+    if is_due(cx, table) && pace.spend(SENT_BATCHES, 1, cx.now) {
+        let rest = table.unsent.split_off(table.unsent.len().min(BATCH_STATEMENTS));
+        let said = std::mem::replace(&mut table.unsent, rest);
+        if let Some(mut batch) = cx.new_batch() {
+            batch.said = said;
+            cx.effects.send_batch(batch);
+        }
+    }
+    if is_due(cx, table) {
+        cx.wake_by(pace.opens_at(SENT_BATCHES));
+    }
+}
+
+/// Repeats our last statement and shows our certificate if it is time, and says when it next will be.
+pub(super) fn repeat(cx: &mut Context, table: &mut Table, handle: Handle) -> Option<Timestamp> {
+    let entry = &mut table[handle];
+    let is_awaited = entry.talk.asked_at.is_some_and(|asked_at| cx.now < asked_at + ASKER_LIFE);
+    let has_news = entry.talk.said().is_some() || entry.rounds().cert().is_some();
+    if !(has_news && (entry.is_held() || is_awaited)) {
+        return None;
+    }
+    let last = entry.talk.repeated_at.max(entry.talk.certified_at);
+    let gap = cx.wait().max(SLOWEST_REPEAT.min(last.since(entry.stamp.ts) / REPEAT_BACKOFF));
+    if cx.now < last + gap {
+        return Some(last + gap);
+    }
+    cx.events.note(Event::Repeated);
+    entry.talk.repeated_at = cx.now;
+    show_certificate(cx, entry, cx.me.peers());
+    table.send_said(cx, handle, true);
+    Some(cx.now + gap)
+}
+
+/// Answers a peer's repeat with the verdict, or else with our certificate and our last statement. That is not
+/// flagged as a repeat, or two replicas would answer each other for ever.
+pub(super) fn answer_repeat(cx: &mut Context, table: &mut Table, handle: Handle, peer: ReplicaId) {
+    let (entry, party) = (&table[handle], Party::Replica(peer));
+    if entry.state().verdict().is_some() || lacks_certificate(entry, peer.seat) {
+        if !cx.may_ask_for_work(party) {
+            return;
+        }
+        cx.spend_work(party, SHOW_WORK_BYTES);
+    }
+    cx.events.note(Event::PeerHelped);
+    if let Some(verdict) = entry.verdict() {
+        let quorum = Show::Verdict(verdict);
+        return cx.effects.tell(peer, Peer::Show { stamp: entry.stamp, quorum });
+    }
+    show_certificate(cx, entry, [peer].into_iter());
+    // One answer goes to all who repeat together.
+    if cx.may_speak_of(entry.stamp) && entry.talk.sent_at + cx.wait() / 2 <= cx.now {
+        table.send_said(cx, handle, false);
+    }
+}
+
+/// What it costs to cut and send a quorum's signatures, in bytes of reading.
+const SHOW_WORK_BYTES: usize = 4 * OVERLAP * PATH_BYTES;
+
+/// The newest certificate that a replica's statements show it to have.
+fn certificate_of(talk: &Talk, seat: Seat) -> Option<Round> {
+    let acked = talk.acks.get(seat).map(|ack| ack.round);
+    acked.max(talk.votes.get(seat).and_then(|vote| vote.round.checked_sub(2)))
+}
+
+fn lacks_certificate(entry: &Entry, seat: Seat) -> bool {
+    certificate_of(&entry.talk, seat) < entry.rounds().cert()
+}
+
+fn show_certificate(cx: &mut Context, entry: &Entry, peers: impl Iterator<Item = ReplicaId>) {
+    let mut lacking = peers.filter(|peer| lacks_certificate(entry, peer.seat)).peekable();
+    if let Some(certificate) = lacking.peek().and_then(|_| entry.certificate()) {
+        for peer in lacking {
+            let quorum = Show::Certificate(certificate.clone());
+            cx.effects.tell(peer, Peer::Show { stamp: entry.stamp, quorum });
+        }
+    }
+}
+
+/// Shows a certificate that we have just got, if it is of a round that only trouble leads to.
+pub(super) fn show_if_late(cx: &mut Context, entry: &Entry) {
+    if entry.rounds().cert() >= Some(FIRST_SHOWN_ROUND) {
+        show_certificate(cx, entry, cx.me.peers());
+    }
+}
+
+fn reasons(entry: &Entry) -> Reasons {
+    Reasons(entry.talk.reasons.clone())
+}
+
+/// Sends our ack, if that is the last that we have said in this start.
+pub(super) fn send_ack(cx: &mut Context, entry: &Entry, to: Address) {
+    if let Some(Claim::Ack(round)) = entry.talk.said() {
+        cx.effects.reply_ack(to, entry.header(), round, reasons(entry));
+    }
+}
+
+fn send_verdict(cx: &mut Context, entry: &Entry, to: Address) {
+    if let Some(verdict) = entry.verdict() {
+        cx.effects.reply(to, Reply::Verdict { stamp: entry.stamp, verdict, reasons: reasons(entry) });
+    }
+}
+
+/// The ack has MACs for the other shards, and the verdict serves if the acks that it has are out of step.
+pub(super) fn answer_asker(cx: &mut Context, entry: &Entry, asker: Address) {
+    if cx.may_speak_of(entry.stamp) {
+        send_ack(cx, entry, asker);
+    }
+    send_verdict(cx, entry, asker);
+}
+
+/// Tells those who were waiting of a new verdict, unless our ack of round 0 has told them all that it can.
+pub(super) fn announce_verdict(cx: &mut Context, entry: &mut Entry) {
+    let is_plain = (entry.state().verdict(), entry.talk.said()) == (Some(0), Some(Claim::Ack(0)));
+    if std::mem::take(&mut entry.talk.owes_verdict) && !is_plain {
+        entry.askers.iter().for_each(|asker| send_verdict(cx, entry, asker));
+    }
+}
