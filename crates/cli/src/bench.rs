@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 pub use ledgerline_bench::Options as Arguments;
-use ledgerline_bench::{Distant, Report, Severable};
+use ledgerline_bench::{Distances, Distant, Report, Severable};
 use ledgerline_transport::read_charter;
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -68,9 +68,13 @@ pub struct ReplicaArguments {
     #[arg(long, value_name = "FILE")]
     switch: PathBuf,
 
-    /// How far it is from members and from other replicas.
+    /// How far it is from members and from other replicas in its region.
     #[arg(long, default_value_t = 0, value_name = "MS")]
     round_trip_ms: u64,
+
+    /// How far it is from the rest.
+    #[arg(long, default_value_t = 0, value_name = "MS")]
+    region_round_trip_ms: u64,
 
     #[command(flatten)]
     replica: ledgerline_server::Arguments,
@@ -79,9 +83,12 @@ pub struct ReplicaArguments {
 pub fn run_replica(arguments: ReplicaArguments) -> Result<()> {
     let config = arguments.replica.config()?;
     let me = config.replica().context("the key is not a replica's")?;
-    let round_trip = Duration::from_millis(arguments.round_trip_ms);
-    Ok(ledgerline_server::run(
-        config,
-        Distant::new(me, Severable::new(me, arguments.switch), round_trip),
+    let distances = Distances {
+        within: Duration::from_millis(arguments.round_trip_ms),
+        between: Duration::from_millis(arguments.region_round_trip_ms),
+    };
+    let severable = Severable::new(me, arguments.switch);
+    let distant = Distant::new(me, &config.charter, severable, distances);
+    Ok(ledgerline_server::run(config, distant
     )?)
 }

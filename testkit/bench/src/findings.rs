@@ -27,6 +27,8 @@ pub(crate) struct Setting {
     pub seed: u64,
     pub start_at: Option<u64>,
     pub duration_us: u64,
+    /// Whether regions are further from each other than within themselves.
+    pub is_distant: bool,
     pub hostile: BTreeSet<Member>,
     pub apart: BTreeMap<u64, Apart>,
     pub liars: BTreeSet<ReplicaId>,

@@ -34,7 +34,7 @@ mod trace;
 mod traffic;
 mod trial;
 
-pub use distant::Distant;
+pub use distant::{Distances, Distant};
 pub use faults::Severable;
 pub use generator::generate;
 pub use options::Options;

@@ -78,9 +78,13 @@ pub struct Options {
     #[arg(long)]
     pub no_batches: bool,
 
-    /// Make the honest replicas this far from members and from each other.
+    /// Make the honest replicas this far from members and from each other, within a region.
     #[arg(long, default_value_t = 0, value_name = "MS", conflicts_with = "slice")]
     pub round_trip_ms: u16,
+
+    /// The same, between two regions. Members are spread evenly over them [default: --round-trip-ms]
+    #[arg(long, value_name = "MS", conflicts_with = "slice")]
+    pub region_round_trip_ms: Option<u16>,
 
     /// One lying replica in each shard: none, silent, slow, abort, equivocate, stale, forge,
     /// bad-signatures, bad-macs, root-per-vote or mixed.
@@ -161,6 +165,11 @@ pub struct Options {
 }
 
 impl Options {
+    /// The round trips within a region and between two, in milliseconds.
+    pub(crate) fn round_trips_ms(&self) -> [u16; 2] {
+        [self.round_trip_ms, self.region_round_trip_ms.unwrap_or(self.round_trip_ms)]
+    }
+
     pub(crate) fn start_time(&self) -> Option<Timestamp> {
         self.start_at.map(|seconds| Timestamp(seconds * 1_000_000))
     }

@@ -16,6 +16,7 @@ use crate::latency::{Service, ratio};
 use crate::monitor::Count;
 
 const P99_LIMIT_MS: f64 = 250.0;
+const DISTANT_P99_LIMIT_MS: f64 = 500.0;
 const LEAST_SAVED_SHARE: f64 = 0.999;
 
 /// Seals that are later than this, beyond the charter's own delays, are a queue that is growing.
@@ -146,6 +147,7 @@ impl Report {
             _ => None,
         });
         let oldest_seal = charter.timing().epoch() + charter.timing().close_after() + SEAL_SLACK;
+        let p99_limit_ms = if setting.is_distant { DISTANT_P99_LIMIT_MS } else { P99_LIMIT_MS };
         Report {
             shards: charter.shards().len(),
             members: charter.terms().members.len(),
@@ -157,7 +159,7 @@ impl Report {
             hostile_members: hostile.len(),
             hostile_transactions: sent,
             hostile_held_share: ratio(held as f64, sent as f64),
-            holds: service.p99_ms < P99_LIMIT_MS
+            holds: service.p99_ms < p99_limit_ms
                 && service.saved_share >= LEAST_SAVED_SHARE
                 && !service.outcomes.contains_key(Outcome::Unknown.name())
                 && !service.latency_growing

@@ -103,7 +103,7 @@ impl Rig {
         let unchanged = liars.iter().all(|(replica, kind)| cluster.liar(*replica) == Some(kind));
         ensure!(
             !cluster.is_running()
-                || (unchanged && options.faults.is_empty() && options.round_trip_ms == 0),
+                || (unchanged && options.faults.is_empty() && options.round_trips_ms() == [0; 2]),
             "--liars, --faults and --round-trip-ms restart replicas: stop the cluster, and let the \
              benchmark start it"
         );
@@ -139,12 +139,14 @@ impl Rig {
             cluster.set_subcommand(*replica, ["liar", "--kind", kind].map(String::from).into());
         }
         let is_wrapped =
-            options.faults.iter().any(|it| it.needs_a_switch()) || options.round_trip_ms > 0;
+            options.faults.iter().any(|it| it.needs_a_switch()) || options.round_trips_ms() != [0; 2];
         for replica in self.honest().filter(|_| is_wrapped) {
             let switch = switch(&cluster, replica);
             std::fs::write(&switch, "")?;
-            let round_trip = format!("--round-trip-ms={}", options.round_trip_ms);
-            let words = ["bench-replica", "--switch", &switch.to_string_lossy(), &round_trip];
+            let [within, between] = options.round_trips_ms();
+            let within = format!("--round-trip-ms={within}");
+            let between = format!("--region-round-trip-ms={between}");
+            let words = ["bench-replica", "--switch", &switch.to_string_lossy(), &within, &between];
             cluster.set_subcommand(replica, words.map(String::from).into());
         }
         Ok(cluster.start(&self.binary)?)

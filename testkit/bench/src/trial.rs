@@ -105,6 +105,7 @@ impl Trial<'_> {
             digest: shares.iter().fold(0, |all: u64, share| all.rotate_left(1) ^ share.digest()),
             seed: options.seed,
             start_at: options.start_at,
+            is_distant: options.region_round_trip_ms > Some(options.round_trip_ms),
             liars,
             duration_us,
             hostile,
