@@ -127,7 +127,6 @@ impl Scope {
 pub(crate) enum Trip {
     Check,
     Votes,
-    Confirmations,
 }
 
 /// Given out in order of admission.
@@ -768,9 +767,9 @@ mod tests {
         assert_eq!(covered.await, Ok(()));
     }
 
-    /// A liar can put every commit on the slow path, whose confirmations are quick however slow the parts were.
+    /// One shard's verdict says nothing of the bytes on their way to another.
     #[tokio::test]
-    async fn quick_confirmations_of_a_slow_bulky_attempt_do_not_let_in_more() {
+    async fn a_quick_verdict_on_a_slow_bulky_attempt_does_not_let_in_more() {
         let client = crate::Client::connect(charter().clone(), &key("m0")).await.unwrap();
         let (mut sent, mut large) = (payment(), Contents::default());
         large.items.push(Item::new("", None, Some(Write::Put(vec![0; 500_000].into()))));
@@ -779,8 +778,8 @@ mod tests {
         let [first, second] = [(); 2].map(|()| client.concurrency().slots(Rank::New));
         assert!(is_admitted(&first, shard.0, 500_000).await);
 
-        let (waits, after_votes) = (vec![(shard, ms(10))], ms(20));
-        let done = Done::Committed { proof: None, fast: false, held_up: false, waits, after_votes };
+        let waits = vec![(shard, ms(10))];
+        let done = Done::Committed { proof: None, fast: true, held_up: false, waits };
         client.adjust_limits(&sent, &Ok(done), ms(900));
         assert!(!is_admitted(&second, shard.0, 500_000).await);
     }

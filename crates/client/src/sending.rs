@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ledgerline_commit::{Done, Session};
-use ledgerline_protocol::{Draft, Reason, Refusal, ShardId, Submission, Timestamp, Version, Write};
+use ledgerline_protocol::{Draft, Header, Reason, Refusal, ShardId, Submission, Timestamp, Version, Write};
 
 use crate::concurrency::{Scope, Slots, Trip};
 use crate::driver::in_time;
@@ -23,6 +23,12 @@ pub(crate) fn bytes_to_send(draft: &Draft) -> usize {
     let keys = draft.reads.keys().chain(draft.writes.keys()).map(|key| key.as_str().len());
     let value = |write: &Write| if let Write::Put(value) = write { value.len() } else { 0 };
     keys.chain(draft.writes.values().map(value)).sum()
+}
+
+/// One of the touched shards, drawn by the id.
+fn any_shard_of(header: &Header) -> ShardId {
+    let place = usize::from(header.id().0.0[0]) % header.shards().len();
+    header.shards().nth(place).expect("a well-formed header touches a shard")
 }
 
 impl Client {
@@ -72,7 +78,7 @@ impl Client {
             done,
             Ok(Done::Committed { .. } | Done::Aborted { reason: Some(Reason::StaleRead), .. })
         ) {
-            self.doubt_clock(submission.header.log_shard());
+            self.doubt_clock(any_shard_of(&submission.header));
         }
         match done {
             Ok(Done::Committed { proof: Some(proof), fast, .. }) => {
@@ -94,22 +100,18 @@ impl Client {
     ) {
         use Reason::{Abandoned, Closed, Throttled};
         let (limit, bytes) = (self.concurrency(), bytes_of(submission));
-        if !matches!(done, Ok(Done::Committed { held_up: false, fast: true, .. })) {
+        if !matches!(done, Ok(Done::Committed { held_up: false, .. })) {
             limit.observe_outcome(took);
         }
         match done {
-            Ok(Done::Committed { waits, held_up, fast, after_votes, .. }) => {
-                let trip = if *fast { Trip::Votes } else { Trip::Confirmations };
+            Ok(Done::Committed { waits, held_up: false, .. }) => {
                 for (shard, took) in waits {
-                    limit.observe(Scope::Shard(*shard), trip, *took);
+                    limit.observe(Scope::Shard(*shard), Trip::Votes, *took);
                 }
                 // Only this is timed by the caller, whose thread may be further behind than the
-                // driver's. The votes take two round trips, and a liar chooses how many follow.
-                if !held_up {
-                    let votes = took.saturating_sub(*after_votes);
-                    limit.observe(Scope::Whole, Trip::Votes, votes / 2);
-                    submission.header.shards().for_each(|it| limit.observe_bulk(it, bytes, votes));
-                }
+                // driver's. A verdict takes three hops, of which a round trip is two.
+                limit.observe(Scope::Whole, Trip::Votes, took * 2 / 3);
+                submission.header.shards().for_each(|it| limit.observe_bulk(it, bytes, took));
             }
             Ok(Done::Aborted { reason: Some(Throttled | Closed | Abandoned), .. }) => {
                 for shard in submission.header.shards() {

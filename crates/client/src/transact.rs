@@ -112,7 +112,7 @@ pub struct Commit {
     /// How many calls share it: 1, unless it is a [batch](Options::batch_on). A call that failed in
     /// the batch counts, for its reads are part of it.
     pub calls: usize,
-    /// Whether the votes alone decided it, in one round trip.
+    /// Whether every shard said yes in its first round: one request, and one answer.
     pub fast: bool,
 }
 

@@ -1,15 +1,19 @@
 //! What a task has to work with during one step.
 
+use std::time::Duration;
+
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, VOUCH};
 use ledgerline_protocol::{Refusal, ReplicaId, Request, Timestamp, Verifier};
 
-use crate::announcements::Announcements;
-use crate::peer_scores::PeerScores;
+use crate::health::HealthRecords;
+
+/// How soon replicas that say they are not ready are asked again. They have answered, so backing off
+/// would spare them little, and would outlast a lease that they had lost only for a moment.
+pub(crate) const NOT_READY_FOR: Duration = Duration::from_millis(100);
 
 pub(crate) struct Context<'a> {
     pub now: Timestamp,
-    pub scores: &'a mut PeerScores,
-    pub announcements: &'a mut Announcements,
+    pub health: &'a mut HealthRecords,
     pub verifier: &'a mut Verifier,
     pub requests: &'a mut Vec<(ReplicaId, Request)>,
 }
@@ -23,7 +27,7 @@ impl Context<'_> {
     pub fn repeat(&mut self, retry: impl FnOnce(&mut Context)) {
         let before = self.requests.len();
         retry(self);
-        self.requests.extract_if(before.., |(to, _)| self.scores.is_behind(*to)).for_each(drop);
+        self.requests.extract_if(before.., |(to, _)| self.health.is_behind(*to)).for_each(drop);
     }
 }
 

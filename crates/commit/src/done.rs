@@ -14,19 +14,16 @@ pub enum Done {
     Committed {
         /// Present unless the goal was only the outcome.
         proof: Option<Verified<Proof>>,
-        /// Whether the votes alone decided it.
+        /// Whether every shard's verdict was of round 0.
         fast: bool,
-        /// It waited for another transaction or for an outage, so its time says nothing of the load.
+        /// It waited for another transaction, an outage or a later round, so its time says nothing of the load.
         held_up: bool,
-        /// How long it waited for each shard, where only that shard's load explains it: for its votes if it
-        /// was `fast`, and else for its confirmations.
+        /// How long it waited for each shard's verdict, unless it was `held_up`.
         waits: Vec<(ShardId, Duration)>,
-        /// How long it went on once every shard had given four votes.
-        after_votes: Duration,
     },
     /// It certainly has no effect, and never will.
     Aborted {
-        /// Why replicas voted abort, if 2 of one shard gave the same reason.
+        /// Why replicas voted no, if 2 of one shard gave the same reason.
         reason: Option<Reason>,
         /// Why replicas would not take the part, if 2 of one shard gave the same refusal.
         refusal: Option<Refusal>,
@@ -64,7 +61,7 @@ pub enum Doubt {
         /// No write to these keys that was saved before the check began is stamped after this.
         newest: Option<Timestamp>,
     },
-    /// Fewer than five replicas of some shard would say. A vote needs only four.
+    /// Some shard had no quorum that would clear it, and too few found it stale.
     TooFew,
 }
 

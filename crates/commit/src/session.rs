@@ -11,17 +11,13 @@ use ledgerline_protocol::{
     ShardId, Stamp, Subject, Submission, Tag, Timestamp, TransactionId, Verifier,
 };
 
-use crate::announcements::Announcements;
-use crate::check::{Checker, Share};
 use crate::context::Context;
-use crate::coordinator::Coordinator;
-use crate::follower::Follower;
-use crate::lookup::{Lookup, Question};
-use crate::peer_scores::PeerScores;
-use crate::quiet_reads::QuietReads;
-use crate::read::Read;
-use crate::sounding::OVERDUE_AFTER;
-use crate::{Breadth, Done, Doubt, Goal, ReadError};
+use crate::done::{Done, Doubt, ReadError};
+use crate::health::HealthRecords;
+use crate::lookup::{Follower, Lookup, Question};
+use crate::read::{Breadth, Checker, QuietReads, Read, Share};
+use crate::task::{Machine, Task};
+use crate::txn::{Announcements, Coordinator, Goal};
 
 /// The replies that one replica may have queued for one task: more than an honest one sends.
 const REPLIES_PER_TASK: usize = 8;
@@ -40,87 +36,6 @@ pub struct Step {
     pub held: Vec<Tag>,
 }
 
-enum Machine {
-    Coordinator(Box<Coordinator>),
-    Read(Box<Read>),
-    Check(Checker),
-    Lookup(Box<Lookup>),
-}
-
-impl Machine {
-    fn receive(&mut self, from: ReplicaId, reply: Reply, context: &mut Context) {
-        match self {
-            Machine::Coordinator(coordinator) => coordinator.receive(from, reply, context),
-            Machine::Read(read) => read.receive(from, reply, context),
-            Machine::Check(checker) => checker.receive(from, reply),
-            Machine::Lookup(lookup) => lookup.receive(from, reply),
-        }
-    }
-
-    fn advance(&mut self, context: &mut Context) -> Option<Done> {
-        match self {
-            Machine::Coordinator(coordinator) => coordinator.advance(context),
-            Machine::Read(read) => read.advance(context).map(Done::Read),
-            Machine::Check(checker) => checker.advance(context).map(Done::Checked),
-            Machine::Lookup(lookup) => lookup.advance(context),
-        }
-    }
-
-    fn is_held(&self) -> bool {
-        match self {
-            Machine::Coordinator(coordinator) => coordinator.is_held(),
-            Machine::Read(read) => read.is_held(),
-            Machine::Check(_) | Machine::Lookup(_) => false,
-        }
-    }
-
-    /// When it first asked, if a long silence would show that replicas are behind.
-    fn asked_at(&self) -> Option<Timestamp> {
-        match self {
-            Machine::Coordinator(coordinator) => coordinator.asked_at(),
-            Machine::Read(read) => read.asked_at(),
-            Machine::Check(_) | Machine::Lookup(_) => None,
-        }
-    }
-
-    fn silent(&self) -> Vec<ReplicaId> {
-        match self {
-            Machine::Coordinator(coordinator) => coordinator.silent(),
-            Machine::Read(read) => read.silent(),
-            Machine::Check(_) | Machine::Lookup(_) => Vec::new(),
-        }
-    }
-
-    fn expire(&self) -> Done {
-        match self {
-            Machine::Coordinator(coordinator) => {
-                Done::Unknown { header: coordinator.header().clone() }
-            }
-            Machine::Read(read) => Done::Read(Err(read.expire())),
-            Machine::Check(_) => Done::Checked(Err(Doubt::TooFew)),
-            Machine::Lookup(lookup) => lookup.expire(),
-        }
-    }
-
-    fn next_wake(&self, now: Timestamp) -> Timestamp {
-        match self {
-            Machine::Coordinator(coordinator) => coordinator.next_wake(now),
-            Machine::Read(read) => read.next_wake(),
-            Machine::Check(checker) => checker.next_wake(),
-            Machine::Lookup(lookup) => lookup.next_wake(),
-        }
-    }
-}
-
-struct Task {
-    machine: Machine,
-    deadline: Timestamp,
-    /// Its entry in the session's timers.
-    wake: Timestamp,
-    /// Whether the scores have been told who had not answered it in time.
-    was_overdue: bool,
-}
-
 /// All that one party has in flight: its commits, its reads, and the transactions that it finishes.
 ///
 /// Each task is started with a deadline and known by a [`Tag`], which [`step`](Self::step) reports
@@ -129,7 +44,7 @@ struct Task {
 pub struct Session {
     charter: Arc<Charter>,
     follower: Follower,
-    scores: PeerScores,
+    health: HealthRecords,
     announcements: Announcements,
     quiet_reads: QuietReads,
     tasks: HashMap<Tag, Task>,
@@ -152,7 +67,7 @@ pub struct Session {
 impl Session {
     pub fn new(charter: Arc<Charter>, seed: u64) -> Session {
         Session {
-            scores: PeerScores::new(&charter, seed),
+            health: HealthRecords::new(&charter, seed),
             charter,
             follower: Follower::default(),
             announcements: Announcements::default(),
@@ -237,7 +152,7 @@ impl Session {
                     tag,
                     query,
                     breadth,
-                    self.scores.readers(shard, self.last_step),
+                    self.health.readers(shard, self.last_step),
                     shard,
                 );
                 self.start(tag, Machine::Read(Box::new(read)), deadline)
@@ -265,10 +180,10 @@ impl Session {
         };
         let rounds = if check.needs_second_round(shares.len()) { 2 } else { 1 };
         let share = |(shard, check): (ShardId, Check)| {
-            let cleared = Vec::from_iter(self.quiet_reads.witnesses(&check, after));
+            let cleared = self.quiet_reads.clearances(&check, after);
             let since = self.quiet_reads.first_asked(&check, after);
-            let order = self.scores.readers(shard, self.last_step);
-            Share::new(shard, Arc::new(check), order, &cleared).cleared_since(since)
+            let order = self.health.readers(shard, self.last_step);
+            Share::new(shard, Arc::new(check), order).cleared_by(&cleared, since)
         };
         let (shares, pause) =
             (shares.into_iter().map(share).collect(), check.long_pause(self.charter.timing()));
@@ -319,8 +234,7 @@ impl Session {
     }
 
     fn start(&mut self, tag: Tag, machine: Machine, deadline: Timestamp) -> Tag {
-        let task = Task { machine, deadline, wake: Timestamp::NEVER, was_overdue: false };
-        self.tasks.insert(tag, task);
+        self.tasks.insert(tag, Task::new(machine, deadline));
         self.stirred.push(tag);
         tag
     }
@@ -367,14 +281,14 @@ impl Session {
             return self.hear_of_charter(from, reply);
         }
         if !self.may_only_lag(&reply) {
-            self.scores.heard(from, &reply, self.last_step);
+            self.health.heard(from, &reply, self.last_step);
         }
         // A complaint about an outcome's MACs comes when its task is over.
         if let Reply::Garbled { id, signers } = &reply {
             self.announcements.complained(from, *id);
             let named = signers.0.iter().take(self.charter.shards().len() * REPLICAS);
             for signer in named.filter(|signer| self.charter.has_shard(signer.shard)) {
-                self.scores.complained(from, *signer, self.last_step);
+                self.health.complained(from, *signer, self.last_step);
             }
         }
         let tags = match &reply.subject() {
@@ -410,7 +324,7 @@ impl Session {
     /// A hint from the transport, which saves waiting to find out.
     pub fn connected(&mut self, replica: ReplicaId, up: bool) {
         if self.charter.has_shard(replica.shard) {
-            self.scores.connected(replica, up, self.last_step);
+            self.health.connected(replica, up, self.last_step);
         }
     }
 
@@ -419,18 +333,18 @@ impl Session {
     ///
     /// Asking has the doubtful replicas probed for a while, so it can change [`Self::next_wake`].
     pub fn reachable(&mut self, shard: ShardId, now: Timestamp) -> bool {
-        self.charter.has_shard(shard) && self.scores.reachable(shard, now)
+        self.charter.has_shard(shard) && self.health.reachable(shard, now)
     }
 
     /// Whether `shard` seems to have a replica beyond those 4, and so a quorum without its liar.
     pub fn has_spare(&self, shard: ShardId) -> bool {
-        self.charter.has_shard(shard) && self.scores.has_spare(shard)
+        self.charter.has_shard(shard) && self.health.has_spare(shard)
     }
 
     /// The shards that are *behind*: they have their quorum, but have left a request of ours unanswered
     /// for a second, and have answered no probe promptly since. New work would only wait there too.
     pub fn behind(&self) -> impl Iterator<Item = ShardId> {
-        self.scores.behind()
+        self.health.behind()
     }
 
     /// The timestamp for a new transaction, of which `attempt` earlier ones were overtaken.
@@ -438,9 +352,9 @@ impl Session {
     /// It aims at the moment of arrival. Any more lead is pure latency, but a transaction that is
     /// early cannot be overtaken, which lets a writer in among a stream of readers.
     pub fn aim(&self, now: Timestamp, attempt: u32) -> Timestamp {
-        let first = RETRY_LEAD.max(self.scores.slowest_votes() / 2);
+        let first = RETRY_LEAD.max(self.health.slowest_verdicts() / 2);
         let extra = attempt.checked_sub(1).map(|doublings| first * (1 << doublings.min(16)));
-        let lead = self.scores.one_way_delay() + extra.unwrap_or_default();
+        let lead = self.health.one_way_delay() + extra.unwrap_or_default();
         self.clock_offset.to_theirs(now) + lead.min(self.charter.timing().horizon() / 4)
     }
 
@@ -460,7 +374,7 @@ impl Session {
             return self.last_step;
         }
         let timer = self.timers.first().map_or(Timestamp::NEVER, |(wake, _)| *wake);
-        timer.min(self.scores.next_probe()).min(self.follower.next_wake())
+        timer.min(self.health.next_probe()).min(self.follower.next_wake())
     }
 
     /// Does all that is due, verifying the signatures that it needs as one batch.
@@ -474,8 +388,7 @@ impl Session {
         }
         let mut context = Context {
             now,
-            scores: &mut self.scores,
-            announcements: &mut self.announcements,
+            health: &mut self.health,
             verifier,
             requests: &mut step.requests,
         };
@@ -502,13 +415,13 @@ impl Session {
 
         for tag in self.stirred.drain(..) {
             let Some(task) = self.tasks.get_mut(&tag) else { continue };
-            match task.advance(tag, &mut self.timers, &mut context) {
+            match task.advance(tag, &mut self.timers, &mut self.announcements, &mut context) {
                 Some(done) => step.done.push((tag, done)),
                 None if task.machine.is_held() => step.held.push(tag),
                 None => {}
             }
         }
-        for (replica, tag) in context.scores.probe(now) {
+        for (replica, tag) in context.health.probe(now) {
             context.send(replica, Request::Health { tag });
         }
         step.done.iter().for_each(|(tag, _)| self.remove(*tag));
@@ -516,38 +429,3 @@ impl Session {
     }
 }
 
-impl Task {
-    /// A transaction's replies name its id, and any that bear its task's tag are not about it.
-    fn goes_by_tag(&self) -> bool {
-        !matches!(self.machine, Machine::Coordinator(_))
-    }
-
-    fn overdue_at(&self) -> Option<Timestamp> {
-        self.machine.asked_at().filter(|_| !self.was_overdue).map(|at| at + OVERDUE_AFTER)
-    }
-
-    fn advance(
-        &mut self,
-        tag: Tag,
-        timers: &mut BTreeSet<(Timestamp, Tag)>,
-        context: &mut Context,
-    ) -> Option<Done> {
-        let overdue = self.overdue_at().filter(|at| context.now >= *at);
-        if let Some(at) = overdue {
-            self.was_overdue = true;
-            context.scores.ignored(self.machine.silent(), at - OVERDUE_AFTER, context.now);
-        }
-        let done = self.machine.advance(context);
-        if done.is_some() || context.now >= self.deadline {
-            return done.or_else(|| Some(self.machine.expire()));
-        }
-        let wake = self.machine.next_wake(context.now).min(self.deadline);
-        let wake = self.overdue_at().map_or(wake, |at| at.min(wake));
-        if wake != self.wake {
-            timers.remove(&(self.wake, tag));
-            timers.insert((wake, tag));
-            self.wake = wake;
-        }
-        None
-    }
-}

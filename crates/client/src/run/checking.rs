@@ -158,8 +158,7 @@ impl Run<'_> {
             self.checks.round_trip = sent_at.elapsed();
         }
         if result.is_ok() && slots.is_some() {
-            // It takes two round trips, unless all that it read is sealed.
-            let (limit, took) = (self.client.concurrency(), self.checks.round_trip / 2);
+            let (limit, took) = (self.client.concurrency(), self.checks.round_trip);
             let shards = draft.shards(self.client.charter())?.into_iter().map(Scope::Shard);
             shards.chain([Scope::Whole]).for_each(|scope| limit.observe(scope, Trip::Check, took));
         }

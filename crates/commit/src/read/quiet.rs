@@ -1,8 +1,8 @@
 //! What recent reads have shown that saves a check some of its work.
 //!
 //! Most readers read records that have not changed for seconds. If those were sealed before the reader
-//! began, it takes effect at its beginning, and any 4 replicas that have since found them to be the newest
-//! confirm it. The 2 that answered the read are among them.
+//! began, it takes effect at its beginning, and any quorum that has since found them to be the newest
+//! confirms it. The 2 that answered the read are among them.
 //!
 //! "Before" and "since" go by the session's tags, and by no clock.
 
@@ -10,21 +10,20 @@ use std::collections::{BTreeMap, VecDeque};
 
 use ledgerline_protocol::quorum::VOUCH;
 use ledgerline_protocol::{
-    Charter, Check, Epoch, Key, Seat, ShardId, Tag, Tally, Timestamp, Version,
+    Charter, Check, Epoch, Key, Quiet, Seat, ShardId, Tag, Tally, Timestamp, Version, Viewpoint,
 };
 
 /// A check that comes later than so many other reads has to ask four replicas itself.
 const KEPT: usize = 512;
 
-/// The replicas that gave one version of a key as the newest, and had no write of it prepared.
+/// The replicas that gave one version of a key as the newest, and held no write of it.
 pub(crate) struct QuietRead {
     pub tag: Tag,
     pub asked_at: Timestamp,
     pub shard: ShardId,
     pub key: Key,
     pub version: Version,
-    /// With the epoch that each says is sealed.
-    pub witnesses: Tally<Epoch>,
+    pub answers: Tally<Quiet>,
 }
 
 #[derive(Default)]
@@ -38,7 +37,8 @@ pub(crate) struct QuietReads {
 impl QuietReads {
     pub fn note(&mut self, read: QuietRead, last_tag: Tag) {
         let known = self.sealed.entry(read.shard).or_default();
-        if let Some(epoch) = read.witnesses.reached_by(VOUCH).filter(|it| *it > known[0].1) {
+        let sealed = read.answers.by(|quiet| Some(quiet.sealed));
+        if let Some(epoch) = sealed.reached_by(VOUCH).filter(|it| *it > known[0].1) {
             *known = [(last_tag, epoch), known[0]];
         }
         if self.reads.len() == KEPT {
@@ -62,7 +62,7 @@ impl QuietReads {
         (has_only_records && charter.epoch_of(newest) <= sealed?).then_some(newest)
     }
 
-    /// When the first of the reads that [`witnesses`](Self::witnesses) could count was sent.
+    /// When the first of the reads that [`clearances`](Self::clearances) could count was sent.
     pub fn first_asked(&self, check: &Check, after: Tag) -> Timestamp {
         let reads = self.since(after).filter(|read| check.keys().any(|key| *key == read.key));
         reads.map(|read| read.asked_at).min().unwrap_or(Timestamp::NEVER)
@@ -73,15 +73,18 @@ impl QuietReads {
         recent.map(|(_, read)| read).filter(move |read| read.tag > after)
     }
 
-    /// The replicas that found all of one shard's sealed `check` quiet, in reads that began `after` a tag.
-    pub fn witnesses(&self, check: &Check, after: Tag) -> impl Iterator<Item = Seat> {
+    /// The replicas that found all of one shard's sealed `check` quiet, in reads that began `after` a
+    /// tag. Answers make one clearance only if they were given from one viewpoint.
+    pub fn clearances(&self, check: &Check, after: Tag) -> Tally<Viewpoint> {
         let recent = self.since(after);
-        Seat::all().filter(move |seat| {
-            check.is_sealed
-                && check.reads.iter().all(|(key, version)| {
-                    let mut reads = recent.clone().filter(|it| it.witnesses.get(*seat).is_some());
-                    reads.any(|read| read.version == *version && read.key == *key)
-                })
-        })
+        let clearance = |seat| {
+            let mut viewpoints = check.reads.iter().map(|(key, version)| {
+                let mut reads = recent.clone().filter(|it| it.version == *version && it.key == *key);
+                reads.find_map(|read| Some(read.answers.get(seat)?.viewpoint))
+            });
+            let first = viewpoints.next()??;
+            viewpoints.all(|other| other == Some(first)).then_some((seat, first))
+        };
+        Seat::all().filter(|_| check.is_sealed).filter_map(clearance).collect()
     }
 }

@@ -1,6 +1,8 @@
 //! Questions that are not about data: a transaction's header, a shard's seal or quorum, a replica's
 //! health, and an auditor's.
 
+mod follower;
+
 use std::cmp::Reverse;
 use std::time::Duration;
 
@@ -9,10 +11,11 @@ use ledgerline_protocol::{
     AuditQuery, Refusal, ReplicaId, Reply, Request, Seal, Seat, ShardId, Stamp, Tag, Timestamp,
 };
 
+pub(crate) use self::follower::Follower;
 use crate::context::{Context, believed_refusals};
-use crate::{Done, ReadError};
+use crate::done::{Done, ReadError};
 
-/// How often the scores are asked about a missing quorum. They do the probing.
+/// How often the health records are asked about a missing quorum. They do the probing.
 const QUORUM_LOOKED_FOR_EVERY: Duration = Duration::from_millis(25);
 
 #[derive(Clone, Copy)]
@@ -86,7 +89,7 @@ impl Lookup {
     pub fn advance(&mut self, context: &mut Context) -> Option<Done> {
         if let Question::Quorum = self.question {
             self.ask_at = context.now + QUORUM_LOOKED_FOR_EVERY;
-            return context.scores.reachable(self.shard, context.now).then_some(Done::Quorum(true));
+            return context.health.reachable(self.shard, context.now).then_some(Done::Quorum(true));
         }
         let is_due = context.now >= self.ask_at;
         let waited = is_due || context.now >= self.deadline;
@@ -125,7 +128,7 @@ impl Lookup {
                 Question::Quorum | Question::Health(_) | Question::Audit(..) => {}
             }
         }
-        self.ask_at = context.now + context.scores.retry_after(self.shard, self.rounds);
+        self.ask_at = context.now + context.health.retry_after(self.shard, self.rounds);
         self.rounds = self.rounds.saturating_add(1);
     }
 

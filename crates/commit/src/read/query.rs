@@ -5,20 +5,16 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, RESPONSIVE, VOUCH, VOUCH_SEALED};
 use ledgerline_protocol::{
-    Answer, Digest, Entry, Epoch, Query, Refusal, ReplicaId, Reply, Request, Seat, ShardId, Stamp,
+    Answer, Digest, Entry, Query, Quiet, Refusal, ReplicaId, Reply, Request, Seat, ShardId, Stamp,
     Tag, Target, Timestamp, Version,
 };
 
-use crate::ReadError;
-use crate::context::{Context, believed_refusals, vouched};
-use crate::quiet_reads::QuietRead;
+use crate::done::ReadError;
+use crate::context::{Context, NOT_READY_FOR, believed_refusals, vouched};
+use super::quiet::QuietRead;
 
 /// How often a whole shard may answer without agreeing before the read is given up.
 const DISAGREEMENTS: u32 = 4;
-
-/// How soon replicas that say they are not ready are asked again. They have answered, so backing off
-/// would spare them little, and would outlast a lease that they had lost only for a moment.
-pub(crate) const NOT_READY_FOR: Duration = Duration::from_millis(100);
 
 /// The longest that a replica keeps a read waiting for the outcome of a write.
 pub const PARKED_FOR: Duration = Duration::from_secs(1);
@@ -46,7 +42,7 @@ struct Exchange {
     failed: bool,
     digest: Option<Digest>,
     /// What it said with that digest.
-    quiet: Option<Epoch>,
+    quiet: Option<Quiet>,
     refusal: Option<Refusal>,
 }
 
@@ -125,7 +121,7 @@ impl Read {
                     self.answers[from.seat.index()] = Some((digest, answer));
                 }
                 if is_first && !exchange.parked {
-                    context.scores.answer_took(self.shard, context.now.since(self.started));
+                    context.health.answer_took(self.shard, context.now.since(self.started));
                 }
             }
             Reply::Refused { refusal, .. } => exchange.refusal = Some(refusal),
@@ -141,7 +137,7 @@ impl Read {
         }
         if self.is_held() != was_held {
             let held_for = if was_held { Duration::ZERO } else { PARKED_FOR };
-            self.timeout_at = context.now + held_for + context.scores.hedge_after(self.shard);
+            self.timeout_at = context.now + held_for + context.health.hedge_after(self.shard);
         }
     }
 
@@ -198,10 +194,10 @@ impl Read {
         let accepted = self.choose()?;
         let version = Version::Written(self.stamp(accepted)?);
         let agree = Seat::all().zip(self.exchanges).filter(|(_, it)| it.digest == Some(accepted));
-        let witnesses =
+        let answers =
             agree.filter_map(|(seat, exchange)| Some((seat, exchange.quiet?))).collect();
         let (tag, asked_at, shard) = (self.tag, self.started, self.shard);
-        Some(QuietRead { tag, asked_at, shard, key: key.clone(), version, witnesses })
+        Some(QuietRead { tag, asked_at, shard, key: key.clone(), version, answers })
     }
 
     /// Why there is no answer, when the time is up.
@@ -226,8 +222,8 @@ impl Read {
         }
         self.started = context.now;
         let patience = match self.is_of_feed() {
-            true => context.scores.retry_after(self.shard, 0),
-            false => context.scores.hedge_after(self.shard),
+            true => context.health.retry_after(self.shard, 0),
+            false => context.health.hedge_after(self.shard),
         };
         self.timeout_at = context.now + patience;
     }
@@ -274,10 +270,10 @@ impl Read {
         let answers = self.exchanges.iter().filter(|exchange| exchange.digest.is_some()).count();
         // After the hedge, four may be all that there are.
         let all_heard = self.replies() >= if self.timeouts == 1 { RESPONSIVE } else { OVERLAP };
-        let mut wait = context.scores.retry_after(self.shard, self.timeouts - 1);
+        let mut wait = context.health.retry_after(self.shard, self.timeouts - 1);
         if all_heard && answers >= OVERLAP {
             self.disagreements += 1;
-            wait = context.scores.hedge_after(self.shard);
+            wait = context.health.hedge_after(self.shard);
         }
         self.timeout_at = context.now + wait;
 
@@ -289,7 +285,7 @@ impl Read {
         for seat in self.order {
             let pending = self.exchanges[seat.index()].pending;
             if pending && !is_hedge {
-                context.scores.missed(self.shard.replica(seat), context.now);
+                context.health.missed(self.shard.replica(seat), context.now);
             }
             if all_heard || pending || self.answers[seat.index()].is_none() {
                 self.ask(seat, true, context);
@@ -362,15 +358,15 @@ impl Read {
         if self.is_of_a_seal() { ReadError::Unavailable } else { ReadError::Contended }
     }
 
-    /// Tells the scores who helped and who hindered.
+    /// Tells the health records who helped and who hindered.
     fn judge(&self, accepted: Digest, context: &mut Context) {
-        context.scores.vouching_took(self.shard, context.now.since(self.started));
+        context.health.vouching_took(self.shard, context.now.since(self.started));
         for (replica, exchange) in self.shard.replicas().zip(&self.exchanges) {
             let differs = exchange.digest.is_some_and(|digest| digest != accepted);
             if exchange.failed || differs || exchange.refusal.is_some() {
-                context.scores.answered(replica, false);
+                context.health.answered(replica, false);
             } else if exchange.digest.is_some() {
-                context.scores.answered(replica, true);
+                context.health.answered(replica, true);
             }
         }
     }

@@ -1,20 +1,20 @@
 //! Confirming what a transaction read, with no lock and no vote.
 //!
-//! Five replicas of every shard must find it clear. Four of them are honest, so a write that the
-//! reader missed has at most two first commit votes: too few to commit, and too few for an appeal.
-//! Four are enough for [records that are sealed](crate::quiet_reads).
+//! A quorum of every shard must find it clear. That shares an honest replica with the yes votes of any
+//! write that the reader could have missed. [Quiet answers](super::quiet) may stand in for some of it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::{CLEARANCES, FAULTS, OVERLAP, REPLICAS, VOUCH};
+use ledgerline_protocol::quorum::{FAULTS, OVERLAP, REPLICAS, VOUCH};
 use ledgerline_protocol::{
     Check, Entry, Finding, Key, Pause, ReplicaId, Reply, Request, Seat, ShardId, Tag, Tally,
-    Timestamp,
+    Timestamp, Viewpoint,
 };
 
+use super::PARKED_FOR;
 use crate::context::Context;
-use crate::{Cleared, Doubt, PARKED_FOR};
+use crate::done::{Cleared, Doubt};
 
 pub(crate) struct Checker {
     tag: Tag,
@@ -28,6 +28,12 @@ pub(crate) struct Checker {
     renews_at: Timestamp,
 }
 
+struct Clearance {
+    /// What the check's counters hold.
+    counters: Vec<Entry>,
+    viewpoint: Viewpoint,
+}
+
 /// One round of the check in one shard.
 pub(crate) struct Share {
     shard: ShardId,
@@ -38,9 +44,8 @@ pub(crate) struct Share {
     asked: usize,
     /// `None` stands for a refusal.
     findings: Tally<Option<Finding>>,
-    /// What each replica that cleared it says that the counters hold.
-    counters: Tally<Vec<Entry>>,
-    /// The newest write to the keys that each replica has voted for or applied.
+    clearances: Tally<Clearance>,
+    /// The newest write to the keys that each replica holds or has applied.
     newest: Tally<Timestamp>,
     began: Timestamp,
     /// No clearance was given before this, or before it began.
@@ -73,16 +78,16 @@ impl Checker {
         };
         // A clearance stands until the next, whatever else a repeated request is told.
         let clears = matches!(reply, Reply::Checked { finding: Finding::Clear, .. });
-        if share.counters.get(from.seat).is_some() && !clears {
+        if share.clearances.get(from.seat).is_some() && !clears {
             return;
         }
         match reply {
-            Reply::Checked { round, finding, newest, counters, .. } if round == self.round => {
+            Reply::Checked { round, finding, newest, counters, viewpoint, .. } if round == self.round => {
                 share.findings.insert(from.seat, Some(finding));
                 share.newest.insert(from.seat, newest);
                 // Once a quorum has agreed on the totals, no one can take its word back.
                 if finding == Finding::Clear && share.cleared().is_none() {
-                    share.counters.insert(from.seat, counters);
+                    share.clearances.insert(from.seat, Clearance { counters, viewpoint });
                 }
             }
             Reply::Refused { .. } => drop(share.findings.insert(from.seat, None)),
@@ -116,7 +121,7 @@ impl Checker {
         }
         self.round -= 1;
         for share in &mut self.shards {
-            *share = Share::new(share.shard, share.check.clone(), share.order, &[]);
+            *share = Share::new(share.shard, share.check.clone(), share.order);
         }
         self.advance(context)
     }
@@ -144,22 +149,15 @@ impl Checker {
 }
 
 impl Share {
-    /// Those that have `cleared` it already are not asked.
-    pub fn new(
-        shard: ShardId,
-        check: Arc<Check>,
-        mut order: [Seat; REPLICAS],
-        cleared: &[Seat],
-    ) -> Share {
-        order.sort_by_key(|seat| !cleared.contains(seat));
+    pub fn new(shard: ShardId, check: Arc<Check>, order: [Seat; REPLICAS]) -> Share {
         Share {
             shard,
             check,
             order,
-            asked: cleared.len(),
-            findings: cleared.iter().map(|seat| (*seat, Some(Finding::Clear))).collect(),
-            counters: cleared.iter().map(|seat| (*seat, Vec::new())).collect(),
-            newest: cleared.iter().map(|seat| (*seat, Timestamp::default())).collect(),
+            asked: 0,
+            findings: Tally::default(),
+            clearances: Tally::default(),
+            newest: Tally::default(),
             began: Timestamp::NEVER,
             cleared_since: Timestamp::NEVER,
             asks_again_at: Timestamp::default(),
@@ -168,8 +166,15 @@ impl Share {
         }
     }
 
-    pub fn cleared_since(self, cleared_since: Timestamp) -> Share {
-        Share { cleared_since, ..self }
+    /// Counts those that have `cleared` it already, `since` some time. They are not asked.
+    pub fn cleared_by(mut self, cleared: &Tally<Viewpoint>, since: Timestamp) -> Share {
+        self.order.sort_by_key(|seat| cleared.get(*seat).is_none());
+        for (seat, &viewpoint) in cleared.iter() {
+            self.findings.insert(seat, Some(Finding::Clear));
+            self.clearances.insert(seat, Clearance { counters: Vec::new(), viewpoint });
+            self.newest.insert(seat, Timestamp::default());
+        }
+        Share { asked: cleared.len(), cleared_since: since, ..self }
     }
 
     fn count(&self, finding: Finding) -> usize {
@@ -178,7 +183,10 @@ impl Share {
 
     /// What a quorum of the replicas that cleared it agree that the counters hold.
     fn cleared(&self) -> Option<&Vec<Entry>> {
-        self.counters.agreed_by(self.check.quorum())
+        let totals = self.clearances.by(|it| Some(&it.counters));
+        let totals = *totals.agreed_by(OVERLAP)?;
+        self.clearances.quorum(|it| (it.counters == *totals).then_some(&it.viewpoint))?;
+        Some(totals)
     }
 
     fn counters(&self) -> impl Iterator<Item = (Key, Entry)> {
@@ -186,8 +194,10 @@ impl Share {
         self.check.counters.iter().cloned().zip(totals.iter().cloned())
     }
 
+    /// Whether clearances that make no quorum differ in their totals, or are out of step.
     fn is_split(&self) -> bool {
-        !self.counters.is_empty() && self.counters.agreed_by(self.counters.len()).is_none()
+        let totals = self.clearances.by(|it| Some(&it.counters));
+        totals.len() >= OVERLAP || !totals.is_empty() && totals.agreed_by(totals.len()).is_none()
     }
 
     fn is_at_a_pause(&self) -> bool {
@@ -209,13 +219,13 @@ impl Share {
         kept_for: Option<Duration>,
         context: &mut Context,
     ) -> Option<Result<(), Doubt>> {
-        let (now, hedge) = (context.now, context.scores.hedge_after(self.shard));
-        let patience = context.scores.retry_after(self.shard, 0);
+        let (now, hedge) = (context.now, context.health.hedge_after(self.shard));
+        let patience = context.health.retry_after(self.shard, 0);
         if self.began == Timestamp::NEVER {
             if now.since(self.cleared_since) > Check::SEALED_SPAN / 3 {
-                *self = Share::new(self.shard, self.check.clone(), self.order, &[]);
+                *self = Share::new(self.shard, self.check.clone(), self.order);
             }
-            if !self.check.is_sealed && !context.scores.has_five(self.shard, now) {
+            if !context.health.reachable(self.shard, now) {
                 return Some(Err(Doubt::TooFew));
             }
             (self.began, self.asks_again_at, self.gives_up_at) = (now, now + hedge, now + patience);
@@ -227,7 +237,7 @@ impl Share {
             return Some(result);
         }
         let is_overdue = now >= self.asks_again_at;
-        let may_yet_clear = self.count(Finding::Clear) + self.count(Finding::Pending) >= CLEARANCES;
+        let may_yet_clear = self.count(Finding::Clear) + self.count(Finding::Pending) >= OVERLAP;
         match kept_for.filter(|_| self.is_at_a_pause() && may_yet_clear) {
             Some(kept_for) => {
                 self.wait_until((now + patience).min(self.began + kept_for + patience))
@@ -246,11 +256,11 @@ impl Share {
             self.asks_again_at = now + interval;
         }
         let has_dissent = self.findings.len() > self.count(Finding::Clear) || self.is_split();
-        // By the end of a pause it would be too late to ask the sixth.
+        // By the end of a pause it would be too late to ask the others.
         let wanted = if is_overdue || has_dissent || self.is_at_a_pause() {
             REPLICAS
         } else {
-            self.check.quorum()
+            OVERLAP
         };
         for (place, seat) in self.order.into_iter().enumerate() {
             let may_have_changed = matches!(self.findings.get(seat), Some(Some(it)) if *it != Finding::Clear || self.is_split());
@@ -270,28 +280,29 @@ impl Share {
     fn conclude(&self, round: u8, context: &mut Context) -> Option<Result<(), Doubt>> {
         if self.cleared().is_some() {
             // Only if the rest had to be asked is there anything to learn about the others.
-            let quorum = self.check.quorum();
-            let was_needed = self.asked > quorum && !self.is_at_a_pause();
-            for seat in self.order.into_iter().filter(|_| was_needed).take(quorum) {
+            let was_needed = self.asked > OVERLAP && !self.is_at_a_pause();
+            for seat in self.order.into_iter().filter(|_| was_needed).take(OVERLAP) {
                 let has_cleared = self.findings.get(seat) == Some(&Some(Finding::Clear));
-                context.scores.answered(self.shard.replica(seat), has_cleared);
+                context.health.answered(self.shard.replica(seat), has_cleared);
             }
             return Some(Ok(()));
         }
         let is_late = context.now >= self.gives_up_at;
-        if self.count(Finding::Stale) >= VOUCH && (self.newest().is_some() || is_late) {
+        if self.count(Finding::Stale) >= VOUCH
+            && (self.newest().is_some() || is_late || !context.health.has_five(self.shard, context.now))
+        {
             return Some(Err(Doubt::Stale { newest: None }));
         }
         // One that an add has not reached counts differently, and can catch up only before the last
         // round. The next pause may do, and a vote would not.
         let answers = self.count(Finding::Clear) + self.count(Finding::Stale);
-        let is_hopeless = answers == REPLICAS && round == 0 || answers >= CLEARANCES && is_late;
+        let is_hopeless = answers == REPLICAS && round == 0 || answers >= OVERLAP && is_late;
         if self.is_at_a_pause() && is_hopeless {
             return Some(Err(Doubt::Stale { newest: None }));
         }
         if is_late {
             for seat in Seat::all().filter(|seat| self.findings.get(*seat).is_none()) {
-                context.scores.missed(self.shard.replica(seat), context.now);
+                context.health.missed(self.shard.replica(seat), context.now);
             }
         }
         (is_late || self.findings.count(Option::is_none) >= VOUCH).then_some(Err(Doubt::TooFew))

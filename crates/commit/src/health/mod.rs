@@ -3,18 +3,23 @@
 //! A liar can sway all of it, so nothing here may decide what is believed. Round trips are measured
 //! to a quorum's reply or to the first, so that one replica cannot stretch them.
 
+mod round_trip;
+mod sounding;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, RESPONSIVE};
 use ledgerline_protocol::{
-    Charter, Phase, Refusal, ReplicaId, Reply, Seat, ShardId, Subject, Tag, Timestamp,
+    Charter, Phase, Refusal, ReplicaId, Reply, Seat, ShardId, Subject, Tag, Timestamp, TransactionId,
 };
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
-use crate::sounding::{self, OVERDUE_AFTER, Sounding};
+use self::round_trip::RoundTrip;
+pub(crate) use self::sounding::OVERDUE_AFTER;
+use self::sounding::Sounding;
 
 /// The tag of a probe of which only the fact of a reply matters. No task has it, nor one of those that
 /// soundings count up from here.
@@ -26,23 +31,22 @@ const MILLISECOND: Duration = Duration::from_millis(1);
 const RETRY_LEAST: Duration = Duration::from_millis(100);
 const RETRY_MOST: Duration = Duration::from_secs(1);
 
-/// The longest wait for a vote that could only improve on what is already justified. Much less, and
-/// busy replicas would be given a second round to do just because they are busy.
+/// The longest wait for an ack beyond the four that make a verdict.
 const PATIENCE_MOST: Duration = Duration::from_millis(100);
 
 /// Bounds on the wait before a read is put to more replicas.
 const HEDGE_LEAST: Duration = Duration::from_millis(4);
 const HEDGE_MOST: Duration = Duration::from_millis(250);
 
-/// A vote that never came, or was no use, adds this much to a replica's lapses, and a good one takes
+/// An ack that was late, or never came, adds this much to a replica's lapses, and a good one takes
 /// 1 off. So it stays at [`UNRELIABLE_FROM`] or more if it lapses more than once in 5 times. No one
 /// waits for such a replica.
 const LAPSE: u8 = 4;
 const UNRELIABLE_FROM: u8 = 2 * LAPSE;
 const LAPSES_MOST: u8 = 6 * LAPSE;
 
-/// Votes closer together than this count as one, since one hiccup holds up all that are in flight.
-const VOTES_JUDGED_APART: Duration = Duration::from_millis(50);
+/// Acks closer together than this count as one, since one hiccup holds up all that are in flight.
+const ACKS_JUDGED_APART: Duration = Duration::from_millis(50);
 
 /// A replica that fails a read sits out this many, doubled for each earlier strike.
 const BENCHED_READS: u64 = 8;
@@ -63,35 +67,8 @@ const PROMPT: Duration = Duration::from_millis(200);
 /// For how long a replica's word is put last after it was shown to have made a bad MAC.
 const GARBLER_SUSPECTED: Duration = Duration::from_secs(60);
 
-/// A smoothed round trip and its deviation, as in TCP (RFC 6298).
 #[derive(Clone, Copy, Default)]
-struct RoundTrip(Option<(Duration, Duration)>);
-
-impl RoundTrip {
-    /// What is assumed before the first sample, which has to allow for dialling.
-    const GUESS: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(10));
-
-    fn sample(&mut self, took: Duration) {
-        let took = took.min(RETRY_MOST);
-        self.0 = Some(match self.0 {
-            None => (took, took / 2),
-            Some((mean, spread)) => ((7 * mean + took) / 8, (3 * spread + mean.abs_diff(took)) / 4),
-        });
-    }
-
-    fn mean(self) -> Duration {
-        self.0.unwrap_or(Self::GUESS).0
-    }
-
-    /// A time that few round trips exceed.
-    fn overdue(self) -> Duration {
-        let (mean, spread) = self.0.unwrap_or(Self::GUESS);
-        2 * mean + 4 * spread
-    }
-}
-
-#[derive(Clone, Copy, Default)]
-struct Score {
+struct Record {
     /// Its connection is down, or it says that it is not serving.
     out: bool,
     /// When its connection was made, if it is up. What was sent before then may never have reached it.
@@ -101,16 +78,18 @@ struct Score {
     heard_at: Timestamp,
     lapses: u8,
     judged_at: Timestamp,
+    /// An ack that had not come when its transaction was decided, and the time after which it is late.
+    owed: Option<(TransactionId, Timestamp)>,
     strikes: u8,
     /// The number of the shard's read from which it is asked again.
     benched_until: u64,
     accused_at: Option<Timestamp>,
     suspected_until: Timestamp,
-    /// The least that it has taken to vote. It may be further away than its shard's nearest four.
-    quickest_vote: Option<Duration>,
+    /// The least that it has taken to ack. It may be further away than its shard's nearest four.
+    quickest_ack: Option<Duration>,
 }
 
-impl Score {
+impl Record {
     fn is_gone(&self) -> bool {
         self.out || self.probes.is_some_and(|probes| probes >= PROBES_IGNORED)
     }
@@ -122,15 +101,22 @@ impl Score {
     fn is_unreliable(&self) -> bool {
         self.lapses >= UNRELIABLE_FROM
     }
+
+    fn judge(&mut self, was_prompt: bool) {
+        self.lapses = match was_prompt {
+            true => self.lapses.saturating_sub(1),
+            false => (self.lapses + LAPSE).min(LAPSES_MOST),
+        };
+    }
 }
 
 #[derive(Clone)]
 struct Shard {
-    seats: [Score; REPLICAS],
-    votes: RoundTrip,
+    seats: [Record; REPLICAS],
+    verdicts: RoundTrip,
     answers: RoundTrip,
-    /// The least that four have taken to vote, and two to vouch for an answer. Those may be nearer than the rest.
-    quickest_votes: Option<Duration>,
+    /// The least that four have taken to ack, and two to vouch for an answer. Those may be nearer than the rest.
+    quickest_verdict: Option<Duration>,
     quickest_vouching: Option<Duration>,
     reads: u64,
     shuffled: [Seat; REPLICAS],
@@ -155,7 +141,7 @@ impl Shard {
     }
 }
 
-pub(crate) struct PeerScores {
+pub(crate) struct HealthRecords {
     shards: Vec<Shard>,
     /// When each shard that is in doubt is next probed.
     probes: BTreeMap<ShardId, Timestamp>,
@@ -168,18 +154,18 @@ pub(crate) struct PeerScores {
     random: ChaCha8Rng,
 }
 
-impl PeerScores {
-    pub fn new(charter: &Charter, seed: u64) -> PeerScores {
-        let seats = [Score::default(); REPLICAS];
-        let (votes, answers, reads, shuffled_for, needed_at, unreachable_at) = Default::default();
+impl HealthRecords {
+    pub fn new(charter: &Charter, seed: u64) -> HealthRecords {
+        let seats = [Record::default(); REPLICAS];
+        let (verdicts, answers, reads, shuffled_for, needed_at, unreachable_at) = Default::default();
         let shuffled = std::array::from_fn(|seat| Seat::wrapping(seat as u64));
-        PeerScores {
+        HealthRecords {
             shards: vec![
                 Shard {
                     seats,
-                    votes,
+                    verdicts,
                     answers,
-                    quickest_votes: None,
+                    quickest_verdict: None,
                     quickest_vouching: None,
                     reads,
                     shuffled,
@@ -207,13 +193,13 @@ impl PeerScores {
         &mut self.shards[usize::from(shard.0)]
     }
 
-    fn score(&mut self, replica: ReplicaId) -> &mut Score {
+    fn record(&mut self, replica: ReplicaId) -> &mut Record {
         &mut self.shard_mut(replica.shard).seats[replica.seat.index()]
     }
 
     pub fn connected(&mut self, replica: ReplicaId, up: bool, now: Timestamp) {
-        let score = self.score(replica);
-        (score.out, score.connected_at) = (!up, if up { now } else { Timestamp::NEVER });
+        let record = self.record(replica);
+        (record.out, record.connected_at) = (!up, if up { now } else { Timestamp::NEVER });
     }
 
     pub fn heard(&mut self, replica: ReplicaId, reply: &Reply, now: Timestamp) {
@@ -222,9 +208,15 @@ impl PeerScores {
         {
             sounding.heard(replica.seat, tag);
         }
-        let score = self.score(replica);
-        (score.probes, score.heard_at) = (None, now);
-        score.out = match reply {
+        let record = self.record(replica);
+        (record.probes, record.heard_at) = (None, now);
+        let is_owed = |(id, due): &mut (TransactionId, Timestamp)| {
+            now <= *due && reply.subject() == Some(Subject::Transaction(*id))
+        };
+        if record.owed.take_if(is_owed).is_some() {
+            record.judge(true);
+        }
+        record.out = match reply {
             Reply::Refused { refusal, .. } => *refusal == Refusal::NotReady,
             Reply::Health { health, .. } => health.phase != Phase::Serving,
             _ => false,
@@ -234,8 +226,8 @@ impl PeerScores {
     /// Notes that a request to `replica` has timed out. One that has answered others meanwhile is only
     /// busy, and to take it for absent would have its shard probed, and taken for short of replicas.
     pub fn missed(&mut self, replica: ReplicaId, now: Timestamp) {
-        if now.since(self.score(replica).heard_at) >= self.retry_after(replica.shard, 0) {
-            self.score(replica).probes.get_or_insert(0);
+        if now.since(self.record(replica).heard_at) >= self.retry_after(replica.shard, 0) {
+            self.record(replica).probes.get_or_insert(0);
         }
         self.need(replica.shard, now);
     }
@@ -243,16 +235,16 @@ impl PeerScores {
     /// Notes the replicas, in order, that are `silent` about a request which is overdue. A shard is
     /// behind if the rest of it are no quorum, which one liar cannot bring about.
     pub fn ignored(&mut self, mut silent: Vec<ReplicaId>, asked_at: Timestamp, now: Timestamp) {
-        silent.retain(|replica| self.score(*replica).connected_at < asked_at);
+        silent.retain(|replica| self.record(*replica).connected_at < asked_at);
         let shards = silent.chunk_by(|one, other| one.shard == other.shard);
         for silent in shards.filter(|silent| REPLICAS - silent.len() < OVERLAP) {
             // The first time, it may only have been an outage, after which nothing should be held up.
-            let Shard { seats, caught_up_at, quickest_votes, quickest_vouching, .. } =
+            let Shard { seats, caught_up_at, quickest_verdict, quickest_vouching, .. } =
                 *self.shard(silent[0].shard);
             let is_relapse = now.since(caught_up_at) < sounding::LONGEST;
-            let distance = quickest_votes.or(quickest_vouching).max(self.floor);
+            let distance = quickest_verdict.or(quickest_vouching).max(self.floor);
             let prompt = seats.map(|seat| {
-                let prompt = PROMPT + distance.max(seat.quickest_vote).unwrap_or_default();
+                let prompt = PROMPT + distance.max(seat.quickest_ack).unwrap_or_default();
                 if is_relapse { prompt.min(OVERDUE_AFTER) } else { OVERDUE_AFTER }
             });
             self.behind
@@ -333,9 +325,9 @@ impl PeerScores {
             if !shard.is_in_doubt() || now.since(shard.needed_at) > INTEREST {
                 return false;
             }
-            for (replica, score) in id.replicas().zip(&mut shard.seats) {
-                if score.is_in_doubt() {
-                    score.probes = Some(score.probes.unwrap_or(0).saturating_add(1));
+            for (replica, record) in id.replicas().zip(&mut shard.seats) {
+                if record.is_in_doubt() {
+                    record.probes = Some(record.probes.unwrap_or(0).saturating_add(1));
                     // The probe of a sounding stands for all of these.
                     probed.extend((!self.behind.contains_key(id)).then_some((replica, PROBE)));
                 }
@@ -349,7 +341,7 @@ impl PeerScores {
     /// Whether to check a contradiction of `replica`'s. One in a while is enough, and more would let
     /// it buy verifications cheaply.
     pub fn may_accuse(&mut self, replica: ReplicaId, now: Timestamp) -> bool {
-        let accused_at = &mut self.score(replica).accused_at;
+        let accused_at = &mut self.record(replica).accused_at;
         let may = accused_at.is_none_or(|at| now.since(at) > Duration::from_secs(10));
         if may {
             *accused_at = Some(now);
@@ -362,7 +354,7 @@ impl PeerScores {
         let earlier = self.complaints.insert((signer, from.shard), from.seat);
         if earlier.is_some_and(|seat| seat != from.seat) {
             self.complaints.remove(&(signer, from.shard));
-            self.score(signer).suspected_until = now + GARBLER_SUSPECTED;
+            self.record(signer).suspected_until = now + GARBLER_SUSPECTED;
         }
     }
 
@@ -371,30 +363,35 @@ impl PeerScores {
     }
 
     pub fn is_prompt(&self, replica: ReplicaId) -> bool {
-        let score = &self.shard(replica.shard).seats[replica.seat.index()];
-        !score.is_gone() && !score.is_unreliable()
+        let record = &self.shard(replica.shard).seats[replica.seat.index()];
+        !record.is_gone() && !record.is_unreliable()
     }
 
-    /// Notes whether `replica` had voted for a transaction by the time that it was decided.
-    pub fn served(&mut self, replica: ReplicaId, well: bool, now: Timestamp) {
-        let score = self.score(replica);
-        if now.since(score.judged_at) >= VOTES_JUDGED_APART {
-            score.judged_at = now;
-            score.lapses = match well {
-                true => score.lapses.saturating_sub(1),
-                false => (score.lapses + LAPSE).min(LAPSES_MOST),
-            };
+    /// Notes whether `replica` had acked a transaction by the time that it was decided. Two never have
+    /// to, so one that had not is judged by whether its ack follows soon.
+    pub fn served(&mut self, replica: ReplicaId, id: TransactionId, has_acked: bool, now: Timestamp) {
+        let due = now + self.patience(replica.shard).max(ACKS_JUDGED_APART);
+        let record = self.record(replica);
+        if record.owed.take_if(|(_, due)| now > *due).is_some() {
+            record.judge(false);
+        }
+        if record.owed.is_none() && now.since(record.judged_at) >= ACKS_JUDGED_APART {
+            record.judged_at = now;
+            match has_acked {
+                true => record.judge(true),
+                false => record.owed = Some((id, due)),
+            }
         }
     }
 
-    pub fn vote_took(&mut self, replica: ReplicaId, took: Duration) {
-        let least = &mut self.score(replica).quickest_vote;
+    pub fn ack_took(&mut self, replica: ReplicaId, took: Duration) {
+        let least = &mut self.record(replica).quickest_ack;
         *least = Some(least.map_or(took, |least| least.min(took)));
     }
 
-    pub fn votes_took(&mut self, shard: ShardId, took: Duration) {
-        let Shard { votes, quickest_votes: least, .. } = self.shard_mut(shard);
-        votes.sample(took);
+    pub fn verdict_took(&mut self, shard: ShardId, took: Duration) {
+        let Shard { verdicts, quickest_verdict: least, .. } = self.shard_mut(shard);
+        verdicts.sample(took);
         *least = Some(least.map_or(took, |least| least.min(took)));
     }
 
@@ -403,15 +400,15 @@ impl PeerScores {
         *least = Some(least.map_or(took, |least| least.min(took)));
     }
 
-    /// How long the fast path is worth waiting for: what the slow path through `log_shard` costs.
-    pub fn patience(&self, log_shard: ShardId) -> Duration {
-        (2 * self.shard(log_shard).votes.mean()).clamp(MILLISECOND, PATIENCE_MOST)
+    /// How long a fifth ack from `shard` is worth waiting for.
+    pub fn patience(&self, shard: ShardId) -> Duration {
+        (2 * self.shard(shard).verdicts.mean()).clamp(MILLISECOND, PATIENCE_MOST)
     }
 
     /// How long to wait for `shard` after it has been asked again `retries` times.
     pub fn retry_after(&self, shard: ShardId, retries: u32) -> Duration {
-        let Shard { votes, answers, .. } = self.shard(shard);
-        let first = votes.overdue().max(answers.overdue()).max(RETRY_LEAST);
+        let Shard { verdicts, answers, .. } = self.shard(shard);
+        let first = verdicts.overdue().max(answers.overdue()).max(RETRY_LEAST);
         (first * (1 << retries.min(4))).min(RETRY_MOST)
     }
 
@@ -424,10 +421,9 @@ impl PeerScores {
         self.floor = Some(self.floor.map_or(took, |floor| took.min(floor + took / 64)));
     }
 
-    /// How long votes have lately taken in the slowest shard that has given any, queues included.
-    pub fn slowest_votes(&self) -> Duration {
-        let means = self.shards.iter().filter_map(|shard| shard.votes.0).map(|(mean, _)| mean);
-        means.max().unwrap_or_default()
+    /// How long verdicts have lately taken in the slowest shard that has given any, queues included.
+    pub fn slowest_verdicts(&self) -> Duration {
+        self.shards.iter().filter_map(|shard| shard.verdicts.measured()).max().unwrap_or_default()
     }
 
     pub fn one_way_delay(&self) -> Duration {
@@ -444,9 +440,9 @@ impl PeerScores {
         let mut seats = shard.shuffled;
         shard.reads += 1;
         seats.sort_by_key(|seat| {
-            let score = &shard.seats[seat.index()];
-            let benched = score.benched_until.saturating_sub(shard.reads);
-            (score.is_gone(), score.is_unreliable(), benched)
+            let record = &shard.seats[seat.index()];
+            let benched = record.benched_until.saturating_sub(shard.reads);
+            (record.is_gone(), record.is_unreliable(), benched)
         });
         seats
     }
@@ -454,12 +450,12 @@ impl PeerScores {
     /// Notes whether `replica` gave the accepted answer to a read, and in time.
     pub fn answered(&mut self, replica: ReplicaId, well: bool) {
         let reads = self.shard(replica.shard).reads;
-        let score = self.score(replica);
+        let record = self.record(replica);
         if well {
-            score.strikes = score.strikes.saturating_sub(1);
+            record.strikes = record.strikes.saturating_sub(1);
         } else {
-            score.benched_until = reads + (BENCHED_READS << score.strikes);
-            score.strikes = (score.strikes + 2).min(STRIKES_MOST);
+            record.benched_until = reads + (BENCHED_READS << record.strikes);
+            record.strikes = (record.strikes + 2).min(STRIKES_MOST);
         }
     }
 }

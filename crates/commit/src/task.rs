@@ -1,0 +1,134 @@
+//! One piece of a session's work: a state machine of any kind, with its deadline and its timer.
+
+use std::collections::BTreeSet;
+
+use ledgerline_protocol::{ReplicaId, Reply, Tag, Timestamp};
+
+use crate::context::Context;
+use crate::done::{Done, Doubt};
+use crate::health::OVERDUE_AFTER;
+use crate::lookup::Lookup;
+use crate::read::{Checker, Read};
+use crate::txn::{Announcements, Coordinator};
+
+pub(crate) enum Machine {
+    Coordinator(Box<Coordinator>),
+    Read(Box<Read>),
+    Check(Checker),
+    Lookup(Box<Lookup>),
+}
+
+impl Machine {
+    pub fn receive(&mut self, from: ReplicaId, reply: Reply, context: &mut Context) {
+        match self {
+            Machine::Coordinator(coordinator) => coordinator.receive(from, reply, context),
+            Machine::Read(read) => read.receive(from, reply, context),
+            Machine::Check(checker) => checker.receive(from, reply),
+            Machine::Lookup(lookup) => lookup.receive(from, reply),
+        }
+    }
+
+    fn advance(&mut self, announcements: &mut Announcements, context: &mut Context) -> Option<Done> {
+        match self {
+            Machine::Coordinator(coordinator) => coordinator.advance(announcements, context),
+            Machine::Read(read) => read.advance(context).map(Done::Read),
+            Machine::Check(checker) => checker.advance(context).map(Done::Checked),
+            Machine::Lookup(lookup) => lookup.advance(context),
+        }
+    }
+
+    pub fn is_held(&self) -> bool {
+        match self {
+            Machine::Coordinator(coordinator) => coordinator.is_held(),
+            Machine::Read(read) => read.is_held(),
+            Machine::Check(_) | Machine::Lookup(_) => false,
+        }
+    }
+
+    /// When it first asked, if a long silence would show that replicas are behind.
+    fn asked_at(&self) -> Option<Timestamp> {
+        match self {
+            Machine::Coordinator(coordinator) => coordinator.asked_at(),
+            Machine::Read(read) => read.asked_at(),
+            Machine::Check(_) | Machine::Lookup(_) => None,
+        }
+    }
+
+    fn silent(&self) -> Vec<ReplicaId> {
+        match self {
+            Machine::Coordinator(coordinator) => coordinator.silent(),
+            Machine::Read(read) => read.silent(),
+            Machine::Check(_) | Machine::Lookup(_) => Vec::new(),
+        }
+    }
+
+    fn expire(&self) -> Done {
+        match self {
+            Machine::Coordinator(coordinator) => {
+                Done::Unknown { header: coordinator.header().clone() }
+            }
+            Machine::Read(read) => Done::Read(Err(read.expire())),
+            Machine::Check(_) => Done::Checked(Err(Doubt::TooFew)),
+            Machine::Lookup(lookup) => lookup.expire(),
+        }
+    }
+
+    fn next_wake(&self) -> Timestamp {
+        match self {
+            Machine::Coordinator(coordinator) => coordinator.next_wake(),
+            Machine::Read(read) => read.next_wake(),
+            Machine::Check(checker) => checker.next_wake(),
+            Machine::Lookup(lookup) => lookup.next_wake(),
+        }
+    }
+}
+
+pub(crate) struct Task {
+    pub machine: Machine,
+    deadline: Timestamp,
+    /// Its entry in the session's timers.
+    pub wake: Timestamp,
+    /// Whether the health records have been told who had not answered it in time.
+    was_overdue: bool,
+}
+
+impl Task {
+    pub fn new(machine: Machine, deadline: Timestamp) -> Task {
+        Task { machine, deadline, wake: Timestamp::NEVER, was_overdue: false }
+    }
+
+    /// A transaction's replies name its id, and any that bear its task's tag are not about it.
+    pub fn goes_by_tag(&self) -> bool {
+        !matches!(self.machine, Machine::Coordinator(_))
+    }
+
+    fn overdue_at(&self) -> Option<Timestamp> {
+        self.machine.asked_at().filter(|_| !self.was_overdue).map(|at| at + OVERDUE_AFTER)
+    }
+
+    pub fn advance(
+        &mut self,
+        tag: Tag,
+        timers: &mut BTreeSet<(Timestamp, Tag)>,
+        announcements: &mut Announcements,
+        context: &mut Context,
+    ) -> Option<Done> {
+        let overdue = self.overdue_at().filter(|at| context.now >= *at);
+        if let Some(at) = overdue {
+            self.was_overdue = true;
+            context.health.ignored(self.machine.silent(), at - OVERDUE_AFTER, context.now);
+        }
+        let done = self.machine.advance(announcements, context);
+        if done.is_some() || context.now >= self.deadline {
+            return done.or_else(|| Some(self.machine.expire()));
+        }
+        let wake = self.machine.next_wake().min(self.deadline);
+        let wake = self.overdue_at().map_or(wake, |at| at.min(wake));
+        if wake != self.wake {
+            timers.remove(&(self.wake, tag));
+            timers.insert((wake, tag));
+            self.wake = wake;
+        }
+        None
+    }
+}

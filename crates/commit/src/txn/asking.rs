@@ -1,0 +1,140 @@
+//! What to ask of whom, at first and whenever the answers are overdue.
+
+use ledgerline_protocol::{ReplicaId, Request, Timestamp};
+
+use super::Coordinator;
+use super::participant::Participant;
+use crate::context::Context;
+
+/// A larger part that has met with silence is more likely on its way than lost, so it is not sent
+/// again. If it was lost, the replica fetches it from its peers, or votes no after the grace.
+const RESENT_PART_BYTES: usize = 64 << 10;
+
+/// From this retry on, even shards that have given their verdicts are asked again: they may since have
+/// learnt the outcome from someone else, or sealed it.
+const THOROUGH_RETRY: u32 = 2;
+
+impl Coordinator {
+    /// When the replicas could first have acted on it.
+    pub fn asked_at(&self) -> Option<Timestamp> {
+        self.started
+    }
+
+    /// The replicas that have yet to say anything about it.
+    pub fn silent(&self) -> Vec<ReplicaId> {
+        let seats = self.header.replicas().zip(self.participants.iter().flat_map(|it| &it.seats));
+        seats.filter(|(_, heard)| !heard.has_replied).map(|(replica, _)| replica).collect()
+    }
+
+    pub(super) fn start(&mut self, context: &mut Context) {
+        self.started = Some(context.now.max(self.due));
+        for participant in &self.participants {
+            for replica in participant.shard().replicas() {
+                let header = self.header.clone();
+                match participant.part.clone() {
+                    Some(part) => context.send(replica, Request::Prepare { header, part }),
+                    None => context.send(replica, Request::Inquire { header }),
+                }
+            }
+        }
+        self.retry_later(context);
+    }
+
+    pub(super) fn retry_later(&mut self, context: &Context) {
+        let waits =
+            self.header.shards().map(|shard| context.health.retry_after(shard, self.retries));
+        self.retry_at = context.now.max(self.due) + waits.max().unwrap_or_default();
+        if self.participants.iter().any(|it| it.count(|heard| heard.refusal.is_some()) > 0) {
+            self.retry_when_grace_ends(context.now);
+        }
+        if context.now < self.withdraws_at() {
+            self.retry_at = self.retry_at.min(self.withdraws_at());
+        }
+    }
+
+    /// An author waits its turn for half of its time, which leaves the rest to reach the abort.
+    fn withdraws_at(&self) -> Timestamp {
+        let started = self.started.filter(|_| self.is_author);
+        started.map_or(Timestamp::NEVER, |started| started + self.deadline.since(started) / 2)
+    }
+
+    /// A refusal leaves no state, so a replica that has refused the part votes only once it is asked to.
+    pub(super) fn retry_when_grace_ends(&mut self, now: Timestamp) {
+        if now < self.grace_ends {
+            self.retry_at = self.retry_at.min(self.grace_ends);
+        }
+    }
+
+    pub(super) fn retry(&mut self, context: &mut Context) {
+        self.retries = self.retries.saturating_add(1);
+        if self.outcome.is_none() && context.now >= self.withdraws_at() {
+            // The first is no repeat. A shard may seem behind only for holding the part back in silence.
+            match std::mem::replace(&mut self.has_withdrawn, true) {
+                false => self.withdraw(context),
+                true => context.repeat(|context| self.withdraw(context)),
+            }
+        }
+        context.repeat(|context| self.ask_again(context));
+        self.retry_later(context);
+    }
+
+    fn ask_again(&self, context: &mut Context) {
+        let Some(ground) = self.outcome else {
+            let is_asked = |it: &&Participant| self.retries >= THOROUGH_RETRY || lacks_verdict(it);
+            let asked = self.participants.iter().filter(is_asked);
+            return asked.for_each(|participant| self.ask_for_verdict(participant, context));
+        };
+        // One that has no verdict to show can sign the outcome, once it has heard of it.
+        for replica in self.unproven() {
+            let (header, evidence) = (self.header.clone(), self.evidence(ground, None));
+            context.send(replica, Request::Decide { header, evidence });
+        }
+        self.ask_for_proof(context);
+    }
+
+    /// From all that have not acked, since one that holds the part back for a full window does not say so.
+    fn withdraw(&self, context: &mut Context) {
+        for Participant { tally, .. } in self.participants.iter().filter(|it| lacks_verdict(it)) {
+            for replica in tally.shard.replicas().filter(|it| !tally.has_acked(it.seat)) {
+                context.send(replica, Request::Withdraw { header: self.header.clone() });
+            }
+        }
+    }
+
+    /// An inquiry brings the verdict, or the acks of a later round.
+    fn ask_for_verdict(&self, participant: &Participant, context: &mut Context) {
+        for (replica, heard) in participant.shard().replicas().zip(&participant.seats) {
+            let may_lack_part =
+                lacks_verdict(participant) && heard.acked_at.is_none() && !heard.is_blocked;
+            let part = participant.part.clone().filter(|part| match heard.refusal {
+                _ if !may_lack_part => false,
+                Some(_) => context.now < self.grace_ends,
+                None => part.bytes() <= RESENT_PART_BYTES,
+            });
+            let header = self.header.clone();
+            match part {
+                Some(part) => context.send(replica, Request::Prepare { header, part }),
+                None => context.send(replica, Request::Inquire { header }),
+            }
+            if may_lack_part {
+                context.health.missed(replica, context.now);
+            }
+        }
+    }
+
+    /// Each replica answers with its ack or the verdict, the outcome, or a receipt.
+    pub(super) fn ask_for_proof(&self, context: &mut Context) {
+        for replica in self.unproven() {
+            context.send(replica, Request::Inquire { header: self.header.clone() });
+        }
+    }
+
+    fn unproven(&self) -> impl Iterator<Item = ReplicaId> {
+        let participants = self.participants.iter().filter(|it| !self.can_prove(it));
+        participants.flat_map(|participant| participant.shard().replicas())
+    }
+}
+
+fn lacks_verdict(participant: &Participant) -> bool {
+    participant.tally.seeming_verdict().is_none()
+}
