@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ledgerline_commit::{Done, Session};
-use ledgerline_protocol::{Draft, Header, Reason, Refusal, ShardId, Submission, Timestamp, Version, Write};
+use ledgerline_protocol::{
+    Draft, Header, Reason, Refusal, ShardId, Submission, Timestamp, Version, Write,
+};
 
 use crate::concurrency::{Scope, Slots, Trip};
 use crate::driver::in_time;

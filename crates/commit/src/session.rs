@@ -386,12 +386,8 @@ impl Session {
         if verifier.charter().version() < self.charter.version() {
             verifier.follow(self.charter.clone());
         }
-        let mut context = Context {
-            now,
-            health: &mut self.health,
-            verifier,
-            requests: &mut step.requests,
-        };
+        let mut context =
+            Context { now, health: &mut self.health, verifier, requests: &mut step.requests };
 
         self.queued.clear();
         for (tag, from, reply) in self.inbox.drain(..) {
@@ -428,4 +424,3 @@ impl Session {
         step
     }
 }
-

@@ -28,7 +28,11 @@ impl Machine {
         }
     }
 
-    fn advance(&mut self, announcements: &mut Announcements, context: &mut Context) -> Option<Done> {
+    fn advance(
+        &mut self,
+        announcements: &mut Announcements,
+        context: &mut Context,
+    ) -> Option<Done> {
         match self {
             Machine::Coordinator(coordinator) => coordinator.advance(announcements, context),
             Machine::Read(read) => read.advance(context).map(Done::Read),

@@ -45,7 +45,9 @@ impl<Inner> Distant<Inner> {
     fn way(&self, to: Address) -> (usize, Duration) {
         let Distances { within, between } = self.distances;
         let queue = match to {
-            Address::Replica(replica) => usize::from(self.near_shards[usize::from(replica.shard.0)]),
+            Address::Replica(replica) => {
+                usize::from(self.near_shards[usize::from(replica.shard.0)])
+            }
             Address::Member { member, .. } => {
                 2 + usize::from(self.near_regions[usize::from(member.0) % self.near_regions.len()])
             }

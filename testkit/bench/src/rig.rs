@@ -138,8 +138,8 @@ impl Rig {
         for (replica, kind) in &self.liars {
             cluster.set_subcommand(*replica, ["liar", "--kind", kind].map(String::from).into());
         }
-        let is_wrapped =
-            options.faults.iter().any(|it| it.needs_a_switch()) || options.round_trips_ms() != [0; 2];
+        let is_wrapped = options.faults.iter().any(|it| it.needs_a_switch())
+            || options.round_trips_ms() != [0; 2];
         for replica in self.honest().filter(|_| is_wrapped) {
             let switch = switch(&cluster, replica);
             std::fs::write(&switch, "")?;

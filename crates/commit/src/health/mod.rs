@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, RESPONSIVE};
 use ledgerline_protocol::{
-    Charter, Phase, Refusal, ReplicaId, Reply, Seat, ShardId, Subject, Tag, Timestamp, TransactionId,
+    Charter, Phase, Refusal, ReplicaId, Reply, Seat, ShardId, Subject, Tag, Timestamp,
+    TransactionId,
 };
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
@@ -157,7 +158,8 @@ pub(crate) struct HealthRecords {
 impl HealthRecords {
     pub fn new(charter: &Charter, seed: u64) -> HealthRecords {
         let seats = [Record::default(); REPLICAS];
-        let (verdicts, answers, reads, shuffled_for, needed_at, unreachable_at) = Default::default();
+        let (verdicts, answers, reads, shuffled_for, needed_at, unreachable_at) =
+            Default::default();
         let shuffled = std::array::from_fn(|seat| Seat::wrapping(seat as u64));
         HealthRecords {
             shards: vec![
@@ -369,7 +371,13 @@ impl HealthRecords {
 
     /// Notes whether `replica` had acked a transaction by the time that it was decided. Two never have
     /// to, so one that had not is judged by whether its ack follows soon.
-    pub fn served(&mut self, replica: ReplicaId, id: TransactionId, has_acked: bool, now: Timestamp) {
+    pub fn served(
+        &mut self,
+        replica: ReplicaId,
+        id: TransactionId,
+        has_acked: bool,
+        now: Timestamp,
+    ) {
         let due = now + self.patience(replica.shard).max(ACKS_JUDGED_APART);
         let record = self.record(replica);
         if record.owed.take_if(|(_, due)| now > *due).is_some() {

@@ -36,4 +36,3 @@ impl RoundTrip {
         2 * mean + 4 * spread
     }
 }
-

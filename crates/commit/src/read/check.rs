@@ -82,7 +82,9 @@ impl Checker {
             return;
         }
         match reply {
-            Reply::Checked { round, finding, newest, counters, viewpoint, .. } if round == self.round => {
+            Reply::Checked { round, finding, newest, counters, viewpoint, .. }
+                if round == self.round =>
+            {
                 share.findings.insert(from.seat, Some(finding));
                 share.newest.insert(from.seat, newest);
                 // Once a quorum has agreed on the totals, no one can take its word back.
@@ -257,11 +259,8 @@ impl Share {
         }
         let has_dissent = self.findings.len() > self.count(Finding::Clear) || self.is_split();
         // By the end of a pause it would be too late to ask the others.
-        let wanted = if is_overdue || has_dissent || self.is_at_a_pause() {
-            REPLICAS
-        } else {
-            OVERLAP
-        };
+        let wanted =
+            if is_overdue || has_dissent || self.is_at_a_pause() { REPLICAS } else { OVERLAP };
         for (place, seat) in self.order.into_iter().enumerate() {
             let may_have_changed = matches!(self.findings.get(seat), Some(Some(it)) if *it != Finding::Clear || self.is_split());
             if (self.asked..wanted).contains(&place) || is_overdue && may_have_changed {
@@ -289,7 +288,9 @@ impl Share {
         }
         let is_late = context.now >= self.gives_up_at;
         if self.count(Finding::Stale) >= VOUCH
-            && (self.newest().is_some() || is_late || !context.health.has_five(self.shard, context.now))
+            && (self.newest().is_some()
+                || is_late
+                || !context.health.has_five(self.shard, context.now))
         {
             return Some(Err(Doubt::Stale { newest: None }));
         }

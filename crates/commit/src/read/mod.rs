@@ -5,6 +5,6 @@ mod query;
 mod quiet;
 
 pub(crate) use check::{Checker, Share};
-pub use query::{Breadth, PARKED_FOR};
 pub(crate) use query::Read;
+pub use query::{Breadth, PARKED_FOR};
 pub(crate) use quiet::QuietReads;

@@ -9,9 +9,9 @@ use ledgerline_protocol::{
     Tag, Target, Timestamp, Version,
 };
 
-use crate::done::ReadError;
-use crate::context::{Context, NOT_READY_FOR, believed_refusals, vouched};
 use super::quiet::QuietRead;
+use crate::context::{Context, NOT_READY_FOR, believed_refusals, vouched};
+use crate::done::ReadError;
 
 /// How often a whole shard may answer without agreeing before the read is given up.
 const DISAGREEMENTS: u32 = 4;
@@ -194,8 +194,7 @@ impl Read {
         let accepted = self.choose()?;
         let version = Version::Written(self.stamp(accepted)?);
         let agree = Seat::all().zip(self.exchanges).filter(|(_, it)| it.digest == Some(accepted));
-        let answers =
-            agree.filter_map(|(seat, exchange)| Some((seat, exchange.quiet?))).collect();
+        let answers = agree.filter_map(|(seat, exchange)| Some((seat, exchange.quiet?))).collect();
         let (tag, asked_at, shard) = (self.tag, self.started, self.shard);
         Some(QuietRead { tag, asked_at, shard, key: key.clone(), version, answers })
     }

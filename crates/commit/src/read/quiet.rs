@@ -79,7 +79,8 @@ impl QuietReads {
         let recent = self.since(after);
         let clearance = |seat| {
             let mut viewpoints = check.reads.iter().map(|(key, version)| {
-                let mut reads = recent.clone().filter(|it| it.version == *version && it.key == *key);
+                let mut reads =
+                    recent.clone().filter(|it| it.version == *version && it.key == *key);
                 reads.find_map(|read| Some(read.answers.get(seat)?.viewpoint))
             });
             let first = viewpoints.next()??;

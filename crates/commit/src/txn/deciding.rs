@@ -40,11 +40,13 @@ impl Coordinator {
         }
         let tallies = || self.participants.iter().map(|it| &it.tally).enumerate();
         let verdicts = || tallies().map(|(_, tally)| tally.seeming_verdict());
-        let sealed = || tallies().find_map(|(place, it)| Some(Ground::Sealed(place, it.receipt()?.0)));
+        let sealed =
+            || tallies().find_map(|(place, it)| Some(Ground::Sealed(place, it.receipt()?.0)));
         let no = || verdicts().position(|it| it == Some(Decision::Abort)).map(Ground::No);
         let yes = || verdicts().all(|it| it == Some(Decision::Commit)).then_some(Ground::Yes);
-        let vouched =
-            || tallies().find_map(|(place, it)| Some(Ground::Vouched(place, it.seeming_outcome()?)));
+        let vouched = || {
+            tallies().find_map(|(place, it)| Some(Ground::Vouched(place, it.seeming_outcome()?)))
+        };
         sealed().or_else(no).or_else(yes).or_else(vouched)
     }
 
@@ -98,8 +100,10 @@ impl Coordinator {
     pub(super) fn evidence(&self, ground: Ground, for_shard: Option<ShardId>) -> Evidence {
         match ground {
             Ground::Yes | Ground::No(_) => {
-                let others = self.deciders(ground).iter().filter(|it| Some(it.shard()) != for_shard);
-                let verdict = |it: &Participant| it.tally.verdict().expect("it is verified").clone();
+                let others =
+                    self.deciders(ground).iter().filter(|it| Some(it.shard()) != for_shard);
+                let verdict =
+                    |it: &Participant| it.tally.verdict().expect("it is verified").clone();
                 Evidence::Verdicts(others.map(|it| (it.shard(), verdict(it))).collect())
             }
             Ground::Vouched(place, _) => {
@@ -108,7 +112,8 @@ impl Coordinator {
                 Evidence::Vouched { shard: tally.shard, decision, outcomes }
             }
             Ground::Sealed(place, _) => {
-                let (_, receipt) = self.participants[place].tally.receipt().expect("it is verified");
+                let (_, receipt) =
+                    self.participants[place].tally.receipt().expect("it is verified");
                 Evidence::Sealed(Box::new(receipt.clone()))
             }
         }
@@ -124,7 +129,8 @@ impl Coordinator {
             if deciders.is_empty() || unfit.iter().any(|it| it.shard() != shard) {
                 let evidence = self.evidence(ground, Some(shard));
                 for to in shard.replicas() {
-                    context.send(to, Request::Decide { header: header(), evidence: evidence.clone() });
+                    context
+                        .send(to, Request::Decide { header: header(), evidence: evidence.clone() });
                 }
             } else if others().next().is_some() {
                 has_relayed = true;

@@ -87,7 +87,8 @@ impl Coordinator {
 
     /// Whether an honest replica is keeping its vote until another transaction is decided.
     pub fn is_held(&self) -> bool {
-        let waiting = |it: &Participant| it.count(|heard| heard.is_blocked && heard.acked_at.is_none());
+        let waiting =
+            |it: &Participant| it.count(|heard| heard.is_blocked && heard.acked_at.is_none());
         self.participants.iter().any(|it| waiting(it) >= VOUCH)
     }
 

@@ -310,7 +310,11 @@ impl ShardTally {
         self.outcomes.of(quorum).for_each(|it| self.expect(it, verifier));
     }
 
-    pub fn verify_commits(&mut self, quorum: Quorum, verifier: &mut Verifier) -> Option<Signatures> {
+    pub fn verify_commits(
+        &mut self,
+        quorum: Quorum,
+        verifier: &mut Verifier,
+    ) -> Option<Signatures> {
         let statement =
             Statement::Outcome { stamp: self.header.stamp(), decision: Decision::Commit };
         let checked = self.check(statement, self.outcomes.of(quorum), verifier);

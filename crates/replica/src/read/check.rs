@@ -9,9 +9,7 @@ use ledgerline_protocol::{
     Subject, Tag, Target, Timestamp, Version,
 };
 
-use super::serve::{
-    ANSWER_WORK_BYTES, Disclosure, Disclosures, check_right, refuse_scan,
-};
+use super::serve::{ANSWER_WORK_BYTES, Disclosure, Disclosures, check_right, refuse_scan};
 use crate::admit::{Rota, SHIFTS_WAITED};
 use crate::context::Context;
 use crate::io::Event;
@@ -221,9 +219,7 @@ impl Inspection<'_> {
         let (at, unsealed_from) = (check.at, cx.charter.end_of(settled));
         let (finding, newest) = match at {
             _ if check.is_sealed => (Finding::Clear, unsealed_from),
-            _ if at < unsealed_from => {
-                (Finding::Stale, cx.clock.max(unsealed_from))
-            }
+            _ if at < unsealed_from => (Finding::Stale, cx.clock.max(unsealed_from)),
             _ if at > cx.clock => (Finding::Pending, unsealed_from),
             _ => (Finding::Clear, unsealed_from),
         };
@@ -241,7 +237,12 @@ impl Inspection<'_> {
         }
         // We may be the only honest one of its 4 that voted for a write, and have lost that row.
         if inspection.finding == Finding::Clear
-            && !cx.may_vouch(None, check.keys(), &ranges, reach)?
+            && !cx.may_vouch(
+                (!check.is_sealed).then_some(check.at),
+                check.keys(),
+                &ranges,
+                reach,
+            )?
         {
             inspection.note(Finding::Stale);
         }
