@@ -9,7 +9,7 @@ use crate::encoding::at_most;
 use crate::lists::{BATCH_LEAVES, BATCH_STATEMENTS};
 use crate::{
     Charter, Digest, Invalid, Party, Position, Reason, ReplicaId, Round, Seat, SignedTree, Signer,
-    Stamp, Statement, Tag, Tally, Timestamp, Verified, Verifier, Viewpoint,
+    Stamp, Statement, Tag, Timestamp, Verified, Verifier, Viewpoint,
 };
 
 /// The two things that a replica can say in a round.
@@ -57,8 +57,6 @@ pub struct Batch {
     pub other_leaves: Vec<Digest>,
     /// To be echoed, once the position is logged.
     pub nonce: Option<Tag>,
-    /// The nonce of each peer that this batch answers.
-    pub echoes: Tally<Tag>,
     /// Filled in by [`Signer::sign_batch`].
     pub ed25519: [u8; 64],
 }
@@ -66,8 +64,8 @@ pub struct Batch {
 impl Batch {
     /// One that says nothing but its position, and is not signed yet.
     pub fn new(viewpoint: Viewpoint, position: Position) -> Batch {
-        let (said, other_leaves, nonce, echoes) = Default::default();
-        Batch { viewpoint, position, said, other_leaves, nonce, echoes, ed25519: [0; 64] }
+        let (said, other_leaves, nonce) = Default::default();
+        Batch { viewpoint, position, said, other_leaves, nonce, ed25519: [0; 64] }
     }
 
     fn leaves(&self) -> Vec<Digest> {

@@ -36,6 +36,7 @@ mod rules;
 mod seal;
 mod shared;
 mod signing;
+mod starting;
 mod starts;
 mod statement;
 mod table;
@@ -69,7 +70,7 @@ pub use message::{
 };
 pub use part::{Contents, Part, Salt};
 pub use peer::{
-    Beacon, HandOver, Listed, Memory, Page, PageQuery, Peer, Selection, Show, Watermark, Welcome,
+    Beacon, Page, PageQuery, Peer, Selection, Show, Watermark,
 };
 pub use proof::{Proof, ShardProof};
 pub use proof_kind::ProofKind;
@@ -79,6 +80,7 @@ pub use rules::Violation;
 pub use seal::{Membership, Receipt, Report, Seal, SealedIds};
 pub use shared::{Net, Shared, Transfer};
 pub use signing::{Signature, SignedRoot, SignedTree, Signer};
+pub use starting::{Entries, Footing, HandOver, Handed, Heading, Holding, Lack, Listed, Reached, Rest, Welcome};
 pub use starts::{Quorum, StartNumber, Viewpoint};
 pub use statement::{Decision, Position, Round, Signed, Statement};
 pub use table::{

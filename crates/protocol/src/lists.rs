@@ -30,7 +30,11 @@ pub const LISTED_HEADERS: usize = 4_096;
 /// The keys that one page is asked for.
 pub const PAGE_KEYS: usize = 512;
 
-/// The rows in a page of the store, and the transactions in a page of a hand-over.
+/// The entries that a page of a hand-over lists, and those of them that are asked for at once.
+pub const LISTED_ENTRIES: usize = 8_192;
+pub const HANDED_ENTRIES: usize = 256;
+
+/// The rows in a page of the store.
 pub const PAGE_ROWS: usize = 2_048;
 
 /// Any list in a charter. Members and tables are numbered in 16 bits.

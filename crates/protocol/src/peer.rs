@@ -5,20 +5,23 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::at_most;
-use crate::lists::{LISTED_HEADERS, PAGE_KEYS, PAGE_ROWS};
-use crate::quorum::REPLICAS;
+use crate::lists::{HANDED_ENTRIES, LISTED_HEADERS, PAGE_KEYS, PAGE_ROWS};
 use crate::{
-    Batch, Certificate, Digest, Epoch, Hasher, Header, Key, Part, Seal, Signed, Stamp, Tag,
+    Entries, HandOver, Lack, StartNumber, Welcome, Batch, Certificate, Digest, Epoch, Hasher, Header, Key, Part, Seal, Signed, Stamp, Tag,
     Timestamp, Verdict,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Peer {
-    /// "I am starting. What do you know of me?"
-    Hello {
+    /// "I am starting. What do you know of me, and what is the time?"
+    Probe {
         nonce: Tag,
     },
     Welcome(Welcome),
+    /// A signed start number: the sender's, or a later one than the receiver has spoken under.
+    Hello(Signed),
+    /// "I have logged the position of the batch that had this nonce."
+    Echo(Tag),
     Beacon(Beacon),
 
     /// "Tell me this transaction's outcome, and its part too if `with_part`."
@@ -74,12 +77,20 @@ pub enum Peer {
         tag: Tag,
     },
 
-    /// "What do you hold, unsealed, up to my fence, after this transaction?"
+    /// "I am starting, under this signed number. What do you have that is unsealed, from this stamp on?"
     WantHandOver {
-        fence: Timestamp,
-        after: Option<Stamp>,
+        hello: Signed,
+        from: Stamp,
     },
     HandOver(HandOver),
+    /// "I lack these, which you have listed."
+    WantEntries {
+        start: StartNumber,
+        tag: Tag,
+        #[borsh(deserialize_with = "at_most::<HANDED_ENTRIES, _>")]
+        lacks: Vec<Lack>,
+    },
+    Entries(Entries),
 }
 
 /// A quorum that a peer may have missed.
@@ -89,44 +100,21 @@ pub enum Show {
     Verdict(Verdict),
 }
 
-/// The answer to [`Peer::Hello`].
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Welcome {
-    pub nonce: Tag,
-    pub clock: Timestamp,
-    /// The newest position of the asker's that the sender has witnessed.
-    pub position: Option<Signed>,
-    pub memory: Memory,
-    /// How long the sender's chain of charters is.
-    pub charter: u32,
-    pub seal: Option<Seal>,
-}
-
-/// Which of the positions that its seat has witnessed a replica still has.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Memory {
-    Whole,
-    /// Its disk is stale, so its silence about a position shows nothing.
-    Lost,
-    /// Its key took the seat at this time, and has yet to rejoin. It has witnessed nothing, and does
-    /// not know what its predecessor did.
-    Since(Timestamp),
-}
-
 /// Sent several times a second, in every phase.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Beacon {
+    pub start: StartNumber,
     pub clock: Timestamp,
     /// The newest epoch that the sender knows to be sealed.
     pub sealed: Epoch,
-    /// The shard's clock, if it cannot have forgotten a later seal, nor a predecessor have known of one.
+    /// The shard's clock, if it has started, and so cannot have forgotten a later seal.
     pub sealed_as_of: Option<Timestamp>,
     /// The newest sealed epoch that is in its store, and would be again after a power cut.
     pub applied: Epoch,
     /// The oldest epoch that it keeps the history of.
     pub oldest: Epoch,
-    /// It has closed this epoch, and holds nothing undecided in it or before it.
-    pub settled: Epoch,
+    /// Whether it casts no yes votes for now.
+    pub abstains: bool,
     /// The two that it goes by. A replica that has been away knows of none so late.
     pub watermarks: [Watermark; 2],
 }
@@ -169,29 +157,4 @@ impl Page {
     pub fn digest(&self) -> Digest {
         Hasher::new("page").with(self).finish()
     }
-}
-
-/// One page of the answer to [`Peer::WantHandOver`].
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct HandOver {
-    pub fence: Timestamp,
-    pub after: Option<Stamp>,
-    /// The sender's newest version of the charter. What it lists may be valid under no earlier one.
-    pub charter: u32,
-    /// The sender's newest seal. It lists nothing that this covers.
-    pub seal: Option<Seal>,
-    #[borsh(deserialize_with = "at_most::<PAGE_ROWS, _>")]
-    pub listed: Vec<Listed>,
-    pub more: bool,
-    /// The positions that the sender has witnessed.
-    #[borsh(deserialize_with = "at_most::<REPLICAS, _>")]
-    pub positions: Vec<Signed>,
-}
-
-/// A transaction that the sender holds as prepared or committed.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Listed {
-    pub header: Header,
-    pub part: Arc<Part>,
-    pub committed: bool,
 }

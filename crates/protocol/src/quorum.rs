@@ -29,7 +29,7 @@ pub const BLOCKING: usize = REPLICAS - OVERLAP + 1;
 pub const CONSULTED: usize = REPLICAS - 1 - FAULTS;
 
 /// Peers that must turn a retired replica away before it stops. Beside two lost disks, one of them still
-/// has the seal of its time.
+/// has a seal of the time after it.
 pub const RELEASING: usize = 2 * FAULTS + 1;
 
 const _: () = {

@@ -6,7 +6,7 @@ use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
     Answer, AuditAnswer, AuditQuery, Batch, Beacon, Change, Check, Contents, Digest, Entry, Epoch,
     Evidence, FeedPage, FeedQuery, Finding, Garbled, HandOver, Header, Health, Item, KeyRange,
-    Listed, Memory, Message, Page, PageQuery, Part, Peer, Phase, Place, Position, Query, Quiet,
+    Listed, Entries, Footing, Handed, Heading, Holding, Lack, Reached, Rest, Message, Page, PageQuery, Part, Peer, Phase, Place, Position, Query, Quiet,
     Reason, Reasons, Refusal, Reply, Request, Row, Said, Scan, Seal, Seat, Selection, ShardId,
     Show, Signed, Statement, Step, Stranded, Subject, Tallies, Target, Version, Violation, Walk,
     Watermark, Welcome,
@@ -186,7 +186,6 @@ pub fn batch() -> Arc<Batch> {
         said: vec![Said { reason: Some(Reason::StaleRead), ..no }, ack],
         other_leaves: vec![Digest([8; 32])],
         nonce: Some(7),
-        echoes: [(Seat::wrapping(4), 6)].into_iter().collect(),
         ..Batch::new(viewpoint(), position())
     };
     signer(replica(0, 1)).sign_batch(batch).batch().clone()
@@ -215,37 +214,38 @@ fn on_seals() -> Named<Peer> {
 
 fn on_restarts() -> Named<Peer> {
     let position = said(Statement::Position(position()));
-    let welcome = Welcome {
-        nonce: 7,
-        clock: TS,
-        position: Some(position.clone()),
-        memory: Memory::Whole,
-        charter: 1,
-        seal: None,
-    };
+    let (start, stamp) = (self::position().start, header().stamp());
+    let (hello, footing) = (said(Statement::Hello(start)), Footing::Started);
+    let welcome =
+        Welcome { nonce: 7, clock: TS, footing, position: Some(position.clone()), seal: None };
     let beacon = Beacon {
+        start,
         clock: TS,
         sealed: Epoch(3),
         sealed_as_of: Some(TS),
         applied: Epoch(2),
         oldest: Epoch(1),
-        settled: Epoch(3),
+        abstains: true,
         watermarks: [Watermark::default(), Watermark { time: TS, epoch: Epoch(1) }],
     };
+    let heading = Heading { asker: start, sender: start, footing, chain: 1, seal: None };
     let hand_over = HandOver {
-        fence: TS,
-        after: None,
-        charter: 1,
-        seal: None,
-        listed: vec![Listed { header: header(), part: part(), committed: true }],
-        more: false,
-        positions: vec![position.clone()],
+        heading: heading.clone(),
+        from: stamp,
+        listed: vec![Listed { stamp, holding: Holding::Held, reached: Reached::Certificate(2) }],
+        rest: Rest::End { hellos: vec![hello.clone()], positions: vec![position] },
     };
+    let lacks = vec![Lack { stamp, part: true, quorum: false }];
+    let handed = vec![Handed { stamp, part: Some((header(), part())), quorum: None }];
     vec![
-        ("hello", Peer::Hello { nonce: 7 }),
+        ("probe", Peer::Probe { nonce: 7 }),
         ("welcome", Peer::Welcome(welcome)),
+        ("hello", Peer::Hello(hello.clone())),
+        ("echo", Peer::Echo(7)),
         ("beacon", Peer::Beacon(beacon)),
-        ("want-hand-over", Peer::WantHandOver { fence: TS, after: Some(header().stamp()) }),
+        ("want-hand-over", Peer::WantHandOver { hello, from: stamp }),
         ("hand-over", Peer::HandOver(hand_over)),
+        ("want-entries", Peer::WantEntries { start, tag: 7, lacks }),
+        ("entries", Peer::Entries(Entries { heading, tag: 7, handed })),
     ]
 }

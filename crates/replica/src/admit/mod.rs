@@ -346,6 +346,10 @@ impl Policy {
         self.round_trip = (self.round_trip + took.min(LEASE)) / 2;
     }
 
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
     /// A `wait` for other replicas, stretched if they are slow to answer.
     pub fn paced(&self, wait: Duration) -> Duration {
         wait.max(self.round_trip * PATIENT_ROUND_TRIPS)

@@ -153,7 +153,9 @@ impl Agreement {
 
 fn ack(cx: &mut Context, table: &mut Table, handle: Handle) {
     let entry = &table[handle];
-    if entry.rounds().cert().is_some_and(|round| !awaits_leader(cx, entry, round))
+    // An earlier start may have given up round 0, and no hand-over lists a bare no vote.
+    let is_open = |round| round > 0 || !cx.gate.is_fenced(entry.stamp.ts);
+    if entry.rounds().cert().is_some_and(|round| is_open(round) && !awaits_leader(cx, entry, round))
         && table.ack(cx, handle).is_some()
     {
         let entry = &table[handle];

@@ -1,26 +1,75 @@
 //! Which transactions we may deal with at this moment.
 
-use ledgerline_protocol::{Header, Phase};
+use std::time::Duration;
+
+use ledgerline_protocol::{Header, Phase, ReplicaId, Stamp, Terms, Timestamp};
 
 use super::Context;
 use crate::io::Store;
 use crate::safety::sign_gate::{Stage, TOLERATED_LAG_EPOCHS};
 
+/// A lease mostly lapses because ticks are long. For this long afterwards a replica goes on taking
+/// in parts and outcomes, since having to fetch or copy them all would only add to its load.
+const BRIEF_LAPSE: Duration = Duration::from_secs(2);
+
+/// Closed epochs whose commits may wait in memory for their seals. Nothing else of theirs may, since
+/// anyone can go on adding aborted transactions to a closed epoch.
+pub(crate) const EPOCHS_IN_MEMORY: u64 = 3;
+
 impl<S: Store + ?Sized> Context<S> {
+    /// Only a replica that is [`Phase::Serving`] answers reads and checks.
     pub fn phase(&self) -> Phase {
-        self.gate.phase(self.now, self.ledger.applied())
+        match self.gate.stage() {
+            Stage::Starting if self.gate.hard_state().stale => Phase::Rejoining,
+            Stage::Starting => Phase::Starting,
+            _ if !self.is_caught_up() || self.gate.is_fenced(self.clock) => Phase::CatchingUp,
+            _ if !self.has_lease() => Phase::Isolated,
+            _ => Phase::Serving,
+        }
     }
 
     /// See [`Health::ready`](ledgerline_protocol::Health::ready).
     pub fn is_ready(&self) -> bool {
-        let applied = self.ledger.applied();
         self.phase() == Phase::Serving
-            && self.sealed() <= applied + TOLERATED_LAG_EPOCHS
-            && !self.gate.is_fenced(self.charter.end_of(applied))
+            && self.sealed() <= self.ledger.applied() + TOLERATED_LAG_EPOCHS
     }
 
     pub fn is_starting(&self) -> bool {
         self.gate.stage() == Stage::Starting
+    }
+
+    /// Whether we have applied our start's seal, and so may vote, ack and send batches.
+    pub fn is_running(&self) -> bool {
+        self.gate.stage() == Stage::Running
+    }
+
+    fn is_caught_up(&self) -> bool {
+        self.is_running() && !self.gate.is_behind(self.ledger.applied())
+    }
+
+    pub fn has_lease(&self) -> bool {
+        self.gate.lease.holds(self.now)
+    }
+
+    /// Whether we serve, or probably will in a moment.
+    pub fn is_listening(&self) -> bool {
+        !self.is_starting()
+            && !self.gate.is_behind(self.ledger.applied())
+            && self.gate.lease.holds(self.now - BRIEF_LAPSE)
+    }
+
+    /// While seals are held up nothing leaves the disk, and every part takes room, even one that only reads.
+    pub fn is_short_of_disk(&self) -> bool {
+        self.closed() > self.ledger.applied() + EPOCHS_IN_MEMORY && !self.ledger.has_room_to_spill()
+    }
+
+    /// Whether we cast no yes vote on this time, whatever the part.
+    pub fn abstains(&self, ts: Timestamp) -> bool {
+        self.gate.is_fenced(ts)
+            || ts >= self.gate.tenure.retired_at()
+            || !self.is_caught_up()
+            || !self.has_lease()
+            || self.is_short_of_disk()
     }
 
     /// Whether our log shows that we have gone by a charter which our chain no longer has. Those whom we take
@@ -29,14 +78,30 @@ impl<S: Store + ?Sized> Context<S> {
         self.charter.begins() < self.gate.hard_state().seats_from
     }
 
-    /// Whether we serve, or probably will in a moment.
-    pub fn is_listening(&self) -> bool {
-        self.gate.is_listening(self.now, self.ledger.applied())
-    }
-
     /// Whether our seat is another key's by now.
     pub fn is_retired(&self) -> bool {
         self.now.max(self.clock) >= self.gate.tenure.retired_at()
+    }
+
+    /// The last moment that we know to be sealed.
+    pub fn sealed_through(&self) -> Timestamp {
+        self.charter.end_of(self.sealed()) - Duration::from_micros(1)
+    }
+
+    /// Whether a change to these `terms` would replace a replica before the last replacement is complete.
+    /// That takes a seal of the new keys' time. In one shard it takes the successor's position too, unless that
+    /// is the one to be replaced. A key sends none until it has the data.
+    pub fn is_premature(&self, header: &Header, terms: &Terms) -> bool {
+        let charter = self.charter.at(header.ts());
+        let is_awaited = |peer: ReplicaId| {
+            let (seated, known) = (charter.seated(peer), self.gate.hard_state().position_of(peer.seat));
+            peer != self.me
+                && seated.begins > Timestamp::default()
+                && known.start.seated() < seated.version
+        };
+        let is_unsealed = self.sealed_through() < charter.rekeyed_at();
+        let mut seats = charter.rekeyed_by(terms);
+        seats.any(|seat| is_unsealed || (seat.shard == self.me.shard && seat.peers().any(is_awaited)))
     }
 
     /// Whether a header is well-formed and concerns this shard.
@@ -44,25 +109,29 @@ impl<S: Store + ?Sized> Context<S> {
         header.check(&self.charter).is_ok() && header.touches(self.me.shard)
     }
 
-    /// Whether we may vote on, or ack, this transaction, now or when its time comes.
-    pub fn may_speak_on(&self, header: &Header) -> bool {
-        self.phase() == Phase::Serving && self.may_hear_of(header)
+    /// Whether we may vote on, or ack, a transaction of this time, now or when that comes.
+    pub fn may_speak_on(&self, ts: Timestamp) -> bool {
+        self.is_running()
+            && self.charter.epoch_of(ts) > self.sealed()
+            && self.gate.tenure.speaks_for(ts)
     }
 
-    /// The same, but perhaps not until our lease is renewed.
+    /// The same, now.
+    pub fn may_speak_of(&self, stamp: Stamp) -> bool {
+        stamp.ts <= self.clock && self.may_speak_on(stamp.ts)
+    }
+
+    /// Whether we take requests about this transaction.
     pub fn may_hear_of(&self, header: &Header) -> bool {
         self.is_ours(header)
             && self.is_listening()
             && self.epoch_of(header.stamp()) > self.sealed()
-            && !self.gate.is_fenced(header.ts())
             && self.gate.tenure.speaks_for(header.ts())
     }
 
     /// Whether we can still take in news of this transaction.
     pub fn may_learn_of(&self, header: &Header) -> bool {
-        self.is_ours(header)
-            && !self.is_starting()
-            && self.epoch_of(header.stamp()) > self.ledger.applied_or_applying()
+        self.is_ours(header) && self.epoch_of(header.stamp()) > self.ledger.applied_or_applying()
     }
 
     pub fn is_past_grace(&self, header: &Header) -> bool {

@@ -3,6 +3,7 @@
 mod background;
 mod format;
 mod guards;
+mod pulse;
 mod screen;
 mod watermark;
 
@@ -12,19 +13,19 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    Address, Charter, Epoch, Header, MacKeys, MemberId, Party, Refusal, ReplicaId, Stamp, Statement,
-    Timestamp, Verifier, VoteKind,
+    Address, Charter, Digest, Epoch, Hasher, MacKeys, MemberId, Party, Refusal, ReplicaId, Stamp, Tag,
+    Timestamp, Verifier, Viewpoint,
 };
 
 use crate::admit::{Policy, Rota, Stopwatch, Work};
 use crate::io::{Effects, Event, Events, Peers, Store, Timers};
 use crate::safety::read_rules::Marks;
 use crate::safety::sign_gate::Gate;
-use crate::safety::vote_rules::Vote;
 use crate::safety::watermark::{Standing, Timeline};
 use crate::state::{Ledger, Reach, Watermarks};
 pub(crate) use background::{Finding, PAGES_AT_ONCE};
 pub use format::DISK_FORMAT;
+pub(crate) use guards::EPOCHS_IN_MEMORY;
 pub use screen::{Screen, Screened};
 
 /// How often to ask the store whether a copy has become durable, or whether it has caught up.
@@ -51,6 +52,9 @@ pub(crate) struct Context<S: ?Sized = dyn Store> {
     /// When some background task next wants a tick. Each sets it anew in every tick.
     wake: Timestamp,
     background: background::Background,
+    pulse: pulse::Pulse,
+    /// The seed of this start, and how many nonces have been drawn from it.
+    nonces: (u64, u64),
     pub gate: Gate,
     pub marks: Marks,
     pub standing: Standing,
@@ -60,7 +64,8 @@ pub(crate) struct Context<S: ?Sized = dyn Store> {
 }
 
 impl<S: Store> Context<S> {
-    pub fn new(mac_keys: Arc<MacKeys>, verifier: Verifier, store: S, seed: u64) -> Context<S> {
+    pub fn new(mac_keys: Arc<MacKeys>, mut verifier: Verifier, store: S, seed: u64) -> Context<S> {
+        verifier.refuse_longer_chains();
         let charter = verifier.charter().clone();
         let mac_keys = match charter.earlier() {
             Some(_) => Arc::new(mac_keys.following(charter.clone())),
@@ -71,7 +76,7 @@ impl<S: Store> Context<S> {
         Context {
             me: mac_keys.owner(),
             peers: Peers::new(mac_keys.owner().seat),
-            gate: Gate::new(&charter, &mac_keys.public()),
+            gate: Gate::new(&charter, mac_keys.owner().seat, &mac_keys.public()),
             policy: Policy::new(mac_keys.owner().shard, charter.timing()),
             charter,
             verifier,
@@ -85,6 +90,8 @@ impl<S: Store> Context<S> {
             timers: Timers::default(),
             wake: Timestamp::default(),
             background: background::Background::default(),
+            pulse: pulse::Pulse::default(),
+            nonces: (seed, 0),
             marks: Marks::new(seed),
             standing: Standing::default(),
             timeline: Timeline::new(oldest, &[in_memory, next]),
@@ -97,6 +104,18 @@ impl<S: Store + ?Sized> Context<S> {
     pub fn begin_tick(&mut self, now: Timestamp) {
         (self.now, self.wake) = (self.now.max(now), Timestamp::NEVER);
         self.read_clock();
+    }
+
+    /// What we know of every seat's starts, and of the charter.
+    pub fn viewpoint(&self) -> Viewpoint {
+        self.gate.viewpoint(&self.charter)
+    }
+
+    /// A number that no peer can foresee.
+    pub fn fresh_nonce(&mut self) -> Tag {
+        self.nonces.1 += 1;
+        let Digest(bytes) = Hasher::new("nonce").with(&self.nonces).finish();
+        Tag::from_le_bytes(*bytes.first_chunk().expect("a digest is longer"))
     }
 
     /// Notes a peer's reading of its clock.
@@ -195,21 +214,5 @@ impl<S: Store + ?Sized> Context<S> {
 
     pub fn spend_work(&mut self, party: Party, bytes: usize) {
         self.policy.spend(party, Work::Reading, bytes, self.now);
-    }
-
-    pub fn send_late_vote(&mut self, to: Address, header: &Header) {
-        self.effects.reply_signed(to, header, VoteKind::Slow.statement(header.stamp()), None);
-    }
-
-    pub fn send_vote(&mut self, to: Address, header: &Header, vote: Vote) {
-        let (kind, reason) = vote.into_parts();
-        self.effects.reply_signed(to, header, kind.statement(header.stamp()), reason);
-    }
-
-    /// Sends a confirmation or an outcome, if there is one.
-    pub fn send_statement(&mut self, to: Address, header: &Header, statement: Option<Statement>) {
-        if let Some(statement) = statement {
-            self.effects.reply_signed(to, header, statement, None);
-        }
     }
 }

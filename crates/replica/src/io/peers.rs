@@ -51,9 +51,14 @@ impl Peers {
         self.beacons.insert(peer, beacon);
     }
 
-    /// The epoch through which each peer says that it has settled everything.
-    pub fn settled(&self) -> Tally<Epoch> {
-        self.beacons.by(|beacon| Some(beacon.settled))
+    /// Whether a peer's last beacon said that it casts no yes votes.
+    pub fn abstains(&self, peer: Seat) -> bool {
+        self.beacons.get(peer).is_some_and(|beacon| beacon.abstains)
+    }
+
+    /// Whether it said that it has started.
+    pub fn has_started(&self, peer: Seat) -> bool {
+        self.beacons.get(peer).is_some_and(|beacon| beacon.sealed_as_of.is_some())
     }
 
     pub fn watermarks(&self) -> Tally<[Watermark; 2]> {

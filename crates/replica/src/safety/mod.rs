@@ -12,17 +12,17 @@
 //! | a shard reaches one verdict on a part | [`rounds`] |
 //! | a replica learns only true outcomes | [`finality`] |
 //! | a seal is exactly what committed | [`seal_rules`] |
-//! | a replica that lost its disk contradicts nothing | [`sign_gate`], [`lease`], [`clearing`] |
+//! | a replica that lost its disk contradicts nothing | [`start_rules`], [`sign_gate`], [`lease`] |
 //! | a store that lost a row misleads no one | [`watermark`] |
 //! | nothing commits under the wrong charter | [`tenure`] |
 
-pub(crate) mod clearing;
 pub(crate) mod finality;
 pub(crate) mod lease;
 pub(crate) mod read_rules;
 pub(crate) mod rounds;
 pub(crate) mod seal_rules;
 pub(crate) mod sign_gate;
+pub(crate) mod start_rules;
 pub(crate) mod tenure;
 pub(crate) mod txn_state;
 pub(crate) mod vote_rules;

@@ -1,73 +1,88 @@
-//! **Invariant: a replica signs nothing about a time for which it may have forgotten what it said.**
+//! **Invariant: a replica signs nothing that could contradict an earlier start of its own in any quorum.**
 //!
-//! Every statement passes [`Gate::may_sign`] on its way out, whatever produced it. A replica that finds
-//! its disk stale sets a *fence* past all that it can have signed, and stays silent about that time
-//! for good. To the other replicas it has then merely been slow. The hard state only moves forward.
+//! Every statement passes [`Gate::may_sign`] on its way out, whatever produced it. Until a start has its
+//! hand-overs, it signs only its `Hello`, and outcomes, which are true whoever remembers them. It then has a
+//! *fence*, past all that an earlier start can have had a quorum for. Up to there it neither votes yes nor acks
+//! round 0, since it may have closed that epoch, cleared a reader or voted no. The hard state only moves forward.
 
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::{
-    Charter, Epoch, Phase, Position, PublicKey, Report, Seat, Signed, Statement, Tally, Timestamp,
-    Verified,
+    Charter, Epoch, Footing, Position, PublicKey, Seat, Signed, StartNumber, Statement, Tally,
+    Timestamp, Verified, Viewpoint,
 };
 
 use super::lease::Lease;
-use super::seal_rules;
 use super::tenure::Tenure;
 
 /// A replica that is catching up goes on serving while it is no more than this many epochs behind.
 pub(crate) const TOLERATED_LAG_EPOCHS: u64 = 4;
 
-/// A lease mostly lapses because ticks are long. For this long afterwards a replica goes on taking
-/// in parts and outcomes, since having to fetch or copy them all would only add to its load.
-const BRIEF_LAPSE: Duration = Duration::from_secs(2);
-
-/// The bound on readers' marks is raised by this much at a time. So it is seldom logged, and a
-/// replica that restarts at once refuses writes for no longer than this.
+/// The bound on readers' marks is raised by this much at a time, so that it is seldom logged.
 const MARKS_COVERED_AHEAD: Duration = Duration::from_millis(100);
 
 /// All that a replica must remember apart from transactions. It is logged whole whenever any of it
-/// changes, so that pruning can drop every earlier copy.
+/// changes, so that pruning can drop every earlier copy. The default is that of an empty log.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct HardState {
+    /// The newest number that it has taken.
+    pub start: StartNumber,
     pub position: Position,
-    /// It will never again cast a first vote to commit in this epoch, or before.
+    /// It will never again vote yes in this epoch, or before.
     pub closed: Epoch,
-    /// It has reported on this epoch, and so will cast no late vote there either.
-    pub reported: Epoch,
-    /// It has seen this epoch's seal, and so may have pruned its votes up to here.
+    /// It has seen this epoch's seal, and so may have pruned its entries up to here.
     pub sealed: Epoch,
-    /// It signs nothing about this time, or before.
+    /// It neither votes yes nor acks round 0 on this time, or before.
     pub fence: Timestamp,
     /// It has cleared no reader at a later time. After a restart this stands in for its marks.
     pub marked_through: Timestamp,
-    /// It has found its disk stale or empty, and has not rejoined yet.
+    /// The log records a founding, or a finished start.
+    pub has_past: bool,
+    /// It has found its log stale, and has not finished a start since.
     pub stale: bool,
-    /// Its lease rests on no key whose seat ended at this time, or before.
+    /// It has gone by the charter that begins at this time.
     pub seats_from: Timestamp,
+    /// Each seat's newest `Hello`. Its own is that of `start`, once that has been signed.
+    pub hellos: Tally<Signed>,
     /// Each peer's newest position.
-    pub witnessed: Tally<Signed>,
-    /// The latest fence for which it has given each peer a hand-over.
-    pub handed_over: Tally<Timestamp>,
-    /// Peers have witnessed this very log, so some of them know of it.
-    pub has_had_lease: bool,
+    pub positions: Tally<Signed>,
+    /// Three peers have logged a position of this very log, so some of them know of it.
+    pub has_been_echoed: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+impl HardState {
+    /// The newest start of a seat that it has a `Hello` of.
+    pub fn hello_of(&self, seat: Seat) -> StartNumber {
+        self.hellos.get(seat).and_then(start_in).unwrap_or_default()
+    }
+
+    pub fn position_of(&self, seat: Seat) -> Position {
+        self.positions.get(seat).and_then(position_in).unwrap_or_default()
+    }
+}
+
+pub(crate) fn start_in(hello: &Signed) -> Option<StartNumber> {
+    match hello.statement {
+        Statement::Hello(start) => Some(start),
+        _ => None,
+    }
+}
+
+pub(crate) fn position_in(signed: &Signed) -> Option<Position> {
+    match signed.statement {
+        Statement::Position(position) => Some(position),
+        _ => None,
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Stage {
-    /// It does not know yet whether its disk is current, and must not write to its log.
+    /// It lacks its hand-overs, or its fence.
     Starting,
-    /// Its disk was stale, and it awaits a hand-over.
-    Rejoining,
+    /// It has yet to apply the newest seal among them, which may hold a change to the charter.
+    Started,
     Running,
-}
-
-/// The clocks, and the newest seal, at the moment of signing.
-pub(crate) struct Moment {
-    pub now: Timestamp,
-    pub shard_clock: Timestamp,
-    pub sealed: Option<Report>,
 }
 
 pub(crate) struct Gate {
@@ -76,77 +91,90 @@ pub(crate) struct Gate {
     stage: Stage,
     hard: HardState,
     is_unlogged: bool,
+    /// The start numbers in `hard`, which every clearance and quiet answer needs.
+    viewpoint: Viewpoint,
+    seat: Seat,
     /// It may not serve until the store has reached this epoch.
     resume_at: Epoch,
     is_catching_up: bool,
 }
 
-/// Whether `time` is behind the `fence` of a key that was `seated_at` some time. A fence at the start of
-/// its tenure is only for its predecessor's votes, and that moment is the first that is its own.
-pub(super) fn is_behind(fence: Timestamp, seated_at: Timestamp, time: Timestamp) -> bool {
-    time < fence || (time == fence && fence != seated_at)
-}
-
 impl Gate {
-    pub fn new(charter: &Charter, key: &PublicKey) -> Gate {
+    pub fn new(charter: &Charter, seat: Seat, key: &PublicKey) -> Gate {
         Gate {
             lease: Lease::default(),
             tenure: Tenure::new(charter, key),
             stage: Stage::Starting,
-            // Only a log can say otherwise, so an empty one is a lost one.
-            hard: HardState { stale: true, ..HardState::default() },
+            hard: HardState::default(),
             is_unlogged: false,
+            viewpoint: Viewpoint::default(),
+            seat,
             resume_at: Epoch(0),
             is_catching_up: false,
         }
     }
 
-    pub fn may_sign(&self, statement: &Statement, charter: &Charter, moment: &Moment) -> bool {
-        let earliest_time = statement.time(charter);
-        match (statement, moment.sealed) {
-            (Statement::Position(_), _) => return true,
-            _ if !self.tenure.speaks_for(earliest_time) => return false,
-            // It repeats what a seal says, whatever we may have forgotten.
-            (Statement::Report(report), Some(sealed))
-                if seal_rules::is_proved_by(*report, sealed) =>
-            {
-                return self.lease.holds(moment.now);
+    /// `clock` is the shard's, at the moment of signing.
+    pub fn may_sign(&self, statement: &Statement, charter: &Charter, clock: Timestamp) -> bool {
+        let time = statement.time(charter);
+        let has_come = time <= clock.max(charter.end_of(self.hard.closed));
+        let may_speak = self.stage == Stage::Running && self.tenure.speaks_for(time) && has_come;
+        match *statement {
+            Statement::Hello(start) => start == self.hard.start,
+            Statement::Position(_) => self.stage == Stage::Running,
+            Statement::Outcome { .. } => self.has_number() && self.tenure.speaks_for(time),
+            // In a gap, the seal that it has yet to apply may need its reports.
+            Statement::Report(report) => {
+                self.stage >= Stage::Started
+                    && self.tenure.speaks_for(time)
+                    && report.epoch <= self.hard.closed
             }
-            _ => {}
+            Statement::Vote { round: 0, .. } | Statement::Ack { round: 0, .. } => {
+                may_speak && !self.is_fenced(time)
+            }
+            Statement::Vote { .. } | Statement::Ack { .. } => may_speak,
+            Statement::Format6(_) => false,
         }
-        self.stage == Stage::Running
-            && self.lease.holds(moment.now)
-            && !self.is_fenced(earliest_time)
-            && earliest_time <= moment.shard_clock.max(charter.end_of(self.hard.closed))
     }
 
-    /// Whether we may have lost votes about `time`.
+    /// Whether an earlier start may have left round 0 of a part at this `time`, unknown to us.
     pub fn is_fenced(&self, time: Timestamp) -> bool {
-        is_behind(self.hard.fence, self.tenure.seated_at(), time)
+        time <= self.hard.fence
     }
 
-    /// Only a replica that is [`Phase::Serving`] votes, or answers reads.
-    pub fn phase(&self, now: Timestamp, applied: Epoch) -> Phase {
-        let far_behind = self.is_catching_up && self.hard.sealed > applied + TOLERATED_LAG_EPOCHS;
-        match self.stage {
-            Stage::Starting => Phase::Starting,
-            Stage::Rejoining => Phase::Rejoining,
-            Stage::Running if applied < self.resume_at || far_behind => Phase::CatchingUp,
-            Stage::Running if !self.lease.holds(now) => Phase::Isolated,
-            Stage::Running => Phase::Serving,
-        }
+    /// Whether our key has ever taken a number. No root of ours counts without one.
+    fn has_number(&self) -> bool {
+        self.hard.start.seated() == self.tenure.seated().version
     }
 
-    /// Whether we serve, or probably will in a moment.
-    pub fn is_listening(&self, now: Timestamp, applied: Epoch) -> bool {
-        match self.phase(now, applied) {
-            Phase::Isolated => self.lease.holds(now - BRIEF_LAPSE),
-            phase => phase == Phase::Serving,
+    pub fn viewpoint(&self, charter: &Charter) -> Viewpoint {
+        Viewpoint { chain: charter.version(), ..self.viewpoint }
+    }
+
+    fn review_viewpoint(&mut self) {
+        for seat in Seat::all() {
+            self.viewpoint.starts[seat.index()] = self.hard.hello_of(seat);
         }
+        self.viewpoint.starts[self.seat.index()] = self.hard.start;
     }
 
     pub fn stage(&self) -> Stage {
         self.stage
+    }
+
+    pub fn footing(&self) -> Footing {
+        match self.stage {
+            Stage::Started | Stage::Running => Footing::Started,
+            Stage::Starting if self.hard.stale => Footing::Stale,
+            Stage::Starting if self.hard.has_past => Footing::Starting,
+            Stage::Starting => Footing::New,
+        }
+    }
+
+    /// Whether a store that has `applied` an epoch is too far behind the seals to serve from.
+    pub fn is_behind(&self, applied: Epoch) -> bool {
+        applied < self.resume_at
+            || (self.is_catching_up && self.hard.sealed > applied + TOLERATED_LAG_EPOCHS)
     }
 
     pub fn hard_state(&self) -> &HardState {
@@ -166,36 +194,49 @@ impl Gate {
         self.is_catching_up = is_catching_up;
     }
 
-    /// Our peers have shown that our disk is current.
-    pub fn resume(&mut self) {
-        assert!(self.stage == Stage::Starting && !self.hard.stale, "a stale disk must rejoin");
-        self.stage = Stage::Running;
-    }
-
-    pub fn become_stale(&mut self, fence: Timestamp) {
-        self.stage = Stage::Rejoining;
+    pub fn become_stale(&mut self) {
+        assert_eq!(self.stage, Stage::Starting, "only a start looks at its log");
         let hard = self.change();
-        (hard.stale, hard.fence) = (true, hard.fence.max(fence));
-        hard.has_had_lease = false;
+        (hard.stale, hard.has_been_echoed) = (true, false);
     }
 
-    /// Our disk is current for later times. What we said up to `fence` is sealed, whatever it was.
-    pub fn fence_off(&mut self, fence: Timestamp) {
-        self.change().fence = fence.max(self.hard.fence);
+    /// Takes a number above the one that we have, and above a `known` one of our key.
+    pub fn take_number(&mut self, known: StartNumber, now: Timestamp, random: u64) -> StartNumber {
+        assert_eq!(self.stage, Stage::Starting, "a number is for one start");
+        let time = now.max(known.max(self.hard.start).time() + Duration::from_micros(1));
+        self.change().start = StartNumber::new(self.tenure.seated().version, time, random);
+        self.review_viewpoint();
+        self.hard.start
     }
 
-    /// These seats have passed to other keys by the time `from`.
-    pub fn change_seats(&mut self, from: Timestamp, seats: impl Iterator<Item = Seat>) {
-        seats.for_each(|seat| self.lease.forget(seat));
-        self.change().seats_from = from;
-    }
-
-    /// We have taken over all that we may have voted for behind the fence.
-    pub fn rejoin(&mut self) {
-        assert_eq!(self.stage, Stage::Rejoining);
-        self.stage = Stage::Running;
+    /// We have a quorum of hand-overs, and have read our peers' clocks since.
+    pub fn finish_start(&mut self, fence: Timestamp) {
+        assert_eq!(self.stage, Stage::Starting);
+        self.stage = Stage::Started;
         self.resume_at_newest_seal();
-        self.change().stale = false;
+        let hard = self.change();
+        (hard.stale, hard.has_past, hard.fence) = (false, true, hard.fence.max(fence));
+        hard.position = Position { start: hard.start, sequence: 0 };
+    }
+
+    /// Says whether a store that has `applied` an epoch has just let us begin to vote.
+    pub fn run_from(&mut self, applied: Epoch) -> bool {
+        let begins = self.stage == Stage::Started && applied >= self.resume_at;
+        if begins {
+            self.stage = Stage::Running;
+        }
+        begins
+    }
+
+    /// Our key has a later start than this one.
+    pub fn start_again(&mut self) {
+        self.stage = Stage::Starting;
+    }
+
+    pub fn follow_seats(&mut self, from: Timestamp) {
+        if from > self.hard.seats_from {
+            self.change().seats_from = from;
+        }
     }
 
     pub fn close_through(&mut self, epoch: Epoch) {
@@ -209,47 +250,31 @@ impl Gate {
         }
     }
 
-    pub fn note_reported(&mut self, epoch: Epoch) {
-        if epoch > self.hard.reported {
-            self.change().reported = epoch;
-        }
-    }
-
-    pub fn note_handed_over(&mut self, peer: Seat, fence: Timestamp) {
-        if self.hard.handed_over.get(peer) < Some(&fence) {
-            self.change().handed_over.insert(peer, fence);
-        }
-    }
-
     pub fn note_sealed(&mut self, epoch: Epoch) {
         if epoch > self.hard.sealed {
             self.change().sealed = epoch;
         }
     }
 
-    pub fn begin_positions(&mut self, started: Timestamp) {
-        assert!(started >= self.hard.position.started, "positions never go back");
-        self.change().position = Position { started, sequence: 0 };
-    }
-
-    pub fn next_position(&mut self, now: Timestamp) -> Position {
+    pub fn advance_position(&mut self) {
         self.change().position.sequence += 1;
-        self.lease.note_sent(self.hard.position, now);
-        self.hard.position
     }
 
-    pub fn note_lease(&mut self) {
-        if !self.hard.has_had_lease {
-            self.change().has_had_lease = true;
+    pub fn note_echoed(&mut self) {
+        if !self.hard.has_been_echoed {
+            self.change().has_been_echoed = true;
         }
     }
 
-    pub fn witness(&mut self, position: Verified<Signed>) {
-        self.change().witnessed.insert(position.signature.seat, position.into_inner());
+    pub fn keep_hello(&mut self, hello: Verified<Signed>) {
+        let seat = hello.signature.seat;
+        assert!(start_in(&hello) > Some(self.hard.hello_of(seat)), "numbers never go back");
+        self.change().hellos.insert(seat, hello.into_inner());
+        self.review_viewpoint();
     }
 
-    pub fn forget_witnessed(&mut self, seat: Seat) {
-        self.change().witnessed.remove(seat);
+    pub fn keep_position(&mut self, position: Verified<Signed>) {
+        self.change().positions.insert(position.signature.seat, position.into_inner());
     }
 
     /// The store, or a seal earlier in the log, may already have shown us more than was `logged`.
@@ -257,6 +282,12 @@ impl Gate {
         let hard = self.change();
         let (closed, sealed) = (hard.closed.max(logged.closed), hard.sealed.max(logged.sealed));
         *hard = HardState { closed, sealed, ..logged };
+        self.review_viewpoint();
+    }
+
+    /// The log is being cleared, and says nothing of earlier starts any more.
+    pub fn forget_past(&mut self) {
+        self.change().has_past = false;
     }
 
     /// The hard state, if it has changed. It must be logged before anything of this tick is signed.
@@ -272,48 +303,61 @@ impl Gate {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::{Decision, Stamp};
+    use ledgerline_protocol::Stamp;
     use ledgerline_samples::{TS, charter, replica};
 
     use super::*;
-    use crate::safety::lease::LEASE;
 
     const MICROSECOND: Duration = Duration::from_micros(1);
 
-    /// One whose position has just been witnessed, at `TS`.
-    fn witnessed() -> Gate {
-        let mut gate = Gate::new(charter(), &charter().replica(replica(0, 0)).key);
-        gate.replay(HardState::default());
-        let position = gate.next_position(TS);
-        replica(0, 0).peers().for_each(|peer| _ = gate.lease.acknowledge(peer.seat, position));
+    fn starting() -> Gate {
+        let me = replica(0, 0);
+        let mut gate = Gate::new(charter(), me.seat, &charter().replica(me).key);
+        gate.take_number(StartNumber::default(), TS, 7);
         gate
     }
 
-    fn may_vote(gate: &Gate, ts: Timestamp, now: Timestamp) -> bool {
+    /// Whether it may vote yes, ack round 0, vote no and ack round 1, about `ts`.
+    fn may_sign(gate: &Gate, ts: Timestamp, clock: Timestamp) -> [bool; 4] {
         let stamp = Stamp { ts, ..Stamp::default() };
-        let vote = Statement::Vote { stamp, decision: Decision::Commit };
-        gate.may_sign(&vote, charter(), &Moment { now, shard_clock: now, sealed: None })
+        let [yes, no] =
+            [0, 1].map(|round| [Statement::Vote { stamp, round }, Statement::Ack { stamp, round }]);
+        [yes[0], yes[1], no[0], no[1]].map(|it| gate.may_sign(&it, charter(), clock))
     }
 
     #[test]
-    fn it_signs_only_while_running_under_a_lease_and_never_about_the_future() {
-        let mut gate = witnessed();
-        assert!(!may_vote(&gate, TS, TS));
-        gate.resume();
-        for (ts, now, may) in
-            [(TS, TS, true), (TS + MICROSECOND, TS, false), (TS, TS + LEASE, false)]
-        {
-            assert_eq!(may_vote(&gate, ts, now), may, "about {ts:?} at {now:?}");
+    fn it_speaks_only_once_it_has_applied_its_starts_seal_and_never_of_the_future() {
+        let mut gate = starting();
+        assert_eq!(may_sign(&gate, TS, TS), [false; 4]);
+        gate.note_sealed(Epoch(1));
+        gate.finish_start(TS - MICROSECOND);
+        assert!(!gate.run_from(Epoch(0)));
+        assert_eq!(may_sign(&gate, TS, TS), [false; 4]);
+        assert!(gate.run_from(Epoch(1)));
+        assert_eq!(may_sign(&gate, TS, TS), [true; 4]);
+        assert_eq!(may_sign(&gate, TS + MICROSECOND, TS), [false; 4]);
+        gate.start_again();
+        assert_eq!(may_sign(&gate, TS, TS), [false; 4]);
+    }
+
+    #[test]
+    fn it_has_left_round_0_up_to_its_fence_which_never_falls() {
+        let (mut gate, later) = (starting(), TS + MICROSECOND);
+        for fence in [TS, TS - MICROSECOND] {
+            gate.start_again();
+            gate.finish_start(fence);
+            gate.run_from(Epoch(0));
+            assert_eq!(may_sign(&gate, TS, later), [false, false, true, true]);
+            assert_eq!(may_sign(&gate, later, later), [true; 4]);
         }
     }
 
     #[test]
-    fn after_a_loss_it_signs_only_past_its_fence_and_only_once_it_has_rejoined() {
-        let (mut gate, later) = (witnessed(), TS + MICROSECOND);
-        gate.become_stale(TS);
-        gate.become_stale(TS - LEASE);
-        assert!(!may_vote(&gate, later, later));
-        gate.rejoin();
-        assert!(may_vote(&gate, later, later) && !may_vote(&gate, TS, later));
+    fn each_number_is_above_all_that_it_knows_whatever_its_clock_says() {
+        let mut gate = starting();
+        let first = gate.hard_state().start;
+        let second = gate.take_number(StartNumber::default(), Timestamp(0), 0);
+        let shown = StartNumber::new(first.seated(), TS + 9 * MICROSECOND, u64::MAX);
+        assert!(first < second && shown < gate.take_number(shown, TS, 0));
     }
 }

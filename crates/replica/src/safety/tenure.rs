@@ -7,13 +7,14 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ledgerline_protocol::{Charter, Digest, Part, Proposal, PublicKey, Stamp, Timestamp};
+use ledgerline_protocol::{Charter, Digest, Part, Proposal, PublicKey, Seated, Stamp, Timestamp};
 
 use super::vote_rules::Lock;
 
 pub(crate) struct Tenure {
-    /// The times for which our key has its seat.
-    seated: Range<Timestamp>,
+    /// Since when our key has its seat, and until when.
+    seated: Seated,
+    retired_at: Timestamp,
     /// From this time on we cannot tell which charter governs.
     doubt: Timestamp,
     /// Prepared changes: the version that each would make, when that would begin, and the digest of its terms.
@@ -22,25 +23,27 @@ pub(crate) struct Tenure {
     needs_review: bool,
 }
 
-fn seated(charter: &Charter, key: &PublicKey) -> Range<Timestamp> {
+fn seated(charter: &Charter, key: &PublicKey) -> (Seated, Timestamp) {
     let since_retirement = charter.chain().take_while(|version| version.party(key).is_none());
     let end = since_retirement.last().map_or(Timestamp::NEVER, Charter::begins);
-    charter.admitted(key).unwrap_or(end)..end
+    let first = charter.chain().filter(|version| version.party(key).is_some()).last();
+    let never = Seated { version: u32::MAX, begins: end };
+    (first.map_or(never, |it| Seated { version: it.version(), begins: it.begins() }), end)
 }
 
 impl Tenure {
     pub(super) fn new(charter: &Charter, key: &PublicKey) -> Tenure {
-        let (seated, prepared) = (seated(charter, key), BTreeMap::new());
-        Tenure { seated, doubt: Timestamp::NEVER, prepared, needs_review: true }
+        let ((seated, retired_at), prepared) = (seated(charter, key), BTreeMap::new());
+        Tenure { seated, retired_at, doubt: Timestamp::NEVER, prepared, needs_review: true }
     }
 
-    /// The first time for which our key has its seat. Before it, the seat's votes were another's.
-    pub fn seated_at(&self) -> Timestamp {
-        self.seated.start
+    /// The version that gave our key its seat. Before that begins, the seat's votes were another's.
+    pub fn seated(&self) -> Seated {
+        self.seated
     }
 
     pub fn retired_at(&self) -> Timestamp {
-        self.seated.end
+        self.retired_at
     }
 
     pub fn is_in_doubt(&self, time: Timestamp) -> bool {
@@ -48,12 +51,12 @@ impl Tenure {
     }
 
     pub fn speaks_for(&self, time: Timestamp) -> bool {
-        self.seated.contains(&time) && !self.is_in_doubt(time)
+        (self.seated.begins..self.retired_at).contains(&time) && !self.is_in_doubt(time)
     }
 
     /// The chain of charters has grown.
     pub fn follow(&mut self, charter: &Charter, key: &PublicKey) {
-        (self.seated, self.needs_review) = (seated(charter, key), true);
+        ((self.seated, self.retired_at), self.needs_review) = (seated(charter, key), true);
     }
 
     pub fn note_lock(&mut self, stamp: Stamp, part: &Part, lock: Lock) {

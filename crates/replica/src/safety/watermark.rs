@@ -11,7 +11,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::{REPLICAS, VOUCH, WITNESSES};
+use ledgerline_protocol::quorum::{LEASE_PEERS, REPLICAS, VOUCH};
 use ledgerline_protocol::{Epoch, Seat, Tally, Timestamp, Timing, Watermark};
 
 /// So many of a peer's beacons can wait for us to catch up with them.
@@ -95,7 +95,7 @@ impl Standing {
         let is_met = |(sealed, as_of): &(Epoch, Timestamp)| {
             *sealed <= applied && time <= *as_of + lag(timing)
         };
-        self.0.iter().filter(|said| said.iter().any(is_met)).count() >= WITNESSES
+        self.0.iter().filter(|said| said.iter().any(is_met)).count() >= LEASE_PEERS
     }
 }
 
