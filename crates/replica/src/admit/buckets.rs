@@ -29,8 +29,7 @@ pub(crate) enum Work {
     /// Reads that wait for a write, when the room that all share is full.
     Parking,
     /// A peer's signatures, by what they are about, so that one that is busy with transactions is
-    /// still heard on what keeps its lease and the seals going.
-    PositionSignature,
+    /// still heard on what keeps the seals going.
     SealSignature,
     TransactionSignature,
 }
@@ -39,9 +38,8 @@ impl Work {
     /// `None` for a message that holds no signature, or that is ignored unless we asked for it.
     pub fn of_verifying(message: &Peer) -> Option<Work> {
         match message {
-            Peer::Position(_) => Some(Work::PositionSignature),
             Peer::Report(_) | Peer::Seal(_) => Some(Work::SealSignature),
-            Peer::Outcome { .. } | Peer::Fallback { .. } | Peer::Propose { .. } => {
+            Peer::Outcome { .. } | Peer::Show { .. } => {
                 Some(Work::TransactionSignature)
             }
             _ => None,
@@ -62,7 +60,7 @@ impl Work {
             (Work::Parking, _) => PARKING,
             (Work::Unknown, Party::Member(_)) => MEMBER_UNKNOWNS,
             (Work::Unknown, Party::Replica(_)) => REPLICA_UNKNOWNS,
-            (Work::PositionSignature | Work::SealSignature | Work::TransactionSignature, _) => {
+            (Work::SealSignature | Work::TransactionSignature, _) => {
                 PEER_SIGNATURES
             }
         }

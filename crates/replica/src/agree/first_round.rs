@@ -38,6 +38,7 @@ pub(super) fn ends_at(cx: &Context, entry: &Entry) -> Option<(Timestamp, Option<
 
     let has_voted = talk.voted_yes_at.is_some();
     let abstains = !has_voted && (pending.abstains.is_some() || cx.abstains(ts));
+    let is_lacked = entry.may_vote() && entry.part.is_none() && !pending.was_taken_in;
     let late = ts + timing.grace() + timing.skew() + wait;
     let limit = cx.policy.waits_until(ts).max(pending.waits_until.unwrap_or_default());
     // A part that an honest peer holds is fetched after one wait, and has another to come.
@@ -47,7 +48,7 @@ pub(super) fn ends_at(cx: &Context, entry: &Entry) -> Option<(Timestamp, Option<
         (has_voted && given_up >= VOUCH, earliest, None),
         ((out >= VOUCH || abstains) && !pending.is_held_back, by_our_clock(late), pending.abstains),
         (
-            entry.part.is_none() && !abstains,
+            is_lacked && !abstains,
             by_our_clock(ts + timing.grace()).max(fetched).min(last),
             Some(Reason::Abandoned),
         ),

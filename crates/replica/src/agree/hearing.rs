@@ -106,34 +106,38 @@ impl Agreement {
         signed: Verified<SignedBatch>,
     ) {
         let batch = signed.batch().clone();
+        let counts = |said: &Said| {
+            is_current(cx, said.stamp) && signed.speaks_for(peer, said.stamp.ts, &cx.charter)
+        };
+        let counted = Vec::from_iter(batch.said.iter().zip(0..).filter(|(said, _)| counts(said)));
+        let Some(last) = counted.iter().map(|(said, _)| said.stamp).max() else { return };
+        let kept = KeptBatch::new(signed.into_inner(), cx.epoch_of(last));
         let (mut news, mut repeated, mut firsts) = (Vec::new(), Vec::new(), 0);
-        for (said, place) in batch.said.iter().zip(0..) {
-            if !is_current(cx, said.stamp) || !signed.speaks_for(peer, said.stamp.ts, &cx.charter) {
-                continue;
-            }
+        for (said, place) in counted {
             let Some(handle) = self.entry_for(cx, table, peer, said) else { continue };
             repeated.extend((said.is_repeat && peer != cx.me).then_some(handle));
             let entry = &mut table[handle];
             if entry.state().verdict().is_none() {
                 forget_if_rekeyed(cx, entry);
                 note_flags(cx, entry, peer.seat, said);
-                let kept = tally_of(&mut entry.talk, said.step).get(peer.seat);
-                if kept.is_none_or(|kept| is_newer(peer.seat, said, &batch.viewpoint, kept)) {
-                    firsts += usize::from(kept.is_none());
-                    news.push((handle, place));
+                let old = tally_of(&mut entry.talk, said.step).get(peer.seat);
+                if old.is_none_or(|old| is_newer(peer.seat, said, &batch.viewpoint, old)) {
+                    firsts += usize::from(old.is_none());
+                    keep(cx, entry, peer.seat, said, Proof::InBatch(kept.clone(), place));
+                    news.push((handle, said.step));
                 }
                 table.wake(Stage::Agree, handle);
             }
         }
         // A peer's first vote and first ack on each entry are all that can keep its batches in memory or in
         // the log, so padding gains it nothing.
-        let is_worth_keeping = batch_bytes(&batch) <= firsts * PATH_BYTES;
-        let last = news.iter().map(|(handle, _)| table[*handle].stamp).max().unwrap_or_default();
-        let kept = KeptBatch::new(signed.into_inner(), cx.epoch_of(last));
-        for (handle, place) in news {
-            let proof = Proof::InBatch(kept.clone(), place);
-            let proof = if is_worth_keeping { proof } else { proof.alone() };
-            keep(cx, &mut table[handle], peer.seat, &batch.said[place as usize], proof);
+        if batch_bytes(&batch) > firsts * PATH_BYTES {
+            for (handle, step) in news {
+                let tally = tally_of(&mut table[handle].talk, step);
+                if let Some(Heard { round, proof }) = tally.remove(peer.seat) {
+                    tally.insert(peer.seat, Heard { round, proof: proof.alone() });
+                }
+            }
         }
         for handle in repeated {
             telling::answer_repeat(cx, table, handle, peer);

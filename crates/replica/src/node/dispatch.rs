@@ -1,16 +1,18 @@
 //! The guards that every message passes, and the handler that each goes to.
 
 use ledgerline_protocol::{
-    Address, Header, Message, Party, Peer, Refusal, ReplicaId, Reply, Request, Subject, Tag,
+    SignedBatch, Verified,    Address, Header, Message, Party, Peer, Refusal, ReplicaId, Reply, Request, Subject, Tag,
 };
 
 use super::Replica;
 use crate::admit::{SHIFTS_WAITED, Work};
+use crate::agree::equivocation;
 use crate::context::Context;
 use crate::io::Store;
 use crate::read::CheckRequest;
-use crate::txn::{Transactions, Votes, equivocation};
-use crate::{epoch, lifecycle};
+use crate::resolve::Resolver;
+use crate::table::Table;
+use crate::{epoch, lifecycle, resolve, vote};
 
 /// What answering for its health costs a replica, in bytes of reading.
 const HEALTH_WORK_BYTES: usize = 64 << 10;
@@ -24,11 +26,9 @@ impl<S: Store> Replica<S> {
         for old_key in self.lifecycle.overstaying(&self.cx) {
             inbox.retain(|(from, _)| *from != old_key.into());
         }
+        let batches = self.take_batches(&mut inbox);
         self.prefetcher.exchange(&mut self.cx, &mut inbox);
         self.cx.effects.expect(inbox.len());
-        if !self.messages.is_empty() {
-            self.keep_leases(&mut inbox);
-        }
         let mut room = BATCH_SIGNATURES;
         for (from, message) in &inbox {
             if let Message::Request(request) = message
@@ -46,25 +46,31 @@ impl<S: Store> Replica<S> {
         drop(arrived);
         self.cx.end_shift(&self.messages);
         self.inbox = inbox;
+        // After the parts, so that a peer seldom has to pay for naming one.
+        for (peer, batch) in batches {
+            self.agreement.hear(&mut self.cx, &mut self.table, peer, batch);
+        }
     }
 
-    /// Takes each peer's latest position, and its latest answer to ours, before all that has been put off.
-    /// A replica that lost its lease over a backlog could sign nothing that would clear it.
-    fn keep_leases(&mut self, inbox: &mut Vec<(Address, Message)>) {
-        let kinds: [fn(&Peer) -> bool; 2] = [
-            |it| matches!(it, Peer::Position(_)),
-            |it| matches!(it, Peer::Witnessed(_) | Peer::Seconded(_)),
-        ];
-        for peer in self.cx.me.peers() {
-            for is_of_kind in kinds {
-                let latest = inbox.iter().rposition(|(from, message)| {
-                    *from == peer.into() && matches!(message, Message::Peer(it) if is_of_kind(it))
-                });
-                if let Some((from, message)) = latest.map(|place| inbox.remove(place)) {
-                    self.meter_forgeries(from, message);
-                }
+    /// Verifies our peers' batches, and keeps our lease by them. They have budgets of their own, and are never
+    /// put off: they end the transactions that a backlog is waiting for.
+    fn take_batches(
+        &mut self,
+        inbox: &mut Vec<(Address, Message)>,
+    ) -> Vec<(ReplicaId, Verified<SignedBatch>)> {
+        let Replica { cx, agreement, lifecycle, .. } = self;
+        let mut batches = Vec::new();
+        inbox.retain(|(from, message)| {
+            let (Address::Replica(peer), Message::Peer(message)) = (from, message) else { return true };
+            let Peer::Batch(batch) = &**message else { return true };
+            if peer.shard == cx.me.shard && !cx.has_lost_links() {
+                batches.push((*peer, batch.clone()));
             }
-        }
+            false
+        });
+        let mut batches = agreement.verify(cx, batches);
+        batches.retain(|(peer, batch)| lifecycle.on_batch(cx, *peer, batch));
+        batches
     }
 
     /// Of the messages that were put off. Whoever loses its key loses all that it has delivered, and the
@@ -82,7 +88,7 @@ impl<S: Store> Replica<S> {
     fn meter_forgeries(&mut self, from: Address, message: Message) {
         if self.cx.policy.may(from.party(), Work::Forgery, self.cx.now) {
             let failures = self.cx.verifier.failures();
-            if self.txns.may_restore_for(&self.cx, &message) {
+            if self.table.may_restore_for(&self.cx, &message) {
                 self.meter_restoring(from, message);
             } else {
                 self.on_message(from, message);
@@ -94,16 +100,12 @@ impl<S: Store> Replica<S> {
 
     /// Queues the signatures that a request will need checked, so that one batch covers the tick.
     fn expect_signatures(&mut self, sender: Party, request: &Request, room: &mut usize) {
-        let Replica { cx, txns, .. } = self;
-        let (header, certificates) = match request {
-            Request::Log { header, justification } if txns.wants_justification(cx, header) => {
-                (header, justification.certificates(header))
-            }
-            Request::Decide { header, evidence } if txns.wants_outcome(cx, header) => {
-                (header, evidence.certificates(header))
-            }
-            _ => return,
-        };
+        let Replica { cx, table, .. } = self;
+        let Request::Decide { header, evidence } = request else { return };
+        if !resolve::wants_outcome(cx, table, header) {
+            return;
+        }
+        let certificates = evidence.certificates(header);
         for (shard, certificate) in certificates {
             for signature in certificate.signatures() {
                 if *room > 0
@@ -120,9 +122,9 @@ impl<S: Store> Replica<S> {
     /// A question of a few bytes can bring back a part of megabytes.
     fn meter_restoring(&mut self, from: Address, message: Message) {
         if self.cx.may_ask_for_work(from.party()) {
-            let before = self.txns.restored_bytes();
+            let before = self.table.restored_bytes();
             self.on_message(from, message);
-            self.cx.spend_work(from.party(), self.txns.restored_bytes() - before);
+            self.cx.spend_work(from.party(), self.table.restored_bytes() - before);
         }
     }
 
@@ -133,7 +135,7 @@ impl<S: Store> Replica<S> {
                 self.epochs.on_foreign_seal(&mut self.cx, *seal);
             }
             (Address::Replica(sender), Message::Reply(reply)) => {
-                self.txns.on_reply(&self.cx, sender, reply)
+                self.resolver.on_reply(&self.cx, &mut self.table, sender, reply)
             }
             (Address::Replica(peer), Message::Peer(message)) if peer.shard == self.cx.me.shard => {
                 self.meter_peer(peer, *message);
@@ -143,34 +145,28 @@ impl<S: Store> Replica<S> {
     }
 
     fn on_request(&mut self, from: Address, request: Request) {
-        let Replica { cx, txns, reads, syncer, .. } = self;
+        let Replica { cx, table, resolver, reads, syncer, .. } = self;
         let (subject, result) = match request {
             Request::Read { tag, query, full } => {
-                (Subject::Tag(tag), reads.on_read(cx, txns, from, tag, query, full))
+                (Subject::Tag(tag), reads.on_read(cx, table, from, tag, query, full))
             }
             Request::Check { tag, round, check } => {
                 return reads.on_check(CheckRequest { from, tag, round, check });
             }
             Request::Prepare { header, part } => {
                 reads.note_part(from, header.ts(), &part);
-                self.guarded(from, &header, |txns, cx| txns.on_prepare(cx, from, &header, part))
+                self.guarded(from, &header, |_, cx, table| {
+                    resolve::on_prepare(cx, table, from, &header, part)
+                })
             }
-            Request::Appeal { header, appeal } => {
-                self.guarded(from, &header, |txns, cx| txns.on_appeal(cx, from, &header, &appeal))
-            }
-            Request::Inquire { header } => {
-                self.guarded(from, &header, |txns, cx| txns.on_inquire(cx, from, &header))
-            }
-            Request::Log { header, justification } => {
-                let votes = Votes::Signed(justification);
-                self.guarded(from, &header, |txns, cx| txns.on_log(cx, from, &header, votes))
-            }
-            Request::LogRelayed { header, votes } => {
-                let votes = Votes::Relayed(votes);
-                self.guarded(from, &header, |txns, cx| txns.on_log(cx, from, &header, votes))
+            Request::Inquire { header } => self.guarded(from, &header, |resolver, cx, table| {
+                resolver.on_inquire(cx, table, from, &header)
+            }),
+            Request::Withdraw { header } => {
+                self.guarded(from, &header, |_, cx, table| vote::on_withdraw(cx, table, from, &header))
             }
             Request::FindHeader { tag, stamp } => {
-                (Subject::Tag(tag), epoch::on_find_header(cx, txns, from, tag, stamp))
+                (Subject::Tag(tag), epoch::on_find_header(cx, table, from, tag, stamp))
             }
             Request::NewestSeal { tag } => {
                 let seal = cx.ledger.metadata().seal.clone().map(Box::new);
@@ -181,12 +177,11 @@ impl<S: Store> Replica<S> {
             }
             Request::Health { tag } => (Subject::Tag(tag), self.on_health(from, tag)),
             Request::Decide { header, evidence } => {
-                return txns.on_decide(cx, from, &header, &evidence);
+                return resolver.on_decide(cx, table, from, &header, &evidence);
             }
-            Request::DecideRelayed { header, evidence } => {
-                return txns.on_decide_relayed(cx, from, &header, &evidence);
+            Request::DecideRelayed { header, verdicts } => {
+                return resolver.on_decide_relayed(cx, table, from, &header, &verdicts);
             }
-            Request::Withdraw { header } => return txns.on_withdraw(cx, from, &header),
             Request::Amendment { version } => {
                 return lifecycle::on_want_amendment(cx, from, version);
             }
@@ -202,7 +197,7 @@ impl<S: Store> Replica<S> {
         &mut self,
         from: Address,
         header: &Header,
-        handler: impl FnOnce(&mut Transactions, &mut Context) -> Result<(), Refusal>,
+        handler: impl FnOnce(&mut Resolver, &mut Context, &mut Table) -> Result<(), Refusal>,
     ) -> (Subject, Result<(), Refusal>) {
         let cx = &mut self.cx;
         let result = if header.charter() > cx.charter.version() {
@@ -216,7 +211,7 @@ impl<S: Store> Replica<S> {
         } else if header.ts() > cx.clock + cx.charter.timing().horizon() {
             Err(Refusal::TooFarAhead)
         } else {
-            handler(&mut self.txns, cx)
+            handler(&mut self.resolver, cx, &mut self.table)
         };
         (Subject::Transaction(header.id()), result)
     }
@@ -243,7 +238,7 @@ impl<S: Store> Replica<S> {
     }
 
     fn on_peer(&mut self, peer: ReplicaId, message: Peer) {
-        let Replica { cx, txns, epochs, syncer, lifecycle, .. } = self;
+        let Replica { cx, table, agreement, resolver, epochs, syncer, lifecycle, .. } = self;
         match message {
             _ if cx.has_lost_links() => {}
             Peer::Hello { nonce } => lifecycle.on_hello(cx, epochs, peer, nonce),
@@ -257,37 +252,23 @@ impl<S: Store> Replica<S> {
             Peer::WantPage { tag, query, full } => syncer.on_want_page(cx, peer, tag, query, full),
             _ if cx.is_starting() => {}
             Peer::WantHandOver { .. } if cx.is_retired() => {}
-            Peer::Position(signed) => lifecycle.on_position(cx, peer, signed),
-            Peer::Witnessed(position) => {
-                if let Some(taken) = cx.gate.lease.acknowledge(peer.seat, position) {
-                    cx.gate.note_lease();
-                    cx.policy.note_round_trip(cx.now.since(taken));
-                }
-            }
-            Peer::Seconded(position) => cx.gate.lease.second(peer.seat, position, cx.now),
-            Peer::Fetch { stamp, with_part } => txns.on_fetch(cx, peer, stamp, with_part),
-            Peer::Outcome { header, outcome } => txns.on_outcome(cx, peer, &header, outcome),
-            Peer::Part { header, part } => txns.on_part(cx, &header, part),
-            Peer::Added(stamps) => txns.on_added(cx, peer, stamps),
-            Peer::WantWriters { stamp, before } => txns.on_want_writers(cx, peer, stamp, before),
-            Peer::Writers { stamp, writers } => txns.on_writers(cx, peer, stamp, writers),
-            Peer::Ack { header, signed } => txns.on_ack(cx, peer, &header, signed),
-            Peer::Fallback { header, signed } => txns.on_fallback(cx, peer, &header, signed),
-            Peer::Propose { header, view, decision, view_changes } => {
-                txns.on_proposal(cx, peer, &header, (view, decision), view_changes);
-            }
-            Peer::Report(signed) => epochs.on_report(cx, txns, peer, signed),
-            Peer::Seal(seal) => drop(epochs.offer_seal(cx, txns, seal)),
-            Peer::List { epoch, after } => epoch::on_list(cx, txns, peer, epoch, after),
+            Peer::Batch(_) => unreachable!("batches are taken out of the inbox first"),
+            Peer::Show { stamp, quorum } => agreement.on_show(cx, table, peer, stamp, quorum),
+            Peer::Fetch { stamp, with_part } => resolve::on_fetch(cx, table, peer, stamp, with_part),
+            Peer::Outcome { header, outcome } => resolver.on_outcome(cx, table, peer, &header, outcome),
+            Peer::Part { header, part } => resolver.on_part(cx, table, &header, part),
+            Peer::Report(signed) => epochs.on_report(cx, table, peer, signed),
+            Peer::Seal(seal) => drop(epochs.offer_seal(cx, table, seal)),
+            Peer::List { epoch, after } => epoch::on_list(cx, table, peer, epoch, after),
             Peer::Listing { epoch, committed, more } => {
-                epochs.on_listing(cx, txns, peer, epoch, committed, more);
+                epochs.on_listing(cx, table, peer, epoch, committed, more);
             }
             Peer::Page { tag, digest, page } => syncer.on_page(cx, peer, tag, Some(digest), page),
             Peer::NoPage { tag } => syncer.on_page(cx, peer, tag, None, None),
             Peer::WantHandOver { fence, after } => {
-                lifecycle::on_want_hand_over(cx, txns, epochs, peer, fence, after);
+                lifecycle::on_want_hand_over(cx, table, epochs, peer, fence, after);
             }
-            Peer::HandOver(hand_over) => lifecycle.on_hand_over(cx, txns, epochs, peer, hand_over),
+            Peer::HandOver(hand_over) => lifecycle.on_hand_over(cx, table, epochs, peer, hand_over),
         }
     }
 }

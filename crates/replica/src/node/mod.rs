@@ -7,17 +7,20 @@ mod replay;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_protocol::{Address, Charter, Health, Message, Phase, Position, Timestamp};
+use ledgerline_protocol::{Address, Charter, Health, Message, Phase, Timestamp};
 
 use crate::admit::Rota;
+use crate::agree::{Agreement, equivocation};
 use crate::context::{Context, Finding, Screen, Screened};
 use crate::epoch::{self, Epochs};
-use crate::io::{Effects, Event, Events, Store, StoreError, Timer, Unwitnessed, WalRecord};
+use crate::io::{Effects, Event, Events, Store, StoreError, Timer, WalRecord};
 use crate::lifecycle::{self, Lifecycle};
 use crate::read::{Disclosure, Prefetcher, Reads};
+use crate::resolve::{self, Resolver};
 use crate::safety::sign_gate::Moment;
 use crate::sync::Syncer;
-use crate::txn::{Transactions, equivocation};
+use crate::table::Table;
+use crate::vote::{self, Voter};
 pub use replay::Recovery;
 
 /// One replica of one shard. See the [crate] for how to drive it.
@@ -30,13 +33,20 @@ pub struct Replica<S> {
     /// By the stopwatch.
     last_tick_ended: Duration,
     next_beat: Timestamp,
-    unwitnessed: Unwitnessed,
     lifecycle: Lifecycle,
     syncer: Syncer,
     epochs: Epochs,
     reads: Reads,
-    txns: Transactions,
+    resolver: Resolver,
+    agreement: Agreement,
+    voter: Voter,
+    table: Table,
     cx: Context<S>,
+}
+
+/// Whether a stage has been woken since it last ran.
+fn has_work(cx: &Context, table: &Table) -> bool {
+    table.has_woken() || table.to_vote.first().is_some_and(|first| first.ts <= cx.clock)
 }
 
 impl<S: Store> Replica<S> {
@@ -48,12 +58,14 @@ impl<S: Store> Replica<S> {
             admitted_by: [0; 2],
             last_tick_ended: Duration::ZERO,
             next_beat: Timestamp::default(),
-            unwitnessed: Unwitnessed::default(),
             lifecycle: Lifecycle::new(seed),
             syncer: Syncer::new(seed),
             epochs: Epochs::default(),
             reads: Reads::default(),
-            txns: Transactions::new(cx.charter.clone(), seed),
+            resolver: Resolver::new(cx.charter.clone(), seed),
+            agreement: Agreement::default(),
+            voter: Voter::default(),
+            table: Table::default(),
             cx,
         }
     }
@@ -79,7 +91,7 @@ impl<S: Store> Replica<S> {
     pub fn step(&mut self, now: Timestamp) -> Result<Effects, StoreError> {
         let seats = self.seats().version();
         self.cx.begin_tick(now);
-        let (messages, position) = (self.inbox.len(), self.cx.gate.hard_state().position);
+        let messages = self.inbox.len();
         self.messages.make_up_for((self.cx.stopwatch)().saturating_sub(self.last_tick_ended));
         self.handle_inbox();
         self.cx.screened = Screened::default();
@@ -87,7 +99,7 @@ impl<S: Store> Replica<S> {
         if self.cx.is_starting() {
             // Peers with new keys cannot be heard until the chain has been followed.
             self.step_finishers();
-            self.lifecycle.start_up(&mut self.cx, &mut self.txns, &mut self.epochs);
+            self.lifecycle.start_up(&mut self.cx, &mut self.table, &mut self.epochs);
             if !self.cx.is_starting() {
                 self.next_beat = self.cx.now;
             }
@@ -98,12 +110,13 @@ impl<S: Store> Replica<S> {
         self.collect_findings();
         // Last, when the writes that these reads waited for are fully applied, and those that came
         // with these checks have their votes.
-        self.reads.answer_checks(&mut self.cx, &mut self.txns);
-        if self.txns.resume_adds(&mut self.cx) {
-            self.vote();
+        self.reads.answer_checks(&mut self.cx, &mut self.table);
+        if vote::resume_adds(&mut self.cx, &mut self.table) || self.table.has_woken() {
+            self.settle();
         }
-        self.reads.answer_released(&mut self.cx, &mut self.txns);
-        self.guard_statements(position);
+        self.reads.answer_released(&mut self.cx, &mut self.table);
+        self.agreement.flush(&mut self.cx, &mut self.table);
+        self.guard_statements();
         // An old key leaves for good once it is turned away, so the seal of its time must outlast a power cut.
         if self.seats().version() != seats {
             self.cx.effects.sync_log();
@@ -115,52 +128,60 @@ impl<S: Store> Replica<S> {
     /// The order matters. Each group acts on all that the groups before it have brought about.
     fn work(&mut self, messages: usize) {
         // Outcomes, which release locks.
-        self.txns.set_finishing_timers(&mut self.cx);
+        self.resolver.step(&mut self.cx, &mut self.table);
         self.fire_timers();
         self.step_finishers();
 
         // What may be voted on: which epochs are open, what the store holds, which charter governs.
-        let Replica { cx, txns, epochs, syncer, lifecycle, .. } = self;
+        let Replica { cx, table, epochs, syncer, lifecycle, .. } = self;
         lifecycle.follow_seats(cx);
-        epochs.close_due(cx, txns);
-        if epochs.apply_for(cx, txns, messages) {
+        epochs.close_due(cx, table);
+        if epochs.apply_for(cx, table, messages) {
             syncer.cancel_catch_up(cx);
         }
-        syncer.catch_up(cx, txns, epochs);
-        lifecycle.rejoin(cx, txns, epochs);
-        lifecycle.prove_change(cx, txns);
+        syncer.catch_up(cx, table, epochs);
+        lifecycle.rejoin(cx, table, epochs);
+        lifecycle.prove_change(cx, table);
 
-        self.vote();
+        self.settle();
 
         // What has to wait until all else is settled.
-        let Replica { cx, txns, epochs, syncer, .. } = self;
-        epochs.announce_changes(cx, txns);
-        epochs.report(cx, txns);
-        txns.name_adds(cx);
-        txns.spill(cx);
+        let Replica { cx, table, epochs, syncer, .. } = self;
+        epochs.announce_changes(cx, table);
+        epochs.report(cx, table);
+        table.spill(cx);
         syncer.scrub(cx);
     }
 
-    /// Votes and acks. A vote may raise a doubt, and the next tick begins by taking requests.
-    fn vote(&mut self) {
-        self.txns.settle_due(&mut self.cx);
-        self.lifecycle.review_doubt(&mut self.cx, &mut self.txns);
+    /// Votes, agrees and resolves. An outcome lets the next part in its keys' queues have its vote, so this
+    /// goes round once more. A vote may raise a doubt, and the next tick begins by taking requests.
+    fn settle(&mut self) {
+        let Replica { cx, table, voter, agreement, resolver, .. } = self;
+        for _ in 0..2 {
+            voter.step(cx, table);
+            agreement.step(cx, table);
+            resolver.step(cx, table);
+            if !has_work(cx, table) {
+                break;
+            }
+        }
+        self.lifecycle.review_doubt(&mut self.cx, &mut self.table);
     }
 
     fn fire_timers(&mut self) {
         while let Some((stamp, timer)) = self.cx.timers.pop_due(self.cx.now) {
             match timer {
-                Timer::Reads => self.reads.stop_waiting_for(&mut self.cx, &mut self.txns, stamp),
-                timer => self.txns.on_timer(&mut self.cx, stamp, timer),
+                Timer::Reads => self.reads.stop_waiting_for(&mut self.cx, &mut self.table, stamp),
+                timer => self.resolver.on_timer(&mut self.cx, &mut self.table, stamp, timer),
             }
         }
     }
 
     fn step_finishers(&mut self) {
-        if let Some(proof) = self.txns.step_finishers(&mut self.cx) {
-            self.lifecycle.on_change_proved(&self.cx, &mut self.txns, proof);
+        if let Some(proof) = self.resolver.step_finishers(&mut self.cx, &mut self.table) {
+            self.lifecycle.on_change_proved(&self.cx, &mut self.table, proof);
         }
-        self.lifecycle.adopt_charter(&mut self.cx, &self.txns, &mut self.epochs);
+        self.lifecycle.adopt_charter(&mut self.cx, &self.table, &mut self.epochs);
     }
 
     fn collect_findings(&mut self) {
@@ -174,20 +195,14 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    /// Drops what may not be signed, and keeps back what binds us until it is witnessed. The tick
-    /// began at `position`.
-    fn guard_statements(&mut self, position: Position) {
-        let Replica { cx, epochs, txns, unwitnessed, .. } = self;
+    /// Drops what may not be signed.
+    fn guard_statements(&mut self) {
+        let Replica { cx, epochs, .. } = self;
         let sealed = epochs.newest_seal(cx).map(|seal| seal.report);
         let moment = Moment { now: cx.now, shard_clock: cx.clock, sealed };
         let Context { effects, gate, charter, .. } = cx;
         if effects.withhold_unless(|statement| gate.may_sign(statement, charter, &moment)) {
             cx.events.note(Event::SignatureWithheld);
-        }
-        unwitnessed.hold(effects, position, |stamp| txns.get(stamp)?.logged_after());
-        unwitnessed.release(effects, gate.lease.witnessed());
-        if unwitnessed.is_past(gate.hard_state().position) {
-            lifecycle::publish_position_soon(cx);
         }
     }
 
@@ -203,17 +218,18 @@ impl<S: Store> Replica<S> {
             }
             effects.prune_log(cx.ledger.store().durable());
         }
-        effects.relay_under(cx.mac_keys.clone());
+        effects.sign_as(cx.viewpoint(), cx.mac_keys.clone());
         Ok(effects)
     }
 
     /// When to [`step`](Self::step) again if nothing arrives. It may be in the past.
     pub fn next_wake(&self) -> Timestamp {
-        let mut wake = self.cx.wake().min(self.txns.finishers_wake());
+        let mut wake = self.cx.wake().min(self.resolver.finishers_wake());
         if !self.cx.is_starting() {
             wake = wake.min(self.cx.timers.next());
         }
-        if self.inbox.is_empty() && !self.prefetcher.is_holding() { wake } else { self.cx.now }
+        let is_busy = !self.inbox.is_empty() || self.prefetcher.is_holding();
+        if is_busy || has_work(&self.cx, &self.table) { self.cx.now } else { wake }
     }
 
     pub fn health(&self) -> Health {
@@ -227,9 +243,9 @@ impl<S: Store> Replica<S> {
             closed: cx.closed(),
             applied: cx.ledger.applied(),
             fence: cx.gate.hard_state().fence,
-            transactions: self.txns.len() as u64,
-            undecided: self.txns.unsettled().len() as u64,
-            stranded: self.txns.stranded(cx),
+            transactions: self.table.len() as u64,
+            undecided: self.table.unsettled().len() as u64,
+            stranded: resolve::stranded(cx, &self.table),
             verifications: cx.verifier.verifications(),
             events: Event::ALL.iter().map(event).collect(),
             contradictions: equivocation::kept(cx),

@@ -17,7 +17,7 @@ impl<S: Store> Recovery<S> {
     pub fn new(mac_keys: Arc<MacKeys>, verifier: Verifier, store: S, seed: u64) -> Recovery<S> {
         let mut replica = Replica::new(Context::new(mac_keys, verifier, store, seed), seed);
         if let Some(seal) = replica.cx.ledger.metadata().seal.clone() {
-            replica.epochs.keep_seal(&mut replica.cx, &mut replica.txns, seal);
+            replica.epochs.keep_seal(&mut replica.cx, &mut replica.table, seal);
         }
         Recovery(replica)
     }
@@ -29,24 +29,25 @@ impl<S: Store> Recovery<S> {
 
     /// Sets how much its transactions may take in memory before old ones are moved to the store.
     pub fn spill_beyond(&mut self, bytes: usize) {
-        self.0.txns.spill_beyond(bytes);
+        self.0.table.spill_beyond(bytes);
     }
 
     /// Takes the log's next record. Sealed epochs go to the store on the way, so that a log of any
     /// length fits in memory.
     pub fn replay(&mut self, record: &[u8]) {
-        let Replica { cx, txns, epochs, .. } = &mut self.0;
+        let Replica { cx, table, epochs, .. } = &mut self.0;
         match decode_stored(record) {
             Err(_) => self.log_is_damaged(),
-            Ok(WalRecord::Transaction { name, part, fact }) => {
-                if !txns.replay(cx, name, part, fact) {
+            Ok(WalRecord::Transaction { name, part, fact, cited }) => {
+                if !table.replay(cx, name, part, fact, cited) {
                     self.log_is_damaged();
                 }
             }
-            Ok(WalRecord::Sealed(seal)) => epochs.keep_seal(cx, txns, seal),
+            Ok(WalRecord::Batch { number, seat, batch }) => table.replay_batch(number, seat, batch),
+            Ok(WalRecord::Sealed(seal)) => epochs.keep_seal(cx, table, seal),
             Ok(WalRecord::HardState(logged)) => {
                 cx.gate.replay(*logged);
-                while epochs.apply_next(cx, txns) || txns.spill(cx) {}
+                while epochs.apply_next(cx, table) || table.spill(cx) {}
             }
         }
     }
@@ -60,7 +61,7 @@ impl<S: Store> Recovery<S> {
         let mut replica = self.0;
         (replica.cx.now, replica.cx.effects) = (now, Effects::default());
         replica.cx.marks.mark_all(replica.cx.gate.hard_state().marked_through);
-        replica.txns.end_replay();
+        replica.table.end_replay();
         replica
     }
 }

@@ -78,8 +78,11 @@ impl Proof {
     }
 
     /// The same signature, which does not keep its batch in memory.
-    pub fn alone(&self) -> Proof {
-        Proof::Alone(Box::new(self.signature()))
+    pub fn alone(self) -> Proof {
+        match self {
+            Proof::InBatch(..) => Proof::Alone(Box::new(self.signature())),
+            Proof::Alone(_) => self,
+        }
     }
 }
 
