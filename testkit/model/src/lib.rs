@@ -5,6 +5,7 @@
 //!
 //! | model | what it shows |
 //! |---|---|
+//! | [`verdicts`] | A part has one verdict, which no rival, seal or reader contradicts, across bad disks and new keys |
 //! | [`voting`] | A shard's votes, appeals, seals and hand-overs keep commits final and in order, and decide everything |
 //! | [`deciding`] | The log shard decides a transaction once, and any four honest replicas can |
 //! | [`ordering`] | Readers that take no lock fit into one order with the writers, the snapshots and real time |
@@ -17,6 +18,7 @@ pub mod credit;
 pub mod deciding;
 pub mod ordering;
 mod search;
+pub mod verdicts;
 pub mod voting;
 
 use ledgerline_protocol::Decision;

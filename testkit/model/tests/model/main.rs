@@ -5,6 +5,7 @@
 mod credit;
 mod deciding;
 mod ordering;
+mod verdicts;
 mod voting;
 
 use std::fmt::Debug;

@@ -1,0 +1,110 @@
+//! One honest replica. Its rounds are the ones that ship. It syncs before it speaks.
+
+use std::cmp::Ordering;
+
+use ledgerline_replica::{Claim, Rounds};
+
+use super::bounds::{Flaw, Shard};
+use super::quorums::{Statement, Viewpoint};
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct Replica {
+    pub viewpoint: Viewpoint,
+    pub rounds: Rounds,
+    /// Its last ack or giving up in this start, which it repeats. Only this is not on its disk.
+    pub said: Option<Claim>,
+    pub holds: bool,
+    pub holds_rival: bool,
+    /// It has closed the part's epoch, marked its keys, or set a fence past it.
+    pub is_barred: bool,
+}
+
+impl Replica {
+    /// Whether a hand-over lists the part.
+    fn has_entry(self) -> bool {
+        self.holds || !self.rounds.is_blank()
+    }
+
+    pub fn vote_yes(&mut self) -> Option<Statement> {
+        let is_refused = self.has_entry() || self.holds_rival || self.is_barred;
+        self.holds = true;
+        (!is_refused).then_some(Statement::Part(Claim::Vote(0)))
+    }
+
+    /// The part keeps its lock unless it has aborted.
+    pub fn vote_for_rival(&mut self, has_aborted: bool) -> Option<Statement> {
+        let is_refused = self.holds_rival || self.holds && !has_aborted;
+        self.holds_rival = true;
+        (!is_refused).then_some(Statement::Rival)
+    }
+
+    pub fn omit(&mut self) -> Option<Statement> {
+        self.is_barred = true;
+        (!self.holds).then_some(Statement::Omits)
+    }
+
+    /// Upon the certificate of `round`.
+    pub fn ack(&mut self, round: u32, shard: &Shard) -> Option<Statement> {
+        let is_new = self.rounds.certify(round);
+        let anyway = is_new && shard.has(Flaw::AcksARoundThatItGaveUp);
+        let claim = self.rounds.ack().or(anyway.then_some(Claim::Ack(round)));
+        self.say(claim)
+    }
+
+    /// Upon a timer, having been shown that certificate, or none.
+    pub fn give_up(&mut self, cert: Option<u32>, shard: &Shard) -> Option<Statement> {
+        if shard.has(Flaw::SaysNothingAfterAnAck) && matches!(self.said, Some(Claim::Ack(_))) {
+            return None;
+        }
+        cert.map(|round| self.rounds.certify(round));
+        let claim = self.rounds.give_up();
+        self.say(claim)
+    }
+
+    /// At the end of a start.
+    pub fn resume(&mut self, shard: &Shard) -> Option<Statement> {
+        let gives_up = self.has_entry() && !shard.has(Flaw::LeavesARoundOpen);
+        let claim = gives_up.then(|| self.rounds.resume());
+        self.say(claim)
+    }
+
+    fn say(&mut self, claim: Option<Claim>) -> Option<Statement> {
+        self.said = claim.or(self.said);
+        claim.map(Statement::Part)
+    }
+
+    /// Merges what a hand-over lists.
+    pub fn take_over(&mut self, listed: Replica, shard: &Shard) {
+        if !shard.has(Flaw::TakesNoStartNumbers) {
+            self.viewpoint =
+                std::array::from_fn(|seat| self.viewpoint[seat].max(listed.viewpoint[seat]));
+        }
+        if !shard.has(Flaw::TakesNoHeldParts) {
+            self.holds |= listed.holds;
+            self.holds_rival |= listed.holds_rival;
+        }
+        let cert = listed.rounds.cert().filter(|_| !shard.has(Flaw::TakesNoCertificates));
+        if shard.has(Flaw::LeavesARoundOpen) {
+            cert.map(|round| self.rounds.certify(round));
+        } else if listed.has_entry() {
+            self.rounds.take_over(cert);
+        }
+    }
+}
+
+/// Any order will do: it only tells a search which states differ in nothing but the names of seats.
+impl Ord for Replica {
+    fn cmp(&self, other: &Replica) -> Ordering {
+        let key = |it: &Replica| {
+            let flags = [it.holds, it.holds_rival, it.is_barred];
+            (it.rounds.next(), it.rounds.cert(), it.said, it.viewpoint, flags)
+        };
+        key(self).cmp(&key(other))
+    }
+}
+
+impl PartialOrd for Replica {
+    fn partial_cmp(&self, other: &Replica) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
