@@ -8,6 +8,7 @@ mod bounds;
 pub mod promises;
 mod quorums;
 mod replica;
+mod savings;
 mod starting;
 
 use ledgerline_protocol::quorum::REPLICAS;
@@ -50,8 +51,12 @@ pub enum Act {
     VoteYes,
     VoteForRival,
     Omit,
-    Ack { round: u32 },
-    GiveUp { cert: Option<u32> },
+    Ack {
+        round: u32,
+    },
+    GiveUp {
+        cert: Option<u32>,
+    },
     /// It restarts on its own disk, in one step. It keeps its number, which only lets more quorums form.
     Restart,
 }
@@ -113,7 +118,8 @@ impl Shard {
         acts.extend(self.has_seals.then_some(Act::Omit));
         acts.extend((0..self.rounds).filter(is_certified).map(|round| Act::Ack { round }));
         if self.rounds > 1 {
-            let may_cite = |it: &u32| is_certified(it) || self.has(Flaw::GivesUpWithoutACertificate);
+            let may_cite =
+                |it: &u32| is_certified(it) || self.has(Flaw::GivesUpWithoutACertificate);
             let certs = (0..self.rounds - 2).filter(may_cite).map(Some).chain([None]);
             acts.extend(certs.map(|cert| Act::GiveUp { cert }).chain([Act::Restart]));
         }
@@ -161,20 +167,6 @@ impl Shard {
             state.seats.iter_mut().for_each(|seat| seat.signed[index] = Signed::default());
         }
     }
-
-    /// A signer's viewpoint, lowered as far as it can be while it puts the same signatures out of step.
-    /// That saves states, and could only let more quorums form. A twin may yet sign under its old number.
-    fn least_viewpoint(&self, state: &State, process: Process, index: usize) -> Viewpoint {
-        let known = state.replica(process).viewpoint;
-        std::array::from_fn(|seat| {
-            let numbers = state.seats[seat].signed[index].viewpoints().map(|it| it[seat]);
-            let superseded = numbers.filter(|number| *number < known[seat]).max();
-            match seat == process.seat() || self.has_twin && seat == 0 {
-                true => known[seat],
-                false => superseded.map_or(0, |number| number + 1),
-            }
-        })
-    }
 }
 
 impl Model for Shard {
@@ -208,9 +200,11 @@ impl Model for Shard {
         let mut steps: Vec<_> = faults.into_iter().map(after).collect();
         let acts = self.acts(state);
         for process in self.processes(state).filter(|process| self.serves(state, *process)) {
-            let take = |act: &Act| Some((Step::Act(process, *act), self.act(state, process, *act)?));
+            let take =
+                |act: &Act| Some((Step::Act(process, *act), self.act(state, process, *act)?));
             steps.extend(acts.iter().filter_map(take));
         }
+        steps.iter_mut().for_each(|(_, next)| self.forget(next));
         steps
     }
 
@@ -218,12 +212,7 @@ impl Model for Shard {
         self.broken_promise(state)
     }
 
-    /// Plain seats are sorted. A lock that no rival or seal will meet is dropped, once the entry outlives it.
     fn representative(&self, mut state: State) -> State {
-        if !self.has_rival && !self.has_seals {
-            let replicas = state.seats.iter_mut().map(|seat| &mut seat.replica);
-            replicas.for_each(|replica| replica.holds &= replica.rounds.is_blank());
-        }
         state.seats[self.first_plain_seat()..self.honest()].sort_unstable();
         state
     }

@@ -63,7 +63,8 @@ impl Replica {
 
     /// At the end of a start.
     pub fn resume(&mut self, shard: &Shard) -> Option<Statement> {
-        let gives_up = self.has_entry() && !shard.has(Flaw::LeavesARoundOpen);
+        let is_open = self.rounds.next() <= self.rounds.after_cert();
+        let gives_up = self.has_entry() && !(is_open && shard.has(Flaw::LeavesARoundOpen));
         let claim = gives_up.then(|| self.rounds.resume());
         self.say(claim)
     }

@@ -36,6 +36,16 @@ impl Shard {
         self.is_rekeyed && seat == REKEYED && state.histories[seat].former.is_none()
     }
 
+    /// Whether a seat may yet speak from another memory than its present one.
+    pub(super) fn may_forget(&self, state: &State, seat: usize) -> bool {
+        let History { stops, starting, .. } = state.histories[seat];
+        let is_twinned = self.has_twin && seat == 0;
+        stops < self.stops[seat]
+            || starting.is_some()
+            || is_twinned
+            || self.awaits_successor(state, seat)
+    }
+
     pub(super) fn faults(&self, state: &State, seat: usize, steps: &mut Vec<Step>) {
         let history = &state.histories[seat];
         if self.awaits_successor(state, seat) {

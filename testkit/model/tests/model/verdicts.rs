@@ -56,34 +56,115 @@ fn with(flaw: Flaw, shard: Shard) -> Shard {
     Shard { flaw: Some(flaw), ..shard }
 }
 
-macro_rules! t { ($($n:ident: $e:expr;)*) => {$(#[test] fn $n() { let t=std::time::Instant::now(); let r=ledgerline_model::search(&$e); println!("RES {} {:?} {:.1?}", stringify!($n), r.map_err(|e| (e.broken, e.steps.len())), t.elapsed()); })*} }
-t! {
- r4: rounds(4,VOTES); r6: rounds(6,VOTES); r8: rounds(8,VOTES);
- w2: wiped(rounds(2,VOTES)); w3: wiped(rounds(3,VOTES)); w4: wiped(rounds(4,VOTES));
- s2: stopping(1,rounds(2,VOTES)); s3: stopping(1,rounds(3,VOTES)); ss2: stopping(2,rounds(2,VOTES));
- turn2: wiped_in_turn(rounds(2,VOTES));
- riv: stopping(1,RIVAL); riv2: stopping(2,RIVAL); rivturn: wiped_in_turn(RIVAL); rivtog: wiped_together(RIVAL);
- seal: stopping(1,SEALS); seal2: stopping(2,SEALS); sealturn: wiped_in_turn(SEALS); sealtog: wiped_together(SEALS);
- rivr: wiped(rounds(2,RIVAL)); sealr: wiped(rounds(2,SEALS));
- twriv: twinned(stopping(1,RIVAL)); twseal: twinned(stopping(1,SEALS)); twr2: twinned(wiped(rounds(2,VOTES))); twr3: twinned(wiped(rounds(3,VOTES)));
- kriv: rekeyed(stopping(1,RIVAL)); kseal: rekeyed(stopping(1,SEALS)); kr2: rekeyed(wiped(rounds(2,VOTES)));
- f_ack: with(AcksARoundThatItGaveUp, rounds(2,VOTES));
- f_give: with(GivesUpWithoutACertificate, rounds(3,VOTES));
- f_silent: with(SaysNothingAfterAnAck, rounds(2,VOTES));
- f_final: with(NoVotesAreFinal, rounds(3,VOTES));
- f_votes: with(VotesOutOfStep, wiped(RIVAL));
- f_acks: with(AcksOutOfStep, wiped(rounds(2,VOTES)));
- f_rep: with(ReportsOutOfStep, twinned(wiped(SEALS)));
- f_hand: with(HandOversOutOfStep, rekeyed(stopping(1,RIVAL)));
- f_three: with(StartsOnThreeHandOvers, wiped(RIVAL));
- f_held: with(TakesNoHeldParts, wiped(RIVAL));
- f_cert: with(TakesNoCertificates, wiped(rounds(2,VOTES)));
- f_num: with(TakesNoStartNumbers, wiped_in_turn(RIVAL));
- f_open: with(LeavesARoundOpen, wiped(rounds(2,VOTES)));
- f_repeat: with(RepeatsAYesVote, stopping(2,RIVAL));
- f_reuse: with(ReusesAStartNumber, stopping(2,RIVAL));
- f_nofence: with(SetsNoFence, wiped(SEALS));
- f_early: with(SetsItsFenceEarly, twinned(wiped(SEALS)));
- f_succ: with(SucceedsBeforeTheLastSeal, rekeyed(wiped(SEALS)));
- f_many: Shard{has_liar:true,..wiped_together(RIVAL)};
+#[test]
+fn a_part_has_one_verdict_which_any_four_reach_however_often_they_restart() {
+    holds(rounds(6, VOTES));
+}
+
+#[test]
+fn so_it_has_across_a_bad_disk_and_beside_a_twin() {
+    holds(stopping(1, rounds(2, VOTES)));
+    holds(twinned(wiped(rounds(2, VOTES))));
+}
+
+#[test]
+fn no_rival_seal_or_reader_gets_past_four_yes_votes() {
+    for shard in [RIVAL, SEALS] {
+        holds(rounds(3, shard));
+        holds(stopping(2, shard));
+        holds(wiped_in_turn(shard));
+        holds(twinned(stopping(2, shard)));
+    }
+}
+
+#[test]
+fn nor_do_they_while_a_key_is_replaced_beside_a_bad_disk() {
+    holds(rekeyed(stopping(1, RIVAL)));
+    holds(rekeyed(stopping(1, SEALS)));
+}
+
+#[test]
+fn each_rule_of_the_rounds_is_needed() {
+    fails(with(AcksARoundThatItGaveUp, rounds(2, VOTES)), TWO_VERDICTS);
+    fails(with(GivesUpWithoutACertificate, rounds(3, VOTES)), UNFOUNDED);
+    fails(with(NoVotesAreFinal, rounds(3, VOTES)), TWO_VERDICTS);
+    fails(with(SaysNothingAfterAnAck, rounds(2, VOTES)), STUCK);
+}
+
+#[test]
+fn each_kind_of_quorum_must_be_in_step() {
+    fails(with(VotesOutOfStep, wiped(RIVAL)), RIVALS);
+    fails(with(AcksOutOfStep, wiped(rounds(2, VOTES))), TWO_VERDICTS);
+    fails(with(ReportsOutOfStep, twinned(wiped(SEALS))), MISSED);
+    fails(with(HandOversOutOfStep, rekeyed(stopping(1, RIVAL))), RIVALS);
+}
+
+#[test]
+fn a_start_needs_four_hand_overs_and_all_that_they_list() {
+    fails(with(StartsOnThreeHandOvers, wiped(RIVAL)), RIVALS);
+    fails(with(TakesNoHeldParts, wiped(RIVAL)), RIVALS);
+    fails(with(TakesNoCertificates, wiped(rounds(2, VOTES))), TWO_VERDICTS);
+    fails(with(TakesNoStartNumbers, wiped_in_turn(RIVAL)), RIVALS);
+}
+
+#[test]
+fn a_start_must_take_up_nothing_of_an_earlier_one() {
+    fails(with(LeavesARoundOpen, wiped(rounds(2, VOTES))), TWO_VERDICTS);
+    fails(with(RepeatsAYesVote, stopping(2, RIVAL)), RIVALS);
+    fails(with(ReusesAStartNumber, stopping(2, RIVAL)), RIVALS);
+}
+
+#[test]
+fn a_start_must_set_its_fence_after_the_hand_overs() {
+    fails(with(SetsNoFence, wiped(SEALS)), MISSED);
+    fails(with(SetsItsFenceEarly, twinned(wiped(SEALS))), MISSED);
+}
+
+#[test]
+fn a_successor_must_wait_for_the_last_seal() {
+    fails(with(SucceedsBeforeTheLastSeal, rekeyed(wiped(SEALS))), MISSED);
+}
+
+#[test]
+fn two_bad_disks_at_once_beside_a_liar_are_too_many() {
+    fails(Shard { has_liar: true, ..wiped_together(RIVAL) }, RIVALS);
+}
+
+#[test]
+#[ignore = "long"]
+fn at_length_rounds_hold_across_bad_disks() {
+    holds(rounds(8, VOTES));
+    holds(wiped(rounds(4, VOTES)));
+    holds(stopping(1, rounds(3, VOTES)));
+    holds(stopping(2, rounds(2, VOTES)));
+    holds(wiped_in_turn(rounds(2, VOTES)));
+}
+
+#[test]
+#[ignore = "long"]
+fn at_length_rivals_and_seals_hold_across_bad_disks() {
+    for shard in [RIVAL, SEALS] {
+        holds(wiped(rounds(2, shard)));
+        holds(stopping(3, shard));
+        holds(wiped_together(shard));
+    }
+}
+
+#[test]
+#[ignore = "long"]
+fn at_length_all_holds_beside_a_twin() {
+    holds(twinned(wiped(rounds(3, VOTES))));
+    holds(twinned(stopping(1, rounds(2, VOTES))));
+    holds(twinned(wiped(rounds(2, SEALS))));
+}
+
+#[test]
+#[ignore = "long"]
+fn at_length_all_holds_while_a_key_is_replaced() {
+    holds(rekeyed(wiped(rounds(2, VOTES))));
+    for shard in [RIVAL, SEALS] {
+        holds(rekeyed(stopping(2, shard)));
+        // The successor loses its own disk, and so does a peer.
+        holds(rekeyed(wiped_in_turn(shard)));
+    }
 }
