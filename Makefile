@@ -53,7 +53,7 @@ SLOW_TESTS += a_quorum_of_retired_keys a_client_does_not_go_on_shedding a_debit_
 SLOW_TESTS += no_document_takes_its_insurer volume_a_remittance a_step_that_outlasts_its_snapshot
 SLOW_TESTS += distant_clients_do_not_take_the_slow_path an_export_that_has_found_nothing
 SLOW_TESTS += starving::
-SLOW_TESTS += verdicts::at_length_ it_does_so_over_more_views ordering::so_they_are_ voting::two_transactions_ voting::three_transactions
+SLOW_TESTS += verdicts::at_length_ ordering::so_they_are_
 slow-tests: build
 	scripts/cargo-tool.sh nextest run $(CARGO_FLAGS) --run-ignored only --test-threads 1 $(SLOW_TESTS)
 

@@ -1,12 +1,14 @@
 //! Debits of one account that has a credit limit, among one shard's honest replicas.
 //!
-//! The liar votes for everything, so 2 first votes allow a late vote and 3 holders commit. Replicas
-//! hear of commits in any order, or never. An author may claim to have read any round and any set of
-//! debits. Aborts and credits are left out: an abort only uses budget for a while, and a credit only
-//! adds to the balance.
+//! The liar votes for everything, so 3 honest yes votes commit. Replicas hear of commits in any order, or
+//! never, and lose their disks in turn. An author may claim to have read any round and any set of debits.
+//! Aborts and credits are left out: an abort only uses budget for a while, and a credit only adds to the balance.
 
-use crate::{HONEST, Model};
+use ledgerline_protocol::quorum::{FAULTS, OVERLAP, REPLICAS};
 
+use crate::Model;
+
+const HONEST: usize = REPLICAS - FAULTS;
 const DEBITS: usize = 3;
 
 #[derive(Clone, Copy, Debug)]
@@ -15,14 +17,15 @@ pub struct Rules {
     pub fifths: u32,
     /// Whether the headroom is as it was when the round began, and not as each replica now sees it.
     pub has_rounds: bool,
-    /// Whether a debit reads its round, so that even a late vote needs that to be current.
+    /// Whether a debit reads its round, so that a vote needs that to be current.
     pub reads_round: bool,
-    pub late_votes_need_budget: bool,
+    /// Whether a replica that has lost its disk counts the debits that it was handed.
+    pub counts_handed_over: bool,
 }
 
 impl Rules {
     pub const BUILT: Rules =
-        Rules { fifths: 2, has_rounds: true, reads_round: true, late_votes_need_budget: false };
+        Rules { fifths: 2, has_rounds: true, reads_round: true, counts_handed_over: true };
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -50,8 +53,7 @@ pub enum Form {
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Replica {
-    first: Set,
-    /// Prepared by a first vote or a late one, and not known to be committed.
+    /// Held, and not known to be committed.
     prepared: Set,
     committed: Set,
 }
@@ -66,10 +68,10 @@ pub struct State {
 #[derive(Debug)]
 pub enum Step {
     Send { debit: usize, form: Form },
-    FirstVote { debit: usize, replica: usize },
-    LateVote { debit: usize, replica: usize },
+    Vote { debit: usize, replica: usize },
     Commit { debit: usize },
     Learn { debit: usize, replica: usize },
+    LoseDisk { replica: usize },
 }
 
 impl State {
@@ -77,8 +79,9 @@ impl State {
         matches!(self.forms[debit], Some(Form::Begins(_)))
     }
 
-    fn count(&self, debit: usize, set: impl Fn(&Replica) -> Set) -> usize {
-        self.replicas.iter().filter(|replica| set(replica) & (1 << debit) != 0).count()
+    fn has_quorum(&self, debit: usize) -> bool {
+        let holders = self.replicas.iter().filter(|replica| replica.prepared & (1 << debit) != 0);
+        holders.count() + FAULTS >= OVERLAP
     }
 }
 
@@ -97,11 +100,11 @@ impl Credit {
     }
 
     /// Voting rules 3 to 5.
-    fn may_hold(&self, state: &State, replica: Replica, debit: usize, is_late: bool) -> bool {
+    fn may_hold(&self, state: &State, replica: Replica, debit: usize) -> bool {
         let begun = |set| members(set).filter(|other| state.begins(*other));
         match state.forms[debit] {
             Some(Form::Begins(read)) => replica.prepared == 0 && replica.committed == read,
-            Some(Form::Joins(_)) if is_late && !self.rules.reads_round => true,
+            Some(Form::Joins(_)) if !self.rules.reads_round => true,
             Some(Form::Joins(round)) => {
                 begun(replica.prepared).next().is_none()
                     && begun(replica.committed).next_back() == round
@@ -118,27 +121,21 @@ impl Credit {
             _ => replica.committed,
         };
         let budget = self.limit.saturating_sub(self.sum(before)) * self.rules.fifths / 5;
-        self.sum((replica.prepared | replica.committed | 1 << debit) & !before) <= budget
+        let known = members((replica.prepared | replica.committed | 1 << debit) & !before);
+        let in_round = known.filter(|other| state.forms[*other] == state.forms[debit]);
+        in_round.map(|other| self.amounts[other]).sum::<u32>() <= budget
     }
 
-    fn may_vote_late(&self, state: &State, replica: Replica, debit: usize) -> bool {
-        self.may_hold(state, replica, debit, true)
-            && (!self.rules.late_votes_need_budget || self.is_covered(state, replica, debit))
-    }
-
-    /// With 3 honest first votes beside a silent liar it cannot abort, so another replica must come to
-    /// vote late: once it knows every commit, and is rid of the rivals that those 3 refuse.
-    fn is_stranded(&self, state: &State, debit: usize) -> bool {
-        let may_come_to_vote = |replica: &Replica| {
-            let is_rival = |other: &usize| state.begins(debit) || state.begins(*other);
-            let rivals: Set = members(replica.prepared).filter(is_rival).map(|it| 1 << it).sum();
-            let prepared = replica.prepared & !state.committed & !rivals;
-            let caught_up = Replica { prepared, committed: state.committed, ..*replica };
-            replica.first & (1 << debit) == 0 && self.may_vote_late(state, caught_up, debit)
-        };
-        let is_split =
-            state.count(debit, |it| it.first) == 3 && state.count(debit, |it| it.prepared) == 3;
-        is_split && !state.replicas.iter().any(may_come_to_vote)
+    /// The least that a start leaves it with. Its hand-overs list whatever has a quorum, and its other
+    /// votes are out of step from now on.
+    fn restarted(&self, state: &State, replica: Replica) -> Replica {
+        let is_listed = |it: &usize| state.committed & (1 << it) != 0 || state.has_quorum(*it);
+        let prepared = members(replica.prepared).filter(is_listed).map(|it| 1 << it).sum();
+        if self.rules.counts_handed_over {
+            Replica { prepared, ..replica }
+        } else {
+            Replica::default()
+        }
     }
 }
 
@@ -164,47 +161,34 @@ impl Model for Credit {
                 step(Step::Send { debit, form }, &|next| next.forms[debit] = Some(form));
             }
             let is_committed = state.committed & bit != 0;
-            if !is_committed && state.count(debit, |it| it.prepared) >= 3 {
-                step(Step::Commit { debit }, &|next| {
-                    next.committed |= bit;
-                    next.replicas.iter_mut().for_each(|replica| replica.first &= !bit);
-                });
+            if !is_committed && state.has_quorum(debit) {
+                step(Step::Commit { debit }, &|next| next.committed |= bit);
             }
             for (replica, it) in state.replicas.into_iter().enumerate() {
                 if is_committed && it.committed & bit == 0 {
-                    let learned = Replica {
-                        prepared: it.prepared & !bit,
-                        committed: it.committed | bit,
-                        ..it
-                    };
+                    let learned =
+                        Replica { prepared: it.prepared & !bit, committed: it.committed | bit };
                     step(Step::Learn { debit, replica }, &|next| next.replicas[replica] = learned);
                 }
                 if is_committed || it.prepared & bit != 0 {
                     continue;
                 }
-                let late = Replica { prepared: it.prepared | bit, ..it };
-                if self.may_hold(state, it, debit, false) && self.is_covered(state, it, debit) {
-                    let first = Replica { first: it.first | bit, ..late };
-                    step(Step::FirstVote { debit, replica }, &|next| {
-                        next.replicas[replica] = first
+                if self.may_hold(state, it, debit) && self.is_covered(state, it, debit) {
+                    step(Step::Vote { debit, replica }, &|next| {
+                        next.replicas[replica].prepared |= bit
                     });
                 }
-                if state.count(debit, |it| it.first) >= 2 && self.may_vote_late(state, it, debit) {
-                    step(Step::LateVote { debit, replica }, &|next| next.replicas[replica] = late);
-                }
             }
+        }
+        for (replica, it) in state.replicas.into_iter().enumerate() {
+            let restarted = self.restarted(state, it);
+            step(Step::LoseDisk { replica }, &|next| next.replicas[replica] = restarted);
         }
         steps
     }
 
     fn broken(&self, state: &State) -> Option<&'static str> {
-        if self.sum(state.committed) > self.limit {
-            Some("the account is past its limit")
-        } else {
-            (0..DEBITS)
-                .any(|debit| self.is_stranded(state, debit))
-                .then_some("a debit is never decided")
-        }
+        (self.sum(state.committed) > self.limit).then_some("the account is past its limit")
     }
 
     fn representative(&self, mut state: State) -> State {

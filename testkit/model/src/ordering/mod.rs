@@ -1,8 +1,8 @@
 //! Where transactions that only read fall among the writers, on two keys in two shards.
 //!
-//! A shard is one table of locks here. [`voting`](crate::voting) shows that its replicas act as
-//! one: a commit has held its locks against every rival, and against every reader that five
-//! replicas cleared. An abort changes nothing that anyone sees, so a transaction that is refused
+//! A shard is one table of locks here. [`verdicts`](crate::verdicts) shows that its replicas act as
+//! one: 4 yes votes share an honest replica with any other 4, and with any 4 clearances, and that one
+//! put the two in order. An abort changes nothing that anyone sees, so a transaction that is refused
 //! just never ends.
 
 mod history;

@@ -3,10 +3,8 @@
 //! `--nocapture` shows each search's size, or its counterexample. `--ignored` runs the long ones.
 
 mod credit;
-mod deciding;
 mod ordering;
 mod verdicts;
-mod voting;
 
 use std::fmt::Debug;
 
