@@ -252,8 +252,8 @@ impl Policy {
     }
 
     /// When a part stops waiting for a key, by the shard's clock. What it waits for takes round trips.
-    pub fn waits_until(&self, header: &Header) -> Timestamp {
-        header.ts() + self.longest_wait()
+    pub fn waits_until(&self, ts: Timestamp) -> Timestamp {
+        ts + self.longest_wait()
     }
 
     fn longest_wait(&self) -> Duration {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ledgerline_protocol::lists::BATCH_STATEMENTS;
 use ledgerline_protocol::quorum::OVERLAP;
 use ledgerline_protocol::{
-    Address, Party, Peer, Reasons, ReplicaId, Reply, Round, Seat, Show, Timestamp,
+    Address, Batch, Party, Peer, Reasons, ReplicaId, Reply, Round, Seat, Show, Timestamp,
 };
 
 use super::FIRST_SHOWN_ROUND;
@@ -26,18 +26,16 @@ const REPEAT_BACKOFF: u32 = 4;
 
 /// Puts what we have said in a batch, unless we have just sent several.
 pub(super) fn send_batch(cx: &mut Context, table: &mut Table, pace: &mut Bucket) {
-    let is_due = |cx: &Context, table: &Table| !table.unsent.is_empty() || cx.batch_is_due();
-    if is_due(cx, table) && pace.spend(SENT_BATCHES, 1, cx.now) {
+    if !cx.is_running() {
+        return table.unsent.clear();
+    }
+    if (!table.unsent.is_empty() || cx.pulse_is_due()) && pace.spend(SENT_BATCHES, 1, cx.now) {
         let rest = table.unsent.split_off(table.unsent.len().min(BATCH_STATEMENTS));
-        let said = std::mem::replace(&mut table.unsent, rest);
-        if let Some(mut batch) = cx.new_batch() {
-            batch.said = said;
-            cx.effects.send_batch(batch);
-        }
+        let batch = Batch { said: std::mem::replace(&mut table.unsent, rest), ..cx.begin_batch() };
+        cx.effects.send_batch(batch);
     }
-    if is_due(cx, table) {
-        cx.wake_by(pace.opens_at(SENT_BATCHES));
-    }
+    let wanted_at = if table.unsent.is_empty() { cx.next_pulse() } else { cx.now };
+    cx.wake_by(wanted_at.max(pace.opens_at(SENT_BATCHES)));
 }
 
 /// Repeats our last statement and shows our certificate if it is time, and says when it next will be.
@@ -55,7 +53,7 @@ pub(super) fn repeat(cx: &mut Context, table: &mut Table, handle: Handle) -> Opt
     }
     cx.events.note(Event::Repeated);
     entry.talk.repeated_at = cx.now;
-    show_certificate(cx, entry, cx.me.peers());
+    show_certificate(cx, entry, |_| true);
     table.send_said(cx, handle, true);
     Some(cx.now + gap)
 }
@@ -75,7 +73,7 @@ pub(super) fn answer_repeat(cx: &mut Context, table: &mut Table, handle: Handle,
         let quorum = Show::Verdict(verdict);
         return cx.effects.tell(peer, Peer::Show { stamp: entry.stamp, quorum });
     }
-    show_certificate(cx, entry, [peer].into_iter());
+    show_certificate(cx, entry, |it| it == peer);
     // One answer goes to all who repeat together.
     if cx.may_speak_of(entry.stamp) && entry.talk.sent_at + cx.wait() / 2 <= cx.now {
         table.send_said(cx, handle, false);
@@ -95,8 +93,8 @@ fn lacks_certificate(entry: &Entry, seat: Seat) -> bool {
     certificate_of(&entry.talk, seat) < entry.rounds().cert()
 }
 
-fn show_certificate(cx: &mut Context, entry: &Entry, peers: impl Iterator<Item = ReplicaId>) {
-    let mut lacking = peers.filter(|peer| lacks_certificate(entry, peer.seat)).peekable();
+fn show_certificate(cx: &mut Context, entry: &Entry, is_chosen: impl Fn(ReplicaId) -> bool) {
+    let mut lacking = cx.me.peers().filter(|peer| is_chosen(*peer)).filter(|peer| lacks_certificate(entry, peer.seat)).peekable();
     if let Some(certificate) = lacking.peek().and_then(|_| entry.certificate()) {
         for peer in lacking {
             let quorum = Show::Certificate(certificate.clone());
@@ -108,7 +106,7 @@ fn show_certificate(cx: &mut Context, entry: &Entry, peers: impl Iterator<Item =
 /// Shows a certificate that we have just got, if it is of a round that only trouble leads to.
 pub(super) fn show_if_late(cx: &mut Context, entry: &Entry) {
     if entry.rounds().cert() >= Some(FIRST_SHOWN_ROUND) {
-        show_certificate(cx, entry, cx.me.peers());
+        show_certificate(cx, entry, |_| true);
     }
 }
 

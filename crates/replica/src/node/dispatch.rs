@@ -29,6 +29,9 @@ impl<S: Store> Replica<S> {
         let batches = self.take_batches(&mut inbox);
         self.prefetcher.exchange(&mut self.cx, &mut inbox);
         self.cx.effects.expect(inbox.len());
+        if !self.messages.is_empty() {
+            self.take_latest_beacons(&mut inbox);
+        }
         let mut room = BATCH_SIGNATURES;
         for (from, message) in &inbox {
             if let Message::Request(request) = message
@@ -52,25 +55,42 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    /// Verifies our peers' batches, and keeps our lease by them. They have budgets of their own, and are never
+    /// Keeps our lease by all that peers have sent, and verifies their batches. Those have budgets of their own, and are never
     /// put off: they end the transactions that a backlog is waiting for.
     fn take_batches(
         &mut self,
         inbox: &mut Vec<(Address, Message)>,
     ) -> Vec<(ReplicaId, Verified<SignedBatch>)> {
-        let Replica { cx, agreement, lifecycle, .. } = self;
+        let Replica { cx, agreement, .. } = self;
         let mut batches = Vec::new();
         inbox.retain(|(from, message)| {
             let (Address::Replica(peer), Message::Peer(message)) = (from, message) else { return true };
+            let is_peer = peer.shard == cx.me.shard && !cx.has_lost_links();
+            if is_peer && *peer != cx.me {
+                cx.gate.lease.hear(peer.seat, cx.now);
+            }
             let Peer::Batch(batch) = &**message else { return true };
-            if peer.shard == cx.me.shard && !cx.has_lost_links() {
+            if is_peer {
                 batches.push((*peer, batch.clone()));
             }
             false
         });
         let mut batches = agreement.verify(cx, batches);
-        batches.retain(|(peer, batch)| lifecycle.on_batch(cx, *peer, batch));
+        batches.retain(|(peer, batch)| lifecycle::on_batch(cx, *peer, batch));
         batches
+    }
+
+    /// Before all that has been put off, since the shard's clock stands still without them.
+    fn take_latest_beacons(&mut self, inbox: &mut Vec<(Address, Message)>) {
+        for peer in self.cx.me.peers() {
+            let latest = inbox.iter().rposition(|(from, message)| {
+                *from == peer.into()
+                    && matches!(message, Message::Peer(it) if matches!(**it, Peer::Beacon(_)))
+            });
+            if let Some((from, message)) = latest.map(|place| inbox.remove(place)) {
+                self.meter_forgeries(from, message);
+            }
+        }
     }
 
     /// Of the messages that were put off. Whoever loses its key loses all that it has delivered, and the
@@ -79,9 +99,7 @@ impl<S: Store> Replica<S> {
         let Replica { cx, lifecycle, messages, admitted_by, .. } = self;
         let versions = [cx.charter.at(cx.now).version(), lifecycle.seats(cx).version()];
         let are_admitted = std::mem::replace(admitted_by, versions) == versions;
-        messages.retain(SHIFTS_WAITED, |(from, message)| {
-            are_admitted && !lifecycle.is_vouching_out_of_turn(cx, *from, message)
-        });
+        messages.retain(SHIFTS_WAITED, |_| are_admitted);
     }
 
     /// A bad signature is free to make and dear to find out, and no honest party sends one.
@@ -105,7 +123,7 @@ impl<S: Store> Replica<S> {
         if !resolve::wants_outcome(cx, table, header) {
             return;
         }
-        let certificates = evidence.certificates(header);
+        let certificates = evidence.signatures();
         for (shard, certificate) in certificates {
             for signature in certificate.signatures() {
                 if *room > 0
@@ -241,17 +259,16 @@ impl<S: Store> Replica<S> {
         let Replica { cx, table, agreement, resolver, epochs, syncer, lifecycle, .. } = self;
         match message {
             _ if cx.has_lost_links() => {}
-            Peer::Hello { nonce } => lifecycle.on_hello(cx, epochs, peer, nonce),
-            Peer::Welcome(welcome) => lifecycle.on_welcome(cx, peer, welcome),
-            Peer::Beacon(beacon) => {
-                if let Some(as_of) = beacon.sealed_as_of {
-                    lifecycle.note_standing(cx, peer, beacon.sealed, as_of);
-                }
-                epochs.on_beacon(cx, peer, beacon);
-            }
+            Peer::Probe { .. }
+            | Peer::Welcome(_)
+            | Peer::Hello(_)
+            | Peer::Echo(_)
+            | Peer::Beacon(_)
+            | Peer::WantHandOver { .. }
+            | Peer::HandOver(_)
+            | Peer::WantEntries { .. }
+            | Peer::Entries(_) => lifecycle.on_peer(cx, table, resolver, epochs, peer, message),
             Peer::WantPage { tag, query, full } => syncer.on_want_page(cx, peer, tag, query, full),
-            _ if cx.is_starting() => {}
-            Peer::WantHandOver { .. } if cx.is_retired() => {}
             Peer::Batch(_) => unreachable!("batches are taken out of the inbox first"),
             Peer::Show { stamp, quorum } => agreement.on_show(cx, table, peer, stamp, quorum),
             Peer::Fetch { stamp, with_part } => resolve::on_fetch(cx, table, peer, stamp, with_part),
@@ -261,14 +278,10 @@ impl<S: Store> Replica<S> {
             Peer::Seal(seal) => drop(epochs.offer_seal(cx, table, seal)),
             Peer::List { epoch, after } => epoch::on_list(cx, table, peer, epoch, after),
             Peer::Listing { epoch, committed, more } => {
-                epochs.on_listing(cx, table, peer, epoch, committed, more);
+                epochs.on_listing(cx, table, resolver, peer, epoch, committed, more);
             }
             Peer::Page { tag, digest, page } => syncer.on_page(cx, peer, tag, Some(digest), page),
             Peer::NoPage { tag } => syncer.on_page(cx, peer, tag, None, None),
-            Peer::WantHandOver { fence, after } => {
-                lifecycle::on_want_hand_over(cx, table, epochs, peer, fence, after);
-            }
-            Peer::HandOver(hand_over) => lifecycle.on_hand_over(cx, table, epochs, peer, hand_over),
         }
     }
 }

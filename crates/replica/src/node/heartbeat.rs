@@ -13,7 +13,6 @@ impl<S: Store> Replica<S> {
             self.epochs.send_beacons(cx);
             lifecycle::tell_charter_version(cx);
             if !cx.is_starting() {
-                lifecycle::publish_position(cx);
                 // The proof of a change to the charter may need our receipt, and all would stop without it.
                 if !self.lifecycle.awaits_proof() {
                     self.epochs.prune_history(cx);

@@ -14,10 +14,9 @@ use crate::agree::{Agreement, equivocation};
 use crate::context::{Context, Finding, Screen, Screened};
 use crate::epoch::{self, Epochs};
 use crate::io::{Effects, Event, Events, Store, StoreError, Timer, WalRecord};
-use crate::lifecycle::{self, Lifecycle};
+use crate::lifecycle::Lifecycle;
 use crate::read::{Disclosure, Prefetcher, Reads};
 use crate::resolve::{self, Resolver};
-use crate::safety::sign_gate::Moment;
 use crate::sync::Syncer;
 use crate::table::Table;
 use crate::vote::{self, Voter};
@@ -58,7 +57,7 @@ impl<S: Store> Replica<S> {
             admitted_by: [0; 2],
             last_tick_ended: Duration::ZERO,
             next_beat: Timestamp::default(),
-            lifecycle: Lifecycle::new(seed),
+            lifecycle: Lifecycle::default(),
             syncer: Syncer::new(seed),
             epochs: Epochs::default(),
             reads: Reads::default(),
@@ -72,9 +71,7 @@ impl<S: Store> Replica<S> {
 
     /// Queues a message for the next [`step`](Self::step).
     pub fn receive(&mut self, from: Address, message: Message) {
-        if !self.lifecycle.is_vouching_out_of_turn(&self.cx, from, &message) {
-            self.inbox.push((from, message));
-        }
+        self.inbox.push((from, message));
     }
 
     /// Checks requests as this replica would, under the chain of charters that it has now.
@@ -96,17 +93,7 @@ impl<S: Store> Replica<S> {
         self.handle_inbox();
         self.cx.screened = Screened::default();
         self.beat();
-        if self.cx.is_starting() {
-            // Peers with new keys cannot be heard until the chain has been followed.
-            self.step_finishers();
-            self.lifecycle.start_up(&mut self.cx, &mut self.table, &mut self.epochs);
-            if !self.cx.is_starting() {
-                self.next_beat = self.cx.now;
-            }
-        }
-        if !self.cx.is_starting() {
-            self.work(messages);
-        }
+        self.work(messages);
         self.collect_findings();
         // Last, when the writes that these reads waited for are fully applied, and those that came
         // with these checks have their votes.
@@ -133,24 +120,28 @@ impl<S: Store> Replica<S> {
         self.step_finishers();
 
         // What may be voted on: which epochs are open, what the store holds, which charter governs.
-        let Replica { cx, table, epochs, syncer, lifecycle, .. } = self;
+        let Replica { cx, table, resolver, epochs, syncer, lifecycle, .. } = self;
         lifecycle.follow_seats(cx);
         epochs.close_due(cx, table);
         if epochs.apply_for(cx, table, messages) {
             syncer.cancel_catch_up(cx);
         }
-        syncer.catch_up(cx, table, epochs);
-        lifecycle.rejoin(cx, table, epochs);
-        lifecycle.prove_change(cx, table);
+        if lifecycle.may_copy() {
+            syncer.catch_up(cx, table, epochs);
+        }
+        lifecycle.step(cx, table, epochs);
+        lifecycle.prove_change(cx, table, resolver);
 
         self.settle();
 
         // What has to wait until all else is settled.
         let Replica { cx, table, epochs, syncer, .. } = self;
-        epochs.announce_changes(cx, table);
+        epochs.announce_changes(cx);
         epochs.report(cx, table);
         table.spill(cx);
-        syncer.scrub(cx);
+        if !cx.is_starting() {
+            syncer.scrub(cx);
+        }
     }
 
     /// Votes, agrees and resolves. An outcome lets the next part in its keys' queues have its vote, so this
@@ -179,9 +170,9 @@ impl<S: Store> Replica<S> {
 
     fn step_finishers(&mut self) {
         if let Some(proof) = self.resolver.step_finishers(&mut self.cx, &mut self.table) {
-            self.lifecycle.on_change_proved(&self.cx, &mut self.table, proof);
+            self.lifecycle.on_change_proved(&self.cx, &mut self.resolver, proof);
         }
-        self.lifecycle.adopt_charter(&mut self.cx, &self.table, &mut self.epochs);
+        self.lifecycle.adopt_charter(&mut self.cx, &self.resolver, &mut self.epochs);
     }
 
     fn collect_findings(&mut self) {
@@ -197,12 +188,9 @@ impl<S: Store> Replica<S> {
 
     /// Drops what may not be signed.
     fn guard_statements(&mut self) {
-        let Replica { cx, epochs, .. } = self;
-        let sealed = epochs.newest_seal(cx).map(|seal| seal.report);
-        let moment = Moment { now: cx.now, shard_clock: cx.clock, sealed };
-        let Context { effects, gate, charter, .. } = cx;
-        if effects.withhold_unless(|statement| gate.may_sign(statement, charter, &moment)) {
-            cx.events.note(Event::SignatureWithheld);
+        let Context { effects, gate, charter, clock, events, .. } = &mut self.cx;
+        if effects.withhold_unless(|statement| gate.may_sign(statement, charter, *clock)) {
+            events.note(Event::SignatureWithheld);
         }
     }
 
@@ -211,23 +199,18 @@ impl<S: Store> Replica<S> {
         let cx = &mut self.cx;
         cx.ledger.check()?;
         let mut effects = std::mem::take(&mut cx.effects);
-        if !cx.is_starting() {
-            if let Some(hard_state) = cx.gate.take_unlogged() {
-                // The store is never past `sealed`, so the newest copy is never pruned.
-                effects.log(hard_state.sealed + 1, WalRecord::HardState(Box::new(hard_state)));
-            }
-            effects.prune_log(cx.ledger.store().durable());
+        if let Some(hard_state) = cx.gate.take_unlogged() {
+            // The store is never past `sealed`, so the newest copy is never pruned.
+            effects.log(hard_state.sealed + 1, WalRecord::HardState(Box::new(hard_state)));
         }
+        effects.prune_log(cx.ledger.store().durable());
         effects.sign_as(cx.viewpoint(), cx.mac_keys.clone());
         Ok(effects)
     }
 
     /// When to [`step`](Self::step) again if nothing arrives. It may be in the past.
     pub fn next_wake(&self) -> Timestamp {
-        let mut wake = self.cx.wake().min(self.resolver.finishers_wake());
-        if !self.cx.is_starting() {
-            wake = wake.min(self.cx.timers.next());
-        }
+        let wake = self.cx.wake().min(self.resolver.finishers_wake()).min(self.cx.timers.next());
         let is_busy = !self.inbox.is_empty() || self.prefetcher.is_holding();
         if is_busy || has_work(&self.cx, &self.table) { self.cx.now } else { wake }
     }

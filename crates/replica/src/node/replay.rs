@@ -62,6 +62,7 @@ impl<S: Store> Recovery<S> {
         (replica.cx.now, replica.cx.effects) = (now, Effects::default());
         replica.cx.marks.mark_all(replica.cx.gate.hard_state().marked_through);
         replica.table.end_replay();
+        replica.lifecycle.begin(&mut replica.cx, &mut replica.table, &mut replica.epochs);
         replica
     }
 }

@@ -277,7 +277,7 @@ impl Reads {
         table.hasten(cx, holder, true);
         // A write that is still waiting gets as long to be decided as one that has its keys.
         let queued = table.get(writer).filter(|it| it.lock == Lock::Queued);
-        let waits = queued.map(|it| cx.policy.waits_until(it.header()).since(cx.clock));
+        let waits = queued.map(|it| cx.policy.waits_until(it.stamp.ts).since(cx.clock));
         let patience = waits.unwrap_or_default() + cx.policy.paced(cx.charter.timing().grace());
         cx.timers.set(writer, Timer::Reads, parked.until.min(cx.now + patience));
         self.count += 1;

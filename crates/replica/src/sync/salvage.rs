@@ -42,7 +42,7 @@ impl<'a, S: Store> Salvage<'a, S> {
     /// Takes the log's next record.
     pub fn replay(&mut self, record: &[u8]) -> Result<(), Flaw> {
         let record = decode_stored(record).map_err(|_| Flaw::Undecodable)?;
-        let WalRecord::Transaction { name, part, fact } = record else { return Ok(()) };
+        let WalRecord::Transaction { name, part, fact, .. } = record else { return Ok(()) };
         let logged = match name {
             Name::Stamp(stamp) => self.logged.get_mut(&stamp),
             Name::Header(header) if self.is_unsealed(&header) => {

@@ -128,7 +128,7 @@ impl Entry {
         self.is_held()
             || self.is_committed()
             || self.state.verdict().is_some()
-            || self.rounds().next() > 0
+            || self.rounds().cert().is_some()
     }
 
     /// Whether it holds its keys, and cannot be finished for now.

@@ -28,7 +28,6 @@ pub(crate) use askers::Askers;
 pub(crate) use entry::Entry;
 pub(crate) use pending::Pending;
 pub(crate) use proofs::{KeptBatch, PATH_BYTES, Proof, Proofs, batch_bytes};
-pub(crate) use spill::has_room;
 pub(crate) use talk::{Heard, Talk};
 
 /// Names an entry until that is applied or spilled, which no lookup brings about.

@@ -13,17 +13,13 @@ use ledgerline_protocol::{
 
 use super::{Entry, Handle, Table};
 use crate::admit::TRANSACTION_BYTES;
-use crate::context::Context;
+use crate::context::{Context, EPOCHS_IN_MEMORY};
 use crate::io::Event;
 use crate::safety::vote_rules::Lock;
 use crate::state::page_format::PAGE_BYTES;
 use crate::state::{ScratchRows, schema};
 
-/// Closed epochs whose commits may wait in memory for their seals. Nothing else of theirs may, since
-/// anyone can go on adding aborted transactions to a closed epoch.
-const EPOCHS_IN_MEMORY: u64 = 3;
-
-/// More may, while they take no more than this. What is spilled is written, read and deleted again,
+/// The commits of more epochs than a few may wait in memory for their seals, while they take no more than this. What is spilled is written, read and deleted again,
 /// which a replica that has a backlog to clear after an outage can least afford.
 const SPILL_BEYOND_BYTES: usize = 160 << 20;
 
@@ -118,11 +114,6 @@ fn next_batch<'a>(entries: impl Iterator<Item = &'a Entry>) -> (Vec<Stamp>, bool
 
 fn first_to_spill_whole(cx: &Context) -> Epoch {
     cx.ledger.applied() + 1 + EPOCHS_IN_MEMORY
-}
-
-/// While seals are held up nothing leaves the disk, and every part takes room, even one that only reads.
-pub(crate) fn has_room(cx: &Context) -> bool {
-    cx.closed() < first_to_spill_whole(cx) || cx.ledger.has_room_to_spill()
 }
 
 /// The first batch of the spilled commits in a range, or of the others, and whether it is full.

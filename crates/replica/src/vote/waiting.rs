@@ -48,7 +48,7 @@ pub(super) fn review(
         table[handle].lock == Lock::None && is_shut_out || cx.policy.reservations(cx.now).bar(part);
     if would_pass || awaited.is_some_and(|it| it.is_stuck()) {
         Err(Objection::Abort(Reason::Overtaken))
-    } else if awaited.is_some() && cx.clock >= cx.policy.waits_until(header) {
+    } else if awaited.is_some() && cx.clock >= cx.policy.waits_until(header.ts()) {
         keep_place(cx, header, part);
         wake_queued_readers(cx, table, part);
         Err(Objection::Abort(Reason::Overtaken))
@@ -107,7 +107,7 @@ pub(super) fn queue(cx: &mut Context, table: &mut Table, case: Case, earlier: St
     cx.events.note(Event::Waited);
     table.set_lock(cx, handle, Lock::Queued);
     table.wait_for(earlier, header.stamp());
-    wait_until(cx, &mut table[handle], cx.policy.waits_until(header));
+    wait_until(cx, &mut table[handle], cx.policy.waits_until(header.ts()));
     note_blocked(cx, table, handle, earlier);
     hasten_all_before(cx, table, case);
 }
