@@ -110,7 +110,7 @@ impl Check {
         Check { at: Pause::next(timing, self.at).begins, counters, ..self }
     }
 
-    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+    pub fn keys(&self) -> impl Iterator<Item = &Key> + Clone {
         self.reads.iter().map(|(key, _)| key).chain(&self.counters)
     }
 

@@ -39,9 +39,7 @@ impl Work {
     pub fn of_verifying(message: &Peer) -> Option<Work> {
         match message {
             Peer::Report(_) | Peer::Seal(_) => Some(Work::SealSignature),
-            Peer::Outcome { .. } | Peer::Show { .. } => {
-                Some(Work::TransactionSignature)
-            }
+            Peer::Outcome { .. } | Peer::Show { .. } => Some(Work::TransactionSignature),
             _ => None,
         }
     }
@@ -60,9 +58,7 @@ impl Work {
             (Work::Parking, _) => PARKING,
             (Work::Unknown, Party::Member(_)) => MEMBER_UNKNOWNS,
             (Work::Unknown, Party::Replica(_)) => REPLICA_UNKNOWNS,
-            (Work::SealSignature | Work::TransactionSignature, _) => {
-                PEER_SIGNATURES
-            }
+            (Work::SealSignature | Work::TransactionSignature, _) => PEER_SIGNATURES,
         }
     }
 }

@@ -67,7 +67,13 @@ fn with(part: &Part, access: Access) -> impl Iterator<Item = &Key> {
 
 impl Reservations {
     /// Keeps the keys that `part` writes, if they are among `these`.
-    pub fn reserve(&mut self, author: MemberId, part: &Part, these: impl Fn(&Key) -> bool, now: Timestamp) {
+    pub fn reserve(
+        &mut self,
+        author: MemberId,
+        part: &Part,
+        these: impl Fn(&Key) -> bool,
+        now: Timestamp,
+    ) {
         if self.resting.as_ref().is_some_and(|resting| resting.contains(&author)) {
             return;
         }

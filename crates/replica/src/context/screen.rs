@@ -96,7 +96,9 @@ impl Screened {
 #[cfg(test)]
 mod tests {
     use ledgerline_protocol::{MemberId, RelayedAck, ReplicaId, Seat};
-    use ledgerline_samples::{amendment, charter, mac_keys, next_terms, payment, proposal, viewpoint};
+    use ledgerline_samples::{
+        amendment, charter, mac_keys, next_terms, payment, proposal, viewpoint,
+    };
 
     use super::*;
 

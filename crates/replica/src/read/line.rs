@@ -91,13 +91,7 @@ impl Line {
     }
 
     /// Calls whoever is next, if the key is free. The tick's votes have been cast.
-    pub fn advance(
-        &mut self,
-        cx: &mut Context,
-        table: &mut Table,
-        key: &Key,
-        calls: &mut Calls,
-    ) {
+    pub fn advance(&mut self, cx: &mut Context, table: &mut Table, key: &Key, calls: &mut Calls) {
         let committed = last_write(cx, key);
         if committed > self.follows {
             (self.follows, self.wasted, self.turn) = (committed, Duration::ZERO, None);

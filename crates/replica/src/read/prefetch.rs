@@ -85,7 +85,7 @@ impl Prefetcher {
             // Rule 1 has already asked about its author's right to every key.
             let is_valid = matches!(request, Request::Prepare { header, part }
                 if header.names(cx.me.shard, part)
-                    && cx.screened.verdict(header).is_some_and(|verdict| verdict.is_valid()));
+                    && cx.screened.validity(header).is_some_and(|verdict| verdict.is_valid()));
             if !cx.may_ask_for_work(payer) {
                 continue;
             }

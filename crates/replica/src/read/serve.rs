@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use ledgerline_commit::PARKED_FOR;
 use ledgerline_protocol::{
-    Access, Address, Answer, Key, MemberId, Part, Phase, Query, Quiet, Refusal, Reply, Stamp, Subject,
-    Tag, Target, Timestamp, Violation,
+    Access, Address, Answer, Key, MemberId, Part, Phase, Query, Quiet, Refusal, Reply, Stamp,
+    Subject, Tag, Target, Timestamp, Violation,
 };
 
 use super::check::{CheckRequest, Checks};
@@ -392,7 +392,7 @@ impl Reads {
             Target::Changes(query) => Answer::Changes(Box::new(feed_page(cx, read.from, query)?)),
         };
         let quiet = is_quiet(cx, &read.query)
-.then(|| Quiet { sealed: cx.ledger.applied(), viewpoint: cx.viewpoint() });
+            .then(|| Quiet { sealed: cx.ledger.applied(), viewpoint: cx.viewpoint() });
         let work_bytes =
             ANSWER_WORK_BYTES + cx.ledger.take_work_bytes() + cx.ledger.locks().take_work_bytes();
         cx.spend_work(read.from.party(), work_bytes);

@@ -117,7 +117,8 @@ impl Resolver {
             return;
         }
         // One peer at a time is asked for the part, which may be large.
-        let lacks_part = is_vouched || fetch.part.is_none() && entry.is_none_or(|it| it.part.is_none());
+        let lacks_part =
+            is_vouched || fetch.part.is_none() && entry.is_none_or(|it| it.part.is_none());
         let source = source(cx, stamp, entry, fetch.attempts);
         let only_listens = are_many && fetch.interest == Interest::Cited && !is_vouched;
         for peer in cx.me.peers().filter(|_| !only_listens) {
@@ -154,7 +155,13 @@ impl Resolver {
         }
     }
 
-    pub fn on_part(&mut self, cx: &mut Context, table: &mut Table, header: &Header, part: Arc<Part>) {
+    pub fn on_part(
+        &mut self,
+        cx: &mut Context,
+        table: &mut Table,
+        header: &Header,
+        part: Arc<Part>,
+    ) {
         let stamp = header.stamp();
         let Some(fetch) = self.fetches.get_mut(&stamp) else { return };
         if !cx.may_learn_of(header) || !header.names(cx.me.shard, &part) {

@@ -130,7 +130,8 @@ impl Resolver {
         if entry.outcome().is_none() && entry.header.as_ref().is_some_and(|it| cx.may_learn_of(it))
         {
             let (verdict, others) = (entry.verdict_says(), &entry.pending.approvals);
-            if let Some(outcome) = Decided::by_verdicts(entry.header(), cx.me.shard, verdict, others)
+            if let Some(outcome) =
+                Decided::by_verdicts(entry.header(), cx.me.shard, verdict, others)
             {
                 return self.conclude(cx, table, handle, outcome);
             }
@@ -145,7 +146,13 @@ impl Resolver {
     }
 
     /// Takes in an outcome that replicas have brought about, and not its author.
-    pub fn learn(&mut self, cx: &mut Context, table: &mut Table, header: &Header, outcome: Decided) {
+    pub fn learn(
+        &mut self,
+        cx: &mut Context,
+        table: &mut Table,
+        header: &Header,
+        outcome: Decided,
+    ) {
         self.learn_as(cx, table, header, outcome, Ending::ByFinisher);
     }
 
@@ -196,7 +203,8 @@ impl Resolver {
         }
         // An author that has our shard's verdict gathers the rest itself.
         let has_verdict = entry.verdict_says().is_some();
-        for to in entry.askers.iter().filter(|it| !has_verdict || matches!(it, Address::Replica(_))) {
+        for to in entry.askers.iter().filter(|it| !has_verdict || matches!(it, Address::Replica(_)))
+        {
             send_outcome(cx, entry, to);
         }
         self.fetch_part_if_needed(cx, entry);

@@ -11,7 +11,7 @@ use super::key_map::KeyMap;
 use super::ranges::Reach;
 use super::unsealed::Unsealed;
 use crate::io::ROW_WORK_BYTES;
-use crate::safety::vote_rules::{Lock, Obstacle, obstacle};
+use crate::safety::vote_rules::Lock;
 
 /// What it costs to pass one lock in a range, or on a range, in bytes of reading.
 const LOCK_WORK_BYTES: usize = 16;
@@ -262,8 +262,8 @@ mod tests {
                 rivals.map(|(other, _, lock)| obstacle(mine, other, lock))
             });
             let mut worst = None;
-locks.conflicts(&part, |other, _, lock| worst = worst.max(obstacle(mine, other, lock)));
-assert_eq!(worst, obstacles.max().flatten(), "at step {step}");
+            locks.conflicts(&part, |other, _, lock| worst = worst.max(obstacle(mine, other, lock)));
+            assert_eq!(worst, obstacles.max().flatten(), "at step {step}");
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Committed data: the store, which holds what is sealed, under the writes that committed since.
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::time::Duration;
 

@@ -19,7 +19,6 @@ mod subtotals;
 mod undo;
 mod unsealed;
 
-pub(crate) use conflicts::Locks;
 pub(crate) use holders::Handle;
 pub(crate) use ledger::{KEY_WORK_BYTES, Ledger};
 pub(crate) use ranges::{CutShort, Found, Reach};

@@ -7,12 +7,9 @@
 use std::collections::VecDeque;
 use std::ops::{Bound, ControlFlow, Range};
 
-use ledgerline_protocol::{
-    Access, Entry, Epoch, Item, Key, KeyRange, Part, Row, Scan, Stamp, Timestamp, Write, limits,
-    scan_version,
-};
+use ledgerline_protocol::{Entry, Epoch, Key, KeyRange, Row, Scan, Stamp, limits, scan_version};
 
-use super::ledger::{KEY_WORK_BYTES, Ledger, SEEK_WORK_BYTES, first_after};
+use super::ledger::{KEY_WORK_BYTES, Ledger};
 use super::schema;
 use super::undo::Inherited;
 use crate::io::{ROW_WORK_BYTES, Store, Visit};

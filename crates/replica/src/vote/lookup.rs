@@ -28,18 +28,17 @@ impl<'a> Keys<'a> {
         if self.rivals.obstacle.is_some() {
             return None;
         }
-    let charter = cx.charter.at(header.ts());
-    let author = charter.in_good_standing(header.author())?;
-    let creates = |item: &Item| item.read == Some(Version::Absent) && item.write.is_some();
-    part.items.iter().zip(0..).filter(|(item, _)| creates(item)).find_map(|(item, place)| {
-        let location = charter.locate(&item.key).ok()?;
-        let is_hidden = !location.is_derived() && !location.may_look_up(author);
-        let is_write_once = location.kind() == Kind::WriteOnce;
-        (is_hidden && matches!(cx.ledger.version_for(item).0, Version::Written(_)))
-            .then_some(Reason::Taken { shard: cx.me.shard, item: place, is_write_once })
-    })
-}
-
+        let charter = cx.charter.at(header.ts());
+        let author = charter.in_good_standing(header.author())?;
+        let creates = |item: &Item| item.read == Some(Version::Absent) && item.write.is_some();
+        part.items.iter().zip(0..).filter(|(item, _)| creates(item)).find_map(|(item, place)| {
+            let location = charter.locate(&item.key).ok()?;
+            let is_hidden = !location.is_derived() && !location.may_look_up(author);
+            let is_write_once = location.kind() == Kind::WriteOnce;
+            (is_hidden && matches!(cx.ledger.version_for(item).0, Version::Written(_)))
+                .then_some(Reason::Taken { shard: cx.me.shard, item: place, is_write_once })
+        })
+    }
 }
 
 impl Lookup for Keys<'_> {
@@ -132,4 +131,3 @@ pub(super) fn freshness(cx: &Context, stamp: Stamp, part: &Part, reach: Reach) -
         Err(CutShort) => Freshness::Unknown,
     }
 }
-

@@ -181,6 +181,7 @@ impl Voter {
         }
         let (Some(header), Some(part)) = (entry.header.clone(), entry.part.clone()) else { return };
         if cx.abstains(stamp.ts) {
+            entry.pending.abstains = cx.is_short_of_disk().then_some(Reason::NoRoom);
             self.abstained.insert(stamp);
             table.set_lock(cx, handle, Lock::None);
         } else if cx.may_speak_of(stamp) {
@@ -197,7 +198,8 @@ fn next_due(cx: &mut Context, table: &mut Table) -> Option<(Party, Stamp)> {
             // No votes have given slots back.
             table.to_vote.extend(cx.policy.take_turns(cx.now));
         }
-        let stamp = table.to_vote.first().is_some_and(is_due).then(|| table.to_vote.pop_first())??;
+        let stamp =
+            table.to_vote.first().is_some_and(is_due).then(|| table.to_vote.pop_first())??;
         if let Some(header) = table.get(stamp).and_then(|entry| entry.header.as_ref()) {
             return Some((Party::Member(header.author()), stamp));
         }

@@ -1,7 +1,9 @@
 //! Parts that cannot be voted on yet: held back by the policy, or queued for a key. Every such wait
 //! has an end, and whoever is waited for gets finished.
 
-use ledgerline_protocol::{Access, Address, Header, Key, Part, Party, Reason, Reply, Stamp, Timestamp};
+use ledgerline_protocol::{
+    Access, Address, Header, Key, Part, Party, Reason, Reply, Stamp, Timestamp,
+};
 
 use super::Case;
 use super::lookup::{Rivals, freshness};
