@@ -159,7 +159,8 @@ impl Resolver {
 
     /// Starts a finisher for any transaction that names this shard, unless it has one.
     pub fn finish(&mut self, cx: &mut Context, header: &Header) {
-        self.finishers.start(cx, header, cx.now + cx.policy.finisher_life());
+        let deadline = cx.now + cx.policy.finisher_life();
+        self.finishers.start(cx, header, deadline);
     }
 
     /// It is our turn to finish a transaction.

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledgerline_protocol::{Access, Key, KeyRange, Part, Scan, Stamp, Timestamp, Write};
+use ledgerline_protocol::{Access, Key, KeyRange, Part, Scan, Stamp, Write};
 
 use super::holders::{Handle, Holders, OnKey};
 use super::key_map::KeyMap;

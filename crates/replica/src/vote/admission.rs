@@ -55,7 +55,8 @@ pub(super) fn admit(cx: &mut Context, table: &mut Table, case: Case) -> Result<(
         return Err(Objection::Abort(Reason::Throttled));
     }
     // The locks are counted, and not visited.
-    waiting::require_unswamped(cx, table, case, cx.ledger.locks().count(part))?;
+    let locks = cx.ledger.locks().count(part);
+    waiting::require_unswamped(cx, table, case, locks)?;
 
     let entry = &mut table[handle];
     cx.policy

@@ -207,7 +207,7 @@ fn next_due(cx: &mut Context, table: &mut Table) -> Option<(Party, Stamp)> {
 }
 
 fn judge(cx: &mut Context, table: &mut Table, case: Case) {
-    let Case { handle, header, part } = case;
+    let Case { handle, header, .. } = case;
     let ruling = admit_and_rule(cx, table, case);
     cx.charge_for_checking(header.author());
     match ruling {

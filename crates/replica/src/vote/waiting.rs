@@ -109,7 +109,8 @@ pub(super) fn queue(cx: &mut Context, table: &mut Table, case: Case, earlier: St
     cx.events.note(Event::Waited);
     table.set_lock(cx, handle, Lock::Queued);
     table.wait_for(earlier, header.stamp());
-    wait_until(cx, &mut table[handle], cx.policy.waits_until(header.ts()));
+    let until = cx.policy.waits_until(header.ts());
+    wait_until(cx, &mut table[handle], until);
     note_blocked(cx, table, handle, earlier);
     hasten_all_before(cx, table, case);
 }
