@@ -41,15 +41,15 @@ use crate::safety::vote_rules::Validity;
 pub(crate) use buckets::Work;
 use limits::{
     BACKLOG_UNIT_BYTES, CHANGE_WORK_BYTES, DEAR_BYTES, FEW_KEYS, FEW_LOCKS, FINISHER_GRACES,
-    FINISHING_ROUND_TRIPS, IDLE_GRACES, IDLE_STAGGER, LATE_ADD_GRACES,
-    LOCKS_MET, LONGEST_WAIT_GRACES, NEW_TERMS_BYTES, PATIENT_ROUND_TRIPS, PAUSE_NOTICE_GRACES,
-    READERS_WAIT_GRACES, RETRY_ROUND_TRIPS, SHARED_ROOM_BYTES,
-    UNDER_WAY_GRACES, UNDER_WAY_ROUND_TRIPS, URGENT_GRACES, URGENT_ROUND_TRIPS, URGENT_STAGGER,
-    WAIT_GRACES, WRITE_GRACES,
+    FINISHING_ROUND_TRIPS, IDLE_GRACES, IDLE_STAGGER, LATE_ADD_GRACES, LOCKS_MET,
+    LONGEST_WAIT_GRACES, NEW_TERMS_BYTES, PATIENT_ROUND_TRIPS, PAUSE_NOTICE_GRACES,
+    READERS_WAIT_GRACES, RETRY_ROUND_TRIPS, SHARED_ROOM_BYTES, UNDER_WAY_GRACES,
+    UNDER_WAY_ROUND_TRIPS, URGENT_GRACES, URGENT_ROUND_TRIPS, URGENT_STAGGER, WAIT_GRACES,
+    WRITE_GRACES,
 };
 pub(crate) use limits::{
-    FEW_STEPS, FINISHERS_IN_VAIN, PASSING_WORK_BYTES, POSITION_GAP, POSITIONS_AT_ONCE, SHIFTS_WAITED,
-    SPARE_PART_BYTES, STEP_WORK_BYTES, TRANSACTION_BYTES, whole_room_bytes,
+    FEW_STEPS, FINISHERS_IN_VAIN, PASSING_WORK_BYTES, POSITION_GAP, POSITIONS_AT_ONCE,
+    SHIFTS_WAITED, SPARE_PART_BYTES, STEP_WORK_BYTES, TRANSACTION_BYTES, whole_room_bytes,
 };
 pub(crate) use room::weight;
 pub(crate) use rota::Rota;
@@ -252,8 +252,8 @@ impl Policy {
     }
 
     /// When a part stops waiting for a key, by the shard's clock. What it waits for takes round trips.
-    pub fn waits_until(&self, header: &Header) -> Timestamp {
-        header.ts() + self.longest_wait()
+    pub fn waits_until(&self, ts: Timestamp) -> Timestamp {
+        ts + self.longest_wait()
     }
 
     fn longest_wait(&self) -> Duration {

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use ledgerline_commit::PARKED_FOR;
 use ledgerline_protocol::{
-    Access, Address, Answer, Key, MemberId, Part, Phase, Query, Quiet, Refusal, Reply, Stamp, Subject,
-    Tag, Target, Timestamp, Violation,
+    Access, Address, Answer, Key, MemberId, Part, Phase, Query, Quiet, Refusal, Reply, Stamp,
+    Subject, Tag, Target, Timestamp, Violation,
 };
 
 use super::check::{CheckRequest, Checks};
@@ -277,7 +277,7 @@ impl Reads {
         table.hasten(cx, holder, true);
         // A write that is still waiting gets as long to be decided as one that has its keys.
         let queued = table.get(writer).filter(|it| it.lock == Lock::Queued);
-        let waits = queued.map(|it| cx.policy.waits_until(it.header()).since(cx.clock));
+        let waits = queued.map(|it| cx.policy.waits_until(it.stamp.ts).since(cx.clock));
         let patience = waits.unwrap_or_default() + cx.policy.paced(cx.charter.timing().grace());
         cx.timers.set(writer, Timer::Reads, parked.until.min(cx.now + patience));
         self.count += 1;
@@ -392,7 +392,7 @@ impl Reads {
             Target::Changes(query) => Answer::Changes(Box::new(feed_page(cx, read.from, query)?)),
         };
         let quiet = is_quiet(cx, &read.query)
-.then(|| Quiet { sealed: cx.ledger.applied(), viewpoint: cx.viewpoint() });
+            .then(|| Quiet { sealed: cx.ledger.applied(), viewpoint: cx.viewpoint() });
         let work_bytes =
             ANSWER_WORK_BYTES + cx.ledger.take_work_bytes() + cx.ledger.locks().take_work_bytes();
         cx.spend_work(read.from.party(), work_bytes);

@@ -1,7 +1,9 @@
 //! Parts that cannot be voted on yet: held back by the policy, or queued for a key. Every such wait
 //! has an end, and whoever is waited for gets finished.
 
-use ledgerline_protocol::{Access, Address, Header, Key, Part, Party, Reason, Reply, Stamp, Timestamp};
+use ledgerline_protocol::{
+    Access, Address, Header, Key, Part, Party, Reason, Reply, Stamp, Timestamp,
+};
 
 use super::Case;
 use super::lookup::{Rivals, freshness};
@@ -48,7 +50,7 @@ pub(super) fn review(
         table[handle].lock == Lock::None && is_shut_out || cx.policy.reservations(cx.now).bar(part);
     if would_pass || awaited.is_some_and(|it| it.is_stuck()) {
         Err(Objection::Abort(Reason::Overtaken))
-    } else if awaited.is_some() && cx.clock >= cx.policy.waits_until(header) {
+    } else if awaited.is_some() && cx.clock >= cx.policy.waits_until(header.ts()) {
         keep_place(cx, header, part);
         wake_queued_readers(cx, table, part);
         Err(Objection::Abort(Reason::Overtaken))
@@ -107,7 +109,8 @@ pub(super) fn queue(cx: &mut Context, table: &mut Table, case: Case, earlier: St
     cx.events.note(Event::Waited);
     table.set_lock(cx, handle, Lock::Queued);
     table.wait_for(earlier, header.stamp());
-    wait_until(cx, &mut table[handle], cx.policy.waits_until(header));
+    let until = cx.policy.waits_until(header.ts());
+    wait_until(cx, &mut table[handle], until);
     note_blocked(cx, table, handle, earlier);
     hasten_all_before(cx, table, case);
 }
