@@ -86,7 +86,6 @@ pub enum Peer {
     /// "I lack these, which you have listed."
     WantEntries {
         start: StartNumber,
-        tag: Tag,
         #[borsh(deserialize_with = "at_most::<HANDED_ENTRIES, _>")]
         lacks: Vec<Lack>,
     },

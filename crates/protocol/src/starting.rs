@@ -108,8 +108,6 @@ pub struct Lack {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Entries {
     pub heading: Heading,
-    /// The tag of the request.
-    pub tag: Tag,
     #[borsh(deserialize_with = "at_most::<HANDED_ENTRIES, _>")]
     pub handed: Vec<Handed>,
 }

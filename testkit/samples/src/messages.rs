@@ -245,7 +245,7 @@ fn on_restarts() -> Named<Peer> {
         ("beacon", Peer::Beacon(beacon)),
         ("want-hand-over", Peer::WantHandOver { hello, from: stamp }),
         ("hand-over", Peer::HandOver(hand_over)),
-        ("want-entries", Peer::WantEntries { start, tag: 7, lacks }),
-        ("entries", Peer::Entries(Entries { heading, tag: 7, handed })),
+        ("want-entries", Peer::WantEntries { start, lacks }),
+        ("entries", Peer::Entries(Entries { heading, handed })),
     ]
 }

@@ -16,7 +16,7 @@ use crate::safety::seal_rules::RUN_EPOCHS;
 use crate::safety::sign_gate::TOLERATED_LAG_EPOCHS;
 use crate::state::LastWrite;
 use crate::state::schema::{self, Stored};
-use crate::txn::Transactions;
+use crate::table::Table;
 
 /// Nearly always more than a write grows by on its way into a row and the history.
 const ROW_GROWTH_BYTES: usize = 192;
@@ -80,8 +80,8 @@ pub(crate) fn check_chain(cx: &mut Context, seal: &Seal) -> bool {
     false
 }
 
-fn apply_slice(cx: &mut Context, txns: &mut Transactions, slice: &CutSlice, place: &[u8]) {
-    let transactions = Vec::from_iter(slice.stamps.iter().map(|stamp| txns.evict(cx, *stamp)));
+fn apply_slice(cx: &mut Context, table: &mut Table, slice: &CutSlice, place: &[u8]) {
+    let transactions = Vec::from_iter(slice.stamps.iter().map(|stamp| table.evict(cx, *stamp)));
     let parts = transactions.iter().map(|it| it.committed_part().expect("it has committed"));
     let parts = Vec::from_iter(parts);
     let writes = slices::sorted_writes(&parts);
@@ -125,7 +125,7 @@ impl Epochs {
     pub fn apply_for(
         &mut self,
         cx: &mut Context,
-        txns: &mut Transactions,
+        table: &mut Table,
         messages: usize,
     ) -> bool {
         let mut has_applied = false;
@@ -135,7 +135,7 @@ impl Epochs {
                 cx.wake_by(self.next_slice_at);
                 break;
             }
-            if cx.poll_store_is_behind() || !self.apply_next(cx, txns) {
+            if cx.poll_store_is_behind() || !self.apply_next(cx, table) {
                 break;
             }
             has_applied = true;
@@ -144,9 +144,9 @@ impl Epochs {
     }
 
     /// Applies one slice, or a run of empty epochs, and says whether there was a seal to apply.
-    pub fn apply_next(&mut self, cx: &mut Context, txns: &mut Transactions) -> bool {
+    pub fn apply_next(&mut self, cx: &mut Context, table: &mut Table) -> bool {
         let mut steps = 0;
-        while steps < RUN_EPOCHS && self.take_applying_step(cx, txns) {
+        while steps < RUN_EPOCHS && self.take_applying_step(cx, table) {
             steps += 1;
             if self.applying.is_some() {
                 break;
@@ -156,9 +156,9 @@ impl Epochs {
     }
 
     /// Applies one slice, or ends an epoch that has none left.
-    fn take_applying_step(&mut self, cx: &mut Context, txns: &mut Transactions) -> bool {
+    fn take_applying_step(&mut self, cx: &mut Context, table: &mut Table) -> bool {
         if self.applying.is_none() {
-            self.begin_applying(cx, txns);
+            self.begin_applying(cx, table);
         }
         let Some(mut applying) = self.applying.take() else { return false };
         if let Some(slice) = applying.rest.next() {
@@ -167,7 +167,7 @@ impl Epochs {
             }
             apply_slice(
                 cx,
-                txns,
+                table,
                 &slice,
                 &schema::history(applying.seal.report.epoch, applying.next_row),
             );
@@ -176,11 +176,11 @@ impl Epochs {
                 let share = slice.stamps.len() as f64 / f64::from(applying.seal.report.count);
                 self.next_slice_at = self.next_slice_at + spread(cx).mul_f64(share);
             }
-            txns.restore_some_commits(cx, &mut applying.spilled);
+            table.restore_some_commits(cx, &mut applying.spilled);
             self.applying = Some(applying);
         } else {
             cx.events.note(Event::EpochApplied);
-            self.reach(cx, txns, applying.seal);
+            self.reach(cx, table, applying.seal);
             // Peers answer each beacon with the next seal, and a gap may be dozens long.
             if self.is_in_a_gap(cx, cx.ledger.applied() + 1) {
                 self.send_beacons(cx);
@@ -191,7 +191,7 @@ impl Epochs {
     }
 
     /// Begins on the next epoch if it is sealed, and we hold all that committed in it.
-    fn begin_applying(&mut self, cx: &mut Context, txns: &mut Transactions) {
+    fn begin_applying(&mut self, cx: &mut Context, table: &mut Table) {
         let epoch = cx.ledger.applied() + 1;
         let store = cx.ledger.metadata();
         let copy_is_ahead =
@@ -199,16 +199,16 @@ impl Epochs {
         if copy_is_ahead || !self.seals.get(&epoch).is_some_and(|seal| check_chain(cx, seal)) {
             return;
         }
-        let ids = txns.committed_ids(cx);
-        let mut unsettled = txns.unsettled().range(cx.stamps(epoch, epoch));
+        let ids = table.committed_ids(cx);
+        let mut unsettled = table.unsettled().range(cx.stamps(epoch, epoch));
         let lacks_a_part =
-            unsettled.any(|stamp| txns.get(*stamp).is_some_and(|it| it.lacks_committed_part()));
+            unsettled.any(|stamp| table.get(*stamp).is_some_and(|it| it.lacks_committed_part()));
         let seal = &self.seals[&epoch];
         if lacks_a_part || !ids.matches(&seal.report) {
             return;
         }
         let seal = seal.clone();
-        if self.own_report(cx, txns).history != seal.report.history {
+        if self.own_report(cx, table).history != seal.report.history {
             return;
         }
         self.archive.remember(seal.clone(), ids);
@@ -223,11 +223,11 @@ impl Epochs {
 
     /// The store now holds exactly the state at `seal`, whether we applied it or copied it from peers.
     /// Whatever is left of its epochs has aborted, or is in the store already.
-    pub fn reach(&mut self, cx: &mut Context, txns: &mut Transactions, seal: Seal) {
+    pub fn reach(&mut self, cx: &mut Context, table: &mut Table, seal: Seal) {
         let epoch = seal.report.epoch;
-        txns.drop_through(cx, epoch, |cx, left| self.archive.send_receipts(cx, left));
+        table.drop_through(cx, epoch, |cx, left| self.archive.send_receipts(cx, left));
         cx.ledger.reach(seal.clone(), cx.charter.end_of(epoch));
         cx.gate.tenure.note_new_data();
-        self.keep_seal(cx, txns, seal);
+        self.keep_seal(cx, table, seal);
     }
 }

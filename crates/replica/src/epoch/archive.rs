@@ -15,7 +15,7 @@ use crate::context::{Context, Finding};
 use crate::io::Event;
 use crate::safety::vote_rules::Lock;
 use crate::state::schema;
-use crate::txn::{Transaction, Transactions};
+use crate::table::{Entry, Table};
 
 /// Epochs whose Merkle trees are kept in memory.
 const REMEMBERED_EPOCHS: usize = 8;
@@ -50,9 +50,9 @@ impl Archive {
     }
 
     /// Tells whoever is still waiting on a transaction what its seal says.
-    pub fn send_receipts(&self, cx: &mut Context, transaction: &Transaction) {
-        let stamp = transaction.header().stamp();
-        for asker in transaction.askers().filter(|_| transaction.lock() != Lock::Committed) {
+    pub fn send_receipts(&self, cx: &mut Context, transaction: &Entry) {
+        let stamp = transaction.stamp;
+        for asker in transaction.askers.iter().filter(|_| transaction.lock != Lock::Committed) {
             if let Some(reply) = self.receipt(cx.epoch_of(stamp), stamp.id) {
                 cx.effects.reply(asker, reply);
             }
@@ -68,12 +68,12 @@ impl Archive {
 
 pub(crate) fn on_find_header(
     cx: &mut Context,
-    txns: &mut Transactions,
+    table: &mut Table,
     from: Address,
     tag: Tag,
     stamp: Stamp,
 ) -> Result<(), Refusal> {
-    let committed = txns.load(cx, stamp).filter(|known| known.is_committed());
+    let committed = table.load(cx, stamp).map(|it| &table[it]).filter(|it| it.is_committed());
     if let Some(header) = committed.map(|known| known.header().clone()) {
         send_header(cx, from, tag, Some(header));
         return Ok(());

@@ -4,15 +4,15 @@ use ledgerline_protocol::{Beacon, Epoch, Peer, ReplicaId};
 
 use super::Epochs;
 use crate::context::Context;
-use crate::safety::sign_gate::Stage;
-use crate::txn::Transactions;
+
+fn news(cx: &Context) -> [bool; 2] {
+    [!cx.is_starting(), cx.abstains(cx.clock)]
+}
 
 impl Epochs {
-    /// Peers' reports depend on what we have settled, so they hear of it without waiting for a heartbeat.
-    pub fn announce_changes(&mut self, cx: &mut Context, txns: &Transactions) {
-        // Before its hand-over, a stale replica does not know what it holds.
-        let settled = if cx.gate.stage() == Stage::Running { txns.settled(cx) } else { Epoch(0) };
-        if std::mem::replace(&mut self.settled, settled) != settled {
+    /// Peers wait for our vote unless we abstain, so they hear of that without waiting for a heartbeat.
+    pub fn announce_changes(&mut self, cx: &mut Context) {
+        if std::mem::replace(&mut self.announced, news(cx)) != news(cx) {
             self.send_beacons(cx);
         }
     }
@@ -24,13 +24,15 @@ impl Epochs {
             true => cx.ledger.applied(),
             false => cx.ledger.store().durable().unwrap_or_default(),
         };
+        let [has_started, abstains] = news(cx);
         let beacon = Beacon {
+            start: cx.gate.hard_state().start,
             clock: cx.now,
             sealed: self.newest_seal(cx).map(|seal| seal.report.epoch).unwrap_or_default(),
-            sealed_as_of: (cx.gate.stage() == Stage::Running).then_some(cx.clock),
+            sealed_as_of: has_started.then_some(cx.clock),
             applied,
             oldest: cx.ledger.metadata().oldest,
-            settled: self.settled,
+            abstains,
             watermarks: cx.ledger.metadata().watermarks.both(),
         };
         for peer in cx.me.peers() {

@@ -20,8 +20,8 @@ pub(crate) struct Epochs {
     /// Seals of epochs that are not applied yet.
     seals: BTreeMap<Epoch, Seal>,
     reports: seal::Reports,
-    /// Through which epoch we have told our peers that nothing is unsettled here.
-    settled: Epoch,
+    /// Whether our last beacon said that we have started, and that we abstain.
+    announced: [bool; 2],
     sliced: Option<slices::Sliced>,
     applying: Option<apply::Applying>,
     next_slice_at: Timestamp,
@@ -42,7 +42,7 @@ impl Epochs {
         self.applying.is_some()
     }
 
-    /// Forgets all that a stale log said.
+    /// Forgets all that a damaged log said.
     pub fn forget_seals(&mut self) {
         (self.seals, self.reports, self.sliced) = Default::default();
     }

@@ -16,9 +16,9 @@ use super::{Epochs, check_chain};
 use crate::admit::PASSING_WORK_BYTES;
 use crate::context::Context;
 use crate::io::{BySeat, Event, WalRecord};
+use crate::resolve::{self, Resolver};
 use crate::safety::seal_rules::{self, RUN_EPOCHS};
-use crate::safety::sign_gate::Stage;
-use crate::txn::Transactions;
+use crate::table::Table;
 
 /// How long a report may go without a seal before it is repeated, and compared with the others.
 const REPORT_PATIENCE: Duration = Duration::from_millis(200);
@@ -64,9 +64,9 @@ impl Reports {
     }
 }
 
-fn close_through(cx: &mut Context, txns: &mut Transactions, epoch: Epoch) {
+fn close_through(cx: &mut Context, table: &mut Table, epoch: Epoch) {
     let closing = cx.stamps(cx.closed() + 1, epoch);
-    txns.close(cx, closing);
+    resolve::close(cx, table, closing);
     cx.gate.close_through(epoch);
     cx.ledger.locks_mut().rest();
 }
@@ -81,7 +81,7 @@ fn next_report(cx: &Context, ids: &SealedIds) -> Report {
 
 pub(crate) fn on_list(
     cx: &mut Context,
-    txns: &Transactions,
+    table: &Table,
     peer: ReplicaId,
     epoch: Epoch,
     after: Option<Stamp>,
@@ -94,7 +94,7 @@ pub(crate) fn on_list(
     let stamps = cx.stamps(epoch, epoch);
     let after = after.filter(|it| stamps.contains(it));
     let start = after.map_or(Bound::Included(stamps.start), Bound::Excluded);
-    let held = txns.range((start, Bound::Excluded(stamps.end))).inspect(|_| passed += 1);
+    let held = table.range((start, Bound::Excluded(stamps.end))).inspect(|_| passed += 1);
     let headers = held.filter(|it| it.is_committed()).map(|it| it.header().clone());
     let length = listing_length(cx.charter.shards().len());
     let committed: Vec<Header> = headers.take(length).collect();
@@ -111,23 +111,26 @@ impl Epochs {
         }
     }
 
-    pub fn close_due(&mut self, cx: &mut Context, txns: &mut Transactions) {
+    pub fn close_due(&mut self, cx: &mut Context, table: &mut Table) {
+        if cx.is_starting() || !cx.has_lease() {
+            return;
+        }
         let close_after = cx.charter.timing().close_after();
         let ripe = cx.charter.epoch_of(cx.clock - close_after) - 1;
         if ripe > cx.closed() {
-            close_through(cx, txns, ripe);
+            close_through(cx, table, ripe);
         }
         let next = cx.charter.end_of(cx.closed() + 1) + close_after;
         cx.wake_by(cx.now + next.since(cx.clock));
     }
 
     /// Reports on the next epoch once we can vouch for all of it, and keeps at it until it is sealed.
-    pub fn report(&mut self, cx: &mut Context, txns: &mut Transactions) {
+    pub fn report(&mut self, cx: &mut Context, table: &mut Table) {
         let epoch = cx.ledger.applied() + 1;
-        if !self.may_report(cx, txns, epoch) {
+        if !self.may_report(cx, table, epoch) {
             return;
         }
-        let report = self.own_report(cx, txns);
+        let report = self.own_report(cx, table);
         let repeat_at = cx.now + REPORT_PATIENCE;
         match &mut self.reports.round {
             Some(round) if round.report == report && cx.now < round.repeat_at => {
@@ -149,8 +152,7 @@ impl Epochs {
                 }
             }
         }
-        self.reports.run = self.run_from(cx, txns, report);
-        cx.gate.note_reported(self.reports.run.last().unwrap_or(&report).epoch);
+        self.reports.run = self.run_from(cx, table, report);
         for statement in self.reports.run.iter().copied().map(Statement::Report) {
             cx.effects.tell_signed(cx.me.shard.replicas(), statement, Peer::Report);
         }
@@ -158,26 +160,25 @@ impl Epochs {
     }
 
     /// What we would report on the epoch after the applied one. We must have every commit's part.
-    pub(super) fn own_report(&mut self, cx: &mut Context, txns: &mut Transactions) -> Report {
-        let ids = txns.committed_ids(cx);
+    pub(super) fn own_report(&mut self, cx: &mut Context, table: &mut Table) -> Report {
+        let ids = table.committed_ids(cx);
         let on_ids = next_report(cx, &ids);
         self.sliced.take_if(|old| Report { history: on_ids.history, ..old.report } != on_ids);
-        self.sliced.get_or_insert_with(|| Sliced::new(cx, txns, on_ids)).report
+        self.sliced.get_or_insert_with(|| Sliced::new(cx, table, on_ids)).report
     }
 
     /// An empty epoch changes no state, so the empty ones after it need not wait for its seal.
-    fn run_from(&self, cx: &Context, txns: &Transactions, first: Report) -> Vec<Report> {
+    fn run_from(&self, cx: &Context, table: &Table, first: Report) -> Vec<Report> {
         let last = seal_rules::run_limit(&cx.gate, &cx.charter, first.epoch);
-        let last = last.min(self.needs_no_late_vote(cx).max(cx.sealed()));
         if first.count > 0 || last <= first.epoch || !self.peers_keep_up(cx) {
             return vec![first];
         }
         let later = cx.stamps(first.epoch + 1, last);
-        let mut in_memory = txns.range(later.clone());
+        let mut in_memory = table.range(later.clone());
         let obstacles = [
-            txns.unsettled().range(later.clone()).next().copied(),
-            in_memory.find(|it| it.is_committed()).map(|it| it.header().stamp()),
-            txns.spilled_commits(cx, later).first().map(|it| it.header().stamp()),
+            table.unsettled().range(later.clone()).next().copied(),
+            in_memory.find(|it| it.is_committed()).map(|it| it.stamp),
+            table.spilled_commits(cx, later).first().map(|it| it.stamp),
         ];
         let end = obstacles.into_iter().flatten().min().map_or(last + 1, |it| cx.epoch_of(it));
         seal_rules::empty_after(first).take_while(|report| report.epoch < end).collect()
@@ -205,18 +206,11 @@ impl Epochs {
                 .is_some_and(|seal| seal_rules::is_proved_by(if_empty(), seal.report))
     }
 
-    fn needs_no_late_vote(&self, cx: &Context) -> Epoch {
-        let mut settled = cx.peers.settled();
-        settled.insert(cx.me.seat, self.settled);
-        seal_rules::needs_no_late_vote(&settled)
-    }
-
-    fn may_report(&mut self, cx: &mut Context, txns: &Transactions, epoch: Epoch) -> bool {
-        let first_unsettled = txns.unsettled().first().map(|first| cx.epoch_of(*first));
-        let is_ripe = seal_rules::may_report(&cx.gate, &cx.charter, epoch, first_unsettled)
-            && epoch <= self.needs_no_late_vote(cx);
+    fn may_report(&mut self, cx: &mut Context, table: &Table, epoch: Epoch) -> bool {
+        let first_unsettled = table.unsettled().first().map(|first| cx.epoch_of(*first));
+        let is_ripe = seal_rules::may_report(&cx.gate, epoch, first_unsettled);
         // Until a copy is durable, a power loss could leave a seal that no two replicas can serve.
-        cx.gate.stage() == Stage::Running
+        !cx.is_starting()
             && (is_ripe || self.is_in_a_gap(cx, epoch))
             && cx.poll_durable()
     }
@@ -224,7 +218,7 @@ impl Epochs {
     pub fn on_report(
         &mut self,
         cx: &mut Context,
-        txns: &mut Transactions,
+        table: &mut Table,
         peer: ReplicaId,
         signed: Signed,
     ) {
@@ -241,12 +235,12 @@ impl Epochs {
         theirs.truncate(SEALS_AHEAD as usize - 1);
         theirs.push_front((report, signed));
         if let Some(seal) = seal_rules::seal(report, &self.reports.on(report.epoch)) {
-            self.offer_seal(cx, txns, seal);
+            self.offer_seal(cx, table, seal);
         }
     }
 
     /// Takes in a seal of this shard if it is news, and says whether its epoch is now known sealed.
-    pub fn offer_seal(&mut self, cx: &mut Context, txns: &mut Transactions, seal: Seal) -> bool {
+    pub fn offer_seal(&mut self, cx: &mut Context, table: &mut Table, seal: Seal) -> bool {
         let (epoch, applied) = (seal.report.epoch, cx.ledger.applied());
         // Once peers have pruned a change that aborted, only a copy of their data can end the doubt.
         let must_copy = cx.peers.oldest_kept(applied + 2) > applied + 1;
@@ -262,18 +256,18 @@ impl Epochs {
             && check_chain(cx, &seal)
         {
             cx.effects.log(epoch, WalRecord::Sealed(seal.clone().into_inner()));
-            self.keep_seal(cx, txns, seal.into_inner());
+            self.keep_seal(cx, table, seal.into_inner());
         }
         epoch <= cx.sealed()
     }
 
     /// Keeps a seal that is verified, or is being replayed from our own log.
-    pub fn keep_seal(&mut self, cx: &mut Context, txns: &mut Transactions, seal: Seal) {
+    pub fn keep_seal(&mut self, cx: &mut Context, table: &mut Table, seal: Seal) {
         let (epoch, applied) = (seal.report.epoch, cx.ledger.applied());
         self.seals.insert(epoch, seal);
         cx.gate.note_sealed(epoch);
         if epoch > cx.closed() {
-            close_through(cx, txns, epoch);
+            close_through(cx, table, epoch);
         }
         let newest = self.seals.keys().copied().next_back();
         let is_wanted =
@@ -299,11 +293,11 @@ impl Epochs {
     pub fn on_listing(
         &mut self,
         cx: &mut Context,
-        txns: &mut Transactions,
+        table: &mut Table,
+        resolver: &mut Resolver,
         peer: ReplicaId,
-        epoch: Epoch,
+        (epoch, more): (Epoch, bool),
         committed: Vec<Header>,
-        more: bool,
     ) {
         let Some(round) = self.reports.round.as_mut().filter(|it| it.report.epoch == epoch) else {
             return;
@@ -317,7 +311,7 @@ impl Epochs {
         // Or a liar could keep us asking for ever with a few bytes.
         let more = more && committed.len() == listing_length(cx.charter.shards().len());
         let is_news = |header: &Header| {
-            cx.epoch_of(header.stamp()) == epoch && txns.wants_outcome(cx, header)
+            cx.epoch_of(header.stamp()) == epoch && resolve::wants_outcome(cx, table, header)
         };
         let news: Vec<Header> =
             committed.into_iter().filter(is_news).take(FETCHED_PER_LISTING).collect();
@@ -326,9 +320,9 @@ impl Epochs {
             cx.effects.tell(peer, Peer::List { epoch, after });
         }
         for (number, header) in news.into_iter().enumerate() {
-            txns.fetch(cx, header.stamp());
+            resolver.fetch(cx, table, header.stamp());
             if number < to_finish {
-                txns.finish(cx, header);
+                resolver.finish(cx, &header);
             }
         }
     }

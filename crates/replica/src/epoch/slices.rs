@@ -9,7 +9,7 @@ use ledgerline_protocol::{Digest, Hasher, Header, Key, Part, Report, Stamp, Writ
 
 use crate::context::Context;
 use crate::state::schema::{self, Slice, Written};
-use crate::txn::Transactions;
+use crate::table::Table;
 
 /// A slice ends once it has reached any of these. They shape the history, which every replica must
 /// write alike.
@@ -35,8 +35,8 @@ pub(super) struct Sliced {
 
 impl Sliced {
     /// Completes a report on ids. We must have the part of each.
-    pub fn new(cx: &Context, txns: &Transactions, mut report: Report) -> Sliced {
-        let mut slices = cut(txns, cx.stamps(report.epoch, report.epoch));
+    pub fn new(cx: &Context, table: &Table, mut report: Report) -> Sliced {
+        let mut slices = cut(table, cx.stamps(report.epoch, report.epoch));
         for slice in slices.iter_mut().rev() {
             report.history = schema::chain_slice(&mut slice.history_row, report.history);
         }
@@ -44,8 +44,8 @@ impl Sliced {
     }
 }
 
-fn cut(txns: &Transactions, stamps: Range<Stamp>) -> Vec<CutSlice> {
-    let commits = txns.range(stamps).filter_map(|it| Some((it.header(), it.committed_part()?)));
+fn cut(table: &Table, stamps: Range<Stamp>) -> Vec<CutSlice> {
+    let commits = table.range(stamps).filter_map(|it| it.committed_part().map(|part| (it.header(), part)));
     let (mut slices, mut slice, mut writes, mut bytes) = (Vec::new(), Vec::new(), 0, 0);
     for (header, part) in commits {
         slice.push((header, part));

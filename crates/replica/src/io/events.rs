@@ -99,14 +99,19 @@ events! {
     /// A peer's page, or its digest, was not the one that others, or the seals, vouched for.
     PageDisputed "page_disputed",
     PageScrubbed "page_scrubbed",
-    /// Held back a signature for want of witnesses, or because of the fence.
+    /// Held back a signature that a start, the fence or a doubt forbids.
     SignatureWithheld "signature_withheld",
     FoundStale "found_stale",
     /// Took a transaction from a hand-over.
     HandedOver "handed_over",
     /// A peer's hand-over took more than one page.
     HandOverContinued "hand_over_continued",
+    /// Finished a start that it began stale.
     Rejoined "rejoined",
+    /// Took the number of a peer's new start.
+    PeerStarted "peer_started",
+    /// Was shown a later start of its own key, as when two copies of it run.
+    StartedAgain "started_again",
     CharterAdopted "charter_adopted",
 }
 

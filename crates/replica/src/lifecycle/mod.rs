@@ -1,30 +1,71 @@
-//! A replica's own life: starting, rejoining after a loss, following the charter, and retiring.
+//! A replica's own life: starting, helping peers to start, following the charter, and retiring.
+//!
+//! `startup` takes a start through its steps. It keeps track of start numbers and positions by `numbers`,
+//! and takes its hand-overs by `gathering`, which peers answer by `giving`.
 
+mod gathering;
+mod giving;
+mod numbers;
 mod reconfig;
-mod rejoin;
 mod retire;
 mod startup;
-mod witness;
 
+use ledgerline_protocol::{Peer, ReplicaId};
+
+use crate::context::Context;
+use crate::epoch::Epochs;
+use crate::resolve::Resolver;
+use crate::table::Table;
+pub(crate) use numbers::on_batch;
 pub(crate) use reconfig::{on_want_amendment, tell_charter_version};
-pub(crate) use rejoin::on_want_hand_over;
-pub(crate) use witness::{publish_position, publish_position_soon};
 
 pub(crate) struct Lifecycle {
     /// Only while the gate's stage is `Starting`.
     startup: Option<Box<startup::Startup>>,
-    /// Only while it is `Rejoining`.
-    rejoin: Option<Box<rejoin::Rejoin>>,
+    restarts: startup::Restarts,
+    log_is_damaged: bool,
     unproved: Option<reconfig::Unproved>,
 }
 
+impl Default for Lifecycle {
+    fn default() -> Lifecycle {
+        let (restarts, log_is_damaged, unproved) = Default::default();
+        Lifecycle { startup: Some(Box::default()), restarts, log_is_damaged, unproved }
+    }
+}
+
 impl Lifecycle {
-    /// The `seed` must be different at every start.
-    pub fn new(seed: u64) -> Lifecycle {
-        Lifecycle {
-            startup: Some(Box::new(startup::Startup::new(seed))),
-            rejoin: None,
-            unproved: None,
+    /// Takes a beacon, an echo, or any message of a start.
+    pub fn on_peer(
+        &mut self,
+        cx: &mut Context,
+        table: &mut Table,
+        resolver: &mut Resolver,
+        epochs: &mut Epochs,
+        peer: ReplicaId,
+        message: Peer,
+    ) {
+        match message {
+            Peer::Beacon(beacon) => {
+                numbers::show_if_outdated(cx, peer, beacon.start);
+                self.note_standing(cx, peer, &beacon);
+                epochs.on_beacon(cx, peer, beacon);
+            }
+            Peer::Echo(nonce) => cx.on_echo(peer.seat, nonce),
+            Peer::Probe { nonce } => giving::welcome(cx, epochs, peer, nonce),
+            Peer::Welcome(welcome) => self.on_welcome(cx, table, epochs, peer, welcome),
+            Peer::Hello(hello) => drop(self.on_hello(cx, peer, hello)),
+            Peer::WantHandOver { hello, from } => {
+                if let Some(start) = self.on_hello(cx, peer, hello).filter(|_| self.has_probed()) {
+                    giving::list(cx, table, epochs, peer, start, from);
+                }
+            }
+            Peer::WantEntries { start, lacks } if self.has_probed() => {
+                giving::hand(cx, table, epochs, peer, start, &lacks);
+            }
+            Peer::HandOver(page) => self.on_hand_over(cx, table, epochs, peer, page),
+            Peer::Entries(entries) => self.on_entries(cx, table, resolver, epochs, peer, entries),
+            _ => {}
         }
     }
 }

@@ -11,11 +11,12 @@ use ledgerline_protocol::{
     Address, Amendment, Charter, Entry, Header, Proof, Proposal, Reply, Stamp, Timestamp,
 };
 
-use super::{Lifecycle, witness};
+use super::Lifecycle;
 use crate::context::Context;
 use crate::epoch::Epochs;
 use crate::io::Event;
-use crate::txn::Transactions;
+use crate::resolve::Resolver;
+use crate::table::Table;
 
 /// One replica's proof serves its whole shard, so they set about it this far apart.
 const PROVING_STAGGER: Duration = Duration::from_millis(150);
@@ -63,18 +64,18 @@ impl Lifecycle {
     }
 
     /// Runs in every tick before anything is voted on.
-    pub fn prove_change(&mut self, cx: &mut Context, txns: &mut Transactions) {
-        self.review_doubt(cx, txns);
+    pub fn prove_change(&mut self, cx: &mut Context, table: &mut Table, resolver: &mut Resolver) {
+        self.review_doubt(cx, table);
         let Some(Unproved { header, prove_at, .. }) = &mut self.unproved else { return };
         if cx.now >= *prove_at {
             *prove_at = cx.now + PROVING_EVERY;
-            txns.prove(cx, header);
+            resolver.prove(cx, header);
         }
         cx.wake_by(*prove_at);
     }
 
     /// Works the doubt out again, if anything has happened that may have changed it.
-    pub fn review_doubt(&mut self, cx: &mut Context, txns: &mut Transactions) {
+    pub fn review_doubt(&mut self, cx: &mut Context, table: &mut Table) {
         if !cx.gate.tenure.needs_review() {
             return;
         }
@@ -85,33 +86,29 @@ impl Lifecycle {
         let cleared = cx.gate.tenure.review(cx.charter.version(), committed);
         if !cleared.is_empty() {
             let from = |ts| Stamp { ts, ..Stamp::default() };
-            txns.reconsider(from(cleared.start)..from(cleared.end));
+            table.reconsider(from(cleared.start)..from(cleared.end));
         }
     }
 
-    pub fn on_change_proved(&self, cx: &Context, txns: &mut Transactions, proof: Proof) {
+    pub fn on_change_proved(&self, cx: &Context, resolver: &mut Resolver, proof: Proof) {
         let Some(Unproved { proposal, .. }) = &self.unproved else { return };
         if let Ok(longer) = cx.charter.amended(Amendment { proposal: proposal.clone(), proof }) {
-            txns.follow(&Arc::new(longer));
+            resolver.follow(&Arc::new(longer));
         }
     }
 
     /// Takes on the chain that our finishers go by, which is where every new link arrives.
-    pub fn adopt_charter(&mut self, cx: &mut Context, txns: &Transactions, epochs: &mut Epochs) {
-        if txns.finishers_charter().version() == cx.charter.version() {
+    pub fn adopt_charter(&mut self, cx: &mut Context, resolver: &Resolver, epochs: &mut Epochs) {
+        if resolver.finishers_charter().version() == cx.charter.version() {
             return;
         }
         cx.events.note(Event::CharterAdopted);
-        cx.charter = txns.finishers_charter().clone();
+        cx.charter = resolver.finishers_charter().clone();
         cx.verifier.follow(cx.charter.clone());
         cx.mac_keys = Arc::new(cx.mac_keys.following(cx.charter.clone()));
         cx.gate.tenure.follow(&cx.charter, &cx.mac_keys.public());
         self.unproved = None;
         epochs.forget_reports_from(cx.charter.epoch_of(cx.charter.begins()));
-        // A start may have more of the chain to get back, and does this at its end.
-        if !cx.is_starting() {
-            witness::forget_retired_positions(cx);
-        }
         tell_charter_version(cx);
     }
 }

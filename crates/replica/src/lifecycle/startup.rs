@@ -1,266 +1,283 @@
-//! Finding out, on every start, whether the disk is current.
+//! The steps of a start: probing, taking a number, gathering hand-overs, and setting the fence.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::{CONSULTED, REPLICAS, VOUCH};
+use ledgerline_protocol::quorum::{CONSULTED, REPLICAS};
 use ledgerline_protocol::{
-    Charter, Epoch, Memory, Peer, Position, PublicKey, ReplicaId, Seal, Seat, Tag, Tally,
-    Timestamp, Welcome,
+    Footing, Peer, ReplicaId, StartNumber, Statement, Tag, Tally, Timestamp, Welcome,
 };
 
 use super::Lifecycle;
-use super::rejoin::Rejoin;
-use super::witness::{self, position_in};
+use super::gathering::Gathering;
 use crate::context::Context;
 use crate::epoch::Epochs;
 use crate::io::Event;
-use crate::safety::clearing::Past;
-use crate::safety::lease::LEASE;
-use crate::txn::Transactions;
+use crate::resolve::{self, Resolver};
+use crate::safety::sign_gate::Stage;
+use crate::safety::start_rules;
+use crate::table::Table;
 
-const HELLO_EVERY: Duration = Duration::from_millis(100);
+const CALL_EVERY: Duration = Duration::from_millis(100);
 
-/// How long the last peer is waited for, when it could take the place of one that has lost its disk.
+/// How long the last peer is waited for, when it could show that our peers have forgotten us.
 const PATIENCE: Duration = Duration::from_secs(1);
 
+/// Two running copies of one replica would outbid each other for ever. So a replica that has to start
+/// again waits this long the second time, and twice as long each time after, up to the longest.
+const FIRST_BACK_OFF: Duration = Duration::from_secs(1);
+const LONGEST_BACK_OFF: Duration = Duration::from_secs(64);
+
+#[derive(Default)]
 pub(super) struct Startup {
-    /// Shows that an answer was given after this start.
-    nonce: Tag,
-    next_hello: Timestamp,
+    step: Step,
+    /// When to send the next `Probe` or `Hello`.
+    call_at: Timestamp,
+    /// The latest start of our key that we have been shown, and how long we have to wait for a number above it.
+    shown: StartNumber,
+    not_before: Timestamp,
+}
+
+enum Step {
+    /// To find out what our log is worth.
+    Probing(Probe),
+    /// We have a number.
+    Gathering(Box<Gathering>),
+    /// We have a quorum of hand-overs, and read our peers' clocks.
+    Fencing(Probe),
+}
+
+impl Default for Step {
+    fn default() -> Step {
+        Step::Probing(Probe::default())
+    }
+}
+
+#[derive(Default)]
+struct Probe {
+    /// Shows that an answer was given after this step began.
+    nonce: Option<Tag>,
     answers: Tally<Answer>,
-    /// The newest position of ours that a peer has shown.
-    proven: Position,
-    /// The newest seal that a peer has shown, if the seats depend on it.
-    pub seal: Option<Seal>,
-    /// The seats of the last tick, and so whose keys have sent what arrives in this one.
-    senders: Option<Arc<Charter>>,
     /// When enough peers had first answered.
     heard_at: Option<Timestamp>,
-    log_is_damaged: bool,
 }
 
 struct Answer {
-    key: PublicKey,
     clock: Timestamp,
-    memory: Memory,
-    /// Whether it has witnessed any position in our seat.
-    knows_us: bool,
-    /// Whether we had all of its chain, and so could tell what its seal means for the seats.
-    is_understood: bool,
-    seal: Option<Seal>,
+    /// Whether it claims a sound log, and has no position of our seat.
+    is_stranger: bool,
+}
+
+/// How often our key has lately been found to have a later start.
+#[derive(Default)]
+pub(super) struct Restarts {
+    back_off: Duration,
+    last_at: Timestamp,
+}
+
+impl Probe {
+    fn send(&mut self, cx: &mut Context) {
+        let nonce = *self.nonce.get_or_insert_with(|| cx.fresh_nonce());
+        cx.me.peers().for_each(|peer| cx.effects.tell(peer, Peer::Probe { nonce }));
+    }
+
+    /// Of the 3 peers that have echoed a position, only the liar and an old disk can have none. If 4 have none,
+    /// they may have been founded again without us. Then ours is the true history, which a copy would
+    /// overwrite once they have pruned the seal that contradicts it.
+    fn is_over(&mut self, cx: &Context) -> bool {
+        let must_be_known = cx.gate.hard_state().has_been_echoed;
+        let strangers = self.answers.count(|answer| must_be_known && answer.is_stranger);
+        if strangers == REPLICAS - 1 {
+            cx.ledger.note_fork();
+        }
+        if self.answers.len() < CONSULTED {
+            return false;
+        }
+        let has_waited = cx.now >= *self.heard_at.get_or_insert(cx.now) + PATIENCE;
+        let awaited = if has_waited { 0 } else { REPLICAS - 1 - self.answers.len() };
+        strangers + awaited < CONSULTED
+    }
+}
+
+/// Whether no other key has come to a seat of our shard since ours, which is no founder's. Such a key begins
+/// with an empty log, and has nothing to forget: a seal covers all that its predecessor said.
+fn is_newest_key(cx: &Context) -> bool {
+    let ours = cx.gate.tenure.seated();
+    ours.begins > Timestamp::default()
+        && cx.me.shard.replicas().all(|it| cx.charter.seated(it).version <= ours.version)
+}
+
+/// A stale replica takes the data first. In a gap it has all of that, and the missing seals may need its reports.
+fn is_catching_up(cx: &Context, epochs: &Epochs) -> bool {
+    let applied = cx.ledger.applied();
+    cx.gate.hard_state().stale && applied < cx.gate.resume_at() && !epochs.is_in_a_gap(cx, applied + 1)
 }
 
 impl Startup {
-    pub fn new(nonce: Tag) -> Startup {
-        let (next_hello, answers, proven, seal, senders, heard_at, log_is_damaged) =
-            Default::default();
-        Startup { nonce, next_hello, answers, proven, seal, senders, heard_at, log_is_damaged }
-    }
-
-    /// The memories of the peers that are still the only ones to speak for their seats.
-    fn memories(&self, cx: &Context, vouchers: &Charter) -> Tally<Memory> {
-        let counts = |peer, answer: &Answer| {
-            let is_plausible = match answer.memory {
-                Memory::Since(seated_at) => cx.charter.admitted(&answer.key) == Some(seated_at),
-                Memory::Whole | Memory::Lost => true,
-            };
-            let is_voucher = answer.key == vouchers.replica(cx.me.shard.replica(peer)).key;
-            is_plausible && is_voucher && answer.is_understood
+    /// Takes the next step if it can, and returns the fence once that is set.
+    fn advance(
+        &mut self,
+        cx: &mut Context,
+        table: &mut Table,
+        resolver: &mut Resolver,
+        epochs: &Epochs,
+    ) -> Option<Timestamp> {
+        let has_hello = cx.gate.hard_state().start == cx.gate.hard_state().hello_of(cx.me.seat);
+        let next = match &mut self.step {
+            Step::Probing(probe) => {
+                // Peers would not take a successor's `Hello` any sooner.
+                let is_let_in = cx.sealed_through() >= cx.gate.tenure.seated().begins;
+                (probe.is_over(cx) && is_let_in && cx.now >= self.not_before).then(|| {
+                    let random = cx.fresh_nonce();
+                    cx.gate.take_number(self.shown, cx.now, random);
+                    gather(cx)
+                })
+            }
+            Step::Gathering(gathering) => {
+                let may_gather = has_hello && !is_catching_up(cx, epochs);
+                let is_done = may_gather && gathering.step(cx, table, resolver);
+                is_done.then(|| Step::Fencing(Probe::default()))
+            }
+            Step::Fencing(probe) => {
+                let clocks = probe.answers.by(|answer| Some(answer.clock));
+                match start_rules::fence(&clocks, cx.charter.timing().skew()) {
+                    Some(fence) => return Some(fence),
+                    None => None,
+                }
+            }
         };
-        let answers = self.answers.iter().filter(|(peer, answer)| counts(*peer, answer));
-        let mut memories: Tally<_> = answers.map(|(peer, answer)| (peer, answer.memory)).collect();
-        if let Some(seat) = needless(cx, vouchers) {
-            memories.insert(seat, Memory::Since(cx.gate.hard_state().seats_from));
+        if let Some(next) = next {
+            (self.step, self.call_at) = (next, cx.now);
         }
-        memories
+        self.call(cx);
+        None
     }
 
-    /// The peers that claim to remember all, and have never heard of us although we have had a lease.
-    /// Of its 3 witnesses only the liar and an old disk can say so.
-    fn strangers(&self, cx: &Context, memories: &Tally<Memory>) -> usize {
-        let (hard, tenure) = (cx.gate.hard_state(), &cx.gate.tenure);
-        // A retired key's positions may have been dropped, and a successor may be on that key's disk.
-        let is_seated = hard.fence >= tenure.seated_at() && tenure.retired_at() == Timestamp::NEVER;
-        let must_be_known = hard.has_had_lease && is_seated;
-        let is_stranger = |(peer, answer): &(Seat, &Answer)| {
-            must_be_known && !answer.knows_us && memories.get(*peer) == Some(&Memory::Whole)
-        };
-        self.answers.iter().filter(is_stranger).count()
+    /// Our `Hello` comes back to us signed, like any peer's, and then goes with each request for a page.
+    fn call(&mut self, cx: &mut Context) {
+        if cx.now >= self.call_at {
+            self.call_at = cx.now + CALL_EVERY;
+            let start = cx.gate.hard_state().start;
+            match &mut self.step {
+                Step::Probing(probe) | Step::Fencing(probe) => probe.send(cx),
+                Step::Gathering(_) if cx.gate.hard_state().hello_of(cx.me.seat) == start => {}
+                Step::Gathering(_) => {
+                    cx.effects.tell_signed(cx.me.shard.replicas(), Statement::Hello(start), Peer::Hello);
+                }
+            }
+        }
+        cx.wake_by(self.call_at);
     }
+}
 
-    /// Whether our peers may have been founded again without us. Then ours is the true history, which a
-    /// copy would overwrite once they have pruned the seal that contradicts it.
-    fn may_be_among(&self, strangers: usize, has_waited: bool) -> bool {
-        let awaited = if has_waited { 0 } else { REPLICAS - 1 - self.answers.len() };
-        strangers + awaited >= CONSULTED
+fn gather(cx: &mut Context) -> Step {
+    if cx.gate.hard_state().stale {
+        cx.gate.resume_at_newest_seal();
     }
-
-    fn has_waited(&mut self, now: Timestamp) -> bool {
-        self.answers.len() >= CONSULTED && now >= *self.heard_at.get_or_insert(now) + PATIENCE
-    }
+    Step::Gathering(Box::default())
 }
 
 impl Lifecycle {
     pub fn note_damaged_log(&mut self) {
-        self.startup.as_mut().expect("the log is read before the start").log_is_damaged = true;
+        self.log_is_damaged = true;
     }
 
-    pub fn on_hello(&self, cx: &mut Context, epochs: &Epochs, peer: ReplicaId, nonce: Tag) {
-        let welcome = Welcome {
-            nonce,
-            clock: cx.now,
-            position: cx.gate.hard_state().witnessed.get(peer.seat).cloned(),
-            memory: self.memory(cx),
-            charter: cx.charter.version(),
-            seal: epochs.newest_seal(cx).cloned(),
-        };
-        cx.effects.tell(peer, Peer::Welcome(welcome));
+    /// The log has been read.
+    pub fn begin(&mut self, cx: &mut Context, table: &mut Table, epochs: &mut Epochs) {
+        if self.log_is_damaged {
+            // All that it said is forgotten, so that the log and memory agree again.
+            cx.effects.clear_log();
+            table.forget_all(cx);
+            epochs.forget_seals();
+            cx.ledger.rely_on_store();
+            cx.gate.forget_past();
+        }
+        let hard = cx.gate.hard_state();
+        if hard.stale || (!hard.has_past && !is_newest_key(cx)) {
+            self.find_stale(cx);
+        }
+        // An outcome can end a doubt, which may be keeping us from a seal.
+        resolve::resume(table);
     }
 
-    fn memory(&self, cx: &Context) -> Memory {
-        match (self.is_stale(cx), self.may_have_forgotten(cx)) {
-            (false, _) => Memory::Whole,
-            (true, true) => Memory::Lost,
-            (true, false) => Memory::Since(cx.gate.tenure.seated_at()),
+    /// Whatever has been gathered is gathered again, since fewer peers count now.
+    pub(super) fn find_stale(&mut self, cx: &mut Context) {
+        let Some(startup) = &mut self.startup else { return };
+        cx.events.note(Event::FoundStale);
+        cx.gate.become_stale();
+        if !matches!(startup.step, Step::Probing(_)) {
+            startup.step = gather(cx);
         }
     }
 
-    /// Whether we need a hand-over before we may serve.
-    fn is_stale(&self, cx: &Context) -> bool {
-        // A key that is new to its seat takes over another's votes, as if it had lost them itself.
-        cx.gate.hard_state().stale
-            || cx.gate.hard_state().fence < cx.gate.tenure.seated_at()
-            || self.has_found_a_loss(cx)
-    }
-
-    /// Whether this very start has shown that the disk lost something.
-    fn has_found_a_loss(&self, cx: &Context) -> bool {
-        let found = |it: &Startup| it.log_is_damaged || it.proven > cx.gate.hard_state().position;
-        self.startup.as_deref().is_some_and(found)
-    }
-
-    /// Whether this key, and not just its predecessor, may have signed what it no longer knows of.
-    pub(super) fn may_have_forgotten(&self, cx: &Context) -> bool {
-        let seated_at = cx.gate.tenure.seated_at();
-        let is_newcomer =
-            seated_at > Timestamp::default() && cx.gate.hard_state().fence <= seated_at;
-        self.has_found_a_loss(cx) || (cx.gate.hard_state().stale && !is_newcomer)
-    }
-
-    pub fn on_welcome(&mut self, cx: &mut Context, peer: ReplicaId, welcome: Welcome) {
-        let Welcome { nonce, clock, position, memory, charter, seal } = welcome;
-        self.rejoin.iter_mut().for_each(|rejoin| rejoin.note_memory_of(peer.seat, nonce, memory));
-        seal.iter().for_each(|seal| self.see_seal_while_starting(cx, seal));
-        let Some(startup) = &mut self.startup else { return };
-        let Some(senders) = startup.senders.as_ref().filter(|_| nonce == startup.nonce) else {
+    /// We have been shown a `later` start of our own key. Nothing that we say counts until we are above it.
+    pub(super) fn start_above(&mut self, cx: &mut Context, later: StartNumber) {
+        if let Some(startup) = self.startup.as_mut().filter(|it| matches!(it.step, Step::Probing(_))) {
+            startup.shown = startup.shown.max(later);
             return;
-        };
-        let (key, is_understood) = (senders.replica(peer).key, charter <= cx.charter.version());
-        let knows_us = position.is_some();
-        if let Some(Ok(signed)) = position.map(|signed| cx.verifier.verify(cx.me, signed)) {
-            let ours = position_in(&signed).filter(|it| it.started >= cx.gate.tenure.seated_at());
-            startup.proven = startup.proven.max(ours.unwrap_or_default());
         }
-        let answer = Answer { key, clock, memory, knows_us, is_understood, seal };
-        let sealed = answer.seal.as_ref().map_or(Epoch(0), |seal| seal.report.epoch);
-        startup.answers.insert(peer.seat, answer);
-        cx.hear_clock(peer, clock);
-        // Our first vote may come before its first beacon.
-        if memory == Memory::Whole {
-            let as_of = clock.min(cx.clock);
-            self.note_standing(cx, peer, sealed, as_of);
+        let Restarts { back_off, last_at } = &mut self.restarts;
+        if cx.now > *last_at + 2 * LONGEST_BACK_OFF {
+            *back_off = Duration::ZERO;
+        }
+        let not_before = cx.now + *back_off;
+        (*back_off, *last_at) = ((*back_off * 2).clamp(FIRST_BACK_OFF, LONGEST_BACK_OFF), cx.now);
+        cx.events.note(Event::StartedAgain);
+        cx.gate.start_again();
+        self.startup = Some(Box::new(Startup { shown: later, not_before, ..Startup::default() }));
+    }
+
+    /// Whether our peers have told us what our log is worth, and that they are of our history. Until then
+    /// we neither give a hand-over nor copy their data.
+    pub fn has_probed(&self) -> bool {
+        self.startup.as_ref().is_none_or(|startup| !matches!(startup.step, Step::Probing(_)))
+    }
+
+    pub(super) fn gathering(&mut self) -> Option<&mut Gathering> {
+        match &mut self.startup.as_mut()?.step {
+            Step::Gathering(gathering) => Some(gathering),
+            Step::Probing(_) | Step::Fencing(_) => None,
         }
     }
 
-    pub fn start_up(&mut self, cx: &mut Context, txns: &mut Transactions, epochs: &mut Epochs) {
-        let (stale, forgot) = (self.is_stale(cx), self.may_have_forgotten(cx));
-        let (seats, vouchers) = (self.seats(cx).clone(), self.vouchers(cx));
-        let past =
-            Past { seats_from: cx.gate.hard_state().seats_from, unsealed: self.unsealed(cx) };
+    pub(super) fn on_welcome(
+        &mut self,
+        cx: &mut Context,
+        table: &mut Table,
+        epochs: &mut Epochs,
+        peer: ReplicaId,
+        Welcome { nonce, clock, footing, position, seal }: Welcome,
+    ) {
         let Some(startup) = &mut self.startup else { return };
-        startup.senders = Some(seats);
-        let memories = startup.memories(cx, vouchers);
-        let (strangers, has_waited) =
-            (startup.strangers(cx, &memories), startup.has_waited(cx.now));
-        if strangers == REPLICAS - 1 {
-            return cx.ledger.note_fork();
+        if let Step::Probing(probe) | Step::Fencing(probe) = &mut startup.step
+            && probe.nonce == Some(nonce)
+        {
+            let remembers = matches!(footing, Footing::Starting | Footing::Started);
+            probe.answers.insert(peer.seat, Answer { clock, is_stranger: remembers && position.is_none() });
+            cx.hear_clock(peer, clock);
         }
-        // One that knows of its loss needs only clocks, and any peer's is as good as another's.
-        let has_enough = match forgot {
-            true => startup.answers.len() >= CONSULTED,
-            false => {
-                past.is_cleared_by(&memories, has_waited)
-                    && !startup.may_be_among(strangers, has_waited)
-            }
-        };
-        if !has_enough {
-            if cx.now >= startup.next_hello {
-                startup.next_hello = cx.now + HELLO_EVERY;
-                // Even one that has answered may since have seen a seal that changes the seats.
-                for peer in cx.me.peers() {
-                    cx.effects.tell(peer, Peer::Hello { nonce: startup.nonce });
-                }
-            }
-            return cx.wake_by(startup.next_hello);
-        }
-
-        let Startup { nonce, answers, proven, seal, .. } =
-            *self.startup.take().expect("we are starting");
-        if stale {
-            // The second latest of our peers' clocks lies between two honest ones. Whatever our own said,
-            // we signed about no time more than a lease and the skew past an honest one's reading.
-            let clocks = answers.by(|answer| Some(answer.clock));
-            let latest = clocks.reached_by(VOUCH).expect("enough peers have answered");
-            let fence = latest + LEASE + 2 * cx.charter.timing().skew();
-            // A newcomer that has signed nothing must speak for all of its time: no one else can.
-            let unvouched = past.unvouched_through(&memories).unwrap_or_default();
-            let fence = if forgot { fence } else { unvouched };
-            let fence = fence.max(cx.gate.tenure.seated_at());
-            become_stale(cx, txns, epochs, fence);
-            self.rejoin = Some(Box::new(Rejoin::after(nonce.wrapping_add(1))));
-        } else {
-            past.unvouched_through(&memories).into_iter().for_each(|it| cx.gate.fence_off(it));
-            cx.gate.resume();
-            txns.resume(cx);
-        }
-        self.begin_positions(cx, txns, proven);
-        for seal in answers.words().filter_map(|answer| answer.seal.clone()).chain(seal) {
-            epochs.offer_seal(cx, txns, seal);
-        }
-        witness::forget_retired_positions(cx);
-        cx.gate.resume_at_newest_seal();
-        cx.wake_by(cx.now);
+        seal.into_iter().for_each(|seal| _ = epochs.offer_seal(cx, table, seal));
+        position.into_iter().for_each(|signed| self.take_position(cx, signed));
     }
 
-    fn begin_positions(&mut self, cx: &mut Context, txns: &mut Transactions, proven: Position) {
-        let after_the_last =
-            proven.max(cx.gate.hard_state().position).started + Duration::from_micros(1);
-        // A position counts only if it started in its key's time, which may be over unknown to us.
-        self.review_doubt(cx, txns);
-        let clock = if cx.gate.tenure.speaks_for(cx.clock) { cx.clock } else { after_the_last };
-        // A liar may hold back a position from a lost disk. It started no later than the fence.
-        let started = clock.max(after_the_last).max(cx.gate.hard_state().fence);
-        cx.gate.begin_positions(started);
+    /// Takes a start as far as it can go in this tick.
+    pub fn step(&mut self, cx: &mut Context, table: &mut Table, resolver: &mut Resolver, epochs: &Epochs) {
+        let fence = self.startup.as_mut().and_then(|it| it.advance(cx, table, resolver, epochs));
+        if let Some(fence) = fence {
+            if cx.gate.hard_state().stale {
+                cx.events.note(Event::Rejoined);
+            }
+            self.startup = None;
+            cx.gate.finish_start(fence);
+            cx.effects.sync_log();
+        }
+        // A successor's first position lets another key be replaced, so it must have the data for good.
+        if cx.gate.stage() == Stage::Started && cx.poll_durable() && cx.gate.run_from(cx.ledger.applied()) {
+            table.resume(cx);
+        }
+        // Peers are to hear at once that we no longer abstain.
+        if cx.is_running() && cx.gate.is_fenced(cx.clock) {
+            let left = cx.gate.hard_state().fence.since(cx.clock);
+            cx.wake_by(cx.now + left + Duration::from_millis(1));
+        }
     }
-}
-
-/// The seat whose answer we need not wait for. By our disk we no longer relied on its old key, and while
-/// that key is among the `vouchers`, its successor has witnessed nothing.
-fn needless(cx: &Context, vouchers: &Charter) -> Option<Seat> {
-    let relied_on = cx.charter.at(cx.gate.hard_state().seats_from);
-    let mut retired = vouchers.rekeyed_by(relied_on.terms());
-    let peer = retired.find(|it| it.shard == cx.me.shard && *it != cx.me)?;
-    (vouchers.version() < relied_on.version()).then_some(peer.seat)
-}
-
-/// Forgets all that a stale log said, so that the log and memory agree again.
-fn become_stale(cx: &mut Context, txns: &mut Transactions, epochs: &mut Epochs, fence: Timestamp) {
-    cx.events.note(Event::FoundStale);
-    cx.effects.clear_log();
-    txns.forget_all(cx);
-    epochs.forget_seals();
-    // What was applied from that log now depends on the store alone.
-    cx.ledger.rely_on_store();
-    cx.gate.become_stale(fence);
 }

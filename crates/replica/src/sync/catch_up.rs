@@ -25,10 +25,9 @@ use super::wanted::Wanted;
 use crate::context::{Context, PAGES_AT_ONCE};
 use crate::epoch::{Epochs, SEALS_AHEAD, check_chain};
 use crate::io::{BySeat, Change, Event};
-use crate::safety::seal_rules::ends_a_keys_time;
 use crate::safety::sign_gate::TOLERATED_LAG_EPOCHS;
 use crate::state::{page_format, schema};
-use crate::txn::Transactions;
+use crate::table::Table;
 
 /// How long we wait for a missing transaction or seal to turn up before we copy its epoch.
 const PATIENCE: Duration = Duration::from_millis(300);
@@ -104,8 +103,7 @@ struct PageRequest {
     /// Who has been asked for the page itself.
     asked_in_full: BySeat<bool>,
     widened: bool,
-    /// Only its very first answer is timed, or a liar could have it widened and so seem slow. A lone
-    /// source's is not, since that may be the liar.
+    /// Only its very first answer is timed, or a liar could have it widened and so seem slow.
     is_timed: bool,
     /// Each answer's digest, or `None` for a peer that does not have the page.
     answers: Tally<Option<Digest>>,
@@ -116,30 +114,16 @@ struct PageRequest {
 struct Overdue {
     tag: Tag,
     waited: Duration,
-    sources: usize,
     answers: Tally<()>,
 }
 
 /// Where there are seals to hold a page against, the second source keeps a liar from wasting our time,
 /// and retired keys from forging the past.
-fn sources_of(cx: &Context, query: &PageQuery) -> usize {
+fn sources_of(query: &PageQuery) -> usize {
     match query.selection {
         Selection::Data { .. } => VOUCH_SEALED,
-        _ if is_left_with_one_peer(cx, query.at) => 1,
         _ => VOUCH,
     }
-}
-
-/// Whether `at` ends an old key's time, and only one peer has it. Of the 4 that sealed it, that key is gone,
-/// and two may have lost their disks. Just one key has retired since our own seal, so none after it is forged.
-fn is_left_with_one_peer(cx: &Context, at: Epoch) -> bool {
-    let applied = cx.ledger.applied();
-    let retired = cx.charter.at(cx.charter.end_of(applied)).rekeyed_by(cx.charter.terms());
-    at <= cx.sealed()
-        && ends_a_keys_time(&cx.charter, at)
-        && cx.peers.applied_by(VOUCH) < Some(at)
-        && applied > Epoch(0)
-        && retired.filter(|it| it.shard == cx.me.shard).count() == 1
 }
 
 impl PageRequest {
@@ -183,7 +167,7 @@ impl Replay {
     fn note_late_answer(&mut self, tag: Tag, seat: Seat) {
         let Some(overdue) = self.overdue.iter_mut().find(|it| it.tag == tag) else { return };
         overdue.answers.insert(seat, ());
-        if overdue.answers.len() >= overdue.sources.min(VOUCH) {
+        if overdue.answers.len() >= VOUCH {
             self.transfer = self.transfer.max(overdue.waited.min(LONGEST_TRANSFER));
         }
     }
@@ -211,13 +195,13 @@ impl Replay {
     }
 }
 
-fn end_replay(cx: &mut Context, txns: &mut Transactions, epochs: &mut Epochs, epoch: Epoch) {
+fn end_replay(cx: &mut Context, table: &mut Table, epochs: &mut Epochs, epoch: Epoch) {
     let Some(seal) = cx.ledger.seal_of(epoch) else {
         return cx.ledger.condemn("the history that was copied has no last seal");
     };
     cx.events.note(Event::CaughtUp);
     cx.ledger.write(vec![schema::clear(schema::WANTED)]);
-    epochs.reach(cx, txns, seal);
+    epochs.reach(cx, table, seal);
     cx.ledger.rely_on_store();
     cx.wake_by(cx.now);
 }
@@ -234,9 +218,7 @@ fn choose_snapshot(cx: &Context, epochs: &Epochs, failures: u32) -> Option<Epoch
     let sources = if can_follow { VOUCH + 1 } else { VOUCH };
     let reached = (sources..REPLICAS).filter_map(|count| cx.peers.applied_by(count));
     let usable: Vec<Epoch> = reached.filter(|epoch| *epoch >= least).collect();
-    let is_last_resort = |at: &Epoch| *at >= least && !can_follow && is_left_with_one_peer(cx, *at);
-    let usable = usable.get((1 + failures as usize) % usable.len().max(1)).copied();
-    usable.or_else(|| cx.peers.applied_by(1).filter(is_last_resort))
+    usable.get((1 + failures as usize) % usable.len().max(1)).copied()
 }
 
 fn next_selection(cx: &mut Context, replay: &mut Replay, at: Epoch) -> Option<Selection> {
@@ -384,7 +366,7 @@ impl Syncer {
         cx.gate.set_catching_up(false);
     }
 
-    pub fn catch_up(&mut self, cx: &mut Context, txns: &mut Transactions, epochs: &mut Epochs) {
+    pub fn catch_up(&mut self, cx: &mut Context, table: &mut Table, epochs: &mut Epochs) {
         let Some(mut replay) =
             self.catch_up.replay.take().or_else(|| self.begin_replay(cx, epochs))
         else {
@@ -398,7 +380,7 @@ impl Syncer {
             cx.ledger.rebase_full_copy();
         } else if let (true, Some(epoch)) = (done, replay.complete_at) {
             self.end_round(cx, &replay, epoch);
-            return end_replay(cx, txns, epochs, epoch);
+            return end_replay(cx, table, epochs, epoch);
         }
         self.request_pages(cx, epochs, &mut replay);
         let deadlines = replay.requests.iter().map(|request| replay.deadline(request));
@@ -481,7 +463,7 @@ impl Syncer {
 
     /// Asks the peers that are likely to answer soonest, which spreads the pages over all that are quick.
     fn request_page(&mut self, cx: &mut Context, replay: &Replay, query: PageQuery) -> PageRequest {
-        let (tag, sources) = (self.fresh_tag(), sources_of(cx, &query));
+        let (tag, sources) = (self.fresh_tag(), sources_of(&query));
         let (mut asked_first, mut asked_in_full) = <(BySeat<bool>, BySeat<bool>)>::default();
         let has_it = |peer: &ReplicaId| cx.peers.applied(peer.seat) >= Some(query.at);
         let mut peers: Vec<ReplicaId> = cx.me.peers().filter(has_it).collect();
@@ -500,7 +482,7 @@ impl Syncer {
             asked_first,
             asked_in_full,
             widened: false,
-            is_timed: sources < VOUCH,
+            is_timed: false,
             answers: Tally::default(),
             pages: BySeat::default(),
         }
@@ -538,12 +520,6 @@ impl Syncer {
 
     /// Stores the pages that are in and vouched for. For the rest, asks more widely, waits, or gives up.
     fn await_pages(&mut self, cx: &mut Context, replay: &mut Replay) {
-        // A lone source may be a liar, which is not waited for once there is another to ask.
-        if replay.requests.iter().any(|it| it.sources < sources_of(cx, &it.query)) {
-            replay.transfer = Duration::ZERO;
-            replay.overdue.clear();
-            return replay.fail(cx.now);
-        }
         let mut has_failed = false;
         for mut request in std::mem::take(&mut replay.requests) {
             let is_late = cx.now >= replay.deadline(&request);
@@ -558,9 +534,9 @@ impl Syncer {
             let have_answered = request.answers.len() >= request.sources;
             if request.is_over(is_late) {
                 if is_late && !has_failed {
-                    let PageRequest { tag, sources, sent_at, .. } = request;
+                    let PageRequest { tag, sent_at, .. } = request;
                     let (waited, answers) = (cx.now.since(sent_at), Tally::default());
-                    replay.overdue.push_front(Overdue { tag, waited, sources, answers });
+                    replay.overdue.push_front(Overdue { tag, waited, answers });
                     replay.overdue.truncate(OVERDUE);
                 }
                 has_failed = true;

@@ -1,0 +1,342 @@
+//! Taking hand-overs. `safety/start_rules.rs` says how many are needed, and why.
+//!
+//! A peer lists its entries a page at a time, and is then asked for what we lack of them. Its hand-over is
+//! *whole* once it has answered for all of that, or seals have covered it. Whatever it hands over is merged
+//! with our own entries at once: to hold a valid part, or to know of a quorum, is always safe.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_protocol::lists::HANDED_ENTRIES;
+use ledgerline_protocol::quorum::REPLICAS;
+use ledgerline_protocol::{
+    Decision, Entries, Footing, HandOver, Handed, Header, Heading, Holding, Lack, Listed, Part,
+    Peer, Reached, ReplicaId, Rest, Seat, Show, Stamp, Tally, Timestamp,
+};
+
+use super::{Lifecycle, giving};
+use crate::admit::{validity_work_bytes, weight, whole_room_bytes};
+use crate::context::Context;
+use crate::epoch::Epochs;
+use crate::io::{BySeat, Event};
+use crate::resolve::{self, Resolver};
+use crate::safety::finality::Decided;
+use crate::safety::start_rules::{self, Giver};
+use crate::safety::vote_rules::Validity;
+use crate::table::{Entry, Table};
+
+/// A question is repeated after this long, and then after twice as long each time, up to the longest.
+const ASK_AFTER: Duration = Duration::from_millis(100);
+const LONGEST_FOR_A_PAGE: Duration = Duration::from_millis(800);
+const LONGEST_FOR_ENTRIES: Duration = Duration::from_secs(4);
+
+/// How long the last peer is waited for, when it could take the place of one that is stale.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// We go on with one answer until checking its parts has cost so much, in bytes of reading.
+const CHECKED_BYTES: usize = 16 << 20;
+
+/// A peer is asked for no more while this much of what it alone listed is still unsettled. That may
+/// wait for another shard, so the cap rises by as much again for each while that it keeps us waiting,
+/// until it is past all that an honest peer has room for.
+const UNSETTLED_BYTES: usize = 48 << 20;
+const RAISE_AFTER: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Gathering {
+    began: Option<Timestamp>,
+    sources: BySeat<Source>,
+    caps: BySeat<Cap>,
+    /// Transactions that peers have listed as committed, while they are unsettled here.
+    said_committed: BTreeMap<Stamp, Tally<Decision>>,
+}
+
+/// One peer's hand-over, all from one start of it.
+#[derive(Default)]
+struct Source {
+    giver: Option<Giver>,
+    /// What we may lack of its last page.
+    lacking: Vec<Listed>,
+    /// Where its next page begins, unless it has listed all.
+    from: Stamp,
+    has_listed_all: bool,
+    ask_at: Timestamp,
+    unanswered: u32,
+}
+
+/// What one peer alone has had us hold.
+#[derive(Default)]
+struct Cap {
+    weights: BTreeMap<Stamp, usize>,
+    bytes: usize,
+    /// What has been added to the cap, and since when it has been reached.
+    raised_bytes: usize,
+    full_since: Option<Timestamp>,
+}
+
+impl Cap {
+    fn is_full(&self) -> bool {
+        self.bytes >= UNSETTLED_BYTES + self.raised_bytes
+    }
+
+    fn charge(&mut self, stamp: Stamp, bytes: usize) {
+        self.bytes += bytes;
+        self.weights.insert(stamp, bytes);
+    }
+
+    fn refund(&mut self, stamp: Stamp) {
+        self.bytes -= self.weights.remove(&stamp).unwrap_or(0);
+    }
+
+    fn review(&mut self, cx: &Context, table: &Table) {
+        if self.is_full() {
+            self.weights.retain(|stamp, _| table.unsettled().contains(stamp));
+            self.bytes = self.weights.values().sum();
+        }
+        self.full_since = self.is_full().then(|| self.full_since.unwrap_or(cx.now));
+        if self.full_since.take_if(|since| cx.now >= *since + RAISE_AFTER).is_some() {
+            let room = whole_room_bytes(cx.charter.terms().members.len());
+            self.raised_bytes = room.min(self.raised_bytes + UNSETTLED_BYTES);
+        }
+    }
+}
+
+impl Source {
+    fn whole(&self) -> Option<Giver> {
+        self.giver.filter(|_| self.has_listed_all && self.lacking.is_empty())
+    }
+
+    /// Whether its peer would now give a hand-over that counts for more.
+    fn is_outdated(&self, cx: &Context, seat: Seat) -> bool {
+        self.giver.is_some_and(|giver| {
+            giver.start < cx.gate.hard_state().hello_of(seat)
+                || (giver.footing == Footing::Stale && cx.peers.has_started(seat))
+        })
+    }
+
+    /// Each peer is asked for another stretch of what we lack, so that little comes twice. What is ahead
+    /// of our clock waits, since a part that is dated next year would lock its keys until then.
+    fn question(&self, cx: &Context, table: &Table, seat: Seat) -> Option<Peer> {
+        let hard = cx.gate.hard_state();
+        if self.lacking.is_empty() {
+            let hello = hard.hellos.get(cx.me.seat)?.clone();
+            return Some(Peer::WantHandOver { hello, from: self.from });
+        }
+        let (first, last) = self.lacking.split_at(self.lacking.len() * seat.index() / REPLICAS);
+        let due = last.iter().chain(first).filter(|it| it.stamp.ts <= cx.clock);
+        let lacks = Vec::from_iter(due.filter_map(|it| lack(cx, table, it)).take(HANDED_ENTRIES));
+        (!lacks.is_empty()).then_some(Peer::WantEntries { start: hard.start, lacks })
+    }
+
+    fn ask(&mut self, cx: &mut Context, peer: ReplicaId, question: Option<Peer>) {
+        let longest = if self.lacking.is_empty() { LONGEST_FOR_A_PAGE } else { LONGEST_FOR_ENTRIES };
+        self.ask_at = cx.now + longest.min(ASK_AFTER * (1 << self.unanswered.min(8)));
+        if let Some(question) = question {
+            self.unanswered += 1;
+            cx.effects.tell(peer, question);
+        }
+    }
+}
+
+/// What we lack of an entry as a peer has listed it.
+fn lack(cx: &Context, table: &Table, listed: &Listed) -> Option<Lack> {
+    let stamp = listed.stamp;
+    if cx.epoch_of(stamp) <= cx.sealed() {
+        return None;
+    }
+    let look = |entry: &Entry| (giving::listed(entry), entry.outcome() == Some(Decision::Abort));
+    let (ours, has_aborted) = giving::peek(cx, table, stamp, look).unwrap_or_default();
+    let (holding, reached) = ours.map_or((Holding::Nothing, Reached::Nothing), |it| (it.holding, it.reached));
+    let part = listed.holding != Holding::Nothing && holding == Holding::Nothing && !has_aborted;
+    let quorum = listed.reached > reached;
+    (part || quorum).then_some(Lack { stamp, part, quorum })
+}
+
+/// Whether an answer is to this start, may count, and can be understood. Its seal is then ours too.
+fn is_heeded(cx: &mut Context, table: &mut Table, epochs: &mut Epochs, heading: Heading) -> bool {
+    let hard = cx.gate.hard_state();
+    heading.asker == hard.start
+        && start_rules::may_count(hard.stale, heading.footing)
+        && heading.chain <= cx.charter.version()
+        && heading.seal.is_none_or(|seal| epochs.offer_seal(cx, table, seal))
+}
+
+fn take_quorum(cx: &mut Context, table: &mut Table, stamp: Stamp, quorum: Show) {
+    let shard = cx.me.shard;
+    match quorum {
+        Show::Certificate(certificate) => {
+            if let Ok(certificate) = certificate.verify(shard, stamp, &mut cx.verifier) {
+                let handle = table.add(cx, stamp);
+                table.keep_certificate(cx, handle, &certificate);
+            }
+        }
+        Show::Verdict(verdict) => {
+            if let Ok(verdict) = verdict.verify(shard, stamp, &mut cx.verifier) {
+                let handle = table.add(cx, stamp);
+                table.keep_verdict(cx, handle, &verdict);
+            }
+        }
+    }
+}
+
+impl Gathering {
+    /// Asks for what is due, and says whether we have a quorum of whole hand-overs.
+    pub fn step(&mut self, cx: &mut Context, table: &mut Table, resolver: &mut Resolver) -> bool {
+        let patient_until = *self.began.get_or_insert(cx.now) + PATIENCE;
+        for peer in cx.me.peers() {
+            let seat = peer.seat;
+            if self.sources[seat].is_outdated(cx, seat) {
+                self.sources[seat] = Source::default();
+            }
+            if self.sources[seat].whole().is_none() && cx.now >= self.sources[seat].ask_at {
+                self.strike_off(cx, table, resolver, seat);
+                self.caps[seat].review(cx, table);
+                let source = &mut self.sources[seat];
+                let may_ask = source.whole().is_none() && !self.caps[seat].is_full();
+                let question = may_ask.then(|| source.question(cx, table, seat)).flatten();
+                source.ask(cx, peer, question);
+            }
+            if self.sources[seat].whole().is_none() {
+                cx.wake_by(self.sources[seat].ask_at);
+            }
+        }
+        if cx.now < patient_until {
+            cx.wake_by(patient_until);
+        }
+        let whole = Seat::all().filter_map(|seat| Some((seat, self.sources[seat].whole()?)));
+        start_rules::suffice(&whole.collect(), &cx.viewpoint(), cx.now >= patient_until)
+    }
+
+    /// Takes off a peer's list what we do not lack.
+    fn strike_off(&mut self, cx: &mut Context, table: &mut Table, resolver: &mut Resolver, seat: Seat) {
+        let mut lacking = std::mem::take(&mut self.sources[seat].lacking);
+        for listed in Vec::from_iter(lacking.extract_if(.., |it| lack(cx, table, it).is_none())) {
+            self.note_listed(cx, table, resolver, seat, listed);
+        }
+        self.sources[seat].lacking = lacking;
+    }
+
+    /// What two peers hold, an honest one does, whose own limits bound it. What two have committed, has.
+    fn note_listed(
+        &mut self,
+        cx: &mut Context,
+        table: &mut Table,
+        resolver: &mut Resolver,
+        seat: Seat,
+        Listed { stamp, holding, .. }: Listed,
+    ) {
+        let Some(held) = table.get(stamp).filter(|it| it.is_held() && holding != Holding::Nothing)
+        else {
+            return;
+        };
+        Seat::all().filter(|other| *other != seat).for_each(|other| self.caps[other].refund(stamp));
+        if holding == Holding::Committed {
+            let outcomes = self.said_committed.entry(stamp).or_default();
+            outcomes.insert(seat, Decision::Commit);
+            if let Some(outcome) = Decided::by_vouching(stamp, outcomes) {
+                self.said_committed.remove(&stamp);
+                resolver.learn(cx, table, &held.header().clone(), outcome);
+            }
+        }
+    }
+
+    /// Holds a part unless it fails rule 1. Says what it cost to check, in bytes of reading.
+    fn take_part(
+        &mut self,
+        cx: &mut Context,
+        table: &mut Table,
+        seat: Seat,
+        (header, part): (Header, Arc<Part>),
+    ) -> usize {
+        if !cx.may_learn_of(&header) || !header.names(cx.me.shard, &part) {
+            return 0;
+        }
+        let validity = Validity::of(&cx.charter, cx.me.shard, &header, &part);
+        let (work_bytes, bytes) = (validity_work_bytes(&validity, &part), weight(Some(&part)));
+        if validity.is_valid() && resolve::take_over(cx, table, &header, part) == Some(true) {
+            self.caps[seat].charge(header.stamp(), bytes);
+        }
+        work_bytes
+    }
+}
+
+impl Lifecycle {
+    pub(super) fn on_hand_over(
+        &mut self,
+        cx: &mut Context,
+        table: &mut Table,
+        epochs: &mut Epochs,
+        peer: ReplicaId,
+        HandOver { heading, from, listed, rest }: HandOver,
+    ) {
+        let mut giver = Giver { start: heading.sender, footing: heading.footing };
+        let is_awaited = |it: &mut Gathering| {
+            let source = &it.sources[peer.seat];
+            source.from == from && !source.has_listed_all && source.lacking.is_empty()
+        };
+        if !self.gathering().is_some_and(is_awaited) || !is_heeded(cx, table, epochs, heading) {
+            return;
+        }
+        let next = match rest {
+            Rest::From(next) => Some(next),
+            Rest::End { hellos, positions } => {
+                positions.into_iter().for_each(|signed| self.take_position(cx, signed));
+                if !hellos.into_iter().all(|hello| self.take_hello(cx, hello)) {
+                    return;
+                }
+                None
+            }
+        };
+        // Either of those may have begun the gathering again.
+        let Some(gathering) = self.gathering().filter(|it| it.began.is_some()) else { return };
+        let source = &mut gathering.sources[peer.seat];
+        match source.giver {
+            Some(earlier) if earlier.start != giver.start => return *source = Source::default(),
+            Some(earlier) => {
+                cx.events.note(Event::HandOverContinued);
+                giver = if earlier.footing == Footing::Stale { earlier } else { giver };
+            }
+            None => {}
+        }
+        let (from, has_listed_all) = (next.unwrap_or(from), next.is_none());
+        *source = Source { giver: Some(giver), lacking: listed, from, has_listed_all, ..Source::default() };
+    }
+
+    pub(super) fn on_entries(
+        &mut self,
+        cx: &mut Context,
+        table: &mut Table,
+        resolver: &mut Resolver,
+        epochs: &mut Epochs,
+        peer: ReplicaId,
+        Entries { heading, handed }: Entries,
+    ) {
+        let (Some(gathering), seat) = (self.gathering(), peer.seat) else { return };
+        let is_awaited = gathering.sources[seat].giver.is_some_and(|it| it.start == heading.sender);
+        if !is_awaited || !is_heeded(cx, table, epochs, heading) {
+            return;
+        }
+        let mut work_bytes = 0;
+        for Handed { stamp, part, quorum } in handed {
+            let source = &mut gathering.sources[seat];
+            let is_due = |it: &Listed| it.stamp == stamp && stamp.ts <= cx.clock;
+            let Some(place) = source.lacking.iter().position(is_due) else { continue };
+            // What is left of an answer that is slow to check is asked for again.
+            if work_bytes >= CHECKED_BYTES || gathering.caps[seat].is_full() {
+                break;
+            }
+            let listed = source.lacking.swap_remove(place);
+            (source.ask_at, source.unanswered) = (cx.now, 0);
+            if let Some(lack) = lack(cx, table, &listed) {
+                if let Some(part) = part.filter(|(header, _)| lack.part && header.stamp() == stamp) {
+                    work_bytes += gathering.take_part(cx, table, seat, part);
+                }
+                if let Some(quorum) = quorum.filter(|_| lack.quorum) {
+                    take_quorum(cx, table, stamp, quorum);
+                }
+            }
+            gathering.note_listed(cx, table, resolver, seat, listed);
+        }
+    }
+}
