@@ -30,6 +30,7 @@ pub(crate) enum Work {
     Parking,
     /// A peer's signatures, by what they are about, so that one that is busy with transactions is
     /// still heard on what keeps the seals going.
+    StartSignature,
     SealSignature,
     TransactionSignature,
 }
@@ -38,6 +39,9 @@ impl Work {
     /// `None` for a message that holds no signature, or that is ignored unless we asked for it.
     pub fn of_verifying(message: &Peer) -> Option<Work> {
         match message {
+            Peer::Hello(_) | Peer::Welcome(_) | Peer::WantHandOver { .. } | Peer::HandOver(_) => {
+                Some(Work::StartSignature)
+            }
             Peer::Report(_) | Peer::Seal(_) => Some(Work::SealSignature),
             Peer::Outcome { .. } | Peer::Show { .. } => Some(Work::TransactionSignature),
             _ => None,
@@ -58,7 +62,7 @@ impl Work {
             (Work::Parking, _) => PARKING,
             (Work::Unknown, Party::Member(_)) => MEMBER_UNKNOWNS,
             (Work::Unknown, Party::Replica(_)) => REPLICA_UNKNOWNS,
-            (Work::SealSignature | Work::TransactionSignature, _) => PEER_SIGNATURES,
+            (Work::StartSignature | Work::SealSignature | Work::TransactionSignature, _) => PEER_SIGNATURES,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Telling peers how far we have got, and passing on the seals that they lack.
 
-use ledgerline_protocol::{Beacon, Epoch, Peer, ReplicaId};
+use ledgerline_protocol::{Beacon, Peer, ReplicaId};
 
 use super::Epochs;
 use crate::context::Context;

@@ -1,13 +1,10 @@
 //! Keeping each seat's newest start number and position, which are believed only under its signature.
 
-use std::sync::Arc;
-
 use ledgerline_protocol::{
-    Batch, Party, Peer, Position, ReplicaId, Signed, SignedBatch, StartNumber, Statement, Verified,
+    Peer, Position, ReplicaId, Signed, SignedBatch, StartNumber, Statement, Verified,
 };
 
 use super::Lifecycle;
-use crate::admit::Work;
 use crate::context::Context;
 use crate::io::Event;
 use crate::safety::sign_gate::{position_in, start_in};
@@ -30,16 +27,14 @@ pub(super) fn show_if_outdated(cx: &mut Context, peer: ReplicaId, start: StartNu
 }
 
 /// Logs a batch's position and echoes its nonce, if it has one. Says whether it is of its seat's newest start.
-pub(crate) fn on_batch(cx: &mut Context, peer: ReplicaId, batch: &Arc<Batch>) -> bool {
+pub(crate) fn on_batch(cx: &mut Context, peer: ReplicaId, signed: &Verified<SignedBatch>) -> bool {
+    let batch = signed.batch();
     if batch.viewpoint.start_of(peer.seat) < cx.viewpoint().start_of(peer.seat) {
         return false;
     }
-    if let Some(nonce) = batch.nonce.filter(|_| peer != cx.me && !cx.is_starting())
-        && cx.policy.spend_one(Party::Replica(peer), Work::PositionSignature, cx.now)
-    {
-        let position = Statement::Position(batch.position);
-        let signed = SignedBatch::new(peer.seat, batch.clone()).signed(position);
-        keep_position(cx, signed.expect("a batch's position is among its leaves"));
+    if let Some(nonce) = batch.nonce.filter(|_| peer != cx.me && !cx.is_starting()) {
+        let position = signed.signed(Statement::Position(batch.position));
+        keep_position(cx, position.expect("a batch's position is among its leaves"));
         if cx.gate.hard_state().position_of(peer.seat) >= batch.position {
             cx.effects.tell_after_sync(peer, Peer::Echo(nonce));
         }

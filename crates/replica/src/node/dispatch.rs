@@ -278,7 +278,7 @@ impl<S: Store> Replica<S> {
             Peer::Seal(seal) => drop(epochs.offer_seal(cx, table, seal)),
             Peer::List { epoch, after } => epoch::on_list(cx, table, peer, epoch, after),
             Peer::Listing { epoch, committed, more } => {
-                epochs.on_listing(cx, table, resolver, peer, epoch, committed, more);
+                epochs.on_listing(cx, table, resolver, peer, (epoch, more), committed);
             }
             Peer::Page { tag, digest, page } => syncer.on_page(cx, peer, tag, Some(digest), page),
             Peer::NoPage { tag } => syncer.on_page(cx, peer, tag, None, None),

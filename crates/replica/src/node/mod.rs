@@ -126,10 +126,10 @@ impl<S: Store> Replica<S> {
         if epochs.apply_for(cx, table, messages) {
             syncer.cancel_catch_up(cx);
         }
-        if lifecycle.may_copy() {
+        if lifecycle.has_probed() {
             syncer.catch_up(cx, table, epochs);
         }
-        lifecycle.step(cx, table, epochs);
+        lifecycle.step(cx, table, resolver, epochs);
         lifecycle.prove_change(cx, table, resolver);
 
         self.settle();
