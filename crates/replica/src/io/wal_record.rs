@@ -40,7 +40,7 @@ pub(crate) enum Citation {
 /// What a founder's log begins with, and the epoch through which that is needed. It says that the
 /// replica has never signed anything. An empty log says no such thing, and counts as a lost one.
 pub fn founding_record() -> (Epoch, Vec<u8>) {
-    (Epoch(1), encode(&WalRecord::HardState(Box::default())))
+    (Epoch(1), encode(&WalRecord::HardState(Box::new(HardState::founded()))))
 }
 
 /// Which transaction a record is about.

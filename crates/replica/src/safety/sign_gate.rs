@@ -52,6 +52,11 @@ pub(crate) struct HardState {
 }
 
 impl HardState {
+    /// That of a log which lacks nothing that its replica has signed in this format.
+    pub fn founded() -> HardState {
+        HardState { has_past: true, ..HardState::default() }
+    }
+
     /// The newest start of a seat that it has a `Hello` of.
     pub fn hello_of(&self, seat: Seat) -> StartNumber {
         self.hellos.get(seat).and_then(start_in).unwrap_or_default()

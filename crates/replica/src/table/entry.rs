@@ -123,14 +123,6 @@ impl Entry {
         self.is_committed() && self.part.is_none()
     }
 
-    /// Whether a hand-over lists it.
-    pub fn is_listed(&self) -> bool {
-        self.is_held()
-            || self.is_committed()
-            || self.state.verdict().is_some()
-            || self.rounds().cert().is_some()
-    }
-
     /// Whether it holds its keys, and cannot be finished for now.
     pub fn is_stuck(&self) -> bool {
         self.pending.tab.is_stuck()

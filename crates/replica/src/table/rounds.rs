@@ -141,21 +141,6 @@ impl Table {
         is_news
     }
 
-    /// Takes over an entry that a hand-over lists, with the sender's `certificate` if ours was older.
-    pub fn take_over(
-        &mut self,
-        cx: &mut Context,
-        stamp: Stamp,
-        certificate: Option<&Verified<Certificate>>,
-    ) -> Handle {
-        let handle = self.add(cx, stamp);
-        if let Some(certificate) = certificate {
-            self.keep_certificate(cx, handle, certificate);
-        }
-        self.change_rounds(cx, handle, |rounds| rounds.take_over(None));
-        handle
-    }
-
     fn change_rounds(&mut self, cx: &mut Context, handle: Handle, change: impl FnOnce(&mut Rounds)) {
         let mut rounds = self[handle].rounds();
         change(&mut rounds);
