@@ -49,7 +49,7 @@ impl Committed {
         let shards = proof.quorums().map(|(shard, shard_proof, signatures)| {
             let sealed_in = match shard_proof {
                 ShardProof::Receipt(receipt) => Some(receipt.seal.report.epoch.0),
-                ShardProof::Votes(_) | ShardProof::Confirmed | ShardProof::Outcomes(_) => None,
+                ShardProof::Verdict(_) | ShardProof::Outcomes(_) | ShardProof::Format6(_) => None,
             };
             let operators = signatures.operators(shard, then).into_iter().map(Into::into).collect();
             let region = charter.shard(shard).region.clone();

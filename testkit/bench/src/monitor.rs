@@ -31,7 +31,7 @@ pub(crate) enum Count {
     GeneratorCpuUs,
     WrittenBytes,
     Verifications,
-    /// Transactions that an honest replica named as waiting for a vote. It names only a few at a time.
+    /// Transactions that an honest replica named as waiting for a verdict. It names only a few at a time.
     Stranded,
     Event(String),
 }

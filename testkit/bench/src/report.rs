@@ -62,7 +62,7 @@ pub struct Report {
     pub seal_lag_s: f64,
     #[serde(flatten)]
     pub backlog: Backlog,
-    /// Transactions that were seen to wait for a fifth replica's vote, or for a lost shard's.
+    /// Transactions that were seen to wait for the verdict of a shard without its quorum.
     pub stranded_transactions: u64,
     pub events: BTreeMap<String, u64>,
     pub faults_injected: usize,

@@ -119,15 +119,9 @@ fn signers(proof: &Proof) -> Vec<(u16, Signed)> {
         let seats = printed.split("Signature { seat: ").skip(1).map(|it| it.split(',').next());
         Signed::Replicas(seats.collect::<BTreeSet<_>>().len() as u32)
     };
-    let finality: Vec<_> =
-        proof.finality.iter().flat_map(|it| it.certificates(&proof.header)).collect();
     let shares = proof.header.shards().zip(&proof.shards).map(|(shard, share)| {
         let signed = match format!("{share:?}") {
             share if share.starts_with("Receipt") => Signed::Seal,
-            // The log shard's confirmations may stand for its votes.
-            share if share == "Confirmed" => {
-                seats(&format!("{:?}", finality.iter().find(|(signer, _)| *signer == shard)))
-            }
             share => seats(&share),
         };
         (shard.0, signed)

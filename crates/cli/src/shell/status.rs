@@ -57,7 +57,6 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
         let rows = status.shards.iter().map(|shard| row(charter, shard));
         say_table(&[HEADINGS.map(String::from)].into_iter().chain(rows).collect::<Vec<_>>())?;
         accusations.iter().try_for_each(say)?;
-        status.shards.iter().filter_map(|shard| stoppage(charter, shard)).try_for_each(say)?;
         let stranded = status.shards.iter().flat_map(|shard| &shard.stranded);
         let stranded = BTreeMap::from_iter(stranded.map(|it| (it.header.stamp(), it)));
         stranded.values().map(|it| wait(charter, it)).try_for_each(say)?;
@@ -100,19 +99,6 @@ fn row(charter: &Charter, shard: &ShardStatus) -> [String; 6] {
         },
         troubles.join(", "),
     ]
-}
-
-/// Replicas that serve, and yet cannot help with what holds up the seals.
-fn stoppage(charter: &Charter, shard: &ShardStatus) -> Option<String> {
-    let unsealed = charter.end_of(shard.sealed.filter(|_| shard.stoppage.is_some())?);
-    let is_fenced = |it: &&ReplicaStatus| it.health.as_ref().is_some_and(|it| it.fence > unsealed);
-    let fenced = shard.replicas.iter().filter(is_fenced).map(|it| it.replica.to_string());
-    let fenced = Some(Vec::from_iter(fenced).join(" and ")).filter(|names| !names.is_empty())?;
-    Some(format!(
-        "\nShard {} has sealed nothing since {}, and {fenced} lost the votes of that time.",
-        shard.shard.0,
-        time(unsealed),
-    ))
 }
 
 fn wait(charter: &Charter, Stranded { header, awaited }: &Stranded) -> String {

@@ -2,9 +2,10 @@
 
 use ledgerline_client::ProofKind;
 use ledgerline_gateway::json::date;
+use ledgerline_protocol::format6::{Finality, Share};
 use ledgerline_protocol::{
-    Charter, Contradiction, Evidence, Item, Proof, ShardId, ShardProof, Signatures, Submission,
-    Value, Verified, Version, Write,
+    Charter, Contradiction, Item, Proof, ShardId, ShardProof, Signatures, Submission, Value,
+    Verified, Version, Write,
 };
 
 const SHOWN_BYTES: usize = 64;
@@ -25,9 +26,12 @@ pub fn proof(chain: &Charter, proof: &Verified<Proof>) -> Vec<String> {
     ];
     for (id, shard_proof, signatures) in proof.quorums() {
         let did = match shard_proof {
-            ShardProof::Confirmed => "confirmed its commit".to_owned(),
-            ShardProof::Votes(_) => "voted to commit it".to_owned(),
-            ShardProof::Outcomes(_) => "saw its commit made final".to_owned(),
+            ShardProof::Verdict(_) => "agreed to commit it".to_owned(),
+            ShardProof::Format6(Share::Confirmed) => "confirmed its commit".to_owned(),
+            ShardProof::Format6(Share::Votes(_)) => "voted to commit it".to_owned(),
+            ShardProof::Outcomes(_) | ShardProof::Format6(Share::Outcomes(_)) => {
+                "saw its commit made final".to_owned()
+            }
             ShardProof::Receipt(receipt) => {
                 format!("sealed epoch {} with it inside", receipt.seal.report.epoch)
             }
@@ -59,22 +63,30 @@ fn kind(kind: ProofKind) -> String {
 fn finality(charter: &Charter, proof: &Proof) -> String {
     let by =
         |id, signatures| format!("in {}, {}", shard(charter, id), signers(charter, id, signatures));
-    let has_receipt = proof.shards.iter().any(|shard| matches!(shard, ShardProof::Receipt(_)));
-    match &proof.finality {
-        None if has_receipt => "a seal holds only committed transactions".into(),
-        None | Some(Evidence::Fast(_)) => {
+    let has = |is_of_kind: fn(&ShardProof) -> bool| proof.shards.iter().any(is_of_kind);
+    match proof.format6_finality() {
+        None if has(|it| matches!(it, ShardProof::Receipt(_))) => {
+            "a seal holds only committed transactions".into()
+        }
+        None if has(|it| matches!(it, ShardProof::Outcomes(_))) => {
+            "a replica signs an outcome only once it is final".into()
+        }
+        None if has(|it| matches!(it, ShardProof::Verdict(_))) => {
+            "every shard has said yes, and a shard has only one verdict".into()
+        }
+        None | Some(Finality::Fast(_)) => {
             "all six replicas of every shard voted to commit it".into()
         }
-        Some(Evidence::Slow { view, confirmations, .. }) => {
+        Some(Finality::Slow { view, confirmations, .. }) => {
             format!(
                 "{} confirmed the commit in view {view}",
-                by(proof.header.log_shard(), confirmations)
+                by(proof.header.format6_log_shard(), confirmations)
             )
         }
-        Some(Evidence::Vouched { shard, outcomes, .. }) => {
+        Some(Finality::Vouched { shard, outcomes, .. }) => {
             format!("{} saw the commit made final", by(*shard, outcomes))
         }
-        Some(Evidence::Sealed(receipt)) => {
+        Some(Finality::Sealed(receipt)) => {
             format!("{} sealed it", by(receipt.seal.report.shard, &receipt.seal.signatures))
         }
     }

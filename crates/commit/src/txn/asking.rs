@@ -1,5 +1,6 @@
 //! What to ask of whom, at first and whenever the answers are overdue.
 
+use ledgerline_protocol::quorum::VOUCH;
 use ledgerline_protocol::{ReplicaId, Request, Timestamp};
 
 use super::Coordinator;
@@ -20,9 +21,11 @@ impl Coordinator {
         self.started
     }
 
-    /// The replicas that have yet to say anything about it.
+    /// The replicas that have yet to say anything about it. Where an honest one waits for a key, the
+    /// others do not count: they may have voted, and an author does not hear that.
     pub fn silent(&self) -> Vec<ReplicaId> {
-        let seats = self.header.replicas().zip(self.participants.iter().flat_map(|it| &it.seats));
+        let unblocked = self.participants.iter().filter(|it| it.count(|it| it.is_blocked) < VOUCH);
+        let seats = unblocked.flat_map(|it| it.shard().replicas().zip(&it.seats));
         seats.filter(|(_, heard)| !heard.has_replied).map(|(replica, _)| replica).collect()
     }
 

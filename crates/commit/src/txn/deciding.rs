@@ -70,7 +70,12 @@ impl Coordinator {
         self.expect_for(ground, verifier);
         verifier.verify_expected();
         match ground {
-            Ground::Yes => self.participants.iter_mut().all(|it| it.tally.verify_verdict(verifier)),
+            Ground::Yes => {
+                // Every shard is tried, so that all their liars are found out at once.
+                let results =
+                    self.participants.iter_mut().map(|it| it.tally.verify_verdict(verifier));
+                results.filter(|is_good| !is_good).count() == 0
+            }
             Ground::No(place) => self.participants[place].tally.verify_verdict(verifier),
             Ground::Vouched(place, decision) => {
                 self.participants[place].tally.verify_outcome(decision, verifier)

@@ -1,36 +1,84 @@
 //! When an author gives up, and what it is told.
 
 use ledgerline_commit::Done;
-use ledgerline_protocol::Decision::{Abort, Commit};
-use ledgerline_protocol::{Reason, Refusal, ShardId, Violation};
-use ledgerline_samples::charter;
+use ledgerline_protocol::Decision::Abort;
+use ledgerline_protocol::{Ack, Reason, Reasons, Refusal, Reply, ShardId, Violation};
+use ledgerline_samples::{replica, viewpoint_after_restart};
 
 use crate::script::*;
 
 const DENIED: Reason = Reason::Denied(Violation::MayNotWrite);
+const TAKEN: Reason = Reason::Taken { shard: ShardId(0), item: 0, is_write_once: false };
+
+#[track_caller]
+fn reason(script: &Script) -> Option<Reason> {
+    let [Done::Aborted { reason, .. }] = script.done[..] else { panic!("{:?}", script.done) };
+    reason
+}
 
 #[test]
-fn five_abort_votes_of_one_shard_abort_on_the_fast_path() {
+fn four_acks_of_a_no_from_one_shard_abort_and_the_others_are_told() {
     let mut script = Script::author();
     script.aborts(0, &[0, 1], DENIED);
-    script.aborts(1, &FOUR, Reason::StaleRead);
+    script.aborts(1, &[0, 1, 2], Reason::StaleRead);
     script.step();
     assert_eq!(script.done, []);
 
     script.aborts(1, &[4], Reason::StaleRead);
     script.step();
-    assert_eq!(script.announced(), Some((Abort, Path::Fast)));
+    assert_eq!([0, 1].map(|shard| script.announced(shard)), [Some((Abort, Way::Macs)), None]);
     assert_eq!(script.done, [Done::Aborted { reason: Some(DENIED), refusal: None }]);
 }
 
 #[test]
-fn one_liar_in_each_shard_cannot_make_a_conflict_look_like_a_denial() {
+fn three_acks_of_a_no_and_a_forged_one_are_reported_as_unknown() {
     let mut script = Script::author();
-    script.aborts(0, &[5], DENIED);
-    script.aborts(1, &[5], DENIED);
-    script.aborts(0, &FOUR, Reason::Overtaken);
+    script.aborts(0, &[0, 1, 2], Reason::StaleRead);
+    script.acks_with(0, &[5], 1, |ack| ack.signed.signature.batch.ed25519[40] ^= 1);
+    script.run(TIMEOUT_MS);
+    assert_eq!(script.announced(1), None);
+    assert_eq!(script.done, [Done::Unknown { header: script.header.clone() }]);
+}
+
+#[test]
+fn an_author_that_has_withdrawn_listens_on_and_may_be_saved() {
+    let mut script = Script::author();
+    let is_withdraw = |it: &_| matches!(it, ledgerline_protocol::Request::Withdraw { .. });
+    script.commits(1, &FOUR);
+    script.commits(0, &[0]);
+    script.run(TIMEOUT_MS / 2);
+    assert_eq!([0, 1].map(|it| script.asked(it, is_withdraw)), [vec![1, 2, 3, 4, 5], vec![]]);
+    script.commits(0, &FOUR);
     script.step();
-    assert_eq!(script.done, [Done::Aborted { reason: Some(Reason::Overtaken), refusal: None }]);
+    script.saved();
+}
+
+#[test]
+fn a_liars_reason_is_not_believed_for_being_repeated_by_every_honest_replica() {
+    let mut script = Script::author();
+    script.reports(0, &ALL, &[(5, DENIED), (5, DENIED), (0, Reason::Overtaken)]);
+    script.step();
+    assert_eq!(reason(&script), None);
+}
+
+#[test]
+fn nor_for_what_the_liar_says_that_it_has_heard() {
+    let mut script = Script::author();
+    script.reports(0, &[5], &ALL.map(|voter| (voter, DENIED)));
+    script.reports(0, &[0, 1, 2], &[(5, DENIED)]);
+    script.step();
+    assert_eq!(reason(&script), None);
+}
+
+#[test]
+fn the_reason_of_two_voters_that_have_not_acked_is_believed_from_two_that_have() {
+    for (reporters, expected) in [(1, None), (2, Some(DENIED))] {
+        let mut script = Script::author();
+        script.reports(0, &FOUR[..reporters], &[(4, DENIED), (5, DENIED)]);
+        script.acks(0, &FOUR[reporters..], 1);
+        script.step();
+        assert_eq!(reason(&script), expected);
+    }
 }
 
 #[test]
@@ -42,36 +90,51 @@ fn a_record_that_can_be_deleted_is_called_taken_only_on_the_word_of_four() {
         let mut script = Script::author();
         script.aborts(0, &FIVE[..sayers], taken);
         script.aborts(0, &FIVE[sayers..], Reason::Overtaken);
-        script.step();
-        let [Done::Aborted { reason, .. }] = script.done[..] else { panic!("{:?}", script.done) };
-        assert_eq!(reason == Some(taken), is_believed, "{sayers}");
+        script.run(50);
+        assert_eq!(reason(&script) == Some(taken), is_believed, "{sayers}");
     }
 }
 
 #[test]
-fn two_abort_votes_do_not_prevent_a_commit_that_comes_soon() {
+fn and_only_if_they_are_in_step() {
     let mut script = Script::author();
+    let knowing = ack(replica(0, 3), &script.header, 1, viewpoint_after_restart(0));
+    let reasons = Reasons(vec![(knowing.signed.signature.seat, TAKEN)]);
+    script.say(0, &[3], |_| Reply::Ack(Ack { reasons: reasons.clone(), ..knowing.clone() }.into()));
+    script.aborts(0, &[0, 1, 2], TAKEN);
     script.aborts(0, &[4, 5], Reason::Overtaken);
     script.step();
-    script.commits(0, &[0, 1, 2, 3]);
-    script.commits(1, &[0, 1, 2, 3]);
+    assert_eq!(reason(&script), Some(Reason::StaleRead));
+}
+
+/// Or the call would try again until its time was up.
+#[test]
+fn a_quick_liar_cannot_hide_that_a_record_is_taken() {
+    let mut script = Script::author();
+    script.aborts(0, &[5], Reason::Overtaken);
+    script.aborts(0, &[0, 1, 2], TAKEN);
     script.step();
-    assert_eq!(script.logged(), Some(Commit));
+    assert_eq!((script.announced(1), &script.done), (Some((Abort, Way::Macs)), &vec![]));
+    script.aborts(0, &[3], TAKEN);
+    script.step();
+    assert_eq!(reason(&script), Some(TAKEN));
 }
 
 #[test]
-fn two_abort_votes_abort_if_commit_does_not_come_soon() {
+fn throttling_is_not_blamed_for_a_conflict_in_another_shard() {
     let mut script = Script::author();
-    script.aborts(0, &[4, 5], Reason::Overtaken);
-    script.commits(0, &[0, 1, 2]);
-    script.commits(1, &ALL);
-    script.run(30);
-    assert_eq!(script.logged(), Some(Abort));
+    script.aborts(0, &[4, 5], Reason::Throttled);
+    script.aborts(1, &FOUR, Reason::StaleRead);
+    script.step();
+    assert_eq!(script.done, [Done::Aborted { reason: Some(Reason::StaleRead), refusal: None }]);
+}
 
-    script.commits(0, &[3]);
-    script.run(500);
-    assert_eq!((script.logged(), &script.done), (Some(Abort), &vec![]));
-    script.confirms(&FIVE, 0, Abort);
+#[test]
+fn one_liar_in_each_shard_cannot_make_a_conflict_look_like_a_denial() {
+    let mut script = Script::author();
+    script.aborts(0, &[5], DENIED);
+    script.aborts(1, &[5], DENIED);
+    script.aborts(0, &FOUR, Reason::Overtaken);
     script.step();
     assert_eq!(script.done, [Done::Aborted { reason: Some(Reason::Overtaken), refusal: None }]);
 }
@@ -94,54 +157,14 @@ fn a_refused_author_reaches_a_certain_abort_just_after_the_grace() {
 }
 
 #[test]
-fn a_refused_author_asks_again_once_slower_clocks_have_passed_the_grace() {
-    let mut script = Script::author();
-    // Slow votes make for long waits between retries.
-    script.run(600);
-    (0..2).for_each(|shard| script.commits(shard, &ALL));
-    script.step();
-    script.commit_another();
-    script.refuse(0, &ALL, Refusal::Throttled);
-    script.run(210);
-    assert_eq!(script.asked(0, is_inquire), ALL);
-    script.clear();
-    script.run(charter().timing().skew_ms.into());
-    assert_eq!(script.asked(0, is_inquire), ALL);
-}
-
-#[test]
-fn throttling_is_reported_although_a_liar_supplied_the_second_abort_vote() {
+fn throttling_is_reported_although_a_liar_supplied_the_second_no_vote() {
     let mut script = Script::author();
     script.refuse(0, &[0, 1], Refusal::Throttled);
     script.aborts(0, &[0], Reason::Throttled);
     script.aborts(0, &[5], Reason::Overtaken);
-    script.confirms(&FIVE, 0, Abort);
+    script.acks(0, &[2, 3], 1);
     script.step();
     assert_eq!(script.done, [Done::Aborted { reason: Some(Reason::Throttled), refusal: None }]);
-}
-
-#[test]
-fn throttling_is_not_blamed_for_a_conflict_in_another_shard() {
-    for last in [&[][..], &[4]] {
-        let mut script = Script::author();
-        script.aborts(1, &FOUR, Reason::StaleRead);
-        script.run(200);
-        script.aborts(0, &[4, 5], Reason::Throttled);
-        script.aborts(1, last, Reason::StaleRead);
-        script.confirms(&FIVE, 0, Abort);
-        script.step();
-        assert_eq!(script.done, [Done::Aborted { reason: Some(Reason::StaleRead), refusal: None }]);
-    }
-}
-
-#[test]
-fn an_abort_that_is_only_justified_is_reported_as_unknown() {
-    let mut script = Script::author();
-    script.aborts(1 - script.log_shard(), &[0, 1, 2], Reason::StaleRead);
-    script.confirms(&[0, 1, 2], 0, Abort);
-    script.run(TIMEOUT_MS);
-    assert_eq!(script.logged(), Some(Abort));
-    assert_eq!(script.done, [Done::Unknown { header: script.header.clone() }]);
 }
 
 #[test]

@@ -6,10 +6,12 @@ use ledgerline_commit::{Breadth, Done};
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::Finding::{Clear, Pending, Stale};
 use ledgerline_protocol::{
-    Answer, Check, Digest, Entry, Epoch, Garbled, Key, Query, Reason, Refusal, ReplicaId, Reply,
-    Request, ShardId, Stamp, Statement, Subject, Target, Timestamp, Violation,
+    Answer, Check, Digest, Entry, Epoch, Garbled, Key, Query, Reason, Reasons, Refusal, ReplicaId,
+    Reply, Request, ShardId, Stamp, Statement, Subject, Target, Timestamp, Viewpoint, Violation,
 };
-use ledgerline_samples::{TS, charter, mac_keys, receipt, replica, reply};
+use ledgerline_samples::{
+    TS, charter, receipt, replica, signed, verdict, viewpoint, viewpoint_after_restart,
+};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -26,6 +28,11 @@ impl Dice {
 
     fn pick<T: Clone>(&mut self, all: &[T]) -> T {
         all[self.below(all.len() as u64) as usize].clone()
+    }
+
+    fn viewpoint(&mut self) -> Viewpoint {
+        let restarted = viewpoint_after_restart(self.below(6) as usize);
+        self.pick(&[viewpoint(), restarted])
     }
 
     fn refusal(&mut self, subject: Subject) -> Reply {
@@ -93,15 +100,29 @@ fn a_check_ends_with_every_total_that_the_honest_replicas_hold() {
         let answer = |from: ReplicaId, _, request: &Request| {
             let Request::Check { tag, round, .. } = *request else { return vec![] };
             let counters = vec![truth(from.shard)];
-            vec![Reply::Checked { tag, round, finding: Clear, newest: TS, counters }]
+            vec![Reply::Checked {
+                tag,
+                round,
+                finding: Clear,
+                newest: TS,
+                counters,
+                viewpoint: viewpoint(),
+            }]
         };
         play(&mut script, seed, answer, |dice, from, request| {
             let Request::Check { tag, round, .. } = *request else { unreachable!() };
             let totals = [vec![truth(from.shard)], vec![total(666)], vec![], vec![total(7); 2]];
             let (finding, counters) =
                 (dice.pick(&[Clear, Clear, Clear, Pending, Stale]), dice.pick(&totals));
-            let checked =
-                Reply::Checked { tag, round, finding, newest: Timestamp::NEVER, counters };
+            let viewpoint = dice.viewpoint();
+            let checked = Reply::Checked {
+                tag,
+                round,
+                finding,
+                newest: Timestamp::NEVER,
+                counters,
+                viewpoint,
+            };
             if dice.below(8) == 0 { dice.refusal(Subject::Tag(tag)) } else { checked }
         });
         let [Done::Checked(Ok(cleared))] = &script.done[..] else {
@@ -159,34 +180,19 @@ fn a_read_ends_with_a_version_that_was_committed() {
 fn what_the_honest_replicas_vote_for_is_saved() {
     for seed in SEEDS {
         let mut script = Script::author();
-        let (header, vote) = (script.header.clone(), script.vote(Commit));
+        let header = script.header.clone();
         let (id, stamp) = (header.id(), header.stamp());
         let answer = |from, role, request: &Request| {
-            let confirmation = Statement::Confirm { stamp, view: 0, decision: Commit };
-            let said = match request {
-                _ if role == Role::Odd && seed % 2 == 0 => return vec![],
-                Request::Prepare { .. } | Request::Inquire { .. } => vote,
-                Request::LogRelayed { votes, .. } => match votes.justifies(&header, mac_keys(from))
-                {
-                    Ok(_) => confirmation,
-                    Err(_) => return vec![Reply::Garbled { id, signers: Garbled(vec![]) }],
-                },
-                Request::Log { .. } => confirmation,
-                _ => return vec![],
-            };
-            vec![reply(from, &header, said, None)]
+            let is_down = role == Role::Odd && seed % 2 == 0;
+            let is_asked = is_prepare(request) || is_inquire(request);
+            let ack = Reply::Ack(Box::new(ack(from, &header, 0, viewpoint())));
+            Vec::from_iter((is_asked && !is_down).then_some(ack))
         };
         play(&mut script, seed, answer, |dice, from, _| {
-            let (decision, view) = (dice.pick(&[Commit, Commit, Abort]), dice.pick(&[0, 0, 1]));
-            let statement = dice.pick(&[
-                Statement::Vote { stamp, decision },
-                Statement::SlowVote { stamp },
-                Statement::Confirm { stamp, view, decision },
-                Statement::Outcome { stamp, decision },
-            ]);
-            let mut said = reply(from, &header, statement, Some(Reason::StaleRead));
-            let Reply::Signed { signed, macs, .. } = &mut said else { unreachable!() };
-            match dice.below(12) {
+            let (decision, round) = (dice.pick(&[Commit, Commit, Abort]), dice.pick(&[0, 0, 1, 2]));
+            let mut said = ack(from, &header, round, dice.viewpoint());
+            said.reasons = Reasons(from.peers().map(|it| (it.seat, Reason::StaleRead)).collect());
+            match dice.below(16) {
                 0 => return dice.refusal(Subject::Transaction(id)),
                 1 => return Reply::Blocked { id, by: None },
                 2 => return Reply::Garbled { id, signers: Garbled(from.peers().collect()) },
@@ -195,11 +201,23 @@ fn what_the_honest_replicas_vote_for_is_saved() {
                     receipt.seal.report.previous = Digest([6; 32]);
                     return Reply::Sealed { id, receipt };
                 }
-                4 | 5 => signed.signature.batch.ed25519[40] ^= 1,
-                6 | 7 => macs.reverse(),
+                4 => {
+                    let mut verdict = verdict(&header, from.shard, 0, 4);
+                    verdict.round = round;
+                    return Reply::Verdict { stamp, verdict, reasons: said.reasons };
+                }
+                5 => {
+                    return Reply::Outcome(
+                        signed(from, Statement::Outcome { stamp, decision }).into(),
+                    );
+                }
+                6 => return Reply::Lacks { id },
+                7 | 8 => said.signed.signature.batch.ed25519[40] ^= 1,
+                9 | 10 => said.macs.0.reverse(),
+                11 => said.macs.0.truncate(3),
                 _ => {}
             }
-            said
+            Reply::Ack(Box::new(said))
         });
         assert!(
             matches!(script.done[..], [Done::Committed { .. }]),

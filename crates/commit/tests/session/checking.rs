@@ -1,11 +1,12 @@
 //! Checks of what a transaction read, against replicas that each answer in one fixed way.
 
-use ledgerline_commit::{Done, Doubt};
+use ledgerline_commit::{Breadth, Done, Doubt};
 use ledgerline_protocol::Finding::{Clear, Pending, Stale};
 use ledgerline_protocol::{
-    Check, Digest, Entry, Finding, Key, Reply, Request, ShardId, Stamp, Timestamp, Version,
+    Answer, Check, Digest, Entry, Epoch, Finding, Key, Query, Quiet, Reply, Request, ShardId,
+    Stamp, Tag, Target, Timestamp, Version, Viewpoint,
 };
-use ledgerline_samples::{TS, charter};
+use ledgerline_samples::{TS, charter, replica, viewpoint, viewpoint_after_restart};
 
 use crate::script::*;
 
@@ -45,10 +46,12 @@ fn check(
                 // It also repeats an old clearance, which must not count in another round.
                 let replies = [(round + 1, Clear), (round, finding)];
                 for (round, finding) in replies {
-                    let (newest, counters) = (Timestamp(newest), Vec::new());
-                    script
-                        .session
-                        .receive(to, Reply::Checked { tag, round, finding, newest, counters });
+                    let (newest, counters, viewpoint) =
+                        (Timestamp(newest), Vec::new(), viewpoint());
+                    script.session.receive(
+                        to,
+                        Reply::Checked { tag, round, finding, newest, counters, viewpoint },
+                    );
                 }
             }
         }
@@ -72,27 +75,95 @@ fn expect(mut manners: [Manner; 6], expected: Result<(), Doubt>) {
 }
 
 #[test]
-fn five_clearances_confirm_a_read_whatever_the_sixth_says() {
-    for sixth in [STALE, SILENT, Some((Pending, 0))] {
-        expect([CLEAR, CLEAR, CLEAR, CLEAR, CLEAR, sixth], Ok(()));
+fn four_clearances_confirm_a_read_beside_an_outage_whatever_the_liar_says() {
+    for liar in [STALE, SILENT, Some((Pending, 0))] {
+        expect([CLEAR, CLEAR, CLEAR, CLEAR, liar, SILENT], Ok(()));
     }
     let Checking { requests, took_ms, .. } = check(&mut Script::idle(), &[record()], |_, _| CLEAR);
-    assert_eq!((requests, took_ms), (5, 1));
+    assert_eq!((requests, took_ms), (4, 1));
 }
 
 #[test]
-fn four_clearances_confirm_nothing() {
-    for fifth in [STALE, SILENT, Some((Pending, 0))] {
-        expect([CLEAR, CLEAR, CLEAR, CLEAR, fifth, SILENT], Err(Doubt::TooFew));
+fn three_clearances_confirm_nothing() {
+    for fourth in [STALE, SILENT, Some((Pending, 0))] {
+        expect([CLEAR, CLEAR, CLEAR, fourth, SILENT, SILENT], Err(Doubt::TooFew));
     }
 }
 
 #[test]
-fn once_two_have_been_silent_it_gives_way_to_a_vote_at_once() {
-    let (mut script, four) = (Script::idle(), |seat, _| if seat < 4 { CLEAR } else { SILENT });
-    check(&mut script, &[record()], four);
-    let Checking { result, requests, .. } = check(&mut script, &[record()], four);
+fn a_shard_without_its_quorum_is_not_asked() {
+    let mut script = Script::idle();
+    [3, 4, 5].into_iter().for_each(|seat| script.session.connected(replica(0, seat), false));
+    let Checking { result, requests, .. } = check(&mut script, &[record()], |_, _| CLEAR);
     assert_eq!((result, requests), (Err(Doubt::TooFew), 0));
+}
+
+fn is_check(request: &Request) -> bool {
+    matches!(request, Request::Check { .. })
+}
+
+fn clear(script: &mut Script, tag: Tag, seats: &[u64], viewpoint: Viewpoint) {
+    let (round, finding, newest) = (0, Clear, Timestamp::default());
+    script.say(0, seats, |_| Reply::Checked {
+        tag,
+        round,
+        finding,
+        newest,
+        counters: vec![],
+        viewpoint,
+    });
+    script.step();
+}
+
+/// Seat 0 may have held a write in its later start, and the copy that cleared it would not know.
+#[test]
+fn a_clearance_of_an_earlier_start_does_not_count_and_is_asked_for_again() {
+    let mut script = Script::idle();
+    let check = Check::new(TS, [("note/r0/m0/1".into(), record())].into(), vec![]);
+    let tag = script.session.check(check, script.session.last_tag(), script.deadline());
+    script.step();
+    clear(&mut script, tag, &[0, 1, 2], viewpoint());
+    clear(&mut script, tag, &[3], viewpoint_after_restart(0));
+    assert_eq!((script.asked(0, is_check).len(), &script.done), (6, &vec![]));
+    script.clear();
+    script.run(70);
+    assert!(script.done.is_empty() && script.asked(0, is_check).contains(&0));
+    clear(&mut script, tag, &[0], viewpoint_after_restart(0));
+    assert!(matches!(script.done[..], [Done::Checked(Ok(_))]));
+}
+
+/// Four replicas find a sealed record quiet, each from the viewpoint that is given for it.
+fn read_quietly(script: &mut Script, key: &str, viewpoints: [Viewpoint; 4]) -> (Key, Version) {
+    let query = Query { target: Target::Key(key.into()), at: None };
+    let tag = script.session.read(query, Breadth::Wide, script.deadline());
+    script.step();
+    let answer = Answer::Entry(Entry::Record { stamp: Stamp::default(), value: "old".into() });
+    script.say(0, &FOUR, |from| {
+        let quiet = Some(Quiet { sealed: Epoch(1), viewpoint: viewpoints[from.seat.index()] });
+        Reply::Answer { tag, digest: answer.digest(), answer: Some(answer.clone()), quiet }
+    });
+    script.step();
+    (key.into(), record())
+}
+
+#[test]
+fn quiet_answers_confirm_sealed_records_only_if_those_about_each_are_in_step() {
+    let (usual, later) = (viewpoint(), viewpoint_after_restart(0));
+    let (in_step, out_of_step) = ([usual; 4], [usual, usual, usual, later]);
+    for (first, second, is_confirmed) in
+        [(in_step, in_step, true), (out_of_step, out_of_step, false), (in_step, out_of_step, false)]
+    {
+        let mut script = Script::idle();
+        read_quietly(&mut script, "note/r0/m0/0", in_step);
+        let began = script.session.last_tag();
+        let reads = [("note/r0/m0/1", first), ("note/r0/m0/2", second)];
+        let reads = reads.map(|(key, viewpoints)| read_quietly(&mut script, key, viewpoints));
+        script.clear();
+        script.session.check(Check::new(TS, reads.into(), vec![]), began, script.deadline());
+        script.step();
+        assert_eq!(matches!(script.done[..], [Done::Checked(Ok(_))]), is_confirmed);
+        assert_eq!(script.asked(0, is_check).is_empty(), is_confirmed);
+    }
 }
 
 #[test]
@@ -110,7 +181,7 @@ fn an_absence_among_several_keys_has_to_pass_twice() {
     let twice = |versions: &[Version]| {
         let result = check(&mut Script::idle(), versions, changes_between).result;
         assert!(result.is_err(), "only the last round counts");
-        check(&mut Script::idle(), versions, |_, _| CLEAR).requests == 10
+        check(&mut Script::idle(), versions, |_, _| CLEAR).requests == 8
     };
     assert!(twice(&[record(), Version::Absent]));
     assert!(!twice(&[record(), record()]) && !twice(&[Version::Absent]));
@@ -135,15 +206,17 @@ fn a_liar_cannot_take_back_its_total_while_another_shard_is_awaited() {
         let (tag, round) = asked.expect("each round is asked for at once");
         let mut clear = |shard, replicas, said| {
             for from in ShardId(shard).replicas().take(replicas) {
-                let (newest, counters) = (Timestamp::default(), vec![total(said)]);
-                let reply = Reply::Checked { tag, round, finding: Clear, newest, counters };
+                let (newest, counters, viewpoint) =
+                    (Timestamp::default(), vec![total(said)], viewpoint());
+                let reply =
+                    Reply::Checked { tag, round, finding: Clear, newest, counters, viewpoint };
                 script.session.receive(from, reply);
             }
             script.step();
         };
-        clear(0, 5, 7);
+        clear(0, 4, 7);
         clear(0, 1, 8);
-        clear(1, 5, -7);
+        clear(1, 4, -7);
     };
     assert_eq!(
         Vec::from_iter(cleared.counters),

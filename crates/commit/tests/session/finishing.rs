@@ -2,7 +2,7 @@
 
 use ledgerline_commit::{Done, Goal};
 use ledgerline_protocol::Decision::{Abort, Commit};
-use ledgerline_protocol::{Digest, Header, Reason, Refusal, Reply, ShardId, ShardProof, Timestamp};
+use ledgerline_protocol::{Digest, Header, Reply, Request, ShardId, ShardProof, Timestamp};
 use ledgerline_samples::{INSURER, TS, charter, receipt};
 
 use crate::script::*;
@@ -16,37 +16,25 @@ fn anyone_may_commit_within_the_grace() {
     );
     script.commits(0, &FOUR);
     script.commits(1, &FIVE);
-    script.run(30);
-    script.confirms(&FIVE, 0, Commit);
     script.step();
-    assert_eq!((script.logged(), script.announced().unwrap().0), (Some(Commit), Commit));
-    assert!(matches!(script.done[..], [Done::Committed { proof: None, fast: false, .. }]));
+    assert_eq!([0, 1].map(|shard| script.announced(shard)), [Some((Commit, Way::Macs)); 2]);
+    assert!(matches!(script.done[..], [Done::Committed { proof: None, fast: true, .. }]));
 }
 
 #[test]
-fn a_finisher_pushes_abort_only_after_the_grace_and_until_it_is_taken() {
+fn a_finisher_only_inquires_until_every_shard_has_its_verdict() {
     let mut script = Script::finisher(Goal::Outcome);
-    script.aborts(0, &[0, 1, 2], Reason::Overtaken);
-    script.commits(0, &[3, 4, 5]);
-    script.run(199);
-    assert_eq!(script.logged(), None);
-    script.run(5);
-    assert_eq!(script.logged(), Some(Abort));
-
-    script.refuse(script.log_shard(), &ALL, Refusal::WithinGrace);
-    script.clear();
-    script.run(150);
-    assert_eq!(script.asked(script.log_shard(), is_log), ALL);
-}
-
-#[test]
-fn replicas_without_the_part_are_asked_again_as_the_grace_ends() {
-    let mut script = Script::finisher(Goal::Outcome);
+    let id = script.header.id();
     script.commits(0, &ALL);
-    script.run(199);
-    script.clear();
-    script.run(5);
-    assert_eq!(script.asked(1, is_inquire), ALL);
+    script.say(1, &ALL, |_| Reply::Lacks { id });
+    script.run(TIMEOUT_MS - 1_000);
+    let is_harmless = |it: &Request| is_inquire(it) || matches!(it, Request::Health { .. });
+    assert!(script.done.is_empty() && script.sent.iter().all(|(_, it)| is_harmless(it)));
+    assert!(script.asked(1, is_inquire).len() >= 5 * ALL.len());
+
+    script.acks(1, &FOUR, 3);
+    script.step();
+    assert_eq!(script.announced(0), Some((Abort, Way::Macs)));
 }
 
 #[test]
@@ -59,7 +47,7 @@ fn outcomes_are_believed_only_from_two_replicas_of_one_shard() {
     assert_eq!(script.done, []);
     script.outcomes(1, &[1], Commit);
     script.step();
-    assert_eq!(script.announced(), Some((Commit, Path::Vouched)));
+    assert_eq!(script.announced(0), Some((Commit, Way::Vouched)));
 }
 
 #[test]
@@ -69,7 +57,7 @@ fn a_forged_receipt_is_ignored_and_a_true_one_believed() {
     forged.seal.signatures.0[3].batch.ed25519[0] ^= 1;
     script.say(0, &[5], |_| Reply::Sealed { id, receipt: forged.clone() });
     script.run(10);
-    assert_eq!(script.announced(), None);
+    assert_eq!(script.announced(0), None);
 
     script.receipt(0, 0, Abort);
     script.step();

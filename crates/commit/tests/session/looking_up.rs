@@ -4,13 +4,13 @@ use ledgerline_commit::{Done, ReadError};
 use ledgerline_protocol::{
     Draft, Epoch, Refusal, Reply, Seal, SealedIds, ShardId, Statement, Subject, Version,
 };
-use ledgerline_samples::{INSURER, build, certificate};
+use ledgerline_samples::{INSURER, build, signatures};
 
 use crate::script::*;
 
 fn seal(epoch: u64, signers: usize) -> Option<Box<Seal>> {
     let report = SealedIds::new([]).report(ShardId(0), Epoch(epoch), Default::default());
-    let signatures = certificate(ShardId(0), Statement::Report(report), signers);
+    let signatures = signatures(ShardId(0), Statement::Report(report), signers);
     Some(Box::new(Seal { report, signatures }))
 }
 

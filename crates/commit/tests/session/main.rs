@@ -1,14 +1,14 @@
 //! Scripts that play the replicas against one session.
 
 mod aborting;
-mod appealing;
+mod announcing;
 mod chattering;
 mod checking;
 mod committing;
 mod finishing;
+mod layers;
 mod looking_up;
 mod reaching;
 mod reading;
-mod relaying;
 mod script;
 mod sounding;

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use ledgerline_commit::{Breadth, Done};
 use ledgerline_protocol::{
-    Decision, Epoch, FeedQuery, Health, Phase, Place, Query, Refusal, Reply, Request, ShardId,
-    Subject, Target, Timestamp,
+    Epoch, FeedQuery, Health, Phase, Place, Query, Refusal, Reply, Request, ShardId, Subject,
+    Target, Timestamp,
 };
 use ledgerline_samples::{TS, charter, replica};
 
@@ -157,26 +157,17 @@ fn a_commit_says_how_long_it_waited_for_each_shard() {
         assert_eq!(waits(&mut script), [0, 1].map(took));
     }
 
-    // Its votes waited for a rival, which tells nothing of the load, but its confirmations cannot have.
+    // It waited for a rival, which tells nothing of the load.
     let mut script = Script::author();
     let (id, by) = (script.header.id(), script.header.clone());
     script.say(0, &ALL, |_| Reply::Blocked { id, by: Some(by.clone()) });
     script.run(500);
     (0..2).for_each(|shard| script.commits(shard, &FOUR));
-    for _ in 0..100 {
-        if script.logged().is_none() {
-            script.run(1);
-        }
-    }
-    // They take twice the hops that a vote does, and so count for half.
-    script.run(80);
-    script.confirms(&ALL[..5], 0, Decision::Commit);
-    let [(shard, took)] = waits(&mut script)[..] else { panic!("not only the log shard") };
-    assert!(shard == ShardId(script.log_shard()) && (ms(40)..=ms(41)).contains(&took), "{took:?}");
+    assert_eq!(waits(&mut script), []);
 }
 
 #[test]
-fn a_shard_is_timed_by_its_fourth_vote_whichever_seat_that_is() {
+fn a_shard_is_timed_by_its_fourth_ack_whichever_seat_that_is() {
     let mut script = Script::author();
     for seat in [4, 1, 5, 0, 3, 2] {
         script.run(10);
@@ -192,18 +183,17 @@ fn a_liar_cannot_make_its_shard_seem_slow() {
     let mut script = Script::author();
     script.commits(0, &ALL[..5]);
     script.run(300);
-    script.commits(1, &ALL);
-    script.run(1);
     script.commits(0, &[5]);
+    script.commits(1, &ALL);
     assert_eq!(waits(&mut script), [(ShardId(0), ms(0)), (ShardId(1), ms(300))]);
 }
 
 #[test]
-fn a_later_view_is_not_taken_for_load() {
+fn a_later_round_is_not_taken_for_load() {
     let mut script = Script::author();
-    (0..2).for_each(|shard| script.commits(shard, &FOUR));
+    script.commits(0, &FOUR);
     script.run(500);
-    script.confirms(&ALL[..5], 1, Decision::Commit);
+    script.acks(1, &FOUR, 2);
     assert_eq!(waits(&mut script), []);
 }
 
@@ -235,7 +225,7 @@ fn a_replica_that_has_yet_to_reach_a_seal_is_not_taken_to_be_out_of_service() {
 }
 
 #[test]
-fn replicas_that_are_late_with_one_vote_are_not_taken_for_absent_while_they_answer_others() {
+fn replicas_that_are_late_with_one_ack_are_not_taken_for_absent_while_they_answer_others() {
     for answers_others in [false, true] {
         let mut script = Script::author();
         script.run(60);
@@ -247,22 +237,4 @@ fn replicas_that_are_late_with_one_vote_are_not_taken_for_absent_while_they_answ
         let probed = script.asked(0, |it| matches!(it, Request::Health { .. }));
         assert_eq!(probed.is_empty(), answers_others);
     }
-}
-
-/// The liar can send its vote at any moment, even just after the log shard has been asked.
-#[test]
-fn a_late_sixth_vote_changes_neither_the_waits_nor_the_time_that_the_votes_took() {
-    let mut script = Script::author();
-    script.run(140);
-    script.commits(0, &ALL);
-    script.commits(1, &ALL[..5]);
-    let mut later = 0;
-    while script.logged().is_none() {
-        script.run(1);
-        later += 1;
-    }
-    script.commits(1, &ALL[5..]);
-    assert_eq!(waits(&mut script), [0, 1].map(|shard| (ShardId(shard), ms(140))));
-    let [Done::Committed { after_votes, .. }] = script.done[..] else { panic!("not saved") };
-    assert_eq!(after_votes, ms(later));
 }

@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use ledgerline_commit::{Done, Goal, Session};
 use ledgerline_protocol::{
-    Decision, Draft, Evidence, Header, Proof, Reason, Refusal, ReplicaId, Reply, Request, ShardId,
-    Statement, Subject, Submission, Timestamp, Verifier, View,
+    Ack, Decision, Draft, Evidence, Header, Proof, Reason, Reasons, Refusal, Relayed, ReplicaId,
+    Reply, Request, Round, Seat, ShardId, Shown, Statement, Subject, Submission, Timestamp,
+    Verifier, Viewpoint,
 };
 use ledgerline_samples::{
-    INSURER, TS, charter, mac_keys, payment, receipt, replica, reply, verifier,
+    INSURER, TS, charter, mac_keys, payment, receipt, replica, signed, signed_from, verdict,
+    verifier, viewpoint,
 };
 
 pub const ALL: [u64; 6] = [0, 1, 2, 3, 4, 5];
@@ -20,31 +22,27 @@ pub fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
-/// What made a decision final, whether it was shown in signatures or in MACs.
+/// How an outcome was announced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Path {
-    Fast,
-    Slow,
+pub enum Way {
+    Macs,
+    Verdicts,
     Vouched,
     Sealed,
 }
 
-impl Path {
-    fn of(evidence: &Evidence) -> Path {
-        match evidence {
-            Evidence::Fast(_) => Path::Fast,
-            Evidence::Slow { .. } => Path::Slow,
-            Evidence::Vouched { .. } => Path::Vouched,
-            Evidence::Sealed(_) => Path::Sealed,
-        }
-    }
+/// An ack that gives no reasons.
+pub fn ack(from: ReplicaId, header: &Header, round: Round, viewpoint: Viewpoint) -> Ack {
+    let signed = signed_from(viewpoint, from, Statement::Ack { stamp: header.stamp(), round });
+    let macs = mac_keys(from).macs(header, round, &viewpoint);
+    Ack { signed, macs, reasons: Reasons::default() }
 }
 
 pub struct Script {
     pub session: Session,
     pub verifier: Verifier,
     pub now: Timestamp,
-    /// The transaction that votes are about. It touches shards 0 and 1.
+    /// The transaction that acks are about. It touches shards 0 and 1.
     pub header: Header,
     /// Since the last [`clear`](Self::clear).
     pub sent: Vec<(ReplicaId, Request)>,
@@ -122,49 +120,68 @@ impl Script {
         }
     }
 
-    pub fn sign(&mut self, shard: u16, seats: &[u64], statement: Statement) {
+    /// Acks a round from each of `seats`, after a `change`.
+    pub fn acks_with(
+        &mut self,
+        shard: u16,
+        seats: &[u64],
+        round: Round,
+        change: impl Fn(&mut Ack),
+    ) {
         let header = self.header.clone();
-        self.say(shard, seats, |from| reply(from, &header, statement, None));
+        self.say(shard, seats, |from| {
+            let mut ack = ack(from, &header, round, viewpoint());
+            change(&mut ack);
+            Reply::Ack(Box::new(ack))
+        });
     }
 
-    /// Says it with good MACs and a bad signature.
-    pub fn forge(&mut self, shard: u16, seat: u64, statement: Statement) {
-        let from = replica(shard, seat);
-        let mut forged = reply(from, &self.header, statement, None);
-        if let Reply::Signed { signed, .. } = &mut forged {
-            signed.signature.batch.ed25519[40] ^= 1;
-        }
-        self.session.receive(from, forged);
+    pub fn acks(&mut self, shard: u16, seats: &[u64], round: Round) {
+        self.acks_with(shard, seats, round, |_| ());
     }
 
-    pub fn vote(&self, decision: Decision) -> Statement {
-        Statement::Vote { stamp: self.header.stamp(), decision }
+    /// Acks round 0 from another `viewpoint` than the usual.
+    pub fn acks_from(&mut self, shard: u16, seats: &[u64], viewpoint: Viewpoint) {
+        let header = self.header.clone();
+        self.say(shard, seats, |from| Reply::Ack(Box::new(ack(from, &header, 0, viewpoint))));
+    }
+
+    /// Acks round 0 with good MACs and a bad signature.
+    pub fn forge(&mut self, shard: u16, seat: u64) {
+        self.acks_with(shard, &[seat], 0, |ack| ack.signed.signature.batch.ed25519[40] ^= 1);
     }
 
     pub fn commits(&mut self, shard: u16, seats: &[u64]) {
-        self.sign(shard, seats, self.vote(Decision::Commit));
+        self.acks(shard, seats, 0);
     }
 
-    pub fn commits_late(&mut self, shard: u16, seats: &[u64]) {
-        self.sign(shard, seats, Statement::SlowVote { stamp: self.header.stamp() });
-    }
-
+    /// Acks round 1, each with its own reason and no other.
     pub fn aborts(&mut self, shard: u16, seats: &[u64], reason: Reason) {
-        let (header, vote) = (self.header.clone(), self.vote(Decision::Abort));
-        self.say(shard, seats, |from| reply(from, &header, vote, Some(reason)));
+        self.acks_with(shard, seats, 1, |ack| {
+            ack.reasons = Reasons(vec![(ack.signed.signature.seat, reason)]);
+        });
     }
 
-    pub fn log_shard(&self) -> u16 {
-        self.header.log_shard().0
+    /// Acks round 1, each with what it has `heard` from the voters.
+    pub fn reports(&mut self, shard: u16, seats: &[u64], heard: &[(u64, Reason)]) {
+        let heard = heard.iter().map(|(voter, reason)| (Seat::wrapping(*voter), *reason));
+        self.acks_with(shard, seats, 1, |ack| ack.reasons = Reasons(heard.clone().collect()));
     }
 
-    pub fn confirms(&mut self, seats: &[u64], view: View, decision: Decision) {
-        let said = Statement::Confirm { stamp: self.header.stamp(), view, decision };
-        self.sign(self.log_shard(), seats, said);
+    /// Shows a verdict of `signers` acks.
+    pub fn shows(&mut self, shard: u16, seats: &[u64], round: Round, signers: usize) {
+        let (stamp, reasons) = (self.header.stamp(), Reasons::default);
+        let verdict = verdict(&self.header, ShardId(shard), round, signers);
+        self.say(shard, seats, |_| Reply::Verdict {
+            stamp,
+            verdict: verdict.clone(),
+            reasons: reasons(),
+        });
     }
 
     pub fn outcomes(&mut self, shard: u16, seats: &[u64], decision: Decision) {
-        self.sign(shard, seats, Statement::Outcome { stamp: self.header.stamp(), decision });
+        let outcome = Statement::Outcome { stamp: self.header.stamp(), decision };
+        self.say(shard, seats, |from| Reply::Outcome(Box::new(signed(from, outcome))));
     }
 
     pub fn receipt(&mut self, shard: u16, seat: u64, decision: Decision) {
@@ -183,50 +200,41 @@ impl Script {
         sent.map(|(to, _)| to.seat.index() as u64).collect()
     }
 
-    /// What the log shard was shown. All of it must convince its recipient.
-    pub fn logged(&self) -> Option<Decision> {
-        let decisions = self.sent.iter().filter_map(|(to, request)| {
-            let justified = match request {
-                Request::Log { header, justification } => {
-                    justification.verify(header, &mut verifier()).unwrap()
-                }
-                Request::LogRelayed { header, votes } => {
-                    votes.justifies(header, mac_keys(*to)).unwrap()
-                }
-                _ => return None,
-            };
-            assert_eq!(to.shard, request.header()?.log_shard());
-            Some(justified.decision())
-        });
-        decisions.reduce(|first, next| {
-            assert_eq!(first, next, "showing both decisions would split the acks");
-            first
-        })
-    }
-
-    /// The outcome that was announced. It must go to every replica, and convince each.
-    pub fn announced(&self) -> Option<(Decision, Path)> {
-        let announcements = self.sent.iter().filter_map(|(to, request)| {
-            let (outcome, path) = match request {
+    /// The outcome that was announced to `shard`. It must go to every replica, and convince each that
+    /// has said yes itself.
+    pub fn announced(&self, shard: u16) -> Option<(Decision, Way)> {
+        let sent = self.sent.iter().filter(|(to, _)| to.shard.0 == shard);
+        let announcements = sent.filter_map(|(to, request)| {
+            let (shown, way) = match request {
                 Request::Decide { evidence, .. } => {
-                    (evidence.verify(&self.header, &mut verifier()).unwrap(), Path::of(evidence))
+                    let way = match evidence {
+                        Evidence::Verdicts(_) => Way::Verdicts,
+                        Evidence::Vouched { .. } => Way::Vouched,
+                        Evidence::Sealed(_) => Way::Sealed,
+                    };
+                    (evidence.verify(&self.header, &mut verifier()).unwrap(), way)
                 }
-                Request::DecideRelayed { evidence, .. } => {
-                    let is_vote = matches!(evidence.statement, Statement::Vote { .. });
-                    let path = if is_vote { Path::Fast } else { Path::Slow };
-                    (evidence.decides(&self.header, mac_keys(*to)).unwrap(), path)
+                Request::DecideRelayed { verdicts, .. } => {
+                    (Relayed::verify(verdicts, &self.header, mac_keys(*to)).unwrap(), Way::Macs)
                 }
                 _ => return None,
             };
-            Some((outcome.decision(), path))
+            let decision = match shown {
+                Shown::Outcome(outcome) => outcome.decision(),
+                Shown::Approvals(approvals) => {
+                    assert!(
+                        self.header.shards().all(|it| it == to.shard || approvals.contains(it))
+                    );
+                    Decision::Commit
+                }
+            };
+            Some((decision, way))
         });
         let announced = announcements.reduce(|first, next| {
-            assert_eq!(first, next);
+            assert_eq!(first.0, next.0);
             first
         })?;
-        for shard in [0, 1] {
-            assert_eq!(self.asked(shard, is_decide)[..6], ALL);
-        }
+        assert_eq!(self.asked(shard, is_decide)[..6], ALL);
         Some(announced)
     }
 
@@ -245,14 +253,6 @@ pub fn is_prepare(request: &Request) -> bool {
 
 pub fn is_inquire(request: &Request) -> bool {
     matches!(request, Request::Inquire { .. })
-}
-
-pub fn is_appeal(request: &Request) -> bool {
-    matches!(request, Request::Appeal { .. })
-}
-
-pub fn is_log(request: &Request) -> bool {
-    matches!(request, Request::Log { .. } | Request::LogRelayed { .. })
 }
 
 pub fn is_decide(request: &Request) -> bool {

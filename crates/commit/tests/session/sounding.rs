@@ -273,7 +273,8 @@ fn neither_a_liar_beside_an_outage_nor_a_wait_for_a_key_puts_a_shard_behind() {
     let mut script = Script::author();
     let id = script.header.id();
     script.commits(1, &FOUR);
-    script.say(0, &FOUR, |_| Reply::Blocked { id, by: None });
+    // The others have voted, which an author does not hear.
+    script.say(0, &[0, 1], |_| Reply::Blocked { id, by: None });
     let query = Query { target: Target::Key("note/r0/m0/1".into()), at: None };
     let tag = script.session.read(query, Breadth::Wide, script.deadline());
     script.step();

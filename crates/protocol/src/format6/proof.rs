@@ -173,8 +173,15 @@ impl Finality {
     }
 }
 
+impl Proof {
+    /// What makes a proof of this format final, unless its shares do.
+    pub fn format6_finality(&self) -> Option<&Finality> {
+        self.finality.as_ref()
+    }
+}
+
 impl Header {
-    fn format6_log_shard(&self) -> ShardId {
+    pub fn format6_log_shard(&self) -> ShardId {
         let place = self.id().draw(0) as usize % self.shards().len();
         self.shards().nth(place).expect("a checked header names a shard")
     }

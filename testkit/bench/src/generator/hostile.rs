@@ -9,7 +9,7 @@ use anyhow::Result;
 use foldhash::HashSet;
 use ledgerline_adversary::{Campaign, Hostile, Misbehaviour, Raider};
 use ledgerline_protocol::{
-    Address, Charter, Decision, MemberId, Message, ReplicaId, Reply, SecretKey, Signed, Statement,
+    Address, Charter, Decision, MemberId, Message, ReplicaId, Reply, SecretKey, Statement,
     Submission, Timestamp, TransactionId, Verifier,
 };
 use ledgerline_transport::{Endpoint, Event};
@@ -34,7 +34,7 @@ pub(super) struct Gang {
 }
 
 struct Score {
-    /// Their votes do not show that a key is held.
+    /// Their acks do not show that a key is held.
     liars: Vec<ReplicaId>,
     sent: AtomicU64,
     held: AtomicU64,
@@ -151,7 +151,7 @@ impl Driver {
         self.endpoint.get_mut().poll(Some(Duration::ZERO), &mut events)?;
         for event in events {
             if let Event::Message(Address::Replica(from), Message::Reply(reply)) = event {
-                self.note_vote(from, &reply);
+                self.note_ack(from, &reply);
                 self.raiders.iter_mut().for_each(|raider| raider.receive(from, reply.clone()));
                 self.hostile.receive(from, reply);
             }
@@ -176,10 +176,11 @@ impl Driver {
         self.not_yet_held.insert(id);
     }
 
-    /// A transaction holds its keys wherever it has an honest replica's commit vote.
-    fn note_vote(&mut self, from: ReplicaId, reply: &Reply) {
-        if let Reply::Signed { signed: Signed { statement, .. }, .. } = reply
-            && let Statement::Vote { stamp, decision: Decision::Commit } = statement
+    /// An author sees no votes. An honest replica's ack of a yes shows that a quorum holds the keys.
+    fn note_ack(&mut self, from: ReplicaId, reply: &Reply) {
+        if let Reply::Ack(ack) = reply
+            && let Statement::Ack { stamp, round } = ack.signed.statement
+            && Decision::of_round(round) == Decision::Commit
             && !self.score.liars.contains(&from)
             && self.not_yet_held.remove(&stamp.id)
         {
