@@ -62,7 +62,9 @@ impl Work {
             (Work::Parking, _) => PARKING,
             (Work::Unknown, Party::Member(_)) => MEMBER_UNKNOWNS,
             (Work::Unknown, Party::Replica(_)) => REPLICA_UNKNOWNS,
-            (Work::StartSignature | Work::SealSignature | Work::TransactionSignature, _) => PEER_SIGNATURES,
+            (Work::StartSignature | Work::SealSignature | Work::TransactionSignature, _) => {
+                PEER_SIGNATURES
+            }
         }
     }
 }

@@ -160,11 +160,6 @@ pub(super) const BATCHED: Rate = rate(2_000, 1_000);
 /// An honest peer signs once in a tick, and repeats whatever matters.
 pub(super) const PEER_SIGNATURES: Rate = rate(500, 1_000);
 
-/// The least time between the positions that statements wait for, as the mean of so many. It keeps them
-/// within that rate, and lets the steps of one transaction follow each other at once.
-pub(crate) const POSITIONS_AT_ONCE: u32 = 4;
-pub(crate) const POSITION_GAP: Duration = Duration::from_micros(1_250_000 / PEER_SIGNATURES.per_s);
-
 /// An honest peer needs these only for the few transactions that no second replica can vouch for.
 pub(super) const HEARSAY: Rate = rate(100, 2_000);
 

@@ -48,8 +48,8 @@ use limits::{
     WRITE_GRACES,
 };
 pub(crate) use limits::{
-    FEW_STEPS, FINISHERS_IN_VAIN, PASSING_WORK_BYTES, POSITION_GAP, POSITIONS_AT_ONCE,
-    SHIFTS_WAITED, SPARE_PART_BYTES, STEP_WORK_BYTES, TRANSACTION_BYTES, whole_room_bytes,
+    FEW_STEPS, FINISHERS_IN_VAIN, PASSING_WORK_BYTES, SHIFTS_WAITED, SPARE_PART_BYTES,
+    STEP_WORK_BYTES, TRANSACTION_BYTES, whole_room_bytes,
 };
 pub(crate) use room::weight;
 pub(crate) use rota::Rota;
@@ -113,10 +113,6 @@ impl Tab {
 
     pub fn prepared_at(&self) -> Option<Timestamp> {
         self.prepared_at
-    }
-
-    pub fn is_in_the_way(&self) -> bool {
-        self.is_in_the_way
     }
 
     /// Whether finishing it has failed, which takes a shard with too few working replicas.
