@@ -1,14 +1,14 @@
 # 135. An old key could leave with one of the last two copies of its time
 
-**Open in part.** Nothing is lost or wrong, but the shard does not serve again. That breaks D28.
+Nothing was lost or wrong, but the shard did not serve again. That broke D28.
 
 **How it showed.** In making the argument for [bug 134](134-gap-in-an-old-keys-time.md) again. No one lies. Two replicas are still copying a write when the other four,
 the old key among them, seal that key's time. It is turned away, and two of the other three lose their disks.
 
 **Cause.** A page of history took 2 peers' word. Any two disks leave 2 of a seal's 4 signers, but not once one of the 4 has retired.
 
-**Fix.** At the last epoch of an old key's time, one peer's pages will do if no second peer has it. The seals already vouch for every row. The second source is there for three things,
-and [none applies](../../docs/protocol/sealed-data.md#catching-up): retired keys cannot forge a seal if only one has retired since the copier's own, a liar cannot lure it past a gap since
+**First fix,** since removed. At the last epoch of an old key's time, one peer's pages will do if no second peer has it. The seals already vouch for every row. The second source is there for three things,
+and none applies: retired keys cannot forge a seal if only one has retired since the copier's own, a liar cannot lure it past a gap since
 that time has none, and a liar wastes its time only while there is no one else to ask.
 
 **Not done.** The old key could stay until 4 others have its time. That changes which key may clear a disk.
@@ -25,14 +25,16 @@ It found two faults in how long a lone source is waited for, and both are fixed:
 
 A second check, by reading, found that a liar which withdraws its claim in time can still have one later request wait for about a minute, if no two honest peers can answer it.
 
-**Still open.** The shard still stops for good if two disks are lost after the old key has gone and before its successor has the data, and besides that:
+**What that left.** The shard still stopped for good if two disks are lost after the old key has gone and before its successor has the data, and besides that:
 
-| who is behind | why it cannot copy | the test that is expected to fail |
+| who is behind | why it cannot copy | test |
 |---|---|---|
 | two replicas that have applied no epoch at all | a lone source is heard only by one with a seal of its own | `also_if_the_two_have_applied_no_epoch_at_all` |
 | two that have missed two of their shard's changes of keys | a lone source is heard only across one | `also_if_the_two_have_missed_two_changes_of_keys` |
 | one that is behind all the history that is kept | a copy of all data takes 3 sources, and 2 are left | `also_if_one_replica_is_behind_all_the_history_that_is_kept` |
 
 No one lies in these, and the first and last recover if no key is replaced. The data is still on the disks that are left. To believe fewer sources would not mend the last, since
-[no seal vouches for a full copy](98-altered-rows.md). The whole fix is for the old key to stay, or to serve pages, until its successor has the data. That has not been tried.
-So replace a key only while the other five have caught up.
+[no seal vouches for a full copy](98-altered-rows.md). The whole fix is for the old key to stay, or to serve pages, until its successor has the data.
+
+**Fix.** [An old key stays until the new time has a seal](../verdicts-starting.md), which shows that 4 others have all of its time. The first two
+tests pass, and the lone source is gone. The third case is three faults beside the replacement, and is [stated as a limit](../../docs/protocol/charter.md#what-it-does-not-survive).

@@ -1,6 +1,6 @@
 # 140. An old key was let go on a seal that was not yet synced
 
-**Open in part.** Nothing is lost or wrong, but the shard does not serve again. That breaks D28.
+Nothing was lost or wrong, but the shard did not serve again. That broke D28.
 
 **How it showed.** Seed 6007056 at cb4de88, one of 50,000. No one lies. An old key's time is sealed, its peers turn it away, and it is replaced. Within 30 ms the shard loses power, and two disks.
 
@@ -13,9 +13,8 @@ waited for the old key, and would not hear its successor.
 
 **Cost.** At most one more sync for each change to the charter.
 
-**Still open.** An independent check found that a replica which is starting turns the old key away on a seal that a peer has only *shown* it. It may not write to its log yet, so the sync keeps nothing.
+**What that left.** An independent check found that a replica which is starting turns the old key away on a seal that a peer has only *shown* it. It may not write to its log yet, so the sync keeps nothing.
 One replica alone has the last seal, and shows it to two that are starting. The old key leaves. Those two restart again before they have started, and the first loses its disk, as does one more.
-No one lies, and the shard stops for good: `an_old_key_is_not_let_go_on_a_seal_that_was_only_shown`, which is expected to fail.
+No one lies, and the shard stops for good: `an_old_key_is_not_let_go_on_a_seal_that_was_only_shown`.
 
-It cannot just keep to the old key, since it may need the successor's answer in order to start. A fix would keep the shown seal on disk outside the log, or have the old key stay
-[until its successor has the data](135-one-copy-after-an-old-key.md). Neither has been tried.
+**Second fix.** Under [shard verdicts](../verdicts-starting.md) a replica that is starting logs seals like any other, so the sync keeps this one too. The test passes.

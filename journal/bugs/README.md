@@ -158,10 +158,10 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [132. Three members could keep another from the outcome of an old transaction](132-crowded-recalls.md)
 - [133. Four slow replicas refuse calls on a member's own keys](133-own-keys-on-four.md) (**open**)
 - [134. An old key could be let go before all of its time had seals](134-gap-in-an-old-keys-time.md)
-- [135. An old key could leave with one of the last two copies of its time](135-one-copy-after-an-old-key.md) (**open**)
+- [135. An old key could leave with one of the last two copies of its time](135-one-copy-after-an-old-key.md)
 - [136. `/healthz` was not served while a restored store was checked](136-no-probe-after-a-restore.md)
 - [137. An overload leaves a few outcomes unknown](137-unknown-in-an-overload.md) (**open**)
 - [138. Over slow links, a crowd that deserts holds the seals back](138-seals-over-slow-links.md) (**open**)
 - [139. An old key could not decide what another shard logged](139-old-key-turned-away-elsewhere.md)
-- [140. An old key was let go on a seal that was not yet synced](140-unsynced-last-seal.md) (**open**)
+- [140. An old key was let go on a seal that was not yet synced](140-unsynced-last-seal.md)
 - [141. A replica that spills a decided transaction never joins its view change](141-spilled-in-a-view-change.md) (**open**)
