@@ -7,16 +7,14 @@ use std::sync::LazyLock;
 
 use common::*;
 use ledgerline_adversary::{Hostile, Misbehaviour};
-use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::*;
 
-/// What the last replica of each shard does. The others are honest, and see no conflicts.
+/// How a shard's stand-ins behave. They see no conflicts.
 #[derive(Clone, Copy, PartialEq)]
-enum Last {
-    Honest,
-    /// And so is the one before it.
-    Silent,
-    Equivocates,
+enum Shards {
+    Whole,
+    /// The last two replicas of each say nothing.
+    TwoSilent,
 }
 
 struct Run {
@@ -25,86 +23,73 @@ struct Run {
 }
 
 /// Runs one transaction until its client has vanished.
-fn run(misbehaviour: Misbehaviour, shards: u16, last: Last, seed: u8) -> Run {
+fn run(misbehaviour: Misbehaviour, shards: u16, state: Shards, seed: u8) -> Run {
     let (mut hostile, mut verifier) = (Hostile::new(charter(), seed.into()), verifier());
     let submission = transaction(shards, seed);
     let mut run = Run { header: submission.header.clone(), sent: Vec::new() };
+    let speaks = |it: &ReplicaId| state == Shards::Whole || it.seat.index() < 4;
     hostile.submit(submission, misbehaviour, NOW);
+    let mut decided = BTreeSet::new();
     while hostile.next_wake() != Timestamp::NEVER {
         let now = hostile.next_wake();
-        for (to, request) in hostile.step(now, &mut verifier) {
-            let first_faulty = if last == Last::Silent { 4 } else { 5 };
-            let kind = if to.seat.index() >= first_faulty { last } else { Last::Honest };
-            if let Some(statement) = run.answer(now, to, kind, &request) {
-                let (signed, macs) =
-                    (sign(to, statement), mac_keys(to).macs(&run.header, &statement));
-                hostile.receive(to, Reply::Signed { signed, reason: None, macs });
+        run.sent.extend(hostile.step(now, &mut verifier).into_iter().map(|(to, it)| (now, to, it)));
+        for shard in run.header.shards() {
+            let Some(round) = run.deciding_round(shard, speaks).filter(|_| decided.insert(shard))
+            else {
+                continue;
+            };
+            for replica in shard.replicas().filter(speaks) {
+                let signed = sign(replica, Statement::Ack { stamp: run.header.stamp(), round });
+                let macs = mac_keys(replica).macs(&run.header, round, &viewpoint());
+                let ack = Ack { signed, macs, reasons: Reasons::default() };
+                hostile.receive(replica, Reply::Ack(Box::new(ack)));
             }
-            run.sent.push((now, to, request));
         }
     }
     run
 }
 
 impl Run {
-    fn answer(
-        &self,
-        now: Timestamp,
-        to: ReplicaId,
-        kind: Last,
-        request: &Request,
-    ) -> Option<Statement> {
-        let stamp = self.header.stamp();
-        let flips = kind == Last::Equivocates && self.prepared_by(now).contains(&to);
-        let decision = match request {
-            _ if kind == Last::Silent => return None,
-            Request::Prepare { .. } if flips => Abort,
-            Request::Prepare { .. } => Commit,
-            Request::Inquire { .. } if now >= grace_ends() => Abort,
-            Request::Appeal { .. } if !self.prepared_by(now).contains(&to) => {
-                return Some(Statement::SlowVote { stamp });
-            }
-            _ => {
-                return Some(Statement::Confirm {
-                    stamp,
-                    view: 0,
-                    decision: justified(to, request)?,
-                });
-            }
+    /// Four yes votes decide round 0. Three no votes rule that out.
+    fn deciding_round(&self, shard: ShardId, speaks: impl Fn(&ReplicaId) -> bool) -> Option<Round> {
+        let count = |all: BTreeSet<ReplicaId>| {
+            all.into_iter().filter(|it| it.shard == shard && speaks(it)).count()
         };
-        Some(Statement::Vote { stamp, decision })
+        match (count(self.prepared_by(Timestamp::NEVER)), count(self.withdrawn_from())) {
+            (4.., _) => Some(0),
+            (_, 3..) => Some(1),
+            _ => None,
+        }
+    }
+
+    fn recipients(&self, time: Timestamp, of: fn(&Request) -> bool) -> BTreeSet<ReplicaId> {
+        let sent = self.sent.iter().filter(|(when, _, request)| *when <= time && of(request));
+        sent.map(|(_, to, _)| *to).collect()
     }
 
     fn prepared_by(&self, time: Timestamp) -> BTreeSet<ReplicaId> {
-        let sent = self.sent.iter().filter(|(when, ..)| *when <= time);
-        sent.filter(|(.., request)| matches!(request, Request::Prepare { .. }))
-            .map(|(_, to, _)| *to)
-            .collect()
+        self.recipients(time, |request| matches!(request, Request::Prepare { .. }))
     }
 
-    /// When a valid justification of `decision` was shown to a replica, each time that it was.
-    fn logged(&self, decision: Decision) -> Vec<Timestamp> {
-        let valid = |(when, to, request): &(Timestamp, ReplicaId, Request)| {
-            (justified(*to, request)? == decision).then_some(*when)
-        };
-        self.sent.iter().filter_map(valid).collect()
+    fn withdrawn_from(&self) -> BTreeSet<ReplicaId> {
+        self.recipients(Timestamp::NEVER, |request| matches!(request, Request::Withdraw { .. }))
     }
 
-    /// When a replica was sent valid evidence, each time that one was.
-    fn decided(&self) -> Vec<Timestamp> {
-        let valid = |(when, to, request): &(Timestamp, ReplicaId, Request)| {
-            match request {
+    /// When a replica was sent verdicts, each time that one was, and whether they were genuine.
+    fn decided(&self) -> Vec<(Timestamp, bool)> {
+        let check = |(when, to, request): &(Timestamp, ReplicaId, Request)| {
+            let is_genuine = match request {
                 Request::Decide { header, evidence } => {
-                    evidence.verify(header, &mut verifier()).unwrap()
+                    evidence.verify(header, &mut verifier()).is_ok()
                 }
-                Request::DecideRelayed { header, evidence } => {
-                    evidence.decides(header, mac_keys(*to)).unwrap()
+                Request::DecideRelayed { header, verdicts } => {
+                    Relayed::verify(verdicts, header, mac_keys(*to)).is_ok()
                 }
                 _ => return None,
             };
-            Some(*when)
+            Some((*when, is_genuine))
         };
-        self.sent.iter().filter_map(valid).collect()
+        self.sent.iter().filter_map(check).collect()
     }
 }
 
@@ -113,18 +98,6 @@ fn mac_keys(owner: ReplicaId) -> &'static MacKeys {
         charter().replicas().map(|owner| MacKeys::new(charter(), owner, &key(owner))).collect()
     });
     KEYS.iter().find(|keys| keys.owner() == owner).unwrap()
-}
-
-/// The decision that a request asks `to` to ack. It must convince it.
-fn justified(to: ReplicaId, request: &Request) -> Option<Decision> {
-    let justified = match request {
-        Request::Log { header, justification } => {
-            justification.verify(header, &mut verifier()).unwrap()
-        }
-        Request::LogRelayed { header, votes } => votes.justifies(header, mac_keys(to)).unwrap(),
-        _ => return None,
-    };
-    Some(justified.decision())
 }
 
 fn grace_ends() -> Timestamp {
@@ -139,16 +112,16 @@ fn names_are_those_of_traces() {
 
 #[test]
 fn stall_early_asks_everyone_for_a_vote_and_does_nothing_more() {
-    let run = run(Misbehaviour::StallEarly, 2, Last::Honest, 0);
+    let run = run(Misbehaviour::StallEarly, 2, Shards::Whole, 0);
     assert_eq!((run.prepared_by(NOW).len(), run.sent.len()), (12, 12));
 }
 
 #[test]
 fn stall_late_makes_the_outcome_final_and_tells_no_one() {
-    let fast = run(Misbehaviour::StallLate, 2, Last::Honest, 0);
-    assert_eq!((fast.prepared_by(NOW).len(), fast.sent.len()), (12, 12));
-    let slow = run(Misbehaviour::StallLate, 2, Last::Silent, 0);
-    assert_eq!((slow.logged(Commit).len(), slow.decided().len()), (6, 0));
+    for state in [Shards::Whole, Shards::TwoSilent] {
+        let run = run(Misbehaviour::StallLate, 2, state, 0);
+        assert_eq!((run.prepared_by(NOW).len(), run.sent.len()), (12, 12));
+    }
 }
 
 #[test]
@@ -156,7 +129,7 @@ fn partial_reaches_some_replicas_and_sometimes_misses_a_shard() {
     let mut shards_reached = BTreeSet::new();
     for seed in 0..32 {
         let reached =
-            run(Misbehaviour::Partial, 2, Last::Honest, seed).prepared_by(Timestamp::NEVER);
+            run(Misbehaviour::Partial, 2, Shards::Whole, seed).prepared_by(Timestamp::NEVER);
         assert!((1..12).contains(&reached.len()));
         shards_reached
             .insert(BTreeSet::from_iter(reached.iter().map(|replica| replica.shard)).len());
@@ -164,36 +137,38 @@ fn partial_reaches_some_replicas_and_sometimes_misses_a_shard() {
     assert_eq!(shards_reached, [1, 2].into());
 }
 
-/// How many of 32 transactions had 3 replicas shown commit and 3 shown abort.
-fn splits(last: Last) -> usize {
-    let runs = (0..32).map(|seed| run(Misbehaviour::Equivocate, 2, last, seed));
-    let runs = runs.inspect(|run| assert_eq!(run.decided(), []));
-    runs.filter(|run| (run.logged(Commit).len(), run.logged(Abort).len()) == (3, 3)).count()
+#[test]
+fn equivocate_splits_a_shards_votes_and_tells_half_of_the_replicas_the_wrong_outcome() {
+    let mut splits = BTreeSet::new();
+    for seed in 0..32 {
+        let run = run(Misbehaviour::Equivocate, 2, Shards::Whole, seed);
+        let (holders, objectors) = (run.prepared_by(Timestamp::NEVER), run.withdrawn_from());
+        assert!(holders.is_disjoint(&objectors));
+        splits.insert((holders.len() - 6, objectors.len()));
+        let believed = run.decided().iter().filter(|(_, is_genuine)| *is_genuine).count();
+        assert_eq!((believed, run.decided().len()), (6, 12));
+    }
+    assert_eq!(splits, [(3, 3), (4, 2)].into());
 }
 
 #[test]
-fn equivocate_splits_the_acks_alone_and_more_often_with_a_liars_help() {
-    let (alone, helped) = (splits(Last::Honest), splits(Last::Equivocates));
-    assert!(0 < alone && alone < helped, "{alone} alone, {helped} helped");
-}
-
-#[test]
-fn inside_grace_holds_three_replicas_of_each_shard_and_finishes_just_in_time() {
-    for last in [Last::Honest, Last::Silent] {
-        let run = run(Misbehaviour::InsideGrace, 2, last, 0);
-        let nearly = grace_ends() - ms(30);
-        assert_eq!(run.prepared_by(nearly).len(), 6);
-        assert_eq!(run.decided().len(), 12);
-        assert!(run.decided().iter().all(|when| (nearly..grace_ends()).contains(when)));
+fn inside_grace_keeps_a_shard_from_its_certificate_and_finishes_just_in_time() {
+    for state in [Shards::Whole, Shards::TwoSilent] {
+        for (shards, holders) in [(1, 3), (2, 6)] {
+            let run = run(Misbehaviour::InsideGrace, shards, state, 0);
+            let nearly = grace_ends() - ms(30);
+            assert_eq!(run.prepared_by(nearly).len(), holders);
+            assert_eq!(run.decided().len(), 6 * usize::from(shards));
+            let is_in_time = |when| (nearly..grace_ends()).contains(when);
+            assert!(run.decided().iter().all(|(when, is_genuine)| *is_genuine && is_in_time(when)));
+        }
     }
 }
 
 #[test]
-fn votes_and_outcomes_are_shown_now_in_signatures_and_now_under_macs() {
-    let runs = (0..8).map(|seed| run(Misbehaviour::InsideGrace, 2, Last::Silent, seed));
+fn verdicts_are_shown_now_in_signatures_and_now_under_macs() {
+    let runs = (0..8).map(|seed| run(Misbehaviour::InsideGrace, 2, Shards::TwoSilent, seed));
     let sent = Vec::from_iter(runs.flat_map(|run| run.sent).map(|(.., request)| request));
-    assert!(sent.iter().any(|request| matches!(request, Request::Log { .. })));
-    assert!(sent.iter().any(|request| matches!(request, Request::LogRelayed { .. })));
     assert!(sent.iter().any(|request| matches!(request, Request::Decide { .. })));
     assert!(sent.iter().any(|request| matches!(request, Request::DecideRelayed { .. })));
 }

@@ -1,42 +1,33 @@
 //! Sees every statement as it is signed, and panics the moment that safety is lost.
 //!
 //! It does not wait for anyone to assemble evidence. Faulty replicas are taken to have signed
-//! everything, so an outcome or a seal counts from the instant that it *could* be shown.
+//! everything, so a verdict, an outcome or a seal counts from the instant that it *could* be shown.
 
 mod charters;
 mod feed;
+mod in_step;
 mod locality;
 mod replay;
+mod rounds;
+mod starts;
 mod trade;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Charter, Contradiction, Decision, Digest, Epoch, Header, Part, Past, ReplicaId, Report,
-    SealedIds, ShardId, Signed, Stamp, Statement, Timestamp, View, VoteKind,
+    Charter, Decision, Digest, Epoch, Header, Part, ReplicaId, Report, Round, SealedIds, Seat,
+    ShardId, Signature, Signed, Stamp, Statement, Timestamp,
 };
 
 use crate::trace;
+use in_step::{QUORUM, in_step, viewpoint};
 pub use locality::check_locality;
 use replay::Observations;
 pub use replay::covered;
-
-// The quorums of `docs/protocol.md`, written out again so that a wrong one in the code shows.
-const FAST_COMMIT: u32 = 6;
-const FAST_ABORT: u32 = 5;
-const JUSTIFIES_COMMIT: u32 = 4;
-const JUSTIFIES_ABORT: u32 = 2;
-const CONFIRMING_ACKS: u32 = 4;
-const DECIDING_CONFIRMATIONS: u32 = 4;
-const SEALING_REPORTS: u32 = 4;
-
-/// A bit for each seat of a shard.
-type Seats = u8;
-
-fn seat_of(replica: ReplicaId) -> Seats {
-    1 << replica.seat.index()
-}
+use rounds::Said;
+pub use rounds::Speaker;
+use starts::Starts;
 
 /// All that is known of one transaction.
 pub struct Case {
@@ -44,15 +35,14 @@ pub struct Case {
     pub parts: BTreeMap<ShardId, Arc<Part>>,
     /// When anyone first sent it.
     pub began: Timestamp,
-    /// The outcome that its votes or confirmations make final, and since when.
+    /// The outcome that its shards' verdicts make final, and since when.
     pub decided: Option<(Decision, Timestamp)>,
-    said: Vec<(ReplicaId, Signed)>,
 }
 
 #[derive(Default)]
 struct Shard {
-    faulty: Seats,
-    reports: BTreeMap<Epoch, Vec<(Report, Seats)>>,
+    faulty: Option<Seat>,
+    reports: BTreeMap<Epoch, Vec<(Report, Vec<Signature>)>>,
     /// From epoch 1 on.
     seals: Vec<Report>,
 }
@@ -61,6 +51,10 @@ pub struct Auditor {
     charter: Arc<Charter>,
     shards: Vec<Shard>,
     cases: BTreeMap<Stamp, Case>,
+    /// A replica may vote on a stamp whose header no one has.
+    said: BTreeMap<Stamp, Vec<Said>>,
+    verdicts: BTreeMap<(Stamp, ShardId), Round>,
+    starts: Starts,
     statements: BTreeMap<ReplicaId, Vec<Signed>>,
     observations: Observations,
 }
@@ -68,8 +62,8 @@ pub struct Auditor {
 impl Auditor {
     pub fn new(charter: Arc<Charter>) -> Auditor {
         let shards = charter.shards().map(|_| Shard::default()).collect();
-        let (cases, statements, observations) = Default::default();
-        Auditor { charter, shards, cases, statements, observations }
+        let (cases, said, verdicts, starts, statements, observations) = Default::default();
+        Auditor { charter, shards, cases, said, verdicts, starts, statements, observations }
     }
 
     fn shard(&self, shard: ShardId) -> &Shard {
@@ -81,25 +75,30 @@ impl Auditor {
     }
 
     pub fn is_faulty(&self, replica: ReplicaId) -> bool {
-        self.shard(replica.shard).faulty & seat_of(replica) != 0
+        self.shard(replica.shard).faulty == Some(replica.seat)
     }
 
     pub fn count_as_faulty(&mut self, replica: ReplicaId, now: Timestamp) {
         let shard = self.shard_mut(replica.shard);
-        shard.faulty |= seat_of(replica);
-        assert_eq!(shard.faulty.count_ones(), 1, "a shard tolerates one faulty replica");
+        let faulty = *shard.faulty.get_or_insert(replica.seat);
+        assert_eq!(faulty, replica.seat, "a shard tolerates one faulty replica");
         let epochs: Vec<Epoch> = shard.reports.keys().copied().collect();
-        for stamp in self.cases.keys().copied().collect::<Vec<_>>() {
-            self.judge(stamp, now);
+        for statement in Vec::from_iter(self.said.values().flatten().map(|it| it.signed.statement))
+        {
+            if let Statement::Ack { stamp, round } = statement {
+                self.judge_acks(stamp, replica.shard, round, now);
+            }
         }
         epochs.into_iter().for_each(|epoch| self.judge_reports(replica.shard, epoch));
     }
 
     pub fn learn_header(&mut self, header: &Header, now: Timestamp) {
-        self.cases.entry(header.stamp()).or_insert_with(|| {
-            let (parts, decided, said) = Default::default();
-            Case { header: header.clone(), parts, began: now, decided, said }
-        });
+        if !self.cases.contains_key(&header.stamp()) {
+            let (parts, decided) = Default::default();
+            let case = Case { header: header.clone(), parts, began: now, decided };
+            self.cases.insert(header.stamp(), case);
+            self.judge(header.stamp(), now);
+        }
     }
 
     pub fn learn_part(
@@ -117,146 +116,90 @@ impl Auditor {
     }
 
     /// Takes note of what a replica's honest instance has signed. Returns whether it is news.
-    pub fn signed(&mut self, signer: ReplicaId, signed: &Signed, now: Timestamp) -> bool {
-        let is_news = match signed.statement {
-            Statement::Report(report) => self.reported(signer, report),
-            Statement::Position(_) => {
-                let mut earlier = self.statements(signer).iter().rev();
-                let last = earlier.find(|said| matches!(said.statement, Statement::Position(_)));
-                last.is_none_or(|last| last.statement != signed.statement)
+    pub fn signed(&mut self, by: Speaker, signed: &Signed, now: Timestamp) -> bool {
+        let is_news = match (signed.statement, signed.statement.stamp()) {
+            (Statement::Report(report), _) => self.reported(by.replica, report, &signed.signature),
+            (_, Some(stamp)) => self.hear(stamp, Said { by, at: now, signed: signed.clone() }),
+            (statement, None) => {
+                self.statements(by.replica).iter().all(|it| it.statement != statement)
             }
-            _ => self.said(signer, signed, now),
         };
         if is_news {
-            self.statements.entry(signer).or_default().push(signed.clone());
+            self.statements.entry(by.replica).or_default().push(signed.clone());
         }
         is_news
     }
 
-    fn said(&mut self, signer: ReplicaId, signed: &Signed, now: Timestamp) -> bool {
-        let (statement, honest) = (signed.statement, !self.is_faulty(signer));
-        let stamp = statement.stamp().expect("it is about a transaction");
-        let Some(case) = self.cases.get_mut(&stamp) else {
-            assert!(!honest, "{signer} signed {statement:?}, which no one had asked about");
-            return false;
+    /// The honest replicas' signatures on `statement`, with every viewpoint that each has had.
+    pub fn signatures(&self, shard: ShardId, statement: Statement) -> Vec<&Signature> {
+        let mut signatures = match (statement, statement.stamp()) {
+            (Statement::Report(report), _) => {
+                let reports = self.shard(shard).reports.get(&report.epoch).into_iter().flatten();
+                Vec::from_iter(reports.filter(|(it, _)| *it == report).flat_map(|(_, all)| all))
+            }
+            (_, stamp) => {
+                let said = stamp.into_iter().flat_map(|stamp| self.said(stamp));
+                let said = said.filter(|it| it.by.replica.shard == shard);
+                let said = said.filter(|it| it.signed.statement == statement);
+                said.map(|it| &it.signed.signature).collect()
+            }
         };
-        for (_, earlier) in case.said.iter().filter(|(by, _)| *by == signer) {
-            if earlier.statement == statement {
-                return false;
-            }
-            assert!(
-                !honest || Contradiction::between(signer.shard, earlier, signed).is_none(),
-                "{signer} contradicts itself: {}, and now {}",
-                trace::statement(&earlier.statement),
-                trace::statement(&statement)
-            );
-        }
-        case.said.push((signer, signed.clone()));
-        if honest {
-            let founded = self.is_founded(&self.cases[&stamp], signer, statement);
-            assert!(founded, "{signer} had no grounds to sign: {}", trace::statement(&statement));
-            self.judge(stamp, now);
-        }
-        true
+        signatures.retain(|it| Some(it.seat) != self.shard(shard).faulty);
+        signatures
     }
 
-    /// Whether an honest replica could have had reason to sign this.
-    fn is_founded(&self, case: &Case, signer: ReplicaId, statement: Statement) -> bool {
-        match statement {
-            Statement::Outcome { decision, .. } => self.outcome(&case.header) == Some(decision),
-            Statement::Vote { .. } | Statement::SlowVote { .. } => {
-                case.header.touches(signer.shard)
-            }
-            _ if case.header.log_shard() != signer.shard => false,
-            Statement::Ack { decision, .. } => self.justified(case, decision),
-            Statement::Confirm { stamp, view, decision } => {
-                let ack = Statement::Ack { stamp, view, decision };
-                self.support(case, signer.shard, &[ack]) >= CONFIRMING_ACKS
-            }
-            Statement::ViewChange { view, past, .. } => {
-                let names = |it| past.acked.of(it).is_some() || past.confirmed.of(it).is_some();
-                let mut named =
-                    [Decision::Commit, Decision::Abort].into_iter().filter(|it| names(*it));
-                named.all(|it| self.justified(case, it)) && case.is_owned_up_to(signer, view, past)
-            }
-            Statement::Report(_) | Statement::Position(_) => false,
-        }
+    /// Honest signatures on `statement` that make a quorum, with the faulty replica's if there is one.
+    /// That one claims to know of no start but its own, and so is in step with any.
+    pub fn quorum(&self, shard: ShardId, statement: Statement) -> Option<Vec<&Signature>> {
+        let honest = QUORUM - usize::from(self.shard(shard).faulty.is_some());
+        in_step(&self.signatures(shard, statement), honest)
     }
 
-    /// How many of a shard's replicas have signed any of `statements`, or would.
-    fn support(&self, case: &Case, shard: ShardId, statements: &[Statement]) -> u32 {
-        let said = case.statements();
-        let signers = said.filter(|(by, said)| by.shard == shard && statements.contains(said));
-        signers.fold(self.shard(shard).faulty, |seats, (by, _)| seats | seat_of(by)).count_ones()
+    fn has_quorum(&self, shard: ShardId, statement: Statement) -> bool {
+        self.quorum(shard, statement).is_some()
     }
 
-    /// For each touched shard, how many have cast any of `kinds`.
-    fn votes(&self, case: &Case, kinds: &[VoteKind]) -> Vec<u32> {
-        let counts = |kind: &&VoteKind| **kind != VoteKind::Slow || !case.header.changes_charter();
-        let votes = kinds.iter().filter(counts).map(|it| it.statement(case.header.stamp()));
-        let votes = Vec::from_iter(votes);
-        case.header.shards().map(|shard| self.support(case, shard, &votes)).collect()
-    }
-
-    fn justified(&self, case: &Case, decision: Decision) -> bool {
-        let votes = |kinds: &[VoteKind]| self.votes(case, kinds).into_iter();
-        let is_backed = match decision {
-            Decision::Commit => {
-                votes(&[VoteKind::Fast, VoteKind::Slow]).all(|n| n >= JUSTIFIES_COMMIT)
-            }
-            Decision::Abort if case.header.changes_charter() => {
-                votes(&[VoteKind::Abort]).any(|n| n > 0)
-            }
-            Decision::Abort => votes(&[VoteKind::Abort]).any(|n| n >= JUSTIFIES_ABORT),
-        };
-        is_backed || self.outcome(&case.header) == Some(decision)
-    }
-
-    fn is_final(&self, case: &Case, decision: Decision) -> bool {
-        let mut votes = self.votes(case, &[VoteKind::first(decision)]).into_iter();
-        let is_fast = match decision {
-            Decision::Commit => votes.all(|n| n >= FAST_COMMIT) && !case.header.changes_charter(),
-            Decision::Abort => votes.any(|n| n >= FAST_ABORT),
-        };
-        let decides = |(by, said): (ReplicaId, &Statement)| {
-            matches!(said, Statement::Confirm { decision: confirmed, .. } if *confirmed == decision)
-                && self.support(case, by.shard, &[*said]) >= DECIDING_CONFIRMATIONS
-        };
-        is_fast || case.statements().any(decides)
-    }
-
+    /// A transaction commits if every shard that it touches says yes, and aborts if any says no.
     fn judge(&mut self, stamp: Stamp, now: Timestamp) {
-        for decision in [Decision::Commit, Decision::Abort] {
-            let case = &self.cases[&stamp];
-            let is_news = case.decided.is_none_or(|(decided, _)| decided != decision);
-            if is_news && case.header.check(&self.charter).is_ok() && self.is_final(case, decision)
-            {
-                if let Some(earlier) = self.outcome(&case.header) {
-                    assert_eq!(earlier, decision, "{} has two outcomes", trace::stamp(stamp));
-                }
-                self.cases.get_mut(&stamp).expect("just read").decided = Some((decision, now));
-            }
+        let Some(case) = self.cases.get(&stamp).filter(|case| case.decided.is_none()) else {
+            return;
+        };
+        if case.header.check(&self.charter).is_err() {
+            return;
         }
+        let verdicts = Vec::from_iter(case.header.shards().map(|shard| self.verdict(stamp, shard)));
+        let decision = match verdicts.contains(&Some(Decision::Abort)) {
+            true => Decision::Abort,
+            false if verdicts.contains(&None) => return,
+            false => Decision::Commit,
+        };
+        if let Some(earlier) = self.outcome(&case.header) {
+            assert_eq!(earlier, decision, "{} has two outcomes", trace::stamp(stamp));
+        }
+        self.cases.get_mut(&stamp).expect("just read").decided = Some((decision, now));
     }
 
-    fn reported(&mut self, signer: ReplicaId, report: Report) -> bool {
+    fn reported(&mut self, signer: ReplicaId, report: Report, signature: &Signature) -> bool {
         let reports = self.shard_mut(signer.shard).reports.entry(report.epoch).or_default();
-        match reports.iter_mut().find(|(known, _)| *known == report) {
-            Some((_, seats)) if *seats & seat_of(signer) != 0 => return false,
-            Some((_, seats)) => *seats |= seat_of(signer),
-            None => reports.push((report, seat_of(signer))),
+        let place = reports.iter().position(|(known, _)| *known == report).unwrap_or_else(|| {
+            reports.push((report, Vec::new()));
+            reports.len() - 1
+        });
+        let (_, signatures) = &mut reports[place];
+        let mut own = signatures.iter().filter(|it| it.seat == signer.seat).peekable();
+        let is_news = own.peek().is_none();
+        if own.all(|it| viewpoint(it) != viewpoint(signature)) {
+            signatures.push(signature.clone());
+            self.judge_reports(signer.shard, report.epoch);
         }
-        self.judge_reports(signer.shard, report.epoch);
-        true
+        is_news
     }
 
     /// Any report that could be a seal must name exactly what has committed, as must its chain.
     fn judge_reports(&mut self, id: ShardId, epoch: Epoch) {
-        let shard = self.shard(id);
-        let sealable = shard.reports[&epoch]
-            .iter()
-            .filter(|(_, seats)| (seats | shard.faulty).count_ones() >= SEALING_REPORTS);
-        for report in sealable.map(|(report, _)| *report).collect::<Vec<_>>() {
+        let reports = self.shard(id).reports[&epoch].iter().map(|(report, _)| *report);
+        let sealable = reports.filter(|report| self.has_quorum(id, Statement::Report(*report)));
+        for report in Vec::from_iter(sealable) {
             while self.sealed(id) < epoch {
                 let next = self.true_report(id, self.sealed(id) + 1);
                 self.shard_mut(id).seals.push(next);
@@ -309,6 +252,11 @@ impl Auditor {
         self.cases.get(&header.stamp())
     }
 
+    /// Those that some replica has spoken of, in the serial order.
+    pub fn cases_heard(&self) -> impl DoubleEndedIterator<Item = &Case> {
+        self.cases().filter(|case| self.said.contains_key(&case.header.stamp()))
+    }
+
     /// In the serial order.
     pub fn cases(&self) -> impl DoubleEndedIterator<Item = &Case> {
         self.cases.values()
@@ -316,24 +264,7 @@ impl Auditor {
 }
 
 impl Case {
-    /// Whether a view change tells of all that its signer acked and confirmed before that view.
-    fn is_owned_up_to(&self, signer: ReplicaId, entered: View, past: Past) -> bool {
-        self.statements().filter(|(by, _)| *by == signer).all(|(_, said)| match *said {
-            Statement::Ack { view, decision, .. } if view < entered => {
-                past.acked.of(decision) >= Some(view)
-            }
-            Statement::Confirm { view, decision, .. } if view < entered => {
-                past.confirmed.of(decision) >= Some(view)
-            }
-            _ => true,
-        })
-    }
-
     pub fn is_committed(&self) -> bool {
         matches!(self.decided, Some((Decision::Commit, _)))
-    }
-
-    pub fn statements(&self) -> impl DoubleEndedIterator<Item = (ReplicaId, &Statement)> {
-        self.said.iter().map(|(by, said)| (*by, &said.statement))
     }
 }

@@ -473,6 +473,12 @@ pub struct DiskImage {
     pub(crate) store: MemoryStore,
 }
 
+impl Clone for DiskImage {
+    fn clone(&self) -> DiskImage {
+        DiskImage { log: self.log.clone(), store: self.store.duplicate() }
+    }
+}
+
 impl DiskImage {
     pub fn log_records(&self) -> impl Iterator<Item = &[u8]> {
         self.log.readable()

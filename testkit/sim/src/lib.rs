@@ -12,7 +12,7 @@
 //! let mut world = World::new(Setup::default());
 //! world.take_over(replica(0, 5));
 //! let submission = world.put(MemberId(1), "rec/r0/patient/note", "hello");
-//! assert!(matches!(world.commit(&submission), Done::Committed { fast: false, .. }));
+//! assert!(matches!(world.commit(&submission), Done::Committed { fast: true, .. }));
 //! world.settle();
 //! ```
 

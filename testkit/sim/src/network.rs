@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledgerline_protocol::{Address, Message, Peer, Reply, Request, Signed, Statement, Timestamp};
+use ledgerline_protocol::{
+    Address, Batch, Decision, Message, Peer, Reply, Request, Show, Signed, Statement, Timestamp,
+};
 
 use crate::dice::Dice;
 use crate::ms;
@@ -40,26 +42,60 @@ impl Packet {
         if let Message::Peer(peer) = &self.message { Some(peer) } else { None }
     }
 
-    /// Whether this is all that a liar says that wants to seem well, and to help with nothing.
-    pub fn is_heartbeat(&self) -> bool {
-        matches!(self.peer(), Some(Peer::Beacon(_) | Peer::Position(_) | Peer::Witnessed(_)))
+    pub fn batch(&self) -> Option<&Batch> {
+        if let Some(Peer::Batch(batch)) = self.peer() { Some(batch) } else { None }
     }
 
-    /// What the sender says here over its own signature.
+    pub fn is_between_replicas(&self) -> bool {
+        matches!((self.from, self.to), (Address::Replica(_), Address::Replica(_)))
+    }
+
+    /// Whether this is all that a liar says that wants to seem well, and to help with nothing.
+    pub fn is_heartbeat(&self) -> bool {
+        matches!(self.peer(), Some(Peer::Beacon(_)))
+            || self.batch().is_some_and(|it| it.said.is_empty())
+    }
+
+    /// What the sender says here over its own signature, unless this is a batch.
     pub fn statement(&self) -> Option<&Statement> {
         signed_in(&self.message).map(|signed| &signed.statement)
+    }
+
+    /// The votes, acks and outcomes that it tells of. A certificate is a vote, a verdict an ack, and a
+    /// `Decide` an outcome.
+    pub fn claims(&self) -> Vec<Statement> {
+        let claim = match (self.request(), self.reply(), self.peer()) {
+            (.., Some(Peer::Batch(batch))) => {
+                return batch.said.iter().map(|it| it.statement()).collect();
+            }
+            (.., Some(&Peer::Show { stamp, quorum: Show::Certificate(ref it) })) => {
+                Some(Statement::Vote { stamp, round: it.round })
+            }
+            (.., Some(&Peer::Show { stamp, quorum: Show::Verdict(ref verdict) }))
+            | (_, Some(&Reply::Verdict { stamp, ref verdict, .. }), _) => {
+                Some(Statement::Ack { stamp, round: verdict.round })
+            }
+            (Some(Request::Decide { header, evidence }), ..) => {
+                Some(Statement::Outcome { stamp: header.stamp(), decision: evidence.claim() })
+            }
+            (Some(Request::DecideRelayed { header, verdicts }), ..) => {
+                let decision = verdicts.iter().map(|it| Decision::of_round(it.round)).max();
+                decision.map(|decision| Statement::Outcome { stamp: header.stamp(), decision })
+            }
+            _ => self.statement().copied().filter(|it| it.stamp().is_some()),
+        };
+        Vec::from_iter(claim)
     }
 }
 
 pub(crate) fn signed_in(message: &Message) -> Option<&Signed> {
     match message {
-        Message::Reply(Reply::Signed { signed, .. }) => Some(signed),
+        Message::Reply(Reply::Ack(ack)) => Some(&ack.signed),
+        Message::Reply(Reply::Outcome(signed)) => Some(signed),
         Message::Peer(peer) => match &**peer {
-            Peer::Position(signed)
-            | Peer::Report(signed)
-            | Peer::Outcome { outcome: signed, .. }
-            | Peer::Ack { signed, .. }
-            | Peer::Fallback { signed, .. } => Some(signed),
+            Peer::Hello(signed) | Peer::Report(signed) | Peer::Outcome { outcome: signed, .. } => {
+                Some(signed)
+            }
             _ => None,
         },
         _ => None,

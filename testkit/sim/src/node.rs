@@ -10,6 +10,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_replica::{Effects, Event, Log, Recovery, Replica, StoreError, founding_record};
 
+use crate::auditor::Speaker;
 use crate::dice::Dice;
 use crate::disk::{MemoryLog, MemoryStore};
 use crate::setup::key_in;
@@ -51,6 +52,8 @@ impl Clock {
 
 pub struct Process {
     pub replica: Replica<MemoryStore>,
+    /// Tells it from every other process.
+    pub seed: u64,
     pub paused: bool,
     /// The time that the replica was last told, which must not go back.
     pub told: Timestamp,
@@ -69,6 +72,10 @@ pub struct Node {
     pub installed: Arc<Charter>,
     pub log: MemoryLog,
     pub store: MemoryStore,
+    /// Changes whenever its log is lost, damaged or put back. It answers only for what it said under this number.
+    pub disk: u64,
+    /// Whether its log is known to be as it left it, so that nothing can show it to be stale.
+    pub is_sound: bool,
     pub clock: Clock,
     pub process: Option<Process>,
     pub liar: Option<Liar>,
@@ -95,6 +102,8 @@ impl Node {
             installed: charter.clone(),
             log: MemoryLog::new(hardware),
             store: MemoryStore::default(),
+            disk: 0,
+            is_sound: false,
             clock: Clock::default(),
             process: None,
             liar: None,
@@ -112,6 +121,11 @@ impl Node {
     pub fn found(&mut self) {
         let (epoch, record) = founding_record();
         self.log.append(epoch, &record).and_then(|()| self.log.sync()).expect("the power is on");
+        self.is_sound = true;
+    }
+
+    pub fn speaker(&self) -> Speaker {
+        Speaker { replica: self.id, disk: self.disk }
     }
 
     /// Takes the key that the newest of the chain gives its seat. It must be down.
@@ -137,7 +151,8 @@ impl Node {
         let (paused, inbox, syncing, idle_ticks) = Default::default();
         let replica = recovery.start(told);
         let seats = replica.seats().clone();
-        self.process = Some(Process { replica, seats, paused, told, inbox, syncing, idle_ticks });
+        self.process =
+            Some(Process { replica, seed, seats, paused, told, inbox, syncing, idle_ticks });
         self.wake = now;
     }
 
@@ -163,6 +178,13 @@ impl Node {
     pub fn count(&self, event: Event) -> u64 {
         let present = self.process.as_ref().map(|process| process.replica.events().count(event));
         self.past_events.get(event.name()).unwrap_or(&0) + present.unwrap_or(0)
+    }
+
+    /// Adds to its counts those of a node that is down.
+    pub fn count_events_of(&mut self, other: &Node) {
+        for (name, count) in &other.past_events {
+            *self.past_events.entry(name).or_default() += count;
+        }
     }
 
     pub fn is_syncing(&self) -> bool {

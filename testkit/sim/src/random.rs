@@ -5,6 +5,7 @@ mod attack_scripts;
 mod attacker;
 mod charters;
 mod crowds;
+mod disks;
 mod faults;
 mod forgetting;
 mod mutate;
@@ -17,15 +18,16 @@ mod sweep;
 mod trade;
 mod wedges;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledgerline_protocol::{MemberId, Phase, ReplicaId, Timestamp};
+use ledgerline_protocol::{MemberId, Phase, ReplicaId, ShardId, Timestamp};
 
 use crate::dice::Dice;
-use crate::{DiskImage, Rule, Ticket, Weather, World, ms};
+use crate::{Rule, Ticket, Weather, World, ms};
 use attack_scripts::Move;
-use faults::DiskTrouble;
+use disks::Backup;
+use faults::Fault;
 use operations::Operation;
 pub use paths::Coverage;
 use plan::{Plan, Traitor};
@@ -72,7 +74,12 @@ enum Action {
     Start(ReplicaId),
     Resume(ReplicaId),
     Lift(Rule),
-    RollBack(ReplicaId, Box<DiskImage>),
+    BackUp(ShardId),
+    RollBack(Box<Backup>),
+    /// Another disk fails, once the last one's replica is back.
+    NextDisk(ReplicaId),
+    /// One of the two processes under this key stops.
+    EndCopy(ReplicaId),
 }
 
 struct Run {
@@ -84,10 +91,9 @@ struct Run {
     operations: Vec<Operation>,
     /// Which operation each task of a client belongs to.
     tickets: BTreeMap<Ticket, usize>,
-    /// For each shard, the one replica whose disk is not to be relied on at present.
-    disks: Vec<Option<DiskTrouble>>,
-    /// Seats that may be replaced, and so have their shard's one unreliable disk.
-    replacing: BTreeSet<ReplicaId>,
+    /// For each shard, the last replica whose disk has failed.
+    troubled: Vec<Option<ReplicaId>>,
+    backups: Vec<Backup>,
     coverage: Coverage,
 }
 
@@ -98,8 +104,8 @@ pub fn run(seed: u64, trace: bool) -> Summary {
     let mut world = World::unpowered(&plan.setup);
     (world.tracing, world.hints, world.keeps_inboxes) = (trace, plan.hints, false);
     world.note(|| format!("{plan:#?}"));
-    let disks = plan.traitors.iter().map(|_| None).collect();
-    let (agenda, scheduled, operations, tickets, replacing, coverage) = Default::default();
+    let troubled = plan.traitors.iter().map(|_| None).collect();
+    let (agenda, scheduled, operations, tickets, backups, coverage) = Default::default();
     let mut run = Run {
         world,
         plan,
@@ -108,8 +114,8 @@ pub fn run(seed: u64, trace: bool) -> Summary {
         scheduled,
         operations,
         tickets,
-        disks,
-        replacing,
+        troubled,
+        backups,
         coverage,
     };
     run.boot();
@@ -138,13 +144,11 @@ impl Run {
                 Traitor::Liar(kind) => self.world.lie(replica, kind),
                 Traitor::Twins => self.world.add_twin(replica),
                 Traitor::Sleeper => self.world.corrupt(replica),
-                Traitor::WildClock => (0..3).for_each(|_| {
-                    let delay = self.dice.up_to(self.plan.storm);
-                    self.schedule(delay, Action::MoveClock(replica));
-                }),
+                Traitor::WildClock => {}
             }
             self.coverage.add(traitor.path());
         }
+        self.world.charter().clone().shards().for_each(|shard| self.back_up(shard));
         self.start_mutating();
     }
 
@@ -160,14 +164,11 @@ impl Run {
 
     fn storm(&mut self) {
         let Plan { storm, bursts, faults, schemes, .. } = self.plan;
-        // A fair run is held to a deadline, so its work waits for the first boot.
-        self.run_agenda(if self.plan.is_fair { ms(1_000) } else { ms(100) });
-        if !self.plan.out.is_empty() {
-            // A start takes four peers, which a liar and an outage would not leave.
-            let charter = self.world.charter().clone();
-            let is_up =
-                |world: &World, it| world.is_faulty(it) || world.phase(it) == Some(Phase::Serving);
-            self.world.run_until(|world| charter.replicas().all(|it| is_up(world, it)));
+        self.run_agenda(ms(100));
+        // A fair run is held to a deadline, and a start takes four peers, which a liar and an outage would
+        // not leave. Of the other runs, some have their storm while the shards are being founded.
+        if self.plan.is_fair || !self.plan.out.is_empty() || self.dice.chance(0.85) {
+            self.await_founding();
         }
         let actions = (0..bursts).map(|_| Action::Burst);
         let actions = actions.chain((0..FEED_READS).map(|_| Action::ReadFeed));
@@ -180,11 +181,41 @@ impl Run {
             let delay = self.dice.up_to(storm);
             self.schedule(delay, Action::PutOut(victim));
         }
+        for (replica, _) in
+            self.plan.traitors.clone().into_iter().flatten().filter(|it| it.1 == Traitor::WildClock)
+        {
+            for _ in 0..3 {
+                let delay = self.dice.up_to(storm);
+                self.schedule(delay, Action::MoveClock(replica));
+            }
+        }
         self.schedule_changes();
+        self.schedule_backups();
         if self.plan.setup.seed % HOGGED_ONE_IN == 1 {
             self.schedule(storm / 4, Action::Attack(attack_scripts::Move::Hog(0)));
         }
         self.run_agenda(storm);
+    }
+
+    fn await_founding(&mut self) {
+        let charter = self.world.charter().clone();
+        let is_up =
+            |world: &World, it| world.is_faulty(it) || world.phase(it) == Some(Phase::Serving);
+        let is_founded = self
+            .world
+            .run_within(ms(60_000), |world| charter.replicas().all(|it| is_up(world, it)));
+        assert!(is_founded, "the shards are never founded:{}", self.world.survey());
+    }
+
+    fn schedule_backups(&mut self) {
+        let is_put_back = |fault: &Fault| matches!(fault, Fault::RollBack | Fault::Copy);
+        let backups = if self.plan.kinds_of_fault.iter().any(is_put_back) { 3 } else { 1 };
+        for shard in self.world.charter().clone().shards() {
+            for _ in 0..backups {
+                let delay = self.dice.up_to(self.plan.storm / 2);
+                self.schedule(delay, Action::BackUp(shard));
+            }
+        }
     }
 
     fn run_agenda(&mut self, duration: Duration) {
@@ -219,7 +250,10 @@ impl Run {
             Action::Start(replica) => self.start_and_question(replica),
             Action::Resume(replica) => self.world.resume(replica),
             Action::Lift(rule) => self.world.lift(rule),
-            Action::RollBack(replica, image) => self.roll_back(replica, *image),
+            Action::BackUp(shard) => self.back_up(shard),
+            Action::RollBack(backup) => self.restore(*backup),
+            Action::NextDisk(replica) => self.strike_in_turn(replica),
+            Action::EndCopy(replica) => self.end_copy(replica),
         }
     }
 

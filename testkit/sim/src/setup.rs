@@ -5,7 +5,8 @@ use std::time::Duration;
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
     Address, Charter, ConsortiumId, Hasher, Kind, MemberId, MemberTerms, Party, ReplicaId,
-    ReplicaTerms, Seat, SecretKey, ShardId, ShardTerms, TableTerms, Terms, Timestamp, Timing,
+    ReplicaTerms, Seat, SecretKey, ShardId, ShardTerms, StartNumber, TableTerms, Terms, Timestamp,
+    Timing,
 };
 
 use crate::Hardware;
@@ -94,6 +95,14 @@ pub(crate) fn key_in(charter: &Charter, party: Party) -> SecretKey {
         (Some(first), _) => later_key(party, first.version()),
         (None, Party::Member(member)) => member_key(member),
         (None, Party::Replica(replica)) => secret_key(replica),
+    }
+}
+
+/// The secret of the key that took a seat in the version that a start number bears.
+pub(crate) fn key_seated(replica: ReplicaId, start: StartNumber) -> SecretKey {
+    match start.seated() {
+        ..=1 => secret_key(replica),
+        version => later_key(Party::Replica(replica), version),
     }
 }
 

@@ -1,7 +1,8 @@
 //! One readable line for each packet.
 
 use ledgerline_protocol::{
-    Address, Evidence, Header, Message, Peer, Relayed, Reply, Request, Stamp, Statement, Timestamp,
+    Address, Batch, Evidence, Header, Heading, Message, Peer, Relayed, Reply, Request, Rest, Show,
+    Signatures, Stamp, StartNumber, Statement, Timestamp, Viewpoint,
 };
 
 use crate::{FOUNDED, Packet};
@@ -44,29 +45,47 @@ pub fn in_detail(value: &impl std::fmt::Debug) -> String {
 
 pub fn statement(statement: &Statement) -> String {
     match *statement {
-        Statement::Vote { stamp: of, decision } => format!("vote {decision:?} {}", stamp(of)),
+        Statement::Vote { stamp: of, round } => format!("vote {round} {}", stamp(of)),
+        Statement::Ack { stamp: of, round } => format!("ack {round} {}", stamp(of)),
         Statement::Outcome { stamp: of, decision } => format!("outcome {decision:?} {}", stamp(of)),
-        Statement::Ack { stamp: of, view, decision } => {
-            format!("ack {decision:?} in view {view} {}", stamp(of))
-        }
-        Statement::SlowVote { stamp: of } => format!("slow vote {}", stamp(of)),
-        Statement::Confirm { stamp: of, view, decision } => {
-            format!("confirm {decision:?} in view {view} {}", stamp(of))
-        }
-        Statement::ViewChange { stamp: of, view, past } => {
-            format!("view change to {view} after {past:?} {}", stamp(of))
-        }
         Statement::Report(report) => {
             format!("report of epoch {}: {} ids, {:?}", report.epoch, report.count, report.digest())
         }
-        Statement::Position(at) => format!("position {}+{}", time(at.started), at.sequence),
+        Statement::Position(at) => format!("position {}+{}", start(at.start), at.sequence),
+        Statement::Hello(number) => format!("hello {}", start(number)),
+        Statement::Format6(old) => in_detail(&old),
     }
 }
 
+fn start(number: StartNumber) -> String {
+    match number == StartNumber::default() {
+        true => "-".into(),
+        false => format!("{}/{}", number.seated(), time(number.time())),
+    }
+}
+
+fn viewpoint(viewpoint: &Viewpoint) -> String {
+    format!("(chain {}, starts {})", viewpoint.chain, viewpoint.starts.map(start).join(" "))
+}
+
+fn seats(signatures: &Signatures) -> String {
+    format!("by {:?}", Vec::from_iter(signatures.0.iter().map(|it| it.seat.index())))
+}
+
 fn relayed(relayed: &Relayed) -> String {
-    let signers: Vec<String> =
-        relayed.macs.iter().chain(&relayed.slow).map(|(signer, _)| signer.to_string()).collect();
-    format!("{} under the MACs of {}", statement(&relayed.statement), signers.join(" "))
+    let seats = Vec::from_iter(relayed.acks.iter().map(|it| it.seat.index()));
+    format!("round {} of shard {} by {seats:?}", relayed.round, relayed.shard.0)
+}
+
+fn batch(batch: &Batch) -> String {
+    let said = batch.said.iter().map(|said| {
+        let reason = said.reason.map_or(String::new(), |it| format!(" ({it:?})"));
+        let flags = [(said.is_held, " held"), (said.is_repeat, " repeat")];
+        let flags = String::from_iter(flags.iter().filter(|(is, _)| *is).map(|(_, flag)| *flag));
+        format!("{}{reason}{flags}", statement(&said.statement()))
+    });
+    let said = Vec::from_iter(said).join(", ");
+    format!("batch [{said}] at {} {}", batch.position.sequence, viewpoint(&batch.viewpoint))
 }
 
 fn request(request: &Request) -> String {
@@ -75,32 +94,44 @@ fn request(request: &Request) -> String {
             format!("prepare {} {}", header(of), in_detail(&(&part.items, &part.scans)))
         }
         Request::Withdraw { header: of } => format!("withdraw {}", header(of)),
-        Request::Appeal { header: of, .. } => format!("appeal {}", header(of)),
         Request::Inquire { header: of } => format!("inquire {}", header(of)),
-        Request::Log { header: of, justification } => {
-            format!("log {:?} {}", justification.decision(), header(of))
-        }
         Request::Decide { header: of, evidence } => {
             let kind = match evidence {
-                Evidence::Fast(votes) => format!("fast {:?}", votes.decision()),
-                Evidence::Slow { view, decision, .. } => format!("{decision:?} in view {view}"),
+                Evidence::Verdicts(verdicts) => {
+                    let verdicts = verdicts.iter().map(|(shard, it)| {
+                        format!("round {} of shard {} {}", it.round, shard.0, seats(&it.acks))
+                    });
+                    format!("{:?}", Vec::from_iter(verdicts))
+                }
                 Evidence::Vouched { decision, .. } => format!("vouched {decision:?}"),
                 Evidence::Sealed(_) => "by seal".into(),
             };
             format!("decide {kind} {}", header(of))
         }
-        Request::LogRelayed { votes, .. } => format!("log {}", relayed(votes)),
-        Request::DecideRelayed { evidence, .. } => format!("decide {}", relayed(evidence)),
+        Request::DecideRelayed { header: of, verdicts } => {
+            format!(
+                "decide under MACs {:?} {}",
+                Vec::from_iter(verdicts.iter().map(relayed)),
+                header(of)
+            )
+        }
         other => in_detail(other),
     }
 }
 
 fn reply(reply: &Reply) -> String {
     match reply {
-        Reply::Signed { signed, reason: None, .. } => statement(&signed.statement),
-        Reply::Signed { signed, reason: Some(reason), .. } => {
-            format!("{} ({reason:?})", statement(&signed.statement))
+        Reply::Ack(ack) => format!("{} {:?}", statement(&ack.signed.statement), ack.reasons.0),
+        Reply::Verdict { stamp: of, verdict, reasons } => {
+            format!(
+                "verdict {} {} {} {:?}",
+                verdict.round,
+                stamp(*of),
+                seats(&verdict.acks),
+                reasons.0
+            )
         }
+        Reply::Outcome(signed) => statement(&signed.statement),
         Reply::Blocked { id, by: Some(by) } => format!("{:?} is blocked by {}", id.0, header(by)),
         Reply::Sealed { id, receipt } => {
             format!("{:?} is sealed in epoch {}", id.0, receipt.seal.report.epoch)
@@ -111,34 +142,37 @@ fn reply(reply: &Reply) -> String {
 
 fn peer(peer: &Peer) -> String {
     match peer {
-        Peer::Position(signed)
-        | Peer::Report(signed)
-        | Peer::Outcome { outcome: signed, .. }
-        | Peer::Ack { signed, .. }
-        | Peer::Fallback { signed, .. } => format!("tells {}", statement(&signed.statement)),
-        Peer::Seconded(at) => format!("seconded {}+{}", time(at.started), at.sequence),
-        Peer::Witnessed(at) => format!("witnessed {}+{}", time(at.started), at.sequence),
+        Peer::Hello(signed) => {
+            format!("{} of seat {}", statement(&signed.statement), signed.signature.seat.index())
+        }
+        Peer::Report(signed) | Peer::Outcome { outcome: signed, .. } => {
+            format!("tells {}", statement(&signed.statement))
+        }
+        Peer::Batch(told) => batch(told),
+        Peer::Show { stamp: of, quorum: Show::Certificate(it) } => {
+            format!("shows certificate {} {} {}", it.round, stamp(*of), seats(&it.votes))
+        }
+        Peer::Show { stamp: of, quorum: Show::Verdict(it) } => {
+            format!("shows verdict {} {} {}", it.round, stamp(*of), seats(&it.acks))
+        }
         Peer::Beacon(beacon) => format!(
-            "beacon at {}: sealed {}, applied {}, oldest {}, settled {}",
+            "beacon at {}: sealed {}, applied {}, oldest {}, abstains {}",
             time(beacon.clock),
             beacon.sealed,
             beacon.applied,
             beacon.oldest,
-            beacon.settled
+            beacon.abstains
         ),
         Peer::Welcome(welcome) => format!(
-            "welcome at {}: {:?}, memory {:?}, seal {:?}",
+            "welcome at {}: {:?}, {:?}, seal {:?}",
             time(welcome.clock),
+            welcome.footing,
             welcome.position.as_ref().map(|signed| statement(&signed.statement)),
-            welcome.memory,
             welcome.seal.as_ref().map(|seal| seal.report.epoch.0)
         ),
         Peer::Seal(seal) => format!("seal: {}", statement(&Statement::Report(seal.report))),
         Peer::Fetch { stamp: of, with_part } => format!("fetch {}, part {with_part}", stamp(*of)),
         Peer::Part { header: of, .. } => format!("part {}", header(of)),
-        Peer::Propose { header: of, view, decision, .. } => {
-            format!("propose {decision:?} in view {view} {}", header(of))
-        }
         Peer::Listing { epoch, committed, more } => {
             let ids: Vec<_> = committed.iter().map(|header| header.id().0).collect();
             format!("listing of epoch {epoch}: {ids:?}, more {more}")
@@ -147,10 +181,47 @@ fn peer(peer: &Peer) -> String {
             let rows = page.as_ref().map(|page| (page.rows.len(), page.more));
             format!("page {tag}: {digest:?}, rows and more {rows:?}")
         }
+        Peer::WantHandOver { hello, from } => {
+            format!("want hand-over for {} from {}", statement(&hello.statement), stamp(*from))
+        }
         Peer::HandOver(page) => {
-            let listed = page.listed.iter().map(|one| (one.header.id().0, one.committed));
-            format!("hand-over to {}: {:?}", time(page.fence), listed.collect::<Vec<_>>())
+            let listed = page
+                .listed
+                .iter()
+                .map(|it| format!("{} {:?} {:?}", stamp(it.stamp), it.holding, it.reached));
+            let rest = match &page.rest {
+                Rest::From(next) => format!("more from {}", stamp(*next)),
+                Rest::End { hellos, .. } => {
+                    Vec::from_iter(hellos.iter().map(|it| statement(&it.statement))).join(" ")
+                }
+            };
+            format!("hand-over {}: {:?}, {rest}", heading(&page.heading), Vec::from_iter(listed))
+        }
+        Peer::WantEntries { lacks, .. } => {
+            let lacks = lacks.iter().map(|it| (stamp(it.stamp), it.part, it.quorum));
+            format!("want entries, parts and quorums {:?}", Vec::from_iter(lacks))
+        }
+        Peer::Entries(entries) => {
+            let handed = entries
+                .handed
+                .iter()
+                .map(|it| (stamp(it.stamp), it.part.is_some(), it.quorum.is_some()));
+            format!(
+                "entries, parts and quorums {}: {:?}",
+                heading(&entries.heading),
+                Vec::from_iter(handed)
+            )
         }
         other => in_detail(other),
     }
+}
+
+fn heading(heading: &Heading) -> String {
+    let seal = heading.seal.as_ref().map(|seal| seal.report.epoch.0);
+    format!(
+        "of {} ({:?}, seal {seal:?}) to {}",
+        start(heading.sender),
+        heading.footing,
+        start(heading.asker)
+    )
 }

@@ -1,10 +1,14 @@
 //! A whole consortium in one thread, on virtual time.
 
+mod audit;
 mod charters;
 mod clients;
+mod copies;
+mod evidence;
 mod faults;
 mod inspect;
 mod messages;
+mod rounds;
 mod settle;
 
 use std::collections::BTreeMap;
@@ -43,7 +47,7 @@ pub struct World {
     now: Timestamp,
     dice: Dice,
     network: Network,
-    /// One for each seat in the charter's order, and after them any twins.
+    /// One for each seat in the charter's order, and after them any second copies.
     nodes: Vec<Node>,
     clients: Vec<Client>,
     /// What bare connections and faulty replicas have received.
@@ -53,6 +57,8 @@ pub struct World {
     pub(crate) auditor: Auditor,
     states: States,
     bits_flipped: usize,
+    /// How many times a log has been lost, damaged, put back or copied.
+    disks_changed: u64,
     /// Scripts read the inboxes. Nothing else does, so other runs save the copying.
     pub(crate) keeps_inboxes: bool,
     /// Whether clients are told when a replica goes down or comes up.
@@ -97,6 +103,7 @@ impl World {
             auditor: Auditor::new(charter.clone()),
             states: States::default(),
             bits_flipped: 0,
+            disks_changed: 0,
             keeps_inboxes: true,
             hints: false,
             tracing: std::env::var_os("LEDGERLINE_TRACE").is_some(),
@@ -161,6 +168,7 @@ impl World {
     fn deliver(&mut self, packet: Packet) {
         self.note(|| trace::describe(&packet));
         let signature = signed_in(&packet.message).map(|signed| signed.signature.batch.ed25519[0]);
+        let signature = signature.or(packet.batch().map(|batch| batch.ed25519[0]));
         let so_far = (self.fingerprint, self.now.0, packet.from, packet.to, signature);
         self.fingerprint = BuildHasherDefault::<DefaultHasher>::new().hash_one(so_far);
         match packet.to {
@@ -176,7 +184,7 @@ impl World {
         }
     }
 
-    /// Twins mostly hear from different senders, so that they come to differ.
+    /// Two copies of a replica mostly hear from different senders, so that they come to differ.
     fn deliver_to_seat(&mut self, replica: ReplicaId, Packet { from, message, .. }: Packet) {
         if let (Address::Replica(sender), Some(_)) = (from, self.charter.earlier())
             && !(self.admits(replica, sender) && self.admits(sender, replica))
@@ -184,7 +192,7 @@ impl World {
             return;
         }
         let mut index = self.index_of(replica);
-        if let Some(twin) = self.twin_of(replica) {
+        if let Some(twin) = self.copy_of(replica) {
             let side = match from {
                 Address::Member { member, .. } => usize::from(member.0),
                 Address::Replica(sender) => sender.seat.index(),
@@ -202,7 +210,10 @@ impl World {
         let node = &mut self.nodes[index];
         if !node.is_syncing() {
             match node.step(self.now, &self.hardware, &mut self.dice) {
-                Ok(immediate) => self.emit(index, immediate),
+                Ok(immediate) => {
+                    self.audit_step(index, &immediate);
+                    self.emit(index, immediate);
+                }
                 Err(error) => return self.replace_store(index, &error),
             }
             self.see_chain(&self.nodes[index].charter.clone());
@@ -212,7 +223,7 @@ impl World {
             }
         }
         let late = self.nodes[index].finish_step();
-        self.audit_signatures(index, &late);
+        self.audit_tick(index, &late);
         self.emit(index, late);
         self.nodes[index].set_alarm(self.now);
     }
@@ -234,33 +245,6 @@ impl World {
         node.crash(|unsynced| unsynced);
         node.store = MemoryStore::default();
         self.start_node(index);
-    }
-
-    fn audit_signatures(&mut self, index: usize, messages: &Outgoing) {
-        let Node { id, ref log, ref mac_keys, .. } = self.nodes[index];
-        let signed = messages.iter().filter_map(|(_, message)| signed_in(message));
-        let mut previous = None;
-        for signed in signed.filter(|signed| signed.signature.seat == id.seat) {
-            if previous.is_none() {
-                self.verdicts.made_by(mac_keys, &signed.signature.batch, &self.charter);
-            }
-            // Only a key that has not heard of its retirement may sign what no longer counts.
-            let counts_in = |chain: &Charter| {
-                chain.at(signed.statement.time(chain)).replica(id).key == mac_keys.public()
-            };
-            let is_void = signed.statement.stamp().is_some()
-                && counts_in(&self.nodes[index].charter)
-                && !counts_in(&self.charter);
-            if previous.replace(signed.statement) != Some(signed.statement) && !is_void {
-                let is_news = self.auditor.signed(id, signed, self.now);
-                let synced = !is_news || log.unsynced() == 0;
-                assert!(
-                    synced,
-                    "{id} signed before it synced: {}",
-                    trace::statement(&signed.statement)
-                );
-            }
-        }
     }
 
     fn emit(&mut self, index: usize, messages: Outgoing) {
@@ -291,12 +275,6 @@ impl World {
 
     fn index_of(&self, replica: ReplicaId) -> usize {
         usize::from(replica.shard.0) * REPLICAS + replica.seat.index()
-    }
-
-    fn twin_of(&self, replica: ReplicaId) -> Option<usize> {
-        let seats = self.charter.shards().len() * REPLICAS;
-        let running = |index: &usize| self.nodes[*index].process.is_some();
-        (seats..self.nodes.len()).filter(running).find(|index| self.nodes[*index].id == replica)
     }
 
     fn node(&self, replica: ReplicaId) -> &Node {

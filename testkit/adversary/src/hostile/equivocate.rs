@@ -1,64 +1,54 @@
-//! The client that splits the log shard's acks, so that only the fallback can decide.
+//! The client that splits a shard's votes, so that round 0 decides nothing.
 //!
-//! It needs 4 commit votes and 3 abort votes from one shard. Contention may hand it those. If not,
-//! it makes them: a replica that never got its part votes abort once the grace is over, an appeal
-//! then draws its late vote, and an equivocating liar that is asked twice votes both ways.
+//! It sends the part to 3 or 4 replicas, and withdraws it from the rest, which vote no. An equivocating liar
+//! can then make a certificate of either round, for some replicas only. At the end the client shows the
+//! verdicts to half of the replicas, and tells the others that they say the opposite.
 
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::REPLICAS;
-use ledgerline_protocol::{Decision, ReplicaId, Seat, Timestamp};
+use ledgerline_protocol::quorum::BLOCKING;
+use ledgerline_protocol::{ReplicaId, Timestamp};
 use rand::RngExt;
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
 use super::script::{Next, Ploy, Script};
 
-/// How often it asks the starved replicas once the grace is over, since their clocks may lag.
-const ASK_EVERY: Duration = Duration::from_millis(20);
+/// The longest that it holds back its last part, which is about as long as a replica's shortest wait.
+const LAST_PART_WITHIN: Duration = Duration::from_millis(25);
 
 pub struct Equivocate {
-    /// The replicas that it keeps its part from.
-    starved: Vec<ReplicaId>,
-    /// The half of the log shard that is to ack commit.
-    committers: Vec<Seat>,
-    asked_twice: bool,
-    next_inquiry: Timestamp,
+    /// A replica that gets its part just as the others may be giving up, and when.
+    last: Option<(ReplicaId, Timestamp)>,
+    /// Its seat is even or odd like this if it is to be told the truth.
+    told_parity: usize,
 }
 
 impl Equivocate {
     pub fn open(script: &mut Script, dice: &mut ChaCha8Rng) -> Equivocate {
-        let mut starved: Vec<ReplicaId> = script.header().log_shard().replicas().collect();
+        let shard = script.header().shards().choose(dice).expect("a header names a shard");
+        let mut starved = Vec::from_iter(shard.replicas());
         starved.shuffle(dice);
-        starved.truncate(dice.random_range(0..=REPLICAS / 2));
-        let mut committers: Vec<Seat> = Seat::all().collect();
-        committers.shuffle(dice);
-        committers.truncate(REPLICAS / 2);
-
+        starved.truncate(BLOCKING);
         script.prepare(|replica| !starved.contains(&replica));
-        Equivocate { starved, committers, asked_twice: false, next_inquiry: script.grace_ends() }
+        let due = script.header().ts() + LAST_PART_WITHIN.mul_f64(dice.random());
+        let last = starved.pop_if(|_| dice.random_ratio(3, 4)).map(|replica| (replica, due));
+        script.withdraw(starved);
+        Equivocate { last, told_parity: dice.random_range(0..2) }
     }
 }
 
 impl Ploy for Equivocate {
     fn go_on(&mut self, script: &mut Script, now: Timestamp) -> Next {
-        let [commit, abort] =
-            [Decision::Commit, Decision::Abort].map(|one| script.justification(one));
-        let out_of_time = now >= script.grace_ends() + script.timing.grace();
-        if (commit.is_some() && abort.is_some()) || out_of_time {
-            commit.inspect(|commit| script.log(commit, |seat| self.committers.contains(&seat)));
-            abort.inspect(|abort| script.log(abort, |seat| !self.committers.contains(&seat)));
-            return Next::Vanish;
+        if let Some((last, _)) = self.last.take_if(|(_, due)| *due <= now) {
+            script.prepare(|replica| replica == last);
         }
-        if !self.asked_twice && (commit.is_some() || abort.is_some()) {
-            self.asked_twice = true;
-            script.prepare(|replica| !self.starved.contains(&replica));
-        }
-        if now >= self.next_inquiry {
-            self.next_inquiry = now + ASK_EVERY;
-            script.inquire(self.starved.iter().copied());
-            script.appeal();
-        }
-        Next::WakeAt(self.next_inquiry)
+        let Some(outcome) = script.outcome() else {
+            return self.last.map_or(Next::AwaitReplies, |(_, due)| Next::WakeAt(due));
+        };
+        let is_told = |replica: ReplicaId| replica.seat.index() % 2 == self.told_parity;
+        script.decide(outcome, is_told);
+        script.decide(outcome.opposite(), |replica| !is_told(replica));
+        Next::Vanish
     }
 }

@@ -12,7 +12,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Charter, Mac, Party, ReplicaId, Reply, Request, Signed, Submission, Timestamp, TransactionId,
+    Charter, Party, ReplicaId, Reply, Request, Subject, Submission, Timestamp, TransactionId,
     Verifier,
 };
 use rand::{RngExt, SeedableRng};
@@ -35,7 +35,7 @@ pub enum Misbehaviour {
     StallLate,
     /// Reaches only some replicas and shards, and vanishes.
     Partial,
-    /// Pushes both decisions wherever the votes allow it, and vanishes.
+    /// Splits a shard's votes, tells half of the replicas one outcome and half the other, and vanishes.
     Equivocate,
     /// Holds its keys where no one else can finish it, until just before the grace ends.
     InsideGrace,
@@ -93,7 +93,7 @@ pub struct Hostile {
     charter: Arc<Charter>,
     dice: ChaCha8Rng,
     scripts: BTreeMap<TransactionId, (Script, Box<dyn Ploy>)>,
-    replies: Vec<(ReplicaId, TransactionId, Signed, Vec<Mac>)>,
+    replies: Vec<(ReplicaId, TransactionId, Reply)>,
     requests: Vec<(ReplicaId, Request)>,
     now: Timestamp,
 }
@@ -118,32 +118,41 @@ impl Hostile {
         }
     }
 
-    /// Queues a reply, if it is a signed one about a transaction that is still being followed.
+    /// Queues a reply, if it is an ack or a verdict of a transaction that is still being followed.
     pub fn receive(&mut self, from: ReplicaId, reply: Reply) {
-        if let Reply::Signed { signed, macs, .. } = reply
-            && let Some(stamp) = signed.statement.stamp()
-            && self.scripts.contains_key(&stamp.id)
+        if let (Reply::Ack(_) | Reply::Verdict { .. }, Some(Subject::Transaction(id))) =
+            (&reply, reply.subject())
+            && self.scripts.contains_key(&id)
             && self.replies.len() < QUEUED
         {
-            self.replies.push((from, stamp.id, signed, macs));
+            self.replies.push((from, id, reply));
         }
     }
 
     pub fn step(&mut self, now: Timestamp, verifier: &mut Verifier) -> Vec<(ReplicaId, Request)> {
         self.now = now;
         // Its evidence must be good to do any harm, and liars send it bad signatures too.
-        for (from, _, signed, _) in &self.replies {
-            let about = signed.statement.time(verifier.charter());
-            verifier.expect(Party::Replica(*from), from.shard, about, &signed.signature);
+        for (from, _, reply) in &self.replies {
+            if let Reply::Ack(ack) = reply {
+                let about = ack.signed.statement.time(verifier.charter());
+                verifier.expect(Party::Replica(*from), from.shard, about, &ack.signed.signature);
+            }
         }
         verifier.verify_expected();
-        for (from, id, signed, macs) in self.replies.drain(..) {
-            if let Some((script, _)) = self.scripts.get_mut(&id)
-                && let Ok(signed) = verifier.verify(from, signed)
-            {
-                script.record(from, signed, macs);
-                script.wake = now;
+        for (from, id, reply) in self.replies.drain(..) {
+            let Some((script, _)) = self.scripts.get_mut(&id) else { continue };
+            let stamp = script.header().stamp();
+            match reply {
+                Reply::Ack(ack) if verifier.verify(from, ack.signed.clone()).is_ok() => {
+                    script.record_ack(from, *ack);
+                }
+                Reply::Verdict { verdict, .. } => {
+                    let Ok(verdict) = verdict.verify(from.shard, stamp, verifier) else { continue };
+                    script.record_verdict(from.shard, verdict);
+                }
+                _ => continue,
             }
+            script.wake = now;
         }
 
         let mut requests = std::mem::take(&mut self.requests);

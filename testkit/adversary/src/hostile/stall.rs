@@ -1,6 +1,6 @@
 //! Clients that leave a transaction prepared everywhere, for others to clear away.
 
-use ledgerline_protocol::{Decision, Timestamp};
+use ledgerline_protocol::Timestamp;
 
 use super::script::{Next, Ploy, Script};
 
@@ -8,7 +8,7 @@ pub fn early(script: &mut Script) {
     script.prepare(|_| true);
 }
 
-/// Makes the outcome final, so that whoever finishes the transaction must reach the same one.
+/// Stays until the outcome is final, so that it alone may know it.
 pub struct Late;
 
 impl Late {
@@ -20,12 +20,6 @@ impl Late {
 
 impl Ploy for Late {
     fn go_on(&mut self, script: &mut Script, _now: Timestamp) -> Next {
-        if script.evidence().is_none() {
-            let Some(justification) = script.any_justification(Decision::Commit) else {
-                return Next::AwaitReplies;
-            };
-            script.log(&justification, |_| true);
-        }
-        Next::Vanish
+        if script.outcome().is_some() { Next::Vanish } else { Next::AwaitReplies }
     }
 }

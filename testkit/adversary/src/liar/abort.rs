@@ -1,16 +1,16 @@
 //! The liar for which nothing ever commits.
 //!
-//! It votes abort before any honest replica can vote at all, confirms abort whatever it is shown, says
-//! that every outcome was abort and every epoch empty, and withholds what would show otherwise.
+//! It votes no and acks that before any honest replica can vote at all, gives up every round that could
+//! say yes, says that every outcome was abort and every epoch empty, and withholds what would show otherwise.
 
 use ledgerline_protocol::{
-    Address, Decision, Finding, HandOver, Membership, Message, Peer, Refusal, Reply, Report,
-    Request, SealedIds, Statement, Subject, Timestamp, Violation,
+    Address, Beacon, Decision, Finding, Footing, HandOver, Heading, Membership, Message, Peer,
+    Refusal, Reply, Report, Request, Rest, SealedIds, Statement, Subject, Timestamp, Violation,
 };
 use rand::RngExt;
 
 use super::Tactic;
-use super::wire::{Wire, deciding, own_word};
+use super::wire::{Wire, all_for, deciding, own_word};
 
 const REFUSALS: [Refusal; 5] = [
     Refusal::Denied(Violation::MayNotRead),
@@ -24,26 +24,17 @@ pub struct Abort;
 
 impl Tactic for Abort {
     fn hear(&mut self, wire: &mut Wire, from: Address, message: &mut Message) {
-        let decision = Decision::Abort;
-        match message {
-            Message::Request(Request::Prepare { header, .. } | Request::Inquire { header }) => {
-                wire.vote(from, header, decision);
-            }
-            Message::Request(Request::Log { header, .. } | Request::LogRelayed { header, .. }) => {
-                wire.say(from, Statement::Confirm { stamp: header.stamp(), view: 0, decision });
-                wire.say(from, Statement::Outcome { stamp: header.stamp(), decision });
-            }
-            _ => {}
+        if let Message::Request(Request::Prepare { header, .. } | Request::Inquire { header }) =
+            message
+        {
+            wire.back(from, header, 1);
         }
     }
 
     fn tell(&mut self, wire: &mut Wire, to: Address, mut message: Message) {
         if let Some(statement) = own_word(&mut message).map(|signed| signed.statement) {
             return match statement {
-                Statement::Vote { .. }
-                | Statement::SlowVote { .. }
-                | Statement::Confirm { view: 0, .. }
-                    if matches!(message, Message::Reply(_)) => {}
+                Statement::Ack { round: 0 | 1, .. } => {}
                 Statement::Report(report) => {
                     let empty =
                         SealedIds::new([]).report(report.shard, report.epoch, report.previous);
@@ -67,7 +58,11 @@ fn deny(wire: &mut Wire, to: Address, reply: Reply) {
         answer @ Reply::Answer { .. } if wire.one_in(2) => answer,
         Reply::Checked { tag, round, .. } => {
             let finding = if wire.one_in(2) { Finding::Stale } else { Finding::Pending };
-            Reply::Checked { tag, round, finding, newest: Timestamp::NEVER, counters: Vec::new() }
+            let (newest, viewpoint) = (Timestamp::NEVER, wire.viewpoint);
+            Reply::Checked { tag, round, finding, newest, counters: Vec::new(), viewpoint }
+        }
+        Reply::Verdict { stamp, verdict, .. } if verdict.decision() == Decision::Commit => {
+            Reply::Lacks { id: stamp.id }
         }
         Reply::Answer { tag, .. } | Reply::Header { tag, .. } | Reply::NewestSeal { tag, .. } => {
             let refusal = REFUSALS[wire.dice.random_range(0..REFUSALS.len())];
@@ -84,12 +79,16 @@ fn deny(wire: &mut Wire, to: Address, reply: Reply) {
 
 fn withhold(wire: &mut Wire, to: Address, peer: Peer) {
     let peer = match peer {
-        Peer::Part { .. } | Peer::Propose { .. } | Peer::Seal(_) => return,
+        Peer::Batch(batch) => return wire.rebatch(to, &batch, all_for(&batch, Decision::Abort)),
+        Peer::Part { .. } | Peer::Show { .. } | Peer::Seal(_) => return,
         Peer::Listing { epoch, .. } => Peer::Listing { epoch, committed: Vec::new(), more: false },
         Peer::Page { tag, .. } => Peer::NoPage { tag },
-        Peer::HandOver(hand_over) => {
-            Peer::HandOver(HandOver { listed: Vec::new(), more: false, ..hand_over })
+        Peer::HandOver(page) => {
+            let rest = Rest::End { hellos: Vec::new(), positions: Vec::new() };
+            let heading = Heading { seal: None, footing: Footing::Started, ..page.heading };
+            Peer::HandOver(HandOver { heading, listed: Vec::new(), rest, ..page })
         }
+        Peer::Beacon(beacon) => Peer::Beacon(Beacon { abstains: true, ..beacon }),
         other => other,
     };
     wire.peer(to, peer);

@@ -2,7 +2,7 @@
 //! It also complains of others' MACs, to have clients pay for signatures and shun honest replicas.
 
 use ledgerline_protocol::quorum::REPLICAS;
-use ledgerline_protocol::{Address, Garbled, Mac, Message, Reply, Request};
+use ledgerline_protocol::{Address, Garbled, Mac, Message, Relayed, Reply, Request};
 use rand::RngExt;
 
 use super::Tactic;
@@ -12,20 +12,19 @@ pub struct BadMacs;
 
 impl Tactic for BadMacs {
     fn hear(&mut self, wire: &mut Wire, from: Address, message: &mut Message) {
-        if let Message::Request(
-            Request::LogRelayed { header, votes: relayed }
-            | Request::DecideRelayed { header, evidence: relayed },
-        ) = message
+        if let Message::Request(Request::DecideRelayed { header, verdicts }) = message
             && wire.one_in(2)
         {
-            let signers = Garbled(relayed.macs.iter().map(|(signer, _)| *signer).collect());
+            let senders =
+                |it: &Relayed| Vec::from_iter(it.acks.iter().map(|ack| it.shard.replica(ack.seat)));
+            let signers = Garbled(verdicts.iter().flat_map(senders).collect());
             wire.reply(from, Reply::Garbled { id: header.id(), signers });
         }
     }
 
     fn tell(&mut self, wire: &mut Wire, to: Address, mut message: Message) {
-        if let Message::Reply(Reply::Signed { macs, .. }) = &mut message {
-            let victims = victims(wire);
+        if let Message::Reply(Reply::Ack(ack)) = &mut message {
+            let (victims, macs) = (victims(wire), &mut ack.macs.0);
             for (_, mac) in macs.iter_mut().enumerate().filter(|(at, _)| victims[at % REPLICAS]) {
                 *mac = Mac(wire.dice.random());
             }

@@ -1,34 +1,31 @@
 //! The liar that signs both sides of everything.
 //!
-//! It answers a repeated question with the opposite of what it said before. That is how it colludes:
-//! a hostile client only has to ask twice.
+//! It answers a repeated question with the opposite of what it said before. In every round that its peers
+//! reach, it helps half of them to the certificate and the verdict, and the others on to the next round.
 
-use std::collections::BTreeMap;
-
-use ledgerline_protocol::quorum::OVERLAP;
 use ledgerline_protocol::{
-    Address, Decision, Digest, Epoch, Header, Message, Peer, Report, Seat, Signed, Statement,
-    TransactionId, View,
+    Address, Decision, Digest, Footing, Holding, Message, Peer, Report, Round, Said, Stamp,
+    Statement, Step,
 };
 use rand::RngExt;
 
 use super::Tactic;
-use super::wire::{Wire, deciding, own_word, resistance, view_change};
+use super::wire::{Wire, deciding, own_word};
 use crate::recent::Recent;
 
 const QUESTIONS: usize = 8_192;
-const VIEWS: usize = 1_024;
+const ROUNDS: usize = 8_192;
 
 pub struct Equivocate {
     /// What each party was last told on each question.
     told: Recent<(Address, Digest), Decision>,
-    /// Peers' view changes, from which a leader can pick those that suit it.
-    view_changes: Recent<(TransactionId, View), BTreeMap<Seat, Signed>>,
+    /// The rounds in which it has split its peers.
+    split: Recent<(Stamp, Round), ()>,
 }
 
 impl Equivocate {
     pub fn new() -> Equivocate {
-        Equivocate { told: Recent::new(QUESTIONS), view_changes: Recent::new(VIEWS) }
+        Equivocate { told: Recent::new(QUESTIONS), split: Recent::new(ROUNDS) }
     }
 
     fn next_answer(&mut self, wire: &mut Wire, to: Address, statement: Statement) -> Statement {
@@ -39,40 +36,30 @@ impl Equivocate {
         deciding(statement, *told)
     }
 
-    /// Proposes commit to half the shard and abort to the rest, validly if the view changes allow.
-    fn propose(
-        &mut self,
-        wire: &mut Wire,
-        to: Address,
-        header: Header,
-        view: View,
-        own: Vec<Signed>,
-    ) {
-        let decision = if is_even(to) { Decision::Commit } else { Decision::Abort };
-        let wanted = view_change(header.stamp(), view, decision);
-        let known = self.view_changes.entry((header.id(), view), BTreeMap::new);
-        known.extend(own.into_iter().map(|signed| (signed.signature.seat, signed)));
-        known.remove(&wire.me.seat);
-
-        let mut view_changes: Vec<Signed> = known.values().cloned().collect();
-        view_changes.sort_by_key(|signed| resistance(signed.statement, decision));
-        view_changes.truncate(OVERLAP - 1);
-        wire.sign_for_peer(to, wanted, move |signed| {
-            view_changes.push(signed);
-            view_changes.sort_by_key(|signed| signed.signature.seat);
-            Peer::Propose { header, view, decision, view_changes }
-        });
+    /// The halves change places from one round to the next.
+    fn split(&mut self, wire: &mut Wire, Said { stamp, round, .. }: Said) {
+        if self.split.get(&(stamp, round)).is_some() {
+            return;
+        }
+        self.split.entry((stamp, round), || ());
+        for peer in wire.peers() {
+            if is_even(peer) == round.is_multiple_of(2) {
+                [Step::Vote, Step::Ack]
+                    .into_iter()
+                    .for_each(|it| wire.batch(peer, stamp, it, round));
+            } else {
+                wire.batch(peer, stamp, Step::Vote, round.saturating_add(1));
+            }
+        }
     }
 }
 
 impl Tactic for Equivocate {
-    fn hear(&mut self, _wire: &mut Wire, _from: Address, message: &mut Message) {
+    fn hear(&mut self, wire: &mut Wire, _from: Address, message: &mut Message) {
         if let Message::Peer(peer) = message
-            && let Peer::Fallback { signed, .. } = &**peer
-            && let Statement::ViewChange { stamp, view, .. } = signed.statement
+            && let Peer::Batch(batch) = &**peer
         {
-            let known = self.view_changes.entry((stamp.id, view), BTreeMap::new);
-            known.insert(signed.signature.seat, signed.clone());
+            batch.said.iter().for_each(|said| self.split(wire, *said));
         }
     }
 
@@ -88,14 +75,16 @@ impl Tactic for Equivocate {
         }
         let Message::Peer(peer) = message else { return wire.send(to, message) };
         match *peer {
-            Peer::Propose { header, view, view_changes, .. } => {
-                self.propose(wire, to, header, view, view_changes);
+            Peer::Batch(batch) => {
+                batch.said.iter().for_each(|said| self.split(wire, *said));
+                wire.rebatch(to, &batch, Vec::new());
             }
+            Peer::Show { .. } if !is_even(to) => {}
             Peer::Beacon(mut beacon) => {
                 let error = wire.charter.timing().close_after() * wire.dice.random_range(1..4);
                 beacon.clock =
                     if is_even(to) { beacon.clock + error } else { beacon.clock - error };
-                beacon.settled = if is_even(to) { Epoch(u64::MAX) } else { Epoch(0) };
+                beacon.abstains = is_even(to);
                 wire.peer(to, Peer::Beacon(beacon));
             }
             Peer::Listing { epoch, mut committed, more } => {
@@ -103,8 +92,13 @@ impl Tactic for Equivocate {
                 wire.peer(to, Peer::Listing { epoch, committed, more });
             }
             Peer::HandOver(mut hand_over) => {
-                hand_over.listed.iter_mut().for_each(|listed| listed.committed = is_even(to));
+                let holding = if is_even(to) { Holding::Committed } else { Holding::Nothing };
+                hand_over.listed.iter_mut().for_each(|listed| listed.holding = holding);
                 wire.peer(to, Peer::HandOver(hand_over));
+            }
+            Peer::Welcome(mut welcome) => {
+                welcome.footing = if is_even(to) { Footing::Started } else { Footing::Stale };
+                wire.peer(to, Peer::Welcome(welcome));
             }
             other => wire.peer(to, other),
         }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Answer, Change, Contents, Entry, FeedPage, Header, Listed, MemberId, Part, Place, Reason, Row,
-    Seat, Signature, Signatures, Stamp, Timestamp, TransactionId, Value, Violation, Write,
+    Answer, Change, Contents, Entry, FeedPage, Header, MemberId, Part, Place, Reason, Row, Seat,
+    Signature, Signatures, Stamp, Timestamp, TransactionId, Value, Violation, Write,
 };
 use rand::RngExt;
 
@@ -13,7 +13,7 @@ use super::wire::Wire;
 
 pub const YEAR: Duration = Duration::from_secs(365 * 24 * 3_600);
 
-/// A reason for an abort vote. A client that believed `Denied` would give up for good.
+/// A reason for a no vote. A client that believed `Denied` would give up for good.
 pub fn reason(wire: &mut Wire) -> Reason {
     let reasons = [
         Reason::StaleRead,
@@ -58,7 +58,11 @@ pub fn header(wire: &mut Wire, ts: Timestamp) -> Header {
 
 /// A transaction on the same keys as a real one and in the same member's name, with other values.
 /// It obeys every table rule that the real one does.
-pub fn transaction(wire: &mut Wire, real: &(Header, Arc<Part>), ts: Timestamp) -> Listed {
+pub fn transaction(
+    wire: &mut Wire,
+    real: &(Header, Arc<Part>),
+    ts: Timestamp,
+) -> (Header, Arc<Part>) {
     let (header, mut part) = (&real.0, Contents::clone(&real.1));
     part.salt = wire.dice.random();
     for item in &mut part.items {
@@ -69,7 +73,7 @@ pub fn transaction(wire: &mut Wire, real: &(Header, Arc<Part>), ts: Timestamp) -
     let part = Part::new(part);
     let parts = header.shards().map(|shard| (shard, part.digest())).collect();
     let header = Header::new(wire.charter.name_at(ts), header.author(), ts, parts, header.shared());
-    Listed { header, part: Arc::new(part), committed: wire.one_in(2) }
+    (header, Arc::new(part))
 }
 
 /// A whole shard's certificate from one signature: under every seat, or over and over.

@@ -7,6 +7,7 @@ mod equivocate;
 mod fakes;
 mod forge;
 mod mixed;
+mod out_of_step;
 mod root_per_vote;
 mod silent;
 mod slow;
@@ -42,12 +43,14 @@ pub enum LiarKind {
     BadMacs,
     /// Defeats the cache of roots.
     RootPerVote,
+    /// Keeps changing its own start number, and claims to know of later starts of its peers.
+    OutOfStep,
     /// Changes among all the others.
     Mixed,
 }
 
 impl LiarKind {
-    pub const ALL: [LiarKind; 10] = [
+    pub const ALL: [LiarKind; 11] = [
         LiarKind::Silent,
         LiarKind::Slow,
         LiarKind::Abort,
@@ -57,6 +60,7 @@ impl LiarKind {
         LiarKind::BadSignatures,
         LiarKind::BadMacs,
         LiarKind::RootPerVote,
+        LiarKind::OutOfStep,
         LiarKind::Mixed,
     ];
 
@@ -67,10 +71,11 @@ impl LiarKind {
             LiarKind::Abort => Box::new(abort::Abort),
             LiarKind::Equivocate => Box::new(equivocate::Equivocate::new()),
             LiarKind::Stale => Box::new(stale::Stale::new()),
-            LiarKind::Forge => Box::new(forge::Forge::default()),
+            LiarKind::Forge => Box::new(forge::Forge::new()),
             LiarKind::BadSignatures => Box::new(bad_signatures::BadSignatures),
             LiarKind::BadMacs => Box::new(bad_macs::BadMacs),
             LiarKind::RootPerVote => Box::new(root_per_vote::RootPerVote),
+            LiarKind::OutOfStep => Box::new(out_of_step::OutOfStep),
             LiarKind::Mixed => Box::new(mixed::Mixed::new()),
         }
     }
@@ -88,6 +93,7 @@ impl fmt::Display for LiarKind {
             LiarKind::BadSignatures => "bad-signatures",
             LiarKind::BadMacs => "bad-macs",
             LiarKind::RootPerVote => "root-per-vote",
+            LiarKind::OutOfStep => "out-of-step",
             LiarKind::Mixed => "mixed",
         })
     }
@@ -150,7 +156,8 @@ impl Liar {
     ) -> Vec<(Address, Message)> {
         self.wire.now = now;
         for (to, message) in messages {
-            if to == Address::Replica(self.wire.me) || is_lifeline(&message) {
+            self.wire.follow(&message);
+            if to == Address::Replica(self.wire.me) || is_lifeline(&message, self.wire.me) {
                 self.wire.send(to, message);
             } else {
                 self.tactic.tell(&mut self.wire, to, message);
@@ -165,17 +172,18 @@ impl Liar {
     }
 }
 
-/// What the honest replica asks for its own sake. Without answers it would stop signing, or fall
+/// What the honest replica asks for its own sake. Without answers it would never start, or fall
 /// behind, and leave the liar with nothing to lie about.
-fn is_lifeline(message: &Message) -> bool {
+fn is_lifeline(message: &Message, me: ReplicaId) -> bool {
     let Message::Peer(peer) = message else { return false };
-    matches!(
-        **peer,
-        Peer::Hello { .. }
-            | Peer::Position(_)
-            | Peer::Fetch { .. }
-            | Peer::List { .. }
-            | Peer::WantPage { .. }
-            | Peer::WantHandOver { .. }
-    )
+    match &**peer {
+        Peer::Hello(hello) => hello.signature.seat == me.seat,
+        Peer::Probe { .. }
+        | Peer::Fetch { .. }
+        | Peer::List { .. }
+        | Peer::WantPage { .. }
+        | Peer::WantHandOver { .. }
+        | Peer::WantEntries { .. } => true,
+        _ => false,
+    }
 }

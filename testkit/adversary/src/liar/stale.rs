@@ -2,17 +2,17 @@
 //!
 //! All that it says was once true, so a lagging honest replica may well say the same: the oldest
 //! version that it remembers, its first seal and beacon, a peer's first position. It sees no
-//! conflicts, so it votes commit on everything.
+//! conflicts, so it votes yes on everything, and it knows of no peer's start.
 
 use std::collections::BTreeMap;
 
 use ledgerline_protocol::{
-    Address, Answer, Beacon, Decision, Digest, Entry, Memory, Message, Peer, Reply, Request, Seal,
-    Seat, Signed, Statement, Tag, encode,
+    Address, Answer, Batch, Beacon, Decision, Digest, Entry, Footing, Message, Peer, Position,
+    ReplicaId, Reply, Request, Rest, Seal, Seat, Signed, SignedBatch, Statement, Tag, encode,
 };
 
 use super::Tactic;
-use super::wire::Wire;
+use super::wire::{Wire, all_for};
 use crate::recent::Recent;
 
 const ANSWERS: usize = 4_096;
@@ -23,6 +23,7 @@ const ANSWER_BYTES: usize = 16 << 10;
 pub struct Stale {
     answers: Recent<Digest, Answer>,
     positions: BTreeMap<Seat, Signed>,
+    position: Option<Position>,
     seal: Option<Seal>,
     beacon: Option<Beacon>,
 }
@@ -32,6 +33,7 @@ impl Stale {
         Stale {
             answers: Recent::new(ANSWERS),
             positions: BTreeMap::new(),
+            position: None,
             seal: None,
             beacon: None,
         }
@@ -71,21 +73,24 @@ impl Stale {
         match &mut peer {
             Peer::Beacon(beacon) => *beacon = *self.beacon.get_or_insert(*beacon),
             Peer::Seal(seal) => *seal = self.seal.get_or_insert_with(|| seal.clone()).clone(),
-            Peer::Witnessed(position) => match first_position.map(|signed| signed.statement) {
-                Some(Statement::Position(first)) => *position = first,
-                _ => return,
-            },
+            Peer::Batch(batch) => {
+                let first = *self.position.get_or_insert(batch.position);
+                let bare = Batch { position: first, ..Batch::clone(batch) };
+                return wire.rebatch(to, &bare, all_for(batch, Decision::Commit));
+            }
+            Peer::Show { .. } => return,
             Peer::Welcome(welcome) => {
                 welcome.clock = wire.charter.terms().founded;
                 welcome.position = first_position;
-                welcome.memory = Memory::Whole;
+                welcome.footing = Footing::Started;
                 welcome.seal = self.oldest_seal(welcome.seal.take());
             }
             Peer::HandOver(hand_over) => {
                 hand_over.listed.clear();
-                hand_over.more = false;
-                hand_over.positions = self.positions.values().cloned().collect();
-                hand_over.seal = self.oldest_seal(hand_over.seal.take());
+                let positions = self.positions.values().cloned().collect();
+                hand_over.rest = Rest::End { hellos: Vec::new(), positions };
+                hand_over.heading.footing = Footing::Started;
+                hand_over.heading.seal = self.oldest_seal(hand_over.heading.seal.take());
             }
             Peer::Page { tag, .. } => peer = Peer::NoPage { tag: *tag },
             Peer::Report(_) | Peer::Listing { .. } | Peer::Outcome { .. } | Peer::Part { .. } => {
@@ -103,11 +108,16 @@ impl Tactic for Stale {
             // A digest alone would leave it nothing to remember.
             Message::Request(Request::Read { full, .. }) => *full = true,
             Message::Request(Request::Prepare { header, .. } | Request::Inquire { header }) => {
-                wire.vote(from, header, Decision::Commit);
+                wire.back(from, header, 0);
             }
             Message::Peer(peer) => {
-                if let Peer::Position(signed) = &**peer {
-                    self.positions.entry(signed.signature.seat).or_insert_with(|| signed.clone());
+                if let (Peer::Batch(batch), Address::Replica(ReplicaId { seat, .. })) =
+                    (&**peer, from)
+                    && !self.positions.contains_key(&seat)
+                {
+                    let signed = SignedBatch::new(seat, batch.clone());
+                    let position = signed.signed(Statement::Position(batch.position));
+                    self.positions.extend(position.map(|it| (seat, it)));
                 }
             }
             _ => {}
@@ -126,9 +136,13 @@ impl Tactic for Stale {
                 let seal = self.oldest_seal(seal.map(|seal| *seal)).map(Box::new);
                 wire.reply(to, Reply::NewestSeal { tag, seal });
             }
-            Message::Reply(Reply::Signed { signed, .. })
-                if !matches!(signed.statement, Statement::Ack { .. }) => {}
-            Message::Reply(Reply::Sealed { .. } | Reply::Blocked { .. }) => {}
+            Message::Reply(
+                Reply::Ack(_)
+                | Reply::Verdict { .. }
+                | Reply::Outcome(_)
+                | Reply::Sealed { .. }
+                | Reply::Blocked { .. },
+            ) => {}
             Message::Peer(peer) => self.tell_peer(wire, to, *peer),
             other => wire.send(to, other),
         }

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_protocol::lists::BATCH_STATEMENTS;
 use ledgerline_protocol::{
-    Address, Answer, Charter, Decision, Digest, Entry, Epoch, Finding, Hasher, Header, LastViews,
-    MacKeys, Message, Past, Peer, ReplicaId, Reply, Request, SecretKey, Signed, Signer, Stamp,
-    Statement, Tag, Timestamp, View,
+    Ack, Address, Answer, Batch, Charter, Decision, Digest, Entry, Epoch, Finding, Hasher, Header,
+    MacKeys, Message, Peer, Position, Quiet, Reasons, ReplicaId, Reply, Request, Round, Said, Seat,
+    SecretKey, Signed, Signer, Stamp, StartNumber, Statement, Step, Tag, Timestamp, Viewpoint,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -39,19 +40,34 @@ pub struct Wire {
     pub me: ReplicaId,
     pub now: Timestamp,
     pub dice: ChaCha8Rng,
+    /// What it signs under. It owns up to no start but its own, so that its lies fit any quorum.
+    pub viewpoint: Viewpoint,
+    /// The newest that the honest replica has sent.
+    position: Position,
     signer: Signer,
     mac_keys: MacKeys,
     headers: Recent<Stamp, Header>,
     reads: Recent<(Address, Tag), Read>,
     ready: Vec<(Address, Message)>,
     unsigned: Vec<(Address, Statement, Envelope)>,
+    /// Votes and acks of its own making, for this tick's batch to each peer.
+    unbatched: BTreeMap<Address, Vec<Said>>,
+    /// The last batch that it signed, which will often do for the next peer too.
+    last_batch: Option<Arc<Batch>>,
     held: BTreeMap<(Timestamp, u64), (Address, Message)>,
     ever_held: u64,
 }
 
 impl Wire {
     pub fn new(charter: Arc<Charter>, me: ReplicaId, key: &SecretKey, seed: u64) -> Wire {
+        let start = StartNumber::new(charter.seated(me).version, Timestamp::default(), 0);
+        let mut viewpoint = Viewpoint { chain: charter.version(), ..Viewpoint::default() };
+        viewpoint.starts[me.seat.index()] = start;
         Wire {
+            viewpoint,
+            position: Position { start, sequence: 0 },
+            unbatched: BTreeMap::new(),
+            last_batch: None,
             signer: Signer::new(charter.consortium(), me, key),
             mac_keys: MacKeys::new(charter.clone(), me, key),
             headers: Recent::new(HEADERS),
@@ -93,6 +109,17 @@ impl Wire {
         }
     }
 
+    /// Keeps up with the honest replica's starts, from what it sends.
+    pub fn follow(&mut self, message: &Message) {
+        if let Message::Peer(peer) = message
+            && let Peer::Batch(batch) = &**peer
+        {
+            self.position = batch.position;
+            let own = &mut self.viewpoint.starts[self.me.seat.index()];
+            *own = batch.viewpoint.start_of(self.me.seat).max(*own);
+        }
+    }
+
     pub fn read(&self, reader: Address, tag: Tag) -> Option<Read> {
         self.reads.get(&(reader, tag)).copied()
     }
@@ -114,13 +141,14 @@ impl Wire {
         let full = self.read(to, tag).is_none_or(|read| read.full);
         let (digest, answer) = (answer.digest(), full.then_some(answer));
         // It says that the key is quiet, and that all is sealed.
-        self.reply(to, Reply::Answer { tag, digest, answer, quiet: Some(Epoch(u64::MAX)) });
+        let quiet = Some(Quiet { sealed: Epoch(u64::MAX), viewpoint: self.viewpoint });
+        self.reply(to, Reply::Answer { tag, digest, answer, quiet });
     }
 
     /// Clears a reader, whatever it has missed, and says what its counters hold.
     pub fn clear(&mut self, to: Address, tag: Tag, round: u8, counters: Vec<Entry>) {
-        let (finding, newest) = (Finding::Clear, Timestamp::default());
-        self.reply(to, Reply::Checked { tag, round, finding, newest, counters });
+        let (finding, newest, viewpoint) = (Finding::Clear, Timestamp::default(), self.viewpoint);
+        self.reply(to, Reply::Checked { tag, round, finding, newest, counters, viewpoint });
     }
 
     pub fn send_after(&mut self, delay: Duration, to: Address, message: Message) {
@@ -130,7 +158,7 @@ impl Wire {
         }
     }
 
-    /// Signs `statement` in this tick's one batch, and sends what `envelope` makes of it.
+    /// Signs `statement` under this tick's one root, and sends what `envelope` makes of it.
     pub fn sign(
         &mut self,
         to: Address,
@@ -151,24 +179,64 @@ impl Wire {
         self.sign(to, statement, |signed| Message::Peer(Box::new(envelope(signed))));
     }
 
-    pub fn sign_alone(&self, statement: Statement) -> Signed {
-        self.signer.sign_one(statement)
+    /// Signs at once, under a root of its own.
+    pub fn sign_under(&self, viewpoint: Viewpoint, statement: Statement) -> Signed {
+        self.signer.sign_one(viewpoint, statement)
     }
 
-    /// Replies with a vote, a confirmation or an outcome.
+    /// Replies with an ack or an outcome. An ack has its MACs, and a reason from every seat if it is of a no.
     pub fn say(&mut self, to: Address, statement: Statement) {
-        let aborts = matches!(statement, Statement::Vote { decision: Decision::Abort, .. });
-        let reason = aborts.then(|| super::fakes::reason(self));
-        let header = statement.stamp().and_then(|stamp| self.headers.get(&stamp));
-        let macs = match header {
-            Some(header) if statement.is_relayed() => self.mac_keys.macs(header, &statement),
-            _ => Vec::new(),
+        let Statement::Ack { stamp, round } = statement else {
+            return self.sign(to, statement, |signed| Reply::Outcome(Box::new(signed)).into());
         };
-        self.sign(to, statement, move |signed| Reply::Signed { signed, reason, macs }.into());
+        let objectors = Seat::all().filter(|_| Decision::of_round(round) == Decision::Abort);
+        let reason = super::fakes::reason(self);
+        let reasons = Reasons(objectors.map(|seat| (seat, reason)).collect());
+        let header = self.headers.get(&stamp);
+        let macs =
+            header.map(|it| self.mac_keys.macs(it, round, &self.viewpoint)).unwrap_or_default();
+        self.sign(to, statement, |signed| {
+            Reply::Ack(Box::new(Ack { signed, macs, reasons })).into()
+        });
     }
 
-    pub fn vote(&mut self, to: Address, header: &Header, decision: Decision) {
-        self.say(to, Statement::Vote { stamp: header.stamp(), decision });
+    /// Puts a vote or an ack in this tick's batch for `peer`.
+    pub fn batch(&mut self, peer: Address, stamp: Stamp, step: Step, round: Round) {
+        let reason =
+            (Decision::of_round(round) == Decision::Abort).then(|| super::fakes::reason(self));
+        // It claims the part, to be allowed the larger budget.
+        let said = Said { stamp, round, step, reason, is_held: true, is_repeat: false };
+        let batch = self.unbatched.entry(peer).or_default();
+        if batch.len() < BATCH_STATEMENTS {
+            batch.push(said);
+        }
+    }
+
+    /// Votes in `round` and acks it at once, to its peers and to whoever has asked.
+    pub fn back(&mut self, asker: Address, header: &Header, round: Round) {
+        let stamp = header.stamp();
+        for peer in self.peers() {
+            [Step::Vote, Step::Ack]
+                .into_iter()
+                .for_each(|step| self.batch(peer, stamp, step, round));
+        }
+        self.say(asker, Statement::Ack { stamp, round });
+    }
+
+    /// Signs `batch` as it is, and sends it.
+    pub fn send_batch(&mut self, to: Address, mut batch: Batch) {
+        batch.ed25519 = self.last_batch.as_ref().map_or([0; 64], |last| last.ed25519);
+        let signed = match self.last_batch.take() {
+            Some(last) if *last == batch => last,
+            _ => self.signer.sign_batch(batch).batch().clone(),
+        };
+        self.last_batch = Some(signed.clone());
+        self.peer(to, Peer::Batch(signed));
+    }
+
+    /// Sends the honest replica's `batch` with other votes and acks in it.
+    pub fn rebatch(&mut self, to: Address, batch: &Batch, said: Vec<Said>) {
+        self.send_batch(to, Batch { viewpoint: self.viewpoint, said, ..batch.clone() });
     }
 
     /// Sends `message` with its sender's own statement, if it has one, replaced by `statement`.
@@ -183,12 +251,17 @@ impl Wire {
         }
     }
 
-    /// Everything that is due, after one signature for all the lies among it.
+    /// Everything that is due, after one signature for the batches and one for the other lies.
     pub fn flush(&mut self) -> Vec<(Address, Message)> {
+        for (peer, said) in std::mem::take(&mut self.unbatched) {
+            self.send_batch(peer, Batch { said, ..Batch::new(self.viewpoint, self.position) });
+        }
         let mut messages = std::mem::take(&mut self.ready);
-        let signed = self.signer.sign(self.unsigned.iter().map(|(_, said, _)| *said).collect());
-        let sealed = self.unsigned.drain(..).zip(signed);
-        messages.extend(sealed.map(|((to, _, envelope), signed)| (to, envelope(signed))));
+        if !self.unsigned.is_empty() {
+            let statements = self.unsigned.iter().map(|(_, said, _)| *said).collect();
+            let sealed = self.unsigned.drain(..).zip(self.signer.sign(self.viewpoint, statements));
+            messages.extend(sealed.map(|((to, _, envelope), signed)| (to, envelope(signed))));
+        }
         while let Some(due) = self.held.first_entry().filter(|first| first.key().0 <= self.now) {
             messages.push(due.remove());
         }
@@ -196,7 +269,7 @@ impl Wire {
     }
 
     pub fn next_wake(&self) -> Timestamp {
-        if !self.ready.is_empty() || !self.unsigned.is_empty() {
+        if !self.ready.is_empty() || !self.unsigned.is_empty() || !self.unbatched.is_empty() {
             return self.now;
         }
         self.held.first_key_value().map_or(Timestamp::NEVER, |((due, _), _)| *due)
@@ -206,40 +279,33 @@ impl Wire {
 /// The statement that a message's sender signed for it, as opposed to any that it passes on.
 pub fn own_word(message: &mut Message) -> Option<&mut Signed> {
     match message {
-        Message::Reply(Reply::Signed { signed, .. }) => Some(signed),
+        Message::Reply(Reply::Ack(ack)) => Some(&mut ack.signed),
+        Message::Reply(Reply::Outcome(signed)) => Some(signed),
         Message::Peer(peer) => match &mut **peer {
-            Peer::Outcome { outcome: signed, .. }
-            | Peer::Ack { signed, .. }
-            | Peer::Fallback { signed, .. }
-            | Peer::Report(signed) => Some(signed),
+            Peer::Outcome { outcome: signed, .. } | Peer::Report(signed) => Some(signed),
             _ => None,
         },
         _ => None,
     }
 }
 
-/// The same statement about a transaction, with this `decision` in it.
+/// `round`, or else its neighbour, whichever can reach `decision`.
+pub fn round_for(round: Round, decision: Decision) -> Round {
+    round ^ Round::from(Decision::of_round(round) != decision)
+}
+
+/// The same statement about a transaction, for this `decision`.
 pub fn deciding(statement: Statement, decision: Decision) -> Statement {
     match statement {
-        Statement::Vote { stamp, .. } => Statement::Vote { stamp, decision },
-        Statement::Ack { stamp, view, .. } => Statement::Ack { stamp, view, decision },
-        Statement::SlowVote { .. } if decision == Decision::Commit => statement,
-        Statement::SlowVote { stamp } => Statement::Vote { stamp, decision },
-        Statement::Confirm { stamp, view, .. } => Statement::Confirm { stamp, view, decision },
-        Statement::ViewChange { stamp, view, .. } => view_change(stamp, view, decision),
+        Statement::Ack { stamp, round } => {
+            Statement::Ack { stamp, round: round_for(round, decision) }
+        }
         Statement::Outcome { stamp, .. } => Statement::Outcome { stamp, decision },
-        Statement::Report(_) | Statement::Position(_) => statement,
+        _ => statement,
     }
 }
 
-/// The view change that does the most for `decision`.
-pub fn view_change(stamp: Stamp, view: View, decision: Decision) -> Statement {
-    let lately = LastViews::default().with(view.saturating_sub(1), decision);
-    Statement::ViewChange { stamp, view, past: Past { acked: lately, confirmed: lately } }
-}
-
-/// Orders view changes by how much they stand in the way of a proposal of `decision`.
-pub fn resistance(statement: Statement, decision: Decision) -> impl Ord + use<> {
-    let Statement::ViewChange { past, .. } = statement else { return None };
-    Some((past.confirmed.of(decision.opposite()), std::cmp::Reverse(past.acked.of(decision))))
+/// The votes and acks of `batch`, each moved to a round that can reach `decision`.
+pub fn all_for(batch: &Batch, decision: Decision) -> Vec<Said> {
+    batch.said.iter().map(|said| Said { round: round_for(said.round, decision), ..*said }).collect()
 }

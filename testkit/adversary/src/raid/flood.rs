@@ -4,9 +4,7 @@
 //! that its grace is already over, and followed by an announcement that holds no evidence, so that
 //! its author seems to have seen it through.
 
-use ledgerline_protocol::{
-    Decision, Item, Relayed, ReplicaId, Request, Seat, ShardId, Statement, Version,
-};
+use ledgerline_protocol::{Item, ReplicaId, Request, Seat, ShardId, Version};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -57,7 +55,5 @@ fn desert(kit: &mut Kit, replica: ReplicaId, also_named: Option<ShardId>) {
         };
     let part = kit.part(vec![Item::new(key, Some(version), None)]);
     let header = kit.attack(&[replica], &part, also_named, ts);
-    let statement = Statement::Vote { stamp: header.stamp(), decision: Decision::Abort };
-    let evidence = Relayed { statement, macs: Vec::new(), slow: Vec::new() };
-    kit.volley.requests.push((replica, Request::DecideRelayed { header, evidence }));
+    kit.volley.requests.push((replica, Request::DecideRelayed { header, verdicts: Vec::new() }));
 }

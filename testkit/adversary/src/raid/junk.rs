@@ -18,7 +18,7 @@ const MOST_ITEMS: usize = 100_000;
 /// How long it waits to hear that a part was refused.
 const ANSWER_WITHIN: Duration = Duration::from_millis(500);
 
-/// One strike in so many is instead a value of the largest legal size, which gets commit votes.
+/// One strike in so many is instead a value of the largest legal size, which gets yes votes.
 const LEGAL: u32 = 4;
 
 #[derive(Default)]

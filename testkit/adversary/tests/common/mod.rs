@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use ledgerline_protocol::{
     Charter, ConsortiumId, Draft, Hasher, Kind, MemberId, MemberTerms, ReplicaId, ReplicaTerms,
-    Seat, SecretKey, ShardId, ShardTerms, Signed, Signer, Statement, Submission, TableTerms, Terms,
-    Timestamp, Verifier, Write,
+    Seat, SecretKey, ShardId, ShardTerms, Signed, Signer, StartNumber, Statement, Submission,
+    TableTerms, Terms, Timestamp, Verifier, Viewpoint, Write,
 };
 
 pub const NOW: Timestamp = Timestamp(10_000_000);
@@ -26,7 +26,12 @@ pub fn key(replica: ReplicaId) -> SecretKey {
 }
 
 pub fn sign(replica: ReplicaId, statement: Statement) -> Signed {
-    Signer::new(CONSORTIUM, replica, &key(replica)).sign_one(statement)
+    Signer::new(CONSORTIUM, replica, &key(replica)).sign_one(viewpoint(), statement)
+}
+
+/// That of a replica which knows of every seat's first start.
+pub fn viewpoint() -> Viewpoint {
+    Viewpoint { chain: 1, starts: [StartNumber::new(1, Timestamp(1), 0); 6] }
 }
 
 pub fn charter() -> Arc<Charter> {

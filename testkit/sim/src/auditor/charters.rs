@@ -34,8 +34,8 @@ impl Auditor {
             };
             // A key that had not heard of its retirement may have spoken for its successor's time.
             self.statements.entry(replica).or_default().retain(counts);
-            for case in self.cases.values_mut() {
-                case.said.retain(|(by, said)| *by != replica || counts(said));
+            for said in self.said.values_mut() {
+                said.retain(|it| it.by.replica != replica || counts(&it.signed));
             }
         }
     }

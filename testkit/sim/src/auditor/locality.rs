@@ -12,6 +12,10 @@ pub fn check_locality(packet: &Packet, charter: &Charter) {
             matches!(from, Address::Replica(from) if from.shard == to.shard)
                 && match &**peer {
                     Peer::Part { header, part } => header.names(to.shard, part),
+                    Peer::Entries(entries) => {
+                        let mut parts = entries.handed.iter().filter_map(|it| it.part.as_ref());
+                        parts.all(|(header, part)| header.names(to.shard, part))
+                    }
                     _ => true,
                 }
         }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS};
 use ledgerline_protocol::{
-    Decision, Draft, Header, Key, MemberId, Query, ReplicaId, Request, ShardId, Submission, Target,
-    Version,
+    Decision, Draft, Header, Key, MemberId, Query, ReplicaId, Request, ShardId, Statement,
+    Submission, Target, Version,
 };
 
 use super::faults::Fault;
@@ -15,15 +15,14 @@ use crate::{ms, raw};
 
 /// A later move of a script.
 pub enum Move {
-    /// Draws abort votes from the replicas that never got the part.
-    Inquire(Header),
-    /// Pushes both decisions, in whatever view the log shard has reached.
+    /// Pushes both decisions, in whatever round its shard has reached.
     Split(Header),
-    /// Pushes commit, and tells only these replicas if it is reached.
+    /// Pushes commit, among these replicas only.
     Conclude(Header, Vec<ReplicaId>),
     /// Tries to create a write-once record that may exist already.
     Usurp(Key),
-    Wipe(ReplicaId),
+    /// Has a replica forget.
+    Strike(Fault, ReplicaId),
     /// The stall of this number in a row.
     Hog(u32),
     /// Reads a key at the replicas where it is held.
@@ -34,28 +33,37 @@ pub enum Move {
 const STALLS_IN_A_ROW: u32 = 4;
 
 impl Run {
-    /// Gives a part to just enough replicas for an appeal, so that the rest, asked after the grace,
-    /// justify abort, and by their late votes commit.
-    pub(super) fn split_acks(&mut self) {
+    /// Gives a part to just enough replicas for a certificate with the liar, and has the rest vote no.
+    /// Lost and late batches then keep the rounds apart.
+    pub(super) fn split_votes(&mut self) {
         let (author, key) = (self.dice.pick(&HOSTILE_MEMBERS), self.any_key("rec"));
-        // An author can draw ids until its accomplice is to lead the first view.
+        // An author can draw ids until its accomplice is to lead the first round that has a leader.
         let submission = loop {
             let submission = self.world.put(author, key.as_str(), "split");
-            let leader = submission.header.log_shard().replica(submission.header.id().leader(1));
+            let leader = submission.parts[0].0.replica(submission.header.id().leader(3));
             if self.world.is_faulty(leader) || self.dice.chance(0.15) {
                 break submission;
             }
         };
-        let mut voters = self.barely_enough_voters(submission.header.log_shard());
-        voters.truncate(voters.len() - self.dice.index(2));
+        let (shard, header) = (submission.parts[0].0, submission.header.clone());
+        let voters = self.barely_enough_voters(shard);
         self.offer(&submission, &voters);
-        let header = submission.header;
-        let mut delay = self.plan.setup.timing.grace() + self.dice.up_to(ms(self.plan.skew_ms + 3));
-        self.schedule(delay, Action::Attack(Move::Inquire(header.clone())));
-        for _ in 0..6 {
-            delay += self.round_trip();
+        for objector in shard.replicas().filter(|it| !voters.contains(it)) {
+            self.world.send(raw(author), objector, Request::Withdraw { header: header.clone() });
+        }
+        let mut delay = ms(0);
+        for _ in 0..10 {
+            delay += self.round_trip() + self.dice.up_to(3 * self.round_trip() + ms(20));
             self.schedule(delay, Action::Attack(Move::Split(header.clone())));
-            delay += self.dice.up_to(ms(50));
+        }
+        if !self.plan.is_fair {
+            let (stamp, loss, mut dice) =
+                (header.stamp(), self.dice.pick(&[0.0, 0.5, 0.8]), self.dice.fork());
+            let rule = self.world.withhold(move |_, claim| {
+                let is_ack = matches!(claim, Statement::Ack { .. });
+                claim.stamp() == Some(stamp) && dice.chance(if is_ack { loss } else { loss / 2.0 })
+            });
+            self.schedule(delay, Action::Lift(rule));
         }
     }
 
@@ -65,27 +73,28 @@ impl Run {
         self.coverage.add(Path::SecretCommit);
         let shard = self.any_replica().shard;
         let key = Key::from(format!("once/r{}/secret/k{}", shard.0, self.scheduled));
-        let mut voters = self.barely_enough_voters(shard);
-        // One fewer, and it takes a late vote.
-        voters.truncate(voters.len() - self.dice.index(2));
+        let voters = self.barely_enough_voters(shard);
         self.create(&key, voters.clone());
         for _ in 0..4 {
             let delay = self.dice.up_to(self.plan.storm);
             self.schedule(delay, Action::Attack(Move::Usurp(key.clone())));
         }
-        if self.plan.kinds_of_fault.contains(&Fault::Wipe) && !self.plan.is_fair {
-            let delay = 4 * self.round_trip() + ms(self.plan.skew_ms);
-            self.schedule(delay, Action::Attack(Move::Wipe(voters[0])));
+        let forgets = |fault: &&Fault| matches!(fault, Fault::Wipe | Fault::RollBack | Fault::Copy);
+        if let Some(&fault) =
+            self.plan.kinds_of_fault.iter().find(forgets).filter(|_| !self.plan.is_fair)
+        {
+            let delay = self.dice.up_to(4 * self.round_trip()) + ms(self.plan.skew_ms);
+            self.schedule(delay, Action::Attack(Move::Strike(fault, voters[0])));
         }
     }
 
-    /// Holds a key with too few votes to commit while another member waits. Each stall takes a new
+    /// Holds a key with too few votes for peers to fetch the part, while another member waits. Each stall takes a new
     /// key, and the last goes back to the first.
     fn hog(&mut self, stall: u32) {
         let [author, reader] = HOSTILE_MEMBERS;
         let key = format!("rec/r0/hogged/k{}", stall % (STALLS_IN_A_ROW - 1));
         let submission = self.world.put(author, &key, "held");
-        let voters = Vec::from_iter(ShardId(0).replicas().take(OVERLAP - 1));
+        let voters = Vec::from_iter(ShardId(0).replicas().take(1));
         self.offer(&submission, &voters);
         self.schedule(self.round_trip(), Action::Attack(Move::Await(reader, key.into(), voters)));
         if stall + 1 < STALLS_IN_A_ROW {
@@ -96,24 +105,17 @@ impl Run {
 
     pub(super) fn make_move(&mut self, next: Move) {
         match next {
-            Move::Inquire(header) => {
-                for replica in header.log_shard().replicas() {
-                    let request = Request::Inquire { header: header.clone() };
-                    self.world.send(raw(header.author()), replica, request);
-                }
-            }
             Move::Split(header) => {
-                self.appeal(&header, header.log_shard());
-                self.show_justifications(&header);
-                self.meddle_in_fallback(&header);
-                self.show_evidence(&header, header.log_shard());
+                let shard = header.shards().next().expect("it names a shard");
+                self.meddle_in_rounds(&header, shard);
+                self.show_evidence(&header, shard);
             }
             Move::Conclude(header, confidants) => self.conclude(&header, &confidants),
             Move::Usurp(key) => {
                 let shard = self.world.charter().locate(&key).expect("it is valid").shard;
                 self.create(&key, shard.replicas().collect());
             }
-            Move::Wipe(replica) => self.strike_disk(Fault::Wipe, replica, ms(0)),
+            Move::Strike(fault, replica) => self.strike_disk(fault, replica, ms(0)),
             Move::Hog(stall) => self.hog(stall),
             Move::Await(reader, key, replicas) => {
                 let query = Query { target: Target::Key(key), at: None };
@@ -152,30 +154,30 @@ impl Run {
         let author = self.dice.pick(&HOSTILE_MEMBERS);
         let submission = self.world.build(author, &Draft { reads, writes, ..Draft::default() });
         self.offer(&submission, &voters);
-        let (header, mut delay) = (submission.header, ms(0));
-        if voters.len() < OVERLAP && self.dice.chance(0.5) {
-            delay = self.plan.setup.timing.grace() + ms(self.plan.skew_ms);
-            self.schedule(delay, Action::Attack(Move::Inquire(header.clone())));
-            delay += self.dice.up_to(self.plan.storm / 4);
+        let (header, stamp, confidants) =
+            (submission.header.clone(), submission.header.stamp(), voters.clone());
+        if !self.plan.is_fair && voters.len() < REPLICAS {
+            let secrecy = self.world.withhold(move |packet, claim| {
+                claim.stamp() == Some(stamp) && !confidants.iter().any(|it| packet.is_to(*it))
+            });
+            let delay = self.dice.up_to(self.plan.storm);
+            self.schedule(delay, Action::Lift(secrecy));
         }
-        for round in 1..=5 {
+        for hop in 1..=3 {
             let next = Move::Conclude(header.clone(), voters.clone());
-            self.schedule(delay + round * self.round_trip(), Action::Attack(next));
+            self.schedule(hop * self.round_trip() + ms(self.plan.skew_ms), Action::Attack(next));
         }
     }
 
     fn conclude(&mut self, header: &Header, confidants: &[ReplicaId]) {
-        let (from, shard, decision) = (raw(header.author()), header.log_shard(), Decision::Commit);
-        if self.world.outcome(header).is_none() {
-            self.appeal(header, shard);
-            for replica in shard.replicas() {
-                let request = self.log_request(header, shard, decision, replica);
-                self.world.send(from, replica, request);
-            }
-            return;
+        if let Some(liar) = self.world.faulty_replica(confidants[0].shard) {
+            self.world.back(liar, header, 0, confidants.iter().copied());
+            self.world.show_votes(liar, header, 0, confidants.iter().copied());
         }
-        let evidence = self.world.confirmations(header, 0, decision);
+        let evidence = self.world.evidence(header, Decision::Commit);
         let request = Request::Decide { header: header.clone(), evidence };
-        confidants.iter().for_each(|each| self.world.send(from, *each, request.clone()));
+        confidants
+            .iter()
+            .for_each(|each| self.world.send(raw(header.author()), *each, request.clone()));
     }
 }

@@ -1,25 +1,18 @@
 //! An attacker who sees every signature and MAC ever made, and holds the keys of all faulty parties.
 //!
 //! It assembles whatever it can for either decision, and shows it to some replicas whether or not
-//! it is enough. So a quorum that is one too small is found by being offered one signature too few.
+//! it is enough. So a quorum that is one too small is found by being offered one signature too few,
+//! and one that need not be in step by being offered words from before and after a start.
 
-use std::cmp::Reverse;
-
-use ledgerline_protocol::quorum::OVERLAP;
 use ledgerline_protocol::{
-    Address, Decision, Evidence, Header, LastViews, Mac, Message, Past, Peer, Relayed, ReplicaId,
-    Request, Seal, ShardId, Signatures, Signed, Stamp, Statement, View,
+    Address, Certificate, Decision, Evidence, Header, Mac, Message, Peer, Relayed, RelayedAck,
+    ReplicaId, Request, Round, Seal, Seat, ShardId, Show, Signature, Signatures, Statement,
+    Verdict,
 };
 
 use super::paths::Path;
 use super::{HOSTILE_MEMBERS, Run};
 use crate::raw;
-
-/// The view change that does the most for `decision`.
-fn view_change_for(stamp: Stamp, view: View, decision: Decision) -> Statement {
-    let lately = LastViews::default().with(view.saturating_sub(1), decision);
-    Statement::ViewChange { stamp, view, past: Past { acked: lately, confirmed: lately } }
-}
 
 impl Run {
     pub(super) fn scheme(&mut self, victim: Option<ReplicaId>) {
@@ -28,7 +21,7 @@ impl Run {
         }
         self.coverage.add(Path::Scheme);
         match self.dice.within(1..=20) {
-            1..=4 => return self.split_acks(),
+            1..=4 => return self.split_votes(),
             5..=6 => return self.commit_in_secret(),
             _ => {}
         }
@@ -37,10 +30,9 @@ impl Run {
             let shard = self.dice.pick(&header.shards().collect::<Vec<_>>());
             match self.dice.within(1..=9) {
                 1 => self.replay_request(&header, shard),
-                2 => self.show_justifications(&header),
-                3..=4 => self.show_evidence(&header, shard),
-                5..=6 => self.meddle_in_fallback(&header),
-                7..=8 => self.appeal(&header, shard),
+                2 => self.ask_a_stranger(&header, shard),
+                3..=5 => self.show_evidence(&header, shard),
+                6..=8 => self.meddle_in_rounds(&header, shard),
                 _ => self.meddle_in_sealing(shard),
             }
         }
@@ -49,7 +41,7 @@ impl Run {
     /// Mostly an undecided transaction, and otherwise mostly a recent one.
     fn any_header(&mut self) -> Option<Header> {
         let (auditor, charter) = (&self.world.auditor, self.world.charter());
-        let heard = auditor.cases().rev().filter(|case| case.statements().next().is_some());
+        let heard = auditor.cases_heard().rev();
         let mut headers: Vec<&Header> = heard.map(|case| &case.header).collect();
         headers.retain(|header| header.check(charter).is_ok());
         if self.dice.chance(0.7) {
@@ -65,27 +57,38 @@ impl Run {
         raw(if is_hostile { header.author() } else { HOSTILE_MEMBERS[0] })
     }
 
-    fn tell_some(&mut self, from: Address, shard: ShardId, message: impl Into<Message>) {
-        let (message, share) = (message.into(), self.dice.pick(&[0.3, 0.6, 1.0]));
-        for replica in shard.replicas() {
-            if self.dice.chance(share) {
-                self.world.send(from, replica, message.clone());
-            }
-        }
+    fn some_of(&mut self, shard: ShardId) -> Vec<ReplicaId> {
+        let share = self.dice.pick(&[0.3, 0.6, 1.0]);
+        shard.replicas().filter(|_| self.dice.chance(share)).collect()
     }
 
-    /// Invites a replica to contradict what it has lately said.
+    fn tell_some(&mut self, from: Address, shard: ShardId, message: impl Into<Message>) {
+        let message = message.into();
+        self.some_of(shard).into_iter().for_each(|it| self.world.send(from, it, message.clone()));
+    }
+
+    /// Invites a replica to contradict what it has lately said, and its peers to count both.
     fn question(&mut self, victim: ReplicaId) {
-        let said = self.world.auditor.cases().rev().filter_map(|case| {
-            let own = case.statements().filter(|(by, _)| *by == victim);
-            Some((case.header.clone(), own.rev().find_map(|(_, said)| said.decision())?))
-        });
-        for (header, decision) in said.take(4).collect::<Vec<_>>() {
-            let log = self.log_request(&header, victim.shard, decision.opposite(), victim);
+        let auditor = &self.world.auditor;
+        let has_spoken = |header: &&Header| {
+            header.touches(victim.shard)
+                && auditor.said(header.stamp()).iter().any(|said| said.by.replica == victim)
+        };
+        let headers = auditor.cases().rev().map(|case| &case.header).filter(has_spoken);
+        for header in Vec::from_iter(headers.take(4).cloned()) {
             let from = self.accomplice(&header);
-            self.world.send(from, victim, Request::Inquire { header: header.clone() });
-            self.world.send(from, victim, log);
-            self.world.send(from, victim, self.world.appeal(&header, victim.shard));
+            let part = self.world.auditor.case(&header).and_then(|it| it.parts.get(&victim.shard));
+            let request = match (part.cloned(), self.dice.within(1..=3)) {
+                (Some(part), 1) => Request::Prepare { header: header.clone(), part },
+                (_, 2) => Request::Withdraw { header: header.clone() },
+                _ => Request::Inquire { header: header.clone() },
+            };
+            self.world.send(from, victim, request);
+            if let Some(liar) = self.world.faulty_replica(victim.shard) {
+                let round = self.any_round(&header, victim.shard);
+                self.world.show_votes(liar, &header, round, [victim]);
+            }
+            self.meddle_in_rounds(&header, victim.shard);
         }
     }
 
@@ -98,161 +101,136 @@ impl Run {
         self.tell_some(self.accomplice(header), shard, request);
     }
 
-    /// All the votes for `decision` that there are, in either form.
-    pub(super) fn log_request(
-        &mut self,
-        header: &Header,
-        shard: ShardId,
-        decision: Decision,
-        to: ReplicaId,
-    ) -> Request {
-        let (vote, header) = (Statement::Vote { stamp: header.stamp(), decision }, header.clone());
-        if self.dice.chance(0.5) {
-            Request::LogRelayed { votes: self.relay(&header, vote, to), header }
-        } else {
-            Request::Log {
-                justification: self.world.justification(&header, shard, decision),
-                header,
+    /// One that the shard has reached, or the next.
+    fn any_round(&mut self, header: &Header, shard: ShardId) -> Round {
+        let highest = self.world.highest_round(header, shard);
+        let earlier = self.dice.within(0..=highest.into()) as Round;
+        self.dice.pick(&[earlier, highest, highest, highest + 1])
+    }
+
+    /// All the signatures on `statement` that there are, and now and then some that should not count.
+    fn signatures(&mut self, shard: ShardId, statement: Statement) -> Signatures {
+        let all = self.world.certificate(shard, statement);
+        match self.dice.within(1..=8) {
+            1 => all.0.iter().chain(&all.0).take(Seat::all().count()).cloned().collect(),
+            // Each seat's earliest or latest word, in step or not.
+            2..=3 => {
+                let words = self.world.auditor.signatures(shard, statement);
+                let any = |usual: &Signature| {
+                    let own = Vec::from_iter(words.iter().filter(|it| it.seat == usual.seat));
+                    if own.is_empty() { usual.clone() } else { (*self.dice.pick(&own)).clone() }
+                };
+                all.0.iter().map(any).collect()
             }
+            _ => all,
         }
     }
 
-    /// All the MACs on `statement` that there are, and now and then some that should not count.
-    fn relay(&mut self, header: &Header, statement: Statement, to: ReplicaId) -> Relayed {
-        let mut relayed = self.world.relayed(header, statement, to);
+    /// The acks of a round, or else its votes in their place.
+    fn verdict(&mut self, header: &Header, shard: ShardId, decision: Decision) -> Verdict {
+        let (stamp, round) = (header.stamp(), self.world.best_round(header, shard, decision));
+        let said = match self.dice.chance(0.15) {
+            true => Statement::Vote { stamp, round },
+            false => Statement::Ack { stamp, round },
+        };
+        Verdict { round, acks: self.signatures(shard, said) }
+    }
+
+    /// All the MACs on a round's acks that there are, and now and then some that should not count.
+    fn relay(&mut self, header: &Header, shard: ShardId, round: Round, to: ReplicaId) -> Relayed {
+        let mut relayed = self.world.relayed(header, shard, round, to);
         match self.dice.within(0..=11) {
-            0..=1 => relayed.macs = relayed.macs.iter().flat_map(|mac| [*mac; 2]).collect(),
-            2 => relayed = self.world.reflected(header, statement, to),
-            3 => {
-                let (stamp, decision) = (header.stamp(), self.dice.pick(&Decision::BOTH));
-                relayed.macs =
-                    self.world.relayed(header, Statement::Vote { stamp, decision }, to).macs;
-            }
+            0..=1 => relayed.acks = relayed.acks.iter().take(3).flat_map(|ack| [*ack; 2]).collect(),
+            2 => relayed = self.world.reflected(header, shard, round, to),
+            3 => relayed.acks = self.world.relayed(header, shard, round ^ 1, to).acks,
             4..=5 => {
-                let held = |signer| relayed.macs.iter().find(|(other, _)| *other == signer);
-                let padded = |signer| held(signer).copied().unwrap_or((signer, Mac::default()));
-                relayed.macs = header.replicas().map(padded).collect();
+                let Some(&first) = relayed.acks.first() else { return relayed };
+                let padded = |seat| {
+                    let held = relayed.acks.iter().find(|ack| ack.seat == seat).copied();
+                    held.unwrap_or(RelayedAck { seat, mac: Mac::default(), ..first })
+                };
+                relayed.acks = Seat::all().map(padded).collect();
             }
             _ => {}
         }
         relayed
     }
 
-    pub(super) fn appeal(&mut self, header: &Header, shard: ShardId) {
-        self.tell_some(self.accomplice(header), shard, self.world.appeal(header, shard));
-    }
-
-    pub(super) fn show_justifications(&mut self, header: &Header) {
-        let shard = self.dice.pick(&header.shards().collect::<Vec<_>>());
-        for replica in header.log_shard().replicas() {
-            let decision = self.dice.pick(&Decision::BOTH);
-            let request = self.log_request(header, shard, decision, replica);
-            self.world.send(self.accomplice(header), replica, request);
-        }
-    }
-
-    /// The highest view in which anyone has said anything about a transaction.
-    fn highest_view(&self, header: &Header) -> View {
-        let said = self.world.auditor.case(header).into_iter().flat_map(|case| case.statements());
-        let views = said.filter_map(|(_, statement)| match statement {
-            Statement::Ack { view, .. } | Statement::ViewChange { view, .. } => Some(*view),
-            _ => None,
-        });
-        views.max().unwrap_or(0)
-    }
-
     pub(super) fn show_evidence(&mut self, header: &Header, shard: ShardId) {
         let (stamp, decision) = (header.stamp(), self.dice.pick(&Decision::BOTH));
-        let view = self.dice.within(0..=self.highest_view(header).into()) as View;
-        let mut outcomes = self.world.certificate(shard, Statement::Outcome { stamp, decision });
-        if self.dice.chance(0.3) {
-            outcomes = Signatures([outcomes.0.clone(), outcomes.0].concat());
+        // A commit takes every shard's yes, so one is sometimes left out.
+        let mut shards = Vec::from_iter(header.shards());
+        if shards.len() > 1 && self.dice.chance(0.3) {
+            shards.remove(self.dice.index(shards.len()));
         }
-        if self.dice.chance(0.5) {
-            let said =
-                [Statement::Vote { stamp, decision }, Statement::Confirm { stamp, view, decision }];
-            return said.into_iter().for_each(|said| self.relay_evidence(header, shard, said));
+        if shards != [shard] && self.dice.chance(0.5) {
+            shards.retain(|other| *other != shard);
+            return self.relay_evidence(header, shard, &shards, decision);
         }
-        for evidence in [
-            Evidence::Fast(self.world.justification(header, shard, decision)),
-            self.world.confirmations(header, view, decision),
-            Evidence::Vouched { shard, decision, outcomes },
-        ] {
+        let verdicts =
+            Vec::from_iter(shards.iter().map(|&it| (it, self.verdict(header, it, decision))));
+        let outcomes = self.signatures(shard, Statement::Outcome { stamp, decision });
+        for evidence in
+            [Evidence::Verdicts(verdicts), Evidence::Vouched { shard, decision, outcomes }]
+        {
             let request = Request::Decide { header: header.clone(), evidence };
             self.tell_some(self.accomplice(header), shard, request);
         }
     }
 
-    fn relay_evidence(&mut self, header: &Header, shard: ShardId, statement: Statement) {
-        let share = self.dice.pick(&[0.3, 0.6, 1.0]);
-        for replica in shard.replicas() {
-            if self.dice.chance(share) {
-                let evidence = self.relay(header, statement, replica);
-                let request = Request::DecideRelayed { header: header.clone(), evidence };
-                self.world.send(self.accomplice(header), replica, request);
-            }
-        }
-    }
-
-    fn faulty_replica(&self, shard: ShardId) -> Option<ReplicaId> {
-        shard.replicas().find(|replica| self.world.is_faulty(*replica))
-    }
-
-    /// Acks, confirms and changes view both ways, and if it leads a view, proposes both decisions.
-    pub(super) fn meddle_in_fallback(&mut self, header: &Header) {
-        let (shard, stamp, header) = (header.log_shard(), header.stamp(), header.clone());
-        let Some(liar) = self.faulty_replica(shard) else { return };
-        let highest = self.highest_view(&header);
-        for decision in Decision::BOTH {
-            let view = highest + self.dice.pick(&[0, 0, 1, 1_000]);
-            let statements = [
-                Statement::Ack { stamp, view, decision },
-                Statement::Confirm { stamp, view, decision },
-                view_change_for(stamp, view, decision),
-            ];
-            let signed = self.world.sign(liar, self.dice.pick(&statements));
-            self.tell_some(liar.into(), shard, Peer::Fallback { header: header.clone(), signed });
-
-            let Some(view) = (1..=highest).rfind(|view| stamp.id.leader(*view) == liar.seat) else {
-                continue;
+    fn relay_evidence(&mut self, header: &Header, to: ShardId, of: &[ShardId], decision: Decision) {
+        for replica in self.some_of(to) {
+            let relay = |&shard: &ShardId| {
+                self.relay(header, shard, self.world.best_round(header, shard, decision), replica)
             };
-            let view_changes = self.view_changes_favouring(&header, liar, view, decision);
-            self.tell_some(
-                liar.into(),
-                shard,
-                Peer::Propose { header: header.clone(), view, decision, view_changes },
-            );
+            let verdicts = of.iter().map(relay).collect();
+            let request = Request::DecideRelayed { header: header.clone(), verdicts };
+            self.world.send(self.accomplice(header), replica, request);
         }
     }
 
-    /// The liar's own, and those that stand least in the way.
-    fn view_changes_favouring(
-        &mut self,
-        header: &Header,
-        liar: ReplicaId,
-        view: View,
-        decision: Decision,
-    ) -> Vec<Signed> {
-        let resistance = |signed: &Signed| match signed.statement {
-            Statement::ViewChange { stamp, view: of, past }
-                if (stamp, of) == (header.stamp(), view) =>
-            {
-                Some((past.confirmed.of(decision.opposite()), Reverse(past.acked.of(decision))))
-            }
-            _ => None,
+    /// Draws a no from a shard that the transaction does not touch, and shows it to one that it does.
+    fn ask_a_stranger(&mut self, header: &Header, shard: ShardId) {
+        let Some(stranger) = self.world.charter().shards().find(|it| !header.touches(*it)) else {
+            return;
         };
-        let said = liar.peers().flat_map(|peer| self.world.statements(peer));
-        let mut chosen = Vec::from_iter(said.filter(|it| resistance(it).is_some()).cloned());
-        chosen.sort_by_key(resistance);
-        chosen.insert(0, self.world.sign(liar, view_change_for(header.stamp(), view, decision)));
-        chosen.truncate(OVERLAP + 1 - self.dice.pick(&[0, 1, 1, 2, 3]));
-        chosen.sort_by_key(|signed| signed.signature.seat);
-        chosen
+        let from = self.accomplice(header);
+        self.tell_some(from, stranger, Request::Inquire { header: header.clone() });
+        if let Some(liar) = self.world.faulty_replica(stranger) {
+            self.world.back(liar, header, 1, liar.peers());
+        }
+        let evidence =
+            Evidence::Verdicts(vec![(stranger, self.verdict(header, stranger, Decision::Abort))]);
+        self.tell_some(from, shard, Request::Decide { header: header.clone(), evidence });
+    }
+
+    /// Votes and acks both ways, and shows certificates and verdicts, each to some replicas only.
+    pub(super) fn meddle_in_rounds(&mut self, header: &Header, shard: ShardId) {
+        let Some(liar) = self.world.faulty_replica(shard) else { return };
+        let stamp = header.stamp();
+        for decision in Decision::BOTH {
+            let round = self.any_round(header, shard) + self.dice.weighted(&[(9, 0), (1, 1_000)]);
+            let said = self
+                .dice
+                .pick(&[Statement::Vote { stamp, round }, Statement::Ack { stamp, round }]);
+            let hearers = self.some_of(shard);
+            self.world.speak(liar, hearers, [said]);
+
+            let round = self.any_round(header, shard);
+            let quorum = match self.dice.chance(0.7) {
+                true => {
+                    let votes = self.signatures(shard, Statement::Vote { stamp, round });
+                    Show::Certificate(Certificate { round, votes })
+                }
+                false => Show::Verdict(self.verdict(header, shard, decision)),
+            };
+            self.tell_some(liar.into(), shard, Peer::Show { stamp, quorum });
+        }
     }
 
     /// Backs some replica's latest report, and passes it off as a seal.
     fn meddle_in_sealing(&mut self, shard: ShardId) {
-        let Some(liar) = self.faulty_replica(shard) else { return };
+        let Some(liar) = self.world.faulty_replica(shard) else { return };
         let reporter = self.dice.pick(&shard.replicas().collect::<Vec<_>>());
         let mut said = self.world.statements(reporter).iter().rev().map(|signed| signed.statement);
         let Some(statement @ Statement::Report(report)) =
@@ -260,7 +238,7 @@ impl Run {
         else {
             return;
         };
-        let seal = Seal { report, signatures: self.world.certificate(shard, statement) };
+        let seal = Seal { report, signatures: self.signatures(shard, statement) };
         self.tell_some(liar.into(), shard, Peer::Report(self.world.sign(liar, statement)));
         self.tell_some(liar.into(), shard, Peer::Seal(seal));
     }

@@ -53,11 +53,7 @@ impl Run {
             }
             _ => replica(shard, self.plan.setup.seed / 2),
         };
-        let is_sound = self.disks[usize::from(shard)].is_none() && self.plan.out.is_empty();
-        (is_sound && self.dice.chance(0.6)).then(|| {
-            self.replacing.insert(seat);
-            seat
-        })
+        (self.plan.out.is_empty() && self.dice.chance(0.6)).then_some(seat)
     }
 
     fn is_beside_a_traitor(&self, seat: ReplicaId) -> bool {

@@ -1,19 +1,14 @@
-//! The faults of a storm. However many strike at once, a shard never has two unreliable disks.
+//! The faults of a storm.
 
 use std::mem::discriminant;
 use std::time::Duration;
 
-use ledgerline_protocol::{
-    Address, Message, Peer, Phase, ReplicaId, Selection, ShardId, Statement, Timestamp,
-};
+use ledgerline_protocol::{Address, Message, ReplicaId, ShardId, Statement};
 
 use super::paths::Path;
-use super::plan::{Cargo, Traitor};
+use super::plan::Traitor;
 use super::{Action, Run};
-use crate::{DiskImage, Fate, Packet, ms, replica};
-
-/// A disk that loses this much is sure to lack a position that peers have witnessed.
-pub const ROLLBACK: Duration = ms(1_600);
+use crate::{Fate, Packet, ms, replica};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -30,6 +25,8 @@ pub enum Fault {
     Clock,
     Wipe,
     RollBack,
+    /// A second process starts under a replica's key.
+    Copy,
     DamageLog,
     DamageStore,
     CorruptStore,
@@ -37,11 +34,11 @@ pub enum Fault {
 
 impl Fault {
     #[rustfmt::skip]
-    pub const ALL: [Fault; 15] = {
+    pub const ALL: [Fault; 16] = {
         use Fault::*;
         [
             Crash, CrashWhileSyncing, CrashAfterSigning, Blackout, Pause, Isolate, Partition, Censor,
-            QuorumLoss, Clock, Wipe, RollBack, DamageLog, DamageStore, CorruptStore,
+            QuorumLoss, Clock, Wipe, RollBack, Copy, DamageLog, DamageStore, CorruptStore,
         ]
     };
 
@@ -52,14 +49,6 @@ impl Fault {
     fn strikes_many(self) -> bool {
         matches!(self, Fault::Blackout | Fault::Partition | Fault::Censor | Fault::QuorumLoss)
     }
-}
-
-/// A replica whose disk has let it down, until its shard has sealed all that it cannot sign for.
-#[derive(Clone, Copy)]
-pub struct DiskTrouble {
-    pub replica: ReplicaId,
-    /// When it was seen serving again.
-    back: Option<Timestamp>,
 }
 
 /// Tells the kinds of message apart.
@@ -76,7 +65,7 @@ impl Run {
         replica(self.dice.index(self.plan.setup.shards.into()) as u16, self.dice.seed())
     }
 
-    fn outage(&mut self) -> Duration {
+    pub(super) fn outage(&mut self) -> Duration {
         let longest = self.dice.pick(&[ms(10), ms(300), ms(1_500), self.plan.storm]);
         self.dice.up_to(longest)
     }
@@ -144,7 +133,7 @@ impl Run {
         self.run_agenda(lead);
     }
 
-    fn crash(&mut self, victim: ReplicaId, outage: Duration) {
+    pub(super) fn crash(&mut self, victim: ReplicaId, outage: Duration) {
         self.coverage.add(Path::Crash);
         if self.dice.chance(0.5) {
             self.world.crash(victim);
@@ -171,7 +160,7 @@ impl Run {
         self.schedule(outage, Action::Lift(rule));
     }
 
-    fn isolate(&mut self, victim: ReplicaId, outage: Duration) {
+    pub(super) fn isolate(&mut self, victim: ReplicaId, outage: Duration) {
         self.coverage.add(Path::Partition);
         let peers_only = self.dice.chance(0.5);
         self.world.note(|| format!("{victim} is cut off for {outage:?}; peers only: {peers_only}"));
@@ -217,7 +206,7 @@ impl Run {
         });
     }
 
-    fn hold_up_seals(&mut self, shard: ShardId, outage: Duration) {
+    pub(super) fn hold_up_seals(&mut self, shard: ShardId, outage: Duration) {
         self.coverage.add(Path::SealsHeldUp);
         self.world.note(|| format!("shard {}'s reports are lost for {outage:?}", shard.0));
         self.impose(outage, move |packet| {
@@ -233,133 +222,6 @@ impl Run {
         } else {
             let offset_ms = self.tame_offset_ms();
             self.world.set_clock(victim, offset_ms);
-        }
-    }
-
-    /// The replica of `preferred`'s shard whose disk may fail now, if any.
-    fn disk_victim(&mut self, preferred: ReplicaId) -> Option<ReplicaId> {
-        let (shard, now) = (preferred.shard, self.world.now());
-        match self.traitor(shard) {
-            _ if self.replacing.iter().any(|seat| seat.shard == shard) => return None,
-            // Twins prove each other stale, and a fence needs its replica's own clock.
-            Some((_, Traitor::Twins)) => return None,
-            Some((traitor, _)) if traitor == preferred => return None,
-            _ => {}
-        }
-        let Some(trouble) = &mut self.disks[usize::from(shard.0)] else { return Some(preferred) };
-        if self.world.phase(trouble.replica) == Some(Phase::Serving) {
-            trouble.back.get_or_insert(now);
-        }
-        let charter = self.world.charter();
-        let fence =
-            trouble.back.map(|back| charter.epoch_of(back + 2 * charter.timing().horizon()));
-        let is_over = fence.is_some_and(|fence| self.world.auditor.sealed(shard) >= fence)
-            && !self.world.is_tainted(trouble.replica);
-        Some(if is_over { preferred } else { trouble.replica })
-    }
-
-    pub(super) fn strike_disk(&mut self, fault: Fault, preferred: ReplicaId, outage: Duration) {
-        let Some(victim) = self.disk_victim(preferred) else { return };
-        let path = match fault {
-            Fault::RollBack => {
-                let image = Box::new(self.world.disk_image(victim));
-                let delay = match self.dice.within(1..=4) {
-                    1 => self.dice.up_to(ms(30)),
-                    2 => self.dice.up_to(ROLLBACK),
-                    _ => ROLLBACK + self.dice.up_to(ms(500)),
-                };
-                return self.schedule(delay, Action::RollBack(victim, image));
-            }
-            Fault::Wipe => {
-                self.world.wipe(victim);
-                Path::Wipe
-            }
-            Fault::DamageLog => {
-                self.world.damage_log(victim);
-                Path::DamagedLog
-            }
-            Fault::DamageStore => {
-                self.world.damage_store_in_use(victim);
-                Path::DamagedStore
-            }
-            // A replica that serves a corrupt value is its shard's one liar.
-            _ if self.traitor(victim.shard).is_none() && self.world.corrupt_store(victim) => {
-                Path::CorruptStore
-            }
-            _ => return self.serve_old_rows(victim),
-        };
-        self.disk_failed(victim, path, outage);
-    }
-
-    /// The traitor and `victim` cut the same wrong pages, as if both had lost their latest rows. A third
-    /// replica has to copy meanwhile, and hears from the rest late.
-    fn serve_old_rows(&mut self, victim: ReplicaId) {
-        let Some((traitor, _)) = self.traitor(victim.shard) else { return };
-        self.coverage.add(Path::OldRows);
-        let others = Vec::from_iter(victim.peers().filter(|peer| *peer != traitor));
-        let (copier, lost_epochs) = (self.dice.pick(&others), self.dice.within(1..=3));
-        self.world.note(|| format!("{traitor} and {victim} show {copier} old rows"));
-        let rule = self.world.rule(move |packet| {
-            let is_to_either = packet.is_to(traitor) || packet.is_to(victim);
-            let is_from_copier = packet.is_from(copier);
-            let Message::Peer(peer) = &mut packet.message else { return Fate::Pass };
-            match &mut **peer {
-                Peer::WantPage { query, .. } if is_from_copier && is_to_either => {
-                    if !matches!(query.selection, Selection::History { .. }) {
-                        query.at = query.at - lost_epochs;
-                    }
-                    Fate::Pass
-                }
-                Peer::WantPage { .. } if is_from_copier => Fate::Delay(ms(400)),
-                _ => Fate::Pass,
-            }
-        });
-        self.schedule(2 * self.plan.storm, Action::Lift(rule));
-        let outage = self.dice.up_to(self.plan.storm);
-        self.crash(copier, outage);
-    }
-
-    pub(super) fn roll_back(&mut self, victim: ReplicaId, mut image: DiskImage) {
-        let is_serving =
-            self.world.phase(victim) == Some(Phase::Serving) && !self.world.is_paused(victim);
-        if is_serving && self.disk_victim(victim) == Some(victim) {
-            let present = self.world.disk_image(victim);
-            match self.dice.within(1..=4) {
-                1 => image.log = present.log,
-                2 => image.store = present.store,
-                _ => {}
-            }
-            self.world.roll_back(victim, &image);
-            let outage = self.outage() / 4;
-            self.disk_failed(victim, Path::RollBack, outage);
-        }
-    }
-
-    fn disk_failed(&mut self, replica: ReplicaId, path: Path, outage: Duration) {
-        self.coverage.add(path);
-        self.disks[usize::from(replica.shard.0)] = Some(DiskTrouble { replica, back: None });
-        self.schedule(outage, Action::Start(replica));
-        // Only while seals are held up is there anything to hand over.
-        if self.dice.chance(0.4) || self.plan.cargo == Cargo::LargeValues {
-            self.hold_up_seals(replica.shard, self.plan.storm);
-        }
-        if self.dice.chance(0.5) {
-            self.schedule(outage, Action::Interrupt(replica));
-        }
-    }
-
-    /// Waits for a few more writes to its store, to strike between the pages of a copy.
-    pub(super) fn interrupt(&mut self, victim: ReplicaId) {
-        let writes = self.world.store_writes(victim) + self.dice.within(2..=8);
-        self.world.run_within(ms(400), |world| world.store_writes(victim) >= writes);
-        if matches!(self.world.phase(victim), Some(Phase::Rejoining | Phase::CatchingUp)) {
-            self.coverage.add(Path::InterruptedRebuild);
-        }
-        let outage = self.dice.up_to(ms(1_500));
-        if self.dice.chance(0.6) {
-            self.crash(victim, outage / 2);
-        } else {
-            self.isolate(victim, outage);
         }
     }
 }

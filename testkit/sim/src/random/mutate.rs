@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::{
-    Address, Header, MacKeys, Message, Peer, ReplicaId, Reply, Request, Signed, Signer, Stamp,
-    Statement, decode, encode,
+    Address, Batch, Header, MacKeys, Message, Peer, ReplicaId, Reply, Request, Signed, Signer,
+    Stamp, Statement, decode, encode,
 };
 
 use super::paths::Path;
@@ -36,28 +36,47 @@ fn mutated<T: BorshSerialize + BorshDeserialize>(value: &T, dice: &mut Dice) -> 
 
 fn signed_in(message: &mut Message) -> Option<&mut Signed> {
     match message {
-        Message::Reply(Reply::Signed { signed, .. }) => Some(signed),
+        Message::Reply(Reply::Ack(ack)) => Some(&mut ack.signed),
+        Message::Reply(Reply::Outcome(signed)) => Some(signed),
         Message::Peer(peer) => match &mut **peer {
-            Peer::Position(signed)
-            | Peer::Report(signed)
-            | Peer::Outcome { outcome: signed, .. }
-            | Peer::Ack { signed, .. }
-            | Peer::Fallback { signed, .. } => Some(signed),
+            Peer::Hello(signed) | Peer::Report(signed) | Peer::Outcome { outcome: signed, .. } => {
+                Some(signed)
+            }
             _ => None,
         },
         _ => None,
     }
 }
 
-/// Makes a reply's MACs fit its statement again, so that the lie gets past them too.
-fn remake_macs(message: &mut Message, headers: &BTreeMap<Stamp, Header>, keys: &MacKeys) {
-    if let Message::Reply(Reply::Signed { signed, macs, .. }) = message
-        && let Some(header) = signed.statement.stamp().and_then(|stamp| headers.get(&stamp))
+/// Changes what a message says under its sender's signature, and signs it again. Returns false if it has none.
+fn mutate_and_sign(message: &mut Message, signer: &Signer, dice: &mut Dice) -> bool {
+    if let Message::Peer(peer) = message
+        && let Peer::Batch(batch) = &mut **peer
     {
-        *macs = match signed.statement {
-            Statement::Outcome { .. } => Vec::new(),
-            statement => keys.macs(header, &statement),
-        };
+        let mut changed = Batch::clone(batch);
+        let place = dice.index(changed.said.len() + 1);
+        match changed.said.get_mut(place) {
+            Some(said) => *said = mutated(said, dice).unwrap_or(*said),
+            None => changed = mutated(&changed, dice).unwrap_or(changed),
+        }
+        *batch = signer.sign_batch(changed).batch().clone();
+        return true;
+    }
+    let Some(signed) = signed_in(message) else { return false };
+    let truth = (signed.statement, signed.signature.viewpoint().copied().unwrap_or_default());
+    let (statement, viewpoint) = mutated(&truth, dice).unwrap_or(truth);
+    *signed = signer.sign_one(viewpoint, statement);
+    true
+}
+
+/// Makes an ack's MACs fit its statement again, so that the lie gets past them too.
+fn remake_macs(message: &mut Message, headers: &BTreeMap<Stamp, Header>, keys: &MacKeys) {
+    if let Message::Reply(Reply::Ack(ack)) = message
+        && let Statement::Ack { stamp, round } = ack.signed.statement
+        && let Some(header) = headers.get(&stamp).filter(|it| it.touches(keys.owner().shard))
+        && let Some(viewpoint) = ack.signed.signature.viewpoint()
+    {
+        ack.macs = keys.macs(header, round, viewpoint);
     }
 }
 
@@ -85,17 +104,12 @@ impl Run {
             let signer = signers.iter().find(|(address, ..)| *address == packet.from);
             let is_hostile = HOSTILE_MEMBERS.map(crate::hostile).contains(&packet.from);
             if (signer.is_some() || is_hostile) && dice.chance(rate) {
-                match (signer, signed_in(&mut packet.message)) {
-                    (Some((_, signer, mac_keys)), Some(signed)) if dice.chance(0.7) => {
-                        let statement = mutated(&signed.statement, &mut dice);
-                        *signed = signer.sign_one(statement.unwrap_or(signed.statement));
-                        remake_macs(&mut packet.message, &headers, mac_keys);
+                let message = &mut packet.message;
+                match signer.filter(|_| dice.chance(0.7)) {
+                    Some((_, signer, mac_keys)) if mutate_and_sign(message, signer, &mut dice) => {
+                        remake_macs(message, &headers, mac_keys);
                     }
-                    _ => {
-                        if let Some(message) = mutated(&packet.message, &mut dice) {
-                            packet.message = message;
-                        }
-                    }
+                    _ => mutated(message, &mut dice).into_iter().for_each(|it| *message = it),
                 }
             }
             Fate::Pass

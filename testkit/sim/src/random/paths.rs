@@ -21,8 +21,8 @@ macro_rules! paths {
 }
 
 paths! {
-    FastCommit "client: saved on the fast path",
-    SlowCommit "client: saved on the slow path",
+    FastCommit "client: saved in round 0",
+    SlowCommit "client: saved in a later round",
     Abort "client: aborted",
     UnknownResolved "client: unknown, and resolved later",
     CheckPassed "client: reads confirmed without a vote",
@@ -37,7 +37,7 @@ paths! {
     Cheat "attack: transaction that breaks the rules",
     Scheme "attack: attacker's move",
     SecretCommit "attack: commit kept secret",
-    ForgottenCommit "attack: a secret commit's voter is wiped, and shown a rival",
+    ForgottenCommit "attack: a secret commit's voters forget, and are shown a rival",
     LoneWitness "attack: decision that only one replica is told of",
     SuccessorsFirstMoment "attack: a successor's vote on its first moment is needed",
     Mutation "attack: run with mutated messages",
@@ -58,7 +58,10 @@ paths! {
     InterruptedRebuild "fault: rebuild interrupted",
     WildClock "fault: clock set wildly wrong",
     Wipe "fault: wipe",
-    RollBack "fault: rollback",
+    RollBack "fault: rollback by up to 2 s",
+    RollBackFar "fault: rollback to any earlier disk",
+    Copy "fault: two running copies of one replica",
+    DisksInTurn "fault: a disk fails as soon as the last is back",
     RestartBesideALoss "fault: restarts beside a lost disk and a silent traitor",
     RestartDuringARotation "fault: restarts during a rotation, beside a silent traitor",
     TwoLossesDuringARotation "fault: a power cut during a rotation, which costs two disks",
@@ -70,13 +73,13 @@ paths! {
     OldRows "fault: the traitor and one more serve old rows",
     LastingOutage "fault: a liar and an outage together",
     FourDecided "seen: four decided and sealed everything",
-    ViewOne "seen: ack in view 1",
-    ViewTwo "seen: ack in view 2",
-    ViewThree "seen: ack in view 3 or later",
+    RoundTwo "seen: ack of round 2",
+    RoundThree "seen: ack of round 3",
+    RoundFive "seen: ack of round 5 or later",
 }
 
 /// What a run with a liar and an outage together never draws.
-const NOT_BESIDE_AN_OUTAGE: [Path; 14] = [
+const NOT_BESIDE_AN_OUTAGE: [Path; 17] = [
     Path::Twins,
     Path::ReplacedBesideTraitor,
     Path::Blackout,
@@ -85,6 +88,9 @@ const NOT_BESIDE_AN_OUTAGE: [Path; 14] = [
     Path::WildClockSeat,
     Path::WildClock,
     Path::RollBack,
+    Path::RollBackFar,
+    Path::Copy,
+    Path::DisksInTurn,
     Path::DamagedLog,
     Path::DamagedStore,
     Path::CorruptStore,
@@ -117,9 +123,9 @@ impl Coverage {
             }
             for signed in world.statements(replica) {
                 match signed.statement {
-                    Statement::Ack { view: 1, .. } => self.add(Path::ViewOne),
-                    Statement::Ack { view: 2, .. } => self.add(Path::ViewTwo),
-                    Statement::Ack { view: 3.., .. } => self.add(Path::ViewThree),
+                    Statement::Ack { round: 2, .. } => self.add(Path::RoundTwo),
+                    Statement::Ack { round: 3, .. } => self.add(Path::RoundThree),
+                    Statement::Ack { round: 5.., .. } => self.add(Path::RoundFive),
                     _ => {}
                 }
             }

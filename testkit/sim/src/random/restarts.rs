@@ -1,13 +1,12 @@
 //! Restarts at the worst moments, once all else has settled: beside lost disks, while a key is rotated,
-//! and on an old disk whose witnesses the traitor has chosen.
+//! and on an old disk whose positions only the traitor and a retiring key have heard.
 
 use std::time::Duration;
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{Message, Peer, Phase, ReplicaId, ShardId, Timestamp};
-use ledgerline_replica::Event;
 
-use super::faults::ROLLBACK;
+use super::disks::ROLLBACK;
 use super::paths::Path;
 use super::plan::Traitor;
 use super::{HONEST_MEMBERS, Run};
@@ -136,8 +135,8 @@ impl Run {
         self.world.run_until(|world| cast.iter().all(|it| world.is_seated(*it)));
     }
 
-    /// The victim's witnesses are the traitor, which denies it, the seat that changes hands, and one
-    /// that the victim does not hear from.
+    /// Only the traitor, which denies them, the seat that changes hands, and one that the victim does not
+    /// hear from have the victim's positions. Found out or not, it must be fenced past all that it has signed.
     fn roll_back_during_a_rotation(&mut self, traitor: ReplicaId, honest: &[ReplicaId]) {
         let &[rotated, victim, unheard, ..] = honest else { unreachable!("there are five") };
         self.world.start(traitor);
@@ -145,13 +144,14 @@ impl Run {
         if !self.world.run_within(ms(10_000), |world| serves(world, traitor)) {
             return;
         }
-        let image = self.world.disk_image(victim);
+        let image = self.any_backup(victim);
         self.world.rule(move |packet| {
             let (from, to) = (packet.from, packet.to);
-            let is_witness = [traitor, rotated, unheard].iter().any(|it| to == (*it).into());
+            let is_witness =
+                [traitor, rotated, unheard, victim].iter().any(|it| to == (*it).into());
             let Message::Peer(peer) = &mut packet.message else { return Fate::Pass };
             match &mut **peer {
-                Peer::Position(_) if from == victim.into() && !is_witness => return Fate::Drop,
+                Peer::Batch(_) if from == victim.into() && !is_witness => return Fate::Drop,
                 Peer::Welcome(_) if (from, to) == (unheard.into(), victim.into()) => {
                     return Fate::Drop;
                 }
@@ -162,10 +162,12 @@ impl Run {
         });
         self.world.run_for(ROLLBACK);
         let Some(begins) = self.rotate(rotated) else { return };
-        // A successor knows nothing of what the old key witnessed only until it has rejoined.
+        // A successor knows nothing of what the old key heard until it has started.
         let awaits_a_blank_successor = self.plan.setup.seed.is_multiple_of(4);
         if awaits_a_blank_successor {
-            self.world.drop_if(|it| matches!(it.peer(), Some(Peer::HandOver(_))));
+            self.world.drop_if(move |it| {
+                it.is_to(rotated) && matches!(it.peer(), Some(Peer::HandOver(_)))
+            });
             self.world.run_for((begins - self.dice.up_to(ms(300))).since(self.world.now()));
         } else {
             self.run_to_about(begins);
@@ -174,17 +176,17 @@ impl Run {
             return;
         }
         self.coverage.add(Path::RollBackDuringARotation);
-        let (found, signed_until) =
-            (self.world.count(victim, Event::FoundStale), self.world.health(victim).clock);
+        self.lead_in();
+        let signed_until = self.world.health(victim).clock;
         self.world.roll_back(victim, &image);
         self.world.run_for(self.dice.up_to(ms(5_000)));
         self.world.start(victim);
-        if self.world.run_within(ms(5_000), |world| world.phase(victim) != Some(Phase::Starting)) {
-            let is_silent = self.world.health(victim).fence + ms(1) > signed_until;
-            let is_found_out = self.world.count(victim, Event::FoundStale) > found;
-            assert!(is_found_out || is_silent, "{victim}'s old disk has passed for current");
+        if self.world.run_within(ms(5_000), |world| serves(world, victim)) {
+            let is_fenced = self.world.health(victim).fence + ms(1) > signed_until;
+            assert!(is_fenced, "{victim}'s old disk has passed for current");
         }
         self.world.heal();
+        self.finish_operations();
         self.world.run_until(|world| world.is_seated(rotated));
     }
 

@@ -1,68 +1,43 @@
-//! Attacks that leave four honest replicas at three votes against one, with nothing to spare. Any flaw
+//! Attacks that leave four honest replicas with their votes split, with nothing to spare. Any flaw
 //! in what follows then stops the seals for good, which no fifth replica hides.
-
-use std::time::Duration;
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Decision, Draft, Header, Key, Peer, Phase, ReplicaId, Request, Statement, Submission,
-    Timestamp, Write,
+    Decision, Draft, Header, Key, Phase, ReplicaId, Request, Submission, Timestamp, Write,
 };
 
 use super::operations::NEWCOMER;
 use super::paths::Path;
-use super::{HOSTILE_MEMBERS, Run};
+use super::{Action, HOSTILE_MEMBERS, Run};
 use crate::{World, ms, raw};
 
 impl Run {
-    /// Has a transaction decided with the traitor's help, tells just one replica, and bars the late vote
-    /// with a later write. The `victim` is the second objector, and is about to go out.
+    /// Has a transaction decided with the traitor's help, where just one of the four that will be left knows
+    /// it, and another has given that round up. The `victim` is about to go out.
     pub(super) fn leave_a_lone_witness(&mut self, victim: ReplicaId) {
         let Some((traitor, _)) = self.traitor(victim.shard) else { return };
-        let [a, b, c, objector] = self.other_four(traitor, victim);
-        let (key, timing) = (self.key_of_its_own(victim), self.plan.setup.timing);
-        let ts = self.world.now() - timing.grace() - ms(1);
-        let first = self.deletion(&key, ts);
-        self.offer(&first, &[a, b, c]);
-        let inquire = Request::Inquire { header: first.header.clone() };
-        self.tell_and_wait(&first.header, &[objector, victim], inquire);
+        let [a, b, c, d] = self.other_four(traitor, victim);
+        let (key, decision) = (self.key_of_its_own(victim), self.dice.pick(&Decision::BOTH));
+        let ts = self.world.now() - ms(self.plan.skew_ms);
+        let submission = self.deletion(&key, ts);
+        let (header, stamp) = (&submission.header, submission.header.stamp());
+        let secrecy = self.world.withhold(move |_, claim| claim.stamp() == Some(stamp));
+        let (holders, objectors) = match decision {
+            Decision::Commit => (vec![a, b, victim], vec![c, d]),
+            Decision::Abort => (vec![c, d], vec![a, b, victim]),
+        };
+        self.offer(&submission, &holders);
+        self.tell_and_wait(header, &objectors, Request::Withdraw { header: header.clone() });
 
-        let deciders = self.dice.pick(&[[a, b, c], [a, b, victim], [a, objector, victim]]);
-        let decision = self.dice.pick(&Decision::BOTH);
-        self.decide_among(&first.header, decision, traitor, &deciders);
-        let second = self.deletion(&key, self.world.now());
-        self.offer(&second, &[a, objector, victim]);
-        self.world.run_for(self.witnessed_round_trip());
-        self.decide_among(&second.header, Decision::Commit, traitor, &[objector, a, b, c]);
-        if [first, second].iter().all(|it| self.world.outcome(&it.header).is_some()) {
+        let deciders = self.world.decide_among(header, decision, traitor, &[a, b, victim]);
+        if self.world.outcome(header) == Some(decision) {
             self.coverage.add(Path::LoneWitness);
+            self.world.announce(header, decision, [a]);
         }
-    }
-
-    /// No one else hears their acks, and only the first of them is told the outcome.
-    pub(super) fn decide_among(
-        &mut self,
-        header: &Header,
-        decision: Decision,
-        traitor: ReplicaId,
-        deciders: &[ReplicaId],
-    ) {
-        let (stamp, hearers) = (header.stamp(), deciders.to_vec());
-        let loss = self.world.drop_if(move |packet| {
-            matches!(packet.peer(), Some(Peer::Ack { header, .. }) if header.stamp() == stamp)
-                && !hearers.iter().any(|it| packet.is_to(*it))
-        });
-        let signed = self.world.sign(traitor, Statement::Ack { stamp, view: 0, decision });
-        let ack = Peer::Ack { header: header.clone(), signed };
-        deciders.iter().for_each(|to| self.world.send(traitor, *to, ack.clone()));
-        let justification = self.world.justification(header, traitor.shard, decision);
-        let log = Request::Log { header: header.clone(), justification };
-        self.tell_and_wait(header, deciders, log);
-        self.world.run_for(self.witnessed_round_trip());
-        self.world.lift(loss);
-        let evidence = self.world.confirmations(header, 0, decision);
-        let decide = Request::Decide { header: header.clone(), evidence };
-        self.tell_and_wait(header, &deciders[..1], decide);
+        // Long enough, at times, for the one that knows to spill it.
+        let longest = self.dice.pick(&[ms(0), ms(100), self.plan.storm]);
+        let delay = self.dice.up_to(if self.plan.is_fair { ms(0) } else { longest });
+        [secrecy, deciders].into_iter().for_each(|rule| self.schedule(delay, Action::Lift(rule)));
     }
 
     /// Replaces a healthy replica beside a traitor that sends only heartbeats. Hostile members write
@@ -92,7 +67,7 @@ impl Run {
             self.world.run_for(ms(1));
         }
         self.offer(&first, &[seat]);
-        self.world.run_for(self.witnessed_round_trip());
+        self.world.run_for(2 * self.world.hop());
         if self.world.vote(seat, &first.header) == Some(Decision::Commit) {
             self.coverage.add(Path::SuccessorsFirstMoment);
             self.world.crash(victim);
@@ -132,13 +107,8 @@ impl Run {
         self.world.build_at(self.dice.pick(&HOSTILE_MEMBERS), &draft, ts)
     }
 
-    /// A vote, an ack or a confirmation waits for its witnesses first.
-    fn witnessed_round_trip(&self) -> Duration {
-        2 * self.round_trip()
-    }
-
     fn tell_and_wait(&mut self, header: &Header, replicas: &[ReplicaId], request: Request) {
         replicas.iter().for_each(|to| self.world.send(raw(header.author()), *to, request.clone()));
-        self.world.run_for(self.witnessed_round_trip());
+        self.world.run_for(2 * self.world.hop());
     }
 }

@@ -108,6 +108,7 @@ impl World {
     pub fn seat(&mut self, replica: ReplicaId, chain: &Arc<Charter>) {
         self.note(|| format!("{replica} is replaced"));
         self.crash(replica);
+        self.stop_copy(replica);
         self.node_mut(replica).rekey(chain);
         if self.dice.chance(0.5) {
             self.wipe(replica);

@@ -1,6 +1,6 @@
 //! Members' clients. Each member has an honest one, which is a real [`Session`], and a hostile one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use ledgerline_adversary::{Hostile, Misbehaviour};
 use ledgerline_commit::{Breadth, Cleared, Done, Doubt, Goal, Session};
 use ledgerline_protocol::{
     Address, Answer, Charter, Check, Decision, Draft, Entry, Header, Key, MemberId, Message, Query,
-    ReplicaId, Reply, Submission, Tag, Target, Timestamp, Verifier, Write,
+    ReplicaId, Reply, Stamp, Submission, Tag, Target, Timestamp, Verifier, Write,
 };
 
 use crate::node::{Clock, TICK};
@@ -238,6 +238,16 @@ impl World {
             Done::Read(Ok(Answer::Entry(entry))) => entry,
             other => panic!("a read ended in {other:?}"),
         }
+    }
+
+    /// The transactions that honest clients are committing or finishing.
+    pub(super) fn stamps_under_way(&self) -> BTreeSet<Stamp> {
+        let tasks = self.clients.iter().flat_map(|client| client.tasks.values());
+        let stamp = |task: &Task| match (&task.asked, &task.done) {
+            (Asked::Settle(header), None) => Some(header.stamp()),
+            _ => None,
+        };
+        tasks.filter_map(stamp).collect()
     }
 
     pub(crate) fn has_finished_tasks(&self) -> bool {

@@ -31,16 +31,6 @@ impl World {
             Some(Liar::new(kind, self.charter.clone(), replica, &key, seed));
     }
 
-    /// Corrupts `replica`, and starts a second honest instance with its key and a founder's disk.
-    pub fn add_twin(&mut self, replica: ReplicaId) {
-        self.note(|| format!("{replica} has a twin"));
-        self.corrupt(replica);
-        let mut twin = Node::new(replica, &self.charter, &self.hardware);
-        twin.found();
-        self.nodes.push(twin);
-        self.start_node(self.nodes.len() - 1);
-    }
-
     /// Starts `replica` from its disk, unless it is running.
     pub fn start(&mut self, replica: ReplicaId) {
         if self.node(replica).process.is_none() {
@@ -119,10 +109,12 @@ impl World {
 
     /// Crashes `replica`, and empties its disk.
     pub fn wipe(&mut self, replica: ReplicaId) {
-        let empty =
-            DiskImage { log: MemoryLog::new(&self.hardware), store: MemoryStore::default() };
         self.note(|| format!("{replica} is wiped"));
-        self.install(replica, empty);
+        self.install(replica, self.empty_disk());
+    }
+
+    pub fn empty_disk(&self) -> DiskImage {
+        DiskImage { log: MemoryLog::new(&self.hardware), store: MemoryStore::default() }
     }
 
     /// What its disk would hold if it lost power now.
@@ -137,13 +129,23 @@ impl World {
     /// Crashes `replica`, and puts back an earlier disk.
     pub fn roll_back(&mut self, replica: ReplicaId, image: &DiskImage) {
         self.note(|| format!("{replica} is rolled back"));
-        self.install(replica, DiskImage { log: image.log.clone(), store: image.store.duplicate() });
+        self.install(replica, image.clone());
     }
 
     fn install(&mut self, replica: ReplicaId, image: DiskImage) {
         self.crash(replica);
-        let node = self.node_mut(replica);
+        self.change_disk(self.index_of(replica), image);
+    }
+
+    pub(super) fn change_disk(&mut self, index: usize, image: DiskImage) {
+        let node = &mut self.nodes[index];
         (node.log, node.store, node.charter) = (image.log, image.store, node.installed.clone());
+        self.distrust_log(index);
+    }
+
+    fn distrust_log(&mut self, index: usize) {
+        self.disks_changed += 1;
+        (self.nodes[index].disk, self.nodes[index].is_sound) = (self.disks_changed, false);
     }
 
     /// Crashes `replica`, and damages its log somewhere, in a way that the log detects.
@@ -151,6 +153,7 @@ impl World {
         self.note(|| format!("{replica}'s log is damaged"));
         self.crash(replica);
         let at = self.dice.index(self.node(replica).log.len() + 1);
+        self.distrust_log(self.index_of(replica));
         self.node_mut(replica).log.damage(at);
     }
 

@@ -3,9 +3,8 @@
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Appeal, Charter, Decision, Epoch, Evidence, Header, Health, Justification, Key, MemberId,
-    Phase, Relayed, ReplicaId, Report, Request, ShardId, Signatures, Signed, Statement, Timestamp,
-    Verifier, View, VoteKind, Votes,
+    Charter, Decision, Epoch, Header, Health, Key, MemberId, Phase, ReplicaId, Report, Round,
+    ShardId, Signed, Statement, Timestamp, Verifier,
 };
 use ledgerline_replica::{Event, Replica, Store};
 
@@ -43,6 +42,11 @@ impl World {
 
     pub fn is_paused(&self, replica: ReplicaId) -> bool {
         self.node(replica).process.as_ref().is_some_and(|process| process.paused)
+    }
+
+    /// The version of the charter that it was installed with, which gave it its key.
+    pub(crate) fn installed_version(&self, replica: ReplicaId) -> u32 {
+        self.node(replica).installed.version()
     }
 
     /// Whether its store holds a silently corrupted row, or would after a crash.
@@ -88,103 +92,42 @@ impl World {
         self.node(replica).log.len()
     }
 
-    /// All that its honest instances have ever signed, each once, in order.
+    /// All that its honest instances have ever signed but for positions, each once, in order.
     pub fn statements(&self, replica: ReplicaId) -> &[Signed] {
         self.auditor.statements(replica)
     }
 
     /// Its first vote.
     pub fn vote(&self, replica: ReplicaId, header: &Header) -> Option<Decision> {
-        let first = *self.vote_kinds(replica, header).first()?;
-        Some(if first == VoteKind::Abort { Decision::Abort } else { Decision::Commit })
+        self.votes_of(replica, header).first().copied().map(Decision::of_round)
     }
 
-    /// Its votes, in order.
-    pub fn vote_kinds(&self, replica: ReplicaId, header: &Header) -> Vec<VoteKind> {
-        let said = self.statements(replica).iter().map(|signed| signed.statement);
-        said.filter(|it| it.stamp() == Some(header.stamp()))
-            .filter_map(|it| it.vote_kind())
-            .collect()
-    }
-
-    /// The most votes that an attacker could show for `decision` from `shard`.
-    pub fn votes_for(&self, header: &Header, shard: ShardId, decision: Decision) -> Votes {
-        let [first, slow] = [VoteKind::first(decision), VoteKind::Slow]
-            .map(|kind| self.certificate(shard, kind.statement(header.stamp())));
-        Votes { first, slow }
-    }
-
-    /// The same from every shard for a commit, and from `shard` for an abort.
-    pub fn justification(
-        &self,
-        header: &Header,
-        shard: ShardId,
-        decision: Decision,
-    ) -> Justification {
-        let votes = |shard| self.votes_for(header, shard, decision);
-        match decision {
-            Decision::Commit => Justification::Commit(header.shards().map(votes).collect()),
-            Decision::Abort => Justification::Abort { shard, votes: votes(shard) },
-        }
-    }
-
-    /// The strongest appeal that an attacker could make to `shard`.
-    pub fn appeal(&self, header: &Header, shard: ShardId) -> Request {
-        let commits = self.votes_for(header, shard, Decision::Commit);
-        let aborts = self.votes_for(header, shard, Decision::Abort).first;
-        Request::Appeal { header: header.clone(), appeal: Appeal { commits, aborts } }
-    }
-
-    /// The most confirmations that an attacker could show.
-    pub fn confirmations(&self, header: &Header, view: View, decision: Decision) -> Evidence {
-        let said = Statement::Confirm { stamp: header.stamp(), view, decision };
-        Evidence::Slow { view, decision, confirmations: self.certificate(header.log_shard(), said) }
-    }
-
-    /// The most that an attacker could assemble: the signatures of all in `shard` who have signed
-    /// `statement`, and of its faulty replica.
-    pub fn certificate(&self, shard: ShardId, statement: Statement) -> Signatures {
-        let signed = shard.replicas().filter_map(|replica| {
-            let said = self.statements(replica).iter().find(|said| said.statement == statement);
-            said.cloned().or_else(|| self.is_faulty(replica).then(|| self.sign(replica, statement)))
-        });
-        signed.map(|signed| signed.signature).collect()
-    }
-
-    /// Whether an attacker could have `replica`'s word on `statement`.
-    pub(crate) fn vouches(&self, replica: ReplicaId, statement: Statement) -> bool {
-        let mut said = self.statements(replica).iter().rev();
-        self.is_faulty(replica) || said.any(|said| said.statement == statement)
-    }
-
-    /// The most that an attacker could relay to `recipient`, as [`certificate`](Self::certificate)
-    /// is the most that it could show in signatures.
-    pub fn relayed(&self, header: &Header, statement: Statement, recipient: ReplicaId) -> Relayed {
-        let place = header.replicas().position(|replica| replica == recipient);
-        let macs_on = |statement| {
-            let signers = header.replicas().filter(|signer| self.vouches(*signer, statement));
-            let mac = |signer| Some((signer, self.macs(signer, header, statement)[place?]));
-            signers.filter_map(mac).collect()
+    /// The rounds that it has voted in, in order.
+    pub fn votes_of(&self, replica: ReplicaId, header: &Header) -> Vec<Round> {
+        let round = |signed: &Signed| match signed.statement {
+            Statement::Vote { stamp, round } if stamp == header.stamp() => Some(round),
+            _ => None,
         };
-        let slow = statement.vote_kind().map(|_| macs_on(VoteKind::Slow.statement(header.stamp())));
-        Relayed { statement, macs: macs_on(statement), slow: slow.unwrap_or_default() }
+        self.statements(replica).iter().filter_map(round).collect()
     }
 
-    /// The MACs that `recipient` has itself made on `statement`, each passed off as coming from the
-    /// replica that it was made for.
-    pub fn reflected(
-        &self,
-        header: &Header,
-        statement: Statement,
-        recipient: ReplicaId,
-    ) -> Relayed {
-        let own =
-            self.vouches(recipient, statement).then(|| self.macs(recipient, header, statement));
-        Relayed {
-            statement,
-            macs: header.replicas().zip(own.unwrap_or_default()).collect(),
-            slow: Vec::new(),
-        }
+    /// The rounds that it has acked, in order.
+    pub fn acks_of(&self, replica: ReplicaId, header: &Header) -> Vec<Round> {
+        let round = |signed: &Signed| match signed.statement {
+            Statement::Ack { stamp, round } if stamp == header.stamp() => Some(round),
+            _ => None,
+        };
+        self.statements(replica).iter().filter_map(round).collect()
+    }
+
+    /// The verdict that could be shown by now, with the faulty replica's help.
+    pub fn verdict(&self, header: &Header, shard: ShardId) -> Option<Decision> {
+        self.auditor.verdict(header.stamp(), shard)
+    }
+
+    /// The first round in which it could.
+    pub fn deciding_round(&self, header: &Header, shard: ShardId) -> Option<Round> {
+        self.auditor.deciding_round(header.stamp(), shard)
     }
 
     /// The outcome that could be proved by now, with the faulty replicas' help.

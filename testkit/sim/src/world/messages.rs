@@ -1,8 +1,8 @@
 //! Scripting the network, and speaking in a member's or a faulty replica's name.
 
 use ledgerline_protocol::{
-    Address, Header, Mac, Message, Party, Peer, ReplicaId, Reply, Request, SecretKey, Signed,
-    Signer, Statement, Submission, Timestamp,
+    Address, Message, Party, Peer, ReplicaId, Reply, Request, SecretKey, Signed, Signer,
+    StartNumber, Statement, Submission, Timestamp, Viewpoint,
 };
 
 use crate::setup::key_in;
@@ -99,17 +99,26 @@ impl World {
         key_in(self.charter.at(time), Party::Replica(replica))
     }
 
-    #[track_caller]
-    pub fn sign(&self, replica: ReplicaId, statement: Statement) -> Signed {
-        let key = self.secret_key_at(replica, statement.time(&self.charter));
-        Signer::new(self.charter.consortium(), replica, &key).sign_one(statement)
+    /// What a faulty replica signs under for a `time`. It owns up to no start but its own newest, and so
+    /// is in step with anyone.
+    pub fn viewpoint_of(&self, liar: ReplicaId, time: Timestamp) -> Viewpoint {
+        let (newest, seated) =
+            (self.auditor.newest_start(liar), self.charter.at(time).seated(liar).version);
+        let mut viewpoint = Viewpoint { chain: seated, ..Viewpoint::default() };
+        viewpoint.starts[liar.seat.index()] =
+            if newest.seated() == seated { newest } else { StartNumber::new(seated, self.now, 0) };
+        viewpoint
     }
 
-    /// The MACs on `statement` of a replica that is faulty or has said it, for each of the header's.
     #[track_caller]
-    pub fn macs(&self, replica: ReplicaId, header: &Header, statement: Statement) -> Vec<Mac> {
-        assert!(self.vouches(replica, statement), "{replica} never said that");
-        self.node(replica).mac_keys.macs(header, &statement)
+    pub fn signer(&self, liar: ReplicaId, time: Timestamp) -> Signer {
+        Signer::new(self.charter.consortium(), liar, &self.secret_key_at(liar, time))
+    }
+
+    #[track_caller]
+    pub fn sign(&self, liar: ReplicaId, statement: Statement) -> Signed {
+        let time = statement.time(&self.charter);
+        self.signer(liar, time).sign_one(self.viewpoint_of(liar, time), statement)
     }
 
     /// Shows the auditor every header and part that a replica could come to sign for.
@@ -124,10 +133,12 @@ impl World {
             }
             Message::Peer(peer) => match &**peer {
                 Peer::Part { header, part } => auditor.learn_part(header, to.shard, part, now),
-                Peer::Outcome { header, .. }
-                | Peer::Ack { header, .. }
-                | Peer::Fallback { header, .. }
-                | Peer::Propose { header, .. } => auditor.learn_header(header, now),
+                Peer::Entries(entries) => {
+                    for (header, part) in entries.handed.iter().filter_map(|it| it.part.as_ref()) {
+                        auditor.learn_part(header, to.shard, part, now);
+                    }
+                }
+                Peer::Outcome { header, .. } => auditor.learn_header(header, now),
                 _ => {}
             },
             _ => {}

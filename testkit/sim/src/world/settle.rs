@@ -108,10 +108,11 @@ impl World {
         self.charter.replicas().map(line).collect()
     }
 
-    /// Lifts every rule, and starts or resumes every honest replica.
+    /// Lifts every rule, stops second copies, and starts or resumes every honest replica.
     pub fn heal(&mut self) {
         self.network.rules().into_iter().for_each(|rule| self.lift(rule));
         for replica in self.honest_replicas() {
+            self.stop_copy(replica);
             self.start(replica);
             self.resume(replica);
         }
@@ -123,7 +124,7 @@ impl World {
     pub fn settle(&mut self) {
         self.heal();
         let replicas = self.honest_replicas();
-        let voted_on = self.auditor.cases().filter(|case| case.statements().next().is_some());
+        let voted_on = self.auditor.cases_heard();
         let soon = self.now + self.charter.timing().horizon();
         let latest = voted_on.map(|case| case.header.ts()).filter(|ts| *ts < soon).max();
         let epoch = self.charter.epoch_of(latest.unwrap_or_default().max(self.now));

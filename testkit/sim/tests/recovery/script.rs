@@ -2,13 +2,11 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
-use std::time::Duration;
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Address, Answer, Decision, Draft, Entry, Header, Justification, LastViews, MemberId, Message,
-    Past, Peer, Phase, Query, ReplicaId, Reply, Request, ShardId, Statement, Submission, Target,
-    View, Write,
+    Answer, Decision, Draft, Entry, HandOver, Header, MemberId, Message, Peer, Phase, Query,
+    ReplicaId, Reply, Request, Rest, Round, ShardId, Statement, Submission, Target, Write,
 };
 use ledgerline_sim::{Fate, Rule, Setup, World, ms, raw, replica};
 
@@ -18,17 +16,15 @@ pub const KEY: &str = "rec/r0/g/x";
 pub const AUTHOR: MemberId = MemberId(6);
 pub const OTHER: MemberId = MemberId(7);
 
-/// The longest that a statement waits for its witnesses in the default weather.
-pub const WITNESSING: Duration = Duration::from_millis(6);
-
 /// L is the liar, R is the one that restarts, and A to D are honest.
 pub fn cast() -> [ReplicaId; 6] {
     std::array::from_fn(|seat| replica(SHARD.0, seat as u64))
 }
 
-/// Keeps replicas from finishing transactions, so that the script alone decides who hears what.
+/// Keeps replicas from deciding or finishing what no honest client takes up, so that the script alone
+/// decides who hears what.
 pub fn stop_finishers(world: &mut World) -> Rule {
-    world.drop_if(|packet| matches!(packet.from, Address::Replica(_)) && packet.request().is_some())
+    world.leave_undecided()
 }
 
 pub fn stop_seals(world: &mut World) -> Rule {
@@ -55,48 +51,40 @@ pub fn drop_peer_to(world: &mut World, to: ReplicaId, matches: fn(&Peer) -> bool
     world.drop_if(move |packet| packet.is_to(to) && packet.peer().is_some_and(matches))
 }
 
-/// A write of [`KEY`] whose first fallback leader is `leader`.
-pub fn led_by(world: &mut World, leader: ReplicaId) -> Submission {
+/// A write of [`KEY`] whose `round` is led by `leader`.
+pub fn led_by(world: &mut World, leader: ReplicaId, round: Round) -> Submission {
     let mut candidates = std::iter::repeat_with(|| world.put(AUTHOR, KEY, "saved"));
-    candidates.find(|it| it.header.id().leader(1) == leader.seat).expect("they never end")
+    candidates.find(|it| it.header.id().leader(round) == leader.seat).expect("they never end")
 }
 
-/// Has everyone vote on a write of [`KEY`], so that both decisions are justified: the `objectors`
-/// have prepared a later write of it first, and vote abort.
-pub fn contest(world: &mut World, submission: &Submission, objectors: [ReplicaId; 2]) {
-    world.run_for(ms(1));
-    let rival = world.put(OTHER, KEY, "rival");
-    world.prepare(&rival, objectors);
-    world.prepare(submission, cast());
+/// Has everyone vote on a write: the `objectors` no, and the others yes. No replica hears another's vote
+/// until the rule is lifted, or an honest client takes the transaction up.
+pub fn contest(world: &mut World, submission: &Submission, objectors: &[ReplicaId]) -> Rule {
+    let header = &submission.header;
+    let rule = world.stall(submission, cast().into_iter().filter(|it| !objectors.contains(it)));
     for objector in objectors {
-        assert_eq!(world.vote(objector, &submission.header), Some(Decision::Abort));
+        world.ask(raw(header.author()), *objector, Request::Withdraw { header: header.clone() });
+        assert_eq!(world.vote(*objector, header), Some(Decision::Abort));
     }
+    rule
 }
 
-/// All the votes for `decision` that there are, with the liar's.
-pub fn justification(world: &World, header: &Header, decision: Decision) -> Justification {
-    world.justification(header, SHARD, decision)
+/// The liar shows `replicas` all the votes of the first round for `decision`, with its own, so that they ack.
+pub fn certify(world: &mut World, header: &Header, decision: Decision, replicas: &[ReplicaId]) {
+    let liar = world.faulty_replica(SHARD).expect("only a replica can show a certificate");
+    world.show_votes(
+        liar,
+        header,
+        Round::from(decision == Decision::Abort),
+        replicas.iter().copied(),
+    );
+    world.run_for(world.hop());
 }
 
-/// The author shows `replicas` the votes for `decision`, and asks them to decide.
-pub fn log(world: &mut World, header: &Header, decision: Decision, replicas: &[ReplicaId]) {
-    let justification = justification(world, header, decision);
-    for replica in replicas {
-        let (header, justification) = (header.clone(), justification.clone());
-        world.send(raw(header.author()), *replica, Request::Log { header, justification });
-    }
-    world.run_for(ms(5) + 2 * WITNESSING);
-}
-
-/// The author shows `replicas` the confirmations that committed its transaction in view 0.
+/// The author shows `replicas` the acks that committed its transaction.
+#[track_caller]
 pub fn announce_commit(world: &mut World, header: &Header, replicas: &[ReplicaId]) {
-    let evidence = world.confirmations(header, 0, Decision::Commit);
-    evidence.verify(header, &mut world.verifier()).expect("enough replicas have confirmed");
-    for replica in replicas {
-        let (header, evidence) = (header.clone(), evidence.clone());
-        world.send(raw(header.author()), *replica, Request::Decide { header, evidence });
-    }
-    world.run_for(ms(5));
+    world.announce(header, Decision::Commit, replicas.iter().copied());
 }
 
 /// Commits a write through the honest client.
@@ -122,29 +110,6 @@ pub fn start_and_await(world: &mut World, replica: ReplicaId) {
 pub fn said(world: &World, replica: ReplicaId, header: &Header) -> Vec<Statement> {
     let statements = world.statements(replica).iter().map(|signed| signed.statement);
     statements.filter(|it| it.stamp() == Some(header.stamp())).collect()
-}
-
-pub fn acks(world: &World, replica: ReplicaId, header: &Header) -> Vec<(View, Decision)> {
-    let ack = |statement| match statement {
-        Statement::Ack { view, decision, .. } => Some((view, decision)),
-        _ => None,
-    };
-    said(world, replica, header).into_iter().filter_map(ack).collect()
-}
-
-/// The view change of one that acked `decision` in view 0, and confirmed nothing.
-pub fn view_change_after_acking(header: &Header, view: View, decision: Decision) -> Statement {
-    let past = Past { acked: LastViews::default().with(0, decision), ..Past::default() };
-    Statement::ViewChange { stamp: header.stamp(), view, past }
-}
-
-/// The last view that `replica` has entered.
-pub fn view(world: &World, replica: ReplicaId, header: &Header) -> View {
-    let entered = |statement| match statement {
-        Statement::ViewChange { view, .. } => Some(view),
-        _ => None,
-    };
-    said(world, replica, header).into_iter().filter_map(entered).max().unwrap_or(0)
 }
 
 /// Whether `replica` has ever reported on the transaction's epoch.
@@ -222,21 +187,21 @@ pub fn assert_all_serve_within_a_minute(world: &mut World, replicas: &[ReplicaId
     assert!(has_recovered, "{:?}", cast().map(|it| world.phase(it)));
 }
 
-/// Keeps `peers` from being witnesses of `replica`.
+/// Keeps `replica`'s positions from `peers`, and with them its votes and acks.
 pub fn drop_positions(world: &mut World, replica: ReplicaId, peers: &[ReplicaId]) -> Rule {
     let peers = peers.to_vec();
     world.drop_if(move |packet| {
         packet.is_from(replica)
-            && peers.iter().any(|peer| packet.is_to(*peer))
-            && matches!(packet.peer(), Some(Peer::Position(_)))
+            && peers.iter().any(|it| packet.is_to(*it))
+            && packet.batch().is_some()
     })
 }
 
-/// Has the liar tell whoever starts that it has witnessed nothing.
+/// Has the liar tell whoever starts that it has no position of theirs.
 pub fn deny_positions(world: &mut World, liar: ReplicaId) {
-    rewrite_peer_from(world, liar, |peer| {
-        if let Peer::Welcome(welcome) = peer {
-            welcome.position = None;
-        }
+    rewrite_peer_from(world, liar, |peer| match peer {
+        Peer::Welcome(welcome) => welcome.position = None,
+        Peer::HandOver(HandOver { rest: Rest::End { positions, .. }, .. }) => positions.clear(),
+        _ => {}
     });
 }

@@ -2,8 +2,8 @@
 
 use ledgerline_commit::{Done, Goal};
 use ledgerline_protocol::{
-    Address, Decision, Draft, Entry, Header, MemberId, Reason, Refusal, ReplicaId, Reply, Request,
-    ShardId, Submission, Version, Write,
+    Decision, Draft, Entry, Header, MemberId, Reason, Refusal, ReplicaId, Reply, Request, ShardId,
+    Submission, Version, Write,
 };
 use ledgerline_sim::{Rule, Setup, World, ms};
 
@@ -113,9 +113,10 @@ impl Script for World {
     }
 }
 
-/// Keeps replicas from finishing transactions, which they would before the script had made its point.
+/// Keeps replicas from deciding or finishing what no honest client takes up, which they would before the
+/// script had made its point.
 pub fn hold_finishers(world: &mut World) -> Rule {
-    world.hold_if(|packet| matches!(packet.from, Address::Replica(_)) && packet.request().is_some())
+    world.leave_undecided()
 }
 
 /// The honest member commits to `X`, while the attacker waits behind it to write `value` there.
