@@ -52,7 +52,7 @@ impl Packet {
 
     /// Whether this is all that a liar says that wants to seem well, and to help with nothing.
     pub fn is_heartbeat(&self) -> bool {
-        matches!(self.peer(), Some(Peer::Beacon(_)))
+        matches!(self.peer(), Some(Peer::Beacon(_) | Peer::Echo(_)))
             || self.batch().is_some_and(|it| it.said.is_empty())
     }
 

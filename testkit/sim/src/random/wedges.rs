@@ -50,7 +50,7 @@ impl Run {
         }
         let Some(begins) = self.replace_slowest(seat) else { return };
         let [a, b, objector, victim] = self.other_four(traitor, seat);
-        self.world.drop_if(move |packet| packet.is_from(traitor) && !packet.is_heartbeat());
+        self.world.only_heartbeats(move |packet| packet.is_from(traitor));
         self.world.run_for(begins.since(self.world.now()));
         let key = self.key_of_its_own(seat);
         let [old, new] = [begins - ms(1), begins].map(|ts| self.deletion(&key, ts));

@@ -75,7 +75,7 @@ impl World {
     }
 
     /// The MACs that `replica` makes for an ack.
-    fn macs(
+    pub fn macs(
         &self,
         replica: ReplicaId,
         header: &Header,

@@ -21,6 +21,16 @@ impl World {
         self.rule(judge)
     }
 
+    /// Of the packets that `matches`, only beacons, echoes and emptied batches arrive.
+    pub fn only_heartbeats(&mut self, mut matches: impl FnMut(&Packet) -> bool + 'static) -> Rule {
+        let mut empty = self.withholder(|_, _| true);
+        self.rule(move |packet| match matches(packet) && !packet.is_heartbeat() {
+            true if packet.batch().is_some() => empty(packet),
+            true => Fate::Drop,
+            false => Fate::Pass,
+        })
+    }
+
     fn withholder<M: FnMut(&Packet, Statement) -> bool>(
         &self,
         mut matches: M,

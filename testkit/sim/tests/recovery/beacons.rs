@@ -30,8 +30,8 @@ fn lure(world: &mut World, claimants: &[ReplicaId], lured: &[ReplicaId]) {
     });
     let secret = next_seal(world);
     for &claimant in claimants {
-        // To witness one it would sync its log.
-        drop_peer_to(world, claimant, |peer| matches!(peer, Peer::Position(_)));
+        // To echo one it would sync its log.
+        drop_peer_to(world, claimant, |peer| matches!(peer, Peer::Batch(_)));
         world.run_for(ms(5));
         world.send(l, claimant, Peer::Seal(secret.clone()));
         world.run_until(|world| world.health(claimant).applied == secret.report.epoch);

@@ -26,7 +26,7 @@ fn pad_reports(world: &mut World, liar: ReplicaId, targets: [ReplicaId; 2]) {
             let padding = (0..1_000)
                 .map(|sequence| Statement::Position(Position { sequence, ..Position::default() }));
             let batch = [signed.statement].into_iter().chain(padding).collect();
-            *signed = signer.sign(batch).swap_remove(0);
+            *signed = signer.sign(*signed.signature.viewpoint().unwrap(), batch).swap_remove(0);
         }
         Fate::Pass
     });

@@ -366,7 +366,9 @@ fn a_liar_takes_back_its_total_while_the_reader_waits_for_another_shard() {
 
     let Some(&Reply::Checked { tag, newest, .. }) = world.held(slow)[0].reply() else { panic!() };
     let (finding, counters) = (Finding::Clear, Vec::new());
-    world.send(liar, client(HONEST), Reply::Checked { tag, round: 0, finding, newest, counters });
+    let viewpoint = world.viewpoint_of(liar, world.now());
+    let cleared = Reply::Checked { tag, round: 0, finding, newest, counters, viewpoint };
+    world.send(liar, client(HONEST), cleared);
     world.run_for(ms(5));
     world.lift(slow);
     assert_eq!(totals(world.wait(reader)), Ok(vec![7, 7]));

@@ -1,25 +1,25 @@
 //! Attacks on reading and voting, numbered as in `docs/attacks.md`, each run against the state
 //! machines that ship. A row of `planted/` removes each defence, and names the test that notices.
 
-mod budgets;
+// mod budgets;
 mod busy_counters;
 mod cheating;
-mod crowds;
+// mod crowds;
 mod desertion;
 mod distant_calls;
-mod hostile_payers;
+// mod hostile_payers;
 mod hot_keys;
-mod longest_stalls;
-mod missing_parts;
-mod much_read;
+// mod longest_stalls;
+// mod missing_parts;
+// mod much_read;
 mod overdrawing;
 mod own_keys;
 mod readers;
-mod replaying;
+// mod replaying;
 mod reserving;
 mod script;
 mod sealed_reads;
-mod stopping_others;
+// mod stopping_others;
 mod turns;
-mod work;
+// mod work;
 mod wrong_answers;

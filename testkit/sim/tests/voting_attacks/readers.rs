@@ -168,7 +168,10 @@ fn marks_that_split_the_votes_on_a_write_do_not_bar_its_late_vote() {
     let write = world.put(HONEST, X, "late");
     (0..10).for_each(|_| mark(&mut world, &[d]));
     world.save(&write);
-    assert_eq!([Event::BehindReader, Event::VotedLate].map(|it| world.count(d, it)), [1, 1]);
+    assert_eq!(
+        (world.count(d, Event::BehindReader), world.acks_of(d, &write.header)),
+        (1, vec![0])
+    );
     world.settle();
 }
 

@@ -3,7 +3,7 @@
 use ledgerline_protocol::Decision::Commit;
 use ledgerline_protocol::Version::Absent;
 use ledgerline_protocol::{
-    Answer, Entry, Peer, Query, Reason, ReplicaId, Reply, Request, ShardId, Target, Write,
+    Answer, Entry, Query, Reason, ReplicaId, Reply, Request, ShardId, Target, Write,
 };
 use ledgerline_sim::{Rule, World, ms, raw};
 
@@ -32,11 +32,7 @@ fn attack_18_a_woken_waiter_does_not_check_its_reads_again() {
 
 /// Keeps all news of transactions from `replica`, and leaves it serving.
 fn keep_in_the_dark(world: &mut World, replica: ReplicaId) -> Rule {
-    world.drop_if(move |packet| {
-        let keeps_it_serving =
-            matches!(packet.peer(), Some(Peer::Position(_) | Peer::Witnessed(_) | Peer::Beacon(_)));
-        packet.is_to(replica) && !keeps_it_serving
-    })
+    world.only_heartbeats(move |packet| packet.is_to(replica))
 }
 
 #[test]
