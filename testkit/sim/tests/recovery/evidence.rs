@@ -3,7 +3,7 @@
 use ledgerline_adversary::{LiarKind, Misbehaviour};
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Contradiction, Peer, ReplicaId, Reply, Request, Stamp, Statement, decode, encode,
+    Contradiction, ReplicaId, Reply, Request, Stamp, Statement, decode, encode,
 };
 use ledgerline_sim::{Setup, World, client, ms, raw};
 
@@ -17,17 +17,21 @@ fn convicted_by(world: &mut World, keeper: ReplicaId) -> Vec<ReplicaId> {
     copied.iter().map(|evidence| evidence.verify(&mut world.verifier()).unwrap()).collect()
 }
 
+/// An ack of round 0, and the vote that gives that round up.
+fn both_sides(stamp: Stamp) -> [Statement; 2] {
+    [Statement::Ack { stamp, round: 0 }, Statement::Vote { stamp, round: 1 }]
+}
+
 #[test]
-fn two_votes_that_a_client_sees_are_kept_by_every_replica_for_good() {
+fn two_outcomes_that_a_client_sees_are_kept_by_every_replica_for_good() {
     let mut world = World::new(Setup::default());
     let [l, honest @ ..] = cast();
     world.take_over(l);
     let submission = world.put(AUTHOR, KEY, "saved");
     let ticket = world.start_commit(&submission);
     for decision in [Abort, Commit] {
-        let vote = Statement::Vote { stamp: submission.header.stamp(), decision };
-        let (signed, macs) = (world.sign(l, vote), world.macs(l, &submission.header, vote));
-        world.send(l, client(AUTHOR), Reply::Signed { signed, reason: None, macs });
+        let outcome = Statement::Outcome { stamp: submission.header.stamp(), decision };
+        world.send(l, client(AUTHOR), Reply::Outcome(Box::new(world.sign(l, outcome))));
     }
     assert_saved(&world.wait(ticket));
 
@@ -37,32 +41,19 @@ fn two_votes_that_a_client_sees_are_kept_by_every_replica_for_good() {
 }
 
 #[test]
-fn two_votes_in_opposite_justifications_are_kept() {
+fn an_ack_of_a_round_that_was_given_up_is_kept_and_one_of_another_round_is_not() {
     let mut world = World::new(Setup::default());
-    let [l, _, a, _, c, d] = cast();
+    let [l, r, a, b, ..] = cast();
     world.take_over(l);
-    let submission = world.put(AUTHOR, KEY, "saved");
-    contest(&mut world, &submission, [c, d]);
-    log(&mut world, &submission.header, Commit, &[a]);
-    assert_eq!(convicted_by(&mut world, a), []);
-    log(&mut world, &submission.header, Abort, &[a]);
-    assert_eq!(convicted_by(&mut world, a), [l]);
-}
-
-#[test]
-fn two_acks_in_one_view_are_kept_and_two_in_different_views_are_not() {
-    let mut world = World::new(Setup::default());
-    let [l, _, a, b, ..] = cast();
-    world.take_over(l);
-    let submission = world.put(AUTHOR, KEY, "saved");
-    world.prepare(&submission, cast());
-    for (to, view, decision) in [(a, 0, Commit), (a, 0, Abort), (b, 0, Commit), (b, 1, Abort)] {
-        let header = submission.header.clone();
-        let signed = world.sign(l, Statement::Ack { stamp: header.stamp(), view, decision });
-        world.send(l, to, Peer::Fallback { header, signed });
+    let stamp = world.put(AUTHOR, KEY, "").header.stamp();
+    let [ack, vote] = both_sides(stamp);
+    for (to, statements) in [(r, [ack, vote]), (a, [vote, ack]), (b, [ack, Statement::Vote { stamp, round: 2 }])] {
+        for statement in statements {
+            world.speak(l, [to], [statement]);
+            world.run_for(ms(5));
+        }
     }
-    assert_eq!(convicted_by(&mut world, a), [l]);
-    assert_eq!(convicted_by(&mut world, b), []);
+    assert_eq!([r, a, b].map(|it| convicted_by(&mut world, it)), [vec![l], vec![l], vec![]]);
 }
 
 /// It would take the liar's one row, and be void as soon as a successor was named for that time.
@@ -74,8 +65,7 @@ fn a_contradiction_about_next_year_does_not_keep_out_one_about_today() {
     let today = world.put(AUTHOR, KEY, "").header.stamp();
     let next_year = Stamp { ts: today.ts + ms(365 * 86_400_000), ..today };
     for (stamp, convicted) in [(next_year, &[][..]), (today, &[l])] {
-        let [first, second] =
-            [Commit, Abort].map(|decision| world.sign(l, Statement::Vote { stamp, decision }));
+        let [first, second] = both_sides(stamp).map(|statement| world.sign(l, statement));
         let lie = Contradiction::between(SHARD, &first, &second).unwrap();
         world.send(l, a, Request::Accuse(Box::new(lie)));
         assert_eq!(convicted_by(&mut world, a), convicted);
@@ -88,9 +78,10 @@ fn an_honest_replica_cannot_be_framed() {
     let [l, _, a, b, ..] = cast();
     world.corrupt(l);
     let stamp = save(&mut world, KEY, "saved").stamp();
-    let vote = |decision| Statement::Vote { stamp, decision };
-    let first = world.statements(b).iter().find(|it| it.statement == vote(Commit)).unwrap().clone();
-    let mut second = world.sign(l, vote(Abort));
+    let [ack, vote] = both_sides(stamp);
+    let first = world.statements(b).iter().find(|it| it.statement == ack).unwrap().clone();
+    let viewpoint = *first.signature.viewpoint().unwrap();
+    let mut second = world.signer(l, stamp.ts).sign_one(viewpoint, vote);
     second.signature.seat = b.seat;
 
     let frame = Contradiction::between(SHARD, &first, &second).expect("it looks like one");
@@ -112,10 +103,6 @@ fn a_liar_and_a_client_that_equivocate_together_split_the_acks_and_only_the_liar
     }
     world.settle();
 
-    let first_acks = |header| honest.map(|it| acks(&world, it, header).first().copied());
-    let is_split =
-        |header| [Commit, Abort].iter().all(|it| first_acks(header).contains(&Some((0, *it))));
-    assert!(headers.iter().any(is_split));
-    assert!(headers.iter().any(|header| view(&world, honest[0], header) > 0));
+    assert!(headers.iter().any(|header| world.highest_round(header, SHARD) > 1));
     assert_eq!(honest.map(|replica| convicted_by(&mut world, replica)), [[l]; 5]);
 }

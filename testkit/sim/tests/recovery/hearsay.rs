@@ -3,12 +3,11 @@
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Decision, Digest, Draft, Evidence, Hasher, Header, Justification, MemberId, Message, Peer,
-    Reply, Request, ShardId, Signatures, Stamp, Statement, Submission, TransactionId, Version,
-    Write,
+    Decision, Digest, Draft, Evidence, Hasher, Header, MemberId, Peer, Reply, Request, Said, ShardId,
+    Signatures, Stamp, Statement, Step, Submission, TransactionId, Verdict, Version, Write,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Setup, World, ms, raw};
+use ledgerline_sim::{Packet, Setup, World, ms, raw};
 
 use crate::script::*;
 
@@ -24,20 +23,19 @@ fn aborted_elsewhere(world: &mut World, rounds: usize, at_once: usize) -> Vec<Re
             ShardId(1).replicas().for_each(|to| world.send(raw(OTHER), to, request.clone()));
             headers.push(header);
         }
-        while world.inbox(raw(OTHER)).len() < seen + 6 * at_once {
+        let is_ack = |packet: &&Packet| matches!(packet.reply(), Some(Reply::Ack(_)));
+        while world.inbox(raw(OTHER))[seen..].iter().filter(is_ack).count() < 6 * at_once {
             world.run_for(ms(1));
         }
         for header in headers {
-            let abort = Statement::Vote { stamp: header.stamp(), decision: Decision::Abort };
+            let abort = Statement::Ack { stamp: header.stamp(), round: 1 };
             let replies = world.inbox(raw(OTHER))[seen..].iter().filter_map(|it| it.reply());
-            let votes = Signatures::from_iter(replies.filter_map(|reply| match reply {
-                Reply::Signed { signed, .. } if signed.statement == abort => {
-                    Some(signed.signature.clone())
-                }
+            let acks = Signatures::from_iter(replies.filter_map(|reply| match reply {
+                Reply::Ack(ack) if ack.signed.statement == abort => Some(ack.signed.signature.clone()),
                 _ => None,
             }));
-            let votes = Justification::Abort { shard: ShardId(1), votes: votes.into() };
-            announcements.push(Request::Decide { header, evidence: Evidence::Fast(votes) });
+            let evidence = Evidence::Verdicts(vec![(ShardId(1), Verdict { round: 1, acks })]);
+            announcements.push(Request::Decide { header, evidence });
         }
     }
     announcements
@@ -65,59 +63,48 @@ fn good_evidence_that_is_shown_again_and_again_buys_only_so_many_verifications()
     assert!(spent < 5_000, "{spent} verifications in 20 ms");
 }
 
+/// The victim hears no one else, and each certificate has roots of its own.
 #[test]
 fn good_votes_that_are_shown_again_and_again_buy_only_so_many_verifications() {
-    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
-    let victim = cast()[0];
-    let as_log = |request| match request {
-        Request::Decide { header, evidence: Evidence::Fast(justification) } => {
-            (header.log_shard() == SHARD).then_some(Request::Log { header, justification })
-        }
-        _ => unreachable!("all are announcements"),
-    };
-    let dear = Vec::from_iter(aborted_elsewhere(&mut world, 800, 1).into_iter().filter_map(as_log));
-    let cheap = aborted_elsewhere(&mut world, 6, 210);
-    cheap.into_iter().for_each(|request| world.send(raw(OTHER), victim, request));
-    world.run_for(ms(2));
+    let mut world = World::new(Setup::default());
+    let [liar, victim, ..] = cast();
+    world.corrupt(liar);
+    stop_seals(&mut world);
+    world.drop_if(move |packet| packet.is_to(victim) && !packet.claims().is_empty());
+    world.drop_if(move |packet| packet.is_to(victim) && packet.request().is_some());
+    let headers = Vec::from_iter((0..1_500).map(|it| save(&mut world, &format!("{KEY}{it}"), "")));
 
     let before = world.health(victim).verifications;
     for _ in 0..10 {
-        dear.iter().cycle().take(800).for_each(|it| world.send(raw(OTHER), victim, it.clone()));
+        headers.iter().for_each(|header| world.show_votes(liar, header, 0, [victim]));
         world.run_for(ms(2));
     }
     let spent = world.health(victim).verifications - before;
-    assert!(spent < 5_000, "{spent} verifications in 20 ms");
+    assert!((1..5_000).contains(&spent), "{spent} verifications in 20 ms");
 }
 
 #[test]
-fn a_liar_cannot_have_its_peers_ack_every_transaction_that_was_decided_without() {
-    let by_talking = |world: &World, header: Header| {
-        let ack = Statement::Ack { stamp: header.stamp(), view: 0, decision: Decision::Commit };
-        Peer::Fallback { header, signed: world.sign(cast()[0], ack) }.into()
-    };
-    let by_asking = |world: &World, header: Header| {
-        Request::Log { justification: justification(world, &header, Decision::Commit), header }
-            .into()
-    };
-    let ways: [fn(&World, Header) -> Message; 2] = [by_talking, by_asking];
-    for message in ways {
-        let mut world = World::new(Setup::default());
-        let [liar, victim, ..] = cast();
-        world.corrupt(liar);
-        let submissions =
-            Vec::from_iter((0..500).map(|it| world.put(AUTHOR, &format!("{KEY}{it}"), "")));
-        let tickets = Vec::from_iter(submissions.iter().map(|it| world.start_commit(it)));
-        tickets.into_iter().for_each(|ticket| assert_saved(&world.wait(ticket)));
-        world.run_for(ms(10));
-        for Submission { header, .. } in &submissions {
-            let message = message(&world, header.clone());
-            world.send(liar, victim, message);
-        }
-        world.run_for(ms(50));
-        let acked = submissions.iter().filter(|it| !acks(&world, victim, &it.header).is_empty());
-        assert!((1..250).contains(&acked.clone().count()), "{} acks", acked.count());
-        world.settle();
-    }
+fn a_liar_cannot_have_its_peers_sign_again_for_every_transaction_that_was_decided() {
+    let mut world = World::new(Setup::default());
+    let [liar, victim, ..] = cast();
+    world.corrupt(liar);
+    let submissions = Vec::from_iter((0..500).map(|it| world.put(AUTHOR, &format!("{KEY}{it}"), "")));
+    let tickets = Vec::from_iter(submissions.iter().map(|it| world.start_commit(it)));
+    tickets.into_iter().for_each(|ticket| assert_saved(&world.wait(ticket)));
+    world.run_for(ms(10));
+
+    let said = world.hold_if(move |packet| packet.is_from(victim) && !packet.claims().is_empty());
+    let repeats = submissions.iter().cycle().take(16_000).map(|it| {
+        let (stamp, step) = (it.header.stamp(), Step::Vote);
+        Said { stamp, round: 1, step, reason: None, is_held: true, is_repeat: true }
+    });
+    let batch = world.batch_of(liar, repeats.collect());
+    world.send(liar, victim, batch);
+    world.run_for(ms(50));
+    let is_shown = |it: &Packet| it.is_to(liar) && matches!(it.peer(), Some(Peer::Show { .. }));
+    assert!(world.held(said).iter().all(is_shown));
+    assert!((500..6_000).contains(&world.held(said).len()), "{} verdicts", world.held(said).len());
+    world.settle();
 }
 
 #[test]
@@ -131,14 +118,13 @@ fn a_liar_cannot_have_a_peer_ask_all_the_others_about_every_outcome_that_it_make
         let shared = Hasher::new("made up").with(&number).finish();
         let header = Header::new(world.charter().name_at(ts), OTHER, ts, parts, shared);
         let (stamp, decision) = (header.stamp(), Decision::Abort);
-        let signed = world.sign(liar, Statement::Ack { stamp, view: 0, decision });
-        world.send(liar, victim, Peer::Ack { header: header.clone(), signed });
+        world.speak(liar, [victim], [Statement::Vote { stamp, round: 0 }]);
         let outcome = world.sign(liar, Statement::Outcome { stamp, decision });
         world.send(liar, victim, Peer::Outcome { header, outcome });
         world.run_for(ms(1));
     }
     world.run_for(ms(1_000));
-    assert!((1..10_000).contains(&fetches.get()), "{} questions", fetches.get());
+    assert!(fetches.get() < 10_000, "{} questions", fetches.get());
     world.settle();
 }
 

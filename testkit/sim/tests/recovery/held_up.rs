@@ -2,9 +2,8 @@
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Answer, Decision, Digest, Draft, Entry, Header, KeyRange, MemberId, Peer, Query, Reason, Reply,
-    Request, Scan, ShardId, Submission, Target, Value, Version, VoteKind, Write, limits,
-    scan_version,
+    Answer, Decision, Digest, Draft, Entry, Header, MemberId, Query, Reason, Reply, Request, ShardId,
+    Target, Version, Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, World, ms, raw};
@@ -102,74 +101,13 @@ fn large_parts_are_spilled_a_few_at_a_time() {
     assert!(world.count(r, Event::Spilled) >= 4, "32 MiB went out in too few batches");
 }
 
-const APPEALS: u64 = 40;
-
-/// What one replica reads from its store for a member's appeals, if so many megabytes have
-/// committed, on other keys, since a dead shard began to hold up the seals.
-fn bytes_for_appeals(megabytes: usize) -> usize {
-    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
-    let [l, a, b, c, d, e] = cast();
-    hold_up_seals(&mut world);
-    world.take_over(l);
-    world.run_for(ms(4_000));
-
-    // Each has the votes of A, B and the liar. Its author aborts it, and tells only A and B.
-    let mut plant = |number| {
-        let writes = [(format!("rec/r0/own/{number}").into(), Write::Delete)].into();
-        let ts = world.now() - ms(210);
-        let it = world.build_at(OTHER, &Draft { writes, ..Draft::default() }, ts);
-        world.prepare(&it, [a, b]);
-        for objector in [c, d, e] {
-            world.ask(raw(OTHER), objector, Request::Inquire { header: it.header.clone() });
-        }
-        let justification = world.justification(&it.header, ShardId(0), Decision::Abort);
-        for to in [a, b, c, d, e] {
-            let (header, justification) = (it.header.clone(), justification.clone());
-            world.send(raw(OTHER), to, Request::Log { header, justification });
-        }
-        world.run_for(ms(10));
-        let evidence = world.confirmations(&it.header, 0, Decision::Abort);
-        for holder in [a, b] {
-            let (header, evidence) = (it.header.clone(), evidence.clone());
-            world.send(raw(OTHER), holder, Request::Decide { header, evidence });
-        }
-        it
-    };
-    let planted = Vec::from_iter((0..APPEALS).map(&mut plant));
-
-    for number in 0..megabytes {
-        let value = Write::Put(Value::from(vec![0; limits::VALUE_BYTES]));
-        let writes = [(format!("rec/r0/g/{number}").into(), value)].into();
-        let submission = world.build(AUTHOR, &Draft { writes, ..Draft::default() });
-        assert!(matches!(world.commit(&submission), Done::Committed { .. }));
-    }
-    world.run_for(ms(8_000));
-
-    // The liar has the parts ready, and is quicker than the holders' outcomes.
-    let appeals = Vec::from_iter(planted.iter().map(|it| world.appeal(&it.header, ShardId(0))));
-    appeals.into_iter().for_each(|appeal| world.send(raw(OTHER), d, appeal));
-    world.run_for(ms(1));
-    for Submission { header, mut parts } in planted {
-        world.send(l, d, Peer::Part { header, part: parts.remove(0).1 });
-    }
-    let before = world.instance(d).store().scanned_bytes();
-    world.run_for(ms(2));
-    assert_eq!(world.count(d, Event::VotedLate), APPEALS);
-    world.instance(d).store().scanned_bytes() - before
-}
-
-#[test]
-fn late_votes_do_not_each_read_all_that_was_spilled_in_one_tick() {
-    let (control, behind_a_backlog) = (bytes_for_appeals(0), bytes_for_appeals(100));
-    assert!(behind_a_backlog < control + (1 << 20), "{behind_a_backlog} bytes, against {control}");
-}
-
-/// No replica is faulty. One member has the log shard confirm the aborts of made-up transactions,
-/// within its quota, and never announces them.
-fn held_after_made_up_transactions(has_them_confirmed: bool) -> u64 {
+/// No replica is faulty. One member asks about made-up transactions, within its quota. They are aborted,
+/// unless the votes on them are lost.
+fn held_after_made_up_transactions(has_them_decided: bool) -> u64 {
     let mut world = World::new(Setup { shards: 2, ..Setup::default() });
     hold_up_seals(&mut world);
     world.run_for(ms(4_000));
+    world.withhold(move |packet, _| packet.is_between_replicas() && !has_them_decided);
 
     for _ in 0..2_000 {
         let (ts, parts) = (world.now() - ms(210), vec![(ShardId(0), Digest::default())]);
@@ -177,12 +115,7 @@ fn held_after_made_up_transactions(has_them_confirmed: bool) -> u64 {
         for to in ShardId(0).replicas() {
             world.send(raw(OTHER), to, Request::Inquire { header: header.clone() });
         }
-        world.run_for(ms(5) + WITNESSING);
-        let justification = world.justification(&header, ShardId(0), Decision::Abort);
-        for to in ShardId(0).replicas().filter(|_| has_them_confirmed) {
-            let (header, justification) = (header.clone(), justification.clone());
-            world.send(raw(OTHER), to, Request::Log { header, justification });
-        }
+        world.run_for(ms(11));
     }
     // The simulator's replicas spill all that they may.
     world.run_for(ms(120_000));
@@ -190,102 +123,9 @@ fn held_after_made_up_transactions(has_them_confirmed: bool) -> u64 {
 }
 
 #[test]
-fn made_up_transactions_that_were_confirmed_do_not_stay_in_memory() {
-    assert_eq!(held_after_made_up_transactions(false), 1, "the control");
+fn made_up_transactions_do_not_stay_in_memory_with_a_verdict_or_without() {
+    assert_eq!(held_after_made_up_transactions(false), 1, "of 2,000 undecided and 1 stuck");
     assert_eq!(held_after_made_up_transactions(true), 1, "of 2,000 made up and 1 stuck");
-}
-
-/// Has R and A vote for `early` and B object, and then commits `later`. Says how B has voted in the end.
-fn votes_after_appeal(world: &mut World, early: &Draft, later: &Draft) -> Vec<VoteKind> {
-    let [l, r, a, b, ..] = cast();
-    world.corrupt(l);
-    stop_finishers(world);
-    let early = world.build(AUTHOR, early);
-    world.prepare(&early, [r, a]);
-    world.run_for(ms(250));
-    world.ask(raw(OTHER), b, Request::Inquire { header: early.header.clone() });
-    let later = world.build(AUTHOR, later);
-    assert_saved(&world.commit(&later));
-    world.run_for(ms(5_000));
-
-    let appeal = world.appeal(&early.header, SHARD);
-    world.send(raw(AUTHOR), b, appeal);
-    world.run_for(ms(1_500));
-    world.vote_kinds(b, &early.header)
-}
-
-#[test]
-fn a_late_vote_heeds_just_those_spilled_commits_that_it_conflicts_with() {
-    let writing =
-        |key: &str| Draft { writes: [(key.into(), Write::Delete)].into(), ..Draft::default() };
-    let reading =
-        |key: &str| Draft { reads: [(key.into(), Version::Absent)].into(), ..Draft::default() };
-    let scanning = |after: &[&str]| {
-        let range =
-            |it: &&str| KeyRange { after: Some((*it).into()), ..KeyRange::prefix("rec/r0/h/") };
-        let scans = after.iter().map(|it| Scan { range: range(it), version: scan_version(&[]) });
-        Draft { scans: scans.collect(), ..Draft::default() }
-    };
-    let (a, b, c) = ("rec/r0/h/a", "rec/r0/h/b", "rec/r0/h/c");
-    let [payer, payee] = {
-        let world = World::new(Setup { shards: 2, ..Setup::default() });
-        [AUTHOR, OTHER].map(|member| world.account(member, SHARD))
-    };
-    let paying = Draft {
-        writes: [(payer, Write::Add(-1)), (payee.clone(), Write::Add(1))].into(),
-        ..Draft::default()
-    };
-    let auditing = Draft { reads: [(payee, Version::Absent)].into(), ..Draft::default() };
-    for (early, later, conflicts) in [
-        (writing(b), reading(b), true),
-        (writing(b), reading(a), false),
-        (reading(b), reading(b), false),
-        (reading(b), writing(b), true),
-        (writing(b), scanning(&[a, c]), true),
-        (writing(b), scanning(&[c, a]), true),
-        (writing(b), scanning(&[b, c]), false),
-        (scanning(&[a]), writing(b), true),
-        (scanning(&[b]), writing(b), false),
-        (paying.clone(), paying.clone(), false),
-        (paying, auditing, true),
-    ] {
-        let mut world = World::new(Setup { shards: 2, ..Setup::default() });
-        hold_up_seals(&mut world);
-        world.run_for(ms(4_000));
-        let votes = votes_after_appeal(&mut world, &early, &later);
-        assert!(world.count(cast()[3], Event::Spilled) > 0);
-        assert_eq!(votes.len() == 1, conflicts, "{votes:?} on {early:?} before {later:?}");
-    }
-}
-
-/// The objector has missed a seal, and so still holds locks that the others have let go of.
-#[test]
-fn a_late_vote_is_not_given_up_because_its_scans_were_cut_short() {
-    let mut world = World::new(Setup::default());
-    let [l, r, a, b, ..] = cast();
-    world.corrupt(l);
-    stop_finishers(&mut world);
-    keep_seals_from(&mut world, &[b]);
-    for thousand in 0..3 {
-        let key = |number| (format!("rec/r0/g/{thousand}-{number}").into(), Write::Delete);
-        let writes = (0..1_000).map(key).collect();
-        let deletion = world.build(AUTHOR, &Draft { writes, ..Draft::default() });
-        assert_saved(&world.commit(&deletion));
-    }
-    let deleted = world.charter().epoch_of(world.now());
-    world.run_until(|world| [r, a].iter().all(|it| world.health(*it).applied >= deleted));
-
-    let scan = Scan { range: KeyRange::prefix("rec/r0/g/"), version: scan_version(&[]) };
-    let scans = vec![scan; limits::PART_SCANS];
-    let scanner = world.build(AUTHOR, &Draft { scans, ..Draft::default() });
-    world.prepare(&scanner, [r, a, b]);
-    assert_eq!(world.count(b, Event::ScanCutShort), 1);
-    let appeal = world.appeal(&scanner.header, SHARD);
-    world.send(raw(AUTHOR), b, appeal);
-    world.run_for(ms(900));
-    assert_eq!(world.count(b, Event::ScanCutShort), 2);
-    assert_eq!(world.vote_kinds(b, &scanner.header), [VoteKind::Abort, VoteKind::Slow]);
-    world.settle();
 }
 
 /// What a replica reads from its store for one balance, after so many payments since the last seal.
