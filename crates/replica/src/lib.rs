@@ -1,4 +1,4 @@
-//! The replica's state machine: voting, deciding, sealing and rejoining.
+//! The replica's state machine: voting, agreeing, sealing and starting.
 //!
 //! It has no sockets, files, threads or clock. Whoever drives it goes round one loop, a *tick*:
 //!
@@ -19,11 +19,14 @@
 //! | folder | its state | what it does |
 //! |---|---|---|
 //! | `node` | [`Replica`] | Runs the tick, and hands each message to the folder that it is for |
-//! | `lifecycle` | `Lifecycle` | Starts, rejoins after a loss, and follows changes to the charter |
+//! | `lifecycle` | `Lifecycle` | Starts on its peers' hand-overs, and follows changes to the charter |
 //! | `sync` | `Syncer` | Copies sealed data from peers, and compares it with theirs |
 //! | `epoch` | `Epochs` | Closes, seals, applies and prunes epochs |
 //! | `read` | `Reads` | Answers reads and feeds |
-//! | `txn` | `Transactions` | Votes on transactions, decides them, and finishes those that stall |
+//! | `resolve` | `Resolver` | Takes the shards' verdicts to the outcome, and finishes what stalls |
+//! | `agree` | `Agreement` | Exchanges votes and acks with peers, until the shard has a verdict |
+//! | `vote` | `Voter` | Admits parts, queues them for keys, and votes on them |
+//! | `table` | `Table` | The transactions in flight, and every durable change to one |
 //! | `context` | `Context` | What all of the above are handed: the clocks, the outbox and the four below |
 //! | `admit` | `Policy` | Limits what one party can make a replica hold, do or wait for |
 //! | `state` | `Ledger` | Committed data, and the locks on it |

@@ -4,13 +4,16 @@ use std::fs;
 use std::path::Path;
 
 /// From the top down, as in the crate's documentation.
-const FOLDERS: [&str; 11] = [
+const FOLDERS: [&str; 14] = [
     "node",
     "lifecycle",
     "sync",
     "epoch",
     "read",
-    "txn",
+    "resolve",
+    "agree",
+    "vote",
+    "table",
     "context",
     "admit",
     "state",

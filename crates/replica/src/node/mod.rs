@@ -114,7 +114,8 @@ impl<S: Store> Replica<S> {
 
     /// The order matters. Each group acts on all that the groups before it have brought about.
     fn work(&mut self, messages: usize) {
-        // Outcomes, which release locks.
+        // Verdicts and outcomes, which release locks.
+        self.agreement.step(&mut self.cx, &mut self.table);
         self.resolver.step(&mut self.cx, &mut self.table);
         self.fire_timers();
         self.step_finishers();

@@ -2,7 +2,7 @@
 
 use ledgerline_protocol::quorum::OVERLAP;
 use ledgerline_protocol::{
-    Certificate, Reason, Round, Said, Stamp, Step, Tally, Verdict, Verified,
+    Certificate, Reason, Round, Said, Step, Tally, Verdict, Verified,
 };
 
 use super::{Handle, Heard, Proofs, Stage, Table};
