@@ -66,6 +66,10 @@ impl MemoryLog {
         self.records.len()
     }
 
+    pub fn bytes(&self) -> usize {
+        self.records.iter().map(|(_, record)| record.len()).sum()
+    }
+
     pub fn oldest_epoch(&self) -> Option<Epoch> {
         self.records.iter().map(|(epoch, _)| *epoch).min()
     }

@@ -199,18 +199,6 @@ impl Table {
         cx.ledger.spilled_through().is_some_and(is_within) && self.find(stamp).is_none()
     }
 
-    pub(crate) fn is_spilled_commit(&self, cx: &Context, stamp: Stamp) -> bool {
-        // Nothing of its row need be decoded.
-        let mut is_there = false;
-        if self.may_be_spilled(cx, stamp) {
-            cx.ledger.scan_scratch(&own_row(true, stamp), &mut |_, _| {
-                is_there = true;
-                ControlFlow::Break(())
-            });
-        }
-        is_there
-    }
-
     /// Whether acting on a message could bring a transaction back.
     pub fn may_restore_for(&self, cx: &Context, message: &Message) -> bool {
         cx.ledger.spilled_through().is_some()

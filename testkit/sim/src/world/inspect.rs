@@ -92,6 +92,10 @@ impl World {
         self.node(replica).log.len()
     }
 
+    pub fn log_bytes(&self, replica: ReplicaId) -> usize {
+        self.node(replica).log.bytes()
+    }
+
     /// All that its honest instances have ever signed but for positions, each once, in order.
     pub fn statements(&self, replica: ReplicaId) -> &[Signed] {
         self.auditor.statements(replica)

@@ -1,35 +1,37 @@
-//! Attacks on the fallback, on relaying, on sealing and on restarting, as scripts against the shipped replicas.
+//! Attacks on the rounds, on relaying, on sealing and on restarting, as scripts against the shipped replicas.
 //!
 //! Beside what a script asserts, the world panics if an honest replica ever contradicts itself, or
 //! if two outcomes or two seals could be assembled with the liar's help.
 
 mod absences;
 mod altered_rows;
+mod batches;
 mod beacons;
-// mod dear_reads;
+mod dear_reads;
 mod empty_epochs;
-// mod evidence;
-// mod fallback;
-// mod hearsay;
-// mod held_up;
+mod evidence;
+mod hearsay;
+mod held_up;
 mod hindering;
+mod hops;
 // mod lone_witness;
 mod long_copies;
 mod lookups;
 // mod lost_disks;
 // mod old_rows;
 mod pages;
-// mod quorums;
+mod quorums;
 // mod rejoining;
-// mod relaying;
+mod relaying;
 // mod rotating;
 // mod rotating_under_load;
+mod rounds;
 mod script;
 // mod sealing;
 // mod short_chains;
 mod slow_pages;
 mod snapshots;
 // mod starting;
+mod timers;
 // mod two_faults;
 mod two_sources;
-// mod view_timers;

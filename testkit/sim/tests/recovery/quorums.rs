@@ -29,7 +29,7 @@ fn three_votes_make_no_certificate_and_three_acks_no_verdict() {
     let header = &submission.header;
     let only_three = world.withhold(move |packet, _| ![r, a, b].iter().any(|it| packet.is_from(*it)));
     world.prepare(&submission, [r, a, b, c]);
-    assert_eq!(world.acks_of(a, header), []);
+    assert!(world.acks_of(a, header).is_empty());
 
     world.withhold(move |packet, claim| {
         let is_ack = matches!(claim, Statement::Ack { .. });

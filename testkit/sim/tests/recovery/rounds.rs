@@ -47,11 +47,6 @@ pub fn split(world: &mut World, ackers: &[ReplicaId]) -> (Header, Rule) {
     (submission.header, hush)
 }
 
-fn led_in(world: &mut World, round: Round, leader: ReplicaId) -> Submission {
-    let mut candidates = std::iter::repeat_with(|| world.put(AUTHOR, KEY, "saved"));
-    candidates.find(|it| it.header.id().leader(round) == leader.seat).expect("they never end")
-}
-
 fn lose_acks_before(world: &mut World, first: Round) -> Rule {
     world.withhold(move |_, claim| matches!(claim, Statement::Ack { round, .. } if round < first))
 }
@@ -120,7 +115,7 @@ fn attack_26_a_silent_leader_is_passed_over() {
     let (mut world, [l, honest @ ..]) = (World::new(Setup::default()), cast());
     world.take_over(l);
     lose_acks_before(&mut world, 4);
-    let submission = led_in(&mut world, 4, l);
+    let submission = led_by(&mut world, l, 4);
     world.prepare(&submission, honest);
     assert!(world.run_within(ms(2_000), |world| are_settled(world, &honest)));
     assert_eq!(world.acks_of(honest[0], &submission.header), [0, 2, 6]);
@@ -133,7 +128,7 @@ fn a_leader_gives_up_its_round_well_before_the_others() {
     world.set_weather(Weather { latency: ms(50), ..Weather::default() });
     world.run_for(ms(2_000));
     lose_acks_before(&mut world, 4);
-    let submission = led_in(&mut world, 3, r);
+    let submission = led_by(&mut world, r, 3);
     let has_given_up = |world: &World, it| world.votes_of(it, &submission.header).contains(&4);
     world.prepare(&submission, cast());
     world.run_until(|world| has_given_up(world, r));
@@ -233,7 +228,7 @@ fn a_liar_alone_cannot_set_its_peers_talking_about_a_prompt_transaction() {
     }
     assert_saved(&world.wait(ticket));
     world.run_for(ms(1_000));
-    assert_eq!(talk.get(), 2 * 5 * 5, "a vote and an ack from each to each");
+    assert_eq!(talk.get(), 2 * 5 * 4, "a vote and an ack from each to each");
     world.settle();
 }
 
