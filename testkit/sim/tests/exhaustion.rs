@@ -1,19 +1,18 @@
 //! One member, or a crowd, tries to use up a replica's memory or time with requests that cost it little.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Appeal, Check, Contents, Contradiction, Decision, Draft, Epoch, Evidence, Header, Item,
-    Justification, Key, KeyRange, MemberId, Part, Peer, Position, Query, Reason, Refusal,
-    ReplicaId, Reply, Request, Scan, SealedIds, ShardId, Signatures, Signed, Statement, Submission,
-    Target, Timestamp, Value, Version, Write, limits, scan_version,
+    Check, Contents, Contradiction, Decision, Draft, Epoch, Evidence, Header, Item,
+    Key, KeyRange, MemberId, Part, Peer, Query, Reason, Refusal,
+    ReplicaId, Reply, Request, Scan, SealedIds, ShardId, Signatures, Signed, Stamp, Statement, Submission,
+    Target, Timestamp, Value, Verdict, Version, Write, limits, scan_version,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Setup, World, client, ms, raw, replica};
+use ledgerline_sim::{Setup, World, ms, raw, replica};
 
 const HONEST: MemberId = MemberId(6);
 const HOSTILE: MemberId = MemberId(7);
@@ -38,23 +37,23 @@ fn save(world: &mut World, author: MemberId, draft: &Draft) {
 }
 
 fn is_throttled(reply: &Reply) -> bool {
-    matches!(
-        reply,
-        Reply::Refused { refusal: Refusal::Throttled, .. }
-            | Reply::Signed { reason: Some(Reason::Throttled), .. }
-    )
+    matches!(reply, Reply::Refused { refusal: Refusal::Throttled, .. })
 }
 
-/// Sends one replica all the requests at once, and counts the replies that turn one away.
+/// The parts that one replica has voted on, and those of them that it would not look at.
+fn votes_cast(world: &World) -> [usize; 2] {
+    let [yes, no, throttled] = [Event::VotedCommit, Event::VotedAbort, Event::Throttled]
+        .map(|event| world.count(replica(0, 0), event) as usize);
+    [yes + no, throttled]
+}
+
+/// Sends one replica all the requests at once, and counts the refusals and votes that turn one away.
 fn turned_away(world: &mut World, requests: Vec<Request>) -> usize {
-    let seen = world.inbox(raw(HOSTILE)).len();
+    let (seen, [_, throttled]) = (world.inbox(raw(HOSTILE)).len(), votes_cast(world));
     requests.into_iter().for_each(|request| world.send(raw(HOSTILE), replica(0, 0), request));
     world.run_for(ms(20));
-    world.inbox(raw(HOSTILE))[seen..]
-        .iter()
-        .filter_map(|it| it.reply())
-        .filter(|it| is_throttled(it))
-        .count()
+    let replies = world.inbox(raw(HOSTILE))[seen..].iter().filter_map(|it| it.reply());
+    replies.filter(|it| is_throttled(it)).count() + votes_cast(world)[1] - throttled
 }
 
 fn prepare(Submission { header, mut parts }: Submission) -> Request {
@@ -107,6 +106,8 @@ fn served_to_a_crowd(
     each: usize,
     request: impl Fn(&mut World, MemberId) -> Request,
 ) -> usize {
+    let looked_at = |world: &World| votes_cast(world)[0] - votes_cast(world)[1];
+    let before = looked_at(world);
     for member in crowd().flat_map(|member| vec![member; each]) {
         let request = request(world, member);
         world.send(raw(member), replica(0, 0), request);
@@ -116,7 +117,7 @@ fn served_to_a_crowd(
         world.ask(raw(HONEST), replica(0, 0), Request::Read { tag: 0, query, full: true });
     assert!(matches!(replies[..], [Reply::Answer { .. }]), "{replies:?}");
     let replies = crowd().flat_map(|member| world.inbox(raw(member))).filter_map(|it| it.reply());
-    replies.filter(|reply| !is_throttled(reply)).count()
+    replies.filter(|reply| !is_throttled(reply)).count() + looked_at(world) - before
 }
 
 #[test]
@@ -155,7 +156,7 @@ fn attack_48_a_crowd_makes_a_tick_long_with_large_values() {
 #[test]
 fn attack_48_a_crowd_checks_many_counters_that_have_many_undecided_adds() {
     let mut world = crowded_world();
-    world.hold_if(|packet| packet.request().is_some());
+    world.leave_undecided();
     let counters = Vec::from_iter((1..1_000).map(|it| Key::from(format!("acct/m0/{it}"))));
     for payer in (0..8).map(MemberId).cycle().take(64) {
         let mut payment = writing(counters.clone(), &Write::Add(1));
@@ -173,9 +174,11 @@ fn attack_48_a_crowd_checks_many_counters_that_have_many_undecided_adds() {
 /// Each of the writes would otherwise pass every reader's lock on every key, whenever it was judged.
 #[test]
 fn attack_48_large_writes_queue_behind_a_crowds_large_reads() {
-    let mut world = crowded_world();
+    let mut world = World::new(Setup { members: 110, shards: 2, ..Setup::default() });
     let keys = || (0..1_000).map(key);
-    let (reader, writer) = (reading(keys()), writing(keys(), &Write::Put("".into())));
+    // The other shard never gets its part, so each reader stays until a finisher has it aborted.
+    let reader = reading(keys().chain(["rec/r1/g/far".into()]));
+    let writer = writing(keys(), &Write::Put("".into()));
     let read = |world: &mut World, members: Range<u16>| {
         for member in members.map(MemberId) {
             let request = prepare(world.build(member, &reader));
@@ -204,7 +207,7 @@ fn attack_48_large_writes_queue_behind_a_crowds_large_reads() {
 fn the_work_of_queueing_a_part_is_not_charged_to_the_next_author() {
     let mut world = crowded_world();
     let scans = dear_scans(&mut world);
-    world.hold_if(|packet| packet.from != client(HONEST) && packet.request().is_some());
+    world.leave_undecided();
     let holder = world.put(HOSTILE, key(0).as_str(), "in the way of the scans");
     world.prepare(&holder, ShardId(0).replicas());
     for member in crowd().take(20) {
@@ -229,9 +232,9 @@ fn the_work_of_queueing_a_part_is_not_charged_to_the_next_author() {
             world.send(raw(HONEST), replica(0, 0), prepare(write));
         }
     }
+    let [_, throttled] = votes_cast(&world);
     world.run_for(ms(20));
-    let replies = crowd().skip(20).flat_map(|member| world.inbox(raw(member)));
-    assert!(replies.filter_map(|it| it.reply()).any(is_throttled), "the tick was not long");
+    assert!(votes_cast(&world)[1] > throttled, "the tick was not long");
     for write in writes {
         assert_eq!(world.vote(replica(0, 0), &write), Some(Decision::Commit));
     }
@@ -329,15 +332,11 @@ fn members_that_each_take_half_of_what_is_free_leave_room_for_the_rest() {
     world.settle();
 }
 
-/// Has the second shard vote down transactions that the first has never heard of, but is to log.
-fn aborted_elsewhere(world: &mut World, count: usize) -> Vec<(Header, Justification)> {
+/// Has the second shard vote down transactions that name the first, which has never heard of them.
+fn aborted_elsewhere(world: &mut World, count: usize) -> Vec<Header> {
     let denied = writing([key(0), "once/r1/g/x".into()], &Write::Delete);
-    let submissions = std::iter::repeat_with(|| world.build(HOSTILE, &denied));
-    let logged_here = submissions.filter(|it| it.header.log_shard() == ShardId(0));
     let mut headers = Vec::new();
-    let (submissions, seen) =
-        (Vec::from_iter(logged_here.take(count)), world.inbox(raw(HOSTILE)).len());
-    for Submission { header, mut parts } in submissions {
+    for Submission { header, mut parts } in Vec::from_iter((0..count).map(|_| world.build(HOSTILE, &denied))) {
         // No more at once than a backlog holds.
         if headers.len() % 250 == 249 {
             world.run_for(ms(2));
@@ -347,31 +346,24 @@ fn aborted_elsewhere(world: &mut World, count: usize) -> Vec<(Header, Justificat
         headers.push(header);
     }
     world.run_for(ms(20));
-    let mut votes = BTreeMap::<_, Vec<_>>::new();
-    for packet in &world.inbox(raw(HOSTILE))[seen..] {
-        if let Some(Reply::Signed { signed, .. }) = packet.reply()
-            && let Statement::Vote { stamp, decision: Decision::Abort } = signed.statement
-        {
-            votes.entry(stamp).or_default().push(signed.signature.clone());
-        }
-    }
-    let justify = |header: Header| {
-        let votes = Signatures::from_iter(votes[&header.stamp()].iter().cloned());
-        (header, Justification::Abort { shard: ShardId(1), votes: votes.into() })
-    };
-    headers.into_iter().map(justify).collect()
+    headers
 }
 
 #[test]
 fn a_member_pays_for_the_aborts_that_it_brings_from_another_shard() {
-    let to_ack = |header, justification| Request::Log { header, justification };
-    let to_learn = |header, votes| Request::Decide { header, evidence: Evidence::Fast(votes) };
-    for request in [to_ack, to_learn] {
+    let signed = |world: &World, header: Header| {
+        Request::Decide { evidence: world.evidence(&header, Decision::Abort), header }
+    };
+    let relayed = |world: &World, header: Header| {
+        let verdicts = vec![world.relayed(&header, ShardId(1), 1, replica(0, 0))];
+        Request::DecideRelayed { header, verdicts }
+    };
+    for request in [signed, relayed] {
         let mut world = World::new(Setup { shards: 2, ..Setup::default() });
         let victim = replica(0, 0);
         for _ in 0..5 {
-            for (header, votes) in aborted_elsewhere(&mut world, 1_000) {
-                world.send(raw(HOSTILE), victim, request(header, votes));
+            for header in aborted_elsewhere(&mut world, 1_000) {
+                world.send(raw(HOSTILE), victim, request(&world, header));
             }
         }
         world.run_for(ms(20));
@@ -382,23 +374,25 @@ fn a_member_pays_for_the_aborts_that_it_brings_from_another_shard() {
     }
 }
 
+fn verdict_of_shard_0(round: u32, acks: Signatures) -> Evidence {
+    Evidence::Verdicts(vec![(ShardId(0), Verdict { round, acks })])
+}
+
 #[test]
 fn good_signatures_in_requests_that_are_refused_buy_only_so_many_verifications() {
     let mut world = World::new(Setup::default());
     let (victim, liar) = (replica(0, 0), replica(0, 1));
     world.corrupt(liar);
-    // It is too far ahead for anyone to look at its evidence.
-    let header = world
-        .build_at(HOSTILE, &writing([key(0)], &Write::Delete), world.now() + ms(60_000))
-        .header;
+    // Its epoch is closed, so no one looks at the evidence of its abort.
+    let header = world.put(HOSTILE, "rec/r0/g/x", "").header;
+    world.drop_if(|packet| matches!(packet.peer(), Some(Peer::Report(_))));
+    world.run_for(ms(4_000));
     let before = world.health(victim).verifications;
-    let sign = |sequence| {
-        world.sign(liar, Statement::Position(Position { sequence, ..Position::default() }))
-    };
-    let signatures: Vec<_> = (0..6_000).map(|sequence| sign(sequence).signature).collect();
-    for votes in signatures.chunks(6).map(|six| Signatures(six.to_vec())) {
-        let justification = Justification::Abort { shard: ShardId(0), votes: votes.into() };
-        world.send(raw(HOSTILE), victim, Request::Log { header: header.clone(), justification });
+    let sign = |round| world.sign(liar, Statement::Ack { stamp: header.stamp(), round });
+    let signatures: Vec<_> = (0..6_000).map(|round| sign(round).signature).collect();
+    for acks in signatures.chunks(6).map(|six| Signatures(six.to_vec())) {
+        let evidence = verdict_of_shard_0(1, acks);
+        world.send(raw(HOSTILE), victim, Request::Decide { header: header.clone(), evidence });
     }
     world.run_for(ms(20));
     let spent = world.health(victim).verifications - before;
@@ -426,6 +420,11 @@ fn with_made_up_aborts(victim: ReplicaId, liar: ReplicaId, count: usize) -> (Wor
     (world, ts)
 }
 
+fn want_hand_over(world: &World, liar: ReplicaId) -> Peer {
+    let start = world.viewpoint_of(liar, world.now()).start_of(liar.seat);
+    Peer::WantHandOver { hello: world.sign(liar, Statement::Hello(start)), from: Stamp::default() }
+}
+
 /// Asks the same so many times at once, and counts the listings and hand-overs that come back.
 fn answers(
     world: &mut World,
@@ -446,9 +445,7 @@ fn a_liar_pays_for_the_aborted_transactions_that_its_questions_pass() {
     let (victim, liar) = (replica(0, 0), replica(0, 1));
     let (mut world, ts) = with_made_up_aborts(victim, liar, 2_000);
     let epoch = world.charter().epoch_of(ts);
-    for question in
-        [Peer::List { epoch, after: None }, Peer::WantHandOver { fence: ts, after: None }]
-    {
+    for question in [Peer::List { epoch, after: None }, want_hand_over(&world, liar)] {
         world.run_for(ms(1_000));
         let answers = answers(&mut world, victim, liar, &question, 1_000);
         assert!((1..100).contains(&answers), "{answers} answers to {question:?}");
@@ -460,8 +457,8 @@ fn a_liar_pays_for_the_aborted_transactions_that_its_questions_pass() {
 #[test]
 fn a_liar_pays_for_the_aborted_transactions_that_a_hand_over_passes() {
     let (victim, liar) = (replica(0, 0), replica(0, 1));
-    let (mut world, ts) = with_made_up_aborts(victim, liar, 9_000);
-    let question = Peer::WantHandOver { fence: ts, after: None };
+    let (mut world, _) = with_made_up_aborts(victim, liar, 9_000);
+    let question = want_hand_over(&world, liar);
     let answers = answers(&mut world, victim, liar, &question, 100);
     assert!((1..20).contains(&answers), "{answers}");
     world.settle();
@@ -474,22 +471,24 @@ fn forged_evidence_buys_only_so_many_verifications() {
     world.corrupt(liar);
     let header = world.put(HOSTILE, "rec/r0/g/x", "").header;
     // It passes for a signature until the arithmetic has been done.
-    let forge = |decision, seat| {
-        let mut signed: Signed =
-            world.sign(liar, Statement::Vote { stamp: header.stamp(), decision });
+    let forge = |statement, seat| {
+        let mut signed: Signed = world.sign(liar, statement);
         signed.signature.seat = replica(0, seat).seat;
         signed
     };
-    let votes: Signatures = (1..6).map(|seat| forge(Decision::Abort, seat).signature).collect();
-    let commits: Signatures = (2..5).map(|seat| forge(Decision::Commit, seat).signature).collect();
-    let appeal = Appeal { commits: commits.into(), aborts: votes.clone() };
-    let justification = Justification::Abort { shard: ShardId(0), votes: votes.into() };
-    let (first, second) = (forge(Decision::Commit, 2), forge(Decision::Abort, 2));
+    let stamp = header.stamp();
+    let decide = |evidence| Request::Decide { header: header.clone(), evidence };
+    let forged = |statement| (1..6).map(|seat| forge(statement, seat).signature).collect();
+    let verdict = |round| decide(verdict_of_shard_0(round, forged(Statement::Ack { stamp, round })));
+    let (shard, decision) = (ShardId(0), Decision::Commit);
+    let outcomes = forged(Statement::Outcome { stamp, decision });
+    let first = forge(Statement::Ack { stamp, round: 0 }, 2);
+    let second = forge(Statement::Vote { stamp, round: 1 }, 2);
     let forgeries = [
-        Request::Log { header: header.clone(), justification: justification.clone() },
-        Request::Decide { header: header.clone(), evidence: Evidence::Fast(justification) },
-        Request::Accuse(Box::new(Contradiction { shard: ShardId(0), first, second })),
-        Request::Appeal { header, appeal },
+        verdict(0),
+        verdict(1),
+        Request::Accuse(Box::new(Contradiction { shard, first, second })),
+        decide(Evidence::Vouched { shard, decision, outcomes }),
     ];
     let members = [0, 1, 2].map(MemberId).into_iter().chain([HOSTILE]);
     for (member, forgery) in members.zip(forgeries) {
@@ -510,9 +509,8 @@ fn a_liar_buys_only_so_many_verifications_with_good_signatures() {
     world.corrupt(liar);
     let before = world.health(victim).verifications;
     for sequence in 0..3_000 {
-        let position = Position { started: world.now(), sequence };
-        let signed = world.sign(liar, Statement::Position(position));
-        world.send(liar, victim, Peer::Position(signed));
+        let stamp = Stamp { ts: world.now() + Duration::from_micros(sequence), ..Stamp::default() };
+        world.speak(liar, [victim], [Statement::Vote { stamp, round: 0 }]);
         let report =
             SealedIds::new([]).report(ShardId(0), Epoch(1_000 + sequence), Default::default());
         let signed = world.sign(liar, Statement::Report(report));

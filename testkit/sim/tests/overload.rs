@@ -2,7 +2,7 @@
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Decision, Draft, Header, Kind, MemberId, Peer, Phase, Query, Refusal, Reply, Request, ShardId,
+    Draft, Header, Kind, MemberId, Peer, Phase, Query, Refusal, Reply, Request, ShardId,
     Stamp, TableTerms, Target, Write,
 };
 use ledgerline_replica::Event;
@@ -54,7 +54,7 @@ fn a_replica_whose_ticks_are_long_applies_as_fast_as_it_votes() {
     world.settle();
 }
 
-/// Each of the four that are left needs all the others as witnesses.
+/// Each of the four that are left needs to hear all the others.
 #[test]
 fn a_backlog_of_a_peers_messages_costs_neither_of_them_its_lease() {
     let hardware = Hardware { job: ms(50), ..Hardware::default() };
@@ -74,17 +74,18 @@ fn a_backlog_of_a_peers_messages_costs_neither_of_them_its_lease() {
 #[test]
 fn asking_twice_for_an_ack_that_is_on_its_way_starts_no_talk() {
     let mut world = World::new(Setup::default());
-    let talk = world.hold_if(|packet| matches!(packet.peer(), Some(Peer::Fallback { .. })));
+    let talk = world.hold_if(|packet| {
+        matches!(packet.peer(), Some(Peer::Show { .. }))
+            || packet.batch().is_some_and(|it| it.said.iter().any(|said| said.is_repeat))
+    });
     let submission = world.put(AUTHOR, "rec/r0/g/x", "saved");
-    let header = &submission.header;
-    world.prepare(&submission, SHARD.replicas());
-    let justification = world.justification(header, SHARD, Decision::Commit);
+    let ticket = world.start_commit(&submission);
     for _ in 0..2 {
-        let log = Request::Log { header: header.clone(), justification: justification.clone() };
-        SHARD.replicas().for_each(|replica| world.send(raw(AUTHOR), replica, log.clone()));
+        let inquire = Request::Inquire { header: submission.header.clone() };
+        SHARD.replicas().for_each(|replica| world.send(raw(AUTHOR), replica, inquire.clone()));
         world.run_for(ms(3));
     }
-    assert!(matches!(world.commit(&submission), Done::Committed { .. }));
+    assert!(matches!(world.wait(ticket), Done::Committed { .. }));
     world.run_for(ms(1_000));
     assert_eq!(world.held(talk), []);
     world.settle();

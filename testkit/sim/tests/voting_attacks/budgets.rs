@@ -182,10 +182,9 @@ fn it_takes_three_replicas_that_lack_a_part_to_show_that_it_was_withheld() {
     // What finishers hear counts only once the key has been held for 100 ms.
     for (lacking, held_for, is_charged) in [(2, 0, false), (2, 100, false), (3, 0, true)] {
         let (mut world, all) = one_shard();
-        let slow = world.hold_if(|packet| {
-            matches!(packet.request(), Some(Request::LogRelayed { .. } | Request::Log { .. }))
-        });
         let holder = world.put(RIVAL, X, "slow");
+        let stamp = holder.header.stamp();
+        let slow = world.withhold(move |_, claim| claim.stamp() == Some(stamp));
         world.prepare(&holder, all[lacking..].to_vec());
         world.run_for(ms(held_for));
         let waiter = world.put(HONEST, X, "waiting");

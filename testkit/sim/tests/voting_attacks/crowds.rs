@@ -10,7 +10,7 @@ use ledgerline_commit::Done;
 use ledgerline_protocol::Version::Absent;
 use ledgerline_protocol::{
     Contents, Decision, Draft, Header, Item, MemberId, Part, Peer, Query, Relayed, ReplicaId,
-    Reply, Request, ShardId, Statement, Submission, Target, Timestamp, Write, limits,
+    Reply, Request, ShardId, Show, Submission, Target, Timestamp, Write, limits,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, Ticket, Weather, World, ms, raw};
@@ -102,10 +102,9 @@ fn desert_at(world: &mut World, to: ReplicaId, member: u16, reads: &Draft, ts: T
     let member = MemberId(member);
     let Submission { header, parts } = world.build_at(member, reads, ts);
     let (_, part) = parts.into_iter().find(|(shard, _)| *shard == to.shard).unwrap();
-    let statement = Statement::Vote { stamp: header.stamp(), decision: Decision::Abort };
-    let evidence = Relayed { slow: Vec::new(), statement, macs: Vec::new() };
+    let verdicts = vec![Relayed { shard: to.shard, round: 1, acks: Vec::new() }];
     world.send(raw(member), to, Request::Prepare { header: header.clone(), part });
-    world.send(raw(member), to, Request::DecideRelayed { header, evidence });
+    world.send(raw(member), to, Request::DecideRelayed { header, verdicts });
 }
 
 /// Each of the crowd deserts `count` reads at each of these replicas.
@@ -170,12 +169,11 @@ fn seal_age_over_slow_links(deserted: u32) -> Duration {
 }
 
 #[test]
-#[should_panic(expected = "bug 138:")]
 fn a_crowd_that_deserts_its_windows_over_slow_links_keeps_no_seal_beyond_the_sum() {
     const SUM: Duration = ms(4_500);
     assert!(seal_age_over_slow_links(0) <= SUM, "the links alone hold the seals back");
     let age = seal_age_over_slow_links(6);
-    assert!(age <= SUM, "bug 138: the newest seal was {age:?} old");
+    assert!(age <= SUM, "the newest seal was {age:?} old");
 }
 
 #[test]
@@ -356,33 +354,34 @@ fn attack_42_readers_hold_a_key_while_they_wait_for_each_other_in_a_long_chain()
     world.settle();
 }
 
+/// Three replicas and the liar say yes to a reader, so the other two must hold it beside the write.
 #[test]
-fn attack_42_readers_appeal_so_that_no_write_may_wait_for_them() {
+fn attack_42_readers_outvote_the_replicas_that_hold_a_write() {
     // Each reader is another member's, or lock time would end the attack before it had begun.
-    let mut world = World::new(Setup { members: 340, ..Setup::default() });
+    let mut world = World::new(Setup { members: 340, shards: 2, ..Setup::default() });
     let (all, mut members) = (seats(0), (100..340).map(MemberId));
-    // Its abort vote is the one that an appeal needs.
-    world.corrupt(all[5]);
-    let (holders, others) = all.split_at(3);
+    world.take_over(all[5]);
+    let (holders, others) = all[..5].split_at(3);
     let query = Query { target: Target::Key(X.into()), at: None };
     let read = Request::Read { tag: 0, query, full: false };
-    let (mut readers, mut victim) = (Vec::new(), None);
+    let (mut readers, mut victim, mut backed) = (Vec::new(), None, 0);
     for tick in 0..800 {
         if tick % 10 == 0 {
             let member = members.next().unwrap();
-            let reader = world.build(member, &draft([(X, Absent)], []));
+            // The other shard never gets its part, so the reader stays held until its grace is over.
+            let reader = world.build(member, &draft([(X, Absent), ("rec/r1/g/far", Absent)], []));
             holders.iter().for_each(|to| world.send(raw(member), *to, prepare(&reader)));
             readers.push(reader.header);
-            // The others have prepared the write. This has them finish it, so that it must give way.
             others.iter().for_each(|to| world.send(raw(member), *to, read.clone()));
         }
         world.run_for(ms(10));
-        // Each appeals as soon as it has its three votes, however long it has had to wait for them.
+        // The liar backs each as soon as it has its three votes, however long it has had to wait for them.
         readers.retain(|header| {
             let is_held =
                 holders.iter().all(|it| world.vote(*it, header) == Some(Decision::Commit));
-            for to in holders.iter().filter(|_| is_held) {
-                world.send(raw(header.author()), *to, world.appeal(header, ShardId(0)));
+            if is_held {
+                backed += 1;
+                world.back(all[5], header, 0, all[..5].to_vec());
             }
             !is_held && world.outcome(header).is_none()
         });
@@ -393,73 +392,74 @@ fn attack_42_readers_appeal_so_that_no_write_may_wait_for_them() {
             assert!(victim.slowest < WRITE_WITHIN, "{} writes were saved", victim.saved);
         }
     }
-    let [appealed, displaced] =
-        [Event::Appealed, Event::Displaced].map(|it| world.count(all[0], it));
-    assert!(displaced > 0, "none of {appealed} appeals has reached the victim");
+    let fetched = world.count(others[0], Event::PartFetched);
+    assert!(fetched > 5, "{fetched} of {backed} readers have reached the other two");
     world.settle();
 }
 
-/// Readers of [`X`] that have aborted, as only their two holders and the liar know. Each can still be appealed
-/// to the other three, until its epoch is sealed.
+/// Readers of [`X`] that another shard has denied, as only their three holders know. Those have acked a
+/// yes, so the liar can give the other two a verdict on each, until its epoch is sealed.
 fn stock_of_aborted_readers(world: &mut World) -> Vec<Header> {
-    let all = seats(0);
-    let (holders, others) = (&all[..2], &all[2..5]);
-    let next_epoch = world.charter().end_of(world.charter().epoch_of(world.now() + ms(100)));
-    world.run_for(next_epoch.since(world.now() + ms(40)));
-    let owned = Vec::from_iter((0..8 * CROWD.len()).map(|it| format!("rec/r0/own/{it}")));
+    let [a, b, c, others @ .., liar] = seats(0);
+    let (holders, ts) = ([a, b, c], world.now() + ms(40));
+    let owned = Vec::from_iter((0..4 * CROWD.len()).map(|it| format!("rec/r0/own/{it}")));
     let mut read = |(member, own): (u16, &String)| {
-        let reads = draft([(X, Absent)], [(own.as_str(), Write::Delete)]);
-        world.build_at(MemberId(member), &reads, next_epoch + ms(1))
+        let writes = [(own.as_str(), Write::Delete), ("once/r1/g/denied", Write::Delete)];
+        world.build_at(MemberId(member), &draft([(X, Absent)], writes), ts)
     };
     let readers = Vec::from_iter(CROWD.cycle().zip(&owned).map(&mut read));
-    let writes = owned.iter().map(|own| (own.as_str().into(), Write::Delete)).collect();
-    let later = world.build_at(ATTACKER, &Draft { writes, ..Draft::default() }, next_epoch + ms(2));
-    let show =
-        |world: &mut World, to: &[ReplicaId], request: &dyn Fn(&World, &Submission) -> Request| {
-            for (reader, to) in readers.iter().flat_map(|it| to.iter().map(move |to| (it, *to))) {
-                world.send(raw(reader.header.author()), to, request(world, reader));
-            }
-        };
+    let stamps = Vec::from_iter(readers.iter().map(|it| it.header.stamp()));
+    let secrecy = world.withhold(move |packet, claim| {
+        others.iter().any(|it| packet.is_to(*it)) && claim.stamp().is_some_and(|it| stamps.contains(&it))
+    });
 
+    // The other two lose a race for each, and so keep its part.
+    let writes = owned.iter().map(|own| (own.as_str().into(), Write::Delete)).collect();
+    let later = world.build_at(ATTACKER, &Draft { writes, ..Draft::default() }, ts + ms(1));
     others.iter().for_each(|to| world.send(raw(ATTACKER), *to, prepare(&later)));
-    show(world, holders, &|_, reader| prepare(reader));
+    let show = |world: &mut World, to: &[ReplicaId]| {
+        for (Submission { header, parts }, to) in readers.iter().flat_map(|it| to.iter().map(move |to| (it, *to))) {
+            let part = parts[usize::from(to.shard.0)].1.clone();
+            world.send(raw(header.author()), to, Request::Prepare { header: header.clone(), part });
+        }
+    };
+    show(world, &[&holders[..], &seats(1)].concat());
     world.run_for(ms(45));
-    show(world, others, &|_, reader| prepare(reader));
-    // A vote, an ack and a confirmation each wait 40 ms for their witnesses.
-    world.run_for(ms(40 + 40));
-    show(world, &all[..5], &|world, Submission { header, .. }| {
-        let justification = world.justification(header, ShardId(0), Decision::Abort);
-        Request::Log { header: header.clone(), justification }
-    });
-    world.run_for(ms(70 + 2 * 40));
-    show(world, holders, &|world, Submission { header, .. }| {
-        let evidence = world.confirmations(header, 0, Decision::Abort);
-        Request::Decide { header: header.clone(), evidence }
-    });
+    show(world, &others);
+    readers.iter().for_each(|it| world.back(liar, &it.header, 0, holders));
+    world.run_for(ms(80));
+    for Submission { header, .. } in &readers {
+        let evidence = world.evidence(header, Decision::Abort);
+        let decide = Request::Decide { header: header.clone(), evidence };
+        holders.iter().for_each(|to| world.send(raw(header.author()), *to, decide.clone()));
+    }
     world.run_for(ms(30));
+    world.lift(secrecy);
     readers.into_iter().map(|reader| reader.header).collect()
 }
 
 #[test]
-fn attack_42_a_stock_of_aborted_readers_is_appealed_one_after_another() {
-    let (mut world, all) = (with_a_crowd(1), seats(0));
+fn attack_42_a_stock_of_aborted_readers_gets_its_verdicts_one_after_another() {
+    let (mut world, all) = (with_a_crowd(2), seats(0));
     world.take_over(all[5]);
     world.set_weather(Weather { latency: ms(20), ..Weather::default() });
     world.run_for(ms(2_000));
     let stock = stock_of_aborted_readers(&mut world);
     assert!(stock.iter().all(|header| world.outcome(header) == Some(Decision::Abort)));
+    assert!(stock.iter().all(|it| world.verdict(it, ShardId(0)) == Some(Decision::Commit)));
 
     let mut victim = None;
     for (turn, header) in stock.iter().enumerate() {
-        let appeal = world.appeal(header, ShardId(0));
-        all[2..5].iter().for_each(|to| world.send(raw(header.author()), *to, appeal.clone()));
-        world.run_for(ms(15));
+        let quorum = Show::Verdict(world.acks_in(header, ShardId(0), 0));
+        let show = Peer::Show { stamp: header.stamp(), quorum };
+        all[3..5].iter().for_each(|to| world.send(all[5], *to, show.clone()));
+        world.run_for(ms(30));
         if turn > 1 {
             victim.get_or_insert_with(|| Victim::of(X, &world)).step(&mut world);
         }
     }
     let Victim { saved, slowest, .. } = victim.unwrap();
-    assert!(world.count(all[2], Event::Appealed) > 100);
+    assert!(world.count(all[3], Event::Shown) > 100);
     assert!(slowest < ms(2_000), "{saved} writes were saved, and one took {slowest:?}");
     world.settle();
 }
@@ -576,12 +576,7 @@ fn attack_45_a_stuck_key_spreads_to_the_keys_of_those_who_wait_for_it() {
     let mut stranded = Vec::new();
     let keys = Vec::from_iter((0..20).map(|number| format!("rec/r0/g/{number}")));
     stranded.extend(keys.iter().map(|key| world.put(HONEST, key, "stranded")));
-    let headers = Vec::from_iter(stranded.iter().map(|it| it.header.clone()));
-    let unheard = world.drop_if(move |packet| {
-        let header = packet.request().and_then(Request::header);
-        header.is_some_and(|header| headers.contains(header))
-    });
-    stranded.iter().for_each(|submission| world.prepare(submission, seats(0)));
+    let unheard = Vec::from_iter(stranded.iter().map(|it| world.stall(it, seats(0))));
     world.run_for(ms(2_500));
 
     for far in (0..20).map(|number| format!("rec/r1/g/{number}")) {
@@ -594,7 +589,7 @@ fn attack_45_a_stuck_key_spreads_to_the_keys_of_those_who_wait_for_it() {
         assert!(matches!(world.wait(ticket), Done::Aborted { .. }));
         assert!(world.now().since(began) < ms(50), "{:?}", world.now().since(began));
     }
-    world.lift(unheard);
+    unheard.into_iter().for_each(|rule| world.lift(rule));
     world.settle();
 }
 
@@ -644,11 +639,7 @@ fn attack_46_urgent_decoys_take_the_finishers_that_a_seal_needs() {
 fn attack_46_urgent_decoys_keep_what_was_once_stuck_from_being_tried_again() {
     let (mut world, mut decoys) = (with_decoys(), decoys());
     let stranded = world.put(ATTACKER, Y, "stranded");
-    let header = stranded.header.clone();
-    world.prepare(&stranded, seats(0)[..3].to_vec());
-    let mut unheard = Some(
-        world.drop_if(move |packet| packet.request().and_then(Request::header) == Some(&header)),
-    );
+    let mut unheard = Some(world.stall(&stranded, seats(0)[..3].to_vec()));
     world.run_for(ms(1_000));
     assert_promise_4(&mut world, 6, |world, tick| {
         decoys(world, tick);
@@ -662,13 +653,13 @@ fn attack_46_urgent_decoys_keep_what_was_once_stuck_from_being_tried_again() {
 #[test]
 fn attack_47_a_pause_passes_for_a_round_trip_and_a_crowd_deserts_as_it_ends() {
     desert_after_a_pause(false, 10);
-    // Each vote has a round trip measured. So here there are few, and their epoch closes at once.
+    // Here there are few, and their epoch closes at once.
     desert_after_a_pause(true, 1);
 }
 
 fn desert_after_a_pause(ends_just_before_a_close: bool, floods: u32) {
     let mut world = with_a_crowd(1);
-    let answers = world.hold_if(|packet| matches!(packet.peer(), Some(Peer::Witnessed(_))));
+    let answers = world.hold_if(|packet| matches!(packet.peer(), Some(Peer::Echo { .. })));
     world.run_for(ms(300));
     seats(0).into_iter().for_each(|replica| world.pause(replica));
     world.run_for(ms(60_000));

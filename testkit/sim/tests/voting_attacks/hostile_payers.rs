@@ -2,7 +2,7 @@
 
 use ledgerline_adversary::{LiarKind, Misbehaviour};
 use ledgerline_commit::{Breadth, Done, Doubt};
-use ledgerline_protocol::{MemberId, Peer, Query, Request, ShardId, Stamp, Target, Write};
+use ledgerline_protocol::{MemberId, Peer, Query, Request, ShardId, Target, Write};
 use ledgerline_sim::{Setup, Weather, World, client, ms, raw};
 
 use crate::busy_counters::{
@@ -33,9 +33,9 @@ fn an_add_is_not_fetched_on_one_peers_word() {
     let (mut world, [told, .., liar]) = one_shard();
     world.corrupt(liar);
     let fetches = world.hold_if(|packet| matches!(packet.peer(), Some(Peer::Fetch { .. })));
-    let made_up = world.build(RIVAL, &payment(&world, 0, 1)).header.stamp();
-    (0..3).for_each(|_| world.send(liar, told, Peer::Added(vec![made_up; 2])));
-    world.run_for(ms(10));
+    let made_up = world.build(RIVAL, &payment(&world, 0, 1)).header;
+    (0..3).for_each(|_| world.back(liar, &made_up, 0, [told]));
+    world.run_for(ms(500));
     assert_eq!(world.held(fetches), []);
 }
 
@@ -45,21 +45,15 @@ fn a_liar_that_repeats_an_honest_peers_word_has_the_part_asked_for_only_once() {
     let (mut world, [told, witness, .., liar]) = one_shard();
     world.corrupt(liar);
     let fetches = world.hold_if(|packet| matches!(packet.peer(), Some(Peer::Fetch { .. })));
-    // Only the witness has named it, so far.
-    world.drop_if(move |it| it.is_to(told) && it.from != witness.into());
+    // Only the witness has voted for it, so far.
     let cent = world.build(RIVAL, &payment(&world, 0, 1));
-    let add = cent.header.stamp();
-    // Later ones fill all that is remembered of the liar.
-    for page in 0..8 {
-        let later = (1..=256).map(|it| Stamp { ts: add.ts + ms(256 * page + it), ..add });
-        world.send(liar, told, Peer::Added(later.collect()));
+    world.prepare(&cent, [witness]);
+    for _ in 0..256 {
+        world.back(liar, &cent.header, 0, [told]);
+        world.run_for(ms(1) / 4);
     }
-    world.commit(&cent);
-    world.run_for(ms(50));
-    world.send(liar, told, Peer::Added(vec![add; 256]));
-    world.run_for(ms(10));
     let asked = world.held(fetches).iter().filter(|packet| packet.is_to(witness)).count();
-    assert!(asked <= 2, "{asked}");
+    assert!((1..=2).contains(&asked), "{asked}");
 }
 
 #[test]
@@ -109,10 +103,8 @@ fn an_add_that_waits_for_a_key_in_another_shard_does_not_outlast_the_pause() {
     let reader = start_reading(&mut world, pause.begins, &counters);
     let (key, payer) = ("rec/r1/g/x", world.account(ATTACKER, ShardId(0)));
     let blocker = world.build_at(RIVAL, &draft([], [(key, put(""))]), pause.begins - ms(1));
-    let slow = blocker.header.clone();
-    let held = world.hold_if(move |packet| {
-        matches!(packet.request(), Some(Request::Inquire { header }) if *header == slow)
-    });
+    let slow = blocker.header.stamp();
+    let held = world.withhold(move |_, claim| claim.stamp() == Some(slow));
     seats(1).into_iter().for_each(|to| world.send(raw(RIVAL), to, prepare(&blocker)));
     let (debit, credit) = ((payer.as_str(), Write::Add(-1)), (counters[0].as_str(), Write::Add(1)));
     let add = world.build_at(ATTACKER, &draft([], [debit, credit, (key, put(""))]), pause.begins);

@@ -1,23 +1,19 @@
-//! An add that is delayed in every way at once: it waits for a key for as long as it may, its acks are then split,
-//! and the liar leads its next view.
+//! An add that is delayed in every way at once: it waits for a key for as long as it may, the liar then splits
+//! its first round, and leads the first round that has a leader.
 
 use std::time::Duration;
 
 use ledgerline_commit::Doubt;
 use ledgerline_protocol::{
-    Address, Decision, Evidence, Header, Request, ShardId, Submission, Timestamp, Version, Write,
+    Address, Decision, Header, Request, ShardId, Statement, Submission, Timestamp, Version, Write,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Fate, Packet, Setup, World, ms, raw};
+use ledgerline_sim::{Fate, Setup, World, ms, raw};
 
 use crate::busy_counters::{balance, longest_pause, run_to, start_reading, totals};
 use crate::script::*;
 
 const AWAITED: &str = "rec/r1/g/awaited";
-
-fn is_about_the_stall(packet: &Packet) -> bool {
-    matches!(packet.request(), Some(Request::Inquire { header }) if header.shards().eq([ShardId(1)]))
-}
 
 /// Two shards with silent liars, whose replicas are so far apart. The attacker is next to all of them.
 fn apart_by(round_trips: [Duration; 2]) -> World {
@@ -25,7 +21,6 @@ fn apart_by(round_trips: [Duration; 2]) -> World {
     [0, 1].into_iter().for_each(|shard| world.take_over(seats(shard)[5]));
     world.rule(move |it| match it.from {
         Address::Member { member: ATTACKER, .. } => Fate::Pass,
-        _ if is_about_the_stall(it) => Fate::Pass,
         _ if seats(1).into_iter().any(|far| it.involves(far)) => Fate::Delay(round_trips[1] / 2),
         _ => Fate::Delay(round_trips[0] / 2),
     });
@@ -36,44 +31,38 @@ fn apart_by(round_trips: [Duration; 2]) -> World {
     world
 }
 
-/// Has an add at `ts` wait in shard 1, behind a row of stalls that ends after `wait`. One replica lacks it.
+/// Has an add at `ts` wait in shard 1, behind a row of stalls that ends after `wait`. Two replicas there lack it.
 fn add_behind_stalls(world: &mut World, ts: Timestamp, wait: Duration) -> Header {
     let stall = world.build_at(ATTACKER, &draft([], [(AWAITED, put(""))]), ts - ms(1));
-    let held = world.hold_if(is_about_the_stall);
+    let stamp = stall.header.stamp();
+    let is_ack = move |claim| matches!(claim, Statement::Ack { stamp: of, .. } if of == stamp);
+    let held = world.withhold(move |_, claim| is_ack(claim));
     seats(1).into_iter().for_each(|to| world.send(raw(ATTACKER), to, prepare(&stall)));
 
-    let ([.., lacker, liar], payee) = (seats(0), balance(world, 0));
+    let ([_, _, _, lackers @ .., liar], payee) = (seats(1), balance(world, 0));
     let payer = world.account(ATTACKER, ShardId(1));
     let (debit, credit) = ((payer.as_str(), Write::Add(-1)), (payee.as_str(), Write::Add(1)));
     let add = draft([(Y, Version::Absent)], [debit, credit, (AWAITED, put(""))]);
     let mut drawn = std::iter::repeat_with(|| world.build_at(ATTACKER, &add, ts));
-    let is_apt = |it: &Header| it.id().leader(1) == liar.seat && it.log_shard() == ShardId(1);
-    let add = drawn.find(|it| is_apt(&it.header)).expect("they never end");
+    let add = drawn.find(|it| it.header.id().leader(3) == liar.seat).expect("they never end");
     for (shard, part) in &add.parts {
         let prepare = Request::Prepare { header: add.header.clone(), part: part.clone() };
-        let shown = shard.replicas().filter(|it| *it != lacker);
+        let shown = shard.replicas().filter(|it| !lackers.contains(it));
         shown.for_each(|to| world.send(raw(ATTACKER), to, prepare.clone()));
     }
-    run_to(world, ts + ms(205));
-    world.send(raw(ATTACKER), lacker, inquire(&add.header));
 
     run_to(world, ts + wait);
-    let evidence = world.justification(&stall.header, ShardId(1), Decision::Commit);
-    let decide = Request::Decide { header: stall.header, evidence: Evidence::Fast(evidence) };
-    seats(1).into_iter().for_each(|to| world.send(raw(ATTACKER), to, decide.clone()));
+    world.announce(&stall.header, Decision::Commit, seats(1));
     world.lift(held);
     add.header
 }
 
-/// Shows each decision to some of the log shard, as soon as both are justified.
-fn split_acks(world: &mut World, header: &Header) {
-    world.run_until(|world| seats(1)[..3].iter().all(|it| world.vote(*it, header).is_some()));
-    let [commit, abort] = Decision::BOTH.map(|it| world.justification(header, ShardId(0), it));
-    for (to, votes) in seats(1).into_iter().zip([&commit, &commit, &commit, &abort, &abort]) {
-        let log = Request::Log { header: header.clone(), justification: votes.clone() };
-        world.send(raw(ATTACKER), to, log);
-    }
-    assert!([commit, abort].iter().all(|it| it.verify(header, &mut world.verifier()).is_ok()));
+/// The liar gives two replicas its yes vote, and a third its no vote once that has given up.
+fn split_rounds(world: &mut World, header: &Header) {
+    let ([a, b, c, .., liar], stamp) = (seats(1), header.stamp());
+    world.run_until(|world| [a, b, c].iter().all(|it| world.vote(*it, header).is_some()));
+    world.speak(liar, [a, b], [Statement::Vote { stamp, round: 0 }]);
+    world.speak(liar, [c], [Statement::Vote { stamp, round: 1 }]);
 }
 
 /// Stalls an add from the beginning of a cycle, while its counter is read and an honest member writes a key that it has read.
@@ -89,7 +78,7 @@ fn beside_the_slowest_add(round_trips_ms: [u64; 2]) -> (Result<Vec<i128>, Doubt>
     let to_spare = 2_000 - 14 * (round_trips_ms[1] + 2);
     let longest_wait = ms((16 * round_trips_ms[1]).min(to_spare).clamp(400, 700));
     let add = add_behind_stalls(&mut world, at, longest_wait - ms(10));
-    split_acks(&mut world, &add);
+    split_rounds(&mut world, &add);
 
     let is_in = |world: &World, write: &Submission| {
         world.vote(seats(0)[0], &write.header) == Some(Decision::Commit)
@@ -105,6 +94,7 @@ fn beside_the_slowest_add(round_trips_ms: [u64; 2]) -> (Result<Vec<i128>, Doubt>
     }
     let kept_out_for = world.now().since(at);
     let read = totals(world.wait(reader));
+    println!("{round_trips_ms:?} {:?} {:?} {kept_out_for:?} {read:?}", seats(1).map(|it| world.votes_of(it, &add)), world.deciding_round(&add, ShardId(1)));
     // Or its author would not be charged, and nothing would be reserved behind it.
     let is_stuck = seats(0)[..5].iter().any(|it| world.count(*it, Event::Stuck) > 0);
     assert!(!is_stuck || round_trips_ms[0] < round_trips_ms[1], "it passed for stuck");
