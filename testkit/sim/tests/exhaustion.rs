@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
     Check, Contents, Contradiction, Decision, Draft, Epoch, Evidence, Header, Item,
-    Key, KeyRange, MemberId, Part, Peer, Query, Reason, Refusal,
+    Key, KeyRange, MemberId, Part, Peer, Query, Refusal,
     ReplicaId, Reply, Request, Scan, SealedIds, ShardId, Signatures, Signed, Stamp, Statement, Submission,
     Target, Timestamp, Value, Verdict, Version, Write, limits, scan_version,
 };

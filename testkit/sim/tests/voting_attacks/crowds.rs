@@ -659,7 +659,7 @@ fn attack_47_a_pause_passes_for_a_round_trip_and_a_crowd_deserts_as_it_ends() {
 
 fn desert_after_a_pause(ends_just_before_a_close: bool, floods: u32) {
     let mut world = with_a_crowd(1);
-    let answers = world.hold_if(|packet| matches!(packet.peer(), Some(Peer::Echo { .. })));
+    let answers = world.hold_if(|packet| matches!(packet.peer(), Some(Peer::Echo(_))));
     world.run_for(ms(300));
     seats(0).into_iter().for_each(|replica| world.pause(replica));
     world.run_for(ms(60_000));

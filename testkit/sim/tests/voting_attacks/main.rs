@@ -1,15 +1,15 @@
 //! Attacks on reading and voting, numbered as in `docs/attacks.md`, each run against the state
 //! machines that ship. A row of `planted/` removes each defence, and names the test that notices.
 
-// mod budgets;
+mod budgets;
 mod busy_counters;
 mod cheating;
-// mod crowds;
+mod crowds;
 mod desertion;
 mod distant_calls;
-// mod hostile_payers;
+mod hostile_payers;
 mod hot_keys;
-// mod longest_stalls;
+mod longest_stalls;
 // mod missing_parts;
 // mod much_read;
 mod overdrawing;
