@@ -129,14 +129,11 @@ fn survives(fault: &str) -> Value {
 fn a_replica_that_is_killed_paused_or_cut_off_misses_votes_and_nothing_is_lost() {
     for fault in ["kill", "pause", "partition"] {
         let report = survives(fault);
-        assert!(number(&report, "fast_path_share") < 1.0, "{report}");
-        if fault == "pause" {
-            // It finds the parts in its sockets, so it shows only in the commits that lacked a sixth vote.
-            assert!(number(&report, "fast_path_share") < 0.75, "{report}");
-        } else {
-            let signs = ["part_fetched", "caught_up"];
-            assert!(signs.iter().any(|event| report["events"][event].is_number()), "{report}");
-        }
+        assert!(number(&report, "fast_path_share") > 0.75, "five need no later round: {report}");
+        // One that was paused finds the parts in its sockets.
+        let signs = ["part_fetched", "caught_up"];
+        let has_made_up = signs.iter().any(|event| report["events"][event].is_number());
+        assert!(has_made_up || fault == "pause", "{report}");
     }
 }
 

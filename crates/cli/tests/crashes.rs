@@ -60,7 +60,7 @@ async fn transactions_left_prepared_are_finished_after_kill_9_of_every_replica()
     let (author, mut direct) = (cluster.client(7).await, Direct::connect(&cluster, 7));
     let half = draft_in_both_regions(&author, "half").await;
     assert_eq!(direct.prepare(&half, &[ShardId(0)]), [Decision::Commit; 6]);
-    // These votes are a proof, which its author has shown to no one.
+    // These acks are a proof, which its author has shown to no one.
     let whole = draft_in_both_regions(&author, "whole").await;
     assert_eq!(direct.prepare(&whole, &[ShardId(0), ShardId(1)]), [Decision::Commit; 12]);
     cluster.kill_all().unwrap();

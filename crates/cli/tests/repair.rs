@@ -3,7 +3,6 @@
 mod common;
 
 use std::fs;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -12,7 +11,7 @@ use common::load::Load;
 use common::tampering::{change_the_value, find_value};
 use common::{TestCluster, eventually, files_in, ledgerline, replica};
 use ledgerline_cluster::Plan;
-use ledgerline_protocol::{Draft, Header, MemberId, Phase, ReplicaId, Write};
+use ledgerline_protocol::{Draft, MemberId, Phase, ReplicaId, Request, ShardId, Submission, Write};
 
 /// One shard under load, with some of it sealed, and the replica that is about to suffer.
 async fn start() -> (TestCluster, Load, ReplicaId) {
@@ -186,19 +185,10 @@ async fn the_scrub_finds_and_repairs_a_wrong_value_whose_checksum_is_right() {
     assert_repaired(cluster, load, victim).await;
 }
 
-/// Has only the first shard's replicas in `seats` vote on a write of `keys`.
-fn desert(
-    cluster: &TestCluster,
-    author: &mut Direct,
-    keys: &[&str],
-    seats: Range<usize>,
-) -> Header {
+fn write_of(cluster: &TestCluster, keys: &[&str]) -> Submission {
     let writes = keys.iter().map(|key| ((*key).into(), Write::Put("x".into()))).collect();
     let (draft, now) = (Draft { writes, ..Draft::default() }, SystemTime::now().into());
-    let deserted = draft.build(cluster.charter(), MemberId(6), now, [7; 32]).unwrap();
-    let is_asked = |it: ReplicaId| it.shard.0 == 0 && seats.contains(&it.seat.index());
-    author.prepare_at(&deserted, is_asked);
-    deserted.header
+    draft.build(cluster.charter(), MemberId(6), now, [7; 32]).unwrap()
 }
 
 fn lose_disks(cluster: &mut TestCluster, lost: [ReplicaId; 2]) {
@@ -212,28 +202,37 @@ fn lose_disks(cluster: &mut TestCluster, lost: [ReplicaId; 2]) {
 #[tokio::test(flavor = "multi_thread")]
 async fn two_lost_disks_do_not_stop_the_seals_although_the_others_vote_two_against_two() {
     let (mut cluster, load, victim) = start().await;
-    desert(&cluster, &mut Direct::connect(&cluster, 6), &["rec/r0/g/deserted"], 0..2);
-    lose_disks(&mut cluster, [victim, replica(0, 3)]);
+    let (mut author, lost) = (Direct::connect(&cluster, 6), [victim, replica(0, 3)]);
+    // Or they would fetch the part, and vote for it.
+    lost.iter().for_each(|replica| cluster.pause(*replica).unwrap());
+    let Submission { header, parts } = write_of(&cluster, &["rec/r0/g/deserted"]);
+    let prepare = Request::Prepare { header: header.clone(), part: parts[0].1.clone() };
+    let withdraw = Request::Withdraw { header };
+    for (seat, request) in [(0, &prepare), (4, &withdraw), (1, &prepare), (5, &withdraw)] {
+        author.tell(replica(0, seat), request.clone());
+    }
+    lose_disks(&mut cluster, lost);
     assert_repaired(cluster, load, victim).await;
 }
 
 #[test]
-fn status_tells_what_has_stopped_the_seals_and_who_has_lost_the_votes_of_that_time() {
+fn status_tells_what_has_stopped_the_seals_although_two_have_lost_the_votes_of_that_time() {
     let mut cluster = TestCluster::start(&Plan { shards: 2, ..Plan::default() });
     let away = [0, 1, 2, 3, 4, 5].map(|seat| replica(1, seat));
     cluster.wait_until_sealed();
     let mut author = Direct::connect(&cluster, 6);
     away.iter().for_each(|replica| cluster.pause(*replica).unwrap());
-    let stranded = desert(&cluster, &mut author, &["rec/r0/g/stranded", "rec/r1/g/stranded"], 0..6);
+    let stranded = write_of(&cluster, &["rec/r0/g/stranded", "rec/r1/g/stranded"]);
+    author.prepare(&stranded, &[ShardId(0)]);
     lose_disks(&mut cluster, [replica(0, 2), replica(0, 3)]);
 
     let (charter, key) = (cluster.charter_path(), cluster.member_key_path(MemberId(6)));
     let status = ["status", "--charter", charter.to_str().unwrap(), "--key", key.to_str().unwrap()];
-    eventually("status names them", || {
-        String::from_utf8_lossy(&ledgerline(status).stdout).contains("s0-2 and s0-3 lost the votes")
+    eventually("status finds the seals stopped", || {
+        String::from_utf8_lossy(&ledgerline(status).stderr).contains("has sealed nothing")
     });
     let said = ledgerline(status);
-    let wait = format!("Transaction {}, by ", stranded.id());
+    let wait = format!("Transaction {}, by ", stranded.header.id());
     let table = String::from_utf8_lossy(&said.stdout);
     let wait = table.lines().find(|line| line.starts_with(&wait));
     let voters = "waits for the vote of s1-0 or s1-1 or s1-2 or s1-3 or s1-4 or s1-5.";

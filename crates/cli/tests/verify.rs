@@ -6,12 +6,10 @@ use std::fs;
 use std::process::{Command, Output};
 
 use common::{BINARY, assert_fails_with};
-use ledgerline_protocol::{
-    Charter, Decision, Draft, MemberTerms, Proof, ShardId, ShardProof, Submission, Write, encode,
-};
+use ledgerline_protocol::{Charter, Draft, MemberTerms, ShardId, Submission, Write, encode};
 use ledgerline_samples::{
     INSURER, amendment, build, charter, contradiction, key, next_terms, payment, proofs, proposal,
-    terms, votes,
+    terms,
 };
 
 /// Runs it on these files, with the sample charter unless they have their own.
@@ -46,7 +44,7 @@ fn it_says_who_signed_and_what_was_written() {
     let expected = format!(
         r#"The proof is valid: transaction {} is committed for good.
 Its author is m0 (insurer), and its time 2027-01-15T08:00:02.500000Z.
-  In shard 0 (region r0), the 4 replicas run by m0, m1, m2, m3 voted to commit it.
+  In shard 0 (region r0), the 4 replicas run by m0, m1, m2, m3 agreed to commit it.
   In shard 1 (region r1), the 4 replicas run by m0, m1, m2, m3 sealed epoch 3 with it inside.
 It is final because a seal holds only committed transactions.
 It is a proof of votes. 2 leaked keys of one shard could forge it, so for a dispute keep its receipt: `ledgerline receipt`.
@@ -81,20 +79,42 @@ fn it_says_which_kind_it_checked_and_can_insist_on_a_receipt() {
 #[test]
 fn it_says_why_each_kind_of_proof_is_final() {
     for (kind, why) in [
-        ("six-votes", "all six replicas of every shard"),
-        ("fast", "all six replicas of every shard"),
-        ("slow", "the 4 replicas run by m0, m1, m2, m3 confirmed the commit in view 2"),
-        ("vouched", "the 2 replicas run by m0, m1 saw the commit made final"),
-        ("sealed", "in shard 1 (region r1), the 4 replicas run by m0, m1, m2, m3 sealed it"),
+        ("verdicts", "every shard has said yes"),
+        ("later-round", "every shard has said yes"),
+        ("outcomes", "signs an outcome only once it is final"),
         ("receipts", "a seal holds only committed"),
     ] {
         assert!(said(verify("proof", &[proof(kind)])).contains(why), "{kind}");
     }
 }
 
+fn proof_of_format_6(kind: &str) -> (&'static str, Vec<u8>) {
+    let (fixtures, name) =
+        (include_str!("../../protocol/tests/protocol/format6.txt"), format!("proof-{kind} "));
+    ("proof", hex::decode(fixtures.lines().find_map(|it| it.strip_prefix(&name)).unwrap()).unwrap())
+}
+
+#[test]
+fn and_each_kind_that_was_made_under_format_6() {
+    for (kind, why) in [
+        ("six-votes", "all six replicas of every shard"),
+        ("fast", "all six replicas of every shard"),
+        ("slow", "the 4 replicas run by m0, m1, m2, m3 confirmed the commit in view 2"),
+        ("vouched", "the 2 replicas run by m0, m1 saw the commit made final"),
+        ("sealed", "in shard 1 (region r1), the 4 replicas run by m0, m1, m2, m3 sealed it"),
+        ("receipts", "a seal holds only committed"),
+        ("mixed", "the 4 replicas run by m0, m1, m2, m3 voted to commit it"),
+        ("confirmed", "confirmed its commit"),
+        ("late", "voted to commit it"),
+        ("outcomes", "saw its commit made final"),
+    ] {
+        assert!(said(verify("proof", &[proof_of_format_6(kind)])).contains(why), "{kind}");
+    }
+}
+
 #[test]
 fn a_changed_or_foreign_proof_fails() {
-    let (name, good) = proof("slow");
+    let (name, good) = proof("verdicts");
     for place in (0..good.len()).step_by(61) {
         let mut bytes = good.clone();
         bytes[place] ^= 1;
@@ -103,13 +123,13 @@ fn a_changed_or_foreign_proof_fails() {
     let mut other = terms();
     other.shards[0].replicas.swap(0, 5);
     let other = ("charter", Charter::new(other).unwrap().to_toml().into());
-    assert_fails_with(&verify("proof", &[proof("slow"), other]), "a signature does not verify");
+    assert_fails_with(&verify("proof", &[proof("verdicts"), other]), "a signature does not verify");
 }
 
 #[test]
 fn parts_must_be_the_committed_ones() {
     let check = |parts: Submission, why| {
-        let files = [proof("slow"), ("parts", encode(&parts))];
+        let files = [proof("verdicts"), ("parts", encode(&parts))];
         assert_fails_with(&verify("proof --parts parts", &files), why);
     };
     check(note(b"other"), "another transaction");
@@ -124,9 +144,7 @@ fn parts_must_be_the_committed_ones() {
 #[test]
 fn what_was_written_cannot_take_over_the_terminal() {
     let submission = note(&[b"\x1b[2J\n", &[b'x'; 95][..]].concat());
-    let header = submission.header.clone();
-    let shards = vec![ShardProof::Votes(votes(&header, ShardId(0), Decision::Commit, 6))];
-    let proof = Proof { header, shards, finality: None };
+    let proof = ledgerline_samples::proof(&submission.header);
     let files = [("proof", encode(&proof)), ("parts", encode(&submission))];
 
     let short = said(verify("proof --parts parts", &files));
@@ -138,7 +156,7 @@ fn what_was_written_cannot_take_over_the_terminal() {
 #[test]
 fn a_contradiction_names_the_liar_and_cannot_frame_another() {
     let text = said(verify("--contradiction lie", &[("lie", encode(&contradiction()))]));
-    for words in ["replica s1-3, run by m3", "A vote to commit", "A vote to abort"] {
+    for words in ["replica s1-3, run by m3", "An ack of round 0", "A vote that gives up round 0"] {
         assert!(text.contains(words), "{text}");
     }
     for shard in [0, 9] {
@@ -157,7 +175,7 @@ fn a_seats_new_operator_is_named_for_nothing_that_the_old_one_signed() {
     terms.shards[1].replicas[3].operator = name;
     terms.members[0].role = "retired".into();
     let chain = charter().amended(amendment(proposal(terms))).unwrap();
-    let files = [proof("slow"), ("lie", encode(&contradiction()))];
+    let files = [proof("verdicts"), ("lie", encode(&contradiction()))];
     let amended = [&files[..], &[("charter", chain.to_toml().into())]].concat();
 
     for arguments in ["proof", "proof --json", "--contradiction lie", "--contradiction lie --json"]
@@ -171,5 +189,5 @@ fn the_wrong_file_gets_a_clear_error() {
     assert_fails_with(&verify("missing", &[]), "cannot read missing");
     assert_fails_with(&verify("charter", &[]), "charter is not a proof");
     assert_fails_with(&verify("/dev/zero", &[]), "is not a proof");
-    assert_fails_with(&verify("proof", &[proof("slow"), ("charter", "?".into())]), "charter");
+    assert_fails_with(&verify("proof", &[proof("verdicts"), ("charter", "?".into())]), "charter");
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use ledgerline_cluster::Cluster;
 use ledgerline_protocol::{
     Address, Answer, Contradiction, Decision, KeyRange, MemberId, Message, Query, Refusal,
-    ReplicaId, Reply, Request, Row, ShardId, Statement, Subject, Submission, Tag, Target, limits,
+    ReplicaId, Reply, Request, Row, ShardId, Subject, Submission, Tag, Target, limits,
 };
 use ledgerline_transport::{Endpoint, Event};
 
@@ -109,8 +109,8 @@ impl Direct {
         }
     }
 
-    /// Gets the vote of every replica of `shards`, and then does nothing about them, like an author
-    /// that has crashed.
+    /// Hears from every replica of `shards` what its shard says, and then does nothing about it, like
+    /// an author that has crashed.
     pub fn prepare(&mut self, submission: &Submission, shards: &[ShardId]) -> Vec<Decision> {
         self.prepare_at(submission, |replica| shards.contains(&replica.shard))
     }
@@ -126,12 +126,20 @@ impl Direct {
             shard.replicas().map(move |replica| (replica, request.clone()))
         });
         self.ask(requests.filter(|(replica, _)| chosen(*replica)), |reply| match reply {
-            Reply::Signed { signed, .. } => match signed.statement {
-                Statement::SlowVote { stamp } if stamp == header.stamp() => Some(Decision::Commit),
-                Statement::Vote { stamp, decision } if stamp == header.stamp() => Some(decision),
-                _ => None,
-            },
+            _ if reply.subject() != Some(Subject::Transaction(header.id())) => None,
+            Reply::Ack(ack) => ack.signed.statement.decision(),
+            Reply::Verdict { verdict, .. } => Some(verdict.decision()),
+            Reply::Outcome(signed) => signed.statement.decision(),
             _ => None,
         })
+    }
+
+    /// Returns once `replica` has read a `request` that may get no answer.
+    pub fn tell(&mut self, replica: ReplicaId, request: Request) {
+        self.endpoint.send(Address::Replica(replica), &Message::Request(request));
+        self.last_tag += 1;
+        let tag = self.last_tag;
+        let is_answer = |reply: Reply| (reply.subject() == Some(Subject::Tag(tag))).then_some(());
+        self.ask([(replica, Request::Health { tag })], is_answer);
     }
 }

@@ -7,6 +7,7 @@ pub mod direct;
 pub mod examples;
 pub mod exchange;
 pub mod load;
+pub mod lying;
 pub mod tampering;
 pub mod tools;
 

@@ -15,6 +15,7 @@ use ledgerline_protocol::{
 use ledgerline_transport::Endpoint;
 
 use crate::common::direct::Direct;
+use crate::common::lying::contradiction;
 use crate::common::{BINARY, PATIENCE, TestCluster, eventually, patiently, replica};
 
 fn now() -> Timestamp {
@@ -29,11 +30,7 @@ fn accuse(
     key: &SecretKey,
     ts: Timestamp,
 ) {
-    let (signer, stamp) =
-        (Signer::new(chain.consortium(), liar, key), Stamp { ts, ..Stamp::default() });
-    let [first, second] =
-        Decision::BOTH.map(|decision| signer.sign_one(Statement::Vote { stamp, decision }));
-    let accusation = Request::Accuse(Box::new(Contradiction { shard: liar.shard, first, second }));
+    let accusation = Request::Accuse(Box::new(contradiction(chain, (liar, key), ts)));
     let mut endpoint = Endpoint::new(chain.clone(), cluster.member_key(MemberId(7))).unwrap();
     for _ in 0..10 {
         chain.replicas().for_each(|to| endpoint.send(to.into(), &accusation.clone().into()));
@@ -112,11 +109,8 @@ async fn the_alert_for_a_liar_ends_once_it_is_replaced() {
     cluster.set_subcommand(witness, vec!["replica".into(), "--monitor".into(), monitor.clone()]);
     cluster.restart(witness).unwrap();
     cluster.wait_ready().unwrap();
-    let signer = Signer::new(cluster.charter().consortium(), liar, cluster.replica_key(liar));
-    let stamp = Stamp { ts: now(), ..Stamp::default() };
-    let vote = |decision| signer.sign_one(Statement::Vote { stamp, decision });
-    let lie = Contradiction::between(liar.shard, &vote(Decision::Commit), &vote(Decision::Abort));
-    Direct::connect(&cluster, 1).accuse(witness, &lie.unwrap());
+    let lie = contradiction(cluster.charter(), (liar, cluster.replica_key(liar)), now());
+    Direct::connect(&cluster, 1).accuse(witness, &lie);
 
     let gauge = || {
         let mut curl = Command::new("curl");

@@ -1,19 +1,21 @@
-//! A liar that tries to fill a peer's memory with the Merkle paths of its acks.
+//! A liar that tries to fill a peer's memory with the padding and the Merkle paths of its acks.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant, SystemTime};
 
 use ledgerline_client::{Error, Transaction};
 use ledgerline_cluster::Plan;
+use ledgerline_protocol::lists::BATCH_LEAVES;
 use ledgerline_protocol::{
-    Decision, Digest, Header, MemberId, Peer, ReplicaId, SecretKey, ShardId, Signer, Statement,
-    Timestamp,
+    Batch, Digest, Peer, Position, ReplicaId, SecretKey, ShardId, Show, Signatures, Signer, Stamp,
+    Statement, Timestamp, TransactionId, Verdict,
 };
 use ledgerline_transport::Credentials;
 use rustls::StreamOwned;
 
 use crate::common::direct::Direct;
+use crate::common::lying::{ack_of_no, viewpoint};
 use crate::common::{PATIENCE, TestCluster, replica};
 use crate::{Stream, framed};
 
@@ -39,36 +41,44 @@ fn soon() -> Timestamp {
     Timestamp::from(SystemTime::now()) + Duration::from_millis(450)
 }
 
-/// Replica 0-5 sends 0-0 so many acks, at least so far apart, for made-up transactions of `shard`.
-/// Each has a Merkle path of 10 MB.
-fn send_long_acks(cluster: &TestCluster, shard: ShardId, count: u32, apart: Duration) {
+/// Replica 0-5 sends 0-0 so many acks, at least so far apart, for made-up transactions. Each is in a batch
+/// that is as long as may be, and in a verdict with a Merkle path of 10 MB.
+fn send_long_acks(cluster: &TestCluster, is_signed: bool, count: u32, apart: Duration) {
     let (charter, liar) = (cluster.charter(), replica(0, 5));
     let signer = Signer::new(charter.consortium(), liar, cluster.replica_key(liar));
-    let connect = || dial(cluster, cluster.replica_key(liar), replica(0, 0));
-    let (mut stream, began) = (connect(), Instant::now());
+    let viewpoint = viewpoint(charter, liar, soon());
+    let start = viewpoint.start_of(liar.seat);
+    let hello = framed(Peer::Hello(signer.sign_one(viewpoint, Statement::Hello(start))));
+    let padding = Vec::from_iter((0..BATCH_LEAVES).map(|_| Digest(rand::random())));
+    let began = Instant::now();
     for number in 0..count {
         std::thread::sleep((apart * number).saturating_sub(began.elapsed()));
-        let (ts, parts) = (soon(), vec![(shard, Digest::default())]);
-        let header = Header::new(charter.name_at(ts), MemberId(0), ts, parts, Digest([1; 32]));
-        let ack = Statement::Ack { stamp: header.stamp(), view: 0, decision: Decision::Abort };
-        let mut signed = signer.sign_one(ack);
-        signed.signature.path.siblings = vec![Digest([1; 32]); 320_000];
-        if stream.write_all(&framed(Peer::Ack { header, signed })).is_err() {
-            stream = connect();
-        }
+        let stamp = Stamp { ts: soon(), id: TransactionId(Digest(rand::random())) };
+        let mut batch = Batch::new(viewpoint, Position { start, sequence: number.into() });
+        (batch.said, batch.other_leaves) = (vec![ack_of_no(stamp)], padding.clone());
+        let batch = if is_signed { signer.sign_batch(batch).batch().clone() } else { batch.into() };
+        let mut ack = signer.sign_one(viewpoint, Statement::Ack { stamp, round: 1 }).signature;
+        ack.path.siblings = vec![Digest([1; 32]); 320_000];
+        let quorum = Show::Verdict(Verdict { round: 1, acks: Signatures(vec![ack]) });
+        let frames =
+            [hello.clone(), framed(Peer::Batch(batch)), framed(Peer::Show { stamp, quorum })];
+        let mut stream = dial(cluster, cluster.replica_key(liar), replica(0, 0));
+        // The last frame is over a limit, so the replica hangs up once it has read them all.
+        let _closed =
+            stream.write_all(&frames.concat()).and_then(|()| stream.read_to_end(&mut Vec::new()));
     }
-    println!("{count} acks for shard {} took {:?}", shard.0, began.elapsed());
+    println!("{count} acks took {:?}", began.elapsed());
 }
 
-/// An ack is kept unverified until its epoch is applied.
+/// An ack is kept until its epoch is applied.
 #[test]
 #[ignore = "it sends gigabytes"]
 fn a_liar_cannot_fill_a_peers_memory_with_the_paths_of_its_acks() {
     let mut cluster = TestCluster::start(&Plan::default());
     cluster.kill(replica(0, 5)).unwrap();
-    // The control names a shard that is not there, so its acks are decoded and dropped.
-    for (name, shard) in [("control", ShardId(1)), ("attack", ShardId(0))] {
-        send_long_acks(&cluster, shard, 300, Duration::ZERO);
+    // The control's batches are not signed, so they are decoded and dropped.
+    for (name, is_signed) in [("control", false), ("attack", true)] {
+        send_long_acks(&cluster, is_signed, 300, Duration::ZERO);
         let peak = peak_mib(&cluster, replica(0, 0));
         println!("{name}: a peak of {peak} MiB");
         assert!(peak < MOST_MIB, "{name}: the replica grew to {peak} MiB");
@@ -82,7 +92,7 @@ async fn a_liar_cannot_fill_a_peers_memory_slowly_while_seals_are_held_up() {
     let mut cluster = TestCluster::start(&Plan::new(2, 8));
     cluster.kill(replica(0, 5)).unwrap();
     let apart = Duration::from_millis(125);
-    send_long_acks(&cluster, ShardId(0), 80, apart);
+    send_long_acks(&cluster, true, 80, apart);
     let peak = peak_mib(&cluster, replica(0, 0));
     println!("control: a peak of {peak} MiB");
     assert!(peak < MOST_MIB, "control: the replica grew to {peak} MiB");
@@ -97,7 +107,7 @@ async fn a_liar_cannot_fill_a_peers_memory_slowly_while_seals_are_held_up() {
     let submission = author.draft(work).await.unwrap().1;
     direct.prepare_at(&submission, |it| it.shard == ShardId(0) && it != replica(0, 5));
 
-    send_long_acks(&cluster, ShardId(0), 240, apart);
+    send_long_acks(&cluster, true, 240, apart);
     let peak = peak_mib(&cluster, replica(0, 0));
     println!("attack: a peak of {peak} MiB");
     assert!(peak < MOST_MIB, "attack: the replica grew to {peak} MiB");

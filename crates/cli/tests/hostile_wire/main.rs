@@ -112,7 +112,7 @@ fn a_members_bad_frame_is_answered_with_the_reason() {
     let cases = [
         ((FRAME_BYTES as u32 + 1).to_le_bytes().to_vec(), Rejection::Oversized),
         (vec![3, 0, 0, 0, 0, 0, 99], Rejection::Malformed),
-        (framed(Peer::Hello { nonce: 1 }), Rejection::NotARequest),
+        (framed(Peer::Probe { nonce: 1 }), Rejection::NotARequest),
     ];
     for (bytes, rejection) in cases {
         let (mut stream, mut answer, mut frames) = (dial_as_member(&cluster), vec![], vec![]);

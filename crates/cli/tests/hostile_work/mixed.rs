@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 use ledgerline_harbor::account_key;
 use ledgerline_protocol::lists::{CHARTER_ENTRIES, PATH_SIBLINGS};
 use ledgerline_protocol::{
-    Decision, Endorsement, Finding, Party, Peer, Proposal, Reply, Signer, Statement, TransactionId,
+    Batch, Decision, Endorsement, Finding, Party, Peer, Position, Proposal, Reply, Show, Signature,
+    Signer, Statement, TransactionId, Verdict,
 };
 
 use super::*;
+use crate::common::lying::{ack_of_no, viewpoint};
 
 /// As many as the exchange has. The honest member is the first after the crowd.
 const MEMBERS: u16 = 340;
@@ -123,27 +125,44 @@ fn honest_replicas(cluster: &TestCluster) -> impl Iterator<Item = ReplicaId> {
     ShardId(0).replicas().filter(|it| cluster.liar(*it).is_none())
 }
 
-/// Acks and outcomes of made-up transactions, with the longest paths, and lists that no one has asked for.
+/// Acks, verdicts and outcomes of made-up transactions, with the longest paths, and lists that no one has asked for.
 fn lie(wires: &mut Wires, turn: usize) {
     let (cluster, charter) = (wires.cluster, wires.cluster.charter());
     let liar = ShardId(0).replicas().find(|it| cluster.liar(*it).is_some()).unwrap();
     let signer = Signer::new(charter.consortium(), liar, cluster.replica_key(liar));
-    let mut frames = Vec::new();
-    for _ in 0..20 {
+    let viewpoint = viewpoint(charter, liar, now());
+    let start = viewpoint.start_of(liar.seat);
+    let mut frames = framed(Peer::Hello(signer.sign_one(viewpoint, Statement::Hello(start))));
+    for sequence in 0..20 {
         let (ts, parts) = (now(), vec![(ShardId(0), Digest::default())]);
         let header =
             Header::new(charter.name_at(ts), MemberId(0), ts, parts, Digest(rand::random()));
         let (stamp, decision) = (header.stamp(), Decision::Abort);
-        let mut signed = signer.sign_one(Statement::Ack { stamp, view: 0, decision });
+        let mut signed = signer.sign_one(viewpoint, Statement::Ack { stamp, round: 1 });
         signed.signature.path.siblings = vec![Digest([1; 32]); PATH_SIBLINGS];
-        let outcome = signer.sign_one(Statement::Outcome { stamp, decision });
-        frames.extend(framed(Peer::Ack { header: header.clone(), signed }));
+        let acks =
+            ShardId(0).replicas().map(|it| Signature { seat: it.seat, ..signed.signature.clone() });
+        let quorum = Show::Verdict(Verdict { round: 1, acks: acks.collect() });
+        let batch = Batch {
+            said: vec![ack_of_no(stamp)],
+            ..Batch::new(viewpoint, Position { start, sequence })
+        };
+        let outcome = signer.sign_one(viewpoint, Statement::Outcome { stamp, decision });
+        frames.extend(framed(Peer::Batch(signer.sign_batch(batch).batch().clone())));
+        frames.extend(framed(Peer::Show { stamp, quorum }));
         frames.extend(framed(Peer::Outcome { header, outcome }));
     }
     // Every tenth is over its limit.
     let entries = if turn.is_multiple_of(10) { 520_000 } else { limits::PART_KEYS };
     let (finding, newest, counters) = (Finding::Clear, now(), vec![Entry::Absent; entries]);
-    frames.extend(framed(Reply::Checked { tag: 1, round: 0, finding, newest, counters }));
+    frames.extend(framed(Reply::Checked {
+        tag: 1,
+        round: 0,
+        finding,
+        newest,
+        counters,
+        viewpoint,
+    }));
     wires.send(Party::Replica(liar), honest_replicas(cluster), &frames);
 }
 

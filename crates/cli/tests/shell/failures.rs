@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 use crate::Desk;
 use crate::common::changes::now;
 use crate::common::direct::Direct;
+use crate::common::lying::contradiction;
 use crate::common::{eventually, replica};
 
 #[test]
@@ -301,11 +302,9 @@ fn status_counts_faults_and_keeps_evidence_that_verifies() {
     shows(&desk, 0, &["6 of 6", " s ", "1 more fault"]);
 
     let liar = replica(1, 3);
-    let signer =
-        Signer::new(desk.cluster.charter().consortium(), liar, desk.cluster.replica_key(liar));
-    let vote = |decision| signer.sign_one(Statement::Vote { stamp: Stamp::default(), decision });
-    let lie = Contradiction::between(liar.shard, &vote(Decision::Commit), &vote(Decision::Abort));
-    Direct::connect(&desk.cluster, 1).accuse(replica(1, 0), &lie.unwrap());
+    let key = desk.cluster.replica_key(liar);
+    let lie = contradiction(desk.cluster.charter(), (liar, key), Default::default());
+    Direct::connect(&desk.cluster, 1).accuse(replica(1, 0), &lie);
     shows(&desk, 1, &["6 of 6", "no more faults", "s1-3 has lied"]);
     assert_eq!(desk.json("verify --contradiction lies/s1-3.contradiction")["replica"], "s1-3");
 

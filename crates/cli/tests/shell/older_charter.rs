@@ -14,6 +14,7 @@ use ledgerline_protocol::{
 
 use crate::common::changes::{self, now};
 use crate::common::direct::Direct;
+use crate::common::lying::contradiction;
 use crate::common::{BINARY, TestCluster, eventually, patiently, replica};
 
 /// Returns once it governs, with a file that holds it.
@@ -76,12 +77,9 @@ async fn status_does_not_blame_a_seats_former_operator() {
     cluster.reseat(seat, &key).unwrap();
     eventually("m7's serves", || said(&run(&cluster, &newest, "status")).contains("6 of 6"));
 
-    let signer = Signer::new(chain.consortium(), seat, &key);
-    let stamp = Stamp { ts: now(), ..Stamp::default() };
-    let vote = |decision| signer.sign_one(Statement::Vote { stamp, decision });
-    let lie = Contradiction::between(seat.shard, &vote(Decision::Commit), &vote(Decision::Abort));
+    let lie = contradiction(&chain, (seat, &key), now());
     let witness = replica(0, 0);
-    Direct::connect_to(&cluster, 1, |it| it == witness).accuse(witness, &lie.unwrap());
+    Direct::connect_to(&cluster, 1, |it| it == witness).accuse(witness, &lie);
     assert!(said(&run(&cluster, &newest, "status")).contains("run by m7, signed both"));
 
     let with_older = said(&run(&cluster, &cluster.charter_path(), "status"));
