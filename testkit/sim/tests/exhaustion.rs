@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Check, Contents, Contradiction, Decision, Draft, Epoch, Evidence, Header, Item,
-    Key, KeyRange, MemberId, Part, Peer, Query, Refusal,
-    ReplicaId, Reply, Request, Scan, SealedIds, ShardId, Signatures, Signed, Stamp, Statement, Submission,
-    Target, Timestamp, Value, Verdict, Version, Write, limits, scan_version,
+    Check, Contents, Contradiction, Decision, Draft, Epoch, Evidence, Header, Item, Key, KeyRange,
+    MemberId, Part, Peer, Query, Refusal, ReplicaId, Reply, Request, Scan, SealedIds, ShardId,
+    Signatures, Signed, Stamp, Statement, Submission, Target, Timestamp, Value, Verdict, Version,
+    Write, limits, scan_version,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, World, ms, raw, replica};
@@ -336,7 +336,9 @@ fn members_that_each_take_half_of_what_is_free_leave_room_for_the_rest() {
 fn aborted_elsewhere(world: &mut World, count: usize) -> Vec<Header> {
     let denied = writing([key(0), "once/r1/g/x".into()], &Write::Delete);
     let mut headers = Vec::new();
-    for Submission { header, mut parts } in Vec::from_iter((0..count).map(|_| world.build(HOSTILE, &denied))) {
+    for Submission { header, mut parts } in
+        Vec::from_iter((0..count).map(|_| world.build(HOSTILE, &denied)))
+    {
         // No more at once than a backlog holds.
         if headers.len() % 250 == 249 {
             world.run_for(ms(2));
@@ -351,8 +353,9 @@ fn aborted_elsewhere(world: &mut World, count: usize) -> Vec<Header> {
 
 #[test]
 fn a_member_pays_for_the_aborts_that_it_brings_from_another_shard() {
-    let signed = |world: &World, header: Header| {
-        Request::Decide { evidence: world.evidence(&header, Decision::Abort), header }
+    let signed = |world: &World, header: Header| Request::Decide {
+        evidence: world.evidence(&header, Decision::Abort),
+        header,
     };
     let relayed = |world: &World, header: Header| {
         let verdicts = vec![world.relayed(&header, ShardId(1), 1, replica(0, 0))];
@@ -479,7 +482,8 @@ fn forged_evidence_buys_only_so_many_verifications() {
     let stamp = header.stamp();
     let decide = |evidence| Request::Decide { header: header.clone(), evidence };
     let forged = |statement| (1..6).map(|seat| forge(statement, seat).signature).collect();
-    let verdict = |round| decide(verdict_of_shard_0(round, forged(Statement::Ack { stamp, round })));
+    let verdict =
+        |round| decide(verdict_of_shard_0(round, forged(Statement::Ack { stamp, round })));
     let (shard, decision) = (ShardId(0), Decision::Commit);
     let outcomes = forged(Statement::Outcome { stamp, decision });
     let first = forge(Statement::Ack { stamp, round: 0 }, 2);

@@ -2,8 +2,8 @@
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Draft, Header, Kind, MemberId, Peer, Phase, Query, Refusal, Reply, Request, ShardId,
-    Stamp, TableTerms, Target, Write,
+    Draft, Header, Kind, MemberId, Peer, Phase, Query, Refusal, Reply, Request, ShardId, Stamp,
+    TableTerms, Target, Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Hardware, Setup, World, ms, raw, replica};

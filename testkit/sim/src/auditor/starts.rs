@@ -24,14 +24,19 @@ impl Starts {
 }
 
 impl Auditor {
-    /// Takes note of the viewpoint under which a `process` has signed a root.
-    pub fn spoke_under(&mut self, by: Speaker, process: u64, viewpoint: &Viewpoint) {
+    /// Only one `process` may bind a replica under each number.
+    pub fn bound_under(&mut self, replica: ReplicaId, process: u64, start: StartNumber) {
+        let owner = *self.starts.owners.entry((replica, start)).or_insert(process);
+        assert!(
+            owner == process || self.is_faulty(replica),
+            "{replica} uses the start number {start:?} again"
+        );
+    }
+
+    /// Takes note of the viewpoint under which a root was signed.
+    pub fn spoke_under(&mut self, by: Speaker, viewpoint: &Viewpoint) {
         let (replica, is_honest) = (by.replica, !self.is_faulty(by.replica));
-        let Starts { known, owners, .. } = &mut self.starts;
-        let own = viewpoint.start_of(replica.seat);
-        let owner = *owners.entry((replica, own)).or_insert(process);
-        assert!(owner == process || !is_honest, "{replica} uses the start number {own:?} again");
-        let before = known.insert(by, *viewpoint).unwrap_or_default();
+        let before = self.starts.known.insert(by, *viewpoint).unwrap_or_default();
         for other in replica.shard.replicas() {
             let (then, now) = (before.start_of(other.seat), viewpoint.start_of(other.seat));
             assert!(then <= now || !is_honest, "{replica} has forgotten {other}'s start {then:?}");

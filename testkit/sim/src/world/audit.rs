@@ -43,10 +43,14 @@ impl World {
         let mut root = None;
         for signed in own_words(messages, id.seat) {
             let (node, signature) = (&self.nodes[index], &signed.signature);
+            let viewpoint = signature.viewpoint().expect("it is of today's format");
             if root.replace(signature.batch.ed25519) != Some(signature.batch.ed25519) {
                 self.verdicts.made_by(&node.mac_keys, &signature.batch, &self.charter);
-                let viewpoint = signature.viewpoint().expect("it is of today's format");
-                self.auditor.spoke_under(by, process, viewpoint);
+                self.auditor.spoke_under(by, viewpoint);
+            }
+            // An outcome is true whichever start says it.
+            if !matches!(signed.statement, Statement::Outcome { .. }) {
+                self.auditor.bound_under(id, process, viewpoint.start_of(id.seat));
             }
             // Only a key that has not heard of its retirement may sign what no longer counts.
             let counts_in = |chain: &Charter| {

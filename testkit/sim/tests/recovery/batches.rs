@@ -90,7 +90,8 @@ fn logged_beside(padding: impl Fn(&mut Batch)) -> usize {
 #[test]
 fn a_padded_batch_is_not_logged() {
     let leaves = |batch: &mut Batch| {
-        batch.other_leaves = Vec::from_iter((0..10_000).map(|it: u32| Hasher::new("").with(&it).finish()));
+        batch.other_leaves =
+            Vec::from_iter((0..10_000).map(|it: u32| Hasher::new("").with(&it).finish()));
     };
     let copies = |batch: &mut Batch| batch.said = batch.said.repeat(10_000);
     let plain = logged_beside(|_| {});
@@ -107,7 +108,8 @@ fn a_flood_of_batches_buys_only_so_many_verifications() {
     let (signer, start) = (world.signer(l, world.now()), viewpoint.start_of(l.seat));
     for number in 0..5_000_u32 {
         let other_leaves: Vec<Digest> = vec![Hasher::new("").with(&number).finish()];
-        let batch = Batch { other_leaves, ..Batch::new(viewpoint, Position { start, sequence: 0 }) };
+        let batch =
+            Batch { other_leaves, ..Batch::new(viewpoint, Position { start, sequence: 0 }) };
         world.send(l, a, Peer::Batch(signer.sign_batch(batch).batch().clone()));
     }
     save(&mut world, KEY, "saved");

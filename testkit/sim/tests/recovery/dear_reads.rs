@@ -4,8 +4,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use ledgerline_protocol::{
-    Draft, Epoch, Key, Peer, Query, ReplicaId, Reply, Request, Said, Stamp, Statement, Step, Target,
-    Value, Version, Write, limits,
+    Draft, Epoch, Key, Peer, Query, ReplicaId, Reply, Request, Said, Stamp, Statement, Step,
+    Target, Value, Version, Write, limits,
 };
 use ledgerline_sim::{Setup, World, ms, raw};
 

@@ -47,7 +47,9 @@ fn an_ack_of_a_round_that_was_given_up_is_kept_and_one_of_another_round_is_not()
     world.take_over(l);
     let stamp = world.put(AUTHOR, KEY, "").header.stamp();
     let [ack, vote] = both_sides(stamp);
-    for (to, statements) in [(r, [ack, vote]), (a, [vote, ack]), (b, [ack, Statement::Vote { stamp, round: 2 }])] {
+    for (to, statements) in
+        [(r, [ack, vote]), (a, [vote, ack]), (b, [ack, Statement::Vote { stamp, round: 2 }])]
+    {
         for statement in statements {
             world.speak(l, [to], [statement]);
             world.run_for(ms(5));

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Decision, Digest, Draft, Evidence, Hasher, Header, MemberId, Peer, Reply, Request, Said, ShardId,
-    Signatures, Stamp, Statement, Step, Submission, TransactionId, Verdict, Version, Write,
+    Decision, Digest, Draft, Evidence, Hasher, Header, MemberId, Peer, Reply, Request, Said,
+    ShardId, Signatures, Stamp, Statement, Step, Submission, TransactionId, Verdict, Version,
+    Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Packet, Setup, World, ms, raw};
@@ -31,7 +32,9 @@ fn aborted_elsewhere(world: &mut World, rounds: usize, at_once: usize) -> Vec<Re
             let abort = Statement::Ack { stamp: header.stamp(), round: 1 };
             let replies = world.inbox(raw(OTHER))[seen..].iter().filter_map(|it| it.reply());
             let acks = Signatures::from_iter(replies.filter_map(|reply| match reply {
-                Reply::Ack(ack) if ack.signed.statement == abort => Some(ack.signed.signature.clone()),
+                Reply::Ack(ack) if ack.signed.statement == abort => {
+                    Some(ack.signed.signature.clone())
+                }
                 _ => None,
             }));
             let evidence = Evidence::Verdicts(vec![(ShardId(1), Verdict { round: 1, acks })]);
@@ -88,7 +91,8 @@ fn a_liar_cannot_have_its_peers_sign_again_for_every_transaction_that_was_decide
     let mut world = World::new(Setup::default());
     let [liar, victim, ..] = cast();
     world.corrupt(liar);
-    let submissions = Vec::from_iter((0..500).map(|it| world.put(AUTHOR, &format!("{KEY}{it}"), "")));
+    let submissions =
+        Vec::from_iter((0..500).map(|it| world.put(AUTHOR, &format!("{KEY}{it}"), "")));
     let tickets = Vec::from_iter(submissions.iter().map(|it| world.start_commit(it)));
     tickets.into_iter().for_each(|ticket| assert_saved(&world.wait(ticket)));
     world.run_for(ms(10));

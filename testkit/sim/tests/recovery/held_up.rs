@@ -2,8 +2,8 @@
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Answer, Decision, Digest, Draft, Entry, Header, MemberId, Query, Reason, Reply, Request, ShardId,
-    Target, Version, Write,
+    Answer, Decision, Digest, Draft, Entry, Header, MemberId, Query, Reason, Reply, Request,
+    ShardId, Target, Version, Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, World, ms, raw};

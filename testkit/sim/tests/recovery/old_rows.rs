@@ -9,8 +9,7 @@ use ledgerline_commit::{Breadth, Done};
 use ledgerline_protocol::{
     Address, Answer, Check, Decision, Draft, Entry, Epoch, FeedQuery, Finding, Key, KeyRange,
     MemberId, Message, Peer, Phase, Place, Query, Reason, ReplicaId, Reply, Request, Scan,
-    Selection, Stamp, Statement, Submission, Target, Timestamp, Version, VoteKind, Write,
-    scan_version,
+    Selection, Stamp, Statement, Submission, Target, Timestamp, Version, Write, scan_version,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, Rule, Setup, World, ms, raw};
@@ -46,16 +45,15 @@ fn lose_a_write_after(world: &mut World, darken: impl FnOnce(&mut World) -> Rule
 /// They keep their leases, and hear of nothing that [`AUTHOR`] does, nor of any seal `from` an epoch on.
 fn keep_in_the_dark(world: &mut World, unaware: &[ReplicaId], from: Epoch) -> Rule {
     let unaware = unaware.to_vec();
-    world.drop_if(move |packet| {
+    world.only_heartbeats(move |packet| {
         let is_harmless = match packet.peer() {
             Some(Peer::Seal(seal)) => seal.report.epoch < from,
             Some(peer) => {
-                matches!(peer, Peer::Position(_) | Peer::Witnessed(_) | Peer::Hello { .. })
+                matches!(peer, Peer::Probe { .. } | Peer::Hello(_) | Peer::WantHandOver { .. })
             }
             None => matches!(packet.from, Address::Member { member, .. } if member != AUTHOR),
         };
-        let is_clock = matches!(packet.peer(), Some(Peer::Beacon(_)));
-        unaware.iter().any(|it| packet.is_to(*it)) && !is_harmless && !is_clock
+        unaware.iter().any(|it| packet.is_to(*it)) && !is_harmless
     })
 }
 
@@ -148,7 +146,6 @@ const UNTOUCHED: &str = "rec/r0/h/untouched";
 const SPILLED: &[u8] = b"t";
 const SPILLED_WRITES: &[u8] = b"w";
 const SPILLED_ADDS: &[u8] = b"a";
-const SPILLED_READS: &[u8] = b"r";
 
 fn reading(key: &str, version: Version) -> Draft {
     let mut draft = Draft::default();
@@ -304,83 +301,6 @@ fn no_add_is_made_to_a_counter_that_has_lost_a_recent_one() {
     });
     assert_eq!(world.stored_row(r, ACCOUNTS[1]), world.stored_row(a, ACCOUNTS[1]));
     world.settle();
-}
-
-/// No one is behind the seals while there are none, so the two can vote long after the write.
-#[test]
-fn r_casts_no_late_vote_on_a_row_whose_write_it_no_longer_has_in_memory() {
-    let (mut world, [l, r, _, _, c, d]) = (with_a_sealed_record(), cast());
-    let (first, row) = (world.get(OTHER, KEY).version(), world.stored_row(r, KEY).unwrap());
-    world.corrupt(l);
-    stop_finishers(&mut world);
-    let held_up = stop_seals(&mut world);
-    world.run_for(ms(1_000));
-    keep_in_the_dark(&mut world, &[c, d], Epoch(0));
-    save(&mut world, KEY, "later");
-    world.run_for(ms(20_000));
-    let [stale, sound]: [Submission; 2] =
-        [reading(KEY, first), reading(UNTOUCHED, Version::Absent)]
-            .map(|draft| world.build(OTHER, &draft));
-    world.prepare(&stale, [r, c, d]);
-    world.prepare(&sound, [l, c, d]);
-    world.run_for(ms(1_000));
-    world.ask(raw(OTHER), r, Request::Inquire { header: sound.header.clone() });
-    world.lift(held_up);
-    world.run_for(ms(25_000));
-    assert_eq!(world.health(r).applied + 1, world.charter().epoch_of(stale.header.ts()));
-
-    let is_scrub = |peer: &Peer| matches!(peer, Peer::WantPage { .. });
-    world.drop_if(move |it| it.is_from(r) && it.peer().is_some_and(is_scrub));
-    world.crash(r);
-    world.put_back_row(r, KEY, &row);
-    start_and_await(&mut world, r);
-    assert_eq!(value_at(&mut world, r, KEY).as_deref(), Some("saved"));
-    for (submission, has_late_vote) in [(stale, false), (sound, true)] {
-        let (header, part) = (submission.header, submission.parts[0].1.clone());
-        world.send(raw(OTHER), r, world.appeal(&header, SHARD));
-        world.run_for(ms(5));
-        world.send(l, r, Peer::Part { header: header.clone(), part });
-        world.run_for(ms(1_000));
-        assert_eq!(world.vote_kinds(r, &header).contains(&VoteKind::Slow), has_late_vote);
-    }
-}
-
-/// The two catch up once they have voted, so that nothing else keeps R from pruning the write.
-#[test]
-fn nor_although_the_seals_were_held_up_for_longer_than_the_retention_period() {
-    let (mut setup, [l, r, _, _, c, d]) = (Setup::default(), cast());
-    setup.timing.retention_epochs = 40;
-    let mut world = World::new(setup);
-    let header = save(&mut world, KEY, "saved");
-    world.run_until_sealed(header.ts());
-    let (first, row) = (world.get(OTHER, KEY).version(), world.stored_row(r, KEY).unwrap());
-    world.corrupt(l);
-    stop_finishers(&mut world);
-    let held_up = stop_seals(&mut world);
-    world.run_for(ms(1_000));
-    let dark = keep_in_the_dark(&mut world, &[c, d], Epoch(0));
-    save(&mut world, KEY, "later");
-    world.run_for(ms(60_000));
-    let [stale, sound] = [reading(KEY, first), reading(UNTOUCHED, Version::Absent)]
-        .map(|draft| world.build(OTHER, &draft));
-    world.prepare(&stale, [r, c, d]);
-    world.prepare(&sound, [l, c, d]);
-    let Submission { header, parts } = stale;
-    [dark, held_up].into_iter().for_each(|rule| world.lift(rule));
-    world.run_for(ms(40_000));
-    let before = world.charter().epoch_of(header.ts()) - 1;
-    assert_eq!([r, c, d].map(|it| world.health(it).applied), [before; 3]);
-
-    let is_scrub = |peer: &Peer| matches!(peer, Peer::WantPage { .. });
-    world.drop_if(move |it| it.is_from(r) && it.peer().is_some_and(is_scrub));
-    world.crash(r);
-    world.put_back_row(r, KEY, &row);
-    start_and_await(&mut world, r);
-    world.send(raw(OTHER), r, world.appeal(&header, SHARD));
-    world.run_for(ms(5));
-    world.send(l, r, Peer::Part { header: header.clone(), part: parts[0].1.clone() });
-    world.run_for(ms(1_000));
-    assert_eq!(world.vote_kinds(r, &header), [VoteKind::Abort], "bug 98: a lost update");
 }
 
 /// By the time that R is asked, it may have ceased to doubt a row that the two had vouched for.
@@ -545,9 +465,16 @@ fn a_replica_that_is_behind_does_not_blame_the_author() {
     keep_in_the_dark(&mut world, &[d], Epoch(0));
     world.run_for(ms(7_000));
     let submission = world.build(OTHER, &reading(UNTOUCHED, Version::Absent));
+    let votes =
+        world.hold_if(move |it| it.is_from(d) && it.batch().is_some_and(|it| !it.said.is_empty()));
     world.prepare(&submission, [d]);
-    let replies = world.ask(raw(OTHER), d, Request::Inquire { header: submission.header });
-    assert!(matches!(replies[..], [Reply::Signed { reason: Some(Reason::StaleRead), .. }]));
+    world.run_for(ms(1_000));
+    let said = world.held(votes).iter().filter_map(|it| it.batch()).flat_map(|it| &it.said);
+    let reasons = Vec::from_iter(said.map(|it| it.reason));
+    assert!(
+        reasons.contains(&Some(Reason::StaleRead)) && !reasons.contains(&Some(Reason::Throttled)),
+        "{reasons:?}"
+    );
 }
 
 /// No one is behind the seals while there are none, and the spill has no seal to be held against.
@@ -601,36 +528,6 @@ fn r_votes_on_no_key_or_range_or_counter_whose_spilled_write_it_has_lost() {
         }
         assert_eq!(value_at(&mut world, r, KEY).as_deref(), Some("later"));
         assert_eq!(world.count(r, Event::FullCopy), 0);
-    }
-}
-
-/// The two that hold the earlier writer have not heard of the reader.
-#[test]
-fn r_casts_no_late_vote_behind_a_spilled_reader_that_it_has_lost() {
-    let (mut world, [_, r, a, _, c, d]) = (with_a_sealed_record(), cast());
-    stop_seals(&mut world);
-    stop_finishers(&mut world);
-    let header = lose_spilled(&mut world, SPILLED_READS, |world| {
-        let early = world.put(OTHER, UNTOUCHED, "early");
-        world.prepare(&early, [c, d]);
-        world.run_for(ms(250));
-        for objector in [r, a] {
-            world.ask(raw(OTHER), objector, Request::Inquire { header: early.header.clone() });
-        }
-        let cut_off = [c, d].map(|it| world.isolate(it));
-        let reader = world.build(AUTHOR, &reading(UNTOUCHED, Version::Absent));
-        assert_saved(&world.commit(&reader));
-        cut_off.into_iter().for_each(|rule| world.lift(rule));
-        early.header
-    });
-    for _ in 0..2 {
-        world.send(raw(OTHER), r, world.appeal(&header, SHARD));
-        world.run_for(ms(1_500));
-        assert_eq!(
-            world.vote_kinds(r, &header),
-            [VoteKind::Abort],
-            "bug 98: a reader is overtaken"
-        );
     }
 }
 

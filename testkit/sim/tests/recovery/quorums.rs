@@ -27,13 +27,16 @@ fn three_votes_make_no_certificate_and_three_acks_no_verdict() {
     world.take_over(l);
     let submission = world.put(AUTHOR, KEY, "saved");
     let header = &submission.header;
-    let only_three = world.withhold(move |packet, _| ![r, a, b].iter().any(|it| packet.is_from(*it)));
+    let only_three =
+        world.withhold(move |packet, _| ![r, a, b].iter().any(|it| packet.is_from(*it)));
     world.prepare(&submission, [r, a, b, c]);
     assert!(world.acks_of(a, header).is_empty());
 
     world.withhold(move |packet, claim| {
         let is_ack = matches!(claim, Statement::Ack { .. });
-        is_ack && packet.is_to(a) && !(packet.batch().is_some() && [r, a, b].iter().any(|it| packet.is_from(*it)))
+        is_ack
+            && packet.is_to(a)
+            && !(packet.batch().is_some() && [r, a, b].iter().any(|it| packet.is_from(*it)))
     });
     world.lift(only_three);
     world.run_until(|world| are_settled(world, &[r, b]));

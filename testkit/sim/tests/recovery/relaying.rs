@@ -33,7 +33,8 @@ fn with_verdicts(round: u32) -> (World, Header) {
     let mut world = two_shards();
     world.take_over(replica(1, 0));
     world.drop_if(|packet| packet.is_between_replicas() && packet.request().is_some());
-    let submission = write_across(&mut world, ["rec/r1/g/x", "once/r1/g/x"][round as usize], Write::Delete);
+    let submission =
+        write_across(&mut world, ["rec/r1/g/x", "once/r1/g/x"][round as usize], Write::Delete);
     world.prepare(&submission, submission.header.replicas());
     assert_eq!(world.deciding_round(&submission.header, SECOND), Some(round));
     (world, submission.header)
@@ -41,7 +42,11 @@ fn with_verdicts(round: u32) -> (World, Header) {
 
 /// Whether `to` takes the transaction for decided when the author shows it these acks.
 fn is_decided(world: &mut World, header: &Header, to: ReplicaId, acks: Relayed) -> bool {
-    world.ask(raw(AUTHOR), to, Request::DecideRelayed { header: header.clone(), verdicts: vec![acks] });
+    world.ask(
+        raw(AUTHOR),
+        to,
+        Request::DecideRelayed { header: header.clone(), verdicts: vec![acks] },
+    );
     are_settled(world, &[to])
 }
 

@@ -5,8 +5,8 @@ use std::rc::Rc;
 
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Certificate, Header, MemberId, Peer, ReplicaId, Reply, Request, Round, Show, Signatures, Statement,
-    Submission, Timing, Verdict,
+    Certificate, Header, MemberId, Peer, ReplicaId, Reply, Request, Round, Show, Signatures,
+    Statement, Submission, Timing, Verdict,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, Packet, Rule, Setup, Weather, World, ms, raw};
@@ -145,7 +145,9 @@ fn attack_26_a_leader_that_shows_two_rounds_gets_one_verdict() {
         let (mut world, [l, r, a, b, c, d]) = (World::new(Setup::default()), cast());
         let (header, hush) = split(&mut world, &[r, a]);
         world.run_until(|world| world.votes_of(b, &header) == [0, 1]);
-        for (order, replicas) in [([first, 1 - first], &[r, b, c][..]), ([1 - first, first], &[a, d])] {
+        for (order, replicas) in
+            [([first, 1 - first], &[r, b, c][..]), ([1 - first, first], &[a, d])]
+        {
             for round in order {
                 world.show_votes(l, &header, round, replicas.iter().copied());
                 world.back(l, &header, round, replicas.iter().copied());
@@ -167,7 +169,9 @@ fn attack_26_a_quorum_that_only_the_liar_stands_behind_is_ignored() {
     let (header, _) = split(&mut world, &[]);
     let (stamp, round) = (header.stamp(), 1);
     let kinds: [(_, fn(Signatures) -> Show); 2] = [
-        (Statement::Vote { stamp, round }, |votes| Show::Certificate(Certificate { round: 1, votes })),
+        (Statement::Vote { stamp, round }, |votes| {
+            Show::Certificate(Certificate { round: 1, votes })
+        }),
         (Statement::Ack { stamp, round }, |acks| Show::Verdict(Verdict { round: 1, acks })),
     ];
     for (statement, show) in kinds {

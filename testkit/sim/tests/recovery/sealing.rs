@@ -1,9 +1,9 @@
 //! Attacks on sealing, and on what must outlive the votes that it prunes.
 
 use ledgerline_commit::Done;
-use ledgerline_protocol::Decision::{Abort, Commit};
+use ledgerline_protocol::Decision::Commit;
 use ledgerline_protocol::{
-    Draft, Evidence, Header, Peer, Reply, Request, ShardId, ShardProof, Statement, Submission,
+    Draft, Evidence, Header, Peer, Reply, Request, ShardId, ShardProof, Show, Submission,
     Timestamp, Write,
 };
 use ledgerline_replica::Event;
@@ -23,12 +23,13 @@ fn attack_15_no_replica_reports_an_epoch_until_it_holds_every_part() {
     let [l, honest @ ..] = cast();
     world.take_over(l);
     let parts = drop_peer(&mut world, |peer| matches!(peer, Peer::Part { .. }));
+    stop_finishers(&mut world);
     let keys = [0, 1, 2, 3, 4].map(|number| format!("rec/r0/g/{number}"));
     let mut headers = Vec::new();
     for (first, key) in keys.iter().enumerate() {
         let submission = world.put(AUTHOR, key, "saved");
         world.prepare(&submission, honest.into_iter().cycle().skip(first).take(3));
-        log(&mut world, &submission.header, Commit, &honest);
+        certify(&mut world, &submission.header, Commit, &honest);
         announce_commit(&mut world, &submission.header, &honest);
         headers.push(submission.header);
     }
@@ -56,31 +57,32 @@ fn attack_31_an_author_that_pauses_until_its_votes_are_pruned_gets_its_proof() {
     world.settle();
 }
 
-/// A commit of which the author can get only three votes, and no confirmation or late vote.
-fn deny_the_fourth_vote(world: &mut World) -> Submission {
+/// A commit of which the author can get only three acks, and no verdict.
+fn deny_the_fourth_ack(world: &mut World) -> Submission {
     let [l, honest @ ..] = cast();
-    let [.., c, d] = honest;
+    let [a, b, c, d, e] = honest;
     world.take_over(l);
     let submission = world.put(AUTHOR, KEY, "saved");
-    contest(world, &submission, [c, d]);
-    // Only this justification has L's vote in it, and no replica passes it on.
-    log(world, &submission.header, Commit, &honest[..4]);
+    // Only the verdict that the liar makes has its ack in it. D and E have given the round up.
+    let contested = contest(world, &submission, &[d, e]);
+    certify(world, &submission.header, Commit, &[a, b, c]);
     announce_commit(world, &submission.header, &honest);
-    world.drop_if(move |packet| match packet.statement() {
-        Some(Statement::Confirm { .. }) => packet.is_to(client(AUTHOR)),
-        Some(Statement::SlowVote { .. }) => packet.is_from(c) || packet.is_from(d),
-        _ => false,
-    });
+    world.lift(contested);
     submission
 }
 
-#[test]
-fn attack_31_an_author_that_is_denied_the_fourth_vote_gets_its_proof() {
-    let mut world = World::new(Setup::default());
-    let submission = deny_the_fourth_vote(&mut world);
-    let outcomes = world.drop_if(|packet| {
-        packet.reply().is_some() && matches!(packet.statement(), Some(Statement::Outcome { .. }))
+fn drop_verdicts(world: &mut World) {
+    world.drop_if(|it| {
+        it.is_to(client(AUTHOR)) && matches!(it.reply(), Some(Reply::Verdict { .. }))
     });
+}
+
+#[test]
+fn attack_31_an_author_that_is_denied_the_fourth_ack_gets_its_proof() {
+    let mut world = World::new(Setup::default());
+    let submission = deny_the_fourth_ack(&mut world);
+    drop_verdicts(&mut world);
+    let outcomes = world.drop_if(|packet| matches!(packet.reply(), Some(Reply::Outcome(_))));
 
     assert_saved_by_receipt(world.commit(&submission));
     world.lift(outcomes);
@@ -90,7 +92,8 @@ fn attack_31_an_author_that_is_denied_the_fourth_vote_gets_its_proof() {
 #[test]
 fn such_an_author_needs_no_seal_if_it_hears_the_outcomes() {
     let mut world = World::new(Setup::default());
-    let submission = deny_the_fourth_vote(&mut world);
+    let submission = deny_the_fourth_ack(&mut world);
+    drop_verdicts(&mut world);
 
     let (began, done) = (world.now(), world.commit(&submission));
     let Done::Committed { proof: Some(proof), .. } = done else { panic!("{done:?}") };
@@ -100,18 +103,17 @@ fn such_an_author_needs_no_seal_if_it_hears_the_outcomes() {
 }
 
 #[test]
-fn attack_31_an_author_that_is_denied_the_fourth_vote_needs_no_seal_if_it_gets_the_confirmations() {
+fn attack_31_an_author_that_is_denied_the_fourth_ack_needs_no_seal_if_it_gets_the_verdict() {
     let mut world = World::new(Setup::default());
-    let [l, honest @ ..] = cast();
-    let [.., c, d] = honest;
-    world.take_over(l);
-    let submission = world.put(AUTHOR, KEY, "saved");
-    contest(&mut world, &submission, [c, d]);
-    log(&mut world, &submission.header, Commit, &honest);
+    let [l, a, ..] = cast();
+    let submission = deny_the_fourth_ack(&mut world);
+    let quorum = Show::Verdict(world.acks_in(&submission.header, SHARD, 0));
+    world.send(l, a, Peer::Show { stamp: submission.header.stamp(), quorum });
+    world.drop_if(|packet| matches!(packet.reply(), Some(Reply::Outcome(_))));
 
     let done = world.commit(&submission);
     let Done::Committed { proof: Some(proof), .. } = done else { panic!("{done:?}") };
-    assert_eq!(proof.shards, [ShardProof::Confirmed]);
+    assert!(matches!(proof.shards[..], [ShardProof::Verdict(_)]));
     world.settle();
 }
 
@@ -122,11 +124,12 @@ fn attack_39_split_reports_are_reconciled_after_the_evidence_is_gone() {
     world.take_over(l);
     let submission = world.put(AUTHOR, KEY, "saved");
     let header = &submission.header;
-    world.prepare(&submission, [a, b, c]);
-    log(&mut world, header, Commit, &[a, b, c, d]);
+    let secrecy = world.stall(&submission, [a, b, c]);
+    certify(&mut world, header, Commit, &[a, b, c]);
     announce_commit(&mut world, header, &[a, b, c]);
     world.run_for(ms(500));
     [a, b, c].into_iter().for_each(|replica| world.restart(replica));
+    world.lift(secrecy);
     assert!(are_settled(&world, &[r, a, b, c, d]), "no one has anything to finish");
 
     // Three report it and two do not. The liar's report would make a seal, but it gives none.
@@ -214,20 +217,18 @@ fn made_up_transactions_that_another_shards_seal_shows_aborted_leave_nothing() {
     world.settle();
 }
 
-/// No one holds them prepared, so no one would finish them, and one ack is too few for peers to adopt.
+/// No one holds them, so no one would finish them, and two no votes are too few for a certificate.
 #[test]
-fn made_up_transactions_with_one_ack_are_not_talked_about_for_as_long_as_seals_are_held_up() {
+fn made_up_transactions_with_two_votes_are_not_talked_about_for_as_long_as_seals_are_held_up() {
     let mut world = World::new(Setup { shards: 2, ..Setup::default() });
-    let [_, r, a, b, ..] = cast();
+    let [_, _, a, b, ..] = cast();
     let ts = hold_up_seals(&mut world).ts();
     world.run_for(ms(8_000));
-    let candidates = std::iter::repeat_with(|| made_up(&mut world, ShardId(1), ts));
-    for header in Vec::from_iter(candidates.filter(|it| it.log_shard() == SHARD).take(100)) {
+    for _ in 0..100 {
+        let header = made_up(&mut world, ShardId(1), ts);
         for voter in [a, b] {
             world.ask(raw(OTHER), voter, Request::Inquire { header: header.clone() });
         }
-        log(&mut world, &header, Abort, &[r]);
-        log(&mut world, &header, Abort, &[r]);
     }
     world.run_for(ms(3_000));
     assert_eq!(

@@ -76,7 +76,8 @@ fn a_part_that_reaches_everyone_long_after_its_grace_still_commits() {
     world.run_for(ms(2_000));
     let ts = world.now() - ms(800);
     let writes = [(KEY.into(), Write::Delete)].into();
-    let Submission { header, parts } = world.build_at(AUTHOR, &Draft { writes, ..Draft::default() }, ts);
+    let Submission { header, parts } =
+        world.build_at(AUTHOR, &Draft { writes, ..Draft::default() }, ts);
     for replica in [a, b, c, d] {
         let prepare = Request::Prepare { header: header.clone(), part: parts[0].1.clone() };
         world.send(raw(AUTHOR), replica, prepare);
@@ -146,7 +147,9 @@ fn send_a_disputable_reader(world: &mut World) -> Header {
     let (header, part) = (reader.header, reader.parts[0].1.clone());
     let prepare = Request::Prepare { header: header.clone(), part };
     voters.into_iter().for_each(|to| world.send(raw(OTHER), to, prepare.clone()));
-    [c, d].into_iter().for_each(|to| world.send(raw(OTHER), to, Request::Withdraw { header: header.clone() }));
+    [c, d]
+        .into_iter()
+        .for_each(|to| world.send(raw(OTHER), to, Request::Withdraw { header: header.clone() }));
     header
 }
 

@@ -410,7 +410,8 @@ fn stock_of_aborted_readers(world: &mut World) -> Vec<Header> {
     let readers = Vec::from_iter(CROWD.cycle().zip(&owned).map(&mut read));
     let stamps = Vec::from_iter(readers.iter().map(|it| it.header.stamp()));
     let secrecy = world.withhold(move |packet, claim| {
-        others.iter().any(|it| packet.is_to(*it)) && claim.stamp().is_some_and(|it| stamps.contains(&it))
+        others.iter().any(|it| packet.is_to(*it))
+            && claim.stamp().is_some_and(|it| stamps.contains(&it))
     });
 
     // The other two lose a race for each, and so keep its part.
@@ -418,7 +419,9 @@ fn stock_of_aborted_readers(world: &mut World) -> Vec<Header> {
     let later = world.build_at(ATTACKER, &Draft { writes, ..Draft::default() }, ts + ms(1));
     others.iter().for_each(|to| world.send(raw(ATTACKER), *to, prepare(&later)));
     let show = |world: &mut World, to: &[ReplicaId]| {
-        for (Submission { header, parts }, to) in readers.iter().flat_map(|it| to.iter().map(move |to| (it, *to))) {
+        for (Submission { header, parts }, to) in
+            readers.iter().flat_map(|it| to.iter().map(move |to| (it, *to)))
+        {
             let part = parts[usize::from(to.shard.0)].1.clone();
             world.send(raw(header.author()), to, Request::Prepare { header: header.clone(), part });
         }
