@@ -8,51 +8,51 @@ pub const DISK_FORMAT: u32 = 6;
 mod tests {
     use std::{env, fs};
 
-    use ledgerline_protocol::Decision::{Abort, Commit};
+    use ledgerline_protocol::Decision::Commit;
     use ledgerline_protocol::{
-        Digest, Epoch, Key, LastViews, Past, Position, Reason, Seat, Selection, ShardId, Statement,
-        Watermark, Write, encode,
+        Digest, Epoch, Key, Position, Seat, Selection, ShardId, Statement, Watermark, Write, encode,
     };
-    use ledgerline_samples::{TS, contradiction, payment, receipt, replica, signed};
+    use ledgerline_samples::{TS, batch, contradiction, payment, receipt, replica, signed, viewpoint};
 
     use super::DISK_FORMAT;
-    use crate::io::{Name, WalRecord};
+    use crate::io::{Citation, Name, WalRecord};
     use crate::safety::finality::Decided;
+    use crate::safety::rounds::Rounds;
     use crate::safety::sign_gate::HardState;
     use crate::safety::txn_state::Fact;
-    use crate::safety::view_change::{Proposal, ViewState};
-    use crate::safety::vote_rules::Ballot;
     use crate::state::schema::{self, History, Metadata, Slice, Stored, Written};
 
     const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/disk.txt");
 
     fn records() -> Vec<(&'static str, WalRecord)> {
         let (header, part) = (payment().header, payment().parts[0].1.clone());
-        let later =
-            |fact| WalRecord::Transaction { name: Name::Stamp(header.stamp()), part: None, fact };
-        let position = Position { started: TS, sequence: 9 };
-        let mut hard = HardState::default();
-        (hard.position, hard.fence, hard.stale) = (position, TS, true);
+        let (stamp, peer) = (header.stamp(), replica(0, 1));
+        let later = |fact, cited| WalRecord::Transaction { name: Name::Stamp(stamp), part: None, fact, cited };
+        let start = viewpoint().start_of(peer.seat);
+        let position = Position { start, sequence: 9 };
+        let mut hard = HardState { start, position, fence: TS, ..HardState::default() };
         (hard.closed, hard.sealed) = (Epoch(2), Epoch(1));
         (hard.marked_through, hard.seats_from) = (TS, TS);
-        let peer = replica(0, 1);
-        hard.witnessed.insert(peer.seat, signed(peer, Statement::Position(position)));
-        (hard.reported, hard.has_had_lease) = (Epoch(1), true);
-        hard.handed_over.insert(peer.seat, TS);
-        let (stamp, outcomes) = (header.stamp(), Seat::all().map(|seat| (seat, Commit)).collect());
+        (hard.has_past, hard.stale, hard.has_been_echoed) = (true, false, true);
+        hard.hellos.insert(peer.seat, signed(peer, Statement::Hello(start)));
+        hard.positions.insert(peer.seat, signed(peer, Statement::Position(position)));
+        let outcomes = Seat::all().map(|seat| (seat, Commit)).collect();
         let committed = Decided::by_vouching(stamp, &outcomes).unwrap();
-        let (name, fact) = (Name::Header(header.clone()), Fact::vote(Ballot::echo(committed)));
-        let past = Past { acked: LastViews::default().with(1, Commit), ..Past::default() };
-        let view_change = Statement::ViewChange { stamp, view: 2, past };
-        let changes = (0..5).map(|seat| signed(replica(0, seat), view_change)).collect();
-        let proposal = Proposal::check(stamp, (2, Commit), changes, |_| true).unwrap();
-        let view = ViewState::accept(Some(ViewState::first(Abort)), proposal);
+        let cited = |statement| {
+            Some(std::array::from_fn(|place| match place {
+                0 => Citation::Alone(Box::new(signed(replica(0, 0), statement).signature)),
+                _ => Citation::InBatch { number: 400 * place as u64, place: place as u32 },
+            }))
+        };
+        let mut rounds = Rounds::default();
+        rounds.take_over(Some(2));
+        let name = Name::Header(header.clone());
         vec![
-            ("commit-vote", WalRecord::Transaction { name, part: Some(part), fact }),
-            ("abort-vote", later(Fact::vote(Ballot::abort(Reason::Throttled)))),
-            ("handed-over", later(Fact::HANDED_OVER)),
-            ("view", later(Fact::view(view))),
-            ("outcome", later(Fact::outcome(committed))),
+            ("held", WalRecord::Transaction { name, part: Some(part), fact: Fact::HELD, cited: None }),
+            ("batch", WalRecord::Batch { number: 400, seat: peer.seat, batch: batch() }),
+            ("rounds", later(Fact::rounds(rounds), cited(Statement::Vote { stamp, round: 2 }))),
+            ("verdict", later(Fact::verdict(4), cited(Statement::Ack { stamp, round: 4 }))),
+            ("outcome", later(Fact::outcome(committed), None)),
             ("sealed", WalRecord::Sealed(receipt(&header, ShardId(0), Commit).seal)),
             ("hard-state", WalRecord::HardState(Box::new(hard))),
         ]

@@ -142,7 +142,7 @@ fn a_replica_that_spills_an_entry_between_its_peers_acks_still_counts_them() {
     for held in acks {
         assert_eq!(world.health(b).transactions, 0);
         world.lift(held);
-        world.run_for(ms(2_000));
+        world.run_for(ms(2_500));
     }
     assert!(world.count(b, Event::Spilled) >= 3);
     let replies = world.ask(raw(OTHER), b, Request::Inquire { header: submission.header });
@@ -159,6 +159,7 @@ fn a_replica_that_spills_an_entry_during_its_wait_still_gives_the_round_up() {
     let submission = world.put(AUTHOR, KEY, "saved");
     let header = &submission.header;
     hush(&mut world);
+    world.drop_if(|packet| packet.is_between_replicas() && packet.request().is_some());
     world.prepare(&submission, [r, a, c]);
     world.run_for(ms(3_000));
 

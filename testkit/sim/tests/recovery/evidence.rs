@@ -105,6 +105,8 @@ fn a_liar_and_a_client_that_equivocate_together_split_the_acks_and_only_the_liar
     }
     world.settle();
 
-    assert!(headers.iter().any(|header| world.highest_round(header, SHARD) > 1));
+    let first_acks = |header| honest.map(|it| world.acks_of(it, header).first().copied());
+    let is_split = |header| [0, 1].iter().all(|it| first_acks(header).contains(&Some(*it)));
+    assert!(headers.iter().any(is_split));
     assert_eq!(honest.map(|replica| convicted_by(&mut world, replica)), [[l]; 5]);
 }

@@ -109,11 +109,10 @@ fn two_rivals_that_split_four_replicas_both_end_and_the_key_is_written() {
     world.settle();
 }
 
-/// C has missed a deletion, and so finds a true read stale. It is the fourth.
+/// C has missed a deletion, and so finds a true read stale until the next seal. It is the fourth.
 #[test]
-fn a_reader_of_what_one_of_four_has_missed_is_saved() {
+fn a_reader_of_what_one_of_four_has_missed_is_saved_within_seconds() {
     let (mut world, [l, _, _, _, c, d]) = (World::new(Setup::default()), cast());
-    stop_seals(&mut world);
     save(&mut world, KEY, "old");
     world.run_for(ms(10));
     let cuts = [c, d].map(|replica| world.isolate(replica));
@@ -126,8 +125,15 @@ fn a_reader_of_what_one_of_four_has_missed_is_saved() {
     world.take_over(l);
     world.crash(d);
     let reads = [(KEY.into(), Version::Absent)].into();
-    let reader = world.build(OTHER, &Draft { reads, ..Draft::default() });
-    assert_saved(&world.commit(&reader));
+    let (reader, began) = (Draft { reads, ..Draft::default() }, world.now());
+    loop {
+        let attempt = world.build(OTHER, &reader);
+        let done = world.commit(&attempt);
+        assert!(world.now().since(attempt.header.ts()) < ms(1_000) && world.now().since(began) < ms(4_000));
+        if !matches!(done, Done::Aborted { .. }) {
+            break assert_saved(&done);
+        }
+    }
     world.settle();
 }
 

@@ -174,6 +174,11 @@ fn an_outcome_that_a_bad_mac_spoils_reaches_every_replica_without_a_finisher() {
 fn a_liar_with_bad_macs_and_false_complaints_holds_up_no_write_of_a_hot_key() {
     let (mut world, [l, honest @ ..]) = (two_shards(), cast());
     [l, replica(1, 0)].into_iter().for_each(|liar| world.lie(liar, LiarKind::BadMacs));
+    // So that the liar's ack is among the first four.
+    world.rule(|packet| {
+        let is_slow = packet.reply().is_some() && (4..6).any(|it| packet.is_from(replica(1, it)));
+        if is_slow { Fate::Delay(ms(5)) } else { Fate::Pass }
+    });
     for _ in 0..100 {
         let submission = good_write(&mut world);
         assert_saved(&world.commit(&submission));
