@@ -166,7 +166,9 @@ fn ack(cx: &mut Context, table: &mut Table, handle: Handle) {
 /// Gives up a round if it is time, and otherwise says when it will be.
 fn give_up(cx: &mut Context, table: &mut Table, handle: Handle) -> Option<Timestamp> {
     let (at, reason) = gives_up_at(cx, &table[handle])?;
-    if cx.now < at {
+    // A part that is about to be judged may yet give its author a reason.
+    let is_next = || table[handle].may_vote() && table.to_vote.contains(&table[handle].stamp);
+    if cx.now < at || is_next() {
         return Some(at);
     }
     if reason == Some(Reason::Abandoned) {

@@ -61,7 +61,9 @@ impl<S: Store> Recovery<S> {
         let mut replica = self.0;
         (replica.cx.now, replica.cx.effects) = (now, Effects::default());
         replica.cx.marks.mark_all(replica.cx.gate.hard_state().marked_through);
-        replica.table.end_replay();
+        if !replica.table.end_replay(&replica.cx) {
+            replica.lifecycle.note_damaged_log();
+        }
         replica.lifecycle.begin(&mut replica.cx, &mut replica.table, &mut replica.epochs);
         replica
     }

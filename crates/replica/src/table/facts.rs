@@ -64,8 +64,12 @@ impl Table {
         let entry = &mut self[handle];
         entry.header_logged = entry.header.is_some();
         let lacks_header = entry.header.is_none() && (fact.needs_header() || part.is_some());
-        if !entry.state.admits(fact) || lacks_header || matches!(proofs, Some(None)) {
+        if !entry.state.admits(fact) {
             return false;
+        }
+        if lacks_header || matches!(proofs, Some(None)) {
+            self.cut_short = self.cut_short.max(Some(cx.epoch_of(name.stamp())));
+            return true;
         }
         if let Some(part) = part {
             entry.part_logged = true;
@@ -77,6 +81,13 @@ impl Table {
         self.to_vote.clear();
         while self.next_for(Stage::Agree).or_else(|| self.next_for(Stage::Resolve)).is_some() {}
         true
+    }
+
+    /// Says whether the log was whole. Pruning takes its oldest records, so later ones of an epoch that is
+    /// sealed may have lost their header or a batch. That shows if the store has lost that epoch too.
+    pub fn end_replay(&mut self, cx: &Context) -> bool {
+        self.logged.end_replay();
+        self.cut_short.take().is_none_or(|epoch| epoch <= cx.sealed())
     }
 
     /// Acts on a fact that is new, or is being replayed from the log.

@@ -71,6 +71,8 @@ pub(crate) struct Table {
     committed_ids: Option<(Epoch, Arc<SealedIds>)>,
     /// The starts that this process has finished.
     starts: u32,
+    /// In replay, the last epoch with a record that rests on one which the log no longer has.
+    cut_short: Option<Epoch>,
     logged: proofs::LoggedBatches,
     spill: spill::Spill,
 }

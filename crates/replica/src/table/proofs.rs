@@ -146,6 +146,10 @@ impl LoggedBatches {
         })
     }
 
+    pub fn end_replay(&mut self) {
+        self.replayed = VecDeque::new();
+    }
+
     /// `None` if the log lacks a batch that it cites.
     pub fn look_up(&self, cited: Cited) -> Option<Proofs> {
         let proofs = cited.map(|citation| match citation {
@@ -171,10 +175,6 @@ impl Table {
         *last_number = number;
         while replayed.pop_front_if(|(old, _)| number - *old >= CITED_BYTES).is_some() {}
         replayed.push_back((number, KeptBatch::new(SignedBatch::new(seat, batch), Epoch(0))));
-    }
-
-    pub fn end_replay(&mut self) {
-        self.logged.replayed = VecDeque::new();
     }
 }
 

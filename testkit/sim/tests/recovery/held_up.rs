@@ -2,8 +2,8 @@
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Answer, Decision, Digest, Draft, Entry, Header, MemberId, Query, Reason, Reply, Request,
-    ShardId, Target, Version, Write,
+    Answer, Decision, Digest, Draft, Entry, Header, MemberId, Query, Reason, Reply, Request, ShardId,
+    Peer, Statement, Target, Version, Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, World, ms, raw};
@@ -165,7 +165,9 @@ fn a_counter_has_an_add_that_commits_after_later_ones_were_spilled_and_added_up(
     };
     hold_up_seals(&mut world);
     world.run_for(ms(4_000));
-    let (stopped, late) = (stop_finishers(&mut world), world.build(AUTHOR, &payment(100)));
+    let late = world.build(AUTHOR, &payment(100));
+    let stamp = late.header.stamp();
+    let stopped = world.withhold(move |_, it| matches!(it, Statement::Ack { .. }) && it.stamp() == Some(stamp));
     world.prepare(&late, cast());
     for _ in 0..3 {
         let later = world.build(AUTHOR, &payment(1));
@@ -182,10 +184,10 @@ fn a_counter_has_an_add_that_commits_after_later_ones_were_spilled_and_added_up(
         }
     };
     assert_eq!(total(&mut world), 3);
-    assert_saved(&world.commit(&late));
-    world.run_for(ms(10));
-    assert_eq!(total(&mut world), 103);
     world.lift(stopped);
+    assert_saved(&world.commit(&late));
+    world.run_until(|world| world.health(r).undecided == 1);
+    assert_eq!(total(&mut world), 103);
     world.settle();
 }
 
@@ -215,6 +217,7 @@ fn parts_that_abort_or_only_read_cannot_fill_the_disk_either() {
     let mut world = World::new(Setup { shards: 2, ..Setup::default() });
     cast().into_iter().for_each(|replica| world.leave_room(replica, 10 << 20));
     hold_up_seals(&mut world);
+    drop_peer(&mut world, |peer| matches!(peer, Peer::Part { .. }));
     world.run_for(ms(8_000));
     for number in 0..3 {
         let key = format!("rec/r0/g/{number}");

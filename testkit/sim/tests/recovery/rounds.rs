@@ -9,7 +9,7 @@ use ledgerline_protocol::{
     Statement, Submission, Timing, Verdict,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Fate, Packet, Rule, Setup, Weather, World, ms, raw};
+use ledgerline_sim::{Fate, Hardware, Packet, Rule, Setup, Weather, World, ms, raw};
 
 use crate::script::*;
 
@@ -318,4 +318,22 @@ fn what_was_in_flight_is_decided_soon_after_a_fourth_replica_is_back() {
     let took = world.now().since(back_at);
     assert!(took < ms(6_000), "keys were held, and seals stopped, for {took:?} with a quorum");
     assert!(headers.iter().any(|header| world.outcome(header) == Some(Commit)));
+}
+
+/// Pruning has left records of sealed epochs without the headers and the batches that they rest on.
+#[test]
+fn a_lost_store_does_not_cost_the_log() {
+    let hardware = Hardware { segment_records: 7, ..Hardware::default() };
+    let (mut world, r) = (World::new(Setup { hardware, ..Setup::default() }), cast()[1]);
+    for restart in 0..8 {
+        for number in 0..300 {
+            let write = world.put(MemberId(number % 8), &format!("{KEY}{restart}-{number}"), "");
+            world.start_commit(&write);
+            world.run_for(ms(u64::from(number % 2) * 40));
+        }
+        world.damage_store(r);
+        start_and_await(&mut world, r);
+    }
+    assert_eq!(world.count(r, Event::FoundStale), 0);
+    world.settle();
 }
