@@ -129,7 +129,8 @@ impl Agreement {
             telling::announce_verdict(cx, &mut table[handle]);
         } else if may_speak {
             let due = [give_up(cx, table, handle), telling::repeat(cx, table, handle)];
-            if let Some(at) = due.into_iter().chain([want_part(cx, table, handle)]).flatten().min() {
+            if let Some(at) = due.into_iter().chain([want_part(cx, table, handle)]).flatten().min()
+            {
                 self.alarms.set(table, handle, at);
             }
         } else if cx.epoch_of(stamp) > cx.sealed() {

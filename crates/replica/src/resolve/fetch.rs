@@ -120,7 +120,8 @@ impl Resolver {
         let lacks_part =
             is_vouched || fetch.part.is_none() && entry.is_none_or(|it| it.part.is_none());
         let source = source(cx, stamp, entry, fetch.attempts);
-        let only_listens = are_many && fetch.interest == Interest::Cited && !is_vouched;
+        let only_listens =
+            are_many && fetch.attempts > 0 && fetch.interest == Interest::Cited && !is_vouched;
         for peer in cx.me.peers().filter(|_| !only_listens) {
             let with_part = lacks_part && peer == source;
             if wants_outcome || with_part {

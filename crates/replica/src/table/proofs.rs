@@ -5,13 +5,15 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::lists::{BATCH_LEAVES, BATCH_STATEMENTS};
 use ledgerline_protocol::quorum::OVERLAP;
-use ledgerline_protocol::{Batch, Epoch, Seat, Signature, Signatures, SignedBatch, Tally, Viewpoint};
+use ledgerline_protocol::{
+    Batch, Epoch, Seat, Signature, Signatures, SignedBatch, Tally, Viewpoint,
+};
 
 use super::Table;
 use crate::context::Context;
@@ -179,7 +181,5 @@ impl Table {
 }
 
 // The batches that one record has to log cannot put another that it cites out of reach.
-const _: () = assert!(
-    OVERLAP * bytes_of(BATCH_STATEMENTS, BATCH_LEAVES)
-        < CITED_BYTES as usize / 2
-);
+const _: () =
+    assert!(OVERLAP * bytes_of(BATCH_STATEMENTS, BATCH_LEAVES) < CITED_BYTES as usize / 2);

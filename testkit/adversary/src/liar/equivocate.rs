@@ -38,6 +38,8 @@ impl Equivocate {
 
     /// The halves change places from one round to the next.
     fn split(&mut self, wire: &mut Wire, Said { stamp, round, .. }: Said) {
+        // A no vote comes before any certificate, and a later vote would replace its yes at once.
+        let round = if round == 1 { 0 } else { round };
         if self.split.get(&(stamp, round)).is_some() {
             return;
         }

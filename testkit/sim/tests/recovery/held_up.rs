@@ -2,8 +2,8 @@
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Answer, Decision, Digest, Draft, Entry, Header, MemberId, Query, Reason, Reply, Request, ShardId,
-    Peer, Statement, Target, Version, Write,
+    Answer, Decision, Digest, Draft, Entry, Header, MemberId, Peer, Query, Reason, Reply, Request,
+    ShardId, Statement, Target, Version, Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, World, ms, raw};
@@ -167,7 +167,8 @@ fn a_counter_has_an_add_that_commits_after_later_ones_were_spilled_and_added_up(
     world.run_for(ms(4_000));
     let late = world.build(AUTHOR, &payment(100));
     let stamp = late.header.stamp();
-    let stopped = world.withhold(move |_, it| matches!(it, Statement::Ack { .. }) && it.stamp() == Some(stamp));
+    let stopped = world
+        .withhold(move |_, it| matches!(it, Statement::Ack { .. }) && it.stamp() == Some(stamp));
     world.prepare(&late, cast());
     for _ in 0..3 {
         let later = world.build(AUTHOR, &payment(1));
