@@ -5,8 +5,8 @@ use std::sync::Arc;
 use ledgerline_commit::{Breadth, Done, ReadError};
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Address, Amendment, Charter, Draft, Evidence, Header, Invalid, Kind, MemberId, MemberTerms,
-    Party, Peer, Phase, Position, Proof, Proposal, Query, Reason, Refusal, ReplicaId, Reply,
+    Ack, Address, Amendment, Charter, Draft, Evidence, Header, Invalid, Kind, MemberId, MemberTerms,
+    Batch, Party, Peer, Phase, Position, StartNumber, Viewpoint, Proof, Proposal, Query, Reason, Refusal, ReplicaId, Reply,
     Request, ShardId, Signer, Stamp, Statement, Submission, TableTerms, Target, Terms, Version,
     Violation, Write,
 };
@@ -139,8 +139,7 @@ fn a_parked_read_is_not_shown_what_was_written_after_its_grant_ended() {
     world.run_for((change.terms.begins() - ms(50)).since(world.now()));
 
     // Or they would end each update before the next is there, and the read would not wait for long.
-    world
-        .hold_if(|packet| matches!(packet.from, Address::Replica(_)) && packet.request().is_some());
+    world.leave_undecided();
     let line_up = |world: &mut World| {
         let update = world.put(AUTHOR, KEY, "value");
         world.prepare(&update, cast());
@@ -214,16 +213,17 @@ fn attack_09_a_retired_key_and_a_liar_make_no_evidence_for_a_current_timestamp()
     let forged = world.put(LODGER, KEY, "never voted on");
     let outcome = |stamp| Statement::Outcome { stamp, decision: Commit };
     let signer = Signer::new(world.charter().consortium(), retired, &world.retired_key(retired));
+    let viewpoint = Viewpoint { chain: 1, starts: [StartNumber::new(1, before.ts, 0); 6] };
     // Under one root with a statement from its own time, so that the root is known to be good.
     let [old, new] =
-        signer.sign(vec![outcome(before), outcome(forged.header.stamp())]).try_into().unwrap();
+        signer.sign(viewpoint, vec![outcome(before), outcome(forged.header.stamp())]).try_into().unwrap();
     let mut verifier = world.verifier();
     verifier.verify(retired, old).expect("it still speaks for its own time");
     let outcomes = [world.sign(liar, new.statement).signature, new.signature].into_iter().collect();
     let evidence = Evidence::Vouched { shard: SHARD, decision: Commit, outcomes };
     assert_eq!(evidence.verify(&forged.header, &mut verifier), Err(Invalid::Signature));
 
-    world.prepare(&forged, [honest]);
+    world.stall(&forged, [honest]);
     world.ask(raw(LODGER), honest, Request::Decide { header: forged.header.clone(), evidence });
     assert_eq!(world.health(honest).undecided, 1);
     world.settle();
@@ -241,7 +241,7 @@ fn attack_38_a_replacement_takes_no_hand_over_while_the_old_replica_may_still_vo
     world.run_for(ms(1_000));
 
     world.seat(seat, &chain);
-    world.run_until(|world| world.count(seat, Event::Rejoined) > 0);
+    world.run_until(|world| world.phase(seat) == Some(Phase::Serving));
     assert!(world.health(peer).closed >= chain.epoch_of(chain.begins()));
     world.settle();
     world.crash(peer);
@@ -338,7 +338,7 @@ fn a_prepared_change_holds_up_its_own_epochs_and_no_others() {
     let mut world = World::new(Setup::default());
     stop_replicas_asking(&mut world);
     let change = expulsion(&world);
-    world.prepare(&submission(&world, &change), cast());
+    world.stall(&submission(&world, &change), cast());
     assert_held_still(&mut world, &change);
 }
 
@@ -385,7 +385,7 @@ fn a_replica_and_a_client_that_were_away_follow_the_chain_by_themselves() {
     assert_eq!(world.chain_of(LODGER).version(), 1);
     world.settle();
     assert_eq!(world.health(away).charter, 3);
-    assert_eq!(world.count(replaced, Event::Rejoined), 1);
+    assert!(world.is_seated(replaced) && world.health(replaced).ready);
 
     // Now no transaction commits without the two of them.
     world.crash(other);
@@ -417,9 +417,10 @@ fn a_retired_liars_position_does_not_hide_its_successors_stale_disk() {
     let mut world = World::new(Setup::default());
     let [liar, ..] = cast();
     world.take_over(liar);
-    let position = Position { started: world.now() + ms(3_600_000), sequence: 0 };
-    let signed = world.sign(liar, Statement::Position(position));
-    liar.peers().for_each(|peer| world.send(liar, peer, Peer::Position(signed.clone())));
+    let position = Position { start: StartNumber::new(1, world.now() + ms(3_600_000), 0), sequence: 0 };
+    let batch = Batch { nonce: Some(1), ..Batch::new(world.viewpoint_of(liar, world.now()), position) };
+    let signed = world.signer(liar, world.now()).sign_batch(batch);
+    liar.peers().for_each(|peer| world.send(liar, peer, Peer::Batch(signed.batch().clone())));
     let change = proposal(&world, |terms| World::replace_in(terms, liar));
     enact(&mut world, &change);
     run_until_it_begins(&mut world, &change);
@@ -430,7 +431,7 @@ fn a_retired_liars_position_does_not_hide_its_successors_stale_disk() {
     world.roll_back(liar, &image);
     world.start(liar);
     world.run_until(|world| world.phase(liar) == Some(Phase::Serving));
-    assert_eq!(world.count(liar, Event::FoundStale), 2);
+    assert_eq!(world.count(liar, Event::FoundStale), 1);
 }
 
 /// On its way back up the chain, it passes a version by which the successor's key is no one's.
@@ -451,7 +452,7 @@ fn a_witness_that_has_lost_only_its_chain_keeps_a_successors_position() {
     assert_eq!(world.count(witness, Event::FoundStale), 0);
 
     world.corrupt(rotated);
-    world.send(rotated, witness, Peer::Hello { nonce: 1 });
+    world.send(rotated, witness, Peer::Probe { nonce: 1 });
     world.run_for(ms(20));
     let welcome = world.inbox(rotated).iter().find_map(|packet| match packet.peer() {
         Some(Peer::Welcome(welcome)) => Some(welcome),
@@ -501,7 +502,7 @@ fn a_replica_is_not_left_in_doubt_about_a_change_that_its_peers_have_long_forgot
     let [away, ..] = cast();
     let change = submission(&world, &expulsion(&world));
     stop_replicas_asking(&mut world);
-    world.prepare(&change, [away]);
+    world.stall(&change, [away]);
     assert_eq!(world.vote(away, &change.header), Some(Commit));
     world.crash(away);
     world.run_for(ms(20_000));
@@ -544,12 +545,13 @@ fn a_retired_replica_that_missed_its_change_speaks_of_nothing_that_can_commit() 
     world.settle();
 }
 
-/// One vote justifies the abort of a change, and after the grace anyone may show it.
+/// It votes no, and asks about the change once the grace is over.
 #[test]
 fn a_liar_cannot_veto_its_own_replacement_because_the_author_is_slow() {
     let (mut world, [honest @ .., liar]) = (World::new(Setup::default()), cast());
     world.take_over(liar);
     world.hold_if(|it| it.is_to(client(AUTHOR)));
+    let slow = world.withhold(|packet, _| packet.is_between_replicas());
     let change = proposal(&world, |terms| World::replace_in(terms, liar));
     let submission = submission(&world, &change);
     let header = &submission.header;
@@ -557,14 +559,15 @@ fn a_liar_cannot_veto_its_own_replacement_because_the_author_is_slow() {
     world.run_for((header.ts() + world.charter().timing().grace() + ms(1)).since(world.now()));
     assert_eq!(honest.map(|it| world.vote(it, header)), [Some(Commit); 5]);
 
-    let justification = world.justification(header, SHARD, Abort);
-    let log = Request::Log { header: header.clone(), justification };
-    honest.into_iter().for_each(|to| world.send(liar, to, log.clone()));
+    world.back(liar, header, 1, honest);
+    honest.into_iter().for_each(|to| world.send(liar, to, Request::Inquire { header: header.clone() }));
+    world.run_for(ms(100));
+    world.lift(slow);
     world.run_until(|world| world.outcome(header).is_some());
     assert_eq!(world.outcome(header), Some(Commit));
 }
 
-/// The liar's vote is the only one that the author has when the grace ends.
+/// The liar's ack is the only one that the author has when the grace ends.
 #[test]
 fn nor_because_its_vote_reaches_the_author_long_before_the_others() {
     let (mut world, [.., liar]) = (World::new(Setup::default()), cast());
@@ -577,29 +580,21 @@ fn nor_because_its_vote_reaches_the_author_long_before_the_others() {
     let submission = submission(&world, &change);
     let ticket = world.start_commit(&submission);
     world.run_for(ms(5));
-    let vote = Statement::Vote { stamp: submission.header.stamp(), decision: Abort };
-    let (signed, reason) = (world.sign(liar, vote), Some(Reason::Overtaken));
-    let macs = world.macs(liar, &submission.header, vote);
-    world.send(liar, client(AUTHOR), Reply::Signed { signed, reason, macs });
+    let signed = world.sign(liar, Statement::Ack { stamp: submission.header.stamp(), round: 1 });
+    let ack = Ack { signed, reasons: Default::default(), macs: Default::default() };
+    world.send(liar, client(AUTHOR), Reply::Ack(Box::new(ack)));
     proof_in(world.wait(ticket));
 }
 
-/// Holds the record at two replicas with a fresh copy of `change`, and aborts that by the liar's vote.
+/// Holds the record at two replicas with a fresh copy of `change`, and withdraws it at the other three.
 fn hold_with_a_copy(world: &mut World, change: &Proposal, member: MemberId) {
     let [honest @ .., _] = cast();
     let Submission { header, mut parts } = change.submission(member, world.now());
     let prepare = Request::Prepare { header: header.clone(), part: parts.remove(0).1 };
     honest[..2].iter().for_each(|to| world.send(raw(member), *to, prepare.clone()));
-    let justification = world.justification(&header, SHARD, Abort);
-    let log = Request::Log { header: header.clone(), justification };
-    honest.into_iter().for_each(|to| world.send(raw(member), to, log.clone()));
-    let said = Statement::Confirm { stamp: header.stamp(), view: 0, decision: Abort };
-    world.run_until(|world| {
-        honest.iter().all(|it| world.statements(*it).iter().rev().any(|it| it.statement == said))
-    });
-    let evidence = world.confirmations(&header, 0, Abort);
-    let decide = Request::Decide { header, evidence };
-    honest.into_iter().for_each(|to| world.send(raw(member), to, decide.clone()));
+    let withdraw = Request::Withdraw { header: header.clone() };
+    honest[2..].iter().for_each(|to| world.send(raw(member), *to, withdraw.clone()));
+    world.run_until(|world| world.outcome(&header).is_some());
 }
 
 /// How many of eight attempts fail, while each of a crowd shows two replicas a copy of the change, or of a
@@ -655,8 +650,7 @@ fn copies_that_commit_together_make_one_charter_and_keep_a_rival_out() {
     let turn = world.charter().end_of(world.charter().epoch_of(world.now()) + 1);
     world.run_for((turn + ms(10)).since(world.now()));
     let (copy, first) = (change.submission(LODGER, turn), change.submission(AUTHOR, turn - ms(1)));
-    let no_finishers =
-        world.drop_if(|it| matches!(it.from, Address::Replica(_)) && it.request().is_some());
+    let no_finishers = world.leave_undecided();
     world.prepare(&copy, copy.header.replicas());
     let rivals = [turn - ms(2), turn + ms(1)].map(|ts| rival.submission(MemberId(0), ts));
     world.prepare(&rivals[0], copy.header.replicas());
@@ -704,4 +698,23 @@ fn a_crowd_that_has_a_signed_rival_cannot_overtake_a_change_that_is_stamped_far_
     };
     assert!(!(0..10).any(|_| commits(0)), "the attack stops nothing");
     assert!(commits(u32::MAX));
+}
+
+/// It may have missed a change of keys, and would then count a retired key's vote on the new time.
+#[test]
+fn a_replica_counts_no_vote_from_a_longer_chain_until_it_has_that() {
+    let mut world = World::new(Setup::default());
+    let [ignorant, others @ ..] = cast();
+    let change = proposal(&world, |terms| terms.threshold = 6);
+    let seals = world.drop_if(|packet| matches!(packet.peer(), Some(Peer::Report(_))));
+    let cut = world.isolate(ignorant);
+    let links = world.drop_if(move |it| it.is_to(ignorant) && it.reply().is_some());
+    enact(&mut world, &change);
+    world.lift(cut);
+    let write = world.put(LODGER, KEY, "of the old time");
+    world.prepare(&write, others);
+    world.run_for(ms(100));
+    assert_eq!((world.health(ignorant).charter, world.acks_of(ignorant, &write.header)), (1, vec![]));
+    [links, seals].into_iter().for_each(|rule| world.lift(rule));
+    world.settle();
 }

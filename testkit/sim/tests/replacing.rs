@@ -1,12 +1,11 @@
 //! Passing a seat to a new key beside a liar, which picks that moment to fall silent for good.
 
-use ledgerline_protocol::Decision::{Abort, Commit};
+use ledgerline_protocol::Decision::Commit;
 use ledgerline_protocol::{
-    Draft, Header, MemberId, Peer, Phase, Query, Refusal, ReplicaId, Reply, Request, Statement,
+    Draft, Header, MemberId, Peer, Phase, Query, Refusal, ReplicaId, Reply, Request,
     Subject, Submission, Target, Timestamp, Write,
 };
-use ledgerline_replica::Event;
-use ledgerline_sim::{Dice, Rule, Setup, World, ms, raw, replica};
+use ledgerline_sim::{Dice, Packet, Rule, Setup, World, ms, raw, replica};
 
 const KEY: &str = "rec/r0/g/x";
 
@@ -90,7 +89,7 @@ fn a_liar_cannot_strand_a_transaction_across_the_replacement_of_a_healthy_peer()
 }
 
 #[test]
-fn nor_one_that_the_four_who_stay_cannot_even_justify_whichever_key_it_falls_to() {
+fn nor_one_that_only_two_are_sent_whichever_key_it_falls_to() {
     // Each is sent so long after the replacement, and dated so many microseconds after it.
     for (sent, dated_us) in [(0, -1), (1_950, -1), (0, 0), (500, 500_000), (2_000, 2_000_000)] {
         let mut world = World::new(Setup::default());
@@ -98,22 +97,35 @@ fn nor_one_that_the_four_who_stay_cannot_even_justify_whichever_key_it_falls_to(
         run_to(&mut world, begins + ms(sent));
         let ts = Timestamp(begins.0.saturating_add_signed(dated_us));
         let stalled = deletion(&mut world, &[KEY], ts);
-        // Two vote commit, one abort, and one is never asked. So it takes the vote of the seat.
-        let [_, replaced, two @ .., _, unasked] = cast(0);
+        let [_, _, two @ .., _, unasked] = cast(0);
         world.drop_if(move |packet| packet.is_to(unasked) && packet.request().is_some());
         world.prepare(&stalled, two);
         assert!(two.iter().all(|voter| world.vote(*voter, &stalled.header) == Some(Commit)));
         world.run_until_sealed(ts);
-        assert_eq!(world.vote(replaced, &stalled.header), Some(Abort));
-        assert_eq!(world.outcome(&stalled.header), Some(Abort));
+        assert!(world.outcome(&stalled.header).is_some());
         world.heal();
         world.crash(cast(0)[0]);
         assert_goes_on(&mut world, &stalled.header);
     }
 }
 
-/// A member sends two writes of one key, dated either side of the change. The old one's late vote would
-/// wait for the new one, which stands two against two, and the successor may not join until then.
+/// Beside the liar, one of the four who stay is down.
+#[test]
+fn the_old_key_decides_and_seals_its_own_time_after_that_has_ended() {
+    let mut world = World::new(Setup::default());
+    let ([_, replaced, two @ .., _, down], begins) = (cast(0), replace_beside_liars(&mut world));
+    world.crash(down);
+    run_to(&mut world, begins + ms(100));
+    let stalled = deletion(&mut world, &[KEY], begins - ms(1));
+    world.prepare(&stalled, two);
+    world.run_until_sealed(stalled.header.ts());
+    assert!(!world.acks_of(replaced, &stalled.header).is_empty());
+    world.start(down);
+    assert_goes_on(&mut world, &stalled.header);
+}
+
+/// A member sends two writes of one key, dated either side of the change. Three hold the old one, and
+/// two the new, and the successor may not join until both are decided.
 fn write_either_side_of_a_replacement(replace: fn(&mut World) -> Timestamp) {
     let mut world = World::new(Setup::default());
     let [_, replaced, b, c, d, e] = cast(0);
@@ -146,55 +158,6 @@ fn nor_one_that_needs_the_old_keys_of_two_shards() {
     let stalled = deletion(&mut world, &[KEY, "rec/r1/g/x"], begins - ms(1));
     world.prepare(&stalled, [0, 1].into_iter().flat_map(|shard| cast(shard).into_iter().skip(3)));
     assert_goes_on(&mut world, &stalled.header);
-}
-
-/// A successor and two others vote for a transaction that is dated so long after its first moment.
-/// Its clock is behind, within the charter's bound, so that epoch is open when its hand-over ends.
-/// One of the two objectors is never asked for its vote, and may then go down.
-fn appeal_on_a_successors_vote(after_us: u64, loses_an_objector: bool) {
-    let mut world = World::new(Setup::default());
-    let [_, replaced, b, c, _, e] = cast(0);
-    world.set_clock(replaced, -240);
-    world.run_for(ms(1_000));
-    let begins = replace_beside_a_liar_that_seems_well(&mut world);
-    run_to(&mut world, begins);
-    world.run_until(|world| world.is_seated(replaced));
-    world.run_for(ms(50));
-    world.drop_if(move |it| it.is_to(e) && it.request().is_some());
-    let stalled = deletion(&mut world, &[KEY], Timestamp(begins.0 + after_us));
-    world.prepare(&stalled, [b, c]);
-    let (header, part) = (stalled.header, stalled.parts[0].1.clone());
-    let prepare = Request::Prepare { header: header.clone(), part };
-    while world.vote(replaced, &header).is_none() && world.now() < begins + ms(10_000) {
-        world.send(raw(COLLUDER), replaced, prepare.clone());
-        world.run_for(ms(1));
-    }
-    assert_eq!(world.vote(replaced, &header), Some(Commit));
-    if loses_an_objector {
-        world.crash(e);
-    }
-    world.run_until_sealed(header.ts());
-    world.settle();
-}
-
-#[test]
-fn a_successors_vote_on_its_very_first_moment_counts_in_an_appeal() {
-    appeal_on_a_successors_vote(0, false);
-}
-
-#[test]
-fn a_successors_vote_on_the_microsecond_after_that_counts_in_an_appeal() {
-    appeal_on_a_successors_vote(1, false);
-}
-
-#[test]
-fn four_count_a_successors_vote_on_its_very_first_moment() {
-    appeal_on_a_successors_vote(0, true);
-}
-
-#[test]
-fn four_count_a_successors_vote_on_the_microsecond_after_that() {
-    appeal_on_a_successors_vote(1, true);
 }
 
 #[test]
@@ -233,21 +196,20 @@ fn a_key_that_is_retired_before_it_has_started_still_settles_its_own_time() {
     world.run_for(ms(500));
     let second = replace_beside_liars(&mut world);
     world.run_for(ms(500));
-    // Two vote commit, one abort, and one is never asked. So it takes the vote of the seat.
+    // The last one's reports are lost. So it takes the report of the seat.
     let ([_, _, two @ .., _, unasked], stalled) = (cast(0), world.put(COLLUDER, KEY, "stalled"));
-    let unheard = world.drop_if(move |packet| packet.is_to(unasked) && packet.request().is_some());
+    let unheard = world.drop_if(move |packet| packet.is_from(unasked) && matches!(packet.peer(), Some(Peer::Report(_))));
     world.prepare(&stalled, two);
     run_to(&mut world, second + ms(100));
     world.start(replaced);
     world.lift(seals);
     world.run_until_sealed(stalled.header.ts());
-    assert_eq!(world.vote(replaced, &stalled.header), Some(Abort));
     world.lift(unheard);
     assert_goes_on(&mut world, &stalled.header);
 }
 
 #[test]
-fn a_retired_replica_answers_no_read_and_witnesses_no_position() {
+fn a_retired_replica_answers_no_read_and_is_handed_nothing_of_the_new_time() {
     let mut world = World::new(Setup::default());
     let [liar, replaced, peer, ..] = cast(0);
     let begins = replace_beside_liars(&mut world);
@@ -258,170 +220,55 @@ fn a_retired_replica_answers_no_read_and_witnesses_no_position() {
     let query = Query { target: Target::Key(KEY.into()), at: None };
     let replies = world.ask(raw(AUTHOR), replaced, Request::Read { tag: 1, query, full: true });
     assert_eq!(replies, [Reply::Refused { subject: Subject::Tag(1), refusal: Refusal::NotReady }]);
-    let witnessing = world.hold_if(move |packet| {
-        packet.is_from(replaced) && matches!(packet.peer(), Some(Peer::Witnessed(_)))
-    });
     world.restart(peer);
     world.run_for(ms(2_000));
-    assert_eq!((world.phase(peer), world.held(witnessing).len()), (Some(Phase::Serving), 0));
+    assert_eq!(world.phase(peer), Some(Phase::Serving), "its hand-over still counts");
+    let later = world.put(AUTHOR, KEY, "of the new time");
+    let parts = world.hold_if(move |it| {
+        let Some(Peer::Entries(entries)) = it.peer() else { return false };
+        it.is_to(replaced) && entries.handed.iter().any(|it| it.stamp.ts >= begins)
+    });
+    world.commit(&later);
+    world.restart(replaced);
+    world.run_for(ms(2_000));
+    assert_eq!((world.phase(replaced), world.held(parts).len()), (Some(Phase::Serving), 0));
     world.start(liar);
     world.settle();
 }
 
-/// The phase that a peer is left in, if the `word` that it needs from one more replica can come only
-/// from a retired one, which has not learned of its retirement and so gives it.
-fn phase_on_a_retired_keys_word(
-    word: fn(&Peer) -> bool,
-    fault: fn(&mut World, ReplicaId),
-) -> Phase {
+/// The successor may since have voted, with an earlier start of the asker and two that do not answer.
+#[test]
+fn an_old_keys_hand_over_does_not_count_once_its_successor_has_said_hello() {
     let mut world = World::new(Setup::default());
-    let [liar, replaced, peer, ..] = cast(0);
-    world.drop_if(move |packet| packet.is_to(replaced) && packet.reply().is_some());
-    let begins = replace_beside_liars(&mut world);
-    world.start(liar);
-    stop_seals(&mut world);
+    let ([unheard, replaced, peer, ..], begins) = (cast(0), replace(&mut world));
     run_to(&mut world, begins + ms(100));
-    assert_eq!(world.health(replaced).charter, 1);
-
-    world.drop_if(move |packet| packet.is_from(liar) && packet.peer().is_some_and(word));
-    fault(&mut world, peer);
+    let is_page = move |it: &Packet| it.is_to(peer) && matches!(it.peer(), Some(Peer::HandOver(_)));
+    world.drop_if(move |it| is_page(it) && it.is_from(unheard));
+    let others = world.drop_if(move |it| is_page(it) && !it.is_from(replaced));
+    world.restart(peer);
+    world.run_for(ms(500));
+    let successors = world.drop_if(move |it| is_page(it) && it.is_from(replaced));
+    world.run_until(|it| it.is_seated(replaced) && it.phase(replaced) == Some(Phase::Serving));
+    world.lift(others);
     world.run_for(ms(8_000));
-    world.phase(peer).expect("it is running")
-}
-
-/// Its successor may have been a witness by then. A peer that cannot follow the chain must not take
-/// the old key's word either, once it has heard that there is more of it.
-#[test]
-fn a_retired_key_that_thinks_itself_seated_clears_no_disk() {
-    for peer_is_informed in [true, false] {
-        let mut world = World::new(Setup::default());
-        let [liar, replaced, peer, ..] = cast(0);
-        world.drop_if(move |packet| {
-            let is_ignorant = packet.is_to(replaced) || (packet.is_to(peer) && !peer_is_informed);
-            is_ignorant && packet.reply().is_some()
-        });
-        if !peer_is_informed {
-            world.crash(peer);
-        }
-        let begins = replace_beside_liars(&mut world);
-        world.start(liar);
-        let seals = stop_seals(&mut world);
-        run_to(&mut world, begins + ms(100));
-        assert_eq!(world.health(replaced).charter, 1);
-
-        let mut lose_answers = |of: fn(bool, bool) -> bool| {
-            world.drop_if(move |packet| {
-                packet.is_to(peer)
-                    && matches!(packet.peer(), Some(Peer::Welcome(_)))
-                    && of(packet.is_from(liar), packet.is_from(replaced))
-            })
-        };
-        lose_answers(|is_liars, _| is_liars);
-        let others = lose_answers(|_, is_old_keys| !is_old_keys);
-        world.restart(peer);
-        world.run_for(ms(500));
-        world.drop_if(move |packet| packet.is_from(replaced) && packet.is_to(peer));
-        world.lift(seals);
-        world.run_until(|world| world.count(replaced, Event::Rejoined) > 0);
-        world.lift(others);
-        world.run_for(ms(8_000));
-        assert_eq!(world.phase(peer), Some(Phase::Starting));
-    }
-}
-
-#[test]
-fn a_retired_key_that_thinks_itself_seated_renews_no_lease() {
-    let word = |peer: &Peer| matches!(peer, Peer::Witnessed(_));
-    let lose_a_witness = |world: &mut World, _| world.crash(cast(0)[5]);
-    assert_eq!(phase_on_a_retired_keys_word(word, lose_a_witness), Phase::Isolated);
-}
-
-#[test]
-fn nor_does_its_hand_over_count() {
-    let word = |peer: &Peer| matches!(peer, Peer::HandOver(_));
-    let lose_the_log = |world: &mut World, peer| {
-        world.damage_log(peer);
-        world.start(peer);
-    };
-    assert_eq!(phase_on_a_retired_keys_word(word, lose_the_log), Phase::Rejoining);
-}
-
-/// A replica that has lost its disk may have been a witness of the successor's, which only the
-/// successor can make good.
-#[test]
-fn nor_does_its_position_stand_for_its_successors() {
-    let mut world = World::new(Setup::default());
-    let [liar, replaced, peer, ..] = cast(0);
-    let questions = world.drop_if(move |packet| {
-        packet.is_from(peer) && matches!(packet.peer(), Some(Peer::WantHandOver { .. }))
-    });
-    world.wipe(peer);
-    world.start(peer);
-    let begins = replace_beside_liars(&mut world);
-    world.start(liar);
-    run_to(&mut world, begins);
-    world.drop_if(move |packet| match packet.peer() {
-        Some(Peer::Position(_)) => packet.is_from(replaced) && packet.is_to(peer),
-        Some(Peer::HandOver(_)) => packet.is_from(liar) && packet.is_to(peer),
-        _ => false,
-    });
-    world.run_until(|world| world.is_seated(replaced));
-    world.run_until(|world| world.phase(replaced) == Some(Phase::Serving));
-
-    world.lift(questions);
-    world.run_for(ms(3_000));
-    assert_eq!(world.phase(peer), Some(Phase::Rejoining));
+    assert_eq!(world.phase(peer), Some(Phase::Starting));
+    world.lift(successors);
+    world.run_until(|world| world.phase(peer) == Some(Phase::Serving));
     world.settle();
 }
 
 #[test]
-fn not_even_if_it_arrives_after_the_successors_hand_over() {
+fn a_successor_reports_as_soon_as_it_has_started_even_behind_its_fence() {
     let mut world = World::new(Setup::default());
-    let [liar, replaced, peer, ..] = cast(0);
-    let questions = world.drop_if(move |packet| {
-        packet.is_from(peer) && matches!(packet.peer(), Some(Peer::WantHandOver { .. }))
-    });
-    world.wipe(peer);
-    world.start(peer);
-    let begins = replace_beside_liars(&mut world);
-    world.start(liar);
+    let ([_, replaced, unheard, ..], begins) = (cast(0), replace_beside_liars(&mut world));
     run_to(&mut world, begins);
-    let [old, new] = [true, false].map(|is_old| {
-        world.hold_if(move |packet| {
-            let Some(Statement::Position(position)) = packet.statement() else { return false };
-            packet.is_from(replaced) && packet.is_to(peer) && (position.started < begins) == is_old
-        })
-    });
-    world.drop_if(move |packet| {
-        packet.is_from(liar)
-            && packet.is_to(peer)
-            && matches!(packet.peer(), Some(Peer::HandOver(_)))
-    });
     world.run_until(|world| world.is_seated(replaced));
-    world.run_until(|world| world.phase(replaced) == Some(Phase::Serving));
-    world.lift(questions);
-    world.run_for(ms(3_000));
-
-    assert!(!world.held(old).is_empty());
-    world.lift(old);
-    world.run_for(ms(3_000));
-    assert_eq!(world.phase(peer), Some(Phase::Rejoining));
-    world.lift(new);
-    assert!(world.run_within(ms(20), |world| world.count(peer, Event::Rejoined) > 0));
-    world.settle();
-}
-
-#[test]
-fn a_successor_reports_on_its_first_epoch() {
-    let mut world = World::new(Setup::default());
-    let [_, _, unheard, ..] = cast(0);
-    let begins = replace_beside_liars(&mut world);
     world.drop_if(move |packet| {
         (packet.is_from(unheard) || packet.is_to(unheard))
             && matches!(packet.peer(), Some(Peer::Report(_)))
     });
-    let first = world.charter().epoch_of(begins);
-    assert!(world.run_within(ms(20_000), |world| world.health(cast(0)[5]).applied >= first));
+    let present = world.charter().epoch_of(world.now());
+    assert!(world.run_within(ms(20_000), |world| world.health(cast(0)[5]).applied >= present));
     world.settle();
 }
 
@@ -437,7 +284,7 @@ fn seals_that_are_held_up_keep_a_successor_out_only_until_they_resume() {
     world.commit(&submission);
     assert_eq!(world.outcome(&submission.header), Some(Commit));
     world.lift(seals);
-    world.run_until(|world| world.count(replaced, Event::Rejoined) > 0);
+    world.run_until(|world| world.is_seated(replaced) && world.phase(replaced) == Some(Phase::Serving));
     world.settle();
 }
 
@@ -450,7 +297,8 @@ fn a_replica_that_slept_through_a_replacement_starts_on_the_successors_word() {
     let submission = world.propose(terms).submission(AUTHOR, world.now() + ms(2));
     world.commit(&submission);
     world.crash(away);
-    world.run_until(|world| world.count(replaced, Event::Rejoined) > 0);
+    world.run_until(|world| world.now() > world.charter().begins() && world.charter().version() == 2);
+    world.run_until(|world| world.is_seated(replaced) && world.phase(replaced) == Some(Phase::Serving));
 
     world.crash(other);
     world.start(away);

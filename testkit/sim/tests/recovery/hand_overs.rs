@@ -34,10 +34,6 @@ fn leave_it_to_a(world: &mut World) {
     drop_pages(world, &[b], r);
 }
 
-fn has_started(world: &World, replica: ReplicaId) -> bool {
-    !matches!(world.phase(replica), Some(Phase::Starting | Phase::Rejoining))
-}
-
 fn numbers(world: &World, replica: ReplicaId) -> Vec<StartNumber> {
     let number = |it: &ledgerline_protocol::Signed| match it.statement {
         Statement::Hello(start) => Some(start),
@@ -441,15 +437,3 @@ fn reports_that_are_out_of_step_make_no_seal() {
     world.settle();
 }
 
-/// A's clock is the only one that it can go by.
-#[test]
-fn a_replica_without_a_lease_closes_no_epoch() {
-    let mut world = World::new(Setup::default());
-    let [_, _, a, ..] = cast();
-    world.isolate(a);
-    world.restart(a);
-    let closed = world.health(a).closed;
-    world.run_for(ms(10_000));
-    assert_eq!(world.health(a).closed, closed);
-    world.settle();
-}

@@ -6,7 +6,7 @@ use ledgerline_adversary::LiarKind;
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
     Address, Contents, Draft, Header, Message, Net, Part, Peer, Phase, Request, ShardId, Shared,
-    TableId, Write, decode, encode, limits,
+    SignedBatch, Statement, TableId, Write, decode, encode, limits,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, World, ms, raw};
@@ -18,36 +18,27 @@ use crate::script::*;
 fn saved_by_a_whisker(world: &mut World) -> Header {
     let [l, r, a, b, c, d] = cast();
     world.corrupt(l);
-    stop_finishers(world);
-    // A finisher still reaches its own replica, whose talk would have them all learn the outcome.
-    drop_peer(world, |peer| matches!(peer, Peer::Fallback { .. }));
     let submission = world.put(AUTHOR, KEY, "saved");
-    world.prepare(&submission, [l, r, a, b]);
-    world.run_for(world.charter().timing().grace());
-    for starved in [c, d] {
-        world.ask(raw(OTHER), starved, Request::Inquire { header: submission.header.clone() });
-        assert_eq!(world.vote(starved, &submission.header), Some(Abort));
-    }
-    log(world, &submission.header, Commit, &[l, r, a, b, c]);
+    contest(world, &submission, &[c, d]);
+    certify(world, &submission.header, Commit, &[r, a, b]);
     assert_eq!(world.outcome(&submission.header), Some(Commit));
     submission.header
 }
 
-/// Tries for R's abort vote, its ack of abort, its view change and its report.
+/// Tries for R's no vote, its ack of a no, and its report.
 fn tempt_r(world: &mut World, header: &Header) {
     let [l, r, ..] = cast();
-    let before = said(world, r, header);
     world.ask(raw(OTHER), r, Request::Inquire { header: header.clone() });
-    log(world, header, Abort, &[r]);
-    let signed = world.sign(l, view_change_after_acking(header, 1, Abort));
-    world.send(l, r, Peer::Fallback { header: header.clone(), signed });
+    world.ask(raw(AUTHOR), r, Request::Withdraw { header: header.clone() });
+    world.back(l, header, 1, [r]);
+    certify(world, header, Abort, &[r]);
     world.run_for(ms(3_000));
-    assert_eq!(said(world, r, header), before);
+    assert!(said(world, r, header).iter().all(|it| it.decision() == Some(Commit)));
     assert!(!has_reported(world, r, header));
 }
 
 #[test]
-fn attack_10_a_wiped_replica_signs_nothing_about_what_it_may_have_voted_on() {
+fn attack_10_a_wiped_replica_signs_nothing_against_what_it_may_have_voted_on() {
     let mut world = World::new(Setup::default());
     let [_, r, ..] = cast();
     world.run_for(ms(500));
@@ -67,13 +58,14 @@ fn attack_11_a_replica_acks_only_once_its_clock_has_reached_the_timestamp() {
     world.set_clock(r, -200);
     let submission = world.put(AUTHOR, KEY, "saved");
     let header = &submission.header;
-    world.prepare(&submission, [l, a, b, c, d]);
-    log(&mut world, header, Commit, &[r]);
+    world.corrupt(l);
+    world.stall(&submission, [l, a, b, c, d]);
+    certify(&mut world, header, Commit, &[r]);
 
     world.run_for((header.ts() + ms(199)).since(world.now()));
-    assert_eq!(acks(&world, r, header), []);
-    world.run_for(ms(5) + WITNESSING);
-    assert_eq!(acks(&world, r, header), [(0, Commit)]);
+    assert_eq!(world.acks_of(r, header), []);
+    world.run_for(ms(5) + world.hop());
+    assert_eq!(world.acks_of(r, header), [0]);
     world.settle();
 }
 
@@ -95,21 +87,20 @@ fn attack_11_the_fence_covers_what_a_fast_clock_signed_ahead_of_time() {
     world.set_clock(r, 0);
     assert!(world.now() + ms(200) < header.ts(), "to every clock it is still in the future");
     start_and_await(&mut world, r);
-    world.ask(raw(OTHER), r, Request::Inquire { header: header.clone() });
-    assert_eq!(said(&world, r, &header).len(), 1);
+    assert!(world.health(r).fence >= header.ts(), "it may vote again");
     world.settle();
 }
 
 #[test]
 fn attack_16_a_proof_that_no_one_was_shown_survives_a_power_cut_everywhere() {
     let [l, r, a, b, c, d] = cast();
-    for (voters, fast) in [(&[l, r, a, b, c, d][..], true), (&[r, a, b, c, d], false)] {
+    for (voters, all) in [(&[l, r, a, b, c, d][..], true), (&[r, a, b, c, d], false)] {
         let mut world = World::new(Setup::default());
-        if !fast {
+        if !all {
             world.take_over(l);
         }
-        let secrecy = world.drop_if(|packet| {
-            matches!(packet.request(), Some(Request::Decide { .. } | Request::DecideRelayed { .. }))
+        let secrecy = world.withhold(|packet, claim| {
+            matches!(packet.to, Address::Replica(_)) && !matches!(claim, Statement::Vote { .. })
         });
         let header = save(&mut world, KEY, "saved");
         voters.iter().for_each(|replica| world.crash(*replica));
@@ -133,12 +124,15 @@ fn attack_30_a_position_from_before_a_wipe_does_not_prove_a_later_disk_old() {
 
     // R's last start before the wipe is on a fast clock, and only L hears of it.
     let unheard = world.drop_if(move |packet| {
-        packet.is_from(r) && !packet.is_to(l) && packet.statement().is_some()
+        packet.is_from(r) && !packet.is_to(l) && packet.batch().is_some()
     });
     world.set_clock(r, 240);
     world.restart(r);
-    world.run_for(ms(10));
-    let secret = world.statements(r).last().cloned();
+    world.run_until(|world| has_started(world, r));
+    world.run_for(ms(20));
+    let batch = world.inbox(l).iter().rev().find_map(|it| it.batch().filter(|_| it.is_from(r)));
+    let batch = Arc::new(batch.unwrap().clone());
+    let secret = SignedBatch::new(r.seat, batch.clone()).signed(Statement::Position(batch.position));
     world.wipe(r);
     world.set_clock(r, 0);
     world.lift(unheard);
@@ -164,7 +158,6 @@ fn a_replica_does_not_serve_until_its_hand_over_is_durable() {
     for late_ms in (0..200).step_by(40) {
         let mut world = World::new(Setup::default());
         let [_, r, ..] = cast();
-        // With nothing settled it has no news for a beacon, and so no other cause to sync.
         stop_finishers(&mut world);
         let undecided = world.put(AUTHOR, KEY, "undecided");
         world.prepare(&undecided, cast());
@@ -174,7 +167,7 @@ fn a_replica_does_not_serve_until_its_hand_over_is_durable() {
         world.run_until(|world| world.held(held).len() >= 5);
         world.run_for(ms(late_ms));
         world.lift(held);
-        world.run_until(|world| world.phase(r) == Some(Phase::Serving));
+        world.run_until(|world| has_started(world, r));
         // Time for a sync that has begun to end.
         world.run_for(ms(10));
         world.crash(r);
@@ -197,7 +190,7 @@ fn attack_30_a_position_that_the_liar_made_up_proves_nothing() {
 }
 
 #[test]
-fn attack_34_the_fence_outlives_the_start_that_set_it() {
+fn attack_34_what_was_handed_over_outlives_the_start_that_took_it() {
     let mut world = World::new(Setup::default());
     let [_, r, ..] = cast();
     world.run_for(ms(500));
@@ -209,45 +202,34 @@ fn attack_34_the_fence_outlives_the_start_that_set_it() {
     start_and_await(&mut world, r);
     assert_eq!(world.count(r, Event::FoundStale), 1, "the second time, its disk is current");
     tempt_r(&mut world, &header);
-
-    // Not even when it has nothing left to wait for in that epoch, and no seal comes.
-    stop_seals(&mut world);
-    announce_commit(&mut world, &header, &cast());
-    tempt_r(&mut world, &header);
     world.settle();
 }
 
 #[test]
-fn attack_35_a_replica_without_witnesses_signs_nothing_that_a_rollback_could_erase() {
+fn attack_35_a_replica_that_hears_no_peers_signs_nothing_that_a_rollback_could_make_it_contradict() {
     let mut world = World::new(Setup::default());
-    let [_, r, _, _, c, d] = cast();
-    stop_finishers(&mut world);
-    let submission = world.put(AUTHOR, KEY, "saved");
-    let header = &submission.header;
-    contest(&mut world, &submission, [c, d]);
-
-    let cut = world.drop_if(move |packet| {
-        packet.involves(r)
-            && matches!((packet.from, packet.to), (Address::Replica(_), Address::Replica(_)))
-    });
+    let [_, r, ..] = cast();
+    let cut = world.drop_if(move |packet| packet.involves(r) && packet.is_between_replicas());
     let image = world.disk_image(r);
+    world.run_for(ms(1_000));
+    let closed = world.health(r).closed;
     for _ in 0..60 {
+        let submission = world.put(AUTHOR, KEY, "unheard");
+        world.prepare(&submission, [r]);
         world.run_for(ms(1_000));
-        log(&mut world, header, Commit, &[r]);
+        assert_ne!(world.vote(r, &submission.header), Some(Commit));
     }
     assert_eq!(value_at(&mut world, r, "rec/r0/g/y"), None, "nor does it answer reads");
+    assert_eq!(world.health(r).closed, closed);
 
     world.roll_back(r, &image);
     world.lift(cut);
     start_and_await(&mut world, r);
-    assert_eq!(world.count(r, Event::FoundStale), 0, "no one can tell that the disk is old");
-    log(&mut world, header, Abort, &[r]);
-    assert_eq!(acks(&world, r, header), [(0, Abort)]);
     world.settle();
 }
 
 #[test]
-fn attack_36_a_crash_loop_does_not_carry_an_old_disk_past_its_witnessed_position() {
+fn attack_36_a_crash_loop_does_not_carry_an_old_disk_past_its_own_position() {
     let mut world = World::new(Setup::default());
     let [_, r, ..] = cast();
     let image = world.disk_image(r);
@@ -255,12 +237,11 @@ fn attack_36_a_crash_loop_does_not_carry_an_old_disk_past_its_witnessed_position
     let header = saved_by_a_whisker(&mut world);
     world.roll_back(r, &image);
 
-    let (cut, records) = (world.isolate(r), world.log_records(r));
+    let cut = world.isolate(r);
     for _ in 0..10 {
         world.restart(r);
         world.run_for(ms(2_000));
     }
-    assert_eq!(world.log_records(r), records);
     world.lift(cut);
     start_and_await(&mut world, r);
     assert_eq!(world.count(r, Event::FoundStale), 1);
@@ -274,7 +255,8 @@ fn attack_36_empty_disks_do_not_wait_for_each_other_at_first_boot() {
     let [l, honest @ ..] = cast();
     world.take_over(l);
     let serving = |world: &World| honest.iter().all(|it| world.phase(*it) == Some(Phase::Serving));
-    assert!(world.run_within(ms(1_000), serving));
+    assert!(world.run_within(ms(1_000), |world| honest.iter().all(|it| has_started(world, *it))));
+    assert!(world.run_within(ms(1_600), serving));
     assert_eq!(honest.map(|replica| world.count(replica, Event::FoundStale)), [0; 5]);
     save(&mut world, KEY, "saved");
     world.settle();

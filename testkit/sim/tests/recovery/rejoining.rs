@@ -1,10 +1,12 @@
 //! Attacks on a replica that is rebuilding itself from its peers.
 
+use std::cell::RefCell;
 use std::time::Duration;
 
 use ledgerline_adversary::LiarKind;
 use ledgerline_protocol::{
-    Decision, Draft, Listed, MemberId, Peer, Phase, ReplicaId, Value, Write, limits,
+    Decision, Draft, Handed, Holding, Listed, MemberId, Peer, Phase, Reached, ReplicaId, Rest,
+    Submission, Value, Write, limits,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, Setup, World, ms};
@@ -32,6 +34,35 @@ fn attack_32_a_wiped_replica_rejoins_while_a_dead_shard_holds_up_its_seals() {
     world.settle();
 }
 
+/// Has the liar list the `fakes` as held, so many to a page, and hand over the parts of that page.
+fn hand_over_fakes(world: &mut World, fakes: Vec<Submission>, per_page: usize) {
+    let page = RefCell::new(Vec::new());
+    rewrite_peer_from(world, cast()[0], move |peer| match peer {
+        Peer::HandOver(hand_over) => {
+            let mut rest = fakes.iter().filter(|fake| fake.header.stamp() >= hand_over.from);
+            page.replace(rest.by_ref().take(per_page).cloned().collect::<Vec<Submission>>());
+            let list = |fake: &Submission| Listed {
+                stamp: fake.header.stamp(),
+                holding: Holding::Held,
+                reached: Reached::Nothing,
+            };
+            hand_over.listed = page.borrow().iter().map(list).collect();
+            if let Some(next) = rest.next() {
+                hand_over.rest = Rest::From(next.header.stamp());
+            }
+        }
+        Peer::Entries(entries) => {
+            let hand = |fake: &Submission| Handed {
+                stamp: fake.header.stamp(),
+                part: Some((fake.header.clone(), fake.parts[0].1.clone())),
+                quorum: None,
+            };
+            entries.handed = page.borrow().iter().map(hand).collect();
+        }
+        _ => {}
+    });
+}
+
 #[test]
 fn attack_37_a_writer_dated_next_year_is_not_taken_from_a_hand_over() {
     let mut world = World::new(Setup::default());
@@ -40,19 +71,18 @@ fn attack_37_a_writer_dated_next_year_is_not_taken_from_a_hand_over() {
     world.run_for(ms(500));
     let draft =
         Draft { writes: [(KEY.into(), Write::Put("fake".into()))].into(), ..Draft::default() };
-    let mut fake = world.build_at(OTHER, &draft, world.now() + 365 * ms(86_400_000));
-    let fake = Listed { header: fake.header, part: fake.parts.remove(0).1, committed: false };
-    rewrite_peer_from(&mut world, l, move |peer| {
-        if let Peer::HandOver(hand_over) = peer {
-            hand_over.listed.push(fake.clone());
-        }
-    });
-    // R cannot do without the liar's hand-over.
-    world.drop_if(move |packet| {
+    let fake = world.build_at(OTHER, &draft, world.now() + 365 * ms(86_400_000));
+    hand_over_fakes(&mut world, vec![fake], 1);
+    // For a while R has no fourth hand-over but the liar's.
+    let loss = world.drop_if(move |packet| {
         packet.is_from(d) && matches!(packet.peer(), Some(Peer::HandOver(_)))
     });
     world.wipe(r);
+    world.start(r);
+    world.run_for(ms(3_000));
+    world.lift(loss);
     start_and_await(&mut world, r);
+    assert_eq!(world.health(r).undecided, 0);
 
     let header = save(&mut world, KEY, "saved");
     assert_eq!(world.vote(r, &header), Some(Decision::Commit));
@@ -68,17 +98,9 @@ fn a_liars_hand_over_is_limited_by_the_memory_that_it_takes() {
     let ts = hold_up_seals(&mut world).ts();
     let writes = (0..1_000).map(|number| (format!("rec/r0/g/{number}").into(), Write::Delete));
     let draft = Draft { writes: writes.collect(), ..Draft::default() };
-    let make_up = |later_us| {
-        let mut fake = world.build_at(OTHER, &draft, ts + Duration::from_micros(later_us));
-        Listed { header: fake.header, part: fake.parts.remove(0).1, committed: false }
-    };
+    let make_up = |later_us| world.build_at(OTHER, &draft, ts + Duration::from_micros(later_us));
     let fakes = Vec::from_iter((0..300).map(make_up));
-    rewrite_peer_from(&mut world, l, move |peer| {
-        if let Peer::HandOver(hand_over) = peer {
-            let rest = fakes.iter().filter(|fake| Some(fake.header.stamp()) > hand_over.after);
-            (hand_over.listed, hand_over.more) = (rest.take(20).cloned().collect(), true);
-        }
-    });
+    hand_over_fakes(&mut world, fakes, 20);
     world.drop_if(move |packet| {
         packet.is_from(d) && matches!(packet.peer(), Some(Peer::HandOver(_)))
     });
@@ -93,22 +115,21 @@ fn a_liars_hand_over_is_limited_by_the_memory_that_it_takes() {
 }
 
 /// While R's disk is dead and the liar is silent, members leave 16 transactions with values of this
-/// size at `holders`. Only a dead shard could decide them. Then R comes back.
+/// size at `holders`. Nothing decides them. Then R comes back.
 fn rejoin_beside_ties(value_bytes: usize, holders: &[ReplicaId]) {
     let mut world = World::new(Setup { shards: 2, members: 16, ..Setup::default() });
     let [l, r, ..] = cast();
     hold_up_seals(&mut world);
     world.wipe(r);
     world.take_over(l);
+    stop_finishers(&mut world);
     let value = Value::from(vec![7; value_bytes]);
     // A member is sure of only one large part at a time.
     for author in (0..16).map(MemberId) {
         let write = |key| (format!("rec/r0/{}/{key}", author.0).into(), Write::Put(value.clone()));
         let writes = (0..7).map(write).chain([("rec/r1/g/x".into(), Write::Delete)]);
         let draft = Draft { writes: writes.collect(), ..Draft::default() };
-        // The other shard keeps its decision, so that no abort can be logged here.
-        let mut candidates = std::iter::repeat_with(|| world.build(author, &draft));
-        let submission = candidates.find(|it| it.header.log_shard() != SHARD).unwrap();
+        let submission = world.build(author, &draft);
         world.prepare(&submission, holders.iter().copied());
     }
     world.run_for(ms(5_000));
@@ -218,7 +239,7 @@ fn a_liar_cannot_talk_the_scrub_into_emptying_a_good_store() {
 fn a_replica_whose_lease_lapses_briefly_has_nothing_to_fetch_or_copy() {
     let mut world = World::new(Setup::default());
     let [_, r, ..] = cast();
-    let lapse = drop_peer_to(&mut world, r, |peer| matches!(peer, Peer::Witnessed(_)));
+    let lapse = world.hold_if(move |it| it.is_to(r) && !it.is_from(r) && it.peer().is_some());
     world.run_until(|world| world.phase(r) == Some(Phase::Isolated));
     let repairs =
         |world: &World| [Event::PartFetched, Event::CaughtUp].map(|it| world.count(r, it));

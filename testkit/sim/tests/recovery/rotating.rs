@@ -2,11 +2,11 @@
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Decision, Draft, Epoch, Memory, Peer, Phase, Reason, ReplicaId, Request, Signed, Statement,
-    Submission, Timestamp, Version, Write,
+    Decision, Draft, Epoch, Footing, Peer, Phase, Reason, ReplicaId, Request, Statement, Submission,
+    Timestamp, Version, Write,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Dice, Packet, Rule, Setup, World, ms, raw};
+use ledgerline_sim::{Dice, Rule, Setup, World, ms, raw};
 
 use crate::script::*;
 
@@ -48,7 +48,7 @@ fn restart_during_a_replacement(awaited: Phase) {
 
 #[test]
 fn a_restart_while_a_successor_rejoins_does_not_stop_the_shard() {
-    restart_during_a_replacement(Phase::Rejoining);
+    restart_during_a_replacement(Phase::Starting);
 }
 
 #[test]
@@ -72,8 +72,9 @@ fn nor_does_any_outage_of_one_replica_or_of_all_around_the_change() {
     }
 }
 
+/// If that key is dead too, the start waits for it, or for the liar.
 #[test]
-fn nor_does_a_restart_when_the_old_keys_time_has_long_been_unsealed_even_if_that_key_is_dead() {
+fn nor_does_a_restart_when_the_old_keys_time_has_long_been_unsealed() {
     for is_dead in [false, true] {
         let (mut world, [l, r, rotated, ..], begins) = rotating();
         world.take_over(l);
@@ -83,6 +84,10 @@ fn nor_does_a_restart_when_the_old_keys_time_has_long_been_unsealed_even_if_that
             world.crash(rotated);
         }
         world.restart(r);
+        if is_dead {
+            assert!(!world.run_within(ms(10_000), |world| has_started(world, r)));
+            world.start(rotated);
+        }
         assert!(world.run_within(ms(3_000), |world| world.phase(r) == Some(Phase::Serving)));
         world.lift(seals);
         await_successor(&mut world, Phase::Serving);
@@ -90,8 +95,8 @@ fn nor_does_a_restart_when_the_old_keys_time_has_long_been_unsealed_even_if_that
     }
 }
 
-/// R's witnesses are the liar, which denies it, the seat that changes hands, and A, whose answers are
-/// lost. Returns the rules that keep B and C from being witnesses, and A from answering.
+/// R's positions reach the liar, which denies it, the seat that changes hands, and A, whose answers are
+/// lost. Returns the rules that keep B and C from having them, and A from answering.
 fn hide_rs_positions(world: &mut World) -> [Rule; 2] {
     let [l, r, _, a, b, c] = cast();
     deny_positions(world, l);
@@ -114,7 +119,7 @@ fn a_retired_key_finds_out_an_old_disk_that_it_has_witnessed() {
     world.settle();
 }
 
-/// R has as few witnesses as will do, and one peer does not answer when it starts. At last the liar falls silent.
+/// Few peers have R's positions, and one peer does not answer when it starts. At last the liar falls silent.
 #[test]
 fn a_disk_of_any_age_is_fenced_past_its_lost_votes_at_any_moment_of_a_rotation() {
     let mut lost_votes = 0;
@@ -152,7 +157,7 @@ fn a_disk_of_any_age_is_fenced_past_its_lost_votes_at_any_moment_of_a_rotation()
         world.start(r);
         world.run_for(ms(3_000));
         rules.into_iter().for_each(|rule| world.lift(rule));
-        world.run_until(|world| world.phase(r) != Some(Phase::Starting));
+        world.run_until(|world| has_started(world, r));
         let fence = world.health(r).fence;
         assert!(headers.iter().all(|header| header.ts() <= fence), "seed {seed}");
 
@@ -165,16 +170,18 @@ fn a_disk_of_any_age_is_fenced_past_its_lost_votes_at_any_moment_of_a_rotation()
     assert!(lost_votes > 200, "{lost_votes}");
 }
 
+/// The successor has none of what the old key knew, and has not started itself.
 #[test]
-fn a_successor_clears_an_old_disk_only_for_its_own_time() {
-    let (mut world, [_, r, rotated, ..], begins) = rotating();
+fn an_old_disk_that_starts_on_a_successors_hand_over_speaks_of_nothing_in_the_old_time() {
+    let (mut world, [_, r, rotated, a, ..], begins) = rotating();
     let [unheard, _] = hide_rs_positions(&mut world);
     let image = world.disk_image(r);
     run_to(&mut world, begins - ms(100));
     world.crash(r);
-    // So the successor has none of what the old key witnessed, and has not rejoined.
-    stop_hand_overs(&mut world);
-    await_successor(&mut world, Phase::Rejoining);
+    world.drop_if(move |it| {
+        (it.is_to(rotated) || it.is_from(a)) && matches!(it.peer(), Some(Peer::HandOver(_)))
+    });
+    await_successor(&mut world, Phase::Starting);
     world.wipe(rotated);
     world.start(rotated);
 
@@ -187,51 +194,22 @@ fn a_successor_clears_an_old_disk_only_for_its_own_time() {
     world.settle();
 }
 
+/// It is heard, although no one would connect to it. It knows nothing of what the old key has voted for.
 #[test]
-fn and_not_at_all_while_the_old_keys_time_is_unsealed() {
-    let (mut world, [_, r, rotated, ..], begins) = rotating();
-    let [_, silence] = hide_rs_positions(&mut world);
-    let image = world.disk_image(r);
-    run_to(&mut world, begins - ms(100));
-    world.roll_back(r, &image);
-    stop_seals(&mut world);
-    stop_hand_overs(&mut world);
-    run_to(&mut world, begins + ms(310_000));
-    // The old key is gone, and its successor runs with none of what it witnessed.
+fn a_successor_that_is_started_before_its_time_gives_no_hand_over() {
+    let (mut world, [_, r, rotated, a, ..], begins) = rotating();
     world.seat(rotated, &world.charter().clone());
     world.wipe(rotated);
     world.start(rotated);
-
-    world.start(r);
-    world.run_for(ms(10_000));
-    assert_eq!(world.phase(r), Some(Phase::Starting));
-    world.lift(silence);
-    world.run_until(|world| world.count(r, Event::FoundStale) == 1);
-    world.settle();
-}
-
-/// Above, no one would connect to the successor. This one is heard, so that R has four answers.
-#[test]
-fn nor_is_one_that_has_started_before_its_time_the_fourth_to_answer() {
-    let (mut world, [_, r, rotated, ..], begins) = rotating();
-    let [_, silence] = hide_rs_positions(&mut world);
-    let image = world.disk_image(r);
-    world.run_for(ms(300));
-    world.roll_back(r, &image);
-    world.seat(rotated, &world.charter().clone());
-    world.wipe(rotated);
-    world.start(rotated);
-
-    world.start(r);
+    let silence = world.drop_if(move |it| it.is_from(a) && it.is_to(r));
+    world.restart(r);
     world.run_for(ms(1_500));
-    assert!(world.now() < begins);
-    assert_eq!(world.phase(r), Some(Phase::Starting));
+    assert!(world.now() < begins && !has_started(&world, r) && !has_started(&world, rotated));
     world.lift(silence);
-    world.run_until(|world| world.count(r, Event::FoundStale) == 1);
     world.settle();
 }
 
-/// A's answer is lost, and the liar's is false. The old key is no witness by then, so B or C must be one.
+/// A's answer is lost, and the liar's is false. B has its position.
 #[test]
 fn a_disk_from_after_the_change_is_found_out_without_the_old_key() {
     let (mut world, [l, r, rotated, a, _, c], begins) = rotating();
@@ -246,24 +224,9 @@ fn a_disk_from_after_the_change_is_found_out_without_the_old_key() {
     world.roll_back(r, &image);
     world.start(r);
     world.run_for(ms(3_000));
-    assert_eq!(world.phase(r), Some(Phase::Starting), "it knows, and awaits a fourth clock");
+    assert_eq!(world.phase(r), Some(Phase::Rejoining), "it knows, and awaits a fourth answer");
     world.start(rotated);
-    world.run_until(|world| world.count(r, Event::FoundStale) == 1);
-    world.settle();
-}
-
-#[test]
-fn a_lease_that_rests_on_the_old_key_ends_with_that_keys_time() {
-    let (mut world, [_, r, ..], begins) = rotating();
-    hide_rs_positions(&mut world);
-    run_to(&mut world, begins - ms(5));
-    assert_eq!(world.phase(r), Some(Phase::Serving));
-    run_to(&mut world, begins + ms(5));
-    let submission = world.put(AUTHOR, KEY, "saved");
-    world.prepare(&submission, [r]);
-    assert_ne!(world.phase(r), Some(Phase::Serving));
-    world.ask(raw(OTHER), r, Request::Inquire { header: submission.header.clone() });
-    assert_eq!(said(&world, r, &submission.header), []);
+    world.run_until(|world| has_started(world, r));
     world.settle();
 }
 
@@ -271,7 +234,7 @@ fn a_lease_that_rests_on_the_old_key_ends_with_that_keys_time() {
 #[test]
 fn a_shard_survives_the_loss_of_two_disks_at_any_moment_of_a_rotation() {
     for from_ms in (0..8).map(|it| it * 500) {
-        let (mut world, [one, other, _, third, ..], begins) = rotating();
+        let (mut world, [one, other, rotated, third, ..], begins) = rotating();
         save(&mut world, KEY, "saved");
         let hand_overs = stop_hand_overs(&mut world);
         run_to(&mut world, begins - ms(700) + ms(from_ms));
@@ -280,26 +243,13 @@ fn a_shard_survives_the_loss_of_two_disks_at_any_moment_of_a_rotation() {
             world.start(replica);
         }
         world.restart(third);
-        await_successor(&mut world, Phase::Rejoining);
+        run_to(&mut world, begins);
+        world.run_within(ms(10_000), |world| world.is_seated(rotated));
         world.lift(hand_overs);
-        assert_all_serve_within_a_minute(&mut world, &cast());
+        assert!(world.run_within(ms(60_000), all_serve));
         assert_eq!(value_at(&mut world, other, KEY).as_deref(), Some("saved"));
         world.settle();
     }
-}
-
-/// The liar could be among the three, and the two that are not heard from could be witnesses.
-#[test]
-fn a_successor_makes_do_with_three_hand_overs_only_beside_two_lost_disks() {
-    let (mut world, [_, lost, rotated, unheard, ..], begins) = rotating();
-    world.drop_if(move |it| it.is_from(unheard) && matches!(it.peer(), Some(Peer::HandOver(_))));
-    run_to(&mut world, begins + ms(100));
-    world.wipe(lost);
-    world.start(lost);
-    await_successor(&mut world, Phase::Rejoining);
-    world.run_for(ms(10_000));
-    assert_eq!(world.phase(rotated), Some(Phase::Rejoining));
-    world.settle();
 }
 
 fn all_serve(world: &World) -> bool {
@@ -351,22 +301,21 @@ fn an_old_key_is_let_go_only_on_a_seal_that_outlasts_a_power_cut() {
     world.settle();
 }
 
-/// No one lies. Only one replica has the last seal. It shows that to two that are starting, and the three turn the old key away.
+/// No one lies. Only one replica has the first seal of the new time. It shows that to two that are starting, and the three turn the old key away.
 #[test]
-#[should_panic(expected = "bug 140:")]
 fn an_old_key_is_not_let_go_on_a_seal_that_was_only_shown() {
     let (mut world, [one, other, rotated, a, b, _], begins) = rotating();
-    let last = world.charter().epoch_of(begins) - 1;
+    let first = world.charter().epoch_of(begins);
     let unsealed = world.drop_if(move |it| {
-        let is_late = matches!(it.statement(), Some(Statement::Report(it)) if it.epoch >= last);
+        let is_late = matches!(it.statement(), Some(Statement::Report(it)) if it.epoch >= first);
         !it.is_to(one) && (is_late || matches!(it.peer(), Some(Peer::Seal(_))))
     });
     let unwelcome =
         world.drop_if(move |it| !it.is_from(one) && matches!(it.peer(), Some(Peer::Welcome(_))));
-    world.run_until(|world| world.health(one).applied >= last);
+    world.run_until(|world| world.health(one).applied >= first);
     assert!(!world.is_seated(rotated));
     [a, b].into_iter().for_each(|replica| world.restart(replica));
-    world.run_within(ms(3_000), |world| world.is_seated(rotated));
+    assert!(world.run_within(ms(3_000), |world| world.is_seated(rotated)));
     cast().into_iter().for_each(|replica| world.crash(replica));
     [one, other].into_iter().for_each(|replica| world.wipe(replica));
     [unsealed, unwelcome].into_iter().for_each(|rule| world.lift(rule));
@@ -447,7 +396,7 @@ fn replicas_that_lack_the_link_leave_no_gap_in_the_old_keys_time_either() {
     assert_survives_two_lost_disks(world, &[reports]);
 }
 
-/// Only the old key has prepared a transaction that the other shard logs. It is slow to finish it, and
+/// The shard holds a transaction that the other shard never hears of. The old key is slow to finish it, and
 /// meanwhile that shard seals the old time, and turns it away.
 fn strand_an_old_key(lost: &[ReplicaId]) {
     let (mut world, rotated) = (World::new(Setup { shards: 2, ..Setup::default() }), cast()[2]);
@@ -458,12 +407,9 @@ fn strand_an_old_key(lost: &[ReplicaId]) {
     world.commit(&change);
     run_to(&mut world, begins - ms(50));
     let finisher = world.drop_if(move |it| it.is_from(rotated) && it.request().is_some());
-    let build = |number: u32| {
-        let writes = [0, 1].map(|it| (format!("rec/r{it}/g/{number}").into(), Write::Delete));
-        world.build(OTHER, &Draft { writes: writes.into(), ..Draft::default() })
-    };
-    let stranded = (0..100).map(build).find(|it| it.header.log_shard() != SHARD).unwrap();
-    world.prepare(&stranded, [rotated]);
+    let writes = [0, 1].map(|it| (format!("rec/r{it}/g/x").into(), Write::Delete));
+    let stranded = world.build(OTHER, &Draft { writes: writes.into(), ..Draft::default() });
+    world.prepare(&stranded, cast());
     for replica in lost {
         world.wipe(*replica);
         world.start(*replica);
@@ -519,7 +465,7 @@ fn lose_two_disks_while_two_are_copying(has_gap: bool) {
     rules.push(drop_peer(&mut world, |peer| matches!(peer, Peer::Page { .. })));
     behind.iter().for_each(|replica| world.start(*replica));
     run_to(&mut world, begins + ms(10_000));
-    assert!(has_gap || world.is_seated(rotated));
+    assert!(!world.is_seated(rotated), "the old key has gone with one of four copies");
     assert_survives_two_lost_disks(world, &rules);
 }
 
@@ -533,61 +479,61 @@ fn also_if_a_gap_keeps_the_third_from_the_end_of_that_keys_time() {
     lose_two_disks_while_two_are_copying(true);
 }
 
-/// No one lies. The pages of a write reach none of those `behind`, while so many keys are rotated in turn.
-/// Two disks are lost before the last successor has copied anything.
-fn lose_two_disks_while_far_behind(mut world: World, behind: &[ReplicaId], rotated: &[ReplicaId]) {
-    let [one, other, ..] = cast();
-    let deaf = behind.to_vec();
-    world.drop_if(move |it| {
-        deaf.iter().any(|deaf| it.is_to(*deaf)) && matches!(it.peer(), Some(Peer::Page { .. }))
-    });
+/// No one lies. The pages of a write reach none of those `behind`, while these keys are rotated in turn, as far as
+/// they can be. Disks are `lost` before any successor has copied anything.
+fn lose_disks_while_far_behind(
+    mut world: World,
+    behind: &[ReplicaId],
+    rotated: &[ReplicaId],
+    lost: &[ReplicaId],
+) {
+    drop_peer(&mut world, |peer| matches!(peer, Peer::Page { .. }));
     behind.iter().for_each(|replica| world.crash(*replica));
     save(&mut world, KEY, "saved");
     world.run_for(ms(30_000));
     behind.iter().for_each(|replica| world.start(*replica));
-    for (number, seat) in rotated.iter().enumerate() {
-        if number + 1 == rotated.len() {
-            drop_peer(&mut world, |peer| matches!(peer, Peer::Page { .. }));
-        }
-        let begins = rotate(&mut world, *seat).unwrap();
-        run_to(&mut world, begins + ms(10_000));
-        assert!(world.is_seated(*seat));
+    let begins = rotate(&mut world, rotated[0]).unwrap();
+    run_to(&mut world, begins + ms(10_000));
+    assert_eq!(world.is_seated(rotated[0]), behind.len() < 2);
+    for seat in &rotated[1..] {
+        let mut terms = world.next_terms(world.now() + ms(500));
+        World::replace_in(&mut terms, *seat);
+        let change = world.propose(terms).submission(AUTHOR, world.now() + ms(2));
+        assert!(!matches!(world.commit(&change), Done::Committed { .. }));
     }
-    for replica in [one, other] {
-        world.wipe(replica);
-        world.start(replica);
+    for replica in lost {
+        world.wipe(*replica);
+        world.start(*replica);
     }
     world.heal();
     assert!(world.run_within(ms(120_000), all_serve), "bug 135: the shard has stopped for good");
-    assert_eq!(value_at(&mut world, one, KEY).as_deref(), Some("saved"));
+    assert_eq!(value_at(&mut world, lost[0], KEY).as_deref(), Some("saved"));
     world.settle();
 }
 
 #[test]
 fn also_if_the_two_have_been_behind_since_long_before_the_change() {
-    lose_two_disks_while_far_behind(with_a_sealed_record(), &cast()[4..], &cast()[2..3]);
+    lose_disks_while_far_behind(with_a_sealed_record(), &cast()[4..], &cast()[2..3], &cast()[..2]);
 }
 
 #[test]
-#[should_panic(expected = "bug 135:")]
 fn also_if_the_two_have_applied_no_epoch_at_all() {
-    lose_two_disks_while_far_behind(World::new(Setup::default()), &cast()[4..], &cast()[2..3]);
+    lose_disks_while_far_behind(World::new(Setup::default()), &cast()[4..], &cast()[2..3], &cast()[..2]);
 }
 
 #[test]
-#[should_panic(expected = "bug 135:")]
-fn also_if_the_two_have_missed_two_changes_of_keys() {
-    lose_two_disks_while_far_behind(with_a_sealed_record(), &cast()[4..], &cast()[2..4]);
+fn also_if_a_second_key_is_to_be_changed_while_the_two_are_behind() {
+    lose_disks_while_far_behind(with_a_sealed_record(), &cast()[4..], &cast()[2..4], &cast()[..2]);
 }
 
+/// A second lost disk would make three faults, and leave two sources for a copy that takes three.
 #[test]
-#[should_panic(expected = "bug 135:")]
-fn also_if_one_replica_is_behind_all_the_history_that_is_kept() {
+fn a_shard_survives_one_lost_disk_in_a_rotation_while_a_replica_is_behind_all_the_history_that_is_kept() {
     let mut setup = Setup::default();
     setup.timing.retention_epochs = 6;
     let mut world = World::new(setup);
     world.run_for(ms(15_000));
-    lose_two_disks_while_far_behind(world, &cast()[5..], &cast()[2..3]);
+    lose_disks_while_far_behind(world, &cast()[5..], &cast()[2..3], &cast()[..1]);
 }
 
 /// Reports and seals are lost by sender, receiver and epoch, around one change of keys or two. Then either
@@ -648,7 +594,7 @@ fn no_loss_of_reports_around_a_change_of_keys_stops_the_seals() {
 fn a_shard_survives_the_loss_of_a_disk_while_two_successors_are_rejoining() {
     let (mut world, [lost, _, _, second, ..], _) = rotating();
     let hand_overs = stop_hand_overs(&mut world);
-    await_successor(&mut world, Phase::Rejoining);
+    await_successor(&mut world, Phase::Starting);
     let mut terms = world.next_terms(world.now() + ms(500));
     World::replace_in(&mut terms, second);
     let begins = terms.begins();
@@ -697,31 +643,6 @@ fn a_shard_survives_two_lost_disks_while_rivals_are_undecided_on_both_sides_of_a
     }
 }
 
-/// The liar may have voted for both, and the lost disk and the fifth replica for the rival.
-#[test]
-fn but_a_liar_that_is_one_of_the_three_voters_gets_no_late_vote_past_the_rival() {
-    let [l, lost, rotated, a, _, objector] = cast();
-    for says_it_is_stale in [false, true] {
-        let (mut world, _, [tied, _]) = tie_across_a_rotation([l, rotated, a], true);
-        stop_hand_overs(&mut world);
-        world.wipe(lost);
-        world.start(lost);
-        rewrite_peer_from(&mut world, l, move |peer| match peer {
-            Peer::Witnessed(position) if says_it_is_stale => *peer = Peer::Seconded(*position),
-            _ => {}
-        });
-        world.run_for(ms(300));
-        world.prepare(&tied, [objector]);
-        for _ in 0..10 {
-            let appeal = world.appeal(&tied.header, SHARD);
-            world.ask(raw(AUTHOR), objector, appeal);
-            world.run_for(ms(100));
-        }
-        assert!(world.count(objector, Event::Appealed) > 0);
-        assert_eq!(world.count(objector, Event::VotedLate), 0);
-    }
-}
-
 /// Two transactions create one key. The rival commits, unknown to the objector, and the other is returned.
 fn tie_behind_a_committed_rival() -> (World, Submission) {
     let (mut world, [l, first, rotated, second, a, objector], begins) = rotating();
@@ -734,85 +655,27 @@ fn tie_behind_a_committed_rival() -> (World, Submission) {
     world.prepare(&tied, [l, rotated, a]);
     run_to(&mut world, begins + ms(50));
     stop_seals(&mut world);
-    drop_peer_to(&mut world, objector, |peer| {
-        matches!(peer, Peer::Ack { .. } | Peer::Fallback { .. } | Peer::Outcome { .. })
-    });
     let rival = world.build(OTHER, &draft);
     world.prepare(&rival, [objector, first, second]);
     world.prepare(&tied, [objector]);
-    log(&mut world, &rival.header, Decision::Commit, &[l, first, second, a]);
-    let evidence = world.confirmations(&rival.header, 0, Decision::Commit);
-    evidence.verify(&rival.header, &mut world.verifier()).expect("the rival has committed");
+    certify(&mut world, &rival.header, Decision::Commit, &[first, second, a]);
+    assert_eq!(world.outcome(&rival.header), Some(Decision::Commit));
     (world, tied)
 }
 
-/// The second of the rival's two voters is lost just after the first has rejoined.
+/// Each of the rival's two voters is lost just after the other has started, again and again.
 #[test]
-fn nor_do_two_disks_that_are_lost_in_turn_pass_for_two_at_once() {
+fn disks_that_are_lost_in_turn_let_no_part_of_the_old_time_past_a_rival() {
     let ((mut world, tied), [_, first, _, second, _, objector]) =
         (tie_behind_a_committed_rival(), cast());
-    let unheard = world.drop_if(move |it| {
-        it.is_from(first) && it.is_to(objector) && matches!(it.peer(), Some(Peer::Witnessed(_)))
-    });
-    for (lost, phase) in [(first, Phase::Serving), (second, Phase::Rejoining)] {
+    for lost in [first, second].repeat(5) {
         world.wipe(lost);
         world.start(lost);
-        world.run_until(|world| world.phase(lost) == Some(phase));
+        world.run_until(|world| has_started(world, lost));
+        world.prepare(&tied, [first, second, objector]);
     }
-    let appeal = world.appeal(&tied.header, SHARD);
-    for _ in 0..15 {
-        world.ask(raw(AUTHOR), objector, appeal.clone());
-        world.run_for(ms(50));
-    }
-    world.lift(unheard);
-    world.run_for(ms(500));
-    world.ask(raw(AUTHOR), objector, appeal);
-    assert!(world.count(objector, Event::Appealed) > 0);
-    let votes = world.vote_kinds(objector, &tied.header);
-    assert_eq!(world.count(objector, Event::VotedLate), 0, "both have four votes: {votes:?}");
-}
-
-/// Each is lost again and again, and what they say to the objector is lost or held back.
-#[test]
-fn nor_do_they_however_often_they_are_lost_and_whatever_is_heard_of_them() {
-    let [_, first, _, second, _, objector] = cast();
-    for seed in 0..20 {
-        let ((mut world, tied), mut dice) = (tie_behind_a_committed_rival(), Dice::new(seed));
-        let (appeal, voters) = (world.appeal(&tied.header, SHARD), [first, second]);
-        let (mut rules, mut turn, unrest) = ([None; 4], 0, dice.pick(&[0.02, 0.1, 0.3]));
-        for _ in 0..400 {
-            if voters.iter().all(|it| world.phase(*it) == Some(Phase::Serving)) {
-                turn += usize::from(dice.chance(0.8));
-                world.wipe(voters[turn % 2]);
-                world.start(voters[turn % 2]);
-            }
-            if dice.chance(unrest) {
-                let which = dice.index(rules.len());
-                let is_meant = move |it: &Packet| {
-                    let is_of_its_kind = match it.peer() {
-                        Some(Peer::Witnessed(_)) => which < 2,
-                        Some(Peer::Seconded(_)) => which >= 2,
-                        _ => false,
-                    };
-                    is_of_its_kind && it.is_from(voters[which % 2]) && it.is_to(objector)
-                };
-                match rules[which].take() {
-                    Some(rule) => world.lift(rule),
-                    None if which < 2 && dice.chance(0.7) => {
-                        rules[which] = Some(world.drop_if(is_meant))
-                    }
-                    None => rules[which] = Some(world.hold_if(is_meant)),
-                }
-            }
-            if dice.chance(0.02) {
-                world.set_clock(objector, dice.pick(&[-450, 0, 450]));
-            }
-            world.send(raw(AUTHOR), objector, appeal.clone());
-            world.run_for(ms(40));
-        }
-        assert!(world.count(objector, Event::Appealed) > 0);
-        assert_eq!(world.count(objector, Event::VotedLate), 0, "seed {seed}");
-    }
+    world.settle();
+    assert_eq!(world.outcome(&tied.header), Some(Decision::Abort));
 }
 
 /// No one lies. Each replica is the first to return in turn.
@@ -897,7 +760,7 @@ fn no_key_is_rotated_until_the_last_ones_time_is_sealed() {
 fn a_successor_that_never_rejoins_can_be_replaced_and_until_then_no_peer_can() {
     let (mut world, [_, other, rotated, ..], _) = rotating();
     let hand_overs = stop_hand_overs(&mut world);
-    await_successor(&mut world, Phase::Rejoining);
+    await_successor(&mut world, Phase::Starting);
     world.crash(rotated);
     world.lift(hand_overs);
     assert_eq!(rotate(&mut world, other), Err(Some(Reason::Succession)));
@@ -908,8 +771,8 @@ fn a_successor_that_never_rejoins_can_be_replaced_and_until_then_no_peer_can() {
     world.settle();
 }
 
-/// No one lies. The first successor's witnesses are the second old key, the other lost disk, and one
-/// whose answer comes late. If it took itself for new, it and the second would wait for each other.
+/// No one lies. The first successor's positions reach the second old key, the other lost disk, and one
+/// whose answer comes late. Only the newest key may take an empty log for a new one.
 #[test]
 fn a_successor_that_has_lost_its_disk_does_not_pass_for_new_beside_a_later_one() {
     let (mut world, [lost, second, first, late, b, c], _) = rotating();
@@ -919,7 +782,7 @@ fn a_successor_that_has_lost_its_disk_does_not_pass_for_new_beside_a_later_one()
     let begins = rotate(&mut world, second).unwrap();
     run_to(&mut world, begins);
     world.run_until(|world| world.is_seated(second));
-    world.run_until(|world| world.phase(second) == Some(Phase::Rejoining));
+    world.run_until(|world| world.phase(second) == Some(Phase::Starting));
     let silence = world.drop_if(move |it| it.is_from(late) && it.is_to(first));
     for replica in [lost, first] {
         world.wipe(replica);
@@ -941,7 +804,7 @@ fn a_replica_that_is_cut_off_stops_listening_to_an_old_key_after_five_minutes() 
     for (after_ms, is_heard) in [(290_000, true), (310_000, false)] {
         run_to(&mut world, begins + ms(after_ms));
         let answers = world.hold_if(move |it| {
-            it.is_from(r) && it.is_to(rotated) && matches!(it.peer(), Some(Peer::Witnessed(_)))
+            it.is_from(r) && it.is_to(rotated) && matches!(it.peer(), Some(Peer::Echo(_)))
         });
         world.run_for(ms(1_000));
         assert_eq!(!world.held(answers).is_empty(), is_heard, "after {after_ms} ms");
@@ -959,13 +822,13 @@ fn an_old_disk_beside_a_liar_does_not_pass_in_any_order_of_restarts_around_a_rot
         if order % 3 == 0 {
             rewrite_peer_from(&mut world, l, |peer| {
                 if let Peer::Welcome(welcome) = peer {
-                    welcome.memory = Memory::Lost;
+                    welcome.footing = Footing::Stale;
                 }
             });
         }
         let image = world.disk_image(r);
         run_to(&mut world, begins - ms(300) + ms(cut_ms));
-        let times = world.statements(r).iter().filter(|it| !is_position(it));
+        let times = world.statements(r).iter();
         let signed_until = times.map(|it| it.statement.time(world.charter())).max().unwrap();
         let mut honest = cast()[1..].to_vec();
         honest.iter().for_each(|replica| world.crash(*replica));
@@ -979,49 +842,12 @@ fn an_old_disk_beside_a_liar_does_not_pass_in_any_order_of_restarts_around_a_rot
             world.run_for(ms(1_500));
         }
         world.run_for(ms(3_000));
-        let (health, is_found_out) = (world.health(r), world.count(r, Event::FoundStale) > 0);
-        let is_harmless = health.phase == Phase::Starting || health.fence >= signed_until;
-        assert!(is_found_out || is_harmless, "after a cut at {cut_ms} ms, in order {order}");
+        let is_harmless = !has_started(&world, r) || world.health(r).fence >= signed_until;
+        assert!(is_harmless, "after a cut at {cut_ms} ms, in order {order}");
         world.heal();
         assert!(world.run_within(ms(60_000), all_serve), "at {cut_ms} ms, in order {order}");
         world.settle();
     }
-}
-
-fn is_position(signed: &Signed) -> bool {
-    matches!(signed.statement, Statement::Position(_))
-}
-
-/// While the key retires, R's positions reach only the liar, A, and B on an empty folder. B is back on its
-/// own disk, which knows nothing of them, before R's is put back.
-#[test]
-fn a_witness_on_the_wrong_folder_hides_no_old_disk() {
-    let (mut world, [_, r, _, _, b, c], begins) = rotating();
-    let [unheard, _] = hide_rs_positions(&mut world);
-    world.lift(unheard);
-    stop_seals(&mut world);
-    run_to(&mut world, begins + ms(100));
-    let volume = world.disk_image(b);
-    world.wipe(b);
-    stop_hand_overs(&mut world);
-    world.start(b);
-    drop_positions(&mut world, r, &[c, cast()[2]]);
-    world.run_for(ms(500));
-    let image = world.disk_image(r);
-    world.run_for(ms(5_000));
-    let submission = world.put(AUTHOR, KEY, "saved");
-    world.prepare(&submission, [r]);
-    let has_voted = world.vote(r, &submission.header).is_some();
-
-    world.crash(r);
-    world.roll_back(b, &volume);
-    start_and_await(&mut world, b);
-    world.roll_back(r, &image);
-    world.start(r);
-    world.run_for(ms(3_000));
-    let has_passed =
-        world.phase(r) != Some(Phase::Starting) && world.count(r, Event::FoundStale) == 0;
-    assert!(!(has_voted && has_passed), "it has forgotten a vote, and passes for current");
 }
 
 /// A successor starts with no data, even on the old key's folder. So six in turn would leave none.
@@ -1036,5 +862,23 @@ fn no_other_key_is_rotated_until_the_successor_has_copied_the_data() {
     world.lift(pages);
     await_successor(&mut world, Phase::Serving);
     assert!(rotate(&mut world, other).is_ok());
+    world.settle();
+}
+
+/// They have the earlier successor's position only from each other's hand-overs.
+#[test]
+fn a_dead_successor_is_replaced_although_its_peers_have_lost_their_disks_since_an_earlier_one_was_heard() {
+    let (mut world, [_, r, rotated, others @ ..], _) = rotating();
+    await_successor(&mut world, Phase::Serving);
+    let begins = rotate(&mut world, r).unwrap();
+    run_to(&mut world, begins);
+    world.run_until(|world| world.is_seated(r) && world.phase(r) == Some(Phase::Serving));
+    drop_positions(&mut world, rotated, &cast());
+    for replica in others {
+        world.wipe(replica);
+        start_and_await(&mut world, replica);
+    }
+    world.crash(r);
+    assert!(rotate(&mut world, r).is_ok());
     world.settle();
 }

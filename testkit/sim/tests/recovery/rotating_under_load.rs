@@ -129,9 +129,7 @@ fn strand(count: u64, is_held_by_all: bool, meanwhile: fn(&mut World)) -> Vec<Op
     let ((mut world, begins), [one, other, rotated, ..]) = (rotating(0), cast());
     world.run_for((begins - ms(50)).since(world.now()));
     let finisher = world.drop_if(move |it| it.is_from(rotated) && it.request().is_some());
-    let news = drop_peer_to(&mut world, rotated, |it| {
-        matches!(it, Peer::Outcome { .. } | Peer::Ack { .. })
-    });
+    let news = drop_peer_to(&mut world, rotated, |it| matches!(it, Peer::Outcome { .. }));
     let build = |number| crossing(&mut world, MemberId(number as u16 % 8), number);
     let stranded = Vec::from_iter((0..count).map(build));
     for submission in &stranded {

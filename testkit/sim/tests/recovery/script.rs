@@ -205,3 +205,8 @@ pub fn deny_positions(world: &mut World, liar: ReplicaId) {
         _ => {}
     });
 }
+
+/// Whether it has its hand-overs and its fence.
+pub fn has_started(world: &World, replica: ReplicaId) -> bool {
+    !matches!(world.phase(replica), None | Some(Phase::Starting | Phase::Rejoining))
+}

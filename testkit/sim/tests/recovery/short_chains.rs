@@ -1,7 +1,8 @@
 //! A replica that has lost links of its chain of charters, and nothing else.
 
 use ledgerline_protocol::{
-    Memory, Message, Peer, Phase, Report, Seal, SecretKey, Signer, Statement,
+    Footing, Message, Peer, Phase, Report, Seal, SecretKey, Signer, StartNumber, Statement, Timestamp,
+    Viewpoint,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Dice, Fate, Setup, World, ms};
@@ -38,8 +39,9 @@ fn keys_that_it_has_seen_retired_neither_start_it_nor_have_it_empty_its_store() 
 
     let last = world.seal(SHARD, world.health(r).applied).unwrap();
     let report = Report { epoch: last.epoch + 1_000, ..last };
+    let viewpoint = Viewpoint { chain: 1, starts: [StartNumber::new(1, Timestamp(0), 0); 6] };
     let sign = |(thief, key): (_, &SecretKey)| {
-        Signer::new(founding.consortium(), thief, key).sign_one(Statement::Report(report)).signature
+        Signer::new(founding.consortium(), thief, key).sign_one(viewpoint, Statement::Report(report)).signature
     };
     let seal = Seal { report, signatures: thieves.into_iter().zip(&keys).map(sign).collect() };
     let mut dice = Dice::new(0);
@@ -48,7 +50,7 @@ fn keys_that_it_has_seen_retired_neither_start_it_nor_have_it_empty_its_store() 
             match &mut **peer {
                 Peer::Beacon(_) if dice.chance(0.5) => **peer = Peer::Seal(seal.clone()),
                 Peer::Beacon(it) => (it.applied, it.oldest) = (report.epoch, report.epoch),
-                Peer::Welcome(it) => it.memory = Memory::Whole,
+                Peer::Welcome(it) => it.footing = Footing::Started,
                 _ => {}
             }
         }

@@ -1,5 +1,5 @@
 //! Restarts at the same time as lost disks, wrong folders and liars. The shard must come back whenever
-//! its data has survived, and an old disk must never pass for current.
+//! its data has survived, and an old disk must never contradict what it has lost.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,8 +7,7 @@ use std::time::Duration;
 use ledgerline_commit::Done;
 use ledgerline_protocol::Decision::Commit;
 use ledgerline_protocol::{
-    Check, Draft, Finding, Peer, Phase, Position, ReplicaId, Reply, Request, Statement, Version,
-    Write,
+    Batch, Check, Draft, Finding, Peer, Phase, Position, ReplicaId, Reply, Request, Version, Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Packet, Setup, World, ms, raw};
@@ -99,132 +98,145 @@ fn a_start_on_empty_disks_founds_nothing_and_does_not_make_the_real_ones_stale()
     }
 }
 
-/// It may go back to a disk that passes for current, and that knows nothing of this.
+/// It may go back to its real disk, which knows nothing of this.
 #[test]
-fn a_replica_witnesses_nothing_until_it_has_rejoined() {
+fn a_stale_replica_sends_no_batch_and_no_echo_until_it_has_its_data_and_its_hand_overs() {
+    let stops: [fn(&Peer) -> bool; 2] =
+        [|it| matches!(it, Peer::HandOver(_)), |it| matches!(it, Peer::Page { .. })];
+    for stop in stops {
+        let mut world = with_a_sealed_record();
+        let [_, r, ..] = cast();
+        world.wipe(r);
+        drop_peer(&mut world, stop);
+        let words = world.hold_if(move |it| {
+            it.is_from(r) && matches!(it.peer(), Some(Peer::Echo(_) | Peer::Batch(_)))
+        });
+        world.start(r);
+        world.run_for(ms(3_000));
+        assert_eq!((world.phase(r), world.held(words).len()), (Some(Phase::Rejoining), 0));
+        world.settle();
+    }
+}
+
+/// The first start has left a number and seals in the log.
+#[test]
+fn a_log_that_began_empty_is_stale_however_often_it_is_started_on() {
     let mut world = with_a_sealed_record();
+    cast()[..3].iter().for_each(|replica| world.wipe(*replica));
+    for _ in 0..3 {
+        cast()[..3].iter().for_each(|replica| world.restart(*replica));
+        world.run_for(ms(5_000));
+        assert!(cast()[..3].iter().all(|it| world.phase(*it) == Some(Phase::Rejoining)));
+    }
+}
+
+#[test]
+fn a_sound_disk_is_never_behind_a_position_that_it_has_sent() {
+    let mut world = World::new(Setup::default());
     let [_, r, ..] = cast();
-    world.wipe(r);
-    drop_peer(&mut world, |peer| matches!(peer, Peer::HandOver(_)));
-    let witnessing = world.hold_if(move |it| {
-        it.is_from(r) && matches!(it.peer(), Some(Peer::Witnessed(_) | Peer::Seconded(_)))
-    });
-    world.run_for(ms(100));
-    let before = world.held(witnessing).len();
+    for after_ms in (0..400).step_by(50) {
+        world.run_for(ms(after_ms));
+        world.crash(r);
+        start_and_await(&mut world, r);
+    }
+    assert_eq!(world.count(r, Event::FoundStale), 0);
+}
+
+/// Its peers have its position only from each other's hand-overs, and the liar denies it.
+#[test]
+fn a_replica_is_still_known_after_every_other_disk_was_replaced_in_its_absence() {
+    let mut world = with_a_sealed_record();
+    let [l, r, others @ ..] = cast();
+    world.corrupt(l);
+    world.crash(r);
+    for replica in others {
+        world.wipe(replica);
+        start_and_await(&mut world, replica);
+    }
+    deny_positions(&mut world, l);
     world.start(r);
-    world.run_for(ms(3_000));
-    assert_eq!((world.phase(r), world.held(witnessing).len()), (Some(Phase::Rejoining), before));
+    assert_all_serve_within_a_minute(&mut world, &cast());
     world.settle();
 }
 
-/// No peer witnesses a position that covers R's vote.
+/// No peer hears of R's vote, nor of a position that covers it.
 #[test]
-fn a_disk_that_has_lost_less_than_a_second_is_found_out() {
+fn a_disk_that_has_lost_less_than_a_second_contradicts_nothing() {
     let mut world = World::new(Setup::default());
     let [_, r, ..] = cast();
     let unheard = drop_positions(&mut world, r, &cast());
     let image = world.disk_image(r);
     let submission = world.put(AUTHOR, KEY, "saved");
     world.prepare(&submission, [r]);
-    let has_voted = world.vote(r, &submission.header).is_some();
+    assert_eq!(world.vote(r, &submission.header), Some(Commit));
 
     world.roll_back(r, &image);
     world.lift(unheard);
     start_and_await(&mut world, r);
-    let is_found_out = world.count(r, Event::FoundStale) == 1;
-    assert!(is_found_out || !has_voted, "bug 83: it has forgotten a vote, and passes for current");
+    let is_fenced = world.health(r).fence >= submission.header.ts();
+    assert!(is_fenced, "bug 83: it has forgotten a vote, and may vote again");
+    world.settle();
 }
 
-/// Whenever R loses power, its disk goes back to just before it was asked. Its witnesses are as few as will do.
+/// Whenever R loses power, its disk goes back to just before it was asked. A does not answer it, and the liar
+/// hands over nothing.
 #[test]
-fn a_disk_that_has_lost_a_vote_an_ack_or_a_clearance_is_found_out_however_soon() {
-    for (word, after_us) in (0..4).flat_map(|word| (1..12).map(move |it| (word, it * 1_000))) {
+fn a_disk_that_has_lost_a_vote_an_ack_or_a_clearance_gets_its_grounds_back_however_soon() {
+    for (word, after_us) in (0..3).flat_map(|word| (1..12).map(move |it| (word, it * 1_000))) {
         let mut world = World::new(Setup::default());
-        let [l, r, a, b, c, d] = cast();
+        let [l, r, a, b, c, _] = cast();
         world.corrupt(l);
-        deny_positions(&mut world, l);
-        drop_positions(&mut world, r, &[c, d]);
+        rewrite_peer_from(&mut world, l, |peer| {
+            if let Peer::HandOver(page) = peer {
+                page.listed.clear();
+            }
+        });
         let submission = world.put(AUTHOR, KEY, "saved");
-        world.prepare(&submission, [l, a, b, c]);
-        // Or its ack follows a vote that has been witnessed.
-        world.prepare(&submission, (word == 3).then_some(r));
+        world.stall(&submission, [l, a, b].into_iter().chain((word == 1).then_some(c)));
         let (header, part) = (submission.header.clone(), submission.parts[0].1.clone());
+        if word == 1 {
+            certify(&mut world, &header, Commit, &[a, b]);
+        }
+        let (at, image) = (world.now(), world.disk_image(r));
+        let clearances = world.hold_if(move |it| it.is_from(r) && is_clearance(it));
         let reads = vec![("rec/r0/g/y".into(), Version::Absent)];
-        let check = Arc::new(Check { at: world.now(), reads, ..Check::default() });
-        let request = match word {
-            0 => Request::Prepare { header, part },
-            1 | 3 => Request::Log { justification: justification(&world, &header, Commit), header },
-            _ => Request::Check { tag: 0, round: 0, check },
-        };
-        let image = world.disk_image(r);
-        let words = world.hold_if(move |it| it.is_from(r) && is_binding(it));
-        world.send(raw(AUTHOR), r, request);
+        let check = Arc::new(Check { at, reads, ..Check::default() });
+        match word {
+            0 => world.send(raw(AUTHOR), r, Request::Prepare { header: header.clone(), part }),
+            1 => world.show_votes(l, &header, 0, [r]),
+            _ => world.send(raw(AUTHOR), r, Request::Check { tag: 0, round: 0, check }),
+        }
         world.run_for(Duration::from_micros(after_us));
-        let has_spoken = !world.held(words).is_empty();
+        let has_spoken = !world.held(clearances).is_empty() || !said(&world, r, &header).is_empty();
         assert!(has_spoken || after_us < 11_000, "word {word} was never given");
 
         world.roll_back(r, &image);
-        drop_peer_to(&mut world, a, |peer| matches!(peer, Peer::Hello { .. }));
-        world.start(r);
-        world.run_until(|world| world.phase(r) != Some(Phase::Starting));
-        let is_found_out = world.count(r, Event::FoundStale) == 1;
-        assert!(is_found_out || !has_spoken, "word {word} is forgotten after {after_us} µs");
+        world.drop_if(move |it| it.is_from(a) && it.is_to(r));
+        start_and_await(&mut world, r);
+        let (health, given_up) = (world.health(r), world.votes_of(r, &header).pop());
+        assert!(health.fence >= at && health.undecided == 1, "word {word}, after {after_us} µs");
+        assert_eq!(given_up, Some(if word == 1 { 2 } else { 1 }));
     }
 }
 
-#[test]
-fn a_vote_is_repeated_at_once_only_if_it_has_been_witnessed() {
-    for is_witnessed in [true, false] {
-        let mut world = World::new(Setup::default());
-        let [_, r, ..] = cast();
-        let submission = world.put(AUTHOR, KEY, "saved");
-        world.prepare(&submission, is_witnessed.then_some(r));
-        drop_positions(&mut world, r, &cast());
-        world.prepare(&submission, [r]);
-        let words = world.hold_if(move |it| it.is_from(r) && is_binding(it));
-        world.send(raw(AUTHOR), r, Request::Inquire { header: submission.header });
-        world.run_for(ms(20));
-        assert_eq!(!world.held(words).is_empty(), is_witnessed);
-    }
-}
-
-/// Members still reach it, and ask all the time for a vote that it may not send.
-#[test]
-fn a_replica_without_witnesses_holds_back_no_more_than_a_second_of_statements() {
-    let mut world = World::new(Setup::default());
-    let [_, r, ..] = cast();
-    stop_seals(&mut world);
-    let unheard = drop_positions(&mut world, r, &cast());
-    let submission = world.put(AUTHOR, KEY, "saved");
-    world.prepare(&submission, [r]);
-    let is_vote = |it: &Packet| it.statement().is_some_and(|it| it.vote_kind().is_some());
-    let words = world.hold_if(move |it| it.is_from(r) && it.is_to(raw(OTHER)) && is_vote(it));
-    for _ in 0..500 {
-        world.send(raw(OTHER), r, Request::Inquire { header: submission.header.clone() });
-        world.run_for(ms(10));
-    }
-    assert!(world.held(words).is_empty());
-    world.lift(unheard);
-    world.run_for(ms(500));
-    assert!((1..=100).contains(&world.held(words).len()), "{}", world.held(words).len());
-}
-
-/// It witnesses nothing, and sends each peer ten times the positions that it may. Another replica is down.
+/// It echoes nothing, and sends each peer ten times the positions that it may. Another replica is down.
 #[test]
 fn a_liar_that_floods_positions_delays_no_commit() {
     let mut world = World::new(Setup::default());
     let [l, r, a, b, c, d] = cast();
     world.take_over(l);
     world.crash(d);
-    let (started, mut sequence) = (world.now(), 0);
+    let (viewpoint, signer) = (world.viewpoint_of(l, world.now()), world.signer(l, world.now()));
+    let (start, mut sequence) = (viewpoint.start_of(l.seat), 1_000);
     for write in 0..40 {
         let submission = world.put(AUTHOR, &format!("{KEY}{write}"), "saved");
         let ticket = world.start_commit(&submission);
         for _ in 0..250 {
             sequence += 1;
-            let signed = world.sign(l, Statement::Position(Position { started, sequence }));
+            let batch = Batch::new(viewpoint, Position { start, sequence });
+            let signed = signer.sign_batch(Batch { nonce: Some(sequence), ..batch });
             for to in [r, a, b, c] {
-                world.send(l, to, Peer::Position(signed.clone()));
+                world.send(l, to, Peer::Batch(signed.batch().clone()));
             }
             world.run_for(Duration::from_micros(200));
         }
@@ -232,29 +244,8 @@ fn a_liar_that_floods_positions_delays_no_commit() {
     }
 }
 
-fn is_binding(packet: &Packet) -> bool {
-    packet.statement().is_some_and(|it| it.stamp().is_some())
-        || matches!(packet.reply(), Some(Reply::Checked { finding: Finding::Clear, .. }))
-}
-
-/// Its giver must not forget that it may no longer count R's vote in an appeal.
-#[test]
-fn a_hand_over_of_unsealed_time_waits_for_witnesses() {
-    let mut world = World::new(Setup::default());
-    let [_, r, a, ..] = cast();
-    stop_seals(&mut world);
-    world.wipe(r);
-    let asking = world
-        .hold_if(move |it| it.is_to(a) && matches!(it.peer(), Some(Peer::WantHandOver { .. })));
-    start_and_await(&mut world, r);
-    let given =
-        world.hold_if(move |it| it.is_from(a) && matches!(it.peer(), Some(Peer::HandOver(_))));
-    let unheard = drop_positions(&mut world, a, &cast());
-    world.lift(asking);
-    world.run_for(ms(100));
-    assert!(world.held(given).is_empty());
-    world.lift(unheard);
-    world.run_until(|world| !world.held(given).is_empty());
+fn is_clearance(packet: &Packet) -> bool {
+    matches!(packet.reply(), Some(Reply::Checked { finding: Finding::Clear, .. }))
 }
 
 /// Until its peers' next few beacons, a clock that has jumped is believed for up to a lease.
@@ -381,16 +372,15 @@ fn a_liar_and_an_old_disk_cannot_make_a_replica_take_its_shard_for_another() {
 }
 
 #[test]
-fn a_replica_votes_as_soon_as_it_has_rejoined_and_is_ready_once_its_fence_is_sealed() {
+fn a_replica_is_ready_and_votes_yes_once_its_fence_has_passed_and_needs_no_seal_for_that() {
     let mut world = with_a_sealed_record();
     let [_, r, ..] = cast();
-    let seals = stop_seals(&mut world);
+    stop_seals(&mut world);
     world.wipe(r);
-    start_and_await(&mut world, r);
-    assert!(!world.run_within(ms(5_000), |world| world.health(r).ready));
-    world.lift(seals);
-    world.run_until(|world| world.health(r).ready);
-    let health = world.health(r);
-    assert!(world.charter().end_of(health.applied) > health.fence);
+    world.start(r);
+    assert!(world.run_within(ms(2_500), |world| world.health(r).ready));
+    assert!(world.now() > world.health(r).fence);
+    let header = save(&mut world, KEY, "again");
+    assert_eq!(world.vote(r, &header), Some(Commit));
     world.settle();
 }
