@@ -300,7 +300,8 @@ fn of_two_rivals_one_takes_effect_and_a_liar_cannot_pass_off_the_other() {
     assert!(matches!(world.commit(&lost), Done::Aborted { .. }));
 
     for header in [lost.header, proof.header.clone()] {
-        let link = Amendment { proposal: loser.clone(), proof: Proof { header, ..proof.clone() } };
+        let mut link = Amendment { proposal: loser.clone(), proof: proof.clone() };
+        link.proof.header = header;
         world.send(liar, client(AUTHOR), Reply::CharterVersion(2));
         for _ in 0..20 {
             world.run_for(ms(50));

@@ -63,7 +63,7 @@ fn attack_11_a_replica_acks_only_once_its_clock_has_reached_the_timestamp() {
     certify(&mut world, header, Commit, &[r]);
 
     world.run_for((header.ts() + ms(199)).since(world.now()));
-    assert_eq!(world.acks_of(r, header), []);
+    assert!(world.acks_of(r, header).is_empty());
     world.run_for(ms(5) + world.hop());
     assert_eq!(world.acks_of(r, header), [0]);
     world.settle();
