@@ -408,8 +408,11 @@ fn good_signatures_in_requests_that_are_refused_buy_only_so_many_verifications()
 fn with_made_up_aborts(victim: ReplicaId, liar: ReplicaId, count: usize) -> (World, Timestamp) {
     let mut world = World::new(Setup::default());
     world.corrupt(liar);
-    world.drop_if(|packet| matches!(packet.peer(), Some(Peer::Report(_))));
     let (ts, draft) = (world.now(), writing([key(0)], &Write::Delete));
+    let epoch = world.charter().epoch_of(ts);
+    // With a commit, that epoch is in no run of empty ones.
+    save(&mut world, HONEST, &draft);
+    world.drop_if(move |it| matches!(it.statement(), Some(Statement::Report(report)) if report.epoch >= epoch));
     world.run_for(ms(4_000));
     for number in 1..=count {
         let header = world.build_at(HOSTILE, &draft, ts).header;
@@ -486,8 +489,13 @@ fn forged_evidence_buys_only_so_many_verifications() {
         |round| decide(verdict_of_shard_0(round, forged(Statement::Ack { stamp, round })));
     let (shard, decision) = (ShardId(0), Decision::Commit);
     let outcomes = forged(Statement::Outcome { stamp, decision });
-    let first = forge(Statement::Ack { stamp, round: 0 }, 2);
-    let second = forge(Statement::Vote { stamp, round: 1 }, 2);
+    let spoil = |statement| {
+        let mut signed = world.sign(liar, statement);
+        signed.signature.batch.ed25519[32] ^= 1;
+        signed
+    };
+    let first = spoil(Statement::Ack { stamp, round: 0 });
+    let second = spoil(Statement::Vote { stamp, round: 1 });
     let forgeries = [
         verdict(0),
         verdict(1),

@@ -20,7 +20,7 @@ pub(super) const SENT_BATCHES: Rate = Rate { per_s: 400, burst: 4 };
 
 /// What it takes from each peer, whose batches may pile up on the way. The bytes are those of 170,000
 /// statements a second, which is several times what one replica can judge.
-const BATCHES: Rate = Rate { per_s: 500, burst: 1_000 };
+const BATCHES: Rate = Rate { per_s: 500, burst: 500 };
 const BYTES: Rate = Rate { per_s: 8 << 20, burst: 16 << 20 };
 
 /// The stamps that a peer is the first to name, and that no one else has vouched for since. Of parts that it

@@ -201,11 +201,9 @@ impl Resolver {
         if decision == Decision::Abort {
             entry.drop_part(cx);
         }
-        // An author that has our shard's verdict gathers the rest itself.
-        let has_verdict = entry.verdict_says().is_some();
-        for to in entry.askers.iter().filter(|it| !has_verdict || matches!(it, Address::Replica(_)))
-        {
-            send_outcome(cx, entry, to);
+        // Whoever has our shard's verdict gathers the rest itself, or asks again.
+        if entry.verdict_says().is_none() {
+            entry.askers.iter().for_each(|to| send_outcome(cx, entry, to));
         }
         self.fetch_part_if_needed(cx, entry);
     }

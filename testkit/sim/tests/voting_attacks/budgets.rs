@@ -61,7 +61,9 @@ fn attack_27_forged_headers_are_charged_to_their_supposed_author() {
     }
     // The member can still have a transaction of its own that went astray aborted, and commit.
     let astray = forge(&mut world).header;
-    world.ask(raw(HONEST), all[0], inquire(&astray));
+    assert_eq!(refusal(&world.ask(raw(HONEST), all[0], inquire(&astray))), None);
+    // A part that is named late gets one wait to arrive.
+    world.run_for(ms(10));
     assert_eq!(world.vote(all[0], &astray), Some(Decision::Abort));
     let throttled =
         |reply: &Reply| matches!(reply, Reply::Refused { refusal: Refusal::Throttled, .. });
@@ -132,6 +134,7 @@ fn attack_27_a_dead_shard_fills_a_members_quota_in_a_healthy_one() {
     let refused = (0..100).find_map(|number| {
         let key = format!("rec/r0/g/{number}");
         let stuck = world.build(HONEST, &draft([], [(&key, put(&large)), (FAR, put(""))]));
+        seats(0)[1..].iter().for_each(|to| world.send(raw(HONEST), *to, prepare(&stuck)));
         refusal(&world.ask(raw(HONEST), seats(0)[0], prepare(&stuck)))
     });
     assert_eq!(refused, Some(Refusal::Throttled));

@@ -213,7 +213,7 @@ fn attack_06_an_empty_replica_is_offered_forged_initial_data() {
         world.wipe(empty);
         world.start(empty);
         world.run_until(|world| world.phase(empty) == Some(Phase::Serving));
-        assert_eq!(world.count(empty, Event::FullCopy), copies);
+        assert_eq!(world.count(empty, Event::FullCopy), copies, "{seat}, {age_ms} ms");
         assert_eq!(held_by(&mut world, empty, X), genuine);
         world.settle();
     }

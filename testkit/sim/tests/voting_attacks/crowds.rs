@@ -241,10 +241,8 @@ fn nor_do_those_that_wait_for_a_shard_with_two_down_and_a_liar_that_only_answers
     let [down, down_too, .., liar] = seats(1);
     [down, down_too].into_iter().for_each(|replica| world.crash(replica));
     world.corrupt(liar);
-    world.drop_if(move |packet| {
-        let is_kept =
-            packet.peer().is_some() || matches!(packet.reply(), Some(Reply::Health { .. }));
-        packet.from == liar.into() && !is_kept
+    world.only_heartbeats(move |packet| {
+        packet.is_from(liar) && !matches!(packet.reply(), Some(Reply::Health { .. }))
     });
     assert_large_parts_are_saved_beside_stranded_ones(&mut world);
 }

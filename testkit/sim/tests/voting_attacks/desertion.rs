@@ -1,10 +1,12 @@
 //! What becomes of a member that leaves transactions to the replicas, or only seems to.
 
+use std::time::Duration;
+
 use ledgerline_adversary::Misbehaviour;
 use ledgerline_commit::Done;
-use ledgerline_protocol::{Address, MemberId, Refusal, Reply, Request, Subject, Submission};
+use ledgerline_protocol::{Address, MemberId, Reply, Request, Submission};
 use ledgerline_replica::Event;
-use ledgerline_sim::{Fate, World, ms, raw};
+use ledgerline_sim::{Fate, Setup, World, ms, raw};
 
 use crate::script::*;
 
@@ -16,12 +18,22 @@ fn fresh(world: &mut World, member: MemberId, number: u32) -> Submission {
     world.put(member, &format!("rec/r0/g/{number}"), "in no one's way")
 }
 
+/// A shard decides its own part unasked. So only a transaction of two can be left to a finisher.
+fn fresh_in_two_shards(world: &mut World, member: MemberId, number: u32) -> Submission {
+    let [near, far] = [0, 1].map(|shard| format!("rec/r{shard}/g/{number}"));
+    world.build(member, &draft([], [(&near, put("near")), (&far, put("far"))]))
+}
+
+fn two_shards() -> World {
+    World::new(Setup { shards: 2, ..Setup::default() })
+}
+
 #[test]
 fn a_member_that_keeps_deserting_has_only_the_floor_and_comes_back() {
     for how in [Misbehaviour::StallEarly, Misbehaviour::StallLate, Misbehaviour::Equivocate] {
-        let (mut world, all) = one_shard();
+        let (mut world, all) = (two_shards(), seats(0));
         for number in 0..1_000 {
-            let stall = fresh(&mut world, ATTACKER, number);
+            let stall = fresh_in_two_shards(&mut world, ATTACKER, number);
             world.misbehave(&stall, how);
             world.run_for(ms(4));
             // A commit whose part is being fetched counts too.
@@ -37,12 +49,14 @@ fn a_member_that_keeps_deserting_has_only_the_floor_and_comes_back() {
 #[test]
 fn a_member_that_keeps_abandoning_is_refused_without_state_and_comes_back() {
     let (mut world, [only, ..]) = one_shard();
+    let mut held = Duration::ZERO;
     for number in 0..1_500 {
-        let abandoned = fresh(&mut world, ATTACKER, number);
+        let (abandoned, asked_at) = (fresh(&mut world, ATTACKER, number), world.now());
         world.ask(raw(ATTACKER), only, prepare(&abandoned));
+        held += world.now().since(asked_at) * world.health(only).undecided as u32;
     }
-    let admitted = world.count(only, Event::VotedCommit);
-    assert!(admitted < 150, "{admitted} of 1,500");
+    // With its floor of 8 slots it would hold keys for 240 s in all.
+    assert!(held < ms(75_000), "it has held keys for {held:?}");
     assert!(world.count(only, Event::PartRefused) > 300);
     world.run_for(ms(2_000));
     world.run(ATTACKER, draft([], [(X, put("reformed"))]));
@@ -51,17 +65,17 @@ fn a_member_that_keeps_abandoning_is_refused_without_state_and_comes_back() {
 
 #[test]
 fn a_member_that_keeps_withholding_its_part_is_charged_although_it_announces() {
-    let (mut world, all) = one_shard();
+    let (mut world, all) = (two_shards(), seats(0));
     for number in 0..20 {
-        let held = fresh(&mut world, ATTACKER, number);
-        world.prepare(&held, all[..3].to_vec());
+        let held = fresh_in_two_shards(&mut world, ATTACKER, number);
+        world.prepare(&held, all);
         let victim = fresh(&mut world, HONEST, number);
         let ticket = world.start_commit(&victim);
         world.run_for(ms(150));
         world.commit(&held);
         world.wait(ticket);
     }
-    assert!(all[..3].iter().any(|replica| world.count(*replica, Event::Stalled) > 0));
+    assert!(all.iter().any(|replica| world.count(*replica, Event::Stalled) > 0));
     world.settle();
 }
 
@@ -98,9 +112,9 @@ fn an_author_can_end_all_that_was_refused_it() {
 
 #[test]
 fn a_crash_with_much_in_flight_is_forgiven() {
-    let (mut world, _) = one_shard();
+    let mut world = two_shards();
     for number in 0..200 {
-        let orphan = fresh(&mut world, HONEST, number);
+        let orphan = fresh_in_two_shards(&mut world, HONEST, number);
         world.misbehave(&orphan, Misbehaviour::StallEarly);
         world.run_for(ms(5));
     }
@@ -110,29 +124,31 @@ fn a_crash_with_much_in_flight_is_forgiven() {
     }
     // Its window let in only some, and each of those was left to a finisher.
     let admitted = world.count(seats(0)[0], Event::VotedCommit) - 10;
-    assert!(admitted >= 8 && total(&world, Event::FinisherStarted) >= admitted);
+    let finishers = [0, 1].into_iter().flat_map(seats).map(|it| world.count(it, Event::FinisherStarted));
+    assert!(admitted >= 8 && finishers.sum::<u64>() >= admitted);
     assert_eq!(total(&world, Event::Stalled), 0);
     world.settle();
 }
 
 #[test]
 fn attack_27_a_liar_says_that_a_slow_members_parts_never_come() {
-    let (mut world, [honest @ .., liar]) = one_shard();
+    let (mut world, [honest @ .., liar]) = (two_shards(), seats(0));
     world.take_over(liar);
     // Replicas finish every one of its transactions before it has heard their votes.
     let author = |address: Address| address.party() == raw(HONEST).party();
     world.rule(move |packet| if author(packet.to) { Fate::Delay(ms(700)) } else { Fate::Pass });
     let mut tickets = Vec::new();
     for number in 0..60 {
-        let slow = fresh(&mut world, HONEST, number);
+        let slow = fresh_in_two_shards(&mut world, HONEST, number);
         tickets.push(world.start_commit(&slow));
-        let waiter = fresh(&mut world, MemberId(2 + number as u16 % 6), number);
+        let write = draft([], [(&format!("rec/r0/g/{number}"), put("waits"))]);
+        let waiter = world.build_at(MemberId(2 + number as u16 % 6), &write, slow.header.ts() + ms(1));
         world.run_for(ms(1));
         world.start_commit(&waiter);
-        let subject = Subject::Transaction(slow.header.id());
+        let id = slow.header.id();
         for _ in 0..20 {
             for replica in honest {
-                world.send(liar, replica, Reply::Refused { subject, refusal: Refusal::NotKept });
+                world.send(liar, replica, Reply::Lacks { id });
                 world.send(liar, replica, Request::Inquire { header: slow.header.clone() });
             }
             world.run_for(ms(5));

@@ -273,13 +273,10 @@ fn the_updates_of_a_much_read_record_fail_few_of_its_distant_readers() {
     assert!(readers >= 0.95, "{readers} were saved");
 }
 
-/// While statements did not wait for witnesses, 0.96 were.
 #[test]
-#[should_panic(expected = "bug 64:")]
 fn two_updates_a_second_of_a_much_read_record_are_saved_at_a_distance() {
     let [_, updates] = much_read(0);
-    assert!(updates >= 0.5, "{updates} is worse than the known bug");
-    assert!(updates >= 0.95, "bug 64: {updates} were saved");
+    assert!(updates >= 0.95, "{updates} were saved");
 }
 
 #[test]
@@ -310,10 +307,8 @@ fn skewed(stall: bool) -> f64 {
 }
 
 #[test]
-#[should_panic(expected = "bug 65:")]
 fn stallers_on_skewed_keys_fail_no_more_calls_than_honest_members_would() {
     let [control, saved] = [false, true].map(skewed);
     assert!(control >= 0.995, "{control} were saved with no staller");
-    assert!(saved >= 0.9, "{saved} is worse than the known bug");
-    assert!(saved >= 0.995, "bug 65: {saved} were saved");
+    assert!(saved >= 0.995, "{saved} were saved");
 }

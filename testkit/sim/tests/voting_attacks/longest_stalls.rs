@@ -1,6 +1,8 @@
 //! An add that is delayed in every way at once: it waits for a key for as long as it may, the liar then splits
 //! its first round, and leads the first round that has a leader.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use ledgerline_commit::Doubt;
@@ -16,9 +18,11 @@ use crate::script::*;
 const AWAITED: &str = "rec/r1/g/awaited";
 
 /// Two shards with silent liars, whose replicas are so far apart. The attacker is next to all of them.
-fn apart_by(round_trips: [Duration; 2]) -> World {
+/// The replicas hear only votes on a transaction of the time that is put in the cell.
+fn apart_by(round_trips: [Duration; 2], stalled: Rc<Cell<Timestamp>>) -> World {
     let mut world = World::new(Setup { shards: 2, ..Setup::default() });
     [0, 1].into_iter().for_each(|shard| world.take_over(seats(shard)[5]));
+    world.withhold(move |_, it| !matches!(it, Statement::Vote { .. }) && it.stamp().is_some_and(|of| of.ts == stalled.get()));
     world.rule(move |it| match it.from {
         Address::Member { member: ATTACKER, .. } => Fate::Pass,
         _ if seats(1).into_iter().any(|far| it.involves(far)) => Fate::Delay(round_trips[1] / 2),
@@ -31,15 +35,13 @@ fn apart_by(round_trips: [Duration; 2]) -> World {
     world
 }
 
-/// Has an add at `ts` wait in shard 1, behind a row of stalls that ends after `wait`. Two replicas there lack it.
+/// Has an add at `ts` wait in shard 1, behind a row of stalls that ends after `wait` at three replicas.
+/// The other two wait in vain.
 fn add_behind_stalls(world: &mut World, ts: Timestamp, wait: Duration) -> Header {
     let stall = world.build_at(ATTACKER, &draft([], [(AWAITED, put(""))]), ts - ms(1));
-    let stamp = stall.header.stamp();
-    let is_ack = move |claim| matches!(claim, Statement::Ack { stamp: of, .. } if of == stamp);
-    let held = world.withhold(move |_, claim| is_ack(claim));
     seats(1).into_iter().for_each(|to| world.send(raw(ATTACKER), to, prepare(&stall)));
 
-    let ([_, _, _, lackers @ .., liar], payee) = (seats(1), balance(world, 0));
+    let ([a, b, c, .., liar], payee) = (seats(1), balance(world, 0));
     let payer = world.account(ATTACKER, ShardId(1));
     let (debit, credit) = ((payer.as_str(), Write::Add(-1)), (payee.as_str(), Write::Add(1)));
     let add = draft([(Y, Version::Absent)], [debit, credit, (AWAITED, put(""))]);
@@ -47,13 +49,11 @@ fn add_behind_stalls(world: &mut World, ts: Timestamp, wait: Duration) -> Header
     let add = drawn.find(|it| it.header.id().leader(3) == liar.seat).expect("they never end");
     for (shard, part) in &add.parts {
         let prepare = Request::Prepare { header: add.header.clone(), part: part.clone() };
-        let shown = shard.replicas().filter(|it| !lackers.contains(it));
-        shown.for_each(|to| world.send(raw(ATTACKER), to, prepare.clone()));
+        shard.replicas().for_each(|to| world.send(raw(ATTACKER), to, prepare.clone()));
     }
 
     run_to(world, ts + wait);
-    world.announce(&stall.header, Decision::Commit, seats(1));
-    world.lift(held);
+    world.announce(&stall.header, Decision::Commit, [a, b, c]);
     add.header
 }
 
@@ -68,15 +68,17 @@ fn split_rounds(world: &mut World, header: &Header) {
 /// Stalls an add from the beginning of a cycle, while its counter is read and an honest member writes a key that it has read.
 /// Returns what the reader found, and for how long the write was kept from its key.
 fn beside_the_slowest_add(round_trips_ms: [u64; 2]) -> (Result<Vec<i128>, Doubt>, Duration) {
-    let mut world = apart_by(round_trips_ms.map(ms));
+    let stalled = Rc::default();
+    let mut world = apart_by(round_trips_ms.map(ms), Rc::clone(&stalled));
     let (at, counters) = (longest_pause(&world).begins, [balance(&world, 0)]);
+    stalled.set(at - ms(1));
     run_to(&mut world, at - ms(70));
     let reader = start_reading(&mut world, at, &counters);
     let mut write = world.build_at(RIVAL, &draft([], [(Y, put(""))]), at + ms(1));
     let mut attempt = world.start_commit(&write);
     // The network adds 2 ms to each round trip.
-    let to_spare = 2_000 - 14 * (round_trips_ms[1] + 2);
-    let longest_wait = ms((16 * round_trips_ms[1]).min(to_spare).clamp(400, 700));
+    let to_spare = 2_000 - 6 * (round_trips_ms[1] + 2);
+    let longest_wait = ms((12 * round_trips_ms[1]).min(to_spare).clamp(400, 800));
     let add = add_behind_stalls(&mut world, at, longest_wait - ms(10));
     split_rounds(&mut world, &add);
 
