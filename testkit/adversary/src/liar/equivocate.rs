@@ -51,6 +51,9 @@ impl Equivocate {
                     .for_each(|it| wire.batch(peer, stamp, it, round));
             } else {
                 wire.batch(peer, stamp, Step::Vote, round.saturating_add(1));
+                if wire.one_in(4) {
+                    wire.batch(peer, stamp, Step::Ack, round);
+                }
             }
         }
     }

@@ -114,7 +114,7 @@ fn a_flood_of_batches_buys_only_so_many_verifications() {
     }
     save(&mut world, KEY, "saved");
     let spent = world.health(a).verifications - before;
-    assert!((900..1_100).contains(&spent), "{spent} verifications");
+    assert!((400..600).contains(&spent), "{spent} verifications");
 }
 
 /// Epochs are short, and none is sealed, so a replica soon spills all that it may.

@@ -3,7 +3,7 @@
 use ledgerline_adversary::{LiarKind, Misbehaviour};
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Contradiction, ReplicaId, Reply, Request, Stamp, Statement, decode, encode,
+    Contradiction, MemberId, ReplicaId, Reply, Request, Stamp, Statement, decode, encode,
 };
 use ledgerline_sim::{Setup, World, client, ms, raw};
 
@@ -93,12 +93,14 @@ fn an_honest_replica_cannot_be_framed() {
 
 #[test]
 fn a_liar_and_a_client_that_equivocate_together_split_the_acks_and_only_the_liar_is_convicted() {
-    let mut world = World::new(Setup::default());
+    // An author that withholds parts is soon throttled, so each does it once.
+    let mut world = World::new(Setup { members: 20, ..Setup::default() });
     let [l, honest @ ..] = cast();
     world.lie(l, LiarKind::Equivocate);
+    world.run_for(ms(500));
     let mut headers = Vec::new();
     for number in 0..20 {
-        let submission = world.put(AUTHOR, &format!("rec/r0/g/{number}"), "either");
+        let submission = world.put(MemberId(number), &format!("rec/r0/g/{number}"), "either");
         world.misbehave(&submission, Misbehaviour::Equivocate);
         world.run_for(ms(50));
         headers.push(submission.header);
@@ -108,5 +110,7 @@ fn a_liar_and_a_client_that_equivocate_together_split_the_acks_and_only_the_liar
     let first_acks = |header| honest.map(|it| world.acks_of(it, header).first().copied());
     let is_split = |header| [0, 1].iter().all(|it| first_acks(header).contains(&Some(*it)));
     assert!(headers.iter().any(is_split));
-    assert_eq!(honest.map(|replica| convicted_by(&mut world, replica)), [[l]; 5]);
+    // Only odd seats are ever told both sides of one round.
+    let convicted = honest.map(|replica| convicted_by(&mut world, replica));
+    assert_eq!(convicted, [vec![l], vec![], vec![l], vec![], vec![l]]);
 }

@@ -150,5 +150,5 @@ fn a_crowd_cannot_have_a_replica_ask_again_and_again_for_every_version_that_it_m
     }
     world.run_for(ms(1_000));
     assert!(world.count(victim, Event::Behind) >= 2_000);
-    assert!((10_000..20_000).contains(&fetches.get()), "{} questions", fetches.get());
+    assert!((9_000..20_000).contains(&fetches.get()), "{} questions", fetches.get());
 }

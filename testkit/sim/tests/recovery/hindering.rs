@@ -36,6 +36,8 @@ fn time_of_a_full_copy(world: &mut World, (of_page, of_digest): Hindrance) -> Du
         Some(Peer::Page { .. }) => of_digest,
         _ => Fate::Pass,
     });
+    // With the seal of the first epoch, which is empty, it would replay history and copy nothing.
+    drop_peer_to(world, r, |peer| matches!(peer, Peer::Seal(it) if it.report.epoch == Epoch(1)));
     world.damage_store(r);
     let (begun, ended) = (world.count(r, Event::FullCopy), world.count(r, Event::CaughtUp));
     world.start(r);
