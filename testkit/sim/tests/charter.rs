@@ -339,7 +339,11 @@ fn a_prepared_change_holds_up_its_own_epochs_and_no_others() {
     let mut world = World::new(Setup::default());
     stop_replicas_asking(&mut world);
     let change = expulsion(&world);
-    world.stall(&submission(&world, &change), cast());
+    let submission = submission(&world, &change);
+    let stamp = submission.header.stamp();
+    // All have the certificate, and none the verdict.
+    world.withhold(move |_, it| it.stamp() == Some(stamp) && it != Statement::Vote { stamp, round: 0 });
+    world.prepare(&submission, cast());
     assert_held_still(&mut world, &change);
 }
 
@@ -526,6 +530,7 @@ fn a_retired_replica_that_missed_its_change_speaks_of_nothing_that_can_commit() 
             .is_some_and(|header| header.author() == AUTHOR);
         packet.is_to(retired) && (is_news || is_change)
     });
+    let unheard = world.withhold(move |packet, _| packet.is_to(retired));
     let no_seals = world.drop_if(|packet| matches!(packet.peer(), Some(Peer::Report(_))));
     let change = proposal(&world, |terms| World::replace_in(terms, retired));
     enact(&mut world, &change);
@@ -542,6 +547,7 @@ fn a_retired_replica_that_missed_its_change_speaks_of_nothing_that_can_commit() 
     world.run_for(ms(10));
     assert_eq!(world.count(retired, Event::VotedCommit), 1, "it has not heard");
     world.lift(ignorance);
+    world.lift(unheard);
     world.lift(no_seals);
     world.settle();
 }
@@ -593,6 +599,7 @@ fn hold_with_a_copy(world: &mut World, change: &Proposal, member: MemberId) {
     let Submission { header, mut parts } = change.submission(member, world.now());
     let prepare = Request::Prepare { header: header.clone(), part: parts.remove(0).1 };
     honest[..2].iter().for_each(|to| world.send(raw(member), *to, prepare.clone()));
+    world.run_for(ms(10));
     let withdraw = Request::Withdraw { header: header.clone() };
     honest[2..].iter().for_each(|to| world.send(raw(member), *to, withdraw.clone()));
     world.run_until(|world| world.outcome(&header).is_some());
@@ -621,7 +628,9 @@ fn attempts_lost_to_a_crowd(has_rival: bool) -> usize {
                 world.send(raw(MemberId(member)), to, prepare.clone());
             }
         }
-        !matches!(world.wait(ticket), Done::Committed { .. })
+        // Peers fetch a part that two have voted for, so a copy may commit in its place.
+        let is_enacted = |world: &World| *world.charter().terms() == change.terms;
+        !matches!(world.wait(ticket), Done::Committed { .. }) && !world.run_within(ms(100), is_enacted)
     };
     let lost = (0..8).take_while(fails).count();
     world.settle();
@@ -711,6 +720,8 @@ fn a_replica_counts_no_vote_from_a_longer_chain_until_it_has_that() {
     let cut = world.isolate(ignorant);
     let links = world.drop_if(move |it| it.is_to(ignorant) && it.reply().is_some());
     enact(&mut world, &change);
+    world.run_until(|world| others.iter().all(|it| world.health(*it).charter == 2));
+    world.run_for(ms(20));
     world.lift(cut);
     let write = world.put(LODGER, KEY, "of the old time");
     world.prepare(&write, others);

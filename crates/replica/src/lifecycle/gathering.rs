@@ -15,6 +15,7 @@ use ledgerline_protocol::{
     Peer, Reached, ReplicaId, Rest, Seat, Show, Stamp, Tally, Timestamp,
 };
 
+use super::startup::is_newest_key;
 use super::{Lifecycle, giving};
 use crate::admit::{validity_work_bytes, weight, whole_room_bytes};
 use crate::context::Context;
@@ -271,6 +272,10 @@ impl Lifecycle {
         HandOver { heading, from, listed, rest }: HandOver,
     ) {
         let mut giver = Giver { start: heading.sender, footing: heading.footing };
+        // Its chain may be too short to show it a newer key.
+        if giver.footing == Footing::New && !is_newest_key(cx, giver.start.seated()) {
+            giver.footing = Footing::Stale;
+        }
         let is_awaited = |it: &mut Gathering| {
             let source = &it.sources[peer.seat];
             source.from == from && !source.has_listed_all && source.lacking.is_empty()

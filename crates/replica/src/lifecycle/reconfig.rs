@@ -108,6 +108,7 @@ impl Lifecycle {
         cx.mac_keys = Arc::new(cx.mac_keys.following(cx.charter.clone()));
         cx.gate.tenure.follow(&cx.charter, &cx.mac_keys.public());
         self.unproved = None;
+        self.judge_empty_log(cx);
         epochs.forget_reports_from(cx.charter.epoch_of(cx.charter.begins()));
         tell_charter_version(cx);
     }

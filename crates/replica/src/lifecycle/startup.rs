@@ -98,12 +98,11 @@ impl Probe {
     }
 }
 
-/// Whether no other key has come to a seat of our shard since ours, which is no founder's. Such a key begins
-/// with an empty log, and has nothing to forget: a seal covers all that its predecessor said.
-fn is_newest_key(cx: &Context) -> bool {
-    let ours = cx.gate.tenure.seated();
-    ours.begins > Timestamp::default()
-        && cx.me.shard.replicas().all(|it| cx.charter.seated(it).version <= ours.version)
+/// Whether the key that this version `seated` is no founder's, and no other has come to our shard since. Such a
+/// key begins with an empty log, and has nothing to forget: a seal covers all that its predecessor said.
+pub(super) fn is_newest_key(cx: &Context, seated: u32) -> bool {
+    cx.charter.beginning_of(seated) > Timestamp::default()
+        && cx.me.shard.replicas().all(|it| cx.charter.seated(it).version <= seated)
 }
 
 /// A stale replica takes the data first. In a gap it has all of that, and the missing seals may need its reports.
@@ -191,12 +190,19 @@ impl Lifecycle {
             cx.ledger.rely_on_store();
             cx.gate.forget_past();
         }
-        let hard = cx.gate.hard_state();
-        if hard.stale || (!hard.has_past && !is_newest_key(cx)) {
+        if cx.gate.hard_state().stale {
             self.find_stale(cx);
         }
+        self.judge_empty_log(cx);
         // An outcome can end a doubt, which may be keeping us from a seal.
         resolve::resume(table);
+    }
+
+    /// Again whenever the chain has grown, which may show a newer key than ours.
+    pub(super) fn judge_empty_log(&mut self, cx: &mut Context) {
+        if cx.gate.footing() == Footing::New && !is_newest_key(cx, cx.gate.tenure.seated().version) {
+            self.find_stale(cx);
+        }
     }
 
     /// Whatever has been gathered is gathered again, since fewer peers count now.

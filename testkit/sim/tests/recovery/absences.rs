@@ -41,7 +41,7 @@ fn a_replica_that_is_back_fetches_every_version_that_it_missed_before_it_votes()
     let mut world = World::new(Setup::default());
     let [_, r, ..] = cast();
     stop_seals(&mut world);
-    world.crash(r);
+    let cut = world.isolate(r);
     let mut draft = Draft { writes: [(KEY.into(), Write::Delete)].into(), ..Draft::default() };
     for key in ["rec/r0/g/1", "rec/r0/g/2", "rec/r0/g/3"] {
         let missed = world.put(AUTHOR, key, "missed");
@@ -49,7 +49,7 @@ fn a_replica_that_is_back_fetches_every_version_that_it_missed_before_it_votes()
         draft.reads.insert(key.into(), Version::Written(missed.header.stamp()));
     }
     world.run_for(ms(100));
-    start_and_await(&mut world, r);
+    world.lift(cut);
     let reader = world.build(AUTHOR, &draft);
     world.prepare(&reader, [r]);
     world.run_for(ms(100));

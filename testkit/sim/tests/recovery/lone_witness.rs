@@ -130,10 +130,10 @@ fn and_an_abort_that_one_of_them_has_heard_of() {
 fn four_finish_a_decision_that_only_two_of_them_have_acked() {
     for decision in Decision::BOTH {
         let mut world = World::new(Setup::default());
-        let [_, r, a, _, _, d] = cast();
-        let (header, rules) = decide_quietly(&mut world, &[KEY], decision, [r, a, d]);
+        let [_, r, a, b, ..] = cast();
+        let (header, rules) = decide_quietly(&mut world, &[KEY], decision, [r, a, b]);
         write_behind(&mut world);
-        world.crash(d);
+        world.crash(b);
         rules.into_iter().for_each(|rule| world.lift(rule));
         world.run_until_sealed(header.ts());
         world.settle();

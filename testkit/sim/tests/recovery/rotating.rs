@@ -384,7 +384,8 @@ fn replicas_that_lack_the_link_leave_no_gap_in_the_old_keys_time_either() {
     World::replace_in(&mut terms, cast()[2]);
     let begins = terms.begins();
     let gap = world.charter().epoch_of(begins) - 2;
-    let (reports, finishers) = (drop_reports_on(&mut world, gap), stop_finishers(&mut world));
+    let reports = drop_reports_on(&mut world, gap);
+    let finishers = world.drop_if(|it| it.is_between_replicas() && it.request().is_some());
     let change = world.propose(terms).submission(AUTHOR, world.now() + ms(2));
     world.commit(&change);
     run_to(&mut world, begins + ms(10_000));
