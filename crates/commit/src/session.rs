@@ -64,6 +64,18 @@ pub struct Session {
     clock_offset: ClockOffset,
 }
 
+/// The longest chain of charters that the signers of a reply say they had.
+fn longest_chain(reply: &Reply) -> Option<u32> {
+    let signatures = match reply {
+        Reply::Ack(ack) => std::slice::from_ref(&ack.signed.signature),
+        Reply::Outcome(signed) => std::slice::from_ref(&signed.signature),
+        Reply::Verdict { verdict, .. } => &verdict.acks.0,
+        Reply::Sealed { receipt, .. } => &receipt.seal.signatures.0,
+        _ => return None,
+    };
+    signatures.iter().filter_map(|it| Some(it.viewpoint()?.chain)).max()
+}
+
 impl Session {
     pub fn new(charter: Arc<Charter>, seed: u64) -> Session {
         Session {
@@ -279,6 +291,10 @@ impl Session {
         }
         if matches!(reply, Reply::CharterVersion(_) | Reply::Amendment(_)) {
             return self.hear_of_charter(from, reply);
+        }
+        // A replica refuses roots of a longer chain than its own, and so must fetch that first.
+        if let Some(version) = longest_chain(&reply).filter(|it| *it > self.charter.version()) {
+            self.follower.hear_version(from, version, &self.charter);
         }
         if !self.may_only_lag(&reply) {
             self.health.heard(from, &reply, self.last_step);

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use ledgerline_commit::{Breadth, Done, ReadError};
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Ack, Address, Amendment, Charter, Draft, Evidence, Header, Invalid, Kind, MemberId, MemberTerms,
-    Batch, Party, Peer, Phase, Position, StartNumber, Viewpoint, Proof, Proposal, Query, Reason, Refusal, ReplicaId, Reply,
-    Request, ShardId, Signer, Stamp, Statement, Submission, TableTerms, Target, Terms, Version,
-    Violation, Write,
+    Ack, Address, Amendment, Batch, Charter, Draft, Evidence, Header, Invalid, Kind, MemberId,
+    MemberTerms, Party, Peer, Phase, Position, Proof, Proposal, Query, Reason, Refusal, ReplicaId,
+    Reply, Request, ShardId, Signer, Stamp, StartNumber, Statement, Submission, TableTerms, Target,
+    Terms, Version, Viewpoint, Violation, Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, Hardware, Rule, Setup, World, client, later_key, ms, raw, replica};
@@ -215,8 +215,10 @@ fn attack_09_a_retired_key_and_a_liar_make_no_evidence_for_a_current_timestamp()
     let signer = Signer::new(world.charter().consortium(), retired, &world.retired_key(retired));
     let viewpoint = Viewpoint { chain: 1, starts: [StartNumber::new(1, before.ts, 0); 6] };
     // Under one root with a statement from its own time, so that the root is known to be good.
-    let [old, new] =
-        signer.sign(viewpoint, vec![outcome(before), outcome(forged.header.stamp())]).try_into().unwrap();
+    let [old, new] = signer
+        .sign(viewpoint, vec![outcome(before), outcome(forged.header.stamp())])
+        .try_into()
+        .unwrap();
     let mut verifier = world.verifier();
     verifier.verify(retired, old).expect("it still speaks for its own time");
     let outcomes = [world.sign(liar, new.statement).signature, new.signature].into_iter().collect();
@@ -422,8 +424,10 @@ fn a_retired_liars_position_does_not_hide_its_successors_stale_disk() {
     let mut world = World::new(Setup::default());
     let [liar, ..] = cast();
     world.take_over(liar);
-    let position = Position { start: StartNumber::new(1, world.now() + ms(3_600_000), 0), sequence: 0 };
-    let batch = Batch { nonce: Some(1), ..Batch::new(world.viewpoint_of(liar, world.now()), position) };
+    let position =
+        Position { start: StartNumber::new(1, world.now() + ms(3_600_000), 0), sequence: 0 };
+    let batch =
+        Batch { nonce: Some(1), ..Batch::new(world.viewpoint_of(liar, world.now()), position) };
     let signed = world.signer(liar, world.now()).sign_batch(batch);
     liar.peers().for_each(|peer| world.send(liar, peer, Peer::Batch(signed.batch().clone())));
     let change = proposal(&world, |terms| World::replace_in(terms, liar));
@@ -567,7 +571,9 @@ fn a_liar_cannot_veto_its_own_replacement_because_the_author_is_slow() {
     assert_eq!(honest.map(|it| world.vote(it, header)), [Some(Commit); 5]);
 
     world.back(liar, header, 1, honest);
-    honest.into_iter().for_each(|to| world.send(liar, to, Request::Inquire { header: header.clone() }));
+    honest
+        .into_iter()
+        .for_each(|to| world.send(liar, to, Request::Inquire { header: header.clone() }));
     world.run_for(ms(100));
     world.lift(slow);
     world.run_until(|world| world.outcome(header).is_some());
@@ -726,7 +732,10 @@ fn a_replica_counts_no_vote_from_a_longer_chain_until_it_has_that() {
     let write = world.put(LODGER, KEY, "of the old time");
     world.prepare(&write, others);
     world.run_for(ms(100));
-    assert_eq!((world.health(ignorant).charter, world.acks_of(ignorant, &write.header)), (1, vec![]));
+    assert_eq!(
+        (world.health(ignorant).charter, world.acks_of(ignorant, &write.header)),
+        (1, vec![])
+    );
     [links, seals].into_iter().for_each(|rule| world.lift(rule));
     world.settle();
 }

@@ -2,8 +2,8 @@
 
 use ledgerline_protocol::Decision::Commit;
 use ledgerline_protocol::{
-    Draft, Header, MemberId, Peer, Phase, Query, Refusal, ReplicaId, Reply, Request,
-    Subject, Submission, Target, Timestamp, Write,
+    Draft, Header, MemberId, Peer, Phase, Query, Refusal, ReplicaId, Reply, Request, Subject,
+    Submission, Target, Timestamp, Write,
 };
 use ledgerline_sim::{Dice, Packet, Rule, Setup, World, ms, raw, replica};
 
@@ -198,7 +198,9 @@ fn a_key_that_is_retired_before_it_has_started_still_settles_its_own_time() {
     world.run_for(ms(500));
     // The last one's reports are lost. So it takes the report of the seat.
     let ([_, _, two @ .., _, unasked], stalled) = (cast(0), world.put(COLLUDER, KEY, "stalled"));
-    let unheard = world.drop_if(move |packet| packet.is_from(unasked) && matches!(packet.peer(), Some(Peer::Report(_))));
+    let unheard = world.drop_if(move |packet| {
+        packet.is_from(unasked) && matches!(packet.peer(), Some(Peer::Report(_)))
+    });
     world.prepare(&stalled, two);
     run_to(&mut world, second + ms(100));
     world.start(replaced);
@@ -284,7 +286,9 @@ fn seals_that_are_held_up_keep_a_successor_out_only_until_they_resume() {
     world.commit(&submission);
     assert_eq!(world.outcome(&submission.header), Some(Commit));
     world.lift(seals);
-    world.run_until(|world| world.is_seated(replaced) && world.phase(replaced) == Some(Phase::Serving));
+    world.run_until(|world| {
+        world.is_seated(replaced) && world.phase(replaced) == Some(Phase::Serving)
+    });
     world.settle();
 }
 
@@ -297,8 +301,12 @@ fn a_replica_that_slept_through_a_replacement_starts_on_the_successors_word() {
     let submission = world.propose(terms).submission(AUTHOR, world.now() + ms(2));
     world.commit(&submission);
     world.crash(away);
-    world.run_until(|world| world.now() > world.charter().begins() && world.charter().version() == 2);
-    world.run_until(|world| world.is_seated(replaced) && world.phase(replaced) == Some(Phase::Serving));
+    world.run_until(|world| {
+        world.now() > world.charter().begins() && world.charter().version() == 2
+    });
+    world.run_until(|world| {
+        world.is_seated(replaced) && world.phase(replaced) == Some(Phase::Serving)
+    });
 
     world.crash(other);
     world.start(away);

@@ -60,6 +60,13 @@ impl World {
         self.hint(replica, false);
     }
 
+    /// Ends its process. All that it had written survives.
+    pub fn kill(&mut self, replica: ReplicaId) {
+        self.note(|| format!("{replica} is killed"));
+        self.node_mut(replica).crash(|unsynced| unsynced);
+        self.hint(replica, false);
+    }
+
     /// Runs until it has sent all that need not wait for its next sync, and cuts its power then.
     pub fn crash_in_next_sync(&mut self, replica: ReplicaId) {
         self.node_mut(replica).syncs_slowly = true;

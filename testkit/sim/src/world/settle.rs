@@ -132,9 +132,17 @@ impl World {
             let health = world.health(replica);
             health.phase == Phase::Serving && health.applied >= epoch
         });
+        // A liar may go on making up stamps for ever. All that it has made up by now must go.
+        let liars = Vec::from_iter(self.charter.replicas().filter(|it| self.is_faulty(*it)));
+        let now = self.now;
+        let inventions = self.withhold(move |packet, claim| {
+            claim.stamp().is_some_and(|it| it.ts > now)
+                && liars.iter().any(|it| packet.is_from(*it))
+        });
         self.wait_for_all(&replicas, "memory is not released", |world, replica| {
             world.health(replica).transactions == 0
         });
+        self.lift(inventions);
         self.wait_for_all(&replicas, "corruption is not repaired", |world, replica| {
             !world.is_tainted(replica) && world.phase(replica) == Some(Phase::Serving)
         });

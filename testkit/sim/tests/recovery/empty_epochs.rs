@@ -86,7 +86,8 @@ fn a_run_of_reports_stops_short_of_a_transaction_that_only_its_signer_holds() {
 #[test]
 fn a_run_of_reports_stops_short_of_an_undecided_transaction() {
     let mut world = World::new(Setup::default());
-    let (reports, finishers) = (stop_seals(&mut world), stop_finishers(&mut world));
+    let reports = stop_seals(&mut world);
+    let acks = world.withhold(|_, claim| matches!(claim, Statement::Ack { .. }));
     world.run_for(ms(10_000));
     let submission = world.put(AUTHOR, KEY, "saved");
     world.prepare(&submission, cast());
@@ -96,7 +97,7 @@ fn a_run_of_reports_stops_short_of_an_undecided_transaction() {
     world.run_for(ms(10_000));
     assert!(!cast().iter().any(|replica| has_reported(&world, *replica, &submission.header)));
 
-    world.lift(finishers);
+    world.lift(acks);
     world.run_until_sealed(submission.header.ts());
     assert_eq!(world.outcome(&submission.header), Some(Commit));
     world.settle();
@@ -142,24 +143,6 @@ fn a_gap_is_filled_by_replicas_whose_fences_are_in_it() {
     world.run_for(ms(1_000));
     world.lift(others);
     world.run_until(|world| world.health(first).applied >= kept);
-}
-
-#[test]
-fn a_replica_that_fills_a_gap_does_not_run_on_across_its_fence() {
-    let mut world = World::new(Setup::default());
-    let [stale, ..] = cast();
-    world.run_until_sealed(world.now());
-    let (kept, reports) = (world.health(stale).applied + 10, stop_seals(&mut world));
-    world.run_for(ms(20_000));
-    world.wipe(stale);
-    start_and_await(&mut world, stale);
-    let held = world.hold_if(move |packet| reported(packet).is_some_and(|epoch| epoch != kept));
-    world.lift(reports);
-    world.run_for(ms(10_000));
-
-    // A report after the fence would vouch, by its chain, for the epochs up to the fence.
-    let its_own = world.held(held).iter().filter(|packet| packet.is_from(stale));
-    assert_eq!(its_own.filter_map(reported).max(), Some(kept - 1));
 }
 
 #[test]

@@ -19,7 +19,8 @@ fn is_page(packet: &Packet) -> bool {
 
 fn drop_pages(world: &mut World, from: &[ReplicaId], to: ReplicaId) -> Rule {
     let from = from.to_vec();
-    world.drop_if(move |it| is_page(it) && it.is_to(to) && from.iter().any(|from| it.is_from(*from)))
+    world
+        .drop_if(move |it| is_page(it) && it.is_to(to) && from.iter().any(|from| it.is_from(*from)))
 }
 
 /// The liar lists nothing, and B's hand-over is lost.
@@ -169,7 +170,9 @@ fn a_wiped_replica_does_not_ack_a_round_0_that_it_gave_up() {
     let header = &submission.header;
     world.stall(&submission, [a, b, c]);
     world.run_for(ms(300));
-    [r, d].into_iter().for_each(|to| _ = world.ask(raw(OTHER), to, Request::Inquire { header: header.clone() }));
+    [r, d]
+        .into_iter()
+        .for_each(|to| _ = world.ask(raw(OTHER), to, Request::Inquire { header: header.clone() }));
     assert_eq!(world.votes_of(r, header), [1]);
     rewrite_peer_from(&mut world, l, |peer| {
         if let Peer::HandOver(page) = peer {
@@ -276,9 +279,8 @@ fn a_seal_stands_for_what_was_listed_and_has_been_applied_since() {
 fn a_page_waits_for_the_sync_of_the_askers_number() {
     let mut world = World::new(Setup::default());
     let [_, r, a, ..] = cast();
-    let asking = world.hold_if(move |it| {
-        it.is_to(a) && matches!(it.peer(), Some(Peer::WantHandOver { .. }))
-    });
+    let asking = world
+        .hold_if(move |it| it.is_to(a) && matches!(it.peer(), Some(Peer::WantHandOver { .. })));
     drop_peer_to(&mut world, a, |peer| matches!(peer, Peer::Hello(_)));
     let pages = world.hold_if(move |it| it.is_from(a) && is_page(it));
     world.restart(r);
@@ -336,7 +338,11 @@ fn two_copies_of_a_replica_outbid_each_other_ever_more_slowly_and_peers_count_th
         save(&mut world, &format!("{KEY}{number}"), "saved");
         world.run_for(ms(1_000));
     }
-    assert!((6..20).contains(&world.count(a, Event::PeerStarted)), "{}", world.count(a, Event::PeerStarted));
+    assert!(
+        (6..20).contains(&world.count(a, Event::PeerStarted)),
+        "{}",
+        world.count(a, Event::PeerStarted)
+    );
     world.settle();
 }
 
@@ -436,4 +442,3 @@ fn reports_that_are_out_of_step_make_no_seal() {
     assert!([a, b, c].iter().all(|it| world.health(*it).applied < epoch));
     world.settle();
 }
-

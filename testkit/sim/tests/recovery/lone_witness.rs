@@ -153,9 +153,11 @@ fn finish_behind_a_flood(is_the_liars: bool, then: fn(&mut World, ReplicaId)) {
         for to in [r, a, b] {
             let (author, ts) = (MemberId(8 + thousand), world.now() - ms(300));
             let count = if thousand < 10 { 1_000 } else { 750 };
-            let made_up = Vec::from_iter((0..count).map(|_| world.build_at(author, &draft, ts).header));
+            let made_up =
+                Vec::from_iter((0..count).map(|_| world.build_at(author, &draft, ts).header));
             if is_the_liars {
-                let votes = made_up.iter().map(|it| Statement::Vote { stamp: it.stamp(), round: 1 });
+                let votes =
+                    made_up.iter().map(|it| Statement::Vote { stamp: it.stamp(), round: 1 });
                 world.speak(l, [to, c, d], votes);
             }
             for header in made_up.into_iter().filter(|_| !is_the_liars) {

@@ -123,16 +123,16 @@ fn attack_30_a_position_from_before_a_wipe_does_not_prove_a_later_disk_old() {
     world.run_for(ms(1_000));
 
     // R's last start before the wipe is on a fast clock, and only L hears of it.
-    let unheard = world.drop_if(move |packet| {
-        packet.is_from(r) && !packet.is_to(l) && packet.batch().is_some()
-    });
+    let unheard = world
+        .drop_if(move |packet| packet.is_from(r) && !packet.is_to(l) && packet.batch().is_some());
     world.set_clock(r, 240);
     world.restart(r);
     world.run_until(|world| has_started(world, r));
     world.run_for(ms(20));
     let batch = world.inbox(l).iter().rev().find_map(|it| it.batch().filter(|_| it.is_from(r)));
     let batch = Arc::new(batch.unwrap().clone());
-    let secret = SignedBatch::new(r.seat, batch.clone()).signed(Statement::Position(batch.position));
+    let secret =
+        SignedBatch::new(r.seat, batch.clone()).signed(Statement::Position(batch.position));
     world.wipe(r);
     world.set_clock(r, 0);
     world.lift(unheard);
@@ -206,7 +206,8 @@ fn attack_34_what_was_handed_over_outlives_the_start_that_took_it() {
 }
 
 #[test]
-fn attack_35_a_replica_that_hears_no_peers_signs_nothing_that_a_rollback_could_make_it_contradict() {
+fn attack_35_a_replica_that_hears_no_peers_signs_nothing_that_a_rollback_could_make_it_contradict()
+{
     let mut world = World::new(Setup::default());
     let [_, r, ..] = cast();
     let cut = world.drop_if(move |packet| packet.involves(r) && packet.is_between_replicas());

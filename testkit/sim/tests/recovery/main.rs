@@ -17,6 +17,7 @@ mod hindering;
 mod hops;
 mod lone_witness;
 mod long_copies;
+mod longer_chains;
 mod lookups;
 mod lost_disks;
 mod old_rows;

@@ -30,12 +30,15 @@ fn lose_a_write_after(world: &mut World, darken: impl FnOnce(&mut World) -> Rule
     let lost = save(world, KEY, "later").stamp();
     let epoch = world.charter().epoch_of(lost.ts);
     world.run_until(|world| [l, r, a].iter().all(|it| world.health(*it).applied >= epoch));
-    world.run_for(ms(3_000));
+    world.run_for(ms(1_500));
     for replica in [l, r] {
         let is_scrub = |peer: &Peer| matches!(peer, Peer::WantPage { .. });
         world.drop_if(move |it| it.is_from(replica) && it.peer().is_some_and(is_scrub));
-        world.crash(replica);
+        world.kill(replica);
         world.put_back_row(replica, KEY, &row);
+        world.start(replica);
+    }
+    for replica in [l, r] {
         start_and_await(world, replica);
         assert_eq!(value_at(world, replica, KEY).as_deref(), Some("saved"));
     }
@@ -368,6 +371,8 @@ fn r_votes_for_no_reader_of_a_counter_that_has_lost_a_recent_add() {
             Draft { reads: [(key.into(), version)].into(), ..reading(KEY, Version::Absent) };
         let submission = world.build(AUTHOR, &draft);
         world.prepare(&submission, [r]);
+        // One that doubts its row abstains until the part is late.
+        world.run_until(|world| world.vote(r, &submission.header).is_some());
         assert_eq!(world.vote(r, &submission.header), Some(expected));
     }
 }
@@ -755,6 +760,7 @@ fn a_full_copy_makes_no_add_to_a_counter_that_it_has_copied_and_lost() {
             if matches!(query.selection, Selection::History { .. }))
     };
     let no_history = world.drop_if(move |it| it.is_from(r) && it.peer().is_some_and(is_of_history));
+    keep_first_seal_from(&mut world, r);
     world.damage_store(r);
     world.start(r);
     world.run_until(|world| world.stored_row(r, ACCOUNTS[1]).is_some());

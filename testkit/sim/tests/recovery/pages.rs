@@ -103,6 +103,7 @@ fn a_copy_in_many_stretches_survives_a_forger_a_crash_and_changes_to_what_it_has
     write_each(&mut world, numbers(), &Write::Put(vec![1; 110_000].into()));
     world.run_for(ms(10_000));
 
+    keep_first_seal_from(&mut world, r);
     world.wipe(r);
     world.start(r);
     world.run_until(|world| world.count(r, Event::FullPageCopied) >= 15);

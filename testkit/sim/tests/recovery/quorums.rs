@@ -129,7 +129,10 @@ fn a_reader_of_what_one_of_four_has_missed_is_saved_within_seconds() {
     loop {
         let attempt = world.build(OTHER, &reader);
         let done = world.commit(&attempt);
-        assert!(world.now().since(attempt.header.ts()) < ms(1_000) && world.now().since(began) < ms(4_000));
+        assert!(
+            world.now().since(attempt.header.ts()) < ms(1_000)
+                && world.now().since(began) < ms(4_000)
+        );
         if !matches!(done, Done::Aborted { .. }) {
             break assert_saved(&done);
         }

@@ -2,8 +2,8 @@
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Decision, Draft, Epoch, Footing, Peer, Phase, Reason, ReplicaId, Request, Statement, Submission,
-    Timestamp, Version, Write,
+    Decision, Draft, Epoch, Footing, Peer, Phase, Reason, ReplicaId, Request, Statement,
+    Submission, Timestamp, Version, Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Dice, Rule, Setup, World, ms, raw};
@@ -519,7 +519,12 @@ fn also_if_the_two_have_been_behind_since_long_before_the_change() {
 
 #[test]
 fn also_if_the_two_have_applied_no_epoch_at_all() {
-    lose_disks_while_far_behind(World::new(Setup::default()), &cast()[4..], &cast()[2..3], &cast()[..2]);
+    lose_disks_while_far_behind(
+        World::new(Setup::default()),
+        &cast()[4..],
+        &cast()[2..3],
+        &cast()[..2],
+    );
 }
 
 #[test]
@@ -529,7 +534,8 @@ fn also_if_a_second_key_is_to_be_changed_while_the_two_are_behind() {
 
 /// A second lost disk would make three faults, and leave two sources for a copy that takes three.
 #[test]
-fn a_shard_survives_one_lost_disk_in_a_rotation_while_a_replica_is_behind_all_the_history_that_is_kept() {
+fn a_shard_survives_one_lost_disk_in_a_rotation_while_a_replica_is_behind_all_the_history_that_is_kept()
+ {
     let mut setup = Setup::default();
     setup.timing.retention_epochs = 6;
     let mut world = World::new(setup);
@@ -868,7 +874,8 @@ fn no_other_key_is_rotated_until_the_successor_has_copied_the_data() {
 
 /// They have the earlier successor's position only from each other's hand-overs.
 #[test]
-fn a_dead_successor_is_replaced_although_its_peers_have_lost_their_disks_since_an_earlier_one_was_heard() {
+fn a_dead_successor_is_replaced_although_its_peers_have_lost_their_disks_since_an_earlier_one_was_heard()
+ {
     let (mut world, [_, r, rotated, others @ ..], _) = rotating();
     await_successor(&mut world, Phase::Serving);
     let begins = rotate(&mut world, r).unwrap();

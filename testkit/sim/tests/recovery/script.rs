@@ -43,6 +43,16 @@ pub fn keep_seals_from(world: &mut World, replicas: &[ReplicaId]) -> [Rule; 2] {
     })
 }
 
+/// Keeps an empty store empty, so that it takes a full copy. It could else apply the first epoch, which is
+/// over before any replica serves, and go on from there by the history.
+pub fn keep_first_seal_from(world: &mut World, replica: ReplicaId) -> Rule {
+    drop_peer_to(
+        world,
+        replica,
+        |peer| matches!(peer, Peer::Seal(seal) if seal.report.epoch.0 == 1),
+    )
+}
+
 pub fn drop_peer(world: &mut World, matches: fn(&Peer) -> bool) -> Rule {
     world.drop_if(move |packet| packet.peer().is_some_and(matches))
 }

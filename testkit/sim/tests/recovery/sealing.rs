@@ -68,6 +68,9 @@ fn deny_the_fourth_ack(world: &mut World) -> Submission {
     certify(world, &submission.header, Commit, &[a, b, c]);
     announce_commit(world, &submission.header, &honest);
     world.lift(contested);
+    world.drop_if(move |it| {
+        (it.is_from(d) || it.is_from(e)) && matches!(it.reply(), Some(Reply::Ack(_)))
+    });
     submission
 }
 

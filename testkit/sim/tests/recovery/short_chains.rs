@@ -1,8 +1,8 @@
 //! A replica that has lost links of its chain of charters, and nothing else.
 
 use ledgerline_protocol::{
-    Footing, Message, Peer, Phase, Report, Seal, SecretKey, Signer, StartNumber, Statement, Timestamp,
-    Viewpoint,
+    Footing, Message, Peer, Phase, Report, Seal, SecretKey, Signer, StartNumber, Statement,
+    Timestamp, Viewpoint,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Dice, Fate, Setup, World, ms};
@@ -41,7 +41,9 @@ fn keys_that_it_has_seen_retired_neither_start_it_nor_have_it_empty_its_store() 
     let report = Report { epoch: last.epoch + 1_000, ..last };
     let viewpoint = Viewpoint { chain: 1, starts: [StartNumber::new(1, Timestamp(0), 0); 6] };
     let sign = |(thief, key): (_, &SecretKey)| {
-        Signer::new(founding.consortium(), thief, key).sign_one(viewpoint, Statement::Report(report)).signature
+        Signer::new(founding.consortium(), thief, key)
+            .sign_one(viewpoint, Statement::Report(report))
+            .signature
     };
     let seal = Seal { report, signatures: thieves.into_iter().zip(&keys).map(sign).collect() };
     let mut dice = Dice::new(0);

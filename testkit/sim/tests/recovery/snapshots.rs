@@ -181,6 +181,8 @@ fn a_snapshot_outlives_two_rolling_restarts_in_which_each_replica_misses_writes(
     for (turn, replica) in (5..).zip([cast(), cast()].concat()) {
         world.crash(replica);
         write(&mut world, turn);
+        // Or else a hand-over would bring them.
+        world.run_until_sealed(world.now());
         start_and_await(&mut world, replica);
         world.run_for(ms(4_000));
     }

@@ -1,7 +1,7 @@
 //! Only two peers have what a replica lacks. They may be the last two sound ones that work, or a liar
 //! and a disk with an altered row, and the replica cannot tell which.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -191,7 +191,8 @@ fn and_although_the_liar_lures_them_into_a_full_copy() {
     let mut world = World::new(Setup::default());
     let [l, down, a, _, behind @ ..]: [ReplicaId; 6] = cast();
     behind.iter().for_each(|it| world.crash(*it));
-    save(&mut world, KEY, "in the first epoch");
+    behind.iter().for_each(|it| _ = keep_first_seal_from(&mut world, *it));
+    save(&mut world, KEY, "early");
     world.run_for(ms(8_000));
     world.corrupt(l);
     world.drop_if(move |it| it.is_from(l) && matches!(it.peer(), Some(Peer::Page { .. })));
@@ -251,34 +252,28 @@ fn hears_out_a_lone_liar(changes: usize, after: u64) -> bool {
 }
 
 #[test]
-fn a_lone_source_is_heard_only_at_the_end_of_one_keys_time_and_passes_no_altered_record() {
-    assert!(hears_out_a_lone_liar(1, 0));
-    assert!(!hears_out_a_lone_liar(1, 1));
-    assert!(!hears_out_a_lone_liar(2, 0));
+fn a_lone_source_is_never_heard_even_at_the_end_of_a_keys_time() {
+    for (changes, after) in [(1, 0), (1, 1), (2, 0)] {
+        assert!(!hears_out_a_lone_liar(changes, after), "{changes} changes, {after} epochs after");
+    }
 }
 
-/// Two replicas miss a busy epoch and the end of a key's time, where the seals stop. Only the liar's
-/// beacons and pages reach them.
-fn two_beside_a_lone_liar() -> World {
+/// Two replicas miss a busy epoch, after which the seals stop. Only the beacons and pages of the liar and of
+/// R reach them.
+fn two_beside_two_sources() -> World {
     let mut world = with_a_sealed_record();
-    let [l, _, rotated, _, behind @ ..] = cast();
+    let [l, r, _, _, behind @ ..] = cast();
     let deleted = save(&mut world, DELETED, "old");
     world.run_until_sealed(deleted.ts());
     world.corrupt(l);
     behind.iter().for_each(|it| world.crash(*it));
     write_a_busy_epoch(&mut world);
-    let mut terms = world.next_terms(world.now() + ms(500));
-    World::replace_in(&mut terms, rotated);
-    let first = world.charter().epoch_of(terms.begins());
-    world.drop_if(
-        move |it| matches!(it.statement(), Some(Statement::Report(it)) if it.epoch >= first),
-    );
-    let change = world.propose(terms).submission(AUTHOR, world.now() + ms(2));
-    assert_saved(&world.commit(&change));
-    world.run_for(ms(15_000));
+    world.run_for(ms(8_000));
+    stop_seals(&mut world);
+    world.run_for(ms(7_000));
     world.drop_if(move |it| {
         let is_data = matches!(it.peer(), Some(Peer::Beacon(_) | Peer::Page { .. }));
-        is_data && !it.is_from(l) && behind.iter().any(|copier| it.is_to(*copier))
+        is_data && !it.is_from(l) && !it.is_from(r) && behind.iter().any(|copier| it.is_to(*copier))
     });
     world
 }
@@ -308,14 +303,22 @@ fn spoil(page: &mut Page, dice: &mut Dice) {
 
 /// The world compares each store with the others' at every seal that it reaches.
 #[test]
-fn whatever_a_lone_liar_does_to_its_pages_the_copy_is_exact() {
-    let [l, _, _, a, behind @ ..] = cast();
+fn whatever_a_liar_and_one_disk_do_to_their_pages_the_copy_is_exact() {
+    let [l, r, _, a, behind @ ..] = cast();
     for seed in 0..20 {
-        let (mut world, dice) = (two_beside_a_lone_liar(), RefCell::new(Dice::new(seed)));
-        rewrite_peer_from(&mut world, l, move |peer| {
-            let Peer::Page { digest, page: Some(page), .. } = peer else { return };
-            let dice = &mut *dice.borrow_mut();
-            if dice.chance(0.7) {
+        let mut world = two_beside_two_sources();
+        world.rule(move |packet| {
+            let is_from_either = packet.is_from(l) || packet.is_from(r);
+            let Message::Peer(peer) = &mut packet.message else { return Fate::Pass };
+            if let Peer::WantPage { full, .. } = &mut **peer {
+                *full = true;
+            }
+            let Peer::Page { tag, digest, page: Some(page) } = &mut **peer else {
+                return Fate::Pass;
+            };
+            // The two spoil each page alike.
+            let dice = &mut Dice::new(seed ^ *tag);
+            if is_from_either && dice.chance(0.7) {
                 spoil(page, dice);
                 let is_seal = |key: &[u8]| key[0] == b'h' && key[9..] == [0; 4];
                 let is_unreadable = |(key, row): &(Vec<u8>, Option<Vec<u8>>)| {
@@ -325,6 +328,7 @@ fn whatever_a_lone_liar_does_to_its_pages_the_copy_is_exact() {
                     *digest = digest_of(page);
                 }
             }
+            Fate::Pass
         });
         behind.iter().for_each(|it| world.start(*it));
         let have_copied =
@@ -343,8 +347,8 @@ fn whatever_a_lone_liar_does_to_its_pages_the_copy_is_exact() {
 
 /// A copy cannot be abandoned, and the shard needs these two.
 #[test]
-fn a_lone_liar_that_lures_two_into_a_copy_and_falls_silent_stops_nothing() {
-    let (mut world, [l, _, _, _, behind @ ..]) = (two_beside_a_lone_liar(), cast());
+fn a_liar_that_lures_two_into_a_copy_and_falls_silent_stops_nothing() {
+    let (mut world, [l, _, _, _, behind @ ..]) = (two_beside_two_sources(), cast());
     drop_peer(
         &mut world,
         |peer| matches!(peer, Peer::Page { page: Some(page), .. } if page.rows[0].0[0] != b'h'),
@@ -362,8 +366,8 @@ fn a_lone_liar_that_lures_two_into_a_copy_and_falls_silent_stops_nothing() {
 
 /// How long the two take once they can hear their honest peers again, after the liar has sent them a row
 /// at a time for two minutes, ever more slowly. Or else it has sent nothing.
-fn wait_after_a_lone_liar(is_dribbling: bool) -> Duration {
-    let (mut world, [l, _, _, _, behind @ ..]) = (two_beside_a_lone_liar(), cast());
+fn wait_after_a_liar(is_dribbling: bool) -> Duration {
+    let (mut world, [l, _, _, _, behind @ ..]) = (two_beside_two_sources(), cast());
     let (began, delay) = (world.now(), Rc::new(Cell::new(ms(0))));
     let slowness = delay.clone();
     world.rule(move |packet| {
@@ -397,15 +401,15 @@ fn wait_after_a_lone_liar(is_dribbling: bool) -> Duration {
 }
 
 #[test]
-fn a_lone_liar_wastes_no_time_once_there_are_others_to_ask() {
-    assert!(wait_after_a_lone_liar(false) < ms(10_000));
-    let waited = wait_after_a_lone_liar(true);
+fn a_liar_wastes_no_time_once_there_are_others_to_ask() {
+    assert!(wait_after_a_liar(false) < ms(10_000));
+    let waited = wait_after_a_liar(true);
     assert!(waited < ms(10_000), "they waited for {waited:?}");
 }
 
 #[test]
-fn a_lone_source_is_waited_for_however_narrow_its_link() {
-    let (mut world, [_, _, _, _, behind @ ..]) = (two_beside_a_lone_liar(), cast());
+fn two_sources_are_waited_for_however_narrow_their_links() {
+    let (mut world, [_, _, _, _, behind @ ..]) = (two_beside_two_sources(), cast());
     world.rule(|packet| match packet.peer() {
         Some(Peer::Page { page: Some(_), .. }) => Fate::Delay(ms(8_000)),
         _ => Fate::Pass,
