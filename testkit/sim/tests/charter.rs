@@ -627,7 +627,7 @@ fn attempts_lost_to_a_crowd(has_rival: bool) -> usize {
         let ticket = world.start_commit(&submission);
         for member in 10..110 {
             let ts = submission.header.ts() - ms(1) * u32::from(110 - member);
-            let copied = if has_rival && member % 2 == 1 { &rival } else { &change };
+            let copied = if has_rival { &rival } else { &change };
             let Submission { header, mut parts } = copied.submission(MemberId(member), ts);
             let prepare = Request::Prepare { header, part: parts.remove(0).1 };
             for to in [honest[0], honest[1]] {
@@ -695,7 +695,8 @@ fn a_crowd_that_has_a_signed_rival_cannot_overtake_a_change_that_is_stamped_far_
     let mut world = World::new(Setup { members: 40, ..Setup::default() });
     world.take_over(cast()[5]);
     // Or it would arrive just as one copy gives way to the next.
-    world.rule(|it| if it.is_from(client(AUTHOR)) { Fate::Delay(ms(2)) } else { Fate::Pass });
+    let hop = world.hop();
+    world.rule(move |it| if it.is_from(client(AUTHOR)) { Fate::Delay(hop) } else { Fate::Pass });
     let mut terms = world.next_terms(world.now() + ms(10_000));
     let rival = world.propose(terms.clone());
     terms.expelled.extend((28..40).map(|it| format!("m{it}")));
