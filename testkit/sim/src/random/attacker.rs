@@ -5,7 +5,7 @@
 //! and one that need not be in step by being offered words from before and after a start.
 
 use ledgerline_protocol::{
-    Address, Certificate, Decision, Evidence, Header, Mac, Message, Peer, Relayed, RelayedAck,
+    Address, Digest, Said, Stamp, Step, TransactionId, Certificate, Decision, Evidence, Header, Mac, Message, Peer, Relayed, RelayedAck,
     ReplicaId, Request, Round, Seal, Seat, ShardId, Show, Signature, Signatures, Statement,
     Verdict,
 };
@@ -13,6 +13,8 @@ use ledgerline_protocol::{
 use super::paths::Path;
 use super::{HOSTILE_MEMBERS, Run};
 use crate::raw;
+
+const FLOODED_STAMPS: usize = 1_200;
 
 impl Run {
     pub(super) fn scheme(&mut self, victim: Option<ReplicaId>) {
@@ -23,6 +25,7 @@ impl Run {
         match self.dice.within(1..=20) {
             1..=4 => return self.split_votes(),
             5..=6 => return self.commit_in_secret(),
+            7 if self.dice.chance(0.1) => return self.flood_stamps(),
             _ => {}
         }
         let Some(header) = self.any_header() else { return };
@@ -226,6 +229,20 @@ impl Run {
             };
             self.tell_some(liar.into(), shard, Peer::Show { stamp, quorum });
         }
+    }
+
+    /// Votes on more stamps than a peer's budget allows, none of which has a header.
+    fn flood_stamps(&mut self) {
+        let shard = self.any_replica().shard;
+        let Some(liar) = self.world.faulty_replica(shard) else { return };
+        self.coverage.add(Path::StampFlood);
+        let (ts, round) = (self.world.now(), self.dice.pick(&[0, 1]));
+        let vote = |_| {
+            let stamp = Stamp { ts, id: TransactionId(Digest(self.dice.bytes())) };
+            Said { stamp, round, step: Step::Vote, reason: None, is_held: false, is_repeat: true }
+        };
+        let batch = self.world.batch_of(liar, (0..FLOODED_STAMPS).map(vote).collect());
+        self.tell_some(liar.into(), shard, batch);
     }
 
     /// Backs some replica's latest report, and passes it off as a seal.

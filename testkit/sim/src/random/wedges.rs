@@ -58,21 +58,17 @@ impl Run {
         self.offer(&new, &[objector, victim]);
         self.world.run_until(|world| world.is_seated(seat));
 
-        self.world.drop_if(move |packet| packet.is_to(victim) && packet.request().is_some());
-        let first = self.deletion(&self.key_of_its_own(victim), begins);
-        self.offer(&first, &[a, b]);
-        let end = self.world.now() + ms(30_000);
-        while self.world.phase(seat) != Some(Phase::Serving) {
-            assert!(self.world.now() < end, "a successor does not serve:{}", self.world.survey());
-            self.world.run_for(ms(1));
-        }
-        self.offer(&first, &[seat]);
-        self.world.run_for(2 * self.world.hop());
-        if self.world.vote(seat, &first.header) == Some(Decision::Commit) {
+        // Its epoch cannot be sealed without the successor, which is fenced for that time.
+        let fenced = self.deletion(&self.key_of_its_own(victim), self.world.now());
+        let stalled = self.world.stall(&fenced, [a, b, victim]);
+        let serves = self.world.run_within(ms(30_000), |world| world.phase(seat) == Some(Phase::Serving));
+        assert!(serves, "a successor does not serve:{}", self.world.survey());
+        if self.world.outcome(&fenced.header).is_none() {
             self.coverage.add(Path::SuccessorsFirstMoment);
-            self.world.crash(victim);
         }
-        self.world.run_until_sealed(begins);
+        self.world.crash(victim);
+        self.world.lift(stalled);
+        self.world.run_until_sealed(fenced.header.ts());
         self.world.settle();
     }
 
