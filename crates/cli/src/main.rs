@@ -63,6 +63,8 @@ enum Command {
     /// Back up a running replica, check a backup, or restore one.
     #[command(subcommand)]
     Backup(backup::Arguments),
+    /// Convert a stopped replica's data folder from the previous disk format.
+    Upgrade(ledgerline_server::UpgradeArguments),
     /// Measure a cluster under load, attack and faults, and audit what it did.
     Bench(bench::Arguments),
     /// Merge and audit the results of a benchmark that several hosts ran with --slice.
@@ -108,6 +110,7 @@ fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Command::Keygen(arguments) => keygen::run(arguments),
         Command::Charter(arguments) => charter::run(arguments),
         Command::Backup(arguments) => backup::run(arguments),
+        Command::Upgrade(arguments) => arguments.run(),
         Command::Bench(arguments) => bench::run(arguments),
         Command::BenchMerge(arguments) => bench::merge(arguments),
         Command::BenchGenerator(arguments) => bench::run_generator(arguments),

@@ -18,6 +18,7 @@
 //!
 //! | folder | its state | what it does |
 //! |---|---|---|
+//! | `upgrade` | [`Upgrade`] | Converts the log of a stopped replica of the previous disk format |
 //! | `node` | [`Replica`] | Runs the tick, and hands each message to the folder that it is for |
 //! | `lifecycle` | `Lifecycle` | Starts on its peers' hand-overs, and follows changes to the charter |
 //! | `sync` | `Syncer` | Copies sealed data from peers, and compares it with theirs |
@@ -46,10 +47,11 @@ mod safety;
 mod state;
 mod sync;
 mod table;
+mod upgrade;
 mod vote;
 
 pub use admit::Stopwatch;
-pub use context::{DISK_FORMAT, Screen, Screened};
+pub use context::{DISK_FORMAT, PREVIOUS_DISK_FORMAT, Screen, Screened};
 pub use io::{
     BackgroundRead, Change, Durable, Effects, Event, Events, Fetch, Lane, Log, ROW_WORK_BYTES,
     RowChange, Rows, Scanned, Snapshot, Store, StoreError, Visit, founding_record,
@@ -58,3 +60,4 @@ pub use node::{Recovery, Replica};
 pub use read::Disclosure;
 pub use safety::rounds::{Claim, FIRST_LED_ROUND, Rounds};
 pub use sync::{Checked, Compared, Flaw, Salvage, SealedCopy};
+pub use upgrade::{Logged, NewLog, OldFolder, READY_FOLDERS, Unfit, Upgrade};

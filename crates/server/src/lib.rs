@@ -20,6 +20,7 @@ pub mod process;
 mod read_log;
 mod server;
 mod stop;
+mod upgrade;
 
 pub use arguments::Arguments;
 pub use config::Config;
@@ -28,3 +29,4 @@ pub use intercept::Intercept;
 pub use memory::warm_heap;
 pub use monitor::Monitor;
 pub use server::run;
+pub use upgrade::UpgradeArguments;

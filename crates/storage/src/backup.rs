@@ -72,7 +72,8 @@ impl Backup {
         let _locks = (lock_private(&frozen, data.path())?, lock_private(series, data.path())?);
         if let Some(newest) = newest_in(series)? {
             // One of another format is only not built on.
-            if let Err(foreign @ FolderError::Foreign { .. }) = DataFolder::check(&newest, owner) {
+            let checked = DataFolder::open_either(&newest).and_then(|it| it.check_owner(owner));
+            if let Err(foreign @ FolderError::Foreign { .. }) = checked {
                 return Err(foreign.into());
             }
         }
@@ -94,19 +95,19 @@ impl Backup {
         let mut transfer = Transfer::default();
         if !path.exists() {
             remove(&unfinished)?;
-            let earlier = newest_in(series)?.and_then(|path| DataFolder::open(&path).ok());
+            let earlier = newest_in(series)?.and_then(|path| DataFolder::open_either(&path).ok());
             let folder = DataFolder::lock(&unfinished, data.owner()?)?;
             transfer = copy_store(frozen, &folder.store(), earlier.as_ref().map(|it| it.store()))?;
             folder.take_inventory(data, frozen, earlier.as_ref())?;
             fs::rename(&unfinished, &path).map_err(at(&path))?;
             directory::sync(series).map_err(at(series))?;
         }
-        Ok((Backup(DataFolder::open(&path)?), transfer))
+        Ok((Backup(DataFolder::open_either(&path)?), transfer))
     }
 
     /// Opens one backup, or the newest of a series.
     pub fn open(path: &Path) -> Result<Backup> {
-        let folder = DataFolder::open(&newest_in(path)?.unwrap_or(path.to_owned()))?;
+        let folder = DataFolder::open_either(&newest_in(path)?.unwrap_or(path.to_owned()))?;
         if folder.store().is_dir() {
             Ok(Backup(folder))
         } else {

@@ -1,6 +1,7 @@
 //! The folder that holds a replica's disk, or a backup of it.
 //!
 //! - `format-<number>`: an empty file. The number is in its name so that damage cannot change it.
+//!   It has two while it is being upgraded.
 //! - `owner-<replica>-of-<consortium>`: another, which says whose the folder is.
 //! - `log`, `store`: the vote log, which a backup lacks, and the store. See `marks.rs`.
 //! - `charter.toml`: the chain of charters, once it has been amended.
@@ -13,7 +14,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use ledgerline_protocol::{ConsortiumId, FolderMark, ReplicaId, SecretKey};
-use ledgerline_replica::{DISK_FORMAT, Log, founding_record};
+use ledgerline_replica::{DISK_FORMAT, Log, PREVIOUS_DISK_FORMAT, founding_record};
 
 use crate::{VoteLog, directory};
 
@@ -31,6 +32,11 @@ pub enum FolderError {
          has been changed"
     )]
     Format(PathBuf, u32),
+    #[error(
+        "{0} has disk format {PREVIOUS_DISK_FORMAT}, and must be converted by `upgrade`: see \
+         docs/upgrading.md. Nothing in it has been changed"
+    )]
+    Outdated(PathBuf),
     #[error(
         "{path} belongs to replica {}{}. Nothing in it has been changed", owner.replica,
         if owner.consortium == other.consortium {
@@ -85,7 +91,14 @@ fn link_version(file_name: &str) -> Option<u32> {
     file_name.strip_prefix(LINK_PREFIX)?.strip_suffix(".toml")?.parse().ok()
 }
 
-/// A folder that is known not to be of another format.
+fn cannot_lock(path: &Path, error: TryLockError) -> FolderError {
+    match error {
+        TryLockError::WouldBlock => FolderError::Locked(path.to_owned()),
+        TryLockError::Error(error) => FolderError::Unusable(path.to_owned(), error),
+    }
+}
+
+/// A folder that is known not to be of a format that this build cannot read.
 pub struct DataFolder {
     path: PathBuf,
     /// More than one only if someone has copied one folder over another.
@@ -102,10 +115,7 @@ impl DataFolder {
         let locked = lock.try_lock();
         // That it is another's is the better complaint, even if that one is running in it.
         DataFolder::check(path, owner)?;
-        locked.map_err(|error| match error {
-            TryLockError::WouldBlock => FolderError::Locked(path.to_owned()),
-            TryLockError::Error(error) => unusable(error),
-        })?;
+        locked.map_err(|error| cannot_lock(path, error))?;
         for marker in [format!("{FORMAT_PREFIX}{DISK_FORMAT}"), owner.file_name()] {
             File::create(path.join(marker)).map_err(unusable)?;
         }
@@ -134,22 +144,44 @@ impl DataFolder {
         if !path.exists() {
             return Ok(());
         }
-        let folder = DataFolder::open(path)?;
-        if let Some(found) = folder.owners.iter().find(|found| **found != owner) {
-            return Err(FolderError::Foreign { path: folder.path, owner: *found, other: owner });
+        DataFolder::open(path)?.check_owner(owner)
+    }
+
+    pub(crate) fn check_owner(&self, owner: Owner) -> Result<(), FolderError> {
+        if let Some(found) = self.owners.iter().find(|found| **found != owner) {
+            return Err(FolderError::Foreign { path: self.path.clone(), owner: *found, other: owner });
         }
-        if folder.holds_data() { folder.owner().map(drop) } else { Ok(()) }
+        if self.holds_data() { self.owner().map(drop) } else { Ok(()) }
+    }
+
+    /// Keeps replicas out of `owner`'s folder, and writes nothing to it.
+    #[cfg(feature = "store")]
+    pub(crate) fn lock_as_it_is(self, owner: Owner) -> Result<DataFolder, FolderError> {
+        self.check_owner(owner)?;
+        let lock = File::open(&self.path).map_err(|it| FolderError::Unusable(self.path.clone(), it))?;
+        lock.try_lock().map_err(|error| cannot_lock(&self.path, error))?;
+        Ok(DataFolder { _lock: Some(lock), ..self })
     }
 
     /// Takes a folder for reading, although a replica may be running in it.
     pub fn open(path: &Path) -> Result<DataFolder, FolderError> {
+        let folder = DataFolder::open_either(path)?;
+        match folder.format_file(PREVIOUS_DISK_FORMAT).exists() {
+            true => Err(FolderError::Outdated(folder.path)),
+            false => Ok(folder),
+        }
+    }
+
+    /// The same for one that may be of the previous format, in which only the log differs.
+    pub(crate) fn open_either(path: &Path) -> Result<DataFolder, FolderError> {
+        let is_known = |format: &u32| [PREVIOUS_DISK_FORMAT, DISK_FORMAT].contains(format);
         let unusable = |error| FolderError::Unusable(path.to_owned(), error);
         let mut owners = Vec::new();
         for entry in fs::read_dir(path).map_err(unusable)? {
             let name = entry.map_err(unusable)?.file_name();
             let name = name.to_string_lossy();
             let format = name.strip_prefix(FORMAT_PREFIX).and_then(|number| number.parse().ok());
-            if let Some(other) = format.filter(|format| *format != DISK_FORMAT) {
+            if let Some(other) = format.filter(|format| !is_known(format)) {
                 return Err(FolderError::Format(path.to_owned(), other));
             }
             owners.extend(Owner::from_file_name(&name));
@@ -201,6 +233,10 @@ impl DataFolder {
     fn keep(&self, name: &str, text: &str) -> Result<(), FolderError> {
         directory::replace_file(&self.path, name, text.as_bytes())
             .map_err(|error| FolderError::Unusable(self.path.clone(), error))
+    }
+
+    pub(crate) fn format_file(&self, format: u32) -> PathBuf {
+        self.path.join(format!("{FORMAT_PREFIX}{format}"))
     }
 
     pub fn log(&self) -> PathBuf {

@@ -10,6 +10,8 @@ mod log;
 mod marks;
 #[cfg(feature = "store")]
 mod store;
+#[cfg(feature = "store")]
+mod upgrade;
 
 #[cfg(feature = "store")]
 pub use backup::{Backup, BackupError, Transfer};
@@ -17,3 +19,5 @@ pub use data_folder::{DataFolder, FolderError, Owner};
 pub use log::{Condition, VoteLog};
 #[cfg(feature = "store")]
 pub use store::{DEFAULT_CACHE_BYTES, RocksStore};
+#[cfg(feature = "store")]
+pub use upgrade::{Progress, Upgrading};

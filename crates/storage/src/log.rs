@@ -58,6 +58,18 @@ impl VoteLog {
         log.writer = Some(Writer::new(log.folder.clone(), full, tail)?);
         Ok((log, Condition::Intact))
     }
+
+    /// Replays the log in `directory`, if there is one, and changes nothing. No one may be writing to it.
+    pub fn read(directory: &Path, mut replay: impl FnMut(&[u8])) -> io::Result<Condition> {
+        if !directory.try_exists()? {
+            return Ok(Condition::Intact);
+        }
+        match replay::replay(&Folder::at(directory), &mut replay) {
+            Ok(_) => Ok(Condition::Intact),
+            Err(Stop::Damage(_)) => Ok(Condition::Damaged),
+            Err(Stop::Failure(error)) => Err(error),
+        }
+    }
 }
 
 impl Log for VoteLog {

@@ -2,7 +2,10 @@
 
 /// Changes whenever a record of the vote log or a row of the store does. A replica takes what it
 /// cannot decode for damage and throws it away, so its driver must check this before opening either.
-pub const DISK_FORMAT: u32 = 6;
+pub const DISK_FORMAT: u32 = 7;
+
+/// Its rows and backups are the same. `upgrade` converts its log.
+pub const PREVIOUS_DISK_FORMAT: u32 = 6;
 
 #[cfg(test)]
 mod tests {

@@ -24,7 +24,7 @@ use crate::safety::sign_gate::Gate;
 use crate::safety::watermark::{Standing, Timeline};
 use crate::state::{Ledger, Reach, Watermarks};
 pub(crate) use background::{Finding, PAGES_AT_ONCE};
-pub use format::DISK_FORMAT;
+pub use format::{DISK_FORMAT, PREVIOUS_DISK_FORMAT};
 pub(crate) use guards::EPOCHS_IN_MEMORY;
 pub use screen::{Screen, Screened};
 

@@ -55,6 +55,11 @@ impl Decided {
         state.outcome().map(|decision| Decided { stamp, decision })
     }
 
+    /// Our log of the previous format says that we learned of its commit.
+    pub fn by_old_log(stamp: Stamp) -> Decided {
+        Decided { stamp, decision: Decision::Commit }
+    }
+
     pub fn stamp(self) -> Stamp {
         self.stamp
     }

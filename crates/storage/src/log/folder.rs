@@ -49,6 +49,11 @@ impl Folder {
         Ok(Folder(path.to_owned()))
     }
 
+    /// One that exists, and will only be read.
+    pub fn at(path: &Path) -> Folder {
+        Folder(path.to_owned())
+    }
+
     /// Keeps other processes out for as long as the file stays open.
     pub fn lock(&self) -> io::Result<File> {
         let lock = File::open(&self.0)?;

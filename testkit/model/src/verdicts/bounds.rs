@@ -58,6 +58,7 @@ pub enum Flaw {
     RepeatsAYesVote,
     ReusesAStartNumber,
     SetsNoFence,
+    AcksRoundZeroBehindItsFence,
     /// The fence is set by clocks from before the hand-overs.
     SetsItsFenceEarly,
     /// The successor does not wait for the last seal, so the old key may have spoken of the part.

@@ -17,16 +17,17 @@ pub struct Replica {
     pub holds_rival: bool,
     /// It has closed the part's epoch, marked its keys, or set a fence past it.
     pub is_barred: bool,
+    /// It has set a fence past the part, of which a peer had spoken. It may have voted no, and forgotten.
+    pub is_fenced: bool,
 }
 
 impl Replica {
-    /// Whether a hand-over lists the part.
     fn has_entry(self) -> bool {
         self.holds || !self.rounds.is_blank()
     }
 
     pub fn vote_yes(&mut self) -> Option<Statement> {
-        let is_refused = self.has_entry() || self.holds_rival || self.is_barred;
+        let is_refused = self.has_entry() || self.holds_rival || self.is_barred || self.is_fenced;
         self.holds = true;
         (!is_refused).then_some(Statement::Part(Claim::Vote(0)))
     }
@@ -46,6 +47,10 @@ impl Replica {
     /// Upon the certificate of `round`.
     pub fn ack(&mut self, round: u32, shard: &Shard) -> Option<Statement> {
         let is_new = self.rounds.certify(round);
+        let is_first = self.rounds.cert() == Some(0);
+        if is_first && self.is_fenced && !shard.has(Flaw::AcksRoundZeroBehindItsFence) {
+            return None;
+        }
         let anyway = is_new && shard.has(Flaw::AcksARoundThatItGaveUp);
         let claim = self.rounds.ack().or(anyway.then_some(Claim::Ack(round)));
         self.say(claim)
@@ -74,7 +79,7 @@ impl Replica {
         claim.map(Statement::Part)
     }
 
-    /// Merges what a hand-over lists.
+    /// Merges a hand-over. That lists the part only if it is held, or has a certificate.
     pub fn take_over(&mut self, listed: Replica, shard: &Shard) {
         if !shard.has(Flaw::TakesNoStartNumbers) {
             self.viewpoint =
@@ -84,10 +89,11 @@ impl Replica {
             self.holds |= listed.holds;
             self.holds_rival |= listed.holds_rival;
         }
+        self.is_fenced |= listed.has_entry() && !shard.has(Flaw::SetsNoFence);
         let cert = listed.rounds.cert().filter(|_| !shard.has(Flaw::TakesNoCertificates));
         if shard.has(Flaw::LeavesARoundOpen) {
             cert.map(|round| self.rounds.certify(round));
-        } else if listed.has_entry() {
+        } else if listed.holds || listed.rounds.cert().is_some() {
             self.rounds.take_over(cert);
         }
     }
@@ -97,7 +103,7 @@ impl Replica {
 impl Ord for Replica {
     fn cmp(&self, other: &Replica) -> Ordering {
         let key = |it: &Replica| {
-            let flags = [it.holds, it.holds_rival, it.is_barred];
+            let flags = [it.holds, it.holds_rival, it.is_barred, it.is_fenced];
             (it.rounds.next(), it.rounds.cert(), it.said, it.viewpoint, flags)
         };
         key(self).cmp(&key(other))

@@ -7,7 +7,8 @@ use super::quorums::{Signed, Statement, Viewpoint};
 use super::{Process, State};
 
 impl Shard {
-    /// Drops signatures that too few can still join, and locks that no rival or seal will meet.
+    /// Drops signatures that too few can still join, locks that no rival or seal will meet, and a fence
+    /// once round 0 is left.
     pub(super) fn forget(&self, state: &mut State) {
         for claim in (0..self.rounds).flat_map(|round| [Vote(round), Ack(round)]) {
             let index = Statement::Part(claim).index();
@@ -19,9 +20,9 @@ impl Shard {
                 state.seats.iter_mut().for_each(|seat| seat.signed[index] = Signed::default());
             }
         }
-        if !self.has_rival && !self.has_seals {
-            let replicas = state.seats.iter_mut().map(|seat| &mut seat.replica);
-            replicas.for_each(|replica| replica.holds &= replica.rounds.is_blank());
+        for replica in state.seats.iter_mut().map(|seat| &mut seat.replica) {
+            replica.holds &= self.has_rival || self.has_seals || replica.rounds.is_blank();
+            replica.is_fenced &= replica.rounds.next() == 0;
         }
     }
 

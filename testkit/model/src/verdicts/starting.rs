@@ -149,6 +149,7 @@ impl Shard {
         let replica = &mut state.seats[seat].replica;
         let repeats = replica.holds && self.has(Flaw::RepeatsAYesVote);
         replica.take_over(starting.gathered, self);
+        replica.is_fenced |= starting.gathered.is_fenced;
         replica.is_barred |= match self.flaw {
             Some(Flaw::SetsNoFence) => false,
             Some(Flaw::SetsItsFenceEarly) => starting.was_past,

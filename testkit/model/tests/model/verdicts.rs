@@ -115,8 +115,9 @@ fn a_start_must_take_up_nothing_of_an_earlier_one() {
 }
 
 #[test]
-fn a_start_must_set_its_fence_after_the_hand_overs() {
+fn a_start_must_set_its_fence_after_the_hand_overs_and_keep_to_it() {
     fails(with(SetsNoFence, wiped(SEALS)), MISSED);
+    fails(with(AcksRoundZeroBehindItsFence, wiped(rounds(2, VOTES))), TWO_VERDICTS);
     fails(with(SetsItsFenceEarly, twinned(wiped(SEALS))), MISSED);
 }
 

@@ -1,0 +1,100 @@
+//! A data folder while it is converted from the previous disk format. `ledgerline_replica::Upgrade` has the rules.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use ledgerline_protocol::FolderMark;
+use ledgerline_replica::{DISK_FORMAT, Log, OldFolder, PREVIOUS_DISK_FORMAT, StoreError};
+
+use crate::{Condition, DataFolder, FolderError, Owner, RocksStore, VoteLog, directory};
+
+const STAGED: &str = "upgraded-log";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Progress {
+    NotBegun,
+    /// It claims both formats.
+    Interrupted,
+    Done,
+}
+
+/// A folder of this format or the previous, which no replica is using. Only [`OldFolder`] changes it.
+pub struct Upgrading {
+    folder: DataFolder,
+    mark: FolderMark,
+}
+
+impl Upgrading {
+    pub fn lock(path: &Path, owner: Owner, mark: FolderMark) -> Result<Upgrading, FolderError> {
+        Ok(Upgrading { folder: DataFolder::open_either(path)?.lock_as_it_is(owner)?, mark })
+    }
+
+    pub fn folder(&self) -> &DataFolder {
+        &self.folder
+    }
+
+    pub fn progress(&self) -> Progress {
+        match [PREVIOUS_DISK_FORMAT, DISK_FORMAT].map(|it| self.folder.format_file(it).exists()) {
+            [true, false] => Progress::NotBegun,
+            [true, true] => Progress::Interrupted,
+            [false, _] => Progress::Done,
+        }
+    }
+
+    /// The user whose replica made the folder, unless that is us. It could not use files that we wrote.
+    pub fn other_user(&self) -> Option<u32> {
+        let user = fs::metadata(self.folder.format_file(PREVIOUS_DISK_FORMAT)).ok()?.uid();
+        (user != rustix::process::geteuid().as_raw()).then_some(user)
+    }
+
+    /// `None` if it has none, or a damaged one.
+    pub fn store(&self) -> Result<Option<RocksStore>, StoreError> {
+        if !self.folder.store().join("CURRENT").exists() {
+            return Ok(None);
+        }
+        match RocksStore::open_read_only(&self.folder.store()) {
+            Err(StoreError::Damaged(_)) => Ok(None),
+            opened => opened.map(Some),
+        }
+    }
+
+    pub fn read_log(&self, replay: impl FnMut(&[u8])) -> io::Result<Condition> {
+        VoteLog::read(&self.folder.log(), replay)
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        fs::remove_file(path)?;
+        directory::sync(self.folder.path())
+    }
+}
+
+impl OldFolder for Upgrading {
+    fn stage(&mut self, bytes: &[u8]) -> io::Result<()> {
+        directory::replace_file(self.folder.path(), STAGED, bytes)
+    }
+
+    fn staged(&self) -> io::Result<Option<Vec<u8>>> {
+        let path = self.folder.path().join(STAGED);
+        path.try_exists()?.then(|| fs::read(path)).transpose()
+    }
+
+    fn unstage(&mut self) -> io::Result<()> {
+        self.remove(&self.folder.path().join(STAGED))
+    }
+
+    fn claim_new_format(&mut self) -> io::Result<()> {
+        File::create(self.folder.format_file(DISK_FORMAT))?;
+        directory::sync(self.folder.path())
+    }
+
+    fn disclaim_old_format(&mut self) -> io::Result<()> {
+        self.remove(&self.folder.format_file(PREVIOUS_DISK_FORMAT))
+    }
+
+    fn open_log(&mut self) -> io::Result<impl Log> {
+        DataFolder::mark(&self.folder.log(), self.mark).map_err(io::Error::other)?;
+        Ok(VoteLog::open(self.folder.log(), |_| {})?.0)
+    }
+}
