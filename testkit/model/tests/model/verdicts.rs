@@ -109,7 +109,7 @@ fn a_start_needs_four_hand_overs_and_all_that_they_list() {
 
 #[test]
 fn a_start_must_take_up_nothing_of_an_earlier_one() {
-    fails(with(LeavesARoundOpen, wiped(rounds(2, VOTES))), TWO_VERDICTS);
+    fails(with(LeavesARoundOpen, wiped(rounds(3, VOTES))), TWO_VERDICTS);
     fails(with(RepeatsAYesVote, stopping(2, RIVAL)), RIVALS);
     fails(with(ReusesAStartNumber, stopping(2, RIVAL)), RIVALS);
 }
