@@ -4,7 +4,8 @@ use std::fs;
 use std::path::Path;
 
 /// From the top down, as in the crate's documentation.
-const FOLDERS: [&str; 14] = [
+const FOLDERS: [&str; 15] = [
+    "upgrade",
     "node",
     "lifecycle",
     "sync",

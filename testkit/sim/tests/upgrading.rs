@@ -307,7 +307,7 @@ fn a_change_of_keys_is_open_until_it_is_in_the_chain_and_its_time_has_a_seal() {
     let mut terms = next_terms();
     let successor = key("successor");
     let seat = &mut terms.shards[1].replicas[4];
-    (seat.key, seat.exchange) = (successor.public(), Some(successor.exchange_key()));
+    (seat.key, seat.exchange_key) = (successor.public(), successor.exchange_key());
     let change = proposal(terms);
     let mut log = founded(facts(&change.submission(INSURER, TS), &[&outcome(Commit)]));
     log.push(sealed(&seal()));

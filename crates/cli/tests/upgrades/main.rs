@@ -1,6 +1,8 @@
 //! Changing the build: restarting replicas in turn, and meeting a disk or a peer of another format.
 
+#[path = "../common/mod.rs"]
 mod common;
+mod format6;
 
 use std::fs;
 use std::io::Write;
