@@ -43,7 +43,11 @@ impl SignedExport {
         let SignedExport { export, signature } = self;
         export.consortium == charter.consortium() && charter.has_shard(export.replica.shard) && {
             let (key, message) = (charter.replica(export.replica).key, export.message());
-            Ed25519::new([0; 32]).all_valid(&[SignedMessage { key, message, signature: *signature }])
+            Ed25519::new([0; 32]).all_valid(&[SignedMessage {
+                key,
+                message,
+                signature: *signature,
+            }])
         }
     }
 }

@@ -59,7 +59,8 @@ fn read_export(path: &Path) -> anyhow::Result<SignedExport> {
 impl UpgradeArguments {
     pub fn run(self) -> anyhow::Result<()> {
         let (key, data) = (read_key(&self.key)?, self.data.display());
-        let (charter, kept_links) = longest_chain(&self.data, Arc::new(read_charter(&self.charter)?))?;
+        let (charter, kept_links) =
+            longest_chain(&self.data, Arc::new(read_charter(&self.charter)?))?;
         let Some(Party::Replica(me)) = charter.holder(&key.public()) else {
             return Err(ServerError::NotAReplica.into());
         };
@@ -69,19 +70,28 @@ impl UpgradeArguments {
         let seat = seats.find(|seat| seat.key == key.public()).expect("it holds the seat");
         folder.folder().check_marks(|mark| mark.is_by(&seat.operator, me, &charter))?;
         if let Some(user) = folder.other_user().filter(|_| !self.check) {
-            bail!("{data} belongs to user {user}. Run this as that user, so that the replica can use it");
+            bail!(
+                "{data} belongs to user {user}. Run this as that user, so that the replica can use it"
+            );
         }
 
-        let exports: Vec<_> = self.exports.iter().map(|it| read_export(it)).collect::<Result<_, _>>()?;
-        let mut upgrade = Upgrade::new(charter.clone(), (me, key.public()), &exports, rand::random())?;
+        let exports: Vec<_> =
+            self.exports.iter().map(|it| read_export(it)).collect::<Result<_, _>>()?;
+        let mut upgrade =
+            Upgrade::new(charter.clone(), (me, key.public()), &exports, rand::random())?;
         match folder.progress() {
             Progress::Interrupted if self.check => {
                 bail!("the upgrade of {data} was interrupted. Run it again without --check")
             }
-            Progress::Interrupted => NewLog::finish(&mut folder).context("cannot write the new log")?,
+            Progress::Interrupted => {
+                NewLog::finish(&mut folder).context("cannot write the new log")?
+            }
             Progress::Done => {
                 read_store(&folder, &mut upgrade)?;
-                println!("{data} needs no upgrade. It is sealed through epoch {}.", upgrade.sealed());
+                println!(
+                    "{data} needs no upgrade. It is sealed through epoch {}.",
+                    upgrade.sealed()
+                );
                 return self.write_export(&upgrade, &key);
             }
             Progress::NotBegun => {
@@ -111,7 +121,9 @@ impl UpgradeArguments {
         if self.exports.is_empty() {
             return upgrade.check_drained();
         }
-        upgrade.convert(self.drop_open).map(|_| println!("Every shard is ready, and it can be converted."))
+        upgrade
+            .convert(self.drop_open)
+            .map(|_| println!("Every shard is ready, and it can be converted."))
     }
 
     fn write_export(&self, upgrade: &Upgrade, key: &SecretKey) -> anyhow::Result<()> {
@@ -133,7 +145,8 @@ fn read_store(folder: &Upgrading, upgrade: &mut Upgrade) -> Result<(), ServerErr
 fn describe(upgrade: &Upgrade) {
     for logged in upgrade.open().take(LISTED) {
         let (header, charter) = (&logged.header, upgrade.charter());
-        let author = charter.has_member(header.author()).then(|| &charter.member(header.author()).name);
+        let author =
+            charter.has_member(header.author()).then(|| &charter.member(header.author()).name);
         println!(
             "  Transaction {}, by {} in epoch {}, is {} and not sealed.",
             header.id(),
@@ -144,7 +157,9 @@ fn describe(upgrade: &Upgrade) {
     }
     match (upgrade.check_drained(), upgrade.is_sound()) {
         (Ok(()), true) => println!("It is drained, and ready."),
-        (Ok(()), false) => println!("It is drained, but not ready: its log is empty, damaged or stale."),
+        (Ok(()), false) => {
+            println!("It is drained, but not ready: its log is empty, damaged or stale.")
+        }
         (Err(_), _) => {}
     }
 }

@@ -149,7 +149,11 @@ impl DataFolder {
 
     pub(crate) fn check_owner(&self, owner: Owner) -> Result<(), FolderError> {
         if let Some(found) = self.owners.iter().find(|found| **found != owner) {
-            return Err(FolderError::Foreign { path: self.path.clone(), owner: *found, other: owner });
+            return Err(FolderError::Foreign {
+                path: self.path.clone(),
+                owner: *found,
+                other: owner,
+            });
         }
         if self.holds_data() { self.owner().map(drop) } else { Ok(()) }
     }
@@ -158,7 +162,8 @@ impl DataFolder {
     #[cfg(feature = "store")]
     pub(crate) fn lock_as_it_is(self, owner: Owner) -> Result<DataFolder, FolderError> {
         self.check_owner(owner)?;
-        let lock = File::open(&self.path).map_err(|it| FolderError::Unusable(self.path.clone(), it))?;
+        let lock =
+            File::open(&self.path).map_err(|it| FolderError::Unusable(self.path.clone(), it))?;
         lock.try_lock().map_err(|error| cannot_lock(&self.path, error))?;
         Ok(DataFolder { _lock: Some(lock), ..self })
     }

@@ -76,12 +76,14 @@ fn export(replica: ReplicaId, newest_seal: Option<Seal>, chain: &Charter) -> Exp
 
 /// Every other replica is ready, and one of them has this seal.
 fn exports(seal: Option<Seal>) -> Vec<SignedExport> {
-    let of = |it| export(it, seal.clone().filter(|_| it == replica(0, 3)), charter()).sign(&key_of(it));
+    let of =
+        |it| export(it, seal.clone().filter(|_| it == replica(0, 3)), charter()).sign(&key_of(it));
     charter().replicas().filter(|replica| *replica != me()).map(of).collect()
 }
 
 fn try_reading(log: &[Vec<u8>], exports: &[SignedExport]) -> Result<Upgrade, Unfit> {
-    let mut upgrade = Upgrade::new(charter().clone(), (me(), key_of(me()).public()), exports, [7; 32])?;
+    let mut upgrade =
+        Upgrade::new(charter().clone(), (me(), key_of(me()).public()), exports, [7; 32])?;
     upgrade.read_store(&MemoryStore::default());
     log.iter().for_each(|record| upgrade.replay(record));
     Ok(upgrade)
@@ -249,7 +251,8 @@ fn every_shard_needs_five_ready_folders_by_their_own_word() {
         exports.retain(|it| !left_out.contains(&it.export.replica));
         exports.extend(exports.clone());
         exports.push(export(me(), None, charter()).sign(&key_of(me())));
-        let unready = |it: &_| Export { is_ready: false, ..export(*it, None, charter()) }.sign(&key_of(*it));
+        let unready =
+            |it: &_| Export { is_ready: false, ..export(*it, None, charter()) }.sign(&key_of(*it));
         exports.extend(left_out.iter().map(unready));
         read(log, &exports).convert(false).err()
     };
@@ -266,7 +269,8 @@ fn every_shard_needs_five_ready_folders_by_their_own_word() {
 
 #[test]
 fn a_converted_replica_counts_as_a_lost_disk_only_if_its_old_log_did() {
-    let phase = |log: &[Vec<u8>]| phase_on(&written(read(log, &exports(None)).convert(false).unwrap()));
+    let phase =
+        |log: &[Vec<u8>]| phase_on(&written(read(log, &exports(None)).convert(false).unwrap()));
     let sound = hard_state(Epoch(0), false);
     assert_eq!(phase(std::slice::from_ref(&sound)), Phase::Starting);
     let unsound: [&[Vec<u8>]; 4] =
@@ -304,11 +308,7 @@ fn nothing_is_dropped_without_five_exports_or_if_it_is_known_to_be_saved() {
 
 #[test]
 fn a_change_of_keys_is_open_until_it_is_in_the_chain_and_its_time_has_a_seal() {
-    let mut terms = next_terms();
-    let successor = key("successor");
-    let seat = &mut terms.shards[1].replicas[4];
-    (seat.key, seat.exchange_key) = (successor.public(), successor.exchange_key());
-    let change = proposal(terms);
+    let change = proposal(next_terms());
     let mut log = founded(facts(&change.submission(INSURER, TS), &[&outcome(Commit)]));
     log.push(sealed(&seal()));
     assert_eq!(read(&log, &[]).convert(true).err(), Some(Unfit::ShortChain(2)));

@@ -38,7 +38,11 @@ impl Consortium {
         let dir = tempfile::tempdir().unwrap();
         succeed(Command::new("tar").args(["--no-same-owner", "-xf", ARCHIVE]).current_dir(&dir));
         fs::write(dir.path().join("skew.c"), include_str!("../shell/skew.c")).unwrap();
-        succeed(Command::new("cc").args(["-shared", "-fPIC", "-o", "skew.so", "skew.c"]).current_dir(&dir));
+        succeed(
+            Command::new("cc")
+                .args(["-shared", "-fPIC", "-o", "skew.so", "skew.c"])
+                .current_dir(&dir),
+        );
         fs::create_dir(dir.path().join("exports")).unwrap();
         for folder in ["logs", "run"] {
             fs::create_dir(dir.path().join(folder)).unwrap();
@@ -55,7 +59,8 @@ impl Consortium {
         let library = self.path("skew.so");
         for name in ["ledgerline", "ledgerline-replica"] {
             let (library, binary) = (library.display(), Path::new(BINARY).with_file_name(name));
-            let script = format!("#!/bin/sh\nSKEW_MS={skew} LD_PRELOAD={library} exec {binary:?} \"$@\"\n");
+            let script =
+                format!("#!/bin/sh\nSKEW_MS={skew} LD_PRELOAD={library} exec {binary:?} \"$@\"\n");
             fs::write(self.path(name), script).unwrap();
             fs::set_permissions(self.path(name), Permissions::from_mode(0o755)).unwrap();
         }
@@ -73,7 +78,11 @@ impl Consortium {
     fn run(&self, line: &str) -> Output {
         let mut command = Command::new("sh");
         command.args(["-c", &format!("./{line}")]).current_dir(&self.dir);
-        command.env("LEDGERLINE_CHARTER", "charter.toml").env("LEDGERLINE_TIMEOUT", "60s").output().unwrap()
+        command
+            .env("LEDGERLINE_CHARTER", "charter.toml")
+            .env("LEDGERLINE_TIMEOUT", "60s")
+            .output()
+            .unwrap()
     }
 
     #[track_caller]
@@ -83,7 +92,8 @@ impl Consortium {
 
     /// As an operator who has only `ledgerline-replica`.
     fn upgrade(&self, replica: ReplicaId, words: &str) -> Output {
-        let folder = format!("--charter charter.toml --key keys/{replica}.key --data data/{replica}");
+        let folder =
+            format!("--charter charter.toml --key keys/{replica}.key --data data/{replica}");
         self.run(&format!("ledgerline-replica upgrade {folder} {words}"))
     }
 
@@ -92,7 +102,10 @@ impl Consortium {
         let before = contents_of(&self.cluster.data_dir(replica));
         let output = self.upgrade(replica, words);
         assert_fails_with(&output, complaint);
-        assert!(contents_of(&self.cluster.data_dir(replica)) == before, "{replica} has been changed");
+        assert!(
+            contents_of(&self.cluster.data_dir(replica)) == before,
+            "{replica} has been changed"
+        );
         String::from_utf8(output.stdout).unwrap()
     }
 
@@ -114,7 +127,8 @@ impl Consortium {
     fn start(&mut self, replicas: &[ReplicaId]) {
         if self.turn.is_none() {
             let turn = std::iter::repeat_with(|| {
-                UdpSocket::bind(TURNS).inspect_err(|_| std::thread::sleep(crate::common::PATIENCE / 100))
+                UdpSocket::bind(TURNS)
+                    .inspect_err(|_| std::thread::sleep(crate::common::PATIENCE / 100))
             });
             self.turn = turn.flatten().next();
             self.set_clocks();
@@ -173,7 +187,8 @@ fn a_consortium_of_the_last_release_goes_on_with_all_that_it_had() {
     consortium.start(&drained);
     // A member does not wait for the shards to serve.
     eventually("a write is saved", || {
-        let put = "ledgerline put note/r0/m4/eager yes --as m4 --idempotency-key eager --timeout 2s";
+        let put =
+            "ledgerline put note/r0/m4/eager yes --as m4 --idempotency-key eager --timeout 2s";
         consortium.run(put).status.success()
     });
     consortium.wait_until_serving([5, 5]);
@@ -197,7 +212,8 @@ fn a_consortium_of_the_last_release_goes_on_with_all_that_it_had() {
     assert_eq!(consortium.payments_mirrored(), "5");
     let feed = consortium.says("watch payment --cursor cursor --once --json");
     let key = |line| serde_json::from_str::<serde_json::Value>(line).unwrap()["key"].clone();
-    let paid = ["r0/ada/m2/m0/2", "r1/ada/m2/m0/2", "r1/ada/m2/m0/3"].map(|it| format!("payment/{it}"));
+    let paid =
+        ["r0/ada/m2/m0/2", "r1/ada/m2/m0/2", "r1/ada/m2/m0/3"].map(|it| format!("payment/{it}"));
     assert_eq!(Vec::from_iter(feed.lines().map(key)), paid);
 
     // A seal of the old format drains one straggler, and only one of the new format drains the other.
@@ -205,7 +221,8 @@ fn a_consortium_of_the_last_release_goes_on_with_all_that_it_had() {
     consortium.is_refused(late, "exports/*", "no seal covers 1 of its transactions");
     eventually("a backup has a seal of the new format", || {
         consortium.says("backup take --data data/s1-0 --to later");
-        let folder = "--charter charter.toml --key keys/s1-0.key --data $(ls -d later/0* | tail -n 1)";
+        let folder =
+            "--charter charter.toml --key keys/s1-0.key --data $(ls -d later/0* | tail -n 1)";
         consortium.says(&format!("upgrade {folder} --check --export later.export"));
         consortium.upgrade(late, "--check later.export").status.success()
     });
@@ -247,10 +264,19 @@ fn a_folder_that_is_not_ready_is_refused_and_left_as_it_was() {
     let (sound, [down, late]) = (replica(0, 0), stragglers());
     let before = contents_of(&consortium.path("data"));
     let flags = "--charter charter.toml --key keys/s0-0.key --data data/s0-0";
-    assert_fails_with(&consortium.run(&format!("ledgerline-replica {flags}")), "converted by `upgrade`");
-    assert_fails_with(&consortium.run("ledgerline backup take --data data/s0-0 --to new"), "`upgrade`");
+    assert_fails_with(
+        &consortium.run(&format!("ledgerline-replica {flags}")),
+        "converted by `upgrade`",
+    );
+    assert_fails_with(
+        &consortium.run("ledgerline backup take --data data/s0-0 --to new"),
+        "`upgrade`",
+    );
     let others = flags.replace("data/s0-0", "data/s0-1");
-    assert_fails_with(&consortium.run(&format!("ledgerline upgrade {others}")), "belongs to replica s0-1");
+    assert_fails_with(
+        &consortium.run(&format!("ledgerline upgrade {others}")),
+        "belongs to replica s0-1",
+    );
     consortium.check_all();
     assert!(contents_of(&consortium.path("data")) == before);
 
@@ -258,7 +284,11 @@ fn a_folder_that_is_not_ready_is_refused_and_left_as_it_was() {
     assert!(consortium.is_refused(late, "exports/*", "is not drained").contains("by m5"));
     consortium.is_refused(sound, "", "1 ready folders in shard 0");
     consortium.is_refused(sound, "exports/s0-* exports/s1-[1-5]", "4 ready folders in shard 1");
-    consortium.is_refused(late, "--drop-open exports/s0-* exports/s1-[1-5]", "4 ready folders in shard 1");
+    consortium.is_refused(
+        late,
+        "--drop-open exports/s0-* exports/s1-[1-5]",
+        "4 ready folders in shard 1",
+    );
     consortium.is_refused(sound, "exports/* charter.toml", "charter.toml is not an export");
     let mut altered = fs::read(consortium.path("exports/s0-1")).unwrap();
     *altered.last_mut().unwrap() ^= 1;

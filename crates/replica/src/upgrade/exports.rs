@@ -30,7 +30,8 @@ impl Exports {
     ) -> Result<Exports, Unfit> {
         for SignedExport { export, .. } in exports {
             if export.version > charter.version() {
-                let longer = Charter::from_toml(&export.chain).ok().filter(|it| it.extends(&charter));
+                let longer =
+                    Charter::from_toml(&export.chain).ok().filter(|it| it.extends(&charter));
                 charter = Arc::new(longer.ok_or(Unfit::FalseExport(export.replica))?);
             }
         }
@@ -60,7 +61,8 @@ impl Exports {
         if signatures.any(|signature| signature.viewpoint().is_some()) {
             return None;
         }
-        let ready_in = |shard| self.ready.iter().chain(&ours).filter(|it| it.shard == shard).count();
+        let ready_in =
+            |shard| self.ready.iter().chain(&ours).filter(|it| it.shard == shard).count();
         let mut counts = self.charter.shards().map(|shard| (shard, ready_in(shard)));
         counts.find(|(_, ready)| *ready < READY_FOLDERS)
     }

@@ -99,7 +99,18 @@ impl Upgrade {
         let seals = exports.seal.iter().map(|seal| (seal.report.epoch, seal.clone())).collect();
         let verifier = Verifier::new(exports.charter.clone(), seed);
         let (applied, has_next_version, logged, hard, is_damaged) = Default::default();
-        Ok(Upgrade { me, key, exports, verifier, applied, has_next_version, seals, logged, hard, is_damaged })
+        Ok(Upgrade {
+            me,
+            key,
+            exports,
+            verifier,
+            applied,
+            has_next_version,
+            seals,
+            logged,
+            hard,
+            is_damaged,
+        })
     }
 
     /// The longest chain, which the folder must keep before it is converted.
@@ -115,7 +126,8 @@ impl Upgrade {
             self.applied = epoch;
         }
         let next = Proposal::key(self.charter().version().saturating_add(1));
-        self.has_next_version = store.get(None, &schema::keyed(schema::DATA, next.as_str())).is_some();
+        self.has_next_version =
+            store.get(None, &schema::keyed(schema::DATA, next.as_str())).is_some();
     }
 
     /// Takes the old log's next record.
@@ -134,7 +146,8 @@ impl Upgrade {
     }
 
     fn keep_seal(&mut self, seal: Seal) -> Option<Epoch> {
-        let seal = seal.verify(&mut self.verifier).ok().filter(|it| it.report.shard == self.me.shard)?;
+        let seal =
+            seal.verify(&mut self.verifier).ok().filter(|it| it.report.shard == self.me.shard)?;
         let epoch = seal.report.epoch;
         self.seals.insert(epoch, seal.into_inner());
         Some(epoch)
@@ -230,7 +243,8 @@ impl Upgrade {
             Err(Unfit::Undrained(_)) if drops_open => {}
             drained => drained?,
         }
-        if let Some((shard, ready)) = self.exports.unready_shard(self.is_ready().then_some(self.me)) {
+        if let Some((shard, ready)) = self.exports.unready_shard(self.is_ready().then_some(self.me))
+        {
             return Err(Unfit::TooFewReady { shard, ready });
         }
         if let Some(saved) = self.open().find(|logged| logged.is_committed) {

@@ -38,7 +38,8 @@ impl NewLog {
     /// Does what is left in a folder that claims both formats.
     pub fn finish(folder: &mut impl OldFolder) -> io::Result<()> {
         if let Some(staged) = folder.staged()? {
-            let records: Vec<(Epoch, Vec<u8>)> = decode_stored(&staged).map_err(io::Error::other)?;
+            let records: Vec<(Epoch, Vec<u8>)> =
+                decode_stored(&staged).map_err(io::Error::other)?;
             let mut log = folder.open_log()?;
             log.clear()?;
             records.iter().try_for_each(|(epoch, record)| log.append(*epoch, record))?;
