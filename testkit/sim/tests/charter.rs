@@ -692,7 +692,7 @@ fn copies_that_commit_together_make_one_charter_and_keep_a_rival_out() {
 /// Its author checks the signatures after it has chosen the timestamp, so it leaves late.
 #[test]
 fn a_crowd_that_has_a_signed_rival_cannot_overtake_a_change_that_is_stamped_far_ahead() {
-    let mut world = World::new(Setup { members: 40, ..Setup::default() });
+    let mut world = World::new(Setup { members: 110, ..Setup::default() });
     world.take_over(cast()[5]);
     // Or it would arrive just as one copy gives way to the next.
     let hop = world.hop();
@@ -700,7 +700,7 @@ fn a_crowd_that_has_a_signed_rival_cannot_overtake_a_change_that_is_stamped_far_
     let mut terms = world.next_terms(world.now() + ms(10_000));
     let rival = world.propose(terms.clone());
     terms.expelled.extend((28..40).map(|it| format!("m{it}")));
-    let (change, mut crowd) = (world.propose(terms), (28..40).map(MemberId).cycle());
+    let (change, mut crowd) = (world.propose(terms), (28..110).map(MemberId).cycle());
     let mut commits = |attempt| {
         let submission = change.submission(AUTHOR, world.aim(AUTHOR, attempt));
         let checked_at = world.now() + ms(15);
