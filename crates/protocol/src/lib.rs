@@ -71,9 +71,7 @@ pub use message::{
     Subject, Tag,
 };
 pub use part::{Contents, Part, Salt};
-pub use peer::{
-    Beacon, Page, PageQuery, Peer, Selection, Show, Watermark,
-};
+pub use peer::{Beacon, Page, PageQuery, Peer, Selection, Show, Watermark};
 pub use proof::{Proof, ShardProof};
 pub use proof_kind::ProofKind;
 pub use read::{Answer, Entry, Query, Row, Target, scan_version};
@@ -82,7 +80,9 @@ pub use rules::Violation;
 pub use seal::{Membership, Receipt, Report, Seal, SealedIds};
 pub use shared::{Net, Shared, Transfer};
 pub use signing::{Signature, SignedRoot, SignedTree, Signer};
-pub use starting::{Entries, Footing, HandOver, Handed, Heading, Holding, Lack, Listed, Reached, Rest, Welcome};
+pub use starting::{
+    Entries, Footing, HandOver, Handed, Heading, Holding, Lack, Listed, Reached, Rest, Welcome,
+};
 pub use starts::{Quorum, StartNumber, Viewpoint};
 pub use statement::{Decision, Position, Round, Signed, Statement};
 pub use table::{

@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::encoding::at_most;
 use crate::lists::{HANDED_ENTRIES, LISTED_HEADERS, PAGE_KEYS, PAGE_ROWS};
 use crate::{
-    Entries, HandOver, Lack, StartNumber, Welcome, Batch, Certificate, Digest, Epoch, Hasher, Header, Key, Part, Seal, Signed, Stamp, Tag,
-    Timestamp, Verdict,
+    Batch, Certificate, Digest, Entries, Epoch, HandOver, Hasher, Header, Key, Lack, Part, Seal,
+    Signed, Stamp, StartNumber, Tag, Timestamp, Verdict, Welcome,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Answer, AuditAnswer, AuditQuery, Batch, Beacon, Change, Check, Contents, Digest, Entry, Epoch,
-    Evidence, FeedPage, FeedQuery, Finding, Garbled, HandOver, Header, Health, Item, KeyRange,
-    Listed, Entries, Footing, Handed, Heading, Holding, Lack, Reached, Rest, Message, Page, PageQuery, Part, Peer, Phase, Place, Position, Query, Quiet,
-    Reason, Reasons, Refusal, Reply, Request, Row, Said, Scan, Seal, Seat, Selection, ShardId,
-    Show, Signed, Statement, Step, Stranded, Subject, Tallies, Target, Version, Violation, Walk,
-    Watermark, Welcome,
+    Answer, AuditAnswer, AuditQuery, Batch, Beacon, Change, Check, Contents, Digest, Entries,
+    Entry, Epoch, Evidence, FeedPage, FeedQuery, Finding, Footing, Garbled, HandOver, Handed,
+    Header, Heading, Health, Holding, Item, KeyRange, Lack, Listed, Message, Page, PageQuery, Part,
+    Peer, Phase, Place, Position, Query, Quiet, Reached, Reason, Reasons, Refusal, Reply, Request,
+    Rest, Row, Said, Scan, Seal, Seat, Selection, ShardId, Show, Signed, Statement, Step, Stranded,
+    Subject, Tallies, Target, Version, Violation, Walk, Watermark, Welcome,
 };
 
 use crate::{

@@ -344,7 +344,9 @@ fn a_prepared_change_holds_up_its_own_epochs_and_no_others() {
     let submission = submission(&world, &change);
     let stamp = submission.header.stamp();
     // All have the certificate, and none the verdict.
-    world.withhold(move |_, it| it.stamp() == Some(stamp) && it != Statement::Vote { stamp, round: 0 });
+    world.withhold(move |_, it| {
+        it.stamp() == Some(stamp) && it != Statement::Vote { stamp, round: 0 }
+    });
     world.prepare(&submission, cast());
     assert_held_still(&mut world, &change);
 }
@@ -636,7 +638,8 @@ fn attempts_lost_to_a_crowd(has_rival: bool) -> usize {
         }
         // Peers fetch a part that two have voted for, so a copy may commit in its place.
         let is_enacted = |world: &World| *world.charter().terms() == change.terms;
-        !matches!(world.wait(ticket), Done::Committed { .. }) && !world.run_within(ms(100), is_enacted)
+        !matches!(world.wait(ticket), Done::Committed { .. })
+            && !world.run_within(ms(100), is_enacted)
     };
     let lost = (0..8).take_while(fails).count();
     world.settle();

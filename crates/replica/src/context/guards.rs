@@ -94,14 +94,17 @@ impl<S: Store + ?Sized> Context<S> {
     pub fn is_premature(&self, header: &Header, terms: &Terms) -> bool {
         let charter = self.charter.at(header.ts());
         let is_awaited = |peer: ReplicaId| {
-            let (seated, known) = (charter.seated(peer), self.gate.hard_state().position_of(peer.seat));
+            let (seated, known) =
+                (charter.seated(peer), self.gate.hard_state().position_of(peer.seat));
             peer != self.me
                 && seated.begins > Timestamp::default()
                 && known.start.seated() < seated.version
         };
         let is_unsealed = self.sealed_through() < charter.rekeyed_at();
         let mut seats = charter.rekeyed_by(terms);
-        seats.any(|seat| is_unsealed || (seat.shard == self.me.shard && seat.peers().any(is_awaited)))
+        seats.any(|seat| {
+            is_unsealed || (seat.shard == self.me.shard && seat.peers().any(is_awaited))
+        })
     }
 
     /// Whether a header is well-formed and concerns this shard.

@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    Address, Charter, Digest, Epoch, Hasher, MacKeys, MemberId, Party, Refusal, ReplicaId, Stamp, Tag,
-    Timestamp, Verifier, Viewpoint,
+    Address, Charter, Digest, Epoch, Hasher, MacKeys, MemberId, Party, Refusal, ReplicaId, Stamp,
+    Tag, Timestamp, Verifier, Viewpoint,
 };
 
 use crate::admit::{Policy, Rota, Stopwatch, Work};

@@ -57,7 +57,9 @@ impl<S: Store + ?Sized> Context<S> {
     }
 
     pub fn on_echo(&mut self, peer: Seat, nonce: Tag) {
-        let Some(sent) = self.pulse.sent.iter_mut().find(|sent| sent.nonce == nonce) else { return };
+        let Some(sent) = self.pulse.sent.iter_mut().find(|sent| sent.nonce == nonce) else {
+            return;
+        };
         if sent.echoes.insert(peer, ()).is_none() && sent.echoes.len() == LEASE_PEERS {
             self.policy.note_round_trip(self.now.since(sent.at));
             self.gate.note_echoed();

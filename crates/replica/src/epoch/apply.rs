@@ -122,12 +122,7 @@ fn stored_after(cx: &Context, stamps: &[Stamp], writes: &[PlacedWrite]) -> Optio
 impl Epochs {
     /// Applies as much as keeps up with a tick of so many `messages`. Says whether we had an epoch
     /// to apply, so that there is no need to copy it.
-    pub fn apply_for(
-        &mut self,
-        cx: &mut Context,
-        table: &mut Table,
-        messages: usize,
-    ) -> bool {
+    pub fn apply_for(&mut self, cx: &mut Context, table: &mut Table, messages: usize) -> bool {
         let mut has_applied = false;
         let least = if is_late(cx) { SLICES_WHEN_LATE } else { 1 };
         for _ in 0..least + messages / MESSAGES_PER_SLICE {

@@ -210,9 +210,7 @@ impl Epochs {
         let first_unsettled = table.unsettled().first().map(|first| cx.epoch_of(*first));
         let is_ripe = seal_rules::may_report(&cx.gate, epoch, first_unsettled);
         // Until a copy is durable, a power loss could leave a seal that no two replicas can serve.
-        !cx.is_starting()
-            && (is_ripe || self.is_in_a_gap(cx, epoch))
-            && cx.poll_durable()
+        !cx.is_starting() && (is_ripe || self.is_in_a_gap(cx, epoch)) && cx.poll_durable()
     }
 
     pub fn on_report(

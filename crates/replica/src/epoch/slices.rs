@@ -45,7 +45,8 @@ impl Sliced {
 }
 
 fn cut(table: &Table, stamps: Range<Stamp>) -> Vec<CutSlice> {
-    let commits = table.range(stamps).filter_map(|it| it.committed_part().map(|part| (it.header(), part)));
+    let commits =
+        table.range(stamps).filter_map(|it| it.committed_part().map(|part| (it.header(), part)));
     let (mut slices, mut slice, mut writes, mut bytes) = (Vec::new(), Vec::new(), 0, 0);
     for (header, part) in commits {
         slice.push((header, part));

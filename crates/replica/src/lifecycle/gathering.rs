@@ -131,7 +131,8 @@ impl Source {
     }
 
     fn ask(&mut self, cx: &mut Context, peer: ReplicaId, question: Option<Peer>) {
-        let longest = if self.lacking.is_empty() { LONGEST_FOR_A_PAGE } else { LONGEST_FOR_ENTRIES };
+        let longest =
+            if self.lacking.is_empty() { LONGEST_FOR_A_PAGE } else { LONGEST_FOR_ENTRIES };
         self.ask_at = cx.now + longest.min(ASK_AFTER * (1 << self.unanswered.min(8)));
         if let Some(question) = question {
             self.unanswered += 1;
@@ -148,7 +149,8 @@ fn lack(cx: &Context, table: &Table, listed: &Listed) -> Option<Lack> {
     }
     let look = |entry: &Entry| (giving::listed(entry), entry.outcome() == Some(Decision::Abort));
     let (ours, has_aborted) = giving::peek(cx, table, stamp, look).unwrap_or_default();
-    let (holding, reached) = ours.map_or((Holding::Nothing, Reached::Nothing), |it| (it.holding, it.reached));
+    let (holding, reached) =
+        ours.map_or((Holding::Nothing, Reached::Nothing), |it| (it.holding, it.reached));
     let part = listed.holding != Holding::Nothing && holding == Holding::Nothing && !has_aborted;
     let quorum = listed.reached > reached;
     (part || quorum).then_some(Lack { stamp, part, quorum })
@@ -210,7 +212,13 @@ impl Gathering {
     }
 
     /// Takes off a peer's list what we do not lack.
-    fn strike_off(&mut self, cx: &mut Context, table: &mut Table, resolver: &mut Resolver, seat: Seat) {
+    fn strike_off(
+        &mut self,
+        cx: &mut Context,
+        table: &mut Table,
+        resolver: &mut Resolver,
+        seat: Seat,
+    ) {
         let mut lacking = std::mem::take(&mut self.sources[seat].lacking);
         for listed in Vec::from_iter(lacking.extract_if(.., |it| lack(cx, table, it).is_none())) {
             self.note_listed(cx, table, resolver, seat, listed);
@@ -305,7 +313,13 @@ impl Lifecycle {
             None => {}
         }
         let (from, has_listed_all) = (next.unwrap_or(from), next.is_none());
-        *source = Source { giver: Some(giver), lacking: listed, from, has_listed_all, ..Source::default() };
+        *source = Source {
+            giver: Some(giver),
+            lacking: listed,
+            from,
+            has_listed_all,
+            ..Source::default()
+        };
     }
 
     pub(super) fn on_entries(
@@ -334,7 +348,8 @@ impl Lifecycle {
             let listed = source.lacking.swap_remove(place);
             (source.ask_at, source.unanswered) = (cx.now, 0);
             if let Some(lack) = lack(cx, table, &listed) {
-                if let Some(part) = part.filter(|(header, _)| lack.part && header.stamp() == stamp) {
+                if let Some(part) = part.filter(|(header, _)| lack.part && header.stamp() == stamp)
+                {
                     work_bytes += gathering.take_part(cx, table, seat, part);
                 }
                 if let Some(quorum) = quorum.filter(|_| lack.quorum) {

@@ -85,7 +85,8 @@ fn heading(cx: &Context, epochs: &Epochs, peer: ReplicaId, asker: StartNumber) -
 /// The unsealed stamps of the time for which the `asker`'s key has its seat, or had it.
 fn stamps_for(cx: &Context, peer: ReplicaId, asker: StartNumber) -> Range<Stamp> {
     let since = cx.charter.chain().take_while(|it| it.seated(peer).version > asker.seated());
-    let end = Stamp { ts: since.last().map_or(Timestamp::NEVER, Charter::begins), ..Stamp::default() };
+    let end =
+        Stamp { ts: since.last().map_or(Timestamp::NEVER, Charter::begins), ..Stamp::default() };
     cx.stamps(cx.sealed(), cx.sealed()).end.min(end)..end
 }
 
@@ -117,7 +118,8 @@ pub(super) fn list(
         positions: hard.positions.words().cloned().collect(),
     };
     let rest = next.map_or_else(end, Rest::From);
-    cx.effects.tell_after_sync(peer, Peer::HandOver(HandOver { heading, from, listed: page, rest }));
+    cx.effects
+        .tell_after_sync(peer, Peer::HandOver(HandOver { heading, from, listed: page, rest }));
 }
 
 pub(super) fn hand(
@@ -133,7 +135,8 @@ pub(super) fn hand(
     let (mut handed, mut bytes, mut work_bytes) = (Vec::new(), 0, PAGE_BYTES);
     for lack in lacks {
         let look = |entry: &Entry| (of(entry, lack), weight(entry.part.as_deref()));
-        let found = stamps.contains(&lack.stamp).then(|| peek(cx, table, lack.stamp, look)).flatten();
+        let found =
+            stamps.contains(&lack.stamp).then(|| peek(cx, table, lack.stamp, look)).flatten();
         let nothing = Handed { stamp: lack.stamp, part: None, quorum: None };
         let (one, read_bytes) = found.unwrap_or((nothing, PASSING_WORK_BYTES));
         work_bytes += read_bytes;
@@ -151,7 +154,8 @@ pub(super) fn hand(
 fn of(entry: &Entry, lack: &Lack) -> Handed {
     let is_locked = entry.is_held() || entry.is_committed();
     let part = entry.part.clone().filter(|_| lack.part && is_locked);
-    let quorum = || entry.verdict().map(Show::Verdict).or(entry.certificate().map(Show::Certificate));
+    let quorum =
+        || entry.verdict().map(Show::Verdict).or(entry.certificate().map(Show::Certificate));
     Handed {
         stamp: entry.stamp,
         part: part.map(|part| (entry.header().clone(), part)),

@@ -63,7 +63,8 @@ impl Lifecycle {
         if is_its_own && peer != cx.me {
             show_if_outdated(cx, peer, start);
         }
-        (is_taken && is_its_own && start == cx.gate.hard_state().hello_of(peer.seat)).then_some(start)
+        (is_taken && is_its_own && start == cx.gate.hard_state().hello_of(peer.seat))
+            .then_some(start)
     }
 
     /// Takes a `Hello` of any seat. Says whether we now know of that start, or of a later one.
@@ -98,7 +99,10 @@ impl Lifecycle {
         let ahead = position_in(&signed).filter(is_ahead).filter(|_| !hard.stale);
         // Even before we have the seal that let our key in.
         if let Some(position) = ahead
-            && signed.signature.viewpoint().is_some_and(|it| it.start_of(cx.me.seat) >= position.start)
+            && signed
+                .signature
+                .viewpoint()
+                .is_some_and(|it| it.start_of(cx.me.seat) >= position.start)
             && cx.verifier.verify(cx.me, signed).is_ok()
         {
             self.find_stale(cx);

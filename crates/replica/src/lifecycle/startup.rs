@@ -108,7 +108,9 @@ pub(super) fn is_newest_key(cx: &Context, seated: u32) -> bool {
 /// A stale replica takes the data first. In a gap it has all of that, and the missing seals may need its reports.
 fn is_catching_up(cx: &Context, epochs: &Epochs) -> bool {
     let applied = cx.ledger.applied();
-    cx.gate.hard_state().stale && applied < cx.gate.resume_at() && !epochs.is_in_a_gap(cx, applied + 1)
+    cx.gate.hard_state().stale
+        && applied < cx.gate.resume_at()
+        && !epochs.is_in_a_gap(cx, applied + 1)
 }
 
 impl Startup {
@@ -160,7 +162,11 @@ impl Startup {
                 Step::Probing(probe) | Step::Fencing(probe) => probe.send(cx),
                 Step::Gathering(_) if cx.gate.hard_state().hello_of(cx.me.seat) == start => {}
                 Step::Gathering(_) => {
-                    cx.effects.tell_signed(cx.me.shard.replicas(), Statement::Hello(start), Peer::Hello);
+                    cx.effects.tell_signed(
+                        cx.me.shard.replicas(),
+                        Statement::Hello(start),
+                        Peer::Hello,
+                    );
                 }
             }
         }
@@ -200,7 +206,8 @@ impl Lifecycle {
 
     /// Again whenever the chain has grown, which may show a newer key than ours.
     pub(super) fn judge_empty_log(&mut self, cx: &mut Context) {
-        if cx.gate.footing() == Footing::New && !is_newest_key(cx, cx.gate.tenure.seated().version) {
+        if cx.gate.footing() == Footing::New && !is_newest_key(cx, cx.gate.tenure.seated().version)
+        {
             self.find_stale(cx);
         }
     }
@@ -217,7 +224,9 @@ impl Lifecycle {
 
     /// We have been shown a `later` start of our own key. Nothing that we say counts until we are above it.
     pub(super) fn start_above(&mut self, cx: &mut Context, later: StartNumber) {
-        if let Some(startup) = self.startup.as_mut().filter(|it| matches!(it.step, Step::Probing(_))) {
+        if let Some(startup) =
+            self.startup.as_mut().filter(|it| matches!(it.step, Step::Probing(_)))
+        {
             startup.shown = startup.shown.max(later);
             return;
         }
@@ -258,7 +267,9 @@ impl Lifecycle {
             && probe.nonce == Some(nonce)
         {
             let remembers = matches!(footing, Footing::Starting | Footing::Started);
-            probe.answers.insert(peer.seat, Answer { clock, is_stranger: remembers && position.is_none() });
+            probe
+                .answers
+                .insert(peer.seat, Answer { clock, is_stranger: remembers && position.is_none() });
             cx.hear_clock(peer, clock);
         }
         seal.into_iter().for_each(|seal| _ = epochs.offer_seal(cx, table, seal));
@@ -266,7 +277,13 @@ impl Lifecycle {
     }
 
     /// Takes a start as far as it can go in this tick.
-    pub fn step(&mut self, cx: &mut Context, table: &mut Table, resolver: &mut Resolver, epochs: &Epochs) {
+    pub fn step(
+        &mut self,
+        cx: &mut Context,
+        table: &mut Table,
+        resolver: &mut Resolver,
+        epochs: &Epochs,
+    ) {
         let fence = self.startup.as_mut().and_then(|it| it.advance(cx, table, resolver, epochs));
         if let Some(fence) = fence {
             if cx.gate.hard_state().stale {
@@ -277,7 +294,10 @@ impl Lifecycle {
             cx.effects.sync_log();
         }
         // A successor's first position lets another key be replaced, so it must have the data for good.
-        if cx.gate.stage() == Stage::Started && cx.poll_durable() && cx.gate.run_from(cx.ledger.applied()) {
+        if cx.gate.stage() == Stage::Started
+            && cx.poll_durable()
+            && cx.gate.run_from(cx.ledger.applied())
+        {
             table.resume(cx);
         }
         // Peers are to hear at once that we no longer abstain.

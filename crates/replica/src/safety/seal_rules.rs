@@ -16,11 +16,7 @@ pub(crate) const RUN_EPOCHS: u64 = 64;
 
 /// Whether we can vouch for all of `epoch`. `first_unsettled` is the earliest epoch in which something
 /// is held here and undecided, or has committed and lacks its part.
-pub(crate) fn may_report(
-    gate: &Gate,
-    epoch: Epoch,
-    first_unsettled: Option<Epoch>,
-) -> bool {
+pub(crate) fn may_report(gate: &Gate, epoch: Epoch, first_unsettled: Option<Epoch>) -> bool {
     epoch > gate.hard_state().sealed
         && epoch <= gate.hard_state().closed
         && first_unsettled.is_none_or(|first| first > epoch)
@@ -76,7 +72,8 @@ mod tests {
 
     #[test]
     fn an_epoch_is_reported_only_if_it_is_closed_and_settled() {
-        let mut gate = Gate::new(charter(), Seat::wrapping(0), &charter().replica(replica(0, 0)).key);
+        let mut gate =
+            Gate::new(charter(), Seat::wrapping(0), &charter().replica(replica(0, 0)).key);
         gate.close_through(Epoch(5));
         gate.note_sealed(Epoch(3));
         for (epoch, first_unsettled, may) in [

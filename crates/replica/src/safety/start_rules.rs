@@ -79,7 +79,8 @@ mod tests {
 
     #[test]
     fn the_fence_goes_by_the_second_latest_of_four_clocks() {
-        let clocks = |readings: &[u64]| Seat::all().zip(readings.iter().copied().map(Timestamp)).collect();
+        let clocks =
+            |readings: &[u64]| Seat::all().zip(readings.iter().copied().map(Timestamp)).collect();
         let skew = Duration::from_micros(10);
         assert_eq!(fence(&clocks(&[5, 7, 9]), skew), None);
         assert_eq!(fence(&clocks(&[0, 5, 7, u64::MAX]), skew), Some(Timestamp(27) + LEASE));
