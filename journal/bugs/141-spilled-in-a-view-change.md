@@ -1,6 +1,6 @@
 # 141. A replica that spills a decided transaction never joins its view change
 
-**Open.** Nothing is lost or wrong. But four working replicas make no seals, against D2 and D16. A fifth that returns would make up the quorum.
+**Fixed.** Nothing was lost or wrong. But four working replicas made no seals, against D2 and D16, until a fifth returned.
 
 **How it showed.** Seed 1000007007989 at 155bf08, and at cb4de88. A hostile author has an abort decided with the help of the two replicas that then fall silent, and tells only one of the other four.
 The other three move to view 1, and need that one as the fourth. It stays in view 0.
@@ -13,4 +13,9 @@ The simulator spills whatever it can. A server does so only beyond 160 MiB, and 
 **Failed attempt.** *Spilling nothing that a peer talks about.* The seed then passes. But such a transaction stays in memory for as long as seals are held up, and one liar can talk about all of them.
 `made_up_transactions_with_one_ack_are_not_talked_about_for_as_long_as_seals_are_held_up` failed, so it was undone. To keep one only for a few repeats, within the room for what is brought back, is untried.
 
-**Test.** `four_decide_although_the_one_that_knows_the_outcome_spills_it`, in `simulator.rs`, runs that seed, and is expected to fail.
+**Fix.** Views went with [shard verdicts](../verdicts-rounds.md), but rounds have the same shape: a replica must gather its peers' votes over time.
+So an entry now spills with all that it has heard, and with its alarm, and the bound on memory is as it was. A replica that knows the outcome
+goes on voting and acking until it has the verdict, and then answers every repeat with that.
+
+**Tests.** `four_decide_although_the_one_that_knows_the_outcome_spills_it` runs that seed, which now takes another course. Three scripts in `recovery/batches.rs`
+make the situation on purpose: a spill between two peers' acks, a spill during a wait, and a spilled verdict that three others need. Each has a planted bug.

@@ -164,4 +164,4 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [138. Over slow links, a crowd that deserts holds the seals back](138-seals-over-slow-links.md) (**open**)
 - [139. An old key could not decide what another shard logged](139-old-key-turned-away-elsewhere.md)
 - [140. An old key was let go on a seal that was not yet synced](140-unsynced-last-seal.md)
-- [141. A replica that spills a decided transaction never joins its view change](141-spilled-in-a-view-change.md) (**open**)
+- [141. A replica that spills a decided transaction never joins its view change](141-spilled-in-a-view-change.md)

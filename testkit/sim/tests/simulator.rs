@@ -35,13 +35,11 @@ fn a_slice_of_seeds_that_trade_passes() {
     }
 }
 
-/// One of the four knows an outcome, and spills it before it has heard two peers move to the next view.
+/// Four replicas work, epochs are short, and each spills all that it may.
 #[test]
-#[should_panic(expected = "bug 141:")]
 fn four_decide_although_the_one_that_knows_the_outcome_spills_it() {
     let seed = 1_000_007_007_989;
     if let Some(failure) = random::sweep(seed..seed + 1, 1, 1, |_| {}).failures.first() {
-        assert!(!failure.violation.starts_with("four make no progress"), "bug 141: {failure}");
         panic!("{failure}");
     }
 }

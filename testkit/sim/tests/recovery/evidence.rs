@@ -110,7 +110,8 @@ fn a_liar_and_a_client_that_equivocate_together_split_the_acks_and_only_the_liar
     let first_acks = |header| honest.map(|it| world.acks_of(it, header).first().copied());
     let is_split = |header| [0, 1].iter().all(|it| first_acks(header).contains(&Some(*it)));
     assert!(headers.iter().any(is_split));
-    // Only odd seats are ever told both sides of one round.
+    // The odd seats are told both sides of one round. The others may hear them by chance.
     let convicted = honest.map(|replica| convicted_by(&mut world, replica));
-    assert_eq!(convicted, [vec![l], vec![], vec![l], vec![], vec![l]]);
+    assert!(convicted.iter().flatten().all(|it| *it == l), "{convicted:?}");
+    assert!(convicted.iter().step_by(2).all(|it| *it == [l]), "{convicted:?}");
 }

@@ -2,7 +2,10 @@
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::Decision::{Abort, Commit};
-use ledgerline_protocol::{Draft, ReplicaId, Request, ShardId, Statement, Version, Write};
+use ledgerline_protocol::{
+    Batch, Draft, Peer, Position, ReplicaId, Request, Said, ShardId, Statement, Step, Version,
+    Write,
+};
 use ledgerline_sim::{Setup, Ticket, World, ms, raw};
 
 use crate::rounds::{divide, hush, split};
@@ -18,6 +21,78 @@ fn a_liars_no_does_not_reverse_a_verdict_that_only_it_has() {
     assert!(world.run_within(ms(2_000), |world| are_settled(world, &[r, a, b])));
     assert_eq!([c, d].map(|it| world.acks_of(it, &header)), [[2]; 2]);
     assert_eq!(value_at(&mut world, a, KEY).as_deref(), Some("saved"));
+    world.settle();
+}
+
+#[test]
+fn a_verdict_that_only_the_liar_has_outlasts_a_power_cut_everywhere() {
+    let (mut world, [_, honest @ ..]) = (World::new(Setup::default()), cast());
+    let (header, hush) = split(&mut world, &honest[..3]);
+    honest.into_iter().for_each(|replica| world.crash(replica));
+    world.lift(hush);
+    honest.into_iter().for_each(|replica| world.start(replica));
+    assert!(world.run_within(ms(5_000), |world| are_settled(world, &honest)));
+    assert_eq!(world.outcome(&header), Some(Commit));
+    world.settle();
+}
+
+/// R has acked round 2 when it restarts.
+#[test]
+fn a_start_repeats_nothing_that_an_earlier_one_said() {
+    let (mut world, [_, r, ..]) = (World::new(Setup::default()), cast());
+    let lost = world.withhold(|_, claim| {
+        matches!(claim, Statement::Ack { .. } | Statement::Vote { round: 3.., .. })
+    });
+    let submission = world.put(AUTHOR, KEY, "saved");
+    world.prepare(&submission, cast());
+    world.run_until(|world| world.acks_of(r, &submission.header) == [0, 2]);
+    world.crash(r);
+    world.lift(lost);
+    let said = world.hold_if(move |packet| packet.is_from(r) && !packet.claims().is_empty());
+    hush(&mut world);
+    start_and_await(&mut world, r);
+
+    let batches = world.held(said).iter().filter(|packet| packet.batch().is_some());
+    let claims = Vec::from_iter(batches.flat_map(|packet| packet.claims()));
+    let vote = Statement::Vote { stamp: submission.header.stamp(), round: 4 };
+    assert!(!claims.is_empty() && claims.iter().all(|claim| *claim == vote), "{claims:?}");
+    world.settle();
+}
+
+/// C has missed a change of L's key, and takes the old key's vote on the new time before it learns of that.
+#[test]
+fn a_vote_under_a_key_that_turns_out_to_be_retired_is_forgotten() {
+    let (mut world, [l, r, a, b, c, d]) = (World::new(Setup::default()), cast());
+    world.corrupt(l);
+    let ignorance = world.drop_if(move |packet| packet.is_to(c) && !packet.is_heartbeat());
+    let mut terms = world.next_terms(world.now() + ms(500));
+    World::replace_in(&mut terms, l);
+    let (version, begins) = (terms.version, terms.begins());
+    let change = world.propose(terms).submission(AUTHOR, world.now() + ms(2));
+    world.commit(&change);
+    world.run_for((begins - ms(150)).since(world.now()));
+    assert!(world.health(c).charter < version && world.health(a).charter == version);
+
+    let writes = [(KEY.into(), Write::Delete)].into();
+    let header = world.build_at(AUTHOR, &Draft { writes, ..Draft::default() }, begins).header;
+    let (stamp, step, viewpoint) = (header.stamp(), Step::Vote, world.viewpoint_of(l, world.now()));
+    let said = vec![Said { stamp, round: 1, step, reason: None, is_held: false, is_repeat: false }];
+    let position = Position { start: viewpoint.start_of(l.seat), sequence: 0 };
+    let batch = Batch { said, ..Batch::new(viewpoint, position) };
+    let batch = world.signer(l, world.now()).sign_batch(batch).batch().clone();
+    let before = world.health(c).transactions;
+    world.send(l, c, Peer::Batch(batch));
+    world.run_for(world.hop());
+    assert_eq!(world.health(c).transactions, before + 1);
+
+    world.lift(ignorance);
+    world.run_until(|world| world.health(c).charter == version && world.now() > begins);
+    world.withhold(move |packet, _| [l, r, d].iter().any(|it| packet.involves(*it)));
+    for voter in [a, b, c] {
+        world.ask(raw(AUTHOR), voter, Request::Withdraw { header: header.clone() });
+        assert_eq!(world.votes_of(voter, &header), [1]);
+    }
+    assert!(world.acks_of(c, &header).is_empty());
     world.settle();
 }
 
