@@ -58,8 +58,12 @@ pub(super) const URGENT_GRACES: f64 = 0.025;
 /// so before they could have answered would only add to the load.
 pub(super) const PATIENT_ROUND_TRIPS: u32 = 6;
 
-/// The least for a timer that must outlast the finishing of a transaction, with a round that is given up.
-pub(super) const FINISHING_ROUND_TRIPS: u32 = 2 * PATIENT_ROUND_TRIPS;
+/// For how long a part may wait for a key: the holder's shard may have to give up round 0, and be asked.
+pub(super) const KEY_ROUND_TRIPS: u32 = 10;
+
+/// The least for a timer that must outlast the finishing of a transaction whose round 0 the liar has split.
+/// That takes two waits, a round and an inquiry.
+pub(super) const FINISHING_ROUND_TRIPS: u32 = 16;
 
 /// Readers that have stood in a record's line for so long go before its next update.
 pub(super) const READERS_WAIT_GRACES: u32 = 3;

@@ -41,7 +41,7 @@ use crate::safety::vote_rules::Validity;
 pub(crate) use buckets::Work;
 use limits::{
     BACKLOG_UNIT_BYTES, CHANGE_WORK_BYTES, DEAR_BYTES, FEW_KEYS, FEW_LOCKS, FINISHER_GRACES,
-    FINISHING_ROUND_TRIPS, IDLE_GRACES, IDLE_STAGGER, LATE_ADD_GRACES, LOCKS_MET,
+    FINISHING_ROUND_TRIPS, IDLE_GRACES, IDLE_STAGGER, KEY_ROUND_TRIPS, LATE_ADD_GRACES, LOCKS_MET,
     LONGEST_WAIT_GRACES, NEW_TERMS_BYTES, PATIENT_ROUND_TRIPS, PAUSE_NOTICE_GRACES,
     READERS_WAIT_GRACES, RETRY_ROUND_TRIPS, SHARED_ROOM_BYTES, UNDER_WAY_GRACES,
     UNDER_WAY_ROUND_TRIPS, URGENT_GRACES, URGENT_ROUND_TRIPS, URGENT_STAGGER, WAIT_GRACES,
@@ -255,7 +255,7 @@ impl Policy {
     fn longest_wait(&self) -> Duration {
         let to_spare =
             (self.grace * WRITE_GRACES).saturating_sub(self.round_trip * RETRY_ROUND_TRIPS);
-        let wait = to_spare.min(self.round_trip * FINISHING_ROUND_TRIPS);
+        let wait = to_spare.min(self.round_trip * KEY_ROUND_TRIPS);
         wait.clamp(self.grace * WAIT_GRACES, self.grace * LONGEST_WAIT_GRACES)
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ledgerline_protocol::lists::BATCH_STATEMENTS;
-use ledgerline_protocol::quorum::OVERLAP;
+use ledgerline_protocol::quorum::{OVERLAP, VOUCH};
 use ledgerline_protocol::{
     Address, Batch, Party, Peer, Reasons, ReplicaId, Reply, Round, Seat, Show, Timestamp,
 };
@@ -103,9 +103,12 @@ fn show_certificate(cx: &mut Context, entry: &Entry, is_chosen: impl Fn(ReplicaI
     }
 }
 
-/// Shows a certificate that we have just got, if it is of a round that only trouble leads to.
+/// Shows a certificate that we have just got, if it is of a round that only trouble leads to, or an honest
+/// replica has voted in another. Its fourth vote may then be the liar's, which the rest never got.
 pub(super) fn show_if_late(cx: &mut Context, entry: &Entry) {
-    if entry.rounds().cert() >= Some(FIRST_SHOWN_ROUND) {
+    let cert = entry.rounds().cert();
+    let is_split = || entry.talk.votes.count(|vote| Some(vote.round) != cert) >= VOUCH;
+    if cert >= Some(FIRST_SHOWN_ROUND) || is_split() {
         show_certificate(cx, entry, |_| true);
     }
 }

@@ -17,11 +17,13 @@ use crate::script::*;
 
 const AWAITED: &str = "rec/r1/g/awaited";
 
-/// Two shards with silent liars, whose replicas are so far apart. The attacker is next to all of them.
+/// Two shards with liars that send only heartbeats, whose replicas are so far apart. The attacker is next to all of them.
 /// The replicas hear only votes on a transaction of the time that is put in the cell.
 fn apart_by(round_trips: [Duration; 2], stalled: Rc<Cell<Timestamp>>) -> World {
     let mut world = World::new(Setup { shards: 2, ..Setup::default() });
-    [0, 1].into_iter().for_each(|shard| world.take_over(seats(shard)[5]));
+    let liars = [0, 1].map(|shard| seats(shard)[5]);
+    liars.into_iter().for_each(|liar| world.corrupt(liar));
+    world.only_heartbeats(move |it| liars.into_iter().any(|liar| it.is_from(liar)));
     world.withhold(move |_, it| !matches!(it, Statement::Vote { .. }) && it.stamp().is_some_and(|of| of.ts == stalled.get()));
     world.rule(move |it| match it.from {
         Address::Member { member: ATTACKER, .. } => Fate::Pass,
@@ -52,17 +54,18 @@ fn add_behind_stalls(world: &mut World, ts: Timestamp, wait: Duration) -> Header
         shard.replicas().for_each(|to| world.send(raw(ATTACKER), to, prepare.clone()));
     }
 
-    run_to(world, ts + wait);
-    world.announce(&stall.header, Decision::Commit, [a, b, c]);
+    // The first of them gets a head start, so that it is also the first to give up.
+    run_to(world, ts + wait - ms(10));
+    world.announce(&stall.header, Decision::Commit, [c]);
+    world.announce(&stall.header, Decision::Commit, [a, b]);
     add.header
 }
 
-/// The liar gives two replicas its yes vote, and a third its no vote once that has given up.
-fn split_rounds(world: &mut World, header: &Header) {
+/// The liar completes round 0 for two replicas, but only once the third that voted yes has given it up.
+fn split_round_0(world: &mut World, header: &Header) {
     let ([a, b, c, .., liar], stamp) = (seats(1), header.stamp());
-    world.run_until(|world| [a, b, c].iter().all(|it| world.vote(*it, header).is_some()));
+    world.run_until(|world| world.votes_of(c, header) == [0, 1]);
     world.speak(liar, [a, b], [Statement::Vote { stamp, round: 0 }]);
-    world.speak(liar, [c], [Statement::Vote { stamp, round: 1 }]);
 }
 
 /// Stalls an add from the beginning of a cycle, while its counter is read and an honest member writes a key that it has read.
@@ -78,9 +81,9 @@ fn beside_the_slowest_add(round_trips_ms: [u64; 2]) -> (Result<Vec<i128>, Doubt>
     let mut attempt = world.start_commit(&write);
     // The network adds 2 ms to each round trip.
     let to_spare = 2_000 - 6 * (round_trips_ms[1] + 2);
-    let longest_wait = ms((12 * round_trips_ms[1]).min(to_spare).clamp(400, 800));
+    let longest_wait = ms((10 * round_trips_ms[1]).min(to_spare).clamp(400, 800));
     let add = add_behind_stalls(&mut world, at, longest_wait - ms(10));
-    split_rounds(&mut world, &add);
+    split_round_0(&mut world, &add);
 
     let is_in = |world: &World, write: &Submission| {
         world.vote(seats(0)[0], &write.header) == Some(Decision::Commit)
