@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::io::{Event, Timer};
 use crate::safety::finality::Decided;
 use crate::safety::vote_rules::Lock;
-use crate::table::{Entry, Table};
+use crate::table::{Entry, Table, Talk};
 use crate::vote;
 
 /// Attempts are this far apart at first, and further each time.
@@ -164,6 +164,14 @@ impl Resolver {
         part: Arc<Part>,
     ) {
         let stamp = header.stamp();
+        let is_vouched = |it: &Entry| it.talk.vouched_at.is_some() && it.part.is_none();
+        if let Some(handle) = table.find(stamp).filter(|it| is_vouched(&table[*it]))
+            && table[handle].may_vote()
+        {
+            // A peer may offer it before we would have asked.
+            table[handle].wants_part = true;
+            self.fetch_part_if_needed(cx, &table[handle]);
+        }
         let Some(fetch) = self.fetches.get_mut(&stamp) else { return };
         if !cx.may_learn_of(header) || !header.names(cx.me.shard, &part) {
             return;
@@ -191,6 +199,20 @@ fn source(cx: &Context, stamp: Stamp, entry: Option<&Entry>, attempt: u32) -> Re
     };
     peers.sort_by_key(|peer| (cx.is_absent(peer.seat), !has_voted_yes(peer)));
     peers[attempt as usize % peers.len()]
+}
+
+/// Sends a small part that is in someone's way to the peers that we have not heard on it. They would fetch it
+/// after a wait, but an author that leaves out three could hold a key for that long again and again.
+pub(super) fn offer(cx: &mut Context, entry: &Entry) {
+    let Some(part) = entry.part.as_ref().filter(|_| entry.charge.bytes <= SPARE_PART_BYTES) else {
+        return;
+    };
+    let Talk { votes, acks, vouched_at, .. } = &entry.talk;
+    let is_unheard = |peer: &ReplicaId| votes.get(peer.seat).or(acks.get(peer.seat)).is_none();
+    let is_short = vouched_at.is_some() && entry.rounds().cert().is_none();
+    for peer in cx.me.peers().filter(|peer| is_short && is_unheard(peer)) {
+        cx.effects.tell(peer, Peer::Part { header: entry.header().clone(), part: part.clone() });
+    }
 }
 
 /// A peer that asks about what we hold is waiting for it, so we see that it gets finished.

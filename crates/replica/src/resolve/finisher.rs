@@ -14,7 +14,7 @@ use ledgerline_protocol::{
     Subject, Tag, Timestamp, TransactionId,
 };
 
-use super::Resolver;
+use super::{Resolver, fetch};
 use crate::admit::{Ending, FINISHERS_IN_VAIN, Work};
 use crate::context::Context;
 use crate::io::{Event, Timer};
@@ -175,7 +175,9 @@ impl Resolver {
         // Our own shard reaches its verdict unasked. Once that is overdue, we want to know who lacks the part.
         let stalls_at = cx.policy.stalls_at(stamp, cx.now, cx.clock);
         if entry.verdict_says().is_none() && cx.now < stalls_at {
-            entry.pending.awaits_verdict = true;
+            if !std::mem::replace(&mut entry.pending.awaits_verdict, true) {
+                fetch::offer(cx, entry);
+            }
             return cx.timers.set(stamp, Timer::Finish, stalls_at);
         }
         let header = entry.header().clone();

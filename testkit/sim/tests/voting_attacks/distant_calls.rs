@@ -240,13 +240,11 @@ fn readers_that_wait_for_each_other_keep_a_distant_write_out_for_under_two_secon
 }
 
 #[test]
-#[should_panic(expected = "bug 88:")]
 fn nor_do_they_keep_it_out_for_longer_at_a_round_trip_of_150_ms() {
     let mut world = world_in(Weather { latency: ms(60), jitter: ms(30), ..Weather::default() });
     world.lie(seats(0)[5], LiarKind::Silent);
     let slowest = [(); 24].map(|()| write_among_queued_readers(&mut world)).into_iter().max();
-    assert!(slowest < Some(ms(3_500)), "{slowest:?} is worse than the known bug");
-    assert!(slowest < Some(ms(2_000)), "bug 88: a write took {slowest:?}");
+    assert!(slowest < Some(ms(2_000)), "a write took {slowest:?}");
 }
 
 /// A record is read 200 times a second, and updated twice, beside a liar. So many more readers a second desert.
