@@ -16,7 +16,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-LIARS = "none silent slow abort equivocate stale forge bad-signatures bad-macs root-per-vote mixed"
+LIARS = "none silent slow abort equivocate stale forge bad-signatures bad-macs root-per-vote out-of-step mixed"
 
 ATTACKS = "flood flood-across freeze junk defect part-time"
 
