@@ -58,7 +58,8 @@ fn tally_of(talk: &mut Talk, step: Step) -> &mut Tally<Heard> {
 /// A later start may be in an earlier round, and a repeat may be in step where the first was not.
 fn is_newer(seat: Seat, said: &Said, viewpoint: &Viewpoint, kept: &Heard) -> bool {
     kept.proof.viewpoint().is_none_or(|old| {
-        let (old_place, place) = ((old.start_of(seat), kept.round), (viewpoint.start_of(seat), said.round));
+        let (old_place, place) =
+            ((old.start_of(seat), kept.round), (viewpoint.start_of(seat), said.round));
         old_place < place || old_place == place && old != viewpoint
     })
 }
@@ -158,12 +159,14 @@ impl Agreement {
         if !takes_new(cx, said.stamp, said.is_repeat) {
             return None;
         }
-        if !self.budgets.pay_for_stamp(peer.seat, said.is_held, cx.now) {
+        // No honest peer takes up a part while disks are short, and each new entry takes room.
+        let is_held = said.is_held && !cx.is_short_of_disk();
+        if !self.budgets.pay_for_stamp(peer.seat, is_held, cx.now) {
             cx.events.note(Event::PeerThrottled);
             return None;
         }
         let handle = table.add_new(said.stamp);
-        table[handle].talk.paid_by = Some((peer.seat, said.is_held));
+        table[handle].talk.paid_by = Some((peer.seat, is_held));
         Some(handle)
     }
 

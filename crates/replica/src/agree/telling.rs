@@ -5,7 +5,7 @@ use std::time::Duration;
 use ledgerline_protocol::lists::BATCH_STATEMENTS;
 use ledgerline_protocol::quorum::{OVERLAP, VOUCH};
 use ledgerline_protocol::{
-    Address, Batch, Party, Peer, Reasons, ReplicaId, Reply, Round, Seat, Show, Timestamp,
+    Address, Batch, Party, Peer, Reasons, ReplicaId, Reply, Seat, Show, Timestamp,
 };
 
 use super::FIRST_SHOWN_ROUND;
@@ -13,7 +13,7 @@ use super::budgets::{Bucket, SENT_BATCHES};
 use crate::context::Context;
 use crate::io::Event;
 use crate::safety::rounds::Claim;
-use crate::table::{Entry, Handle, PATH_BYTES, Table, Talk};
+use crate::table::{Entry, Handle, Heard, PATH_BYTES, Table};
 
 /// An asker repeats its question every second, so one that has not for this long has gone.
 const ASKER_LIFE: Duration = Duration::from_secs(2);
@@ -62,7 +62,7 @@ pub(super) fn repeat(cx: &mut Context, table: &mut Table, handle: Handle) -> Opt
 /// flagged as a repeat, or two replicas would answer each other for ever.
 pub(super) fn answer_repeat(cx: &mut Context, table: &mut Table, handle: Handle, peer: ReplicaId) {
     let (entry, party) = (&table[handle], Party::Replica(peer));
-    if entry.state().verdict().is_some() || lacks_certificate(entry, peer.seat) {
+    if entry.state().verdict().is_some() || lacks_certificate(cx, entry, peer.seat) {
         if !cx.may_ask_for_work(party) {
             return;
         }
@@ -83,19 +83,21 @@ pub(super) fn answer_repeat(cx: &mut Context, table: &mut Table, handle: Handle,
 /// What it costs to cut and send a quorum's signatures, in bytes of reading.
 const SHOW_WORK_BYTES: usize = 4 * OVERLAP * PATH_BYTES;
 
-/// The newest certificate that a replica's statements show it to have.
-fn certificate_of(talk: &Talk, seat: Seat) -> Option<Round> {
-    let acked = talk.acks.get(seat).map(|ack| ack.round);
-    acked.max(talk.votes.get(seat).and_then(|vote| vote.round.checked_sub(2)))
-}
-
-fn lacks_certificate(entry: &Entry, seat: Seat) -> bool {
-    certificate_of(&entry.talk, seat) < entry.rounds().cert()
+/// Whether nothing that a replica has said in its present start shows it to have our certificate.
+fn lacks_certificate(cx: &Context, entry: &Entry, seat: Seat) -> bool {
+    let start = cx.gate.hard_state().hello_of(seat);
+    let is_current =
+        |heard: &&Heard| heard.proof.viewpoint().is_some_and(|it| it.start_of(seat) >= start);
+    let [ack, vote] =
+        [&entry.talk.acks, &entry.talk.votes].map(|it| it.get(seat).filter(is_current));
+    let shown = ack.map(|ack| ack.round).max(vote.and_then(|vote| vote.round.checked_sub(2)));
+    shown < entry.rounds().cert()
 }
 
 fn show_certificate(cx: &mut Context, entry: &Entry, is_chosen: impl Fn(ReplicaId) -> bool) {
-    let mut lacking = cx.me.peers().filter(|peer| is_chosen(*peer)).filter(|peer| lacks_certificate(entry, peer.seat)).peekable();
-    if let Some(certificate) = lacking.peek().and_then(|_| entry.certificate()) {
+    let lacks = |peer: &ReplicaId| is_chosen(*peer) && lacks_certificate(cx, entry, peer.seat);
+    let lacking = Vec::from_iter(cx.me.peers().filter(lacks));
+    if let Some(certificate) = lacking.first().and_then(|_| entry.certificate()) {
         for peer in lacking {
             let quorum = Show::Certificate(certificate.clone());
             cx.effects.tell(peer, Peer::Show { stamp: entry.stamp, quorum });
@@ -126,7 +128,8 @@ pub(super) fn send_ack(cx: &mut Context, entry: &Entry, to: Address) {
 
 fn send_verdict(cx: &mut Context, entry: &Entry, to: Address) {
     if let Some(verdict) = entry.verdict() {
-        cx.effects.reply(to, Reply::Verdict { stamp: entry.stamp, verdict, reasons: reasons(entry) });
+        cx.effects
+            .reply(to, Reply::Verdict { stamp: entry.stamp, verdict, reasons: reasons(entry) });
     }
 }
 

@@ -59,6 +59,28 @@ fn a_start_repeats_nothing_that_an_earlier_one_said() {
     world.settle();
 }
 
+/// Everyone has R's ack, and only B has the certificate, which R's hand-overs therefore lack.
+#[test]
+fn one_that_has_lost_a_certificate_is_shown_it_although_it_once_acked() {
+    let (mut world, [l, r, a, b, c, d]) = (World::new(Setup::default()), cast());
+    world.corrupt(l);
+    let submission = world.put(AUTHOR, KEY, "saved");
+    let hush = divide(&mut world, &submission, &[r, a, b], &[c, d]);
+    let only_r = world.withhold(move |packet, _| !packet.is_from(r) || packet.batch().is_none());
+    world.lift(hush);
+    world.show_votes(l, &submission.header, 0, [r, b]);
+    world.run_for(world.hop());
+    world.drop_if(move |it| it.is_from(b) && matches!(it.peer(), Some(Peer::HandOver(_))));
+    world.wipe(r);
+    start_and_await(&mut world, r);
+
+    world.take_over(l);
+    world.crash(c);
+    world.lift(only_r);
+    assert!(world.run_within(ms(2_000), |world| are_settled(world, &[r, a, b, d])));
+    world.settle();
+}
+
 /// C has missed a change of L's key, and takes the old key's vote on the new time before it learns of that.
 #[test]
 fn a_vote_under_a_key_that_turns_out_to_be_retired_is_forgotten() {
