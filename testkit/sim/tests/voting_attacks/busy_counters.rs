@@ -7,8 +7,8 @@ use std::time::Duration;
 use ledgerline_adversary::LiarKind;
 use ledgerline_commit::{Done, Doubt};
 use ledgerline_protocol::{
-    Check, Draft, Entry, Finding, Key, Pause, Reason, Refusal, Reply, Request, ShardId, Statement, Timestamp,
-    Write,
+    Check, Draft, Entry, Finding, Key, Pause, Reason, Refusal, Reply, Request, ShardId, Statement,
+    Timestamp, Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, Setup, Ticket, World, client, ms, raw};
@@ -166,7 +166,9 @@ fn two_shards_busy_counters_are_read_together() {
 fn a_counter_is_not_cleared_past_an_add_that_is_undecided() {
     let (mut world, _) = one_shard();
     // Only its author hears the acks.
-    world.withhold(|packet, claim| packet.is_between_replicas() && !matches!(claim, Statement::Vote { .. }));
+    world.withhold(|packet, claim| {
+        packet.is_between_replicas() && !matches!(claim, Statement::Vote { .. })
+    });
     world.run(RIVAL, payment(&world, 0, 1));
     let (at, counters) = (next_pause(&mut world, 50).begins, [balance(&world, 0)]);
     let reader = start_reading(&mut world, at, &counters);

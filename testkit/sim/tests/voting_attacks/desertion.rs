@@ -124,7 +124,8 @@ fn a_crash_with_much_in_flight_is_forgiven() {
     }
     // Its window let in only some, and each of those was left to a finisher.
     let admitted = world.count(seats(0)[0], Event::VotedCommit) - 10;
-    let finishers = [0, 1].into_iter().flat_map(seats).map(|it| world.count(it, Event::FinisherStarted));
+    let finishers =
+        [0, 1].into_iter().flat_map(seats).map(|it| world.count(it, Event::FinisherStarted));
     assert!(admitted >= 8 && finishers.sum::<u64>() >= admitted);
     assert_eq!(total(&world, Event::Stalled), 0);
     world.settle();
@@ -142,7 +143,8 @@ fn attack_27_a_liar_says_that_a_slow_members_parts_never_come() {
         let slow = fresh_in_two_shards(&mut world, HONEST, number);
         tickets.push(world.start_commit(&slow));
         let write = draft([], [(&format!("rec/r0/g/{number}"), put("waits"))]);
-        let waiter = world.build_at(MemberId(2 + number as u16 % 6), &write, slow.header.ts() + ms(1));
+        let waiter =
+            world.build_at(MemberId(2 + number as u16 % 6), &write, slow.header.ts() + ms(1));
         world.run_for(ms(1));
         world.start_commit(&waiter);
         let id = slow.header.id();

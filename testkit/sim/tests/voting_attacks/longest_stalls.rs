@@ -24,7 +24,9 @@ fn apart_by(round_trips: [Duration; 2], stalled: Rc<Cell<Timestamp>>) -> World {
     let liars = [0, 1].map(|shard| seats(shard)[5]);
     liars.into_iter().for_each(|liar| world.corrupt(liar));
     world.only_heartbeats(move |it| liars.into_iter().any(|liar| it.is_from(liar)));
-    world.withhold(move |_, it| !matches!(it, Statement::Vote { .. }) && it.stamp().is_some_and(|of| of.ts == stalled.get()));
+    world.withhold(move |_, it| {
+        !matches!(it, Statement::Vote { .. }) && it.stamp().is_some_and(|of| of.ts == stalled.get())
+    });
     world.rule(move |it| match it.from {
         Address::Member { member: ATTACKER, .. } => Fate::Pass,
         _ if seats(1).into_iter().any(|far| it.involves(far)) => Fate::Delay(round_trips[1] / 2),

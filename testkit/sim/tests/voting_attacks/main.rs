@@ -12,6 +12,7 @@ mod hot_keys;
 mod longest_stalls;
 // mod missing_parts;
 // mod much_read;
+mod outcomes;
 mod overdrawing;
 mod own_keys;
 mod readers;
