@@ -36,11 +36,13 @@ pub(super) fn review(
     ruling: &Ruling,
 ) -> Result<(), Objection> {
     let Case { handle, header, part } = case;
+    let is_behind_reader = *ruling == Ruling::BehindReader;
+    if is_behind_reader || matches!(ruling, Ruling::Overtaken(_)) && rivals.has_later_reader {
+        keep_place(cx, header, part);
+    }
     let awaited = match ruling {
         Ruling::WaitFor(earlier) => table.get(*earlier),
         Ruling::Yes(_) => None,
-        Ruling::BehindReader => return Ok(keep_place(cx, header, part)),
-        Ruling::Overtaken(_) if rivals.has_later_reader => return Ok(keep_place(cx, header, part)),
         _ => return Ok(()),
     };
     // Whatever its timestamp, or a stream of backdated readers could starve the write.

@@ -165,3 +165,21 @@ fn four_replicas_clear_a_reader_of_a_new_record_and_of_a_busy_counter() {
     assert_eq!(totals(world.wait(reader)), Ok(vec![paid]));
     world.settle();
 }
+
+#[test]
+fn a_stuck_transaction_is_finished_once_its_other_shard_is_back() {
+    let mut world = with_shards(2);
+    let apart = world.drop_if(|packet| {
+        [0, 1].into_iter().all(|shard| seats(shard).into_iter().any(|it| packet.involves(it)))
+    });
+    let deserted = near_and_far(&mut world);
+    world.prepare(&deserted, deserted.header.replicas());
+    // Its epoch has closed, so nothing else will ask for it.
+    world.run_for(ms(8_000));
+    assert!(seats(0).iter().all(|it| world.count(*it, Event::Stuck) == 1));
+    world.lift(apart);
+    world.run_for(ms(3_000));
+    assert!(deserted.header.replicas().all(|it| world.health(it).undecided == 0));
+    assert_eq!(world.text(X).unwrap(), "near");
+    world.settle();
+}
