@@ -18,6 +18,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 
 - [The main job, and its target](main-job.md)
 - [Where the protocol departs from Basil](departures-from-basil.md)
+- [Rounds, batches and timers under shard verdicts](verdicts-rounds.md), and [what became of the tests of deciding](verdicts-tests-rounds.md)
 - [Replicas keep outcomes, not evidence](outcomes-not-evidence.md)
 - [The store holds only what is sealed](sealed-store.md)
 - [What Harbor's tables must enforce](harbor-rules.md)
