@@ -200,6 +200,7 @@ mod tests {
             undecided: 0,
             stranded: Vec::new(),
             verifications: 0,
+            peer_starts: [0; 6],
             events: Vec::new(),
             contradictions,
         }

@@ -323,8 +323,7 @@ pub enum Phase {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Health {
     pub phase: Phase,
-    /// Whether it counts again, so that the shard can take another fault: it serves, is near the
-    /// seals, and has applied all the time for which it is fenced.
+    /// Whether it counts again, so that the shard can take another fault: it serves, and is near the seals.
     pub ready: bool,
     pub clock: Timestamp,
     /// The newest version of the charter that it has, which may not govern yet.
@@ -332,7 +331,7 @@ pub struct Health {
     pub closed: Epoch,
     /// The newest sealed epoch that is in its store.
     pub applied: Epoch,
-    /// It has lost its votes up to this time, or they were another key's.
+    /// It casts no yes vote on this time or before, since an earlier start may have spoken of it.
     pub fence: Timestamp,
     /// Transactions that it holds in memory.
     pub transactions: u64,
@@ -342,6 +341,8 @@ pub struct Health {
     #[borsh(deserialize_with = "at_most::<{ Stranded::NAMED }, _>")]
     pub stranded: Vec<Stranded>,
     pub verifications: u64,
+    /// How often each seat of its shard has started again since it did. A liar that keeps doing so leaves no evidence.
+    pub peer_starts: [u64; REPLICAS],
     /// How often each notable event has happened since it started.
     #[borsh(deserialize_with = "at_most::<EVENTS, _>")]
     pub events: Vec<(String, u64)>,

@@ -116,6 +116,13 @@ impl Collector for Latest {
         encoder
             .encode_descriptor("verifications", "Signatures verified.", None, MetricType::Counter)?
             .encode_counter::<[(&str, &str); 0], _, u64>(&health.verifications, None)?;
+        let help = "Starts of each seat of the shard, as this replica has seen them.";
+        let mut starts = encoder.encode_descriptor("peer_starts", help, None, MetricType::Counter)?;
+        for (seat, count) in health.peer_starts.iter().enumerate() {
+            starts
+                .encode_family(&[("seat", seat.to_string())])?
+                .encode_counter::<[(&str, &str); 0], _, u64>(count, None)?;
+        }
         let help = "Votes, and other notable events.";
         let mut events = encoder.encode_descriptor("events", help, None, MetricType::Counter)?;
         for (name, count) in &health.events {

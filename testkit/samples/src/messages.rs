@@ -124,6 +124,7 @@ fn replies() -> Named<Reply> {
         stranded: vec![Stranded { header: header.clone(), awaited: vec![replica(0, 5)] }],
         fence: TS,
         verifications: 7,
+        peer_starts: [0; 6],
         events: vec![("sealed".into(), 8)],
         contradictions: Vec::new(),
     };

@@ -34,6 +34,7 @@ fn answer_probes(script: &mut Script, seats: &[u64], phase: Phase) {
         undecided,
         stranded: Vec::new(),
         verifications,
+        peer_starts: [0; 6],
         events,
         contradictions,
     });

@@ -4,7 +4,7 @@
 //! *whole* once it has answered for all of that, or seals have covered it. Whatever it hands over is merged
 //! with our own entries at once: to hold a valid part, or to know of a quorum, is always safe.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,11 +12,12 @@ use ledgerline_protocol::lists::HANDED_ENTRIES;
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
     Decision, Entries, Footing, HandOver, Handed, Header, Heading, Holding, Lack, Listed, Part,
-    Peer, Reached, ReplicaId, Rest, Seat, Show, Stamp, Tally, Timestamp,
+    Peer, ReplicaId, Rest, Seat, Show, Stamp, Tally, Timestamp,
 };
 
+use super::Lifecycle;
+use super::lacking::Comparison;
 use super::startup::is_newest_key;
-use super::{Lifecycle, giving};
 use crate::admit::{validity_work_bytes, weight, whole_room_bytes};
 use crate::context::Context;
 use crate::epoch::Epochs;
@@ -25,7 +26,7 @@ use crate::resolve::{self, Resolver};
 use crate::safety::finality::Decided;
 use crate::safety::start_rules::{self, Giver};
 use crate::safety::vote_rules::Validity;
-use crate::table::{Entry, Table};
+use crate::table::Table;
 
 /// A question is repeated after this long, and then after twice as long each time, up to the longest.
 const ASK_AFTER: Duration = Duration::from_millis(100);
@@ -34,6 +35,9 @@ const LONGEST_FOR_ENTRIES: Duration = Duration::from_secs(4);
 
 /// How long the last peer is waited for, when it could take the place of one that is stale.
 const PATIENCE: Duration = Duration::from_secs(1);
+
+/// How often a tick goes to the spill for one peer's list.
+const READS_AT_ONCE: usize = 4;
 
 /// We go on with one answer until checking its parts has cost so much, in bytes of reading.
 const CHECKED_BYTES: usize = 16 << 20;
@@ -58,7 +62,7 @@ pub(super) struct Gathering {
 struct Source {
     giver: Option<Giver>,
     /// What we may lack of its last page.
-    lacking: Vec<Listed>,
+    lacking: VecDeque<Listed>,
     /// Where its next page begins, unless it has listed all.
     from: Stamp,
     has_listed_all: bool,
@@ -116,17 +120,13 @@ impl Source {
         })
     }
 
-    /// Each peer is asked for another stretch of what we lack, so that little comes twice. What is ahead
-    /// of our clock waits, since a part that is dated next year would lock its keys until then.
-    fn question(&self, cx: &Context, table: &Table, seat: Seat) -> Option<Peer> {
+    /// For its next page, or for what we lack of the last.
+    fn question(&self, cx: &Context, lacks: Vec<Lack>) -> Option<Peer> {
         let hard = cx.gate.hard_state();
         if self.lacking.is_empty() {
-            let hello = hard.hellos.get(cx.me.seat)?.clone();
+            let hello = hard.hellos.get(cx.me.seat).filter(|_| !self.has_listed_all)?.clone();
             return Some(Peer::WantHandOver { hello, from: self.from });
         }
-        let (first, last) = self.lacking.split_at(self.lacking.len() * seat.index() / REPLICAS);
-        let due = last.iter().chain(first).filter(|it| it.stamp.ts <= cx.clock);
-        let lacks = Vec::from_iter(due.filter_map(|it| lack(cx, table, it)).take(HANDED_ENTRIES));
         (!lacks.is_empty()).then_some(Peer::WantEntries { start: hard.start, lacks })
     }
 
@@ -139,21 +139,6 @@ impl Source {
             cx.effects.tell(peer, question);
         }
     }
-}
-
-/// What we lack of an entry as a peer has listed it.
-fn lack(cx: &Context, table: &Table, listed: &Listed) -> Option<Lack> {
-    let stamp = listed.stamp;
-    if cx.epoch_of(stamp) <= cx.sealed() {
-        return None;
-    }
-    let look = |entry: &Entry| (giving::listed(entry), entry.outcome() == Some(Decision::Abort));
-    let (ours, has_aborted) = giving::peek(cx, table, stamp, look).unwrap_or_default();
-    let (holding, reached) =
-        ours.map_or((Holding::Nothing, Reached::Nothing), |it| (it.holding, it.reached));
-    let part = listed.holding != Holding::Nothing && holding == Holding::Nothing && !has_aborted;
-    let quorum = listed.reached > reached;
-    (part || quorum).then_some(Lack { stamp, part, quorum })
 }
 
 /// Whether an answer is to this start, may count, and can be understood. Its seal is then ours too.
@@ -193,12 +178,12 @@ impl Gathering {
                 self.sources[seat] = Source::default();
             }
             if self.sources[seat].whole().is_none() && cx.now >= self.sources[seat].ask_at {
-                self.strike_off(cx, table, resolver, seat);
                 self.caps[seat].review(cx, table);
-                let source = &mut self.sources[seat];
-                let may_ask = source.whole().is_none() && !self.caps[seat].is_full();
-                let question = may_ask.then(|| source.question(cx, table, seat)).flatten();
-                source.ask(cx, peer, question);
+                if let Some(lacks) = self.strike_off(cx, table, resolver, seat) {
+                    let source = &mut self.sources[seat];
+                    let question = source.question(cx, lacks).filter(|_| !self.caps[seat].is_full());
+                    source.ask(cx, peer, question);
+                }
             }
             if self.sources[seat].whole().is_none() {
                 cx.wake_by(self.sources[seat].ask_at);
@@ -211,19 +196,31 @@ impl Gathering {
         start_rules::suffice(&whole.collect(), &cx.viewpoint(), cx.now >= patient_until)
     }
 
-    /// Takes off a peer's list what we do not lack.
+    /// Takes off the front of a peer's list what we do not lack, and says what to ask for next. `None` if that
+    /// takes another tick. What is ahead of our clock waits, since a part that is dated next year would lock
+    /// its keys until then.
     fn strike_off(
         &mut self,
         cx: &mut Context,
         table: &mut Table,
         resolver: &mut Resolver,
         seat: Seat,
-    ) {
-        let mut lacking = std::mem::take(&mut self.sources[seat].lacking);
-        for listed in Vec::from_iter(lacking.extract_if(.., |it| lack(cx, table, it).is_none())) {
-            self.note_listed(cx, table, resolver, seat, listed);
+    ) -> Option<Vec<Lack>> {
+        let (mut comparison, mut lacks, mut kept) = (Comparison::default(), Vec::new(), Vec::new());
+        while lacks.len() < HANDED_ENTRIES
+            && comparison.reads < READS_AT_ONCE
+            && let Some(listed) = self.sources[seat].lacking.pop_front()
+        {
+            match comparison.lack(cx, table, listed) {
+                None => self.note_listed(cx, table, resolver, seat, listed),
+                Some(lack) => {
+                    lacks.extend((listed.stamp.ts <= cx.clock).then_some(lack));
+                    kept.push(listed);
+                }
+            }
         }
-        self.sources[seat].lacking = lacking;
+        kept.into_iter().rev().for_each(|listed| self.sources[seat].lacking.push_front(listed));
+        (comparison.reads < READS_AT_ONCE || !lacks.is_empty()).then_some(lacks)
     }
 
     /// What two peers hold, an honest one does, whose own limits bound it. What two have committed, has.
@@ -312,10 +309,13 @@ impl Lifecycle {
             }
             None => {}
         }
+        // Each peer is asked for another stretch first, so that little comes twice.
+        let mut lacking = VecDeque::from(listed);
+        lacking.rotate_left(lacking.len() * peer.seat.index() / REPLICAS);
         let (from, has_listed_all) = (next.unwrap_or(from), next.is_none());
         *source = Source {
             giver: Some(giver),
-            lacking: listed,
+            lacking,
             from,
             has_listed_all,
             ..Source::default()
@@ -336,18 +336,19 @@ impl Lifecycle {
         if !is_awaited || !is_heeded(cx, table, epochs, heading) {
             return;
         }
-        let mut work_bytes = 0;
+        let (mut comparison, mut work_bytes) = (Comparison::default(), 0);
         for Handed { stamp, part, quorum } in handed {
             let source = &mut gathering.sources[seat];
             let is_due = |it: &Listed| it.stamp == stamp && stamp.ts <= cx.clock;
             let Some(place) = source.lacking.iter().position(is_due) else { continue };
             // What is left of an answer that is slow to check is asked for again.
-            if work_bytes >= CHECKED_BYTES || gathering.caps[seat].is_full() {
+            let is_slow = work_bytes >= CHECKED_BYTES || comparison.reads > READS_AT_ONCE;
+            if is_slow || gathering.caps[seat].is_full() {
                 break;
             }
-            let listed = source.lacking.swap_remove(place);
+            let listed = source.lacking.remove(place).expect("it was just found");
             (source.ask_at, source.unanswered) = (cx.now, 0);
-            if let Some(lack) = lack(cx, table, &listed) {
+            if let Some(lack) = comparison.lack(cx, table, listed) {
                 if let Some(part) = part.filter(|(header, _)| lack.part && header.stamp() == stamp)
                 {
                     work_bytes += gathering.take_part(cx, table, seat, part);

@@ -48,7 +48,7 @@ pub(super) fn listed(entry: &Entry) -> Option<Listed> {
 }
 
 /// Looks at one entry, without bringing it back if it is spilled.
-pub(super) fn peek<T>(
+fn peek<T>(
     cx: &Context,
     table: &Table,
     stamp: Stamp,

@@ -1,15 +1,17 @@
 //! A replica's own life: starting, helping peers to start, following the charter, and retiring.
 //!
 //! `startup` takes a start through its steps. It keeps track of start numbers and positions by `numbers`,
-//! and takes its hand-overs by `gathering`, which peers answer by `giving`.
+//! and takes its hand-overs by `gathering` and `lacking`, which peers answer by `giving`.
 
 mod gathering;
 mod giving;
+mod lacking;
 mod numbers;
 mod reconfig;
 mod retire;
 mod startup;
 
+use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{Peer, ReplicaId};
 
 use crate::context::Context;
@@ -23,18 +25,24 @@ pub(crate) struct Lifecycle {
     /// Only while the gate's stage is `Starting`.
     startup: Option<Box<startup::Startup>>,
     restarts: startup::Restarts,
+    /// How often each peer has started again since this process did.
+    peer_starts: [u64; REPLICAS],
     log_is_damaged: bool,
     unproved: Option<reconfig::Unproved>,
 }
 
 impl Default for Lifecycle {
     fn default() -> Lifecycle {
-        let (restarts, log_is_damaged, unproved) = Default::default();
-        Lifecycle { startup: Some(Box::default()), restarts, log_is_damaged, unproved }
+        let (restarts, peer_starts, log_is_damaged, unproved) = Default::default();
+        Lifecycle { startup: Some(Box::default()), restarts, peer_starts, log_is_damaged, unproved }
     }
 }
 
 impl Lifecycle {
+    pub fn peer_starts(&self) -> [u64; REPLICAS] {
+        self.peer_starts
+    }
+
     /// Takes a beacon, an echo, or any message of a start.
     pub fn on_peer(
         &mut self,

@@ -82,6 +82,7 @@ impl Lifecycle {
         }
         if seat != cx.me.seat && known != StartNumber::default() {
             cx.events.note(Event::PeerStarted);
+            self.peer_starts[seat.index()] += 1;
         }
         cx.gate.keep_hello(hello);
         true

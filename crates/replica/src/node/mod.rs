@@ -231,6 +231,7 @@ impl<S: Store> Replica<S> {
             undecided: self.table.unsettled().len() as u64,
             stranded: resolve::stranded(cx, &self.table),
             verifications: cx.verifier.verifications(),
+            peer_starts: self.lifecycle.peer_starts(),
             events: Event::ALL.iter().map(event).collect(),
             contradictions: equivocation::kept(cx),
         }

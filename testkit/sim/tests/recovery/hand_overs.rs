@@ -343,6 +343,8 @@ fn two_copies_of_a_replica_outbid_each_other_ever_more_slowly_and_peers_count_th
         "{}",
         world.count(a, Event::PeerStarted)
     );
+    let counted = world.health(a).peer_starts;
+    assert_eq!(counted[r.seat.index()], world.count(a, Event::PeerStarted));
     world.settle();
 }
 
