@@ -59,6 +59,8 @@ pub enum Flaw {
     ReusesAStartNumber,
     SetsNoFence,
     AcksRoundZeroBehindItsFence,
+    /// The fence is past what the peers that answered remember, and not by their clocks.
+    FencesOnlyWhatPeersList,
     /// The fence is set by clocks from before the hand-overs.
     SetsItsFenceEarly,
     /// The successor does not wait for the last seal, so the old key may have spoken of the part.

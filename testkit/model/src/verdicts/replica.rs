@@ -17,12 +17,12 @@ pub struct Replica {
     pub holds_rival: bool,
     /// It has closed the part's epoch, marked its keys, or set a fence past it.
     pub is_barred: bool,
-    /// It has set a fence past the part, of which a peer had spoken. It may have voted no, and forgotten.
+    /// It has set a fence past the part, of which an earlier start of its own, or a peer that answered, had spoken.
     pub is_fenced: bool,
 }
 
 impl Replica {
-    fn has_entry(self) -> bool {
+    pub fn has_entry(self) -> bool {
         self.holds || !self.rounds.is_blank()
     }
 

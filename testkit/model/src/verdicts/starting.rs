@@ -16,6 +16,8 @@ pub struct History {
     /// A bit for each start number that it has had, after the first.
     numbers: u8,
     copy: Option<Replica>,
+    /// Whether an earlier start had spoken of the part when it stopped.
+    has_spoken: bool,
     pub starting: Option<Starting>,
     /// A twin or the old key's replica, which lives on beside the seat's present process.
     pub former: Option<Replica>,
@@ -109,6 +111,7 @@ impl Shard {
             history.former.get_or_insert(state.seats[seat].replica);
         }
         history.stops += 1;
+        history.has_spoken |= self.rounds > 0 && state.seats[seat].replica.has_entry();
         if disk == Comeback::RolledBack || history.stops == self.stops[seat] {
             history.copy = None;
         }
@@ -149,7 +152,9 @@ impl Shard {
         let replica = &mut state.seats[seat].replica;
         let repeats = replica.holds && self.has(Flaw::RepeatsAYesVote);
         replica.take_over(starting.gathered, self);
-        replica.is_fenced |= starting.gathered.is_fenced;
+        let is_by_clocks = !self.has(Flaw::FencesOnlyWhatPeersList) && !self.has(Flaw::SetsNoFence);
+        let has_spoken = state.histories[seat].has_spoken && is_by_clocks;
+        replica.is_fenced |= starting.gathered.is_fenced || has_spoken;
         replica.is_barred |= match self.flaw {
             Some(Flaw::SetsNoFence) => false,
             Some(Flaw::SetsItsFenceEarly) => starting.was_past,

@@ -139,6 +139,7 @@ fn at_length_rounds_hold_across_bad_disks() {
     holds(stopping(1, rounds(3, VOTES)));
     holds(stopping(2, rounds(2, VOTES)));
     holds(wiped_in_turn(rounds(2, VOTES)));
+    fails(with(FencesOnlyWhatPeersList, wiped_in_turn(rounds(2, VOTES))), TWO_VERDICTS);
 }
 
 #[test]
