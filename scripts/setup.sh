@@ -63,6 +63,7 @@ has_libclang || set -- "$@" libclang-dev
 for program in curl npm openssl sqlite3; do
     ! $testing || has $program || set -- "$@" $program
 done
+! $testing || has xz || set -- "$@" xz-utils
 ! $testing || has_postgresql || set -- "$@" postgresql
 ! $testing || has "${CHROMIUM:-chromium}" || set -- "$@" chromium fonts-liberation
 ! $packing || has jq || set -- "$@" jq

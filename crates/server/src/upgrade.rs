@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, anyhow, bail};
 use ledgerline_protocol::{Party, SecretKey, SignedExport, decode_stored, encode};
-use ledgerline_replica::{DISK_FORMAT, NewLog, Store, Unfit, Upgrade};
+use ledgerline_replica::{DISK_FORMAT, NewLog, Store, StoreError, Unfit, Upgrade};
 use ledgerline_storage::{Condition, Owner, Progress, Upgrading};
 use ledgerline_transport::{read_charter, read_key};
 
@@ -69,16 +69,16 @@ impl UpgradeArguments {
         let mut seats = charter.chain().map(|version| version.replica(me));
         let seat = seats.find(|seat| seat.key == key.public()).expect("it holds the seat");
         folder.folder().check_marks(|mark| mark.is_by(&seat.operator, me, &charter))?;
-        if let Some(user) = folder.other_user().filter(|_| !self.check) {
-            bail!(
-                "{data} belongs to user {user}. Run this as that user, so that the replica can use it"
-            );
-        }
 
         let exports: Vec<_> =
             self.exports.iter().map(|it| read_export(it)).collect::<Result<_, _>>()?;
         let mut upgrade =
             Upgrade::new(charter.clone(), (me, key.public()), &exports, rand::random())?;
+        if !self.check && folder.progress() != Progress::Done {
+            folder
+                .become_its_user()
+                .with_context(|| format!("run this as root, or as {data}'s user"))?;
+        }
         match folder.progress() {
             Progress::Interrupted if self.check => {
                 bail!("the upgrade of {data} was interrupted. Run it again without --check")
@@ -137,7 +137,7 @@ fn read_store(folder: &Upgrading, upgrade: &mut Upgrade) -> Result<(), ServerErr
     let Some(store) = folder.store().map_err(ServerError::Store)? else { return Ok(()) };
     upgrade.read_store(&store);
     match store.check() {
-        Ok(()) | Err(ledgerline_replica::StoreError::Damaged(_)) => Ok(()),
+        Ok(()) | Err(StoreError::Damaged(_)) => Ok(()),
         Err(failure) => Err(ServerError::Store(failure)),
     }
 }

@@ -7,6 +7,7 @@ use std::path::Path;
 
 use ledgerline_protocol::FolderMark;
 use ledgerline_replica::{DISK_FORMAT, Log, OldFolder, PREVIOUS_DISK_FORMAT, StoreError};
+use rustix::thread::{Gid, Uid, set_thread_gid, set_thread_groups, set_thread_uid};
 
 use crate::{Condition, DataFolder, FolderError, Owner, RocksStore, VoteLog, directory};
 
@@ -43,10 +44,16 @@ impl Upgrading {
         }
     }
 
-    /// The user whose replica made the folder, unless that is us. It could not use files that we wrote.
-    pub fn other_user(&self) -> Option<u32> {
-        let user = fs::metadata(self.folder.format_file(PREVIOUS_DISK_FORMAT)).ok()?.uid();
-        (user != rustix::process::geteuid().as_raw()).then_some(user)
+    /// Makes this thread, for good, the user whose replica made the folder, which must be able to use what
+    /// is written. Root runs an upgrade, since only it can read the key.
+    pub fn become_its_user(&self) -> io::Result<()> {
+        let marker = fs::metadata(self.folder.format_file(PREVIOUS_DISK_FORMAT))?;
+        if marker.uid() == rustix::process::geteuid().as_raw() {
+            return Ok(());
+        }
+        set_thread_groups(&[])?;
+        set_thread_gid(Gid::from_raw(marker.gid()))?;
+        Ok(set_thread_uid(Uid::from_raw(marker.uid()))?)
     }
 
     /// `None` if it has none, or a damaged one.

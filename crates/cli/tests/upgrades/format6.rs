@@ -5,7 +5,7 @@
 
 use std::fs::{self, Permissions};
 use std::net::UdpSocket;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -15,7 +15,9 @@ use ledgerline_protocol::ReplicaId;
 use tempfile::TempDir;
 
 use crate::common::tools::succeed;
-use crate::common::{BINARY, assert_fails_with, contents_of, eventually, printed_by, replica};
+use crate::common::{
+    BINARY, assert_fails_with, contents_of, eventually, files_in, printed_by, replica,
+};
 
 const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrades/format6.tar.xz");
 
@@ -214,7 +216,10 @@ fn a_consortium_of_the_last_release_goes_on_with_all_that_it_had() {
     let key = |line| serde_json::from_str::<serde_json::Value>(line).unwrap()["key"].clone();
     let paid =
         ["r0/ada/m2/m0/2", "r1/ada/m2/m0/2", "r1/ada/m2/m0/3"].map(|it| format!("payment/{it}"));
-    assert_eq!(Vec::from_iter(feed.lines().map(key)), paid);
+    // Each shard's changes come in order, and the two shards' in any.
+    let mut keys = Vec::from_iter(feed.lines().map(key));
+    keys.sort_by_key(|key| key.as_str().unwrap().contains("/r1/"));
+    assert_eq!(keys, paid);
 
     // A seal of the old format drains one straggler, and only one of the new format drains the other.
     consortium.convert(down, "exports/*");
@@ -294,6 +299,22 @@ fn a_folder_that_is_not_ready_is_refused_and_left_as_it_was() {
     *altered.last_mut().unwrap() ^= 1;
     fs::write(consortium.path("altered"), altered).unwrap();
     consortium.is_refused(sound, "exports/* altered", "in the name of s0-1");
+}
+
+#[test]
+fn a_converted_folder_is_still_its_users_although_root_converted_it() {
+    let consortium = Consortium::unpack();
+    consortium.check_all();
+    let data = consortium.path("data/s0-0");
+    if rustix::process::geteuid().is_root() {
+        succeed(Command::new("chown").args(["-R", "65534:65534"]).arg(&data));
+        succeed(
+            Command::new("chmod").arg("755").args([consortium.path(""), consortium.path("data")]),
+        );
+    }
+    consortium.convert(replica(0, 0), "exports/*");
+    let user = |path: &Path| fs::metadata(path).map(|it| (it.uid(), it.gid())).unwrap();
+    assert!(files_in(&data).iter().all(|file| user(file) == user(&data)));
 }
 
 #[test]
