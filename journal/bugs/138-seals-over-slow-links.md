@@ -22,3 +22,6 @@ deserted transactions take 12 rounds, of several round trips each.
 limit keeps the promise there, and a higher one lets a replica add more to [an overload](95-overload-that-feeds-itself.md).
 
 **Test.** `a_crowd_that_deserts_its_windows_over_slow_links_keeps_no_seal_beyond_the_sum` is expected to fail.
+
+**Fixed by shard verdicts.** A shard ends its own deserted parts in batches, with no finisher, and finishers have no limit. At 100 ms the newest seal is at most
+4.2 s old, and the test passes.

@@ -34,3 +34,6 @@ where all had had one. All had one at 250 ms, or with 2 s, and a client that has
 
 **What failed.** Giving readers a turn, once one had waited for 300 ms, saved nearly all of them beside these two changes. But then 17 of 80 updates failed beside stallers alone, where one had.
 Either change alone was worse than both: the longer wait saved no readers, and letting readers in without it failed more updates.
+
+**Under shard verdicts.** Beside a liar alone, all 2,340 readers and all 23 updates are saved, and that test now passes. With deserters too, all the readers are
+saved and 22 of the 23 updates. The one lost four races in a row to other updates. That test is still expected to fail. Real processes have not been tried again.

@@ -14,3 +14,6 @@ a few updates a second, and it is the skew that fails calls.
 **What failed.** Over three simulated runs of 20 s, 653 of 37,822 honest calls failed. With overdrawn members refused every key that others use, 550 did, and the same
 with no allowance of lock time at all. That points at the stalls which come before any charge. Neither change was kept, since both fall as hard on an honest member
 that has been charged for an outage. The changes for [bug 64](64-much-read-record.md) made no difference here.
+
+**Under shard verdicts.** The test passes, with all 3,442 calls saved. It has one shard, where a part that is withheld from some replicas is now fetched. A part
+that is withheld from a whole shard still holds its keys elsewhere for the grace, so the cause remains for calls across shards.

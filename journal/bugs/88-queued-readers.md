@@ -21,3 +21,6 @@ To end a part's wait after 400 ms if a write waited behind it helped at 70 ms, b
 
 **What failed.** Barring only the readers that would go on waiting still starved the write at 150 ms. Finishing a reader early if it got in past a waiting write gained
 next to nothing, and failed more honest readers.
+
+**Fixed by shard verdicts.** An abort and a commit take 6 round trips, and no longer 14. At 150 ms the slowest of the test's 24 writes takes 1.95 s, and it passes.
+A liar that splits rounds is [a new way](../verdicts-voting.md#a-liar-that-splits-rounds) to miss the 2 s.

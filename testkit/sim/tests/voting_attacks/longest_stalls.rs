@@ -101,11 +101,6 @@ fn beside_the_slowest_add(round_trips_ms: [u64; 2]) -> (Result<Vec<i128>, Doubt>
     }
     let kept_out_for = world.now().since(at);
     let read = totals(world.wait(reader));
-    println!(
-        "{round_trips_ms:?} {:?} {:?} {kept_out_for:?} {read:?}",
-        seats(1).map(|it| world.votes_of(it, &add)),
-        world.deciding_round(&add, ShardId(1))
-    );
     // Or its author would not be charged, and nothing would be reserved behind it.
     let is_stuck = seats(0)[..5].iter().any(|it| world.count(*it, Event::Stuck) > 0);
     assert!(!is_stuck || round_trips_ms[0] < round_trips_ms[1], "it passed for stuck");
