@@ -4,7 +4,7 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::{REPLICAS, VOUCH};
-use ledgerline_protocol::{Beacon, Epoch, Seat, Tally, Timestamp, Watermark};
+use ledgerline_protocol::{Beacon, Epoch, Seat, StartNumber, Tally, Timestamp, Watermark};
 
 use crate::safety::lease::LEASE;
 
@@ -36,6 +36,8 @@ struct PeerClock {
 pub(crate) struct Peers {
     me: Seat,
     beacons: Tally<Beacon>,
+    /// Whether each abstains, by the beacon that it sent last, and the start and time of that.
+    abstaining: BySeat<((StartNumber, Timestamp), bool)>,
     clocks: Tally<PeerClock>,
     /// The median of the shard's clocks less ours, and of their last readings.
     median: Option<(i128, Timestamp)>,
@@ -43,17 +45,22 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub fn new(me: Seat) -> Peers {
-        let (beacons, clocks, median) = Default::default();
-        Peers { me, beacons, clocks, median }
+        let (beacons, abstaining, clocks, median) = Default::default();
+        Peers { me, beacons, abstaining, clocks, median }
     }
 
     pub fn hear_beacon(&mut self, peer: Seat, beacon: Beacon) {
         self.beacons.insert(peer, beacon);
+        // One from its start that has been overtaken would have us give up parts that it votes for.
+        let sent = (beacon.start, beacon.clock);
+        if sent >= self.abstaining[peer].0 {
+            self.abstaining[peer] = (sent, beacon.abstains);
+        }
     }
 
     /// Whether a peer's last beacon said that it casts no yes votes.
     pub fn abstains(&self, peer: Seat) -> bool {
-        self.beacons.get(peer).is_some_and(|beacon| beacon.abstains)
+        self.abstaining[peer].1
     }
 
     /// Whether it said that it has started.

@@ -72,7 +72,8 @@ fn false_viewpoint(wire: &mut Wire) -> Viewpoint {
 /// Tells some of its peers of a start that it has not made.
 fn restart(wire: &mut Wire) {
     let own = &mut wire.viewpoint.starts[wire.me.seat.index()];
-    *own = StartNumber::new(own.seated(), Timestamp(own.time().0.saturating_add(1)).max(wire.now), 0);
+    *own =
+        StartNumber::new(own.seated(), Timestamp(own.time().0.saturating_add(1)).max(wire.now), 0);
     let hello = Statement::Hello(*own);
     let hello = wire.sign_under(wire.viewpoint, hello);
     for peer in wire.peers() {

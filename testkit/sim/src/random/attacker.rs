@@ -5,9 +5,9 @@
 //! and one that need not be in step by being offered words from before and after a start.
 
 use ledgerline_protocol::{
-    Address, Digest, Said, Stamp, Step, TransactionId, Certificate, Decision, Evidence, Header, Mac, Message, Peer, Relayed, RelayedAck,
-    ReplicaId, Request, Round, Seal, Seat, ShardId, Show, Signature, Signatures, Statement,
-    Verdict,
+    Address, Certificate, Decision, Digest, Evidence, Header, Mac, Message, Peer, Relayed,
+    RelayedAck, ReplicaId, Request, Round, Said, Seal, Seat, ShardId, Show, Signature, Signatures,
+    Stamp, Statement, Step, TransactionId, Verdict,
 };
 
 use super::paths::Path;

@@ -61,7 +61,8 @@ impl Run {
         // Its epoch cannot be sealed without the successor, which is fenced for that time.
         let fenced = self.deletion(&self.key_of_its_own(victim), self.world.now());
         let stalled = self.world.stall(&fenced, [a, b, victim]);
-        let serves = self.world.run_within(ms(30_000), |world| world.phase(seat) == Some(Phase::Serving));
+        let serves =
+            self.world.run_within(ms(30_000), |world| world.phase(seat) == Some(Phase::Serving));
         assert!(serves, "a successor does not serve:{}", self.world.survey());
         if self.world.outcome(&fenced.header).is_none() {
             self.coverage.add(Path::SuccessorsFirstMoment);

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use ledgerline_protocol::{Epoch, Peer, ReplicaId, Seal, Statement};
 use ledgerline_replica::Event;
-use ledgerline_sim::{Hardware, Setup, World, ms};
+use ledgerline_sim::{Fate, Hardware, Setup, World, ms};
 
 use crate::script::*;
 
@@ -116,5 +116,28 @@ fn what_was_copied_is_not_claimed_until_the_store_has_made_it_durable() {
 
     world.restart(r);
     assert!(world.health(r).applied >= claimed.get());
+    world.settle();
+}
+
+/// With two that are silent, one more that seems to abstain would have every part given up at once.
+#[test]
+fn a_beacon_that_comes_late_does_not_make_its_sender_seem_to_abstain() {
+    let mut world = World::new(Setup::default());
+    let [l, r, .., d] = cast();
+    let early = world.hold_if(move |packet| {
+        packet.is_from(r) && matches!(packet.peer(), Some(Peer::Beacon(it)) if it.abstains)
+    });
+    world.crash(r);
+    start_and_await(&mut world, r);
+    [l, d].into_iter().for_each(|replica| world.crash(replica));
+    world.run_for(ms(2_000));
+    assert!(!world.held(early).is_empty());
+
+    // Its vote is the last to come.
+    world
+        .drop_if(move |packet| packet.is_from(r) && matches!(packet.peer(), Some(Peer::Beacon(_))));
+    world.rule(move |packet| if packet.is_from(r) { Fate::Delay(ms(3)) } else { Fate::Pass });
+    world.lift(early);
+    save(&mut world, KEY, "saved");
     world.settle();
 }
