@@ -170,15 +170,16 @@ fn a_replica_that_spills_an_entry_during_its_wait_still_gives_the_round_up() {
     world.settle();
 }
 
-/// B knows the outcome, holds nothing, and is the fourth.
+/// B has the verdict, has not acked, holds nothing, and is the fourth.
 #[test]
 fn four_decide_although_the_one_that_knows_the_verdict_has_spilled_it() {
     let (mut world, [l, r, a, b, c, d]) = (spilling(), cast());
     world.take_over(l);
     let submission = world.put(AUTHOR, KEY, "divided");
     let header = &submission.header;
-    let hush = divide(&mut world, &submission, &[a, c], &[r, b, d]);
-    world.show_votes(l, header, 1, [r, b, d]);
+    let hush = divide(&mut world, &submission, &[a], &[r, b, c, d]);
+    world.drop_if(|packet| packet.is_between_replicas() && packet.request().is_some());
+    world.show_votes(l, header, 1, [r, c, d]);
     world.run_for(world.hop());
     let quorum = Show::Verdict(world.acks_in(header, SHARD, 1));
     world.send(l, b, Peer::Show { stamp: header.stamp(), quorum });
@@ -186,6 +187,6 @@ fn four_decide_although_the_one_that_knows_the_verdict_has_spilled_it() {
     world.run_until(|world| world.health(b).transactions == 0);
 
     world.lift(hush);
-    assert!(world.run_within(ms(2_000), |world| are_settled(world, &[a, c])));
+    assert!(world.run_within(ms(2_000), |world| are_settled(world, &[a])));
     world.settle();
 }
