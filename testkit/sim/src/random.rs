@@ -286,7 +286,7 @@ impl Run {
             self.race_a_successor();
         }
         self.restart_awkwardly();
-        self.have_a_commit_forgotten();
+        self.have_something_forgotten();
         if self.dice.chance(0.05) {
             self.world.wait_for_pruning();
         }

@@ -19,6 +19,8 @@ pub enum Move {
     Split(Header),
     /// Pushes commit, among these replicas only.
     Conclude(Header, Vec<ReplicaId>),
+    /// Shows the no of this shard, which the transaction does not touch.
+    Frame(Header, ShardId),
     /// Tries to create a write-once record that may exist already.
     Usurp(Key),
     /// Has a replica forget.
@@ -111,6 +113,7 @@ impl Run {
                 self.show_evidence(&header, shard);
             }
             Move::Conclude(header, confidants) => self.conclude(&header, &confidants),
+            Move::Frame(header, stranger) => self.frame(&header, stranger),
             Move::Usurp(key) => {
                 let shard = self.world.charter().locate(&key).expect("it is valid").shard;
                 self.create(&key, shard.replicas().collect());

@@ -10,9 +10,10 @@ use ledgerline_protocol::{
     Stamp, Statement, Step, TransactionId, Verdict,
 };
 
+use super::attack_scripts::Move;
 use super::paths::Path;
-use super::{HOSTILE_MEMBERS, Run};
-use crate::raw;
+use super::{Action, HOSTILE_MEMBERS, Run};
+use crate::{ms, raw};
 
 const FLOODED_STAMPS: usize = 1_200;
 
@@ -26,6 +27,7 @@ impl Run {
             1..=4 => return self.split_votes(),
             5..=6 => return self.commit_in_secret(),
             7 if self.dice.chance(0.1) => return self.flood_stamps(),
+            8 => return self.ask_a_stranger(),
             _ => {}
         }
         let Some(header) = self.any_header() else { return };
@@ -33,8 +35,7 @@ impl Run {
             let shard = self.dice.pick(&header.shards().collect::<Vec<_>>());
             match self.dice.within(1..=9) {
                 1 => self.replay_request(&header, shard),
-                2 => self.ask_a_stranger(&header, shard),
-                3..=5 => self.show_evidence(&header, shard),
+                2..=5 => self.show_evidence(&header, shard),
                 6..=8 => self.meddle_in_rounds(&header, shard),
                 _ => self.meddle_in_sealing(shard),
             }
@@ -192,19 +193,36 @@ impl Run {
         }
     }
 
-    /// Draws a no from a shard that the transaction does not touch, and shows it to one that it does.
-    fn ask_a_stranger(&mut self, header: &Header, shard: ShardId) {
-        let Some(stranger) = self.world.charter().shards().find(|it| !header.touches(*it)) else {
+    /// Has the liar of a shard that a new transaction does not touch draw a no from it.
+    fn ask_a_stranger(&mut self) {
+        let key = self.any_key("rec");
+        let header = self.world.put(HOSTILE_MEMBERS[0], key.as_str(), "framed").header;
+        let strangers = self.world.charter().shards().filter(|it| !header.touches(*it));
+        let Some(liar) = strangers.filter_map(|it| self.world.faulty_replica(it)).next() else {
             return;
         };
-        let from = self.accomplice(header);
-        self.tell_some(from, stranger, Request::Inquire { header: header.clone() });
-        if let Some(liar) = self.world.faulty_replica(stranger) {
-            self.world.back(liar, header, 1, liar.peers());
+        self.world.back(liar, &header, 1, liar.peers());
+        let timing = self.plan.setup.timing;
+        let delay = timing.grace() + timing.skew() + 12 * self.round_trip() + ms(40);
+        self.schedule(delay, Action::Attack(Move::Frame(header, liar.shard)));
+    }
+
+    /// Shows that no to the shard that it does touch, and asks what the outcome is.
+    pub(super) fn frame(&mut self, header: &Header, stranger: ShardId) {
+        if self.world.verdict(header, stranger).is_some() {
+            self.coverage.add(Path::StrangersNo);
         }
-        let evidence =
-            Evidence::Verdicts(vec![(stranger, self.verdict(header, stranger, Decision::Abort))]);
-        self.tell_some(from, shard, Request::Decide { header: header.clone(), evidence });
+        let verdict = self.world.acks_in(header, stranger, 1);
+        let evidence = Evidence::Verdicts(vec![(stranger, verdict)]);
+        let requests = [
+            Request::Decide { header: header.clone(), evidence },
+            Request::Inquire { header: header.clone() },
+        ];
+        for replica in header.replicas() {
+            requests
+                .iter()
+                .for_each(|it| self.world.send(raw(header.author()), replica, it.clone()));
+        }
     }
 
     /// Votes and acks both ways, and shows certificates and verdicts, each to some replicas only.
