@@ -70,6 +70,16 @@ tests:
         eval_time: 1m
         exp_samples: [{ labels: '{instance="sick"}', value: 1 }]
 
+  - name: LedgerlineSeatKeepsRestarting
+    interval: 1m
+    input_series:
+      - { series: 'ledgerline_events_total{instance="sick", event="peer_started"}', values: 5+2x10 }
+      - { series: 'ledgerline_events_total{instance="well", event="peer_started"}', values: 5 6 7 8 5 6 7 7 7 7 7 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="LedgerlineSeatKeepsRestarting", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{ labels: '{instance="sick"}', value: 1 }]
+
   - name: LedgerlineDataDisputed
     interval: 1m
     input_series:

@@ -201,6 +201,8 @@ pub struct Ack {
     pub signed: Signed,
     pub macs: Macs,
     pub reasons: Reasons,
+    /// Whether the sender holds the part, as one that is outvoted may. Nothing signs it.
+    pub is_held: bool,
 }
 
 /// Why replicas of the sender's shard voted no, as far as the sender has heard. Nothing signs them.

@@ -191,7 +191,7 @@ fn a_bad_frame_costs_its_sender_the_connection_and_nobody_else_anything() {
         (vec![0, 0, 0, 0], Rejection::Malformed),
         (vec![3, 0, 0, 0, 0, 0, 99], Rejection::Malformed),
         (vec![1, 0, 0, 0, 1], Rejection::Malformed),
-        (framed(&Message::Peer(Box::new(Peer::Hello { nonce: 1 }))), Rejection::NotARequest),
+        (framed(&Message::Peer(Box::new(Peer::Probe { nonce: 1 }))), Rejection::NotARequest),
     ];
     for (tag, (bytes, rejection)) in (1..).zip(cases) {
         let mut stream = server.raw_member(1);
@@ -437,7 +437,7 @@ fn what_is_not_a_replicas_to_send_is_not_delivered() {
     let mut server = Node::server();
     let mut member = server.member(0);
     let to_member = introduce(&mut server, &mut member, 0);
-    for message in [health(1), Peer::Hello { nonce: 1 }.into(), parked(1)] {
+    for message in [health(1), Peer::Probe { nonce: 1 }.into(), parked(1)] {
         server.endpoint.send(to_member, &message);
     }
     run(&mut [&mut server, &mut member], |nodes| nodes[1].sender_of(&parked(1)).is_some());

@@ -41,7 +41,7 @@ fn run(misbehaviour: Misbehaviour, shards: u16, state: Shards, seed: u8) -> Run 
             for replica in shard.replicas().filter(speaks) {
                 let signed = sign(replica, Statement::Ack { stamp: run.header.stamp(), round });
                 let macs = mac_keys(replica).macs(&run.header, round, &viewpoint());
-                let ack = Ack { signed, macs, reasons: Reasons::default() };
+                let ack = Ack { signed, macs, reasons: Reasons::default(), is_held: true };
                 hostile.receive(replica, Reply::Ack(Box::new(ack)));
             }
         }

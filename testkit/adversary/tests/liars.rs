@@ -44,9 +44,12 @@ fn acks(round: Round) -> Vec<Statement> {
 
 fn reply(signed: Signed) -> (Address, Message) {
     let reply = match signed.statement {
-        Statement::Ack { .. } => {
-            Reply::Ack(Box::new(Ack { signed, macs: Macs::default(), reasons: Reasons::default() }))
-        }
+        Statement::Ack { .. } => Reply::Ack(Box::new(Ack {
+            signed,
+            macs: Macs::default(),
+            reasons: Reasons::default(),
+            is_held: true,
+        })),
         _ => Reply::Outcome(Box::new(signed)),
     };
     (CLIENT, reply.into())
@@ -443,7 +446,12 @@ fn bad_macs_signs_the_truth_and_spoils_the_macs_of_one_seat_or_of_many() {
     let header = transaction(2, 0).header;
     let signed = sign(me(), Statement::Ack { stamp: header.stamp(), round: 0 });
     let good = MacKeys::new(charter(), me(), &key(me())).macs(&header, 0, &viewpoint());
-    let honest = Ack { signed: signed.clone(), macs: good.clone(), reasons: Reasons::default() };
+    let honest = Ack {
+        signed: signed.clone(),
+        macs: good.clone(),
+        reasons: Reasons::default(),
+        is_held: true,
+    };
     let sent =
         liar(LiarKind::BadMacs).outbound(NOW, vec![(CLIENT, Reply::Ack(honest.into()).into()); 64]);
     assert_eq!(signed_replies(&sent), vec![signed; 64]);

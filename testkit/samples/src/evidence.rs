@@ -40,7 +40,12 @@ pub fn ack(replica: ReplicaId, header: &Header, round: Round, reason: Option<Rea
     let signed = signed(replica, Statement::Ack { stamp: header.stamp(), round });
     let macs = mac_keys(replica).macs(header, round, &viewpoint());
     let heard = replica.shard.replicas().take(2).filter_map(|it| Some((it.seat, reason?)));
-    Reply::Ack(Box::new(Ack { signed, macs, reasons: Reasons(heard.collect()) }))
+    Reply::Ack(Box::new(Ack {
+        signed,
+        macs,
+        reasons: Reasons(heard.collect()),
+        is_held: reason.is_none(),
+    }))
 }
 
 /// The MACs that the shard's first `signers` seats would make for `recipient`, of another shard.

@@ -596,7 +596,7 @@ fn nor_because_its_vote_reaches_the_author_long_before_the_others() {
     let ticket = world.start_commit(&submission);
     world.run_for(ms(5));
     let signed = world.sign(liar, Statement::Ack { stamp: submission.header.stamp(), round: 1 });
-    let ack = Ack { signed, reasons: Default::default(), macs: Default::default() };
+    let ack = Ack { signed, reasons: Default::default(), macs: Default::default(), is_held: true };
     world.send(liar, client(AUTHOR), Reply::Ack(Box::new(ack)));
     proof_in(world.wait(ticket));
 }

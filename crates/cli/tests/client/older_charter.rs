@@ -104,7 +104,14 @@ fn forger(stamp: Stamp, health: Option<Health>) -> impl Fn(Request) -> Option<Re
         }
         Request::Check { tag, round, .. } => {
             let (finding, newest) = (Finding::Clear, Timestamp::default());
-            Some(Reply::Checked { tag, round, finding, newest, counters: Vec::new() })
+            Some(Reply::Checked {
+                tag,
+                round,
+                finding,
+                newest,
+                counters: Vec::new(),
+                viewpoint: Default::default(),
+            })
         }
         Request::Health { tag } => Some(Reply::Health { tag, health: health.clone()?.into() }),
         _ => None,

@@ -8,10 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use ledgerline_client::Client;
 use ledgerline_cluster::Plan;
-use ledgerline_protocol::{
-    Charter, Contradiction, Decision, MemberId, Proposal, ReplicaId, Request, SecretKey, Signer,
-    Stamp, Statement, Timestamp,
-};
+use ledgerline_protocol::{Charter, MemberId, Proposal, ReplicaId, Request, SecretKey, Timestamp};
 use ledgerline_transport::Endpoint;
 
 use crate::common::direct::Direct;

@@ -40,7 +40,15 @@ fn one_value() -> Message {
 /// Each entry takes 1 byte on the wire, and 64 in memory.
 fn long_list(entries: usize) -> Message {
     let (newest, counters) = (Timestamp::default(), vec![Entry::Absent; entries]);
-    Reply::Checked { tag: 1, round: 0, finding: Finding::Clear, newest, counters }.into()
+    Reply::Checked {
+        tag: 1,
+        round: 0,
+        finding: Finding::Clear,
+        newest,
+        counters,
+        viewpoint: Default::default(),
+    }
+    .into()
 }
 
 /// As many bytes in lists that are each within their limit: short ones, and the longest that there are.

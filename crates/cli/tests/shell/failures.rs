@@ -4,10 +4,7 @@ use std::fs;
 use std::time::SystemTime;
 
 use ledgerline_cluster::Plan;
-use ledgerline_protocol::{
-    Contradiction, Decision, Draft, MemberId, Proposal, Signer, Stamp, Statement, Timing, Write,
-    encode,
-};
+use ledgerline_protocol::{Draft, MemberId, Proposal, Timing, Write, encode};
 use serde_json::{Value, json};
 
 use crate::Desk;

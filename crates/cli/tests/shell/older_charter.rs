@@ -8,8 +8,7 @@ use std::sync::Arc;
 use ledgerline_client::{Client, Transaction};
 use ledgerline_cluster::Plan;
 use ledgerline_protocol::{
-    Charter, Contradiction, Decision, Kind, MemberId, MemberTerms, SecretKey, ShardId, Signer,
-    Stamp, Statement, TableTerms, Terms,
+    Charter, Kind, MemberId, MemberTerms, SecretKey, ShardId, TableTerms, Terms,
 };
 
 use crate::common::changes::{self, now};

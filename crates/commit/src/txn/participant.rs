@@ -25,6 +25,8 @@ pub(super) struct Heard {
     pub is_not_ready: bool,
     /// It has the part, and was waiting for another transaction.
     pub is_blocked: bool,
+    /// It held the part when it acked, whatever it had refused before.
+    pub is_holding: bool,
 }
 
 pub(super) struct Participant {
@@ -90,7 +92,7 @@ impl Participant {
         &mut self,
         (header, started): (&Header, Option<Timestamp>),
         from: ReplicaId,
-        Ack { signed: Signed { statement, signature }, macs, reasons }: Ack,
+        Ack { signed: Signed { statement, signature }, macs, reasons, is_held }: Ack,
         context: &mut Context,
     ) {
         let Statement::Ack { stamp, round } = statement else { return };
@@ -107,6 +109,7 @@ impl Participant {
         let is_first = heard.acked_at.is_none();
         heard.acked_at.get_or_insert(context.now);
         heard.reasons = reasons;
+        heard.is_holding = is_held;
         if let Some(started) = started.filter(|_| is_first && !self.is_obstructed()) {
             let took = context.now.since(started);
             context.health.ack_took(from, took);

@@ -25,10 +25,16 @@ impl Participant {
         })
     }
 
+    /// Unless it took the part after all.
+    fn refusal_of(&self, seat: Seat) -> Option<Refusal> {
+        let heard = &self.seats[seat.index()];
+        heard.refusal.filter(|_| !heard.is_holding)
+    }
+
     /// Those that two voters gave. A replica that throttled the part may have had no vote to give.
     fn vouched_reasons(&self) -> impl Iterator<Item = Reason> {
         vouched(by_seat(|seat| {
-            let is_throttling = self.seats[seat.index()].refusal == Some(Refusal::Throttled);
+            let is_throttling = self.refusal_of(seat) == Some(Refusal::Throttled);
             self.reason_of(seat).or(is_throttling.then_some(Reason::Throttled))
         }))
     }
@@ -56,7 +62,7 @@ impl Participant {
         vouched(by_seat(|seat| {
             let was_not_judged =
                 matches!(self.reason_of(seat), None | Some(Reason::Abandoned | Reason::Closed));
-            self.seats[seat.index()].refusal.filter(|_| was_not_judged)
+            self.refusal_of(seat).filter(|_| was_not_judged)
         }))
     }
 }

@@ -179,3 +179,12 @@ fn an_author_that_met_a_stalled_shard_asks_again_soon_after_it_is_said_not_to_be
         assert_eq!(script.asked(0, is_inquire).contains(&0), is_asked, "{sayers}");
     }
 }
+
+#[test]
+fn a_refusal_is_not_blamed_if_the_part_was_taken_after_all() {
+    let mut script = Script::author();
+    script.refuse(0, &[0, 1], Refusal::Throttled);
+    script.acks_with(0, &FOUR, 1, |ack| ack.is_held = true);
+    script.step();
+    assert_eq!(script.done, [Done::Aborted { reason: None, refusal: None }]);
+}

@@ -35,7 +35,7 @@ pub enum Way {
 pub fn ack(from: ReplicaId, header: &Header, round: Round, viewpoint: Viewpoint) -> Ack {
     let signed = signed_from(viewpoint, from, Statement::Ack { stamp: header.stamp(), round });
     let macs = mac_keys(from).macs(header, round, &viewpoint);
-    Ack { signed, macs, reasons: Reasons::default() }
+    Ack { signed, macs, reasons: Reasons::default(), is_held: false }
 }
 
 pub struct Script {

@@ -122,7 +122,7 @@ fn reasons(entry: &Entry) -> Reasons {
 /// Sends our ack, if that is the last that we have said in this start.
 pub(super) fn send_ack(cx: &mut Context, entry: &Entry, to: Address) {
     if let Some(Claim::Ack(round)) = entry.talk.said() {
-        cx.effects.reply_ack(to, entry.header(), round, reasons(entry));
+        cx.effects.reply_ack(to, entry.header(), round, reasons(entry), entry.is_held());
     }
 }
 

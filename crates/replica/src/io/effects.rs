@@ -10,8 +10,8 @@ use borsh::BorshSerialize;
 use foldhash::HashSet;
 use ledgerline_protocol::lists::BATCH_LEAVES;
 use ledgerline_protocol::{
-    Ack, Address, Batch, Digest, Epoch, Header, MacKeys, Message, Peer, Reasons, ReplicaId, Reply, Round,
-    Signed, SignedTree, Signer, Statement, Step, Viewpoint,
+    Ack, Address, Batch, Digest, Epoch, Header, MacKeys, Message, Peer, Reasons, ReplicaId, Reply,
+    Round, Signed, SignedTree, Signer, Statement, Step, Viewpoint,
 };
 
 use super::{Log, WalRecord};
@@ -26,7 +26,7 @@ type Messages = Vec<(Address, Message)>;
 
 /// Where a statement goes, once it has been signed.
 enum Envelope {
-    Ack { to: Address, header: Header, round: Round, reasons: Reasons },
+    Ack { to: Address, header: Header, round: Round, reasons: Reasons, is_held: bool },
     Outcome { to: Address },
     Peers(Telling),
 }
@@ -141,9 +141,16 @@ impl Effects {
         self.after_sync.unsigned.push((Address::Replica(peer), from_peer(message)));
     }
 
-    pub(crate) fn reply_ack(&mut self, to: Address, header: &Header, round: Round, reasons: Reasons) {
+    pub(crate) fn reply_ack(
+        &mut self,
+        to: Address,
+        header: &Header,
+        round: Round,
+        reasons: Reasons,
+        is_held: bool,
+    ) {
         let statement = Statement::Ack { stamp: header.stamp(), round };
-        let envelope = Envelope::Ack { to, header: header.clone(), round, reasons };
+        let envelope = Envelope::Ack { to, header: header.clone(), round, reasons, is_held };
         self.after_sync.statements.push((statement, envelope));
     }
 
@@ -208,7 +215,8 @@ impl Durable {
             let other_leaves = leaves_beside(&batch, &statements);
             let signed = signer.sign_batch(Batch { viewpoint, other_leaves, ..batch });
             let message = from_peer(Peer::Batch(signed.batch().clone()));
-            messages.extend(signer.replica().shard.replicas().map(|it| (it.into(), message.clone())));
+            messages
+                .extend(signer.replica().shard.replicas().map(|it| (it.into(), message.clone())));
             deliver(statements, &signed, (&viewpoint, &mac_keys), &mut messages);
             statements = rest;
         }
@@ -229,7 +237,12 @@ fn leaves_beside(batch: &Batch, statements: &[(Statement, Envelope)]) -> Vec<Dig
         Statement::Ack { stamp, round } => !acks.contains(&(stamp, round)),
         _ => true,
     };
-    statements.iter().map(|(statement, _)| statement).filter(is_beside).map(Statement::digest).collect()
+    statements
+        .iter()
+        .map(|(statement, _)| statement)
+        .filter(is_beside)
+        .map(Statement::digest)
+        .collect()
 }
 
 fn deliver(
@@ -241,11 +254,16 @@ fn deliver(
     for (statement, envelope) in statements {
         let signed = tree.signed(statement).expect("every statement is a leaf");
         match envelope {
-            Envelope::Ack { to, header, round, reasons } => {
+            Envelope::Ack { to, header, round, reasons, is_held } => {
                 let macs = mac_keys.macs(&header, round, viewpoint);
-                messages.push((to, Reply::Ack(Box::new(Ack { signed, macs, reasons })).into()));
+                messages.push((
+                    to,
+                    Reply::Ack(Box::new(Ack { signed, macs, reasons, is_held })).into(),
+                ));
             }
-            Envelope::Outcome { to } => messages.push((to, Reply::Outcome(Box::new(signed)).into())),
+            Envelope::Outcome { to } => {
+                messages.push((to, Reply::Outcome(Box::new(signed)).into()))
+            }
             Envelope::Peers(telling) => telling(signed, messages),
         }
     }

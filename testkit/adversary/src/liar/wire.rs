@@ -196,7 +196,7 @@ impl Wire {
         let macs =
             header.map(|it| self.mac_keys.macs(it, round, &self.viewpoint)).unwrap_or_default();
         self.sign(to, statement, |signed| {
-            Reply::Ack(Box::new(Ack { signed, macs, reasons })).into()
+            Reply::Ack(Box::new(Ack { signed, macs, reasons, is_held: true })).into()
         });
     }
 

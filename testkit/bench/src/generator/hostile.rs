@@ -9,8 +9,8 @@ use anyhow::Result;
 use foldhash::HashSet;
 use ledgerline_adversary::{Campaign, Hostile, Misbehaviour, Raider};
 use ledgerline_protocol::{
-    Address, Charter, Decision, MemberId, Message, ReplicaId, Reply, SecretKey, Statement,
-    Submission, Timestamp, TransactionId, Verifier,
+    Address, Charter, MemberId, Message, ReplicaId, Reply, SecretKey, Statement, Submission,
+    Timestamp, TransactionId, Verifier,
 };
 use ledgerline_transport::{Endpoint, Event};
 use tokio::io::Interest;
@@ -176,11 +176,11 @@ impl Driver {
         self.not_yet_held.insert(id);
     }
 
-    /// An author sees no votes. An honest replica's ack of a yes shows that a quorum holds the keys.
+    /// A transaction has held its keys wherever an honest replica says so, with its ack of a yes or a no.
     fn note_ack(&mut self, from: ReplicaId, reply: &Reply) {
         if let Reply::Ack(ack) = reply
-            && let Statement::Ack { stamp, round } = ack.signed.statement
-            && Decision::of_round(round) == Decision::Commit
+            && let Statement::Ack { stamp, .. } = ack.signed.statement
+            && ack.is_held
             && !self.score.liars.contains(&from)
             && self.not_yet_held.remove(&stamp.id)
         {

@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use ledgerline_commit::Done;
+use ledgerline_commit::{Done, Goal};
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::Version::Absent;
 use ledgerline_protocol::{
-    Address, Header, MemberId, Message, Peer, Refusal, ReplicaId, Reply, Request, ShardId,
-    Statement, Subject, Timestamp, Write,
+    Address, Header, MemberId, Peer, ReplicaId, Reply, Request, Statement, Timestamp, Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, Packet, Setup, Weather, World, client, ms, raw};
@@ -35,8 +34,8 @@ fn misled() -> (World, ReplicaId) {
 #[test]
 fn a_liar_that_votes_and_never_acks_holds_up_no_one_who_has_given_up_on_another() {
     let (mut world, liar) = misled();
-    world.drop_if(move |packet| {
-        packet.is_from(liar) && matches!(packet.statement(), Some(Statement::Ack { .. }))
+    world.withhold(move |packet, claim| {
+        packet.is_from(liar) && matches!(claim, Statement::Ack { .. })
     });
     for _ in 0..8 {
         let (genuine, began) = (world.put(HONEST, X, "genuine"), world.now());
@@ -47,23 +46,32 @@ fn a_liar_that_votes_and_never_acks_holds_up_no_one_who_has_given_up_on_another(
     world.settle();
 }
 
+/// The liar tells whoever asks that it never got the part. The author's transaction stalls for so long,
+/// through no fault of its own, since all acks are slow.
+fn deny_the_part(world: &mut World, liar: ReplicaId, stall: Duration) {
+    world.corrupt(liar);
+    world.withhold(move |packet, _| packet.is_from(liar));
+    let ends = world.now() + stall;
+    world.rule(move |packet| {
+        if let Some(Request::Inquire { header }) = packet.request()
+            && packet.is_to(liar)
+        {
+            let message = Reply::Lacks { id: header.id() }.into();
+            *packet = Packet { from: packet.to, to: packet.from, message };
+        }
+        let is_stalled =
+            |it: &Statement| matches!(it, Statement::Ack { stamp, .. } if stamp.ts < ends);
+        if packet.claims().iter().any(is_stalled) { Fate::Delay(stall) } else { Fate::Pass }
+    });
+}
+
 #[test]
 fn a_liar_and_a_replica_whose_part_is_late_do_not_prove_that_a_part_was_withheld() {
     let (mut world, [late, _, holders @ .., liar]) = one_shard();
-    world.corrupt(liar);
-    world.rule(move |packet| {
-        if let Some(Statement::Vote { stamp, .. }) = packet.statement()
-            && packet.is_from(liar)
-        {
-            let subject = Subject::Transaction(stamp.id);
-            packet.message = Message::Reply(Reply::Refused { subject, refusal: Refusal::NotKept });
-        }
-        match packet.request() {
-            // The author's transaction stalls through no fault of its own.
-            Some(Request::Log { .. } | Request::LogRelayed { .. }) => Fate::Delay(ms(120)),
-            _ if packet.is_from(client(HONEST)) && packet.is_to(late) => Fate::Delay(ms(20)),
-            _ => Fate::Pass,
-        }
+    deny_the_part(&mut world, liar, ms(120));
+    world.rule(move |packet| match packet.is_from(client(HONEST)) && packet.is_to(late) {
+        true => Fate::Delay(ms(20)),
+        false => Fate::Pass,
     });
     let (genuine, began) = (world.put(HONEST, X, "genuine"), world.now());
     let ticket = world.start_commit(&genuine);
@@ -83,19 +91,12 @@ fn a_liar_and_a_replica_whose_part_is_late_do_not_prove_that_a_part_was_withheld
 fn attack_27_a_liar_joins_two_replicas_whose_parts_are_a_little_late() {
     for late_by in [[ms(20), ms(20)], [ms(20), ms(400)]] {
         let (mut world, [first, second, holders @ .., liar]) = one_shard();
-        world.corrupt(liar);
+        deny_the_part(&mut world, liar, ms(250));
         world.rule(move |packet| {
-            if let Some(Statement::Vote { stamp, .. }) = packet.statement()
-                && packet.is_from(liar)
-            {
-                let subject = Subject::Transaction(stamp.id);
-                packet.message =
-                    Message::Reply(Reply::Refused { subject, refusal: Refusal::NotKept });
-            }
             let late = [first, second].iter().position(|it| packet.is_to(*it));
-            match (packet.request(), late) {
-                (Some(Request::Log { .. } | Request::LogRelayed { .. }), _) => Fate::Delay(ms(250)),
-                (Some(Request::Prepare { .. }), Some(late)) => Fate::Delay(late_by[late]),
+            match (packet.request(), packet.peer(), late) {
+                (Some(Request::Prepare { .. }), _, Some(late))
+                | (_, Some(Peer::Part { .. }), Some(late)) => Fate::Delay(late_by[late]),
                 _ => Fate::Pass,
             }
         });
@@ -105,10 +106,6 @@ fn attack_27_a_liar_joins_two_replicas_whose_parts_are_a_little_late() {
         // It is only there to wait.
         let rival = world.put(ATTACKER, X, "rival");
         holders.iter().for_each(|to| world.send(raw(ATTACKER), *to, prepare(&rival)));
-        // Without this vote it needs the log shard, which is slow.
-        world.drop_if(move |packet| {
-            matches!(packet.statement(), Some(Statement::Vote { .. })) && packet.is_from(second)
-        });
         assert!(matches!(world.wait(ticket), Done::Committed { .. }));
         assert!(world.now().since(began) > ms(100), "it was slow enough to be charged");
         world.run_for(ms(10));
@@ -116,15 +113,14 @@ fn attack_27_a_liar_joins_two_replicas_whose_parts_are_a_little_late() {
     }
 }
 
-/// The liar asks `lacker` for its vote. If there are then votes enough, it has the abort logged.
+/// The liar asks `lacker` for its vote, votes and acks no, and shows all the no votes that there are.
+/// Says whether those include the lacker's.
 fn abort_with(world: &mut World, header: &Header, lacker: ReplicaId) -> bool {
     let [honest @ .., liar] = seats(0);
     world.send(liar, lacker, inquire(header));
-    let justification = world.justification(header, ShardId(0), Abort);
-    let is_justified = justification.verify(header, &mut world.verifier()).is_ok();
-    let log = Request::Log { header: header.clone(), justification };
-    honest.into_iter().filter(|_| is_justified).for_each(|to| world.send(liar, to, log.clone()));
-    is_justified
+    world.back(liar, header, 1, honest);
+    world.show_votes(liar, header, 1, honest);
+    world.vote(lacker, header) == Some(Abort)
 }
 
 /// A hostile member reads [`X`], and waits in another shard for the one before it, as in attack 42.
@@ -154,7 +150,7 @@ fn writes_among_readers(liar_aborts: bool) -> (u32, Duration) {
     for number in 1..4_400 {
         add_reader(&mut world, number);
         world.run_for(ms(5));
-        let Some((ticket, header, is_logged)) = &mut attempt else {
+        let Some((ticket, header, is_shown)) = &mut attempt else {
             if world.now() >= retry_at {
                 began = if failures == 0 { world.now() } else { began };
                 let ts = world.aim(HONEST, failures);
@@ -164,8 +160,8 @@ fn writes_among_readers(liar_aborts: bool) -> (u32, Duration) {
             continue;
         };
         slowest = slowest.max(world.now().since(began));
-        if liar_aborts && !*is_logged && world.now() > header.ts() + grace {
-            *is_logged = abort_with(&mut world, header, lacker);
+        if liar_aborts && !*is_shown && world.now() > header.ts() + grace {
+            *is_shown = abort_with(&mut world, header, lacker);
         }
         match world.done(*ticket) {
             None => continue,
@@ -223,7 +219,20 @@ fn nor_does_a_reader_that_is_shown_to_one_replica_after_another() {
     }
 }
 
-/// The reader chooses when it lets go, and does so just too late for the write to be logged first.
+/// The liar votes no, and so do those that a write is `withdrawn` from. No yes vote is heard.
+fn abort_unheard(world: &mut World, header: &Header, withdrawn: &[ReplicaId]) {
+    let ([honest @ .., liar], stamp) = (seats(0), header.stamp());
+    world.withhold(move |_, claim| claim == Statement::Vote { stamp, round: 0 });
+    let ticket = world.start_finish(RIVAL, header, Goal::Outcome);
+    world.run_for(ms(2));
+    let withdraw = Request::Withdraw { header: header.clone() };
+    withdrawn.iter().for_each(|to| world.send(raw(HONEST), *to, withdraw.clone()));
+    world.back(liar, header, 1, honest);
+    assert!(matches!(world.wait(ticket), Done::Aborted { .. }));
+    world.run_for(ms(10));
+}
+
+/// The reader chooses when it lets go, and does so just too late for the write's yes votes to be heard.
 #[test]
 fn a_write_that_is_aborted_just_as_its_turn_comes_keeps_its_place() {
     let (mut world, [reached @ .., lacker, liar]) = one_shard();
@@ -239,13 +248,7 @@ fn a_write_that_is_aborted_just_as_its_turn_comes_keeps_its_place() {
     assert!(reached.iter().all(|it| world.vote(*it, &write.header).is_some_and(|it| it != Abort)));
 
     world.run_for(ms(10));
-    world.ask(raw(ATTACKER), lacker, inquire(&write.header));
-    let justification = world.justification(&write.header, ShardId(0), Abort);
-    let log = Request::Log { header: write.header.clone(), justification };
-    // From one whose word is taken, like a finisher that had looked while the write was still waiting.
-    seats(0).into_iter().for_each(|to| world.send(raw(HONEST), to, log.clone()));
-    world.run_for(ms(5));
-    assert_eq!(world.decide(&write.header), Abort);
+    abort_unheard(&mut world, &write.header, &[lacker]);
 
     let next_reader = world.build(ATTACKER, &read);
     world.prepare(&next_reader, reached);
@@ -267,23 +270,20 @@ fn so_does_one_that_is_aborted_in_its_queue_or_while_it_waits_at_another_replica
         world.prepare(&write, reached);
         world.run_for(world.charter().timing().grace());
 
-        world.ask(raw(ATTACKER), lacker, inquire(&write.header));
-        let justification = world.justification(&write.header, ShardId(0), Abort);
-        let log = Request::Log { header: write.header.clone(), justification };
-        seats(0).into_iter().for_each(|to| world.send(raw(HONEST), to, log.clone()));
-        world.run_for(ms(5));
-        assert_eq!(world.decide(&write.header), Abort);
+        // Those that wait give up only once three peers have, and a withdrawal gives up the place.
+        let kept = &reached[..if holders == 4 { 3 } else { 4 }];
+        abort_unheard(&mut world, &write.header, &[&[lacker], &reached[kept.len()..]].concat());
         assert!(world.now() < write.header.ts() + ms(400), "its wait has run out by itself");
 
         let next_reader = world.build(ATTACKER, &read);
         world.prepare(&next_reader, reached);
-        assert_eq!(reached.map(|it| world.vote(it, &next_reader.header)), [Some(Abort); 4]);
+        assert!(kept.iter().all(|it| world.vote(*it, &next_reader.header) == Some(Abort)));
         world.settle();
     }
 }
 
 /// An honest replica has been away, but is sent its part all the same. The author is so far off that
-/// its `Log` arrives after the grace. No member is hostile, no key is contended and no message is lost.
+/// it hears nothing within the grace. No member is hostile, no key is contended and no message is lost.
 #[test]
 fn a_liar_alone_cannot_abort_the_writes_of_an_author_that_passes_a_replica_over() {
     let (mut world, [.., returned, liar]) = one_shard();
@@ -337,46 +337,29 @@ fn aborted_at_a_distance(one_way: Duration) -> usize {
     (0..20).filter(is_aborted).count()
 }
 
-/// Its `Log` would be in time, if it did not wait for the sixth vote first.
-#[test]
-fn an_author_stops_waiting_for_a_vote_that_has_cost_it_two_commits() {
-    let aborted = aborted_at_a_distance(ms(80));
-    assert!(aborted <= 2, "{aborted} were aborted");
-}
-
 #[test]
 fn a_liar_cannot_abort_the_writes_of_an_author_that_is_a_grace_away_and_misses_one_replica() {
-    let aborted = aborted_at_a_distance(ms(130));
-    assert!(aborted <= 2, "{aborted} were aborted");
+    assert_eq!([80, 130].map(|one_way| aborted_at_a_distance(ms(one_way))), [0; 2]);
 }
 
-/// The two that vote abort are close to each other, and the rest are `one_way` from them and from each other. Only
-/// the one that lacks the part is shown their votes, and the liar acks the abort to all.
-fn abort_by_way_of_the_one_replica(shown_by: Address, one_way: Duration) {
+/// The two that vote no are close to all, and the rest are `one_way` from each other. Those get their
+/// parts as the grace ends, and the one that lacks its part has been asked for its vote.
+fn abort_by_way_of_the_one_replica(asked_by: Address, one_way: Duration) {
     let (mut world, [holders @ .., lacker, liar]) = one_shard();
     world.take_over(liar);
-    world.rule(move |it| if it.involves(liar) { Fate::Pass } else { Fate::Delay(one_way) });
+    let is_near = move |it: &Packet| it.involves(liar) || it.involves(lacker);
+    world.rule(move |it| if is_near(it) { Fate::Pass } else { Fate::Delay(one_way) });
     world.run_for(ms(1_000));
     let write = world.put(HONEST, X, "genuine");
-    world.prepare(&write, holders);
-    let (header, stamp) = (&write.header, write.header.stamp());
-    world.run_for((header.ts() + world.charter().timing().grace()).since(world.now()));
-    world.send(liar, lacker, inquire(header));
-    world.run_until(|world| world.vote(lacker, header) == Some(Abort));
-
-    let justification = world.justification(header, ShardId(0), Abort);
-    world.send(shown_by, lacker, Request::Log { header: header.clone(), justification });
-    let signed = world.sign(liar, Statement::Ack { stamp, view: 0, decision: Abort });
-    for to in holders {
-        world.send(liar, to, Peer::Ack { header: header.clone(), signed: signed.clone() });
-    }
-    // For the one replica's finisher, whenever that begins.
-    let vote = Statement::Vote { stamp, decision: Abort };
-    for _ in 0..10 {
-        world.run_for(ms(2));
-        let (signed, macs) = (world.sign(liar, vote), world.macs(liar, header, vote));
-        world.send(liar, lacker, Reply::Signed { signed, reason: None, macs });
-    }
+    let (header, grace) = (&write.header, world.charter().timing().grace());
+    world.send(asked_by, lacker, inquire(header));
+    // Or it would fetch the part.
+    let unheard = world.withhold(move |it, _| it.is_to(lacker));
+    world.run_for((header.ts() + grace - one_way - ms(2)).since(world.now()));
+    holders.into_iter().for_each(|to| world.send(raw(HONEST), to, prepare(&write)));
+    world.run_until(|world| world.vote(lacker, header).is_some());
+    world.lift(unheard);
+    assert!(abort_with(&mut world, header, lacker));
     world.run_until(|world| world.outcome(header).is_some());
     assert_eq!(world.outcome(header), Some(Commit));
 }
@@ -386,78 +369,48 @@ fn nor_can_it_by_way_of_the_one_replica_however_slow_the_author_is() {
     abort_by_way_of_the_one_replica(seats(0)[5].into(), ms(35));
 }
 
-/// The one replica then runs no finisher, and the holders' own would begin too late.
 #[test]
 fn nor_can_a_member_that_the_liar_helps() {
     abort_by_way_of_the_one_replica(raw(ATTACKER), ms(2));
 }
 
-/// Its three commit votes justify nothing, and only a member that has since gone has had the liar's abort vote.
-#[test]
-fn a_narrow_abort_is_acked_in_the_end_if_no_finisher_finds_more() {
-    let (mut world, [holders @ .., _, lacker, liar]) = one_shard();
-    world.take_over(liar);
-    hold_finishers(&mut world);
-    let deserted = world.put(ATTACKER, X, "deserted");
-    world.prepare(&deserted, holders);
-    let (header, grace) = (&deserted.header, world.charter().timing().grace());
-    world.run_for(grace);
-    world.ask(raw(RIVAL), lacker, inquire(header));
-    let justification = world.justification(header, ShardId(0), Abort);
-    let log = Request::Log { header: header.clone(), justification };
-    seats(0).into_iter().for_each(|to| world.send(raw(RIVAL), to, log.clone()));
-    let confirmation = Statement::Confirm { stamp: header.stamp(), view: 0, decision: Abort };
-    let has_confirmed =
-        |world: &World| world.statements(lacker).iter().any(|it| it.statement == confirmation);
-    world.run_for(grace - ms(10));
-    assert!(!has_confirmed(&world));
-    world.run_for(ms(20));
-    assert!(has_confirmed(&world));
-}
-
 /// Or members could have honest replicas use up the budgets that every other replica gives their finishers,
 /// with no window to hold them back.
 #[test]
-fn a_narrow_abort_of_a_made_up_header_sets_no_finisher_to_work() {
+fn a_no_to_a_made_up_header_sets_no_finisher_to_work() {
     let mut world = World::new(Setup { shards: 2, ..Setup::default() });
     let [honest @ .., liar] = seats(0);
     world.take_over(liar);
     world.run_for(ms(1_000));
     let both = draft([], [(X, put("")), ("rec/r1/g/x", put(""))]);
-    let past_its_grace = world.now() - ms(300);
-    let mut drawn = std::iter::repeat_with(|| world.build_at(HONEST, &both, past_its_grace).header);
-    let header = drawn.find(|it| it.log_shard() == ShardId(0)).unwrap();
-    world.ask(raw(ATTACKER), honest[0], inquire(&header));
-    let justification = world.justification(&header, ShardId(0), Abort);
-    let log = Request::Log { header: header.clone(), justification };
-    honest.into_iter().for_each(|to| world.send(raw(ATTACKER), to, log.clone()));
+    let header = world.build_at(HONEST, &both, world.now() - ms(300)).header;
+    honest.into_iter().for_each(|to| world.send(raw(ATTACKER), to, inquire(&header)));
+    abort_with(&mut world, &header, honest[0]);
     world.run_for(ms(1_000));
     assert_eq!(world.outcome(&header), Some(Abort));
+    assert_eq!(honest.map(|it| world.count(it, Event::FinisherStarted)), [0; 5]);
     assert_eq!(seats(1).map(|it| world.count(it, Event::Abandoned)), [0; 6]);
 }
 
 /// One member's connections get there first, and each asks for the same answer.
 #[test]
-fn a_crowd_keeps_no_finisher_and_no_author_from_its_confirmation() {
-    let (mut world, [asked, others @ .., finisher]) = one_shard();
+fn a_crowd_keeps_no_finisher_and_no_author_from_its_ack() {
+    let (mut world, [asked, .., finisher]) = one_shard();
     world.take_over(finisher);
     let write = world.put(HONEST, X, "genuine");
-    world.prepare(&write, seats(0));
     let (header, stamp) = (&write.header, write.header.stamp());
-    let justification = world.justification(header, ShardId(0), Commit);
-    let log = Request::Log { header: header.clone(), justification };
     let crowd = (0..64).map(|connection| Address::Member { member: ATTACKER, connection });
-    crowd.for_each(|from| world.send(from, asked, log.clone()));
+    crowd.for_each(|from| world.send(from, asked, inquire(header)));
     world.run_for(ms(5));
     let askers = [finisher.into(), raw(HONEST)];
-    askers.into_iter().for_each(|from| world.send(from, asked, log.clone()));
-    others.into_iter().for_each(|to| world.send(raw(ATTACKER), to, log.clone()));
+    askers.into_iter().for_each(|from| world.send(from, asked, inquire(header)));
+    // Another connection of the author's, which is owed the ack for that alone.
+    let other = Address::Member { member: HONEST, connection: 77 };
+    seats(0).into_iter().for_each(|to| world.send(other, to, prepare(&write)));
     world.run_for(ms(20));
-    let confirms = |it: &Packet| match &it.message {
-        Message::Reply(Reply::Signed { signed, .. }) => {
-            signed.statement == Statement::Confirm { stamp, view: 0, decision: Commit }
-        }
-        _ => false,
+    let acks = |it: &Packet| {
+        matches!(it.reply(), Some(Reply::Ack(ack)) if ack.signed.statement == Statement::Ack { stamp, round: 0 })
+            && it.is_from(asked)
     };
-    assert_eq!(askers.map(|it| world.inbox(it).iter().any(confirms)), [true; 2]);
+    assert_eq!(askers.map(|it| world.inbox(it).iter().any(acks)), [true; 2]);
 }

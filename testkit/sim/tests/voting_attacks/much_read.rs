@@ -7,10 +7,10 @@ use ledgerline_commit::{Breadth, Done};
 use ledgerline_protocol::Version::Absent;
 use ledgerline_protocol::{
     Answer, Check, Decision, Draft, Entry, KeyRange, MemberId, Peer, Query, Reason, Request, Scan,
-    ShardId, Target, Write, scan_version,
+    Target, Write, scan_version,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Fate, Setup, Weather, World, client, ms, raw};
+use ledgerline_sim::{Fate, Setup, Weather, World, ms, raw};
 
 use crate::script::*;
 
@@ -71,44 +71,42 @@ impl Stream {
 }
 
 #[test]
-fn a_write_outwaits_the_appeals_of_the_readers_whose_votes_it_splits() {
+fn a_write_outwaits_the_readers_whose_votes_it_splits() {
     for (stalls, down) in [(false, 0), (true, 0), (false, 1), (true, 1)] {
         let mut stream = Stream::beside(LiarKind::Silent, stalls);
-        // Five seldom need an appeal, and four always do at three against one.
+        // Four abort whatever splits them.
         seats(0)[1..][..down].iter().for_each(|it| stream.world.crash(*it));
         let (times, attempts): (Vec<_>, Vec<u32>) = (0..WRITES).map(|_| stream.write()).unzip();
         println!("{times:?} in {attempts:?} attempts");
-        assert!(down == 0 || stream.world.count(seats(0)[0], Event::Appealed) > 0);
+        assert!(down == 0 || stream.world.count(seats(0)[0], Event::GaveUpAfterYes) > 0);
         assert!(times.iter().all(|took| *took < ms(2_000)), "{times:?}");
         assert!(attempts.iter().sum::<u32>() < 4 * WRITES, "{attempts:?}");
     }
 }
 
 #[test]
-fn a_write_waits_for_an_earlier_reader_that_has_appealed() {
+fn a_write_waits_for_an_earlier_reader_that_is_slow_to_be_decided() {
     let (mut world, [a, b, c, d, down, liar]) = one_shard();
     world.take_over(liar);
     world.crash(down);
     let finishers = hold_finishers(&mut world);
     let reader = world.build(RIVAL, &draft([(X, Absent)], []));
     world.prepare(&reader, [a, b, c, d]);
-    let appeal = world.appeal(&reader.header, ShardId(0));
-    [a, b, c, d].into_iter().for_each(|to| world.send(raw(RIVAL), to, appeal.clone()));
     let write = world.put(HONEST, X, "later");
     let ticket = world.start_commit(&write);
     world.run_for(ms(20));
 
     world.lift(finishers);
     assert!(matches!(world.wait(ticket), Done::Committed { .. }));
-    assert_eq!([Event::Appealed, Event::Displaced].map(|it| world.count(a, it)), [1, 0]);
+    assert_eq!([Event::Waited, Event::VotedAbort].map(|it| world.count(a, it)), [1, 0]);
     world.settle();
 }
 
 #[test]
 fn a_key_that_was_reserved_on_a_slow_network_is_free_soon_after_that_has_mended() {
     let (mut world, all) = one_shard();
-    let slow_witnesses = world.rule(|packet| match packet.peer() {
-        Some(Peer::Witnessed(_)) => Fate::Delay(ms(600)),
+    let slow_echoes = world.rule(|packet| match packet.peer() {
+        Some(Peer::Echo(_)) => Fate::Delay(ms(600)),
         _ => Fate::Pass,
     });
     world.run_for(ms(1_500));
@@ -121,33 +119,10 @@ fn a_key_that_was_reserved_on_a_slow_network_is_free_soon_after_that_has_mended(
     let kept_out = world.build(HONEST, &reads);
     assert_eq!(world.abort_reason(&kept_out), Reason::Overtaken);
 
-    world.lift(slow_witnesses);
+    world.lift(slow_echoes);
     world.lift(held_finishers);
     world.run_for(ms(1_200));
     world.run(HONEST, reads);
-    world.settle();
-}
-
-#[test]
-fn a_write_gives_way_to_a_reader_that_it_keeps_from_a_late_vote_and_keeps_its_place() {
-    let (mut world, [a, b, c, _, unheard, liar]) = one_shard();
-    world.lie(liar, LiarKind::Silent);
-    // So the reader stands three against one, and two replicas try to finish the write.
-    world.drop_if(move |packet| packet.is_to(client(RIVAL)) && packet.is_from(unheard));
-    let reads = draft([(X, Absent)], []);
-    let reader = world.build(RIVAL, &reads);
-    world.prepare(&reader, [a, b, c]);
-    let write = world.put(HONEST, X, "splits the reader's votes");
-    let ticket = world.start_commit(&write);
-    world.run_for(ms(20));
-    world.save(&reader);
-    assert!(world.now() < write.header.ts() + world.charter().timing().grace());
-    assert!(world.count(a, Event::Displaced) > 0);
-    assert!(matches!(world.wait(ticket), Done::Aborted { .. }));
-
-    let kept_out = world.build(RIVAL, &reads);
-    assert_eq!(world.abort_reason(&kept_out), Reason::Overtaken);
-    world.run(HONEST, draft([], [(X, put("next"))]));
     world.settle();
 }
 

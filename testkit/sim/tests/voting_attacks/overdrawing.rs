@@ -2,7 +2,7 @@
 
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::Version::Absent;
-use ledgerline_protocol::{CreditRound, Draft, Reason, ReplicaId, Submission, Write};
+use ledgerline_protocol::{CreditRound, Draft, Phase, Reason, ReplicaId, Submission, Write};
 use ledgerline_sim::{CREDIT_LIMIT, Setup, World, ms, raw, trade_tables};
 
 use crate::script::*;
@@ -62,7 +62,7 @@ fn a_budget_is_not_refilled_by_a_commit_a_seal_a_restart_or_a_wipe() {
     };
     refused_by_all(&mut world);
     world.restart(a);
-    world.run_for(ms(1_000));
+    world.run_until(|world| world.phase(a) == Some(Phase::Serving));
     refused_by_all(&mut world);
     world.run_until_sealed(spent.header.ts());
     world.crash(b);

@@ -54,11 +54,10 @@ fn unsaved_calls(out: &[ReplicaId]) -> Vec<Option<Reason>> {
 }
 
 #[test]
-#[should_panic(expected = "bug 133:")]
 fn calls_on_a_members_own_keys_are_saved_by_four_slow_replicas_as_by_five() {
     assert_eq!(unsaved_calls(&[]), [], "five replicas did not save every call");
     let unsaved = unsaved_calls(&[seats(0)[4]]);
     let throttled = unsaved.iter().filter(|it| **it == Some(Reason::Throttled)).count();
-    assert!(throttled == 0, "bug 133: {throttled} of {CALLS} calls were throttled");
+    assert!(throttled == 0, "{throttled} of {CALLS} calls were throttled");
     assert_eq!(unsaved, [], "four replicas did not save every call");
 }

@@ -6,7 +6,8 @@ use ledgerline_adversary::LiarKind;
 use ledgerline_commit::{Done, Doubt};
 use ledgerline_protocol::Version::{Absent, Written};
 use ledgerline_protocol::{
-    Check, Draft, KeyRange, Reason, ReplicaId, Request, Scan, Stamp, Timestamp, Write, scan_version,
+    Check, Draft, KeyRange, Reason, ReplicaId, Request, Scan, Stamp, Statement, Submission,
+    Timestamp, Write, scan_version,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Rule, Setup, Ticket, World, client, ms, raw};
@@ -21,8 +22,9 @@ fn check_at(at: Timestamp, reads: Draft) -> Check {
     Check::new(at, reads.reads, reads.scans)
 }
 
-/// Writers get their proofs, and no replica hears an outcome from them or from a finisher.
+/// Writers get their proofs, and no replica hears a verdict or an outcome from anyone.
 pub fn hold_outcomes(world: &mut World) -> Rule {
+    world.withhold(|it, claim| it.is_between_replicas() && matches!(claim, Statement::Ack { .. }));
     world.hold_if(|packet| {
         matches!(
             packet.request(),
@@ -45,7 +47,7 @@ fn a_reader_casts_no_vote_and_keeps_no_writer_waiting() {
     world.start_check(HONEST, check_at(world.now(), draft([(X, x)], [])));
     world.run_for(ms(5));
     world.run(RIVAL, draft([(X, x)], [(X, put("new"))]));
-    assert_eq!((total(&world, Event::ReaderCleared), total(&world, Event::Waited)), (10, 0));
+    assert_eq!((total(&world, Event::ReaderCleared), total(&world, Event::Waited)), (8, 0));
     world.settle();
 }
 
@@ -59,30 +61,52 @@ fn attack_20_a_reader_is_cleared_behind_a_saved_write() {
     world.set_member_clock(HONEST, -500);
     let write = world.build(RIVAL, &draft([], [(X, put("saved")), (Y, put("saved"))]));
     world.save(&write);
+    assert!(seats(0).iter().all(|it| world.health(*it).undecided == 1));
 
     assert!(is_stale(world.check(HONEST, &draft([(X, old)], []))));
     assert!(is_stale(world.check(HONEST, &draft([(Y, Absent)], []))));
     world.settle();
 }
 
-#[test]
-fn attack_20_a_reader_is_cleared_by_four_while_a_write_has_three_votes() {
-    let (mut world, [a, b, .., liar]) = one_shard();
-    world.lie(liar, LiarKind::Forge);
+/// The liar clears the reader, and would vote for the write. No check reaches the write's `holders`.
+fn check_beside_a_write(holders: usize) -> (World, Submission, Result<(), Doubt>) {
+    let (mut world, [honest @ .., liar]) = one_shard();
+    world.corrupt(liar);
     hold_finishers(&mut world);
     let write = world.put(ATTACKER, X, "may yet commit");
-    world.prepare(&write, [a, b]);
+    world.prepare(&write, honest.into_iter().take(holders));
     world.drop_if(move |packet| {
         matches!(packet.request(), Some(Request::Check { .. }))
-            && (packet.is_to(a) || packet.is_to(b))
+            && honest[..holders].iter().any(|it| packet.is_to(*it))
     });
+    let result = world.check(HONEST, &draft([(X, Absent)], []));
+    (world, write, result)
+}
 
-    assert_eq!(world.check(HONEST, &draft([(X, Absent)], [])), Err(Doubt::TooFew));
+#[test]
+fn attack_20_a_reader_is_cleared_by_three_while_a_write_has_four_votes() {
+    let (mut world, _, result) = check_beside_a_write(3);
+    assert_eq!(result, Err(Doubt::TooFew));
+    world.settle();
+}
+
+#[test]
+fn attack_20_a_reader_is_cleared_by_four_while_a_write_has_three_votes() {
+    let (mut world, write, result) = check_beside_a_write(2);
+    assert_eq!(result, Ok(()));
+    let [honest @ .., liar] = seats(0);
+    let ticket = world.start_commit(&write);
+    world.run_for(ms(1));
+    world.back(liar, &write.header, 0, honest);
+    assert!(matches!(world.wait(ticket), Done::Aborted { .. }));
     world.settle();
 }
 
 /// A reader sees `Y` and not `X`, which is written by an earlier transaction that is held back.
-fn pass_a_late_write(reads_of_x: Draft, meanwhile: impl FnOnce(&mut World, [ReplicaId; 6])) {
+fn pass_a_late_write(
+    reads_of_x: Draft,
+    meanwhile: impl FnOnce(&mut World, [ReplicaId; 6]),
+) -> Option<Reason> {
     let (mut world, all) = one_shard();
     let held_back = world.put(ATTACKER, X, "earlier");
     world.run_for(ms(10));
@@ -93,20 +117,22 @@ fn pass_a_late_write(reads_of_x: Draft, meanwhile: impl FnOnce(&mut World, [Repl
     meanwhile(&mut world, all);
 
     // A snapshot between the two would show x without y, where the reader saw y without x.
-    assert_eq!(world.abort_reason(&held_back), Reason::Overtaken);
+    let Done::Aborted { reason, .. } = world.commit(&held_back) else { panic!("it slipped in") };
     world.settle();
+    reason
 }
 
 #[test]
 fn attack_20_a_write_slips_in_before_a_reader_that_was_cleared() {
-    pass_a_late_write(draft([(X, Absent)], []), |_, _| {});
+    assert_eq!(pass_a_late_write(draft([(X, Absent)], []), |_, _| {}), Some(Reason::Overtaken));
 }
 
 #[test]
 fn attack_20_a_write_slips_into_a_range_that_was_cleared() {
     let range = KeyRange { through: Some(X.into()), ..KeyRange::prefix("rec/r0/g/") };
     let scans = vec![Scan { range, version: scan_version(&[]) }];
-    pass_a_late_write(Draft { scans, ..Draft::default() }, |_, _| {});
+    let reason = pass_a_late_write(Draft { scans, ..Draft::default() }, |_, _| {});
+    assert_eq!(reason, Some(Reason::Overtaken));
 }
 
 #[test]
@@ -160,18 +186,23 @@ fn besiege(world: &mut World, ticket: Ticket) -> Done {
     world.wait(ticket)
 }
 
+/// Three against one abort it.
 #[test]
-fn marks_that_split_the_votes_on_a_write_do_not_bar_its_late_vote() {
+fn marks_that_split_the_votes_of_four_cost_a_write_only_one_attempt() {
     let (mut world, [.., d, e, liar]) = one_shard();
     world.take_over(liar);
     world.crash(e);
-    let write = world.put(HONEST, X, "late");
-    (0..10).for_each(|_| mark(&mut world, &[d]));
-    world.save(&write);
-    assert_eq!(
-        (world.count(d, Event::BehindReader), world.acks_of(d, &write.header)),
-        (1, vec![0])
-    );
+    let attempt = |world: &mut World| {
+        let write = world.put(HONEST, X, "late");
+        (0..10).for_each(|_| mark(world, &[d]));
+        let ticket = world.start_commit(&write);
+        while world.done(ticket).is_none() {
+            mark(world, &[d]);
+        }
+        matches!(world.wait(ticket), Done::Committed { .. })
+    };
+    assert_eq!([(); 2].map(|()| attempt(&mut world)), [false, true]);
+    assert_eq!(world.count(d, Event::BehindReader), 1);
     world.settle();
 }
 
@@ -179,6 +210,8 @@ fn marks_that_split_the_votes_on_a_write_do_not_bar_its_late_vote() {
 fn hostile_readers_can_refuse_only_a_write_that_arrives_after_its_timestamp() {
     let (mut world, [a, ..]) = one_shard();
     let write = draft([], [(X, put("mine"))]);
+    // So that a slow clock is past the fences too.
+    world.run_for(ms(100));
     world.set_member_clock(HONEST, -20);
     let commits = |attempt: &u32| {
         let ts = world.aim(HONEST, *attempt);

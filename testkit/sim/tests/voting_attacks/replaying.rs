@@ -2,7 +2,7 @@
 
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::Version::Absent;
-use ledgerline_protocol::{Phase, Refusal, Reply, Statement, Submission, Timing};
+use ledgerline_protocol::{Phase, Refusal, Reply, Submission, Timing};
 use ledgerline_sim::{Setup, World, ms, raw};
 
 use crate::script::*;
@@ -55,7 +55,7 @@ fn attack_13_a_sealed_transaction_is_replayed_after_its_seal_was_dropped() {
     world.settle();
 }
 
-/// A replica votes abort because of a rival that then aborts, and is asked again.
+/// A replica votes no because of a rival that then aborts, and is asked again.
 fn ask_again_once_the_way_is_clear(meanwhile: impl FnOnce(&mut World)) {
     let (mut world, [a, others @ ..]) = one_shard();
     hold_finishers(&mut world);
@@ -70,12 +70,9 @@ fn ask_again_once_the_way_is_clear(meanwhile: impl FnOnce(&mut World)) {
     assert!(others.iter().all(|replica| world.vote(*replica, &earlier.header).is_none()));
     meanwhile(&mut world);
 
-    let replies = world.ask(raw(ATTACKER), a, prepare(&earlier));
-    let abort = Statement::Vote { stamp: earlier.header.stamp(), decision: Abort };
-    assert!(
-        matches!(&replies[..], [Reply::Signed { signed, .. }] if signed.statement == abort),
-        "{replies:?}"
-    );
+    world.prepare(&earlier, [a]);
+    let votes = world.votes_of(a, &earlier.header);
+    assert!(!votes.is_empty() && votes.iter().all(|round| *round == 1), "{votes:?}");
     world.settle();
 }
 

@@ -50,7 +50,7 @@ fn reserve(world: &mut World, reader: &Draft, at: ReplicaId) {
     world.prepare(&late, [at]);
 }
 
-/// A check needs five replicas, so two at a time would do, and each of them is left alone in between.
+/// Beside a liar two at a time would do, and each of them is left alone in between.
 #[test]
 fn nor_can_its_writer_keep_it_from_readers_by_reserving_it_at_one_pair_of_replicas_after_another() {
     let (mut world, seats) = one_shard();

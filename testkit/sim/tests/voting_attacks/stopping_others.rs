@@ -2,8 +2,8 @@
 
 use ledgerline_commit::{Done, Goal};
 use ledgerline_protocol::Decision::{Abort, Commit};
-use ledgerline_protocol::{MemberId, Refusal, Request, ShardId};
-use ledgerline_sim::{Hardware, Setup, World, ms, raw};
+use ledgerline_protocol::{MemberId, Request};
+use ledgerline_sim::{Fate, Hardware, Setup, World, ms, raw};
 
 use crate::script::*;
 
@@ -46,25 +46,35 @@ fn attack_22_an_honest_header_is_sent_ahead_with_no_part() {
 }
 
 #[test]
-fn attack_23_a_colluder_races_the_author_to_the_log_shard_with_an_abort() {
+fn attack_23_a_colluder_races_the_yes_votes_with_an_abort() {
     let (mut world, [honest @ .., liar]) = one_shard();
     world.take_over(liar);
     let genuine = world.put(HONEST, X, "genuine");
     let header = genuine.header.clone();
 
-    // A later rival, shown to one replica only, draws the honest abort vote.
+    // A later rival, shown to one replica only, draws the honest no vote.
     world.run_for(ms(1));
     let rival = world.put(ATTACKER, X, "rival");
     world.prepare(&rival, [honest[0]]);
-    world.prepare(&genuine, honest);
-    let justification = world.justification(&header, ShardId(0), Abort);
-    assert!(justification.verify(&header, &mut world.verifier()).is_ok());
+    world.rule(|packet| {
+        if packet.batch().is_some_and(|it| it.said.iter().any(|it| it.round == 0)) {
+            Fate::Delay(ms(5))
+        } else {
+            Fate::Pass
+        }
+    });
+    honest.into_iter().for_each(|to| world.send(raw(HONEST), to, prepare(&genuine)));
+    world.run_until(|world| world.vote(honest[0], &header).is_some());
+    assert_eq!(world.vote(honest[0], &header), Some(Abort));
 
-    let log = Request::Log { header, justification };
+    // The four yes votes are slow, and the liar's no comes before them.
+    world.back(liar, &header, 1, honest);
+    world.show_votes(liar, &header, 1, honest);
+    let evidence = world.evidence(&header, Abort);
     for replica in honest {
-        world.send(liar, replica, log.clone());
-        let replies = world.ask(raw(ATTACKER), replica, log.clone());
-        assert_eq!(refusal(&replies), Some(Refusal::WithinGrace));
+        let decide = Request::Decide { header: header.clone(), evidence: evidence.clone() };
+        world.send(liar, replica, decide);
+        world.send(raw(ATTACKER), replica, Request::Withdraw { header: header.clone() });
     }
     world.save(&genuine);
     world.settle();

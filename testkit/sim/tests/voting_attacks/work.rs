@@ -1,15 +1,19 @@
 //! Requests that are cheap to send, and dear to act on. `crates/cli/tests/hostile_work.rs` times the
 //! same attacks on real replicas.
 
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Answer, Check, Contents, Draft, Entry, Finding, Item, Key, KeyRange, Listed, MemberId, Message,
-    Part, Peer, Proposal, Query, Reason, Refusal, Reply, Request, Scan, Stamp, TableTerms, Target,
-    Timestamp, Value, Version, Violation, Write, limits, scan_version,
+    Answer, Check, Contents, Draft, Entry, Finding, Handed, Holding, Item, Key, KeyRange, Listed,
+    MemberId, Message, Part, Peer, Proposal, Query, Reached, Reason, Refusal, Reply, Request, Scan,
+    Stamp, Step, TableTerms, Target, Timestamp, Value, Version, Violation, Write, limits,
+    scan_version,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Fate, Hardware, Setup, World, ms, raw};
+use ledgerline_sim::{Fate, Hardware, Rule, Setup, World, ms, raw};
 
 use crate::script::*;
 
@@ -27,22 +31,60 @@ fn writing(keys: impl Iterator<Item = Key>, write: &Write) -> Draft {
     Draft { writes: keys.map(|key| (key, write.clone())).collect(), ..Draft::default() }
 }
 
-/// Sends the first replica all the requests at once, and returns its replies.
-fn flood(world: &mut World, requests: Vec<(MemberId, Request)>) -> Vec<Reply> {
-    let mut senders = Vec::from_iter(requests.iter().map(|(member, _)| *member));
-    senders.dedup();
-    let seen = Vec::from_iter(senders.iter().map(|member| world.inbox(raw(*member)).len()));
-    requests.into_iter().for_each(|(member, it)| world.send(raw(member), seats(0)[0], it));
-    world.run_for(ms(20));
-    let packets = senders.iter().zip(seen).flat_map(|(it, seen)| &world.inbox(raw(*it))[seen..]);
-    packets.filter_map(|packet| packet.reply().cloned()).collect()
+/// What the first replica does with a request. An author sees no votes, so those are overheard.
+#[derive(Clone, Debug)]
+enum Response {
+    Told(Reply),
+    Yes,
+    No(Option<Reason>),
 }
 
-fn is_throttled(reply: &Reply) -> bool {
+use Response::{No, Told, Yes};
+
+/// Notes the first replica's responses to `requests` as they leave, and to whom each is due.
+fn listen(world: &mut World, requests: &[(MemberId, Request)]) -> (Rule, Responses) {
+    let (responses, [victim, peer, ..]) = (Responses::default(), seats(0));
+    let senders = BTreeSet::from_iter(requests.iter().map(|(member, _)| *member));
+    let stamps = requests.iter().filter_map(|(member, it)| Some((it.header()?.stamp(), *member)));
+    let (mut unvoted, noted) = (BTreeMap::from_iter(stamps), responses.clone());
+    let rule = world.rule(move |packet| {
+        let asker = senders.iter().find(|member| packet.is_to(raw(**member)));
+        match (packet.is_from(victim), packet.reply(), packet.batch()) {
+            (true, Some(Reply::Ack(_) | Reply::Verdict { .. } | Reply::Outcome(_)), _) => {}
+            (true, Some(reply), _) => {
+                noted.borrow_mut().extend(asker.map(|it| (*it, Told(reply.clone()))));
+            }
+            (true, _, Some(batch)) if packet.is_to(peer) => {
+                for said in batch.said.iter().filter(|said| said.step == Step::Vote) {
+                    let vote = if said.round == 0 { Yes } else { No(said.reason) };
+                    noted.borrow_mut().extend(unvoted.remove(&said.stamp).map(|it| (it, vote)));
+                }
+            }
+            _ => {}
+        }
+        Fate::Pass
+    });
+    (rule, responses)
+}
+
+type Responses = Rc<RefCell<Vec<(MemberId, Response)>>>;
+
+/// Sends the first replica all the requests at once, and returns its responses, sender by sender.
+fn flood(world: &mut World, requests: Vec<(MemberId, Request)>) -> Vec<Response> {
+    let (rule, responses) = listen(world, &requests);
+    let senders = Vec::from_iter(requests.iter().map(|(member, _)| *member));
+    requests.into_iter().for_each(|(member, it)| world.send(raw(member), seats(0)[0], it));
+    world.run_for(ms(20));
+    world.lift(rule);
+    let mut responses = responses.take();
+    responses.sort_by_key(|(member, _)| senders.iter().position(|it| it == member));
+    responses.into_iter().map(|(_, response)| response).collect()
+}
+
+fn is_throttled(response: &Response) -> bool {
     matches!(
-        reply,
-        Reply::Refused { refusal: Refusal::Throttled, .. }
-            | Reply::Signed { reason: Some(Reason::Throttled), .. }
+        response,
+        Told(Reply::Refused { refusal: Refusal::Throttled, .. }) | No(Some(Reason::Throttled))
     )
 }
 
@@ -131,8 +173,7 @@ fn a_member_or_a_crowd_has_only_a_few_parts_checked_at_once_if_their_rules_are_s
         let (mut world, slow) = (world_with_tariffs(), bills(200, 8, "a:,"));
         let parts = authors.iter().map(|it| (*it, prepare(&world.build(*it, &slow)))).collect();
         let replies = flood(&mut world, parts);
-        let is_denied =
-            |it: &&Reply| matches!(it, Reply::Signed { reason: Some(Reason::Denied(_)), .. });
+        let is_denied = |it: &&Response| matches!(it, No(Some(Reason::Denied(_))));
         let checked = replies.iter().filter(is_denied).count();
         assert!((1..5).contains(&checked), "{checked} of {}", authors.len());
         world.run(HONEST, draft([], [(X, put("honest"))]));
@@ -172,7 +213,7 @@ fn a_pressed_replica_checks_a_change_to_the_charter_only_if_it_is_of_the_usual_s
     let replies = flood(&mut world, crowd.chain([honest]).collect());
     let checked = replies.iter().filter(|reply| !is_throttled(reply)).count();
     assert!((2..20).contains(&checked), "{checked} of {}", replies.len());
-    assert!(matches!(replies.last(), Some(Reply::Signed { reason: None, .. })));
+    assert!(matches!(replies.last(), Some(Yes)));
 }
 
 #[test]
@@ -183,25 +224,41 @@ fn a_hand_over_whose_rules_are_slow_is_checked_a_part_at_a_time_and_all_taken() 
     hold_finishers(&mut world);
     let make_up = |later_ms| {
         let mut fake = world.build_at(ATTACKER, &bills(120, 9, "b:1,"), world.now() + ms(later_ms));
-        Listed { header: fake.header, part: fake.parts.remove(0).1, committed: false }
+        (fake.header, fake.parts.remove(0).1)
     };
-    let fakes = Vec::from_iter((0..6).map(make_up));
+    let fakes = BTreeMap::from_iter((0..6).map(make_up).map(|it| (it.0.stamp(), it)));
+    let askings = Rc::new(RefCell::new(Vec::new()));
+    let asked = askings.clone();
     world.rule(move |packet| {
         let (is_liars, is_lost) = (packet.is_from(liar), packet.is_from(silent));
+        let is_for_liar = packet.is_to(liar);
         let Message::Peer(peer) = &mut packet.message else { return Fate::Pass };
-        let Peer::HandOver(hand_over) = &mut **peer else { return Fate::Pass };
-        if is_liars {
-            let rest = fakes.iter().filter(|fake| Some(fake.header.stamp()) > hand_over.after);
-            hand_over.listed = rest.cloned().collect();
+        match &mut **peer {
+            Peer::HandOver(_) if is_lost => return Fate::Drop,
+            Peer::HandOver(hand_over) if is_liars => {
+                let (holding, reached) = (Holding::Held, Reached::Nothing);
+                let rest = fakes.range(hand_over.from..);
+                hand_over.listed =
+                    rest.map(|(&stamp, _)| Listed { stamp, holding, reached }).collect();
+            }
+            Peer::WantEntries { lacks, .. } if is_for_liar => {
+                asked.borrow_mut().push(lacks.clone())
+            }
+            Peer::Entries(entries) if is_liars => {
+                let hand = |stamp| Handed { stamp, part: fakes.get(&stamp).cloned(), quorum: None };
+                let asked = asked.borrow();
+                entries.handed = asked.last().unwrap().iter().map(|it| hand(it.stamp)).collect();
+            }
+            _ => {}
         }
-        if is_lost { Fate::Drop } else { Fate::Pass }
+        Fate::Pass
     });
     world.run_for(ms(100));
     world.wipe(rejoiner);
     world.start(rejoiner);
     world.run_for(ms(6_000));
     assert_eq!(world.count(rejoiner, Event::HandedOver), 6);
-    assert_eq!(world.count(rejoiner, Event::HandOverContinued), 5);
+    assert_eq!(Vec::from_iter(askings.borrow().iter().map(Vec::len)), [6, 5, 4, 3, 2, 1]);
 }
 
 fn first_row() -> Request {
@@ -218,7 +275,7 @@ fn a_scan_loads_few_of_the_documents_behind_its_page_and_pays_for_those() {
     world.run_until_sealed(world.now());
     let before = world.instance(victim).store().scanned_bytes();
     let replies = flood(&mut world, vec![(ATTACKER, first_row()); 200]);
-    assert!(matches!(replies[0], Reply::Answer { .. }));
+    assert!(matches!(replies[0], Told(Reply::Answer { .. })));
     let loaded = world.instance(victim).store().scanned_bytes() - before;
     assert!(loaded < 40 << 20, "{} MiB", loaded >> 20);
 }
@@ -242,7 +299,7 @@ fn a_scan_pays_for_the_deleted_rows_that_it_passes_in_the_store() {
 }
 
 /// A read, a check and a part, of which the last two say that they found nothing under the prefix.
-fn scans_of_each_kind(world: &mut World, ranges: usize) -> Vec<Reply> {
+fn scans_of_each_kind(world: &mut World, ranges: usize) -> Vec<Response> {
     let scans = vec![Scan { range: KeyRange::prefix(PREFIX), version: scan_version(&[]) }; ranges];
     let check = Arc::new(Check { at: world.now(), scans: scans.clone(), ..Check::default() });
     let part = prepare(&world.build(RIVAL, &Draft { scans, ..Draft::default() }));
@@ -258,15 +315,17 @@ fn scans_of_each_kind(world: &mut World, ranges: usize) -> Vec<Reply> {
 fn keys_that_are_only_read_are_in_the_way_of_no_scan() {
     let (mut world, _) = one_shard();
     lock_thousands(&mut world, 40, |keys| reading(keys.into_iter()));
+    // Or their author would be charged for parts that only one replica got.
+    world.withhold(|packet, _| !packet.is_to(seats(0)[1]));
     for _ in 0..5 {
         let replies = scans_of_each_kind(&mut world, limits::PART_SCANS);
         assert!(
             matches!(
                 replies[..],
                 [
-                    Reply::Answer { .. },
-                    Reply::Checked { finding: Finding::Clear, .. },
-                    Reply::Signed { reason: None, .. }
+                    Told(Reply::Answer { .. }),
+                    Told(Reply::Checked { finding: Finding::Clear, .. }),
+                    Yes
                 ]
             ),
             "{replies:?}"
@@ -297,9 +356,9 @@ fn a_scan_that_is_cut_short_is_refused_and_does_not_pass_for_one_that_found_noth
         matches!(
             &replies[..],
             [
-                Reply::Answer { answer: Some(Answer::Rows { rows, .. }), .. },
-                Reply::Checked { finding: Finding::Stale, .. },
-                Reply::Signed { reason: Some(Reason::StaleRead), .. }
+                Told(Reply::Answer { answer: Some(Answer::Rows { rows, .. }), .. }),
+                Told(Reply::Checked { finding: Finding::Stale, .. }),
+                No(Some(Reason::StaleRead))
             ] if rows[0].key == key(30)
         ),
         "{replies:?}"
@@ -329,15 +388,16 @@ fn work_that_takes_longer_than_its_price_is_put_off_and_others_go_before_it() {
         let hardware = Hardware { job: ms(1), ..Hardware::default() };
         let (mut world, [victim, ..]) =
             (World::new(Setup { hardware, ..Setup::default() }), seats(0));
-        let flood = Vec::from_iter((1..=400).map(|number| request(&mut world, number)));
-        flood.into_iter().for_each(|request| world.send(raw(ATTACKER), victim, request));
-        let honest = request(&mut world, 0);
-        world.send(raw(HONEST), victim, honest);
-        world.run_until(|world| !world.inbox(raw(HONEST)).is_empty());
-        let before = world.inbox(raw(ATTACKER)).len();
+        let mut flood = Vec::from_iter((1..=400).map(|it| (ATTACKER, request(&mut world, it))));
+        flood.push((HONEST, request(&mut world, 0)));
+        let (_, responses) = listen(&mut world, &flood);
+        flood.into_iter().for_each(|(member, request)| world.send(raw(member), victim, request));
+        let answered = |member| responses.borrow().iter().filter(|it| it.0 == member).count();
+        world.run_until(|_| answered(HONEST) > 0);
+        let before = answered(ATTACKER);
         assert!(before <= 100, "{before} were answered first");
         world.run_for(ms(20));
-        assert_eq!(world.inbox(raw(ATTACKER)).len(), 400);
+        assert_eq!(answered(ATTACKER), 400);
         assert!(world.count(victim, Event::PutOff) >= 7);
         world.settle();
     }
@@ -386,10 +446,7 @@ fn one_part_or_check_has_only_so_many_documents_loaded_and_the_next_gets_further
             };
             match &flood(&mut world, vec![(RIVAL, request)])[..] {
                 [reply] if is_first => assert!(is_throttled(reply), "{reply:?}"),
-                [
-                    Reply::Checked { finding: Finding::Clear, .. }
-                    | Reply::Signed { reason: None, .. },
-                ] => {}
+                [Told(Reply::Checked { finding: Finding::Clear, .. }) | Yes] => {}
                 replies => panic!("{replies:?}"),
             }
             world.run_for(ms(1_500));
