@@ -12,6 +12,7 @@ mod hot_keys;
 mod longest_stalls;
 mod missing_parts;
 mod much_read;
+mod out_of_step;
 mod outcomes;
 mod overdrawing;
 mod own_keys;

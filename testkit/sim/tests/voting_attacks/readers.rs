@@ -214,6 +214,7 @@ fn hostile_readers_can_refuse_only_a_write_that_arrives_after_its_timestamp() {
     world.run_for(ms(100));
     world.set_member_clock(HONEST, -20);
     let commits = |attempt: &u32| {
+        mark(&mut world, &seats(0));
         let ts = world.aim(HONEST, *attempt);
         let submission = world.build_at(HONEST, &write, ts);
         let ticket = world.start_commit(&submission);

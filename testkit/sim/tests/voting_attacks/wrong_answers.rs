@@ -1,9 +1,11 @@
 //! Getting an honest client to act on a state that never was.
 
+use ledgerline_commit::Done;
 use ledgerline_protocol::Decision::Commit;
 use ledgerline_protocol::Version::Absent;
 use ledgerline_protocol::{
-    Answer, Entry, Query, Reason, ReplicaId, Reply, Request, ShardId, Target, Write,
+    Answer, Entry, Query, Reason, ReplicaId, Reply, Request, Said, ShardId, Step, Target,
+    Violation, Write,
 };
 use ledgerline_sim::{Rule, World, ms, raw};
 
@@ -92,5 +94,23 @@ fn attack_20_a_reader_sees_a_later_transaction_without_an_earlier_one() {
 
     // A snapshot between the two would show x without y, where the reader saw y without x.
     assert_eq!(world.abort_reason(&held_back), Reason::Overtaken);
+    world.settle();
+}
+
+/// Every honest ack lists the liar's reason, and only one honest replica has a reason of its own.
+#[test]
+fn a_liars_denial_is_not_believed_for_being_passed_on_by_its_peers() {
+    let (mut world, [honest @ .., down, liar]) = one_shard();
+    world.take_over(liar);
+    world.crash(down);
+    let write = world.put(HONEST, X, "genuine");
+    world.run_for(ms(1));
+    let rival = world.put(ATTACKER, X, "rival");
+    world.stall(&rival, [honest[0]]);
+    let (stamp, reason) = (write.header.stamp(), Some(Reason::Denied(Violation::MayNotWrite)));
+    let lie = Said { stamp, round: 1, step: Step::Vote, reason, is_held: false, is_repeat: false };
+    let batch = world.batch_of(liar, vec![lie]);
+    honest.into_iter().for_each(|to| world.send(liar, to, batch.clone()));
+    assert_eq!(world.commit(&write), Done::Aborted { reason: None, refusal: None });
     world.settle();
 }
