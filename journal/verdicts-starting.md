@@ -16,6 +16,8 @@ seal of its own time, which it may have signed itself. Two lost disks then left 
 
 A report is signed only by a replica that durably has all before it, and the old key cannot sign the new time. So that seal is
 the second option's evidence, signed, logged and passed on by code that was there. The lone source of pages went.
+So did the rule that the old time's last epoch is reported alone, even in doubt: its planted bugs were no longer caught, since that seal now
+releases no one. It is enough that no run crosses into the new time.
 
 It works only because the old replica now gives hand-overs until it is turned away. Beside two lost disks the three sound replicas
 cannot seal the new time, and the stale ones need 4 peers that have started. The design stopped the old replica's hand-overs at its last

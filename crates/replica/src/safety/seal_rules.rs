@@ -29,12 +29,6 @@ pub(crate) fn run_limit(gate: &Gate, charter: &Charter, first: Epoch) -> Epoch {
     alone.map_or(last, |alone| first.max(alone - 1))
 }
 
-/// Such an epoch is in no run. A run can be sealed out of order, and an old key is let go on any seal of a
-/// later epoch. So whoever signs one must have applied every epoch of that key's time.
-fn may_end_a_keys_time(gate: &Gate, charter: &Charter, epoch: Epoch) -> bool {
-    ends_a_keys_time(charter, epoch) || gate.tenure.is_in_doubt(charter.end_of(epoch))
-}
-
 fn ends_a_keys_time(charter: &Charter, epoch: Epoch) -> bool {
     let end = charter.end_of(epoch);
     charter.at(end).rekeyed_at() == end

@@ -128,6 +128,34 @@ fn a_wiped_replica_does_not_give_up_a_round_that_it_acked() {
     world.settle();
 }
 
+/// With R's vote in round 2, an ack of round 1 could make a second verdict.
+#[test]
+fn a_wiped_replica_does_not_ack_a_later_round_that_it_gave_up() {
+    let mut world = World::new(Setup::default());
+    let [l, r, a, b, c, d] = cast();
+    leave_it_to_a(&mut world);
+    let submission = world.put(AUTHOR, KEY, "contested");
+    let header = &submission.header;
+    let stall = contest(&mut world, &submission, &[c, d]);
+    world.withhold(move |packet, claim| {
+        packet.is_between_replicas() && !(packet.is_to(b) && claim.decision() == Some(Abort))
+    });
+    world.lift(stall);
+    certify(&mut world, header, Commit, &[r, a]);
+    world.run_until(|world| world.votes_of(b, header) == [0, 1]);
+    world.run_until(|world| world.votes_of(r, header) == [0, 2]);
+
+    world.wipe(r);
+    world.start(r);
+    world.run_until(|world| has_started(world, r));
+    for _ in 0..100 {
+        world.show_votes(l, header, 1, [r]);
+        world.run_for(ms(1));
+    }
+    assert_eq!(world.acks_of(r, header), [0]);
+    world.settle();
+}
+
 /// A has only acked. The seals are held up for so long that it has spilled the certificate.
 #[test]
 fn nor_one_whose_certificate_has_been_spilled() {
@@ -245,6 +273,7 @@ fn a_part_that_is_ahead_of_the_askers_clock_is_waited_for() {
 fn a_seal_stands_for_what_was_listed_and_has_been_applied_since() {
     let mut world = World::new(Setup::default());
     let [_, r, a, ..] = cast();
+    world.run_until_sealed(world.now());
     world.crash(r);
     let header = save(&mut world, KEY, "saved");
     keep_seals_from(&mut world, &[r]);

@@ -324,6 +324,18 @@ fn an_old_key_is_not_let_go_on_a_seal_that_was_only_shown() {
     world.settle();
 }
 
+/// No one lies. Only three others are sound, so the successor must be the fourth.
+#[test]
+fn a_shard_survives_the_loss_of_two_disks_before_a_successor_has_started_on_an_empty_one() {
+    let (mut world, [_, _, rotated, ..], begins) = rotating();
+    save(&mut world, KEY, "saved");
+    run_to(&mut world, begins);
+    world.run_until(|world| world.is_seated(rotated));
+    world.wipe(rotated);
+    world.start(rotated);
+    assert_survives_two_lost_disks(world, &[]);
+}
+
 fn drop_reports_on(world: &mut World, epoch: Epoch) -> Rule {
     world.drop_if(
         move |it| matches!(it.statement(), Some(Statement::Report(it)) if it.epoch == epoch),

@@ -118,15 +118,15 @@ fn a_stale_replica_sends_no_batch_and_no_echo_until_it_has_its_data_and_its_hand
     }
 }
 
-/// The first start has left a number and seals in the log.
+/// The first start has left a number in each log, and no one has a position to show.
 #[test]
 fn a_log_that_began_empty_is_stale_however_often_it_is_started_on() {
     let mut world = with_a_sealed_record();
-    cast()[..3].iter().for_each(|replica| world.wipe(*replica));
+    cast().iter().for_each(|replica| world.wipe(*replica));
     for _ in 0..3 {
-        cast()[..3].iter().for_each(|replica| world.restart(*replica));
+        cast().iter().for_each(|replica| world.restart(*replica));
         world.run_for(ms(5_000));
-        assert!(cast()[..3].iter().all(|it| world.phase(*it) == Some(Phase::Rejoining)));
+        assert!(cast().iter().all(|it| world.phase(*it) == Some(Phase::Rejoining)));
     }
 }
 
