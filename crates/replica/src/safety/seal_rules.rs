@@ -23,10 +23,12 @@ pub(crate) fn may_report(gate: &Gate, epoch: Epoch, first_unsettled: Option<Epoc
 }
 
 /// The last epoch that a run of empty reports from `first` may reach, if they are all settled.
+///
+/// None crosses the end of a key's time. A run can be sealed out of order, and an old key is let go on any
+/// seal of a later epoch. So whoever signs one must have applied all of that time. One in doubt signs none.
 pub(crate) fn run_limit(gate: &Gate, charter: &Charter, first: Epoch) -> Epoch {
     let last = gate.hard_state().closed.min(first + (RUN_EPOCHS - 1));
-    let alone = (first.0..=last.0).map(Epoch).find(|it| may_end_a_keys_time(gate, charter, *it));
-    alone.map_or(last, |alone| first.max(alone - 1))
+    (first.0..=last.0).map(Epoch).find(|it| ends_a_keys_time(charter, *it)).unwrap_or(last)
 }
 
 fn ends_a_keys_time(charter: &Charter, epoch: Epoch) -> bool {
