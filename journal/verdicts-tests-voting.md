@@ -15,6 +15,7 @@ In `testkit/sim/tests`. No seed, load or limit was changed, except where a row s
 | `crowds`: `attack_42_readers_appeal_...`, now `attack_42_readers_outvote_...` | The liar backs each reader, where it was appealed. The readers name a second shard, so that they stay held |
 | `crowds`: `attack_42_a_stock_..._is_appealed_...`, now `..._gets_its_verdicts_...` | The liar shows verdicts in place of appeals. The readers need a second shard's denial, so the windows allow 120 and not 240, and they are shown half as often |
 | `crowds`: `attack_45`, and the second `attack_46` | `stall` keeps a transaction undecided, where requests were dropped |
+| `crowds`: `a_crowd_that_deserts_readers_of_large_documents_...` | The readers name a second shard, or they would be fetched and commit |
 | `crowds`: `attack_47` | It holds echoes, where it held `Witnessed` |
 | `desertion`: `..._keeps_deserting_...`, `..._keeps_withholding_...`, `a_crash_with_much_in_flight_...`, `attack_27_a_liar_says_...` | They span two shards, since one shard leaves nothing to a finisher. The liar says `Lacks`, and the waiter is stamped just behind |
 | `desertion`: `a_member_that_keeps_abandoning_...` | **Its limit has a new form.** It allowed 150 parts, each held for at least 500 ms. They now abort after about 200 ms, so 183 get in, and it allows 75 s of holding in all |
@@ -28,6 +29,7 @@ In `testkit/sim/tests`. No seed, load or limit was changed, except where a row s
 | `exhaustion`: `good_signatures_in_requests_that_are_refused_...` | A `Decide` for a closed epoch, where it was a `Log` too far ahead |
 | `exhaustion`: `a_liar_pays_for_the_aborted_...`, both | The new `WantHandOver`. Seals are held up from the transactions' own epoch |
 | `exhaustion`: `forged_evidence_...`, `a_liar_buys_only_so_many_...` | Verdicts, outcomes and batches, where they were justifications, appeals and positions. The second failed, so the burst of a peer's batches was cut from 1,000 to 500 |
+| `rotating_under_load`: `a_lying_old_key_holds_up_no_one_...` | Under 100 finishers may start, where it took 100 to 1,000. No one finishes on an old key's word any more |
 | `overload`: `asking_twice_for_an_ack_...` | It inquires twice, and no repeat or `Show` may follow |
 
 ## No longer expected to fail
@@ -49,3 +51,4 @@ Three belong to the rounds now: speaking before `ts`, giving up within the grace
 ## New
 
 `voting_attacks/outcomes.rs`, for rows 7 to 10, reserving upon an abort, abstaining, and reading with four replicas.
+In `recovery/old_rows.rs`, `r_clears_no_check_of_an_old_row_or_of_a_range_that_has_one`.

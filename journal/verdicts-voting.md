@@ -25,6 +25,9 @@ quorum, and each finisher for those would ask six healthy peers several times a 
 The design starts a finisher only after a yes. But lock time is charged on the word of replicas that lack the part, and a part that is held back gives way when
 finishers ask. So one also starts without a verdict, once the part is 100 ms old.
 
+The design also has a peer inquire for an old key that another shard has turned away. That was built, and removed when no test missed it. The old key's `Inquire` names the part to its
+peers. They then learn the verdict, fetch and hold the part by row 7, and finish it as their own. `an_old_key_learns_from_its_peers_...` has the trace.
+
 ## Reserving upon an abort
 
 The design reserves a held or waiting write's keys upon any abort. Trace: a payment is denied in shard Y, having been held in X. X reserves its keys, no retry

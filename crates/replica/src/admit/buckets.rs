@@ -6,8 +6,8 @@ use foldhash::HashMap;
 use ledgerline_protocol::{Party, Peer, Timestamp};
 
 use super::limits::{
-    BATCHED, BURST_IN_LONG_TICK, FORGERIES, FREE_CHECKING_BYTES, HEARSAY, LONG_TICK_BYTES,
-    MEMBER_UNKNOWNS, PARKING, PEER_SIGNATURES, READING, REPLICA_UNKNOWNS, Rate,
+    BATCHED, BURST_IN_LONG_TICK, FORGERIES, FREE_CHECKING_BYTES, LONG_TICK_BYTES, MEMBER_UNKNOWNS,
+    PARKING, PEER_SIGNATURES, READING, REPLICA_UNKNOWNS, Rate,
 };
 
 /// Each party has a bucket for each of these.
@@ -22,10 +22,8 @@ pub(crate) enum Work {
     Forgery,
     /// Signatures added to a batch before anyone knows whether they are needed.
     Batching,
-    /// Headers that we have never seen, and whose abort we are to vote, ack or learn.
+    /// Headers that we have never seen, and which we are to answer for or learn the abort of.
     Unknown,
-    /// Acks for what is decided already, and questions to all our peers, on one party's word.
-    Hearsay,
     /// Reads that wait for a write, when the room that all share is full.
     Parking,
     /// A peer's signatures, by what they are about, so that one that is busy with transactions is
@@ -58,7 +56,6 @@ impl Work {
             (Work::Reading | Work::Checking, _) => READING,
             (Work::Forgery, _) => FORGERIES,
             (Work::Batching, _) => BATCHED,
-            (Work::Hearsay, _) => HEARSAY,
             (Work::Parking, _) => PARKING,
             (Work::Unknown, Party::Member(_)) => MEMBER_UNKNOWNS,
             (Work::Unknown, Party::Replica(_)) => REPLICA_UNKNOWNS,

@@ -164,9 +164,6 @@ pub(super) const BATCHED: Rate = rate(2_000, 1_000);
 /// An honest peer signs once in a tick, and repeats whatever matters.
 pub(super) const PEER_SIGNATURES: Rate = rate(500, 1_000);
 
-/// An honest peer needs these only for the few transactions that no second replica can vouch for.
-pub(super) const HEARSAY: Rate = rate(100, 2_000);
-
 /// No read waits for over a second, so a member has at most twice as many waiting.
 pub(super) const PARKING: Rate = rate(100, 1_000);
 

@@ -1,7 +1,8 @@
 //! The guards that every message passes, and the handler that each goes to.
 
 use ledgerline_protocol::{
-    SignedBatch, Verified,    Address, Header, Message, Party, Peer, Refusal, ReplicaId, Reply, Request, Subject, Tag,
+    Address, Header, Message, Party, Peer, Refusal, ReplicaId, Reply, Request, SignedBatch,
+    Subject, Tag, Verified,
 };
 
 use super::Replica;
@@ -10,7 +11,6 @@ use crate::agree::equivocation;
 use crate::context::Context;
 use crate::io::Store;
 use crate::read::CheckRequest;
-use crate::resolve::Resolver;
 use crate::table::Table;
 use crate::{epoch, lifecycle, resolve, vote};
 
@@ -64,7 +64,9 @@ impl<S: Store> Replica<S> {
         let Replica { cx, agreement, .. } = self;
         let mut batches = Vec::new();
         inbox.retain(|(from, message)| {
-            let (Address::Replica(peer), Message::Peer(message)) = (from, message) else { return true };
+            let (Address::Replica(peer), Message::Peer(message)) = (from, message) else {
+                return true;
+            };
             let is_peer = peer.shard == cx.me.shard && !cx.has_lost_links();
             if is_peer && *peer != cx.me {
                 cx.gate.lease.hear(peer.seat, cx.now);
@@ -173,15 +175,14 @@ impl<S: Store> Replica<S> {
             }
             Request::Prepare { header, part } => {
                 reads.note_part(from, header.ts(), &part);
-                self.guarded(from, &header, |_, cx, table| {
+                self.guarded(from, &header, |cx, table| {
                     resolve::on_prepare(cx, table, from, &header, part)
                 })
             }
-            Request::Inquire { header } => self.guarded(from, &header, |resolver, cx, table| {
-                resolver.on_inquire(cx, table, from, &header)
-            }),
+            Request::Inquire { header } => self
+                .guarded(from, &header, |cx, table| resolve::on_inquire(cx, table, from, &header)),
             Request::Withdraw { header } => {
-                self.guarded(from, &header, |_, cx, table| vote::on_withdraw(cx, table, from, &header))
+                self.guarded(from, &header, |cx, table| vote::on_withdraw(cx, table, from, &header))
             }
             Request::FindHeader { tag, stamp } => {
                 (Subject::Tag(tag), epoch::on_find_header(cx, table, from, tag, stamp))
@@ -215,7 +216,7 @@ impl<S: Store> Replica<S> {
         &mut self,
         from: Address,
         header: &Header,
-        handler: impl FnOnce(&mut Resolver, &mut Context, &mut Table) -> Result<(), Refusal>,
+        handler: impl FnOnce(&mut Context, &mut Table) -> Result<(), Refusal>,
     ) -> (Subject, Result<(), Refusal>) {
         let cx = &mut self.cx;
         let result = if header.charter() > cx.charter.version() {
@@ -229,7 +230,7 @@ impl<S: Store> Replica<S> {
         } else if header.ts() > cx.clock + cx.charter.timing().horizon() {
             Err(Refusal::TooFarAhead)
         } else {
-            handler(&mut self.resolver, cx, &mut self.table)
+            handler(cx, &mut self.table)
         };
         (Subject::Transaction(header.id()), result)
     }
@@ -271,8 +272,12 @@ impl<S: Store> Replica<S> {
             Peer::WantPage { tag, query, full } => syncer.on_want_page(cx, peer, tag, query, full),
             Peer::Batch(_) => unreachable!("batches are taken out of the inbox first"),
             Peer::Show { stamp, quorum } => agreement.on_show(cx, table, peer, stamp, quorum),
-            Peer::Fetch { stamp, with_part } => resolve::on_fetch(cx, table, peer, stamp, with_part),
-            Peer::Outcome { header, outcome } => resolver.on_outcome(cx, table, peer, &header, outcome),
+            Peer::Fetch { stamp, with_part } => {
+                resolve::on_fetch(cx, table, peer, stamp, with_part)
+            }
+            Peer::Outcome { header, outcome } => {
+                resolver.on_outcome(cx, table, peer, &header, outcome)
+            }
             Peer::Part { header, part } => resolver.on_part(cx, table, &header, part),
             Peer::Report(signed) => epochs.on_report(cx, table, peer, signed),
             Peer::Seal(seal) => drop(epochs.offer_seal(cx, table, seal)),

@@ -15,7 +15,7 @@ use ledgerline_protocol::{
 };
 
 use super::{Resolver, fetch};
-use crate::admit::{Ending, FINISHERS_IN_VAIN, Work};
+use crate::admit::{Ending, FINISHERS_IN_VAIN};
 use crate::context::Context;
 use crate::io::{Event, Timer};
 use crate::safety::finality::Decided;
@@ -32,10 +32,6 @@ pub(super) struct Finishers {
     fresh: VecDeque<(Timestamp, Stamp)>,
     /// Those that run although a shard which they need has lost its quorum.
     in_vain: BTreeSet<Tag>,
-}
-
-fn is_ours_to_finish(entry: &Entry) -> bool {
-    entry.is_held() || entry.pending.is_adopted
 }
 
 impl Finishers {
@@ -165,7 +161,7 @@ impl Resolver {
 
     /// It is our turn to finish a transaction.
     pub(super) fn finish_if_open(&mut self, cx: &mut Context, table: &mut Table, stamp: Stamp) {
-        let Some(handle) = table.find(stamp).filter(|it| is_ours_to_finish(&table[*it])) else {
+        let Some(handle) = table.find(stamp).filter(|it| table[*it].is_held()) else {
             return;
         };
         let (finishers, entry) = (&mut self.finishers, &mut table[handle]);
@@ -187,34 +183,11 @@ impl Resolver {
             return;
         }
         finishers.give_up(cx, table, handle);
-        // Any number may be waiting for that shard, and only a receipt or our peers' outcomes can end one.
+        // Any number may be waiting for that shard, and only a receipt or our peers' outcomes can end one. That is how an old
+        // key ends it, which other shards turn away once they have sealed its time.
         if finishers.in_vain.len() < FINISHERS_IN_VAIN {
             let tag = finishers.start(cx, &header, deadline);
             finishers.in_vain.insert(tag);
-        }
-    }
-
-    /// Takes up what an old key has asked about, if that key pays. Other shards turn it away once they have
-    /// sealed its time, although ours may still need its report.
-    pub(super) fn finish_for_old_key(
-        &mut self,
-        cx: &mut Context,
-        table: &mut Table,
-        handle: Handle,
-        asker: Address,
-    ) {
-        let (Address::Replica(peer), entry) = (asker, &mut table[handle]) else { return };
-        let (stamp, header) = (entry.stamp, entry.header());
-        let key_at = |time| cx.charter.at(time).replica(peer).key;
-        if peer.shard == cx.me.shard
-            && header.shards().any(|shard| shard != peer.shard)
-            && key_at(stamp.ts) != key_at(cx.now.max(stamp.ts))
-            && entry.outcome().is_none()
-            && !is_ours_to_finish(entry)
-            && cx.policy.spend_one(asker.party(), Work::Hearsay, cx.now)
-        {
-            entry.pending.is_adopted = true;
-            self.finish_if_open(cx, table, stamp);
         }
     }
 
@@ -240,7 +213,7 @@ impl Resolver {
                 };
                 self.learn_as(cx, table, &header, outcome, ending);
             } else if let Some(handle) = table.find(header.stamp())
-                && is_ours_to_finish(&table[handle])
+                && table[handle].is_held()
             {
                 self.finishers.give_up(cx, table, handle);
             }

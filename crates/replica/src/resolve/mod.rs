@@ -45,6 +45,20 @@ pub(crate) fn on_prepare(
     Ok(())
 }
 
+pub(crate) fn on_inquire(
+    cx: &mut Context,
+    table: &mut Table,
+    from: Address,
+    header: &Header,
+) -> Result<(), Refusal> {
+    let handle = vote::named_by(cx, table, from.party(), header)?;
+    if lacks_part(&table[handle]) {
+        cx.effects.reply(from, Reply::Lacks { id: header.id() });
+    }
+    answer(cx, table, handle, from);
+    Ok(())
+}
+
 /// Sends the outcome if we know it, and has our ack or the verdict sent, now or when there is one.
 fn answer(cx: &mut Context, table: &mut Table, handle: Handle, to: Address) {
     let is_new = table.ask(cx, handle, to);
@@ -86,22 +100,6 @@ pub(crate) fn resume(table: &mut Table) {
 impl Resolver {
     pub fn new(charter: Arc<Charter>, seed: u64) -> Resolver {
         Resolver { fetches: BTreeMap::new(), finishers: finisher::Finishers::new(charter, seed) }
-    }
-
-    pub fn on_inquire(
-        &mut self,
-        cx: &mut Context,
-        table: &mut Table,
-        from: Address,
-        header: &Header,
-    ) -> Result<(), Refusal> {
-        let handle = vote::named_by(cx, table, from.party(), header)?;
-        if lacks_part(&table[handle]) {
-            cx.effects.reply(from, Reply::Lacks { id: header.id() });
-        }
-        answer(cx, table, handle, from);
-        self.finish_for_old_key(cx, table, handle, from);
-        Ok(())
     }
 
     pub fn on_timer(&mut self, cx: &mut Context, table: &mut Table, stamp: Stamp, timer: Timer) {

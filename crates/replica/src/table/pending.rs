@@ -42,8 +42,6 @@ pub(crate) struct Pending {
     pub awaits_verdict: bool,
     /// Who has sent our finishers an ack or a verdict, unverified. This serves only to tell operators.
     pub answered: BTreeSet<ReplicaId>,
-    /// Whether a peer has paid for us to finish it, although we do not hold it.
-    pub is_adopted: bool,
 }
 
 impl Pending {

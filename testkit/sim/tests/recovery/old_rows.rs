@@ -8,7 +8,7 @@ use ledgerline_adversary::LiarKind;
 use ledgerline_commit::{Breadth, Done};
 use ledgerline_protocol::{
     Address, Answer, Check, Decision, Draft, Entry, Epoch, FeedQuery, Finding, Key, KeyRange,
-    MemberId, Message, Peer, Phase, Place, Query, Reason, ReplicaId, Reply, Request, Scan,
+    MemberId, Message, Peer, Phase, Place, Query, Reason, ReplicaId, Reply, Request, Row, Scan,
     Selection, Stamp, Statement, Submission, Target, Timestamp, Version, Write, scan_version,
 };
 use ledgerline_replica::Event;
@@ -140,6 +140,26 @@ fn an_update_of_the_old_row_fails_although_one_more_replica_has_missed_the_write
 #[test]
 fn and_although_two_have() {
     assert!(!is_overwritten(&cast()[4..], &[2, 3]), "bug 98: four have voted to lose an update");
+}
+
+/// R may be the only honest voter for the lost write among the reader's four.
+#[test]
+fn r_clears_no_check_of_an_old_row_or_of_a_range_that_has_one() {
+    let (mut world, r) = (with_a_sealed_record(), cast()[1]);
+    let [first, _] = lose_a_write(&mut world, &cast()[4..]);
+    let old_row = Row { key: KEY.into(), stamp: first, value: "saved".into() };
+    let scan = Scan { range: KeyRange::prefix("rec/r0/g/"), version: scan_version(&[old_row]) };
+    for (reads, scans, expected) in [
+        (vec![(UNTOUCHED.into(), Version::Absent)], vec![], Finding::Clear),
+        (vec![(KEY.into(), Version::Written(first))], vec![], Finding::Stale),
+        (vec![], vec![scan], Finding::Stale),
+    ] {
+        let check = Check { at: world.now() - ms(5), reads, scans, ..Check::default() }.into();
+        let replies = world.ask(raw(OTHER), r, Request::Check { tag: 0, round: 0, check });
+        let is_expected =
+            matches!(replies[..], [Reply::Checked { finding, .. }] if finding == expected);
+        assert!(is_expected, "{replies:?}");
+    }
 }
 
 const ACCOUNTS: [&str; 2] = ["acct/m6/from", "acct/m6/to"];

@@ -200,7 +200,7 @@ fn a_lying_old_key_holds_up_no_one_by_what_it_has_its_peers_finish() {
         }
         world.run_for(ms(20));
     }
-    assert!((100..1_000).contains(&world.count(peer, Event::FinisherStarted)));
+    assert!(world.count(peer, Event::FinisherStarted) < 100);
     assert!(tickets.iter().all(|it| matches!(world.done(*it), Some(Done::Committed { .. }))));
     let next_seal = ms(1_000) + world.charter().timing().epoch();
     assert!(world.run_within(next_seal, |world| world.is_seated(liar)));

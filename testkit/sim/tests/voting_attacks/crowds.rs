@@ -275,12 +275,14 @@ fn assert_large_parts_are_saved_beside_stranded_ones(world: &mut World) {
 /// A part that is aborted after it has held its keys has its reads looked at once more, for a reservation.
 #[test]
 fn a_crowd_that_deserts_readers_of_large_documents_has_no_one_else_pay_for_them() {
-    let mut world = with_a_crowd(1);
+    let mut world = with_a_crowd(2);
     let (largest, mut reader) = ("x".repeat(limits::VALUE_BYTES), Draft::default());
     for key in (0..30).map(|it| format!("rec/r0/documents/{it}")) {
         let saved = world.run(ATTACKER, draft([], [(&key, put(&largest))]));
         reader.reads.insert(key.into(), written_by(&saved));
     }
+    // The other shard never gets its part.
+    reader.reads.insert("rec/r1/g/far".into(), Absent);
     for member in CROWD {
         let deserted = world.build(MemberId(member), &reader);
         world.prepare(&deserted, seats(0)[..3].to_vec());

@@ -9,7 +9,7 @@ use ledgerline_protocol::{
 use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, World, ms, raw};
 
-use crate::busy_counters::{balance, next_pause, payment, start_reading, totals};
+use crate::busy_counters::{balance, next_pause, payment, run_to, start_reading, totals};
 use crate::script::*;
 
 const FAR: &str = "rec/r1/g/far";
@@ -181,5 +181,41 @@ fn a_stuck_transaction_is_finished_once_its_other_shard_is_back() {
     world.run_for(ms(3_000));
     assert!(deserted.header.replicas().all(|it| world.health(it).undecided == 0));
     assert_eq!(world.text(X).unwrap(), "near");
+    world.settle();
+}
+
+/// It is the fourth that the seal of its time needs. Of its peers, one knows the outcome, and two know nothing.
+#[test]
+fn an_old_key_learns_from_its_peers_what_another_shard_will_no_longer_tell_it() {
+    let (mut world, [old, knower, down, b, c, liar]) = (with_shards(2), seats(0));
+    let mut terms = world.next_terms(world.now() + ms(500));
+    World::replace_in(&mut terms, old);
+    let begins = terms.begins();
+    let change = world.propose(terms).submission(HONEST, world.now() + ms(2));
+    world.save(&change);
+    run_to(&mut world, begins - ms(50));
+
+    let stranded = near_and_far(&mut world);
+    let (header, stamp) = (stranded.header.clone(), stranded.header.stamp());
+    world.take_over(liar);
+    let unasked = world.drop_if(move |it| {
+        let is_about_it =
+            it.request().and_then(Request::header).is_some_and(|of| of.stamp() == stamp);
+        is_about_it && [old, b, c].into_iter().any(|replica| it.involves(replica))
+    });
+    let unheard = world
+        .withhold(move |it, claim| claim.stamp() == Some(stamp) && (it.is_to(b) || it.is_to(c)));
+    let unshared = world.drop_if(|it| matches!(it.peer(), Some(Peer::Part { .. })));
+    world.prepare(&stranded, [old, knower, down]);
+    world.back(liar, &header, 0, [old, knower, down]);
+    world.run_for(ms(10));
+    world.crash(down);
+    world.run_for(ms(6_000));
+    assert_eq!(world.verdict(&header, ShardId(0)), Some(Commit));
+    assert_eq!([old, knower, b, c].map(|it| world.health(it).undecided), [1, 0, 0, 0]);
+
+    [unasked, unheard, unshared].into_iter().for_each(|rule| world.lift(rule));
+    let epoch = world.charter().epoch_of(header.ts());
+    assert!(world.run_within(ms(5_000), |world| world.health(b).applied >= epoch));
     world.settle();
 }
