@@ -34,6 +34,7 @@ pub struct Charter {
     regions: Vec<(String, Vec<ShardId>)>,
     members: HashMap<String, MemberId>,
     expelled: Vec<bool>,
+    running_off: Vec<bool>,
     parties: HashMap<PublicKey, Party>,
 }
 
@@ -88,6 +89,11 @@ impl Charter {
     /// A member that this version lists, and has not expelled.
     pub fn in_good_standing(&self, member: MemberId) -> Option<&MemberTerms> {
         (!self.expelled.get(usize::from(member.0))?).then(|| self.member(member))
+    }
+
+    /// Whether a member is settling what it has open before it leaves. Tables' rules say what it may not do.
+    pub fn is_running_off(&self, member: MemberId) -> bool {
+        self.running_off.get(usize::from(member.0)) == Some(&true)
     }
 
     pub fn member_named(&self, name: &str) -> Option<MemberId> {

@@ -20,7 +20,7 @@ pub const FIELD_BYTES: usize = 16 << 10;
 
 /// The most that one table may declare of each kind.
 pub const TABLE_FIELDS: usize = 32;
-pub const TABLE_CONSULTS: usize = 8;
+pub const TABLE_CONSULTS: usize = 16;
 pub const TABLE_RULES: usize = 32;
 pub const TABLE_INDEXES: usize = 4;
 

@@ -24,7 +24,7 @@ pub use self::mistake::Mistake;
 pub(crate) use self::segments::Segments;
 pub use self::steps::Steps;
 pub use self::terms::{TableTerms, TransferTerms};
-use self::{declared::Declared, fields::FieldType, mistake::at};
+use self::{declared::Declared, fields::Field, mistake::at};
 use crate::{CharterError, MemberTerms, ShardId, limits};
 
 /// The table that every charter has, where members record their idempotency keys.
@@ -69,7 +69,7 @@ pub(crate) struct Table {
     look_up: Vec<Grant>,
     write: Vec<Grant>,
     create: Vec<Grant>,
-    fields: Vec<(String, FieldType)>,
+    fields: Vec<Field>,
     declared: Declared,
 }
 
@@ -184,8 +184,8 @@ impl Table {
         table.write = table.grants(&terms.write).map_err(at(&["write"]))?;
         table.create = table.grants(&terms.create).map_err(at(&["create"]))?;
         for (name, of) in &terms.fields {
-            let of = table.require_new_name(name).and_then(|()| FieldType::parse(of));
-            table.fields.push((name.clone(), of.map_err(at(&["fields", name]))?));
+            let field = table.require_new_name(name).and_then(|()| Field::parse(name, of));
+            table.fields.push(field.map_err(at(&["fields", name]))?);
         }
         Ok(table)
     }
@@ -196,6 +196,10 @@ impl Table {
             (Some((place, _)), None) => Ok(place),
             _ => Err(format!("it must have exactly one segment {{{wanted}}}")),
         }
+    }
+
+    fn field(&self, name: &str) -> Option<&Field> {
+        self.fields.iter().find(|field| field.name == name)
     }
 
     /// Checks the name of a field, or of a record that is consulted.

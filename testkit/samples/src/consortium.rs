@@ -48,6 +48,7 @@ pub fn terms() -> Terms {
         version: 1,
         threshold: 4,
         expelled: Vec::new(),
+        running_off: Vec::new(),
         succeeds: None,
         founded: FOUNDED,
         timing: Timing {

@@ -41,6 +41,7 @@ fn clauses(terms: &Terms) -> Vec<String> {
         succeeds: _,
         threshold,
         expelled,
+        running_off,
         founded,
         timing,
         tables,
@@ -60,6 +61,7 @@ fn clauses(terms: &Terms) -> Vec<String> {
         clauses.push(format!("member {name}, {role}, with key {}", hex::encode(key.0)));
     }
     clauses.extend(expelled.iter().map(|name| format!("{name} is expelled")));
+    clauses.extend(running_off.iter().map(|name| format!("{name} is running off")));
     for (shard, ShardTerms { region, replicas }) in (0..=u16::MAX).map(ShardId).zip(shards) {
         for (replica, seat) in shard.replicas().zip(replicas) {
             let ReplicaTerms { operator, key, exchange_key, address } = seat;

@@ -26,6 +26,8 @@ struct Outline {
     #[serde(default)]
     expelled: Vec<String>,
     #[serde(default)]
+    running_off: Vec<String>,
+    #[serde(default)]
     timing: Timing,
     /// Whether Harbor's tables come before `tables`.
     #[serde(default)]
@@ -168,6 +170,7 @@ impl Outline {
             version: 1,
             threshold: self.threshold,
             expelled: self.expelled,
+            running_off: self.running_off,
             succeeds: None,
             founded,
             timing: self.timing,

@@ -219,9 +219,14 @@ impl Charter {
         require(names(new).starts_with(&names(old)), "list every earlier member, in order")?;
         let kept = new.tables.iter().take(old.tables.len());
         require(
-            kept.map(TableTerms::layout).eq(old.tables.iter().map(TableTerms::layout)),
-            "list every earlier table, in order, with its pattern, kind, placement, fields and \
-             indexes, and with credit limits if and only if it had them",
+            kept.clone().map(TableTerms::layout).eq(old.tables.iter().map(TableTerms::layout)),
+            "list every earlier table, in order, with its pattern, kind, placement and indexes, and \
+             with credit limits if and only if it had them",
+        )?;
+        require(
+            kept.zip(&old.tables).all(|(new, old)| new.keeps_fields_of(old)),
+            "keep the fields of every earlier table, and add only optional ones, to a table that \
+             has fields",
         )?;
         require(
             old.shards.iter().map(|it| &it.region).eq(new.shards.iter().map(|it| &it.region)),

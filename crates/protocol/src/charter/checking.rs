@@ -33,6 +33,8 @@ pub enum CharterError {
     Threshold,
     #[error("\"{0}\" is expelled, but is not listed as a member")]
     UnknownExpelled(String),
+    #[error("\"{0}\" is running off, but is not listed as a member, or has been expelled")]
+    UnknownRunningOff(String),
     #[error("these terms succeed another charter, and count only as a link of its chain")]
     NotFounding,
     #[error("it does not name the charter in force as its predecessor")]
@@ -100,6 +102,7 @@ impl Charter {
             rekeyed_at: terms.begins(),
             origin: None,
             expelled: vec![false; terms.members.len()],
+            running_off: vec![false; terms.members.len()],
             tables,
             table_ids,
             shards,
@@ -111,6 +114,7 @@ impl Charter {
             charter.add_member(MemberId(number as u16), member)?;
         }
         terms.expelled.iter().try_for_each(|name| charter.expel(name))?;
+        terms.running_off.iter().try_for_each(|name| charter.run_off(name))?;
         if !(1..=charter.parties.len()).contains(&terms.threshold.into()) {
             return Err(CharterError::Threshold);
         }
@@ -138,6 +142,13 @@ impl Charter {
         let member = self.member_named(name).ok_or(CharterError::UnknownExpelled(name.into()))?;
         self.expelled[usize::from(member.0)] = true;
         self.parties.remove(&self.terms.members[usize::from(member.0)].key);
+        Ok(())
+    }
+
+    fn run_off(&mut self, name: &str) -> Result<(), CharterError> {
+        let member = self.member_named(name).filter(|it| self.in_good_standing(*it).is_some());
+        let member = member.ok_or(CharterError::UnknownRunningOff(name.into()))?;
+        self.running_off[usize::from(member.0)] = true;
         Ok(())
     }
 

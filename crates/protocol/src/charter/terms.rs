@@ -1,5 +1,6 @@
 //! A charter as it is written down and signed, before anything has been checked.
 
+use std::io::{self, Read, Write};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,7 +15,7 @@ use crate::{
 };
 
 /// A charter as it is written down.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Terms {
     pub consortium: ConsortiumId,
@@ -23,19 +24,81 @@ pub struct Terms {
     pub threshold: u16,
     /// Names of members whose keys no longer count. They stay listed, so that no one's number changes.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[borsh(deserialize_with = "at_most::<CHARTER_ENTRIES, _>")]
     pub expelled: Vec<String>,
+    /// Names of members that are settling what they have open before they leave.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub running_off: Vec<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub succeeds: Option<Succession>,
     /// When epoch 1 begins.
     pub founded: Timestamp,
     pub timing: Timing,
-    #[borsh(deserialize_with = "at_most::<CHARTER_ENTRIES, _>")]
     pub tables: Vec<TableTerms>,
-    #[borsh(deserialize_with = "at_most::<SHARDS, _>")]
     pub shards: Vec<ShardTerms>,
-    #[borsh(deserialize_with = "at_most::<CHARTER_ENTRIES, _>")]
     pub members: Vec<MemberTerms>,
+}
+
+/// One byte of the encoding says which of the optional clauses follow. A clause that is absent takes no
+/// room, so adding one here changes the bytes and the digest of no charter that has been signed.
+const HAS_SUCCESSION: u8 = 1;
+const HAS_RUNNING_OFF: u8 = 2;
+
+impl BorshSerialize for Terms {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Terms {
+            consortium,
+            version,
+            threshold,
+            expelled,
+            running_off,
+            succeeds,
+            founded,
+            timing,
+            tables,
+            shards,
+            members,
+        } = self;
+        let running_off = Some(running_off).filter(|names| !names.is_empty());
+        let present =
+            succeeds.map_or(0, |_| HAS_SUCCESSION) | running_off.map_or(0, |_| HAS_RUNNING_OFF);
+        borsh::to_writer(&mut *writer, &(consortium, version, threshold, expelled, present))?;
+        succeeds.iter().try_for_each(|it| borsh::to_writer(&mut *writer, it))?;
+        running_off.iter().try_for_each(|it| borsh::to_writer(&mut *writer, it))?;
+        borsh::to_writer(writer, &(founded, timing, tables, shards, members))
+    }
+}
+
+impl BorshDeserialize for Terms {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Terms> {
+        let (consortium, version, threshold) = BorshDeserialize::deserialize_reader(reader)?;
+        let expelled = at_most::<CHARTER_ENTRIES, _>(reader)?;
+        let present = u8::deserialize_reader(reader)?;
+        let succeeds =
+            (present & HAS_SUCCESSION != 0).then(|| Succession::deserialize_reader(reader));
+        let succeeds = succeeds.transpose()?;
+        let running_off = match present & !HAS_SUCCESSION {
+            0 => Some(Vec::new()),
+            HAS_RUNNING_OFF => {
+                Some(at_most::<CHARTER_ENTRIES, _>(reader)?).filter(|it| !it.is_empty())
+            }
+            _ => None,
+        };
+        let running_off = running_off.ok_or(io::ErrorKind::InvalidData)?;
+        let (founded, timing) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Terms {
+            consortium,
+            version,
+            threshold,
+            expelled,
+            running_off,
+            succeeds,
+            founded,
+            timing,
+            tables: at_most::<CHARTER_ENTRIES, _>(reader)?,
+            shards: at_most::<SHARDS, _>(reader)?,
+            members: at_most::<CHARTER_ENTRIES, _>(reader)?,
+        })
+    }
 }
 
 /// Where any charter but the founding one stands in the chain.
@@ -63,6 +126,7 @@ impl Terms {
             version: 1,
             threshold: (members.len() / 2 + 1) as u16,
             expelled: Vec::new(),
+            running_off: Vec::new(),
             succeeds: None,
             founded: Timestamp(0),
             timing: Timing::default(),

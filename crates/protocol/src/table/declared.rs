@@ -146,6 +146,9 @@ fn consults<'a>(
         let names = Names { consulted: &consulted[..direct.min(consulted.len())], ..names };
         let compile = || {
             names.table.require_new_name(name)?;
+            if names.table.field(name).is_some_and(|field| field.optional) {
+                return Err(format!("`exists {name}` could mean the field of that name"));
+            }
             let other = table_of(key, tables)?;
             if other.kind.is_counter() {
                 return Err("a counter cannot be consulted".into());
@@ -183,9 +186,11 @@ fn require_reachable(table: &Table, other: &Table, key: &Template) -> Result<(),
 }
 
 fn any_change(names: &Names, field: &str, changes: &[String]) -> Result<Expression, String> {
-    let declared = names.table.fields.iter().find(|(name, _)| name == field);
-    if !matches!(declared, Some((_, FieldType::OneOf(_)))) || changes.len() > limits::RULE_TOKENS {
-        return Err("it must be a field with choices, and the list must not be endless".into());
+    let declared = names.table.field(field).filter(|it| !it.optional).map(|it| &it.of);
+    if !matches!(declared, Some(FieldType::OneOf(_))) || changes.len() > limits::RULE_TOKENS {
+        return Err("it must be a field with choices that is not optional, and the list must not \
+                    be endless"
+            .into());
     }
     let change = |change: &String| {
         let (from, to) = change.split_once("->").ok_or(format!("`{change}` has no `->`"))?;

@@ -31,14 +31,20 @@ pub(crate) enum Expression {
     Own(usize),
     Field(Source, String),
     Exists(Source),
+    /// Whether there is a record, and it has this optional field.
+    Has(Box<Expression>),
     /// Whether a word is the name of a member in good standing, and if a role is given, has it.
     IsMember(Box<Expression>, Option<String>),
+    IsRunningOff(Box<Expression>),
     Not(Box<Expression>),
     /// Reads a word as a number.
     AsNumber(Box<Expression>),
     Binary(Operator, Box<[Expression; 2]>),
-    /// Each entry of a list in turn.
-    Entries(Box<Expression>),
+    /// Each entry of a list in turn. An optional list that is absent is unknown in every place.
+    Entries {
+        list: Box<Expression>,
+        optional: bool,
+    },
     Sum(Box<Expression>),
     Each(Box<Expression>),
 }
@@ -55,8 +61,8 @@ impl Expression {
             Field(Source::Consulted(number), _) | Exists(Source::Consulted(number)) => {
                 consults[*number].segments.iter().any(uses)
             }
-            IsMember(inner, _) | Not(inner) | AsNumber(inner) => uses(inner),
-            Entries(inner) | Sum(inner) | Each(inner) => uses(inner),
+            IsMember(inner, _) | IsRunningOff(inner) | Not(inner) | AsNumber(inner) => uses(inner),
+            Has(inner) | Entries { list: inner, .. } | Sum(inner) | Each(inner) => uses(inner),
             Binary(_, operands) => operands.iter().any(uses),
         }
     }
@@ -84,7 +90,7 @@ pub(crate) enum Operator {
 // A whole word for the tag, so that terms are copied in aligned pieces.
 #[repr(u64)]
 pub(crate) enum Term<'a> {
-    /// A field of a record that does not exist, a price that is not listed, or an overflow. As with
+    /// A field that is absent or whose record is, a price that is not listed, or an overflow. As with
     /// SQL's null, whatever depends on it is unknown too, and a rule that is unknown is broken.
     Unknown,
     Truth(bool),
@@ -250,18 +256,27 @@ impl<'a> Subject<'a> {
             Expression::Segment(place) => Term::Text(self.segments.get(*place)),
             Expression::Author => Term::Text(&self.author.name),
             Expression::Own(place) => {
-                self.new.get(*place).map_or(Term::Unknown, |it| Term::Text(it))
+                self.new.get(*place).copied().flatten().map_or(Term::Unknown, Term::Text)
             }
             Expression::Field(source, name) => {
                 let text = self.record(*source).and_then(|it| it.text_within(name, self.steps));
                 text.map_or(Term::Unknown, Term::Text)
             }
             Expression::Exists(source) => self.exists(*source),
+            Expression::Has(field) => match (self.term(field), &**field) {
+                (Term::Unknown, Expression::Field(source, _))
+                    if self.exists(*source) == Term::Unknown =>
+                {
+                    Term::Unknown
+                }
+                (term, _) => Term::Truth(term != Term::Unknown),
+            },
             Expression::IsMember(inner, _)
+            | Expression::IsRunningOff(inner)
             | Expression::Not(inner)
             | Expression::AsNumber(inner) => self.convert(expression, self.term(inner)),
             Expression::Binary(operator, operands) => self.combine(*operator, operands),
-            Expression::Entries(_) => {
+            Expression::Entries { .. } => {
                 unreachable!("the parser keeps lists inside `sum` and `each`")
             }
             Expression::Sum(inner) => self.reduce(inner, Operator::Arithmetic(i128::checked_add)),
@@ -281,14 +296,16 @@ impl<'a> Subject<'a> {
     /// Evaluates all places of the lists at once, so that each field is found and split only once.
     fn column(&self, expression: &'a Expression, columns: &mut Columns<'a>) -> Column {
         match expression {
-            Expression::Entries(field) => match self.term(field) {
+            Expression::Entries { list, optional } => match self.term(list) {
                 Term::Text(list) => {
                     let entries = fields::pieces(list, b',').take_while(|it| self.steps.pass(it));
                     columns.push(true, entries.map(Term::Text))
                 }
+                _ if *optional => columns.push(false, [Term::Unknown]),
                 _ => columns.push(true, []),
             },
             Expression::IsMember(inner, _)
+            | Expression::IsRunningOff(inner)
             | Expression::Not(inner)
             | Expression::AsNumber(inner) => {
                 let operand = self.column(inner, columns);
@@ -310,6 +327,12 @@ impl<'a> Subject<'a> {
                 if self.steps.take(FINDING_STEPS) && self.steps.search(name) =>
             {
                 Term::Truth(self.is_member(name, role.as_deref()))
+            }
+            (Expression::IsRunningOff(_), Term::Text(name))
+                if self.steps.take(FINDING_STEPS) && self.steps.search(name) =>
+            {
+                let member = self.charter.member_named(name);
+                Term::Truth(member.is_some_and(|member| self.charter.is_running_off(member)))
             }
             (Expression::Not(_), Term::Truth(truth)) => Term::Truth(!truth),
             (Expression::AsNumber(_), Term::Text(text)) => {

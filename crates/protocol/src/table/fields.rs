@@ -60,26 +60,25 @@ impl<'a> Fields<'a> {
         self.text(name).map(prices)
     }
 
-    /// The text of each of these fields, in their order, if it has each once, of its type, and no other.
-    pub(crate) fn as_declared(self, declared: &[(String, FieldType)]) -> Option<Texts<'a>> {
-        let (mut texts, mut seen) = (Texts::from_elem("", declared.len()), 0_u64);
-        for field in self.each() {
+    /// The text of each of these fields, in their order, if it has no other, each at most once and of
+    /// its type, and lacks only optional ones.
+    pub(crate) fn as_declared(self, declared: &[Field]) -> Option<Texts<'a>> {
+        let mut texts = Texts::from_elem(None, declared.len());
+        for field in self.each().filter(|_| !self.0.is_empty()) {
             let mut places = declared.iter().zip(0..);
             let (text, of, place) =
-                places.find_map(|((name, of), place)| Some((named(field, name)?, of, place)))?;
-            if seen & 1 << place != 0 || !of.fits(text) {
+                places.find_map(|(it, place)| Some((named(field, &it.name)?, &it.of, place)))?;
+            if texts[place].replace(text).is_some() || !of.fits(text) {
                 return None;
             }
-            (texts[place], seen) = (text, seen | 1 << place);
         }
-        (seen.count_ones() as usize == declared.len()).then_some(texts)
+        let is_whole = declared.iter().zip(&texts).all(|(it, text)| it.optional || text.is_some());
+        is_whole.then_some(texts)
     }
 }
 
 /// The fields of one record, in the order in which its table declares them.
-pub(crate) type Texts<'a> = SmallVec<[&'a str; 12]>;
-
-const _: () = assert!(limits::TABLE_FIELDS <= u64::BITS as usize);
+pub(crate) type Texts<'a> = SmallVec<[Option<&'a str>; 12]>;
 
 /// What `field` holds, if it has this name.
 fn named<'a>(field: &'a str, name: &str) -> Option<&'a str> {
@@ -138,6 +137,28 @@ pub(crate) fn price(list: &str, code: &str, steps: &Steps) -> Option<i128> {
     })
 }
 
+/// A field as its table declares it.
+#[derive(Debug)]
+pub(crate) struct Field {
+    pub name: String,
+    pub of: FieldType,
+    /// Whether a record may lack it. Only such a field can be added to a table that has records.
+    pub optional: bool,
+}
+
+impl Field {
+    pub fn parse(name: &str, text: &str) -> Result<Field, String> {
+        let rest = Field::if_optional(text);
+        let of = FieldType::parse(rest.unwrap_or(text))?;
+        Ok(Field { name: name.into(), of, optional: rest.is_some() })
+    }
+
+    /// The type that follows `optional`. In `optional | required` that word is one of the choices.
+    pub fn if_optional(text: &str) -> Option<&str> {
+        text.strip_prefix("optional ").map(str::trim_start).filter(|rest| !rest.starts_with('|'))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum FieldType {
     /// Whole, and not below 0.
@@ -151,7 +172,7 @@ pub(crate) enum FieldType {
 }
 
 impl FieldType {
-    pub fn parse(text: &str) -> Result<FieldType, String> {
+    fn parse(text: &str) -> Result<FieldType, String> {
         if let Some(entry) = text.strip_prefix("list of ") {
             return match entry.trim() {
                 entry if entry == "prices" || entry.starts_with("list of ") => {
@@ -170,7 +191,7 @@ impl FieldType {
             }
             _ => Err(format!(
                 "`{text}` is not a type: use number, word, prices, choices such as `open | shut`, or \
-                 a list such as `list of number`"
+                 a list such as `list of number`, perhaps after `optional`"
             )),
         }
     }
@@ -198,13 +219,19 @@ mod tests {
 
     #[test]
     fn a_record_has_each_field_once_and_of_its_type() {
-        let declare = |(name, of): (&str, _)| (name.to_owned(), FieldType::parse(of).unwrap());
-        let declared = [("n", "number"), ("p", "prices"), ("s", "on | off")].map(declare);
+        let declared =
+            [("n", "number"), ("p", "prices"), ("s", "on | off"), ("o", "optional word")];
+        let declared = declared.map(|(name, of)| Field::parse(name, of).unwrap());
         let conforms =
             |value: &str| Fields::of(value.as_bytes()).unwrap().as_declared(&declared).is_some();
         assert!(conforms("n=0 p= s=on") && conforms("s=off p=a:1,b:c:2 n=10\nn=11"));
+        assert!(conforms("o=x n=0 p= s=on"));
         for value in [
+            "",
             "n=0 p=",
+            "n=0 p= o=x",
+            "n=0 p= s=on o=",
+            "n=0 p= s=on o=x o=x",
             "n=0 p= s=on x=1",
             "n=0 p= s=on n=1",
             "n=0 n=1 s=on",

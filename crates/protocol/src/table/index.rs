@@ -10,7 +10,7 @@
 //! The author of a write includes the rows that it adds and removes, and every replica derives them
 //! again. So rows are locked, sealed, copied and scanned like any other record.
 
-use super::fields::FieldType;
+use super::fields::{Field, FieldType};
 use super::{Fields, Kind, Location, Table, TableTerms, braced};
 use crate::{Charter, Key, ShardId, Timestamp, Violation, limits};
 
@@ -48,9 +48,12 @@ enum Column {
 
 impl Column {
     fn named(name: &str, table: &Table) -> Result<Column, String> {
-        match table.fields.iter().find(|(field, _)| field == name) {
-            Some((_, FieldType::Prices | FieldType::List(_))) => Err("a list has no order".into()),
-            Some((_, FieldType::Number)) => Ok(Column::Number(name.into())),
+        match table.field(name) {
+            Some(Field { of: FieldType::Prices | FieldType::List(_), .. }) => {
+                Err("a list has no order".into())
+            }
+            Some(Field { optional: true, .. }) => Err("an optional field has no order".into()),
+            Some(Field { of: FieldType::Number, .. }) => Ok(Column::Number(name.into())),
             Some(_) => Ok(Column::Word(name.into())),
             None => match table.place(name) {
                 Err(_) if name == "time" => Ok(Column::Time),

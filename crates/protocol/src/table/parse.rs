@@ -4,7 +4,8 @@
 //! condition = "if" either "then" either | either
 //! either    = both { "or" both }
 //! both      = test { "and" test }
-//! test      = "not" test | "exists" RECORD | value [ COMPARISON value | "is" ROLE ]
+//! test      = "not" test | "exists" ( RECORD | [ RECORD "." ] FIELD )
+//!           | value [ COMPARISON value | "is" ROLE | "is" "running" "off" ]
 //! value     = sum [ "otherwise" sum ]
 //! sum       = product { ( "+" | "-" ) product }
 //! product   = atom { ( "*" | "/" ) atom }
@@ -18,7 +19,7 @@
 use std::cmp::Ordering;
 
 use super::expression::{Expression, Operator, Source, Template};
-use super::fields::{self, FieldType};
+use super::fields::{self, Field, FieldType};
 use super::{Table, braced};
 use crate::{MemberTerms, limits};
 
@@ -232,9 +233,13 @@ impl<'a> Parser<'a> {
             return truth(Expression::Not(self.test()?.expect(&Type::Truth)?.into()));
         }
         if self.take("exists") {
-            return truth(Expression::Exists(self.names.record(self.next()?)?.0));
+            return truth(self.existence()?);
         }
         let left = self.value()?;
+        if let ["is", "running", "off", rest @ ..] = self.tokens {
+            self.tokens = rest;
+            return truth(Expression::IsRunningOff(left.expect(&WORD)?.into()));
+        }
         if self.take("is") {
             return truth(Expression::IsMember(left.expect(&WORD)?.into(), self.role()?));
         }
@@ -251,6 +256,21 @@ impl<'a> Parser<'a> {
         let right = self.value()?;
         let takes = if orders { NUMBER } else { left.common_type(&right)? };
         left.join(Operator::Compare(holds), right, &takes, Type::Truth)
+    }
+
+    fn existence(&mut self) -> Result<Expression, String> {
+        let first = self.next()?;
+        let record = self.names.record(first);
+        let is_own_field = record.is_err() && self.names.table.field(first).is_some();
+        if !is_own_field && self.tokens.first() != Some(&".") {
+            return Ok(Expression::Exists(record?.0));
+        }
+        match self.named_field(first)? {
+            (field, Field { optional: true, .. }) => Ok(Expression::Has(field.into())),
+            (_, Field { name, .. }) => {
+                Err(format!("`{name}` is not optional, so every record has it"))
+            }
+        }
     }
 
     fn role(&mut self) -> Result<Option<String>, String> {
@@ -331,19 +351,23 @@ impl<'a> Parser<'a> {
         left.join(Operator::Arithmetic(choose), right, &NUMBER, NUMBER)
     }
 
-    fn field(&mut self, first: &'a str) -> Parsed {
+    fn named_field(&mut self, first: &'a str) -> Result<(Expression, &'a Field), String> {
         let ((source, table), name) = match self.take(".") {
             true => (self.names.record(first).map(|(it, table)| (Some(it), table))?, self.next()?),
             false => ((None, self.names.table), first),
         };
-        let place = table.fields.iter().position(|(declared, _)| declared == name);
+        let place = table.fields.iter().position(|declared| declared.name == name);
         let place = place.ok_or(format!("{} has no field `{name}`", table.name))?;
         let field = source.map_or(Expression::Own(place), |it| Expression::Field(it, name.into()));
-        let of = &table.fields[place].1;
+        Ok((field, &table.fields[place]))
+    }
+
+    fn field(&mut self, first: &'a str) -> Parsed {
+        let (field, Field { name, of, optional }) = self.named_field(first)?;
         let (field, of) = match (of, &mut self.lists) {
             (FieldType::List(entry), Some(lists)) => {
                 *lists += 1;
-                (Expression::Entries(field.into()), &**entry)
+                (Expression::Entries { list: field.into(), optional: *optional }, &**entry)
             }
             (FieldType::List(_), None) => {
                 return Err(format!("`{name}` is a list, so it must be inside `sum` or `each`"));

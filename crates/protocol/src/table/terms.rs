@@ -6,6 +6,7 @@ use std::io::{self, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use super::fields::Field;
 use super::{IDEMPOTENCY_TABLE, Kind};
 use crate::CharterError;
 use crate::encoding::{at_most, count_up_to, map_of_at_most};
@@ -153,7 +154,19 @@ impl TableTerms {
     /// What no later charter may change, because the records that are there depend on it.
     pub(crate) fn layout(&self) -> impl PartialEq {
         let placement = (&self.region, &self.group, self.everywhere);
-        (&self.pattern, self.kind, placement, &self.fields, &self.indexes, self.credit.is_empty())
+        (&self.pattern, self.kind, placement, &self.indexes, self.credit.is_empty())
+    }
+
+    /// Whether every record of the `earlier` table still has the declared fields. A table that had none
+    /// can gain none, since its records may begin with anything.
+    pub(crate) fn keeps_fields_of(&self, earlier: &TableTerms) -> bool {
+        let is_kept = |(name, of)| self.fields.get(name) == Some(of);
+        let may_be_added = |of| !earlier.fields.is_empty() && Field::if_optional(of).is_some();
+        earlier.fields.iter().all(is_kept)
+            && self
+                .fields
+                .iter()
+                .all(|(name, of)| earlier.fields.contains_key(name) || may_be_added(of))
     }
 
     pub(crate) fn idempotency() -> TableTerms {

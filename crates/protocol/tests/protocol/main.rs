@@ -12,6 +12,7 @@ mod lists;
 mod long_chain;
 mod loopholes;
 mod merkle;
+mod optional;
 mod relay;
 mod rules;
 mod signatures;
