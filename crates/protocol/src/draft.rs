@@ -279,7 +279,7 @@ impl<'a> Rehearsal<'a> {
         let item = |used: &Use| {
             let is_quoted = used.location.has_fields() && !used.consulted_by.borrow().is_empty();
             let found = is_quoted.then(|| self.found(used).ok()?).flatten();
-            let quote = found.map(|(_, fields)| fields.as_str().into());
+            let quote = found.map(|_| Fields::quote(&self.draft.held[used.key]).as_str().into());
             Item { quote, ..Item::new(used.key, used.read.copied(), used.write.cloned()) }
         };
         let derived = self.consequences.get(&shard).map_or(&[][..], |it| &it.writes);

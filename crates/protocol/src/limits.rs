@@ -25,7 +25,7 @@ pub const TABLE_RULES: usize = 32;
 pub const TABLE_INDEXES: usize = 4;
 
 /// The most words and signs in one rule.
-pub const RULE_TOKENS: usize = 128;
+pub const RULE_TOKENS: usize = 192;
 
 /// The most ranges that a transaction scans in one shard.
 pub const PART_SCANS: usize = 16;

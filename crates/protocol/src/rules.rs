@@ -220,7 +220,9 @@ impl Item {
     fn found(&self, location: &Location) -> Result<Option<(Timestamp, Fields<'_>)>, Violation> {
         match (self.read, self.quote.as_deref()) {
             (Some(Version::Absent), _) => Ok(None),
-            (Some(Version::Written(stamp)), Some(quote)) => Ok(Some((stamp.ts, Fields(quote)))),
+            (Some(Version::Written(stamp)), Some(quote)) => {
+                Ok(Some((stamp.ts, location.fields_of_line(quote))))
+            }
             (Some(Version::Written(stamp)), None) if !location.has_fields() => {
                 Ok(Some((stamp.ts, Fields(""))))
             }

@@ -343,7 +343,7 @@ impl Item {
     /// Whether it quotes something other than the fields of `value`, the version that it read.
     pub fn misquotes(&self, value: &[u8]) -> bool {
         let quote = self.quote.as_deref().map(Fields);
-        quote.is_some() && quote != Fields::of(value)
+        quote.is_some() && quote != Some(Fields::quote(value))
     }
 
     pub fn access(&self) -> Access {

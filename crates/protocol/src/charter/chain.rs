@@ -225,8 +225,7 @@ impl Charter {
         )?;
         require(
             kept.zip(&old.tables).all(|(new, old)| new.keeps_fields_of(old)),
-            "keep the fields of every earlier table, and add only optional ones, to a table that \
-             has fields",
+            "keep the fields of every earlier table, and add only optional ones",
         )?;
         require(
             old.shards.iter().map(|it| &it.region).eq(new.shards.iter().map(|it| &it.region)),

@@ -352,9 +352,19 @@ impl Transfer {
 }
 
 impl Location<'_> {
-    /// What rules see of a value here. In a table with no fields, only that it exists.
+    /// Where no field is required, a value that begins with none has none.
+    fn is_all_body(&self, value: &[u8]) -> bool {
+        self.table.fields.iter().all(|field| field.optional && !field.begins(value))
+    }
+
+    /// What rules see of a value here.
     pub(crate) fn fields_of<'a>(&self, value: &'a [u8]) -> Option<Fields<'a>> {
-        if self.has_fields() { Fields::of(value) } else { Some(Fields("")) }
+        if self.is_all_body(value) { Some(Fields("")) } else { Fields::of(value) }
+    }
+
+    /// The same, given a quote of it.
+    pub(crate) fn fields_of_line<'a>(&self, line: &'a str) -> Fields<'a> {
+        Fields(if self.is_all_body(line.as_bytes()) { "" } else { line })
     }
 
     pub(crate) fn has_fields(&self) -> bool {

@@ -34,6 +34,11 @@ impl<'a> Fields<'a> {
         Fields::split(value).map(|(fields, _)| fields)
     }
 
+    /// What a transaction quotes of a record. A replica checks it without knowing the record's table.
+    pub(crate) fn quote(value: &'a [u8]) -> Fields<'a> {
+        Fields::of(value).unwrap_or(Fields(""))
+    }
+
     pub fn as_str(self) -> &'a str {
         self.0
     }
@@ -151,6 +156,11 @@ impl Field {
         let rest = Field::if_optional(text);
         let of = FieldType::parse(rest.unwrap_or(text))?;
         Ok(Field { name: name.into(), of, optional: rest.is_some() })
+    }
+
+    /// Whether `value` begins with it.
+    pub fn begins(&self, value: &[u8]) -> bool {
+        value.strip_prefix(self.name.as_bytes()).is_some_and(|rest| rest.starts_with(b"="))
     }
 
     /// The type that follows `optional`. In `optional | required` that word is one of the choices.

@@ -157,16 +157,13 @@ impl TableTerms {
         (&self.pattern, self.kind, placement, &self.indexes, self.credit.is_empty())
     }
 
-    /// Whether every record of the `earlier` table still has the declared fields. A table that had none
-    /// can gain none, since its records may begin with anything.
+    /// Whether every record of the `earlier` table still has the declared fields.
     pub(crate) fn keeps_fields_of(&self, earlier: &TableTerms) -> bool {
         let is_kept = |(name, of)| self.fields.get(name) == Some(of);
-        let may_be_added = |of| !earlier.fields.is_empty() && Field::if_optional(of).is_some();
         earlier.fields.iter().all(is_kept)
-            && self
-                .fields
-                .iter()
-                .all(|(name, of)| earlier.fields.contains_key(name) || may_be_added(of))
+            && self.fields.iter().all(|(name, of)| {
+                earlier.fields.contains_key(name) || Field::if_optional(of).is_some()
+            })
     }
 
     pub(crate) fn idempotency() -> TableTerms {

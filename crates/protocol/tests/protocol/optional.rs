@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ledgerline_protocol::{
-    Charter, Draft, Entry, Epoch, Key, MemberId, Stamp, TableTerms, Terms, Violation, Write,
+    Charter, Draft, Entry, Epoch, Item, Key, MemberId, Stamp, TableTerms, Terms, Violation, Write,
     decode, encode,
 };
 use ledgerline_samples::{TS, next_terms, terms};
@@ -109,7 +109,7 @@ fn an_amendment_adds_only_fields_that_older_records_may_lack() {
     assert!(admits(0, "place", "optional number") && admits(0, "place", "optional a | b"));
     assert!(!admits(0, "place", "number") && !admits(0, "place", "optional | required"));
     assert!(!admits(0, "after", "word") && !admits(0, "after", "optional number"));
-    assert!(!admits(2, "place", "optional number"));
+    assert!(admits(2, "place", "optional number") && !admits(2, "place", "number"));
 }
 
 #[test]
@@ -131,5 +131,37 @@ fn those_who_run_off_are_signed_for_and_have_one_encoding() {
         let at = bytes.windows(list.len()).position(|it| it == list).unwrap();
         let emptied = [&bytes[..at], &[0; 4], &bytes[at + list.len()..]].concat();
         assert!(decode::<Terms>(&emptied).is_err());
+    }
+}
+
+#[test]
+fn a_record_from_before_its_table_had_fields_is_all_body_and_a_later_one_cannot_pass_for_such() {
+    let mut terms = terms_of(TABLES);
+    terms.tables[2].fields.insert("place".into(), "optional number".into());
+    terms.tables[1].consults.insert("blob".into(), "blob/{id}".into());
+    terms.tables[1].rules.insert("first".into(), "(blob.place otherwise 1) = 1".into());
+    let (charter, author) = (Charter::new(terms).unwrap(), MemberId(0));
+    for (value, is_first) in [
+        (&b"\x01\x00\xff\xfe"[..], true),
+        (b"\x01\x00", true),
+        (b"", true),
+        (b"note place=2", true),
+        (b"place=1\n\xff", true),
+        (b"place=2\n\xff", false),
+    ] {
+        let mut draft = Draft::default();
+        draft.writes.insert("blob/1".into(), Write::Put(value.into()));
+        assert_eq!(draft.build(&charter, author, TS, [3; 32]).unwrap().check(&charter), Ok(()));
+
+        draft.writes = [("ruling/m1/1".into(), Write::Put("".into()))].into();
+        let stamp = Stamp { ts: TS, ..Stamp::default() };
+        draft.read("blob/1".into(), &Entry::Record { stamp, value: value.into() });
+        let built = draft.build(&charter, author, TS, [3; 32]).unwrap();
+        assert_eq!(built.check(&charter).is_ok(), is_first, "{value:?}");
+
+        let mut items = built.parts.iter().flat_map(|(_, part)| &part.items);
+        let item = items.find(|item| item.key.as_str() == "blob/1").unwrap();
+        assert!(item.quote.is_some() && !item.misquotes(value));
+        assert!(is_first || Item { quote: Some("".into()), ..item.clone() }.misquotes(value));
     }
 }
