@@ -220,14 +220,17 @@ pub fn enrol(
     let coverage = rust::Coverage { active, details: Vec::new() };
     let deductible =
         rust::Deductible { remaining: deductible, coinsurance_percent, details: Vec::new() };
-    Operation::new(rust::Enrol { plan, coverage, deductible }, |()| Reply::of(None::<bool>))
+    Operation::new(
+        rust::Enrol { plan, coverage, deductible, days: Default::default(), place: None },
+        |()| Reply::of(None::<bool>),
+    )
 }
 
 #[pyfunction]
 #[pyo3(signature = (*, payer, provider, fees))]
 pub fn offer(payer: String, provider: String, fees: BTreeMap<Procedure, Cents>) -> Operation {
     let (contract, schedule) = (rust::ContractId { payer, provider }, rust::FeeSchedule { fees });
-    Operation::new(rust::Offer { contract, schedule }, Reply::of)
+    Operation::new(rust::Offer { contract, schedule, days: Default::default() }, Reply::of)
 }
 
 #[pyfunction]

@@ -1,7 +1,7 @@
 //! A claim's story in words, for the shell and the console.
 
 use ledgerline_client::Key;
-use ledgerline_harbor::{Line, LineRuling, Ruling, Stage, Story, Version};
+use ledgerline_harbor::{Cents, Line, LineRuling, Reason, Ruling, Stage, Story, Version};
 use serde::Serialize;
 
 use crate::money::dollars;
@@ -67,14 +67,14 @@ fn service(line: &Line) -> String {
     [Some(line.service()), units, date].into_iter().flatten().collect()
 }
 
-pub fn line(line: &Line, ruling: Option<&LineRuling>) -> String {
+pub fn line(line: &Line, ruling: Option<&LineRuling>, reductions: &[(Reason, Cents)]) -> String {
     let billed = format!("{} for {}", dollars(line.billed), service(line));
     let Some(ruling) = ruling else { return billed };
     if let Some(reason) = &ruling.denial {
         return format!("{billed}: denied as {reason}");
     }
-    let reductions = ruling.reductions(line.billed).into_iter();
-    let reductions = reductions.map(|(reason, cents)| format!(", {reason} {}", dollars(cents)));
+    let reductions =
+        reductions.iter().map(|(reason, cents)| format!(", {reason} {}", dollars(*cents)));
     format!("{billed}: insurer owes {}{}", dollars(ruling.benefit), reductions.collect::<String>())
 }
 

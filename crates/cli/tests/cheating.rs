@@ -116,7 +116,7 @@ async fn with_grants_alone_the_same_cheats_work() {
         (table.rules, table.changes, table.transfer, table.credit) = Default::default();
     }
     let (_cluster, Exchange { insurer, .. }, claim) = start(&plan).await;
-    let cut = Contract { offered: 1, agreed: 1, schedule: fees(100) };
+    let cut = Contract { offered: 1, agreed: 1, schedule: fees(100), ..Contract::default() };
     let cheats = |cheat: &Transaction| {
         mark_paid(cheat, &claim, OWED);
         cheat.put(claim.contract().key(), cut.to_value());
@@ -129,14 +129,19 @@ async fn check_contracts(plan: &Plan) -> usize {
     let (_cluster, exchange, claim) = start(plan).await;
     let (Exchange { insurer, hospital, .. }, id) = (&exchange, claim.contract());
     let set = |cheat: &Transaction, offered, agreed, fee| {
-        cheat.put(id.key(), Contract { offered, agreed, schedule: fees(fee) }.to_value());
+        cheat.put(
+            id.key(),
+            Contract { offered, agreed, schedule: fees(fee), ..Contract::default() }.to_value(),
+        );
     };
     for cheat in [insurer, hospital] {
         denied(cheat, "the fees are those that both have agreed", |it| set(it, 1, 1, 100)).await;
         denied(cheat, "it is never deleted", |cheat| cheat.delete(id.key())).await;
     }
     denied(hospital, "only the insurer makes an offer", |it| set(it, 2, 1, 10_000)).await;
-    save(insurer, Offer { contract: id.clone(), schedule: fees(100) }).await.unwrap();
+    save(insurer, Offer { contract: id.clone(), schedule: fees(100), days: Default::default() })
+        .await
+        .unwrap();
     denied(insurer, "only the hospital accepts", |cheat| set(cheat, 2, 2, 100)).await;
 
     // Even once the hospital has agreed to a lower fee, each bill keeps the price of its day.

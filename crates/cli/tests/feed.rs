@@ -82,7 +82,12 @@ async fn an_insurer_learns_of_each_of_its_claims_once_and_of_no_one_elses() {
     let rivals = ClaimId { payer: exchange.other_insurer.name().into(), ..malformed.clone() };
     let keys = [malformed.claim_key(), rivals.claim_key(), "claim/r0/bo/m2/m0/07".into()];
     let (contract, schedule) = (rivals.contract(), FeeSchedule::default());
-    save(&exchange.other_insurer, Offer { contract: contract.clone(), schedule }).await.unwrap();
+    save(
+        &exchange.other_insurer,
+        Offer { contract: contract.clone(), schedule, days: Default::default() },
+    )
+    .await
+    .unwrap();
     save(&exchange.hospital, Accept { contract, offer: None }).await.unwrap();
     let file = |transaction: &Transaction| {
         for key in &keys {

@@ -3,12 +3,16 @@
 //! Only a hospital can debit its own account, and only an insurer can change a deductible. So the
 //! money goes back when the hospital voids or corrects, and the deductible when the insurer reverses.
 
+use std::time::SystemTime;
+
 use borsh::BorshSerialize;
 use futures::try_join;
 use ledgerline_client::{Key, Transaction};
 
-use crate::enrolment::{Plan, first_under};
+use crate::adjudicating::first_billed;
 use crate::operations::{expect, find, require, transfer};
+use crate::plan::Plan;
+use crate::story::lineage;
 use crate::{
     Cents, Claim, ClaimId, Error, Operation, Payment, REVISIONS, Record, Refunded, Response, Stage,
     Status, Submit, Voided,
@@ -32,7 +36,7 @@ impl Operation for Void {
     }
 }
 
-/// The hospital voids a claim and submits another in its place, under the same contract as the first.
+/// The hospital voids a claim and submits another in its stead, to a plan in the same place.
 #[derive(Clone, Debug, BorshSerialize)]
 pub struct Correct {
     /// The id of the earlier claim, which has the same patient and insurer.
@@ -56,16 +60,14 @@ impl Operation for Correct {
     async fn run(&self, transaction: &Transaction) -> Result<Corrected, Error> {
         let Correct { replaces, with } = self;
         let id = with.claim.numbered(*replaces);
-        let Claim { offer, revision, .. } = require(transaction, id.claim_key()).await?;
+        let earlier = lineage(transaction, &id).await?;
+        let revision = earlier[0].record.revision;
         if revision >= REVISIONS {
             return Err(Error::Revisions);
         }
-        let (returned, schedule) = try_join!(
-            withdraw(transaction, &id, Some(with.claim.id), &with.note),
-            require(transaction, id.contract().offer_key(offer)),
-        )?;
-        let claim = Claim { replaces: Some(id.id), revision: revision + 1, ..with.under(offer) };
-        Ok(Corrected { returned, allowed: with.file(transaction, &claim, &schedule)? })
+        let returned = withdraw(transaction, &id, Some(with.claim.id), &with.note).await?;
+        let claim = Claim { replaces: Some(id.id), revision: revision + 1, ..with.draft() };
+        Ok(Corrected { returned, allowed: with.file(transaction, claim, &earlier).await? })
     }
 }
 
@@ -113,23 +115,30 @@ impl Operation for Reverse {
 
     async fn run(&self, transaction: &Transaction) -> Result<Cents, Error> {
         let (id, coverage) = (&self.claim, self.claim.coverage());
-        let (status, plan) = try_join!(
+        let (status, mut plan, lineage) = try_join!(
             require::<Status>(transaction, id.status_key()),
             Plan::read(transaction, &coverage),
+            lineage(transaction, id),
         )?;
         expect(&status, Stage::Voided)?;
-        let restored = reverse_from(transaction, id.clone()).await?;
-        if let Some(mut plan) = plan.filter(|_| restored > 0) {
-            let first = first_under(transaction, id, Some(&plan)).await?;
-            plan.deductible_at(first.at).restore(restored);
-            plan.save(transaction);
-        }
+        let billed = match plan.as_ref().is_none_or(Plan::is_timeless) {
+            true => lineage[0].at,
+            false => first_billed(transaction, id, &lineage).await?,
+        };
+        let restored = reverse_from(transaction, id.clone(), plan.as_mut(), billed).await?;
+        plan.filter(|_| restored > 0).inspect(|plan| plan.save(transaction));
         Ok(restored)
     }
 }
 
-/// Reverses a voided claim and those that it replaced, and returns what they took of the deductible.
-pub(crate) async fn reverse_from(transaction: &Transaction, last: ClaimId) -> Result<Cents, Error> {
+/// Reverses a voided claim and those that it replaced, of which the first was `billed` then. It gives their
+/// `plan` back what they took of its deductibles, and says how much that is.
+pub(crate) async fn reverse_from(
+    transaction: &Transaction,
+    last: ClaimId,
+    mut plan: Option<&mut Plan>,
+    billed: SystemTime,
+) -> Result<Cents, Error> {
     let (mut taken, mut next): (Cents, _) = (0, Some(last));
     while let Some(id) = next {
         let (claim, status, response) = try_join!(
@@ -141,7 +150,9 @@ pub(crate) async fn reverse_from(transaction: &Transaction, last: ClaimId) -> Re
             break;
         }
         let lines = response.iter().flat_map(|response| &response.lines);
-        taken = taken.saturating_add(lines.map(|line| line.deductible).sum());
+        let shows = lines.map(|line| line.deductible).sum();
+        taken =
+            taken.saturating_add(plan.as_mut().map_or(shows, |it| it.restore(&id, shows, billed)));
         let reversed = Status { stage: Stage::Reversed, note: Vec::new() };
         transaction.put(id.status_key(), reversed.to_value());
         next = claim.replaces.map(|earlier| id.numbered(earlier));

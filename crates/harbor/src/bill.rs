@@ -24,7 +24,7 @@ pub struct Bill {
     /// The digest of what may differ when it is exported again: a Claim's `id` and `meta`, or an
     /// 837's set.
     pub(crate) edition: Name,
-    /// Why it cannot be priced, if it is a Claim that is sound otherwise.
+    /// Why it cannot be priced, if it is sound otherwise.
     pub(crate) refusal: Option<String>,
     /// The claim that a gateway served, if this was made from one.
     pub(crate) copy_of: Option<ClaimId>,
@@ -79,6 +79,11 @@ impl Bill {
     /// The id that it takes if it makes a claim. The same name always gives the same id.
     pub fn id(&self) -> &ClaimId {
         &self.submit.claim
+    }
+
+    /// What its earlier plans' figures leave in doubt. None of that is counted as left.
+    pub fn doubts(&self) -> Vec<String> {
+        self.submit.draft().doubts()
     }
 
     fn has_named(&self, story: &Story) -> bool {

@@ -1,16 +1,89 @@
 //! How a contract changes: the insurer offers, and the hospital accepts.
+//!
+//! An offer carries the whole calendar that the contract is to have, so both have signed for every day of it.
+//! Only the latest can be accepted, so the calendar that it was made from still stands then.
 
 use borsh::BorshSerialize;
-use ledgerline_client::Transaction;
+use ledgerline_client::{Fields, Transaction, Value};
 
+use crate::days::Span;
 use crate::operations::{find, require};
-use crate::{Contract, ContractId, Error, FeeSchedule, OfferNumber, Operation, Record, is_code};
+use crate::tables::declares;
+use crate::{
+    Calendar, Contract, ContractId, Day, Days, Error, FeeSchedule, OfferNumber, Operation, Record,
+    is_code,
+};
 
-/// The insurer proposes all the fees of a contract, in place of any offer that is still open.
+/// The insurer proposes all the fees for some days, in place of any offer that is still open.
 #[derive(Clone, Debug, BorshSerialize)]
 pub struct Offer {
     pub contract: ContractId,
     pub schedule: FeeSchedule,
+    /// Unless they are stated, it has no end, and it starts today if another has been accepted.
+    pub days: Days,
+}
+
+/// The record of an offer.
+pub(crate) struct Offered {
+    pub schedule: FeeSchedule,
+    /// Its first day, if the insurer has stated that.
+    pub from: Option<Day>,
+    /// Empty if it is for every day.
+    pub calendar: Calendar,
+}
+
+impl Record for Offered {
+    const NAME: &str = FeeSchedule::NAME;
+
+    fn to_value(&self) -> Value {
+        let from = self.from.map(|day| format!("from={}", day.0));
+        let fields = [from, self.calendar.fields("offers"), Some(self.schedule.field())];
+        Vec::from_iter(fields.into_iter().flatten()).join(" ").into()
+    }
+
+    fn from_value(bytes: &[u8]) -> Option<Offered> {
+        let (fields, schedule) = (Fields::of(bytes)?, FeeSchedule::from_value(bytes)?);
+        let calendar = Calendar::from_fields(fields, "offers")?;
+        Some(Offered { schedule, from: fields.number("from").map(Day), calendar })
+    }
+}
+
+impl Contract {
+    fn spans(&self) -> Calendar {
+        match self.agreed > 0 && self.calendar.0.is_empty() {
+            true => Calendar(vec![Span::always(self.agreed)]),
+            false => self.calendar.clone(),
+        }
+    }
+
+    /// The days of the offer that was last accepted, such as `from 2030-01-31`, unless it has them all.
+    pub fn days_of_agreed(&self) -> Option<String> {
+        let span = self.calendar.0.iter().find(|span| span.value == self.agreed)?;
+        Some(span.days().to_string())
+    }
+
+    /// The one offer that is in force on all these days.
+    pub(crate) fn offer_for(&self, (first, last): (Day, Day)) -> Result<OfferNumber, Error> {
+        let calendar = self.spans();
+        let span = calendar.at(first).ok_or(Error::NoOffer(first))?;
+        calendar.at(last).ok_or(Error::NoOffer(last))?;
+        let next = calendar.0.iter().find(|next| next.first > first && next.first <= last);
+        next.map_or(Ok(span.value), |next| Err(Error::TwoOffers(next.first)))
+    }
+
+    /// What the calendar becomes if the latest offer has these `days`.
+    fn calendar_with(&self, days: Days, today: Day) -> Result<Calendar, Error> {
+        let mut calendar = self.spans();
+        let (first, last) = days.or_from(if self.agreed == 0 { Day::FIRST } else { today })?;
+        // One with no end lasts until another takes over, and does not come back.
+        if last >= today {
+            let open = calendar.0.last_mut().filter(|it| it.last == Day::LAST && it.first <= first);
+            open.into_iter().for_each(|open| open.last = last);
+        }
+        calendar.put(Span { first, last, value: self.offered });
+        calendar.0.retain(|span| *span != Span::always(self.offered));
+        Ok(calendar)
+    }
 }
 
 impl Operation for Offer {
@@ -25,13 +98,20 @@ impl Operation for Offer {
         let mut contract: Contract =
             find(transaction, self.contract.key()).await?.unwrap_or_default();
         contract.offered += 1;
-        transaction.create(self.contract.offer_key(contract.offered), self.schedule.to_value());
+        let client = transaction.client();
+        let calendar = match declares(client, "offer", "offers") {
+            true => contract.calendar_with(self.days, Day::of(client.now().date()))?,
+            false if self.days == Days::default() => Calendar::default(),
+            false => return Err(Error::OldCharter("an offer's days")),
+        };
+        let offered = Offered { schedule: self.schedule.clone(), from: self.days.from, calendar };
+        transaction.create(self.contract.offer_key(contract.offered), offered.to_value());
         transaction.put(self.contract.key(), contract.to_value());
         Ok(contract.offered)
     }
 }
 
-/// The hospital agrees to the latest offer, which prices its bills from then on. It is safe to repeat.
+/// The hospital agrees to the latest offer, which then prices its bills for that one's days. It is safe to repeat.
 #[derive(Clone, Debug, BorshSerialize)]
 pub struct Accept {
     pub contract: ContractId,
@@ -45,12 +125,22 @@ impl Operation for Accept {
     type Output = Contract;
 
     async fn run(&self, transaction: &Transaction) -> Result<Contract, Error> {
-        let Contract { offered, .. } = require(transaction, self.contract.key()).await?;
+        let before: Contract = require(transaction, self.contract.key()).await?;
+        let (offered, spans) = (before.offered, before.spans());
         if self.offer.is_some_and(|offer| offer != offered) {
             return Err(Error::OtherOffer(offered));
         }
-        let schedule = require(transaction, self.contract.offer_key(offered)).await?;
-        let contract = Contract { offered, agreed: offered, schedule };
+        let Offered { schedule, calendar, .. } =
+            require(transaction, self.contract.offer_key(offered)).await?;
+        // It has one span of its own, and gives no other offer a day that it did not have.
+        let (own, others): (Vec<&Span>, _) = calendar.0.iter().partition(|it| it.value == offered);
+        let is_kept = |span: &&Span| {
+            spans.0.iter().any(|it| it.value == span.value && it.holds((span.first, span.last)))
+        };
+        if !calendar.0.is_empty() && (own.len() != 1 || !others.iter().all(is_kept)) {
+            return Err(Error::Malformed(Offered::NAME));
+        }
+        let contract = Contract { offered, agreed: offered, schedule, calendar };
         transaction.put(self.contract.key(), contract.to_value());
         Ok(contract)
     }

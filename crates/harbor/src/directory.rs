@@ -23,6 +23,23 @@ pub struct Directory {
     pub region: Option<String>,
     /// Codes that are not CPT, HCPCS or revenue codes, or that the contract knows by another name.
     pub procedures: BTreeMap<String, Procedure>,
+    /// What an 835 says of each member, by its name in the charter.
+    pub organizations: BTreeMap<String, Organization>,
+}
+
+/// What is not given is empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Organization {
+    pub name: String,
+    /// A hospital's NPI, or an insurer's payer id.
+    pub id: String,
+    pub tax_id: String,
+    pub street: String,
+    pub city: String,
+    pub state: String,
+    pub postal_code: String,
+    pub country: String,
 }
 
 /// A patient as the insurer enrolled them.
@@ -35,14 +52,21 @@ pub struct Patient {
 
 impl Default for Directory {
     fn default() -> Directory {
-        let (members, patients, procedures) = Default::default();
-        Directory { currency: "USD".into(), members, patients, region: None, procedures }
+        let (members, patients, procedures, organizations) = Default::default();
+        Directory {
+            currency: "USD".into(),
+            members,
+            patients,
+            region: None,
+            procedures,
+            organizations,
+        }
     }
 }
 
 impl Directory {
     pub fn from_json(text: &str) -> Result<Directory, serde_json::Error> {
-        serde_json::from_str(text)
+        ledgerline_input::json::parse(text)
     }
 
     /// Whom `key` stands for at this insurer in particular.

@@ -1,54 +1,114 @@
-//! What an insurer checks of a claim's document before it prices the claim.
+//! What a claim's document says that bears on its price.
 //!
 //! A hospital can write a claim without our mapping. So a document that passes for an 837 or a FHIR
 //! Claim must be one that the mapping accepts, and must show what the claim bills. Any other is not read.
 
 use ledgerline_x12::Remainder;
 
-use crate::{Claim, Dated, Error, fhir, x12};
+use crate::{Cents, Claim, Dated, Day, Error, Line, fhir, x12};
 
-/// What a document says that bears on a ruling.
-#[derive(Default)]
+/// What a claim and its document say together.
 pub(crate) struct Shown {
-    /// What the patient's other plans have left, if they have ruled on it.
+    /// The plan's place among the patient's, if the document is read.
+    pub place: Option<u8>,
+    /// What the earlier plans have left, if there are any.
     pub remainder: Option<Remainder>,
-    /// The day of each line, which the hospital may have left out of the claim's record.
-    pub days: Vec<Option<String>>,
+    /// The first and the last day that either gives each line.
+    pub days: Vec<Option<(Day, Day)>>,
+    /// What the hospital itself says is not covered of each line.
+    pub not_covered: Vec<Cents>,
 }
 
-fn check(claim: &Claim) -> Result<Shown, Error> {
-    if fhir::passes_for_claim(&claim.document) {
-        let resource = fhir::shown_by(claim).map_err(Error::Document)?;
-        Ok(Shown { days: resource.days().collect(), remainder: resource.remainder })
-    } else if x12::passes_for_claim(&claim.document) {
-        let sent = x12::shown_by(claim).map_err(|why| Error::Document(why.into()))?;
-        let days = sent.services.into_iter().map(|service| service.date).collect();
-        Ok(Shown { days, remainder: sent.remainder })
-    } else {
-        Ok(Shown::default())
+impl Shown {
+    /// Of lines whose document says nothing.
+    pub fn bare(lines: &[Line]) -> Shown {
+        let day = |line: &Line| line.date.as_ref()?.parse().ok().map(|day| (day, day));
+        let (days, not_covered) = (lines.iter().map(day).collect(), vec![0; lines.len()]);
+        Shown { place: None, remainder: None, days, not_covered }
+    }
+
+    pub fn read(claim: &Claim) -> Result<Shown, Error> {
+        let mut shown = Shown::bare(&claim.lines);
+        if fhir::passes_for_claim(&claim.document) {
+            let resource = fhir::shown_by(claim).map_err(Error::Document)?;
+            resource.days().enumerate().for_each(|(place, days)| shown.widen(place, days));
+            (shown.place, shown.remainder) = (Some(resource.place), resource.remainder);
+        } else if x12::passes_for_claim(&claim.document) {
+            let sent = x12::shown_by(claim).map_err(|why| Error::Document(why.into()))?;
+            for (place, service) in sent.services.iter().enumerate() {
+                let days = [&service.date, &service.last_date];
+                shown.widen(place, days.map(|day| day.as_ref()?.parse().ok()));
+                shown.not_covered[place] = service.not_covered;
+            }
+            shown.place = Some(x12::place(&sent));
+            shown.remainder = sent.earlier.map(|earlier| earlier.remainder);
+        }
+        Ok(shown)
+    }
+
+    /// As much as can be believed of it.
+    pub fn or_bare(claim: &Claim) -> Shown {
+        Shown::read(claim).unwrap_or_else(|_| Shown::bare(&claim.lines))
+    }
+
+    fn widen(&mut self, place: usize, days: [Option<Day>; 2]) {
+        for day in days.into_iter().flatten() {
+            let (first, last) = self.days[place].unwrap_or((day, day));
+            self.days[place] = Some((first.min(day), last.max(day)));
+        }
+    }
+
+    /// Checks the newest of a claim's versions as its insurer must. It cannot be rid of an earlier plan, nor
+    /// state that more is left than its document does.
+    pub fn checked(lineage: &[Dated<Claim>]) -> Result<Shown, Error> {
+        let (claim, earlier) = (&lineage[0].record, &lineage[1..]);
+        let shown = Shown::read(claim)?;
+        let place = claim.place.or(shown.place);
+        let why = if shown.place.is_some_and(|it| Some(it) != place) {
+            "it gives the plan another place than the claim states"
+        } else if shown
+            .remainder
+            .as_ref()
+            .zip(claim.left.as_ref())
+            .is_some_and(|(it, left)| !it.covers(left))
+        {
+            "it leaves less of a line than the claim states"
+        } else if place_of(earlier) > place.or(Some(1))
+            || (place.is_none() && may_hide_a_plan(earlier))
+        {
+            "it corrects a secondary claim, and does not say what the other plans have left"
+        } else {
+            return Ok(shown);
+        };
+        Err(Error::Document(why.into()))
     }
 }
 
-/// Checks the newest of a claim's versions. It cannot be rid of its other plans by saying nothing.
-pub(crate) fn check_lineage(lineage: &[Dated<Claim>]) -> Result<Shown, Error> {
+/// The place that these versions of a claim have given its plan, if any has.
+pub(crate) fn place_of(versions: &[Dated<Claim>]) -> Option<u8> {
+    versions
+        .iter()
+        .filter_map(|it| it.record.place.or_else(|| Shown::or_bare(&it.record).place))
+        .max()
+}
+
+/// Whether the last document among these versions fails its checks, and yet shows another plan.
+pub(crate) fn may_hide_a_plan(versions: &[Dated<Claim>]) -> bool {
     let is_read = |it: &[u8]| fhir::passes_for_claim(it) || x12::passes_for_claim(it);
-    match lineage.iter().position(|claim| is_read(&claim.record.document)) {
-        Some(0) => check(&lineage[0].record),
-        Some(place) if may_be_secondary(&lineage[place].record) => Err(Error::Document(
-            "it corrects a secondary claim, and does not say what the other plans have left".into(),
-        )),
-        _ => Ok(Shown::default()),
+    versions.iter().map(|it| &it.record).find(|it| is_read(&it.document)).is_some_and(|claim| {
+        Shown::read(claim).is_err()
+            && (fhir::shows_other_plan(&claim.document) || x12::shows_other_plan(&claim.document))
+    })
+}
+
+impl Claim {
+    /// Its plan's place among the patient's, by its record or else by its document. The first is 1.
+    pub fn place_in_order(&self) -> u8 {
+        self.place.or_else(|| Shown::or_bare(self).place).unwrap_or(1)
     }
-}
 
-pub(crate) fn is_secondary(claim: &Claim) -> bool {
-    check(claim).is_ok_and(|shown| shown.remainder.is_some())
-}
-
-/// A document that fails its checks may still show that the patient has another plan.
-fn may_be_secondary(claim: &Claim) -> bool {
-    match check(claim) {
-        Ok(shown) => shown.remainder.is_some(),
-        Err(_) => fhir::shows_other_plan(&claim.document) || x12::shows_other_plan(&claim.document),
+    /// What its document leaves in doubt about the earlier plans. None of that is counted as left.
+    pub fn doubts(&self) -> Vec<String> {
+        Shown::or_bare(self).remainder.map_or(Vec::new(), |it| it.doubts)
     }
 }

@@ -1,6 +1,8 @@
 //! Why an operation was not saved.
 
-use crate::{Cents, LINES, OfferNumber, Procedure, REVISIONS, Stage};
+use ledgerline_x12::PLACES;
+
+use crate::{Cents, Day, LINES, OfferNumber, Procedure, REVISIONS, Stage};
 
 /// These name no patient, so they are safe to log. Only [`Error::Ledger`] can leave the outcome
 /// open; after any other, nothing was written.
@@ -18,6 +20,35 @@ pub enum Error {
     NotCovered,
     #[error("the contract has no fee for procedure {0}")]
     NoFee(Procedure),
+    #[error("the contract has no offer in force on {0}")]
+    NoOffer(Day),
+    #[error(
+        "another offer is in force from {0}, so bill the days from then on as a claim of their own"
+    )]
+    TwoOffers(Day),
+    #[error("it would start on {first}, which is after its last day, {last}")]
+    Days { first: Day, last: Day },
+    #[error("the end of a plan may state its last day, but no first day and no place")]
+    Ending,
+    #[error("a plan's place is from 1 to {PLACES}")]
+    BadPlace,
+    #[error("the claim is to the plan in place {stated}, but {by} place {wanted}")]
+    Place { stated: u8, wanted: u8, by: &'static str },
+    #[error(
+        "the plan is in place {0}, so the claim must say what the plan before has left of each line"
+    )]
+    NoLeft(u8),
+    #[error(
+        "only a claim to a later plan says what is left: one amount for each line, and no more than its \
+         charge, or than its document leaves"
+    )]
+    BadLeft,
+    #[error("the charter must be amended to Harbor's latest tables before it can hold {0}")]
+    OldCharter(&'static str),
+    #[error("{0} has been expelled")]
+    Expelled(String),
+    #[error("{0} is running off, and has no new claims")]
+    RunningOff(String),
     #[error("the claim is {found:?}, and this needs it {needed:?}")]
     WrongStage { found: Stage, needed: Stage },
     #[error("the latest offer is number {0}")]
@@ -36,6 +67,10 @@ pub enum Error {
     BadProcedure,
     #[error("the claim has no line {0}")]
     NoLine(u16),
+    #[error("{} is denied twice", .0.map_or("the claim".into(), |line| format!("line {line}")))]
+    DeniedTwice(Option<u16>),
+    #[error("a coinsurance is at most 100 percent")]
+    Coinsurance,
     #[error("the claim has been voided or corrected")]
     Voided,
     #[error("a claim can be corrected at most {REVISIONS} times")]

@@ -2,6 +2,7 @@
 //!
 //! Each item of a Claim becomes a line, and the resource becomes the claim's document.
 
+mod adjudication;
 mod bill;
 mod bundle;
 mod case;

@@ -6,9 +6,11 @@
 //! [`Reverse`]s it. Either can read its [`Story`]. This code is a convenience: what members
 //! cannot do to each other is in `tables.toml`.
 
+mod adjudicating;
 mod amending;
 mod bill;
 mod contracts;
+mod days;
 mod delivery;
 mod directory;
 mod document;
@@ -23,17 +25,21 @@ mod notes;
 mod obstacles;
 mod operations;
 pub mod origin;
+mod plan;
 mod pricing;
 mod records;
 mod story;
+mod submitting;
 mod tables;
 pub mod x12;
 
+pub use adjudicating::{Adjudicate, price};
 pub use amending::{Correct, Corrected, Reverse, Void};
 pub use bill::{Bill, Billed, Bills, Effect};
 pub use contracts::{Accept, Offer};
+pub use days::{Calendar, Day, Days};
 pub use delivery::Delivery;
-pub use directory::{Directory, Patient};
+pub use directory::{Directory, Organization, Patient};
 pub use enrolment::Enrol;
 pub use error::Error;
 pub use inbox::{Arrival, Inbox};
@@ -43,11 +49,12 @@ pub use lines::{
 };
 pub use listing::{claims_at, links, refunds};
 pub use obstacles::Obstacles;
-pub use operations::{Adjudicate, Coordinate, Operation, Pay, Refund, Submit, price};
+pub use operations::{Coordinate, Operation, Pay, Refund};
 pub use pricing::CROSSOVER_FEE;
 pub use records::{
     Cents, Claim, Contract, Coverage, Deductible, FeeSchedule, Link, OfferNumber, Payment,
     REVISIONS, Record, Referral, Refunded, Response, Ruling, Stage, Status, Voided,
 };
 pub use story::{Dated, Inquire, Source, Story, StoryForm, Version};
+pub use submitting::Submit;
 pub use tables::{HOSPITAL, INSURER, keep_contracts_everywhere, tables};

@@ -7,7 +7,7 @@ use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Cents, Error};
+use crate::{Cents, Day, Error};
 
 /// A billing code, such as `99213`, `J1100` or the revenue code `0450`. It is compared as text.
 pub type Procedure = String;
@@ -26,7 +26,7 @@ pub fn is_code(text: &str) -> bool {
 
 /// Whether it is a day that exists, written as `2030-01-31`.
 pub fn is_date(text: &str) -> bool {
-    humantime::parse_rfc3339(&format!("{text}T00:00:00Z")).is_ok()
+    text.parse::<Day>().is_ok()
 }
 
 /// One service on a bill.
@@ -250,22 +250,6 @@ impl LineRuling {
     /// What the insurer and the patient owe together.
     pub fn eligible(&self) -> Cents {
         self.benefit + self.deductible + self.coinsurance
-    }
-
-    /// Why each cent of the bill is not in the benefit. These and the benefit add up to `billed`.
-    pub fn reductions(&self, billed: Cents) -> Vec<(Reason, Cents)> {
-        if let Some(reason) = &self.denial {
-            return vec![(reason.clone(), billed)];
-        }
-        let above_contract = billed.saturating_sub(self.eligible() + self.adjustment);
-        let all = [
-            (Group::Contractual, "45", above_contract),
-            (Group::PayerInitiated, "45", self.adjustment),
-            (Group::Patient, "1", self.deductible),
-            (Group::Patient, "2", self.coinsurance),
-        ];
-        let some = all.into_iter().filter(|(.., cents)| *cents > 0);
-        some.map(|(group, code, cents)| (Reason::new(group, code), cents)).collect()
     }
 }
 

@@ -5,22 +5,13 @@ use borsh::BorshSerialize;
 use futures::try_join;
 use ledgerline_client::{Client, Key, Options, Saved, Transaction};
 
-use crate::amending::reverse_from;
-use crate::document::{self, Shown};
-use crate::enrolment::{Plan, first_under};
-use crate::pricing;
-use crate::story::{first_version, lineage};
+use crate::enrolment::Cover;
+use crate::story::first_version;
+use crate::submitting::require_member;
 use crate::{
-    CROSSOVER_FEE, Cents, Claim, ClaimId, Contract, Coverage, CoverageId, Dated, Denial, Error,
-    FeeSchedule, Group, Line, LineRuling, Link, OfferNumber, Payment, Reason, Record, Referral,
+    CROSSOVER_FEE, Cents, ClaimId, CoverageId, Day, Error, Link, Payment, Record, Referral,
     Refunded, Response, Ruling, Stage, Status, Voided, account_key,
 };
-
-/// The standard reason codes for a plan that has ended, a patient who is not enrolled, and a service
-/// that is not covered.
-const PLAN_ENDED: &str = "27";
-const NOT_INSURED: &str = "31";
-const NOT_COVERED: &str = "96";
 
 pub trait Operation: Sync + BorshSerialize {
     const NAME: &str;
@@ -52,170 +43,6 @@ pub trait Operation: Sync + BorshSerialize {
         client
             .transact_with(options, move |transaction| async move { self.run(&transaction).await })
     }
-}
-
-/// The hospital bills the insurer, and learns how much the contract allows.
-#[derive(Clone, Debug, BorshSerialize)]
-pub struct Submit {
-    pub claim: ClaimId,
-    pub lines: Vec<Line>,
-    /// The hospital's own name for it.
-    pub reference: Option<String>,
-    /// See [`Claim::mark`]. Only a [`Bill`](crate::Bill) has one.
-    pub mark: Option<String>,
-    pub document: Vec<u8>,
-    pub note: Vec<u8>,
-}
-
-impl Submit {
-    pub fn new(claim: ClaimId, lines: Vec<Line>) -> Submit {
-        Submit { claim, lines, reference: None, mark: None, document: Vec::new(), note: Vec::new() }
-    }
-
-    pub(crate) fn under(&self, offer: OfferNumber) -> Claim {
-        let Submit { lines, reference, mark, document, .. } = self.clone();
-        Claim { lines, offer, replaces: None, revision: 0, reference, mark, document }
-    }
-
-    /// A line that has no fee goes in, to be denied, unless the whole bill is like that.
-    pub(crate) fn file(
-        &self,
-        transaction: &Transaction,
-        claim: &Claim,
-        schedule: &FeeSchedule,
-    ) -> Result<Cents, Error> {
-        Line::check_all(&claim.lines)?;
-        let allowed = claim.lines.iter().filter_map(|line| schedule.allowed(line));
-        let allowed = allowed.reduce(|sum, next| sum + next);
-        let allowed = allowed.ok_or_else(|| Error::NoFee(claim.lines[0].procedure.clone()))?;
-        let status = Status { stage: Stage::Submitted, note: self.note.clone() };
-        transaction.create(self.claim.claim_key(), claim.to_value());
-        transaction.create(self.claim.status_key(), status.to_value());
-        Ok(allowed)
-    }
-}
-
-impl Operation for Submit {
-    const NAME: &str = "submit";
-
-    type Output = Cents;
-
-    async fn run(&self, transaction: &Transaction) -> Result<Cents, Error> {
-        let id = &self.claim;
-        let (coverage, Contract { agreed: offer, schedule, .. }) = try_join!(
-            require::<Coverage>(transaction, id.coverage().coverage_key()),
-            require::<Contract>(transaction, id.contract().key()),
-        )?;
-        if !coverage.active {
-            return Err(Error::NotCovered);
-        }
-        if offer == 0 {
-            return Err(Error::Missing(Contract::NAME));
-        }
-        self.file(transaction, &self.under(offer), &schedule)
-    }
-}
-
-/// The insurer prices each line of a claim, or denies it.
-#[derive(Clone, Debug, BorshSerialize)]
-pub struct Adjudicate {
-    pub claim: ClaimId,
-    pub denials: Vec<Denial>,
-    pub document: Vec<u8>,
-    pub note: Vec<u8>,
-}
-
-impl Adjudicate {
-    pub fn new(claim: ClaimId) -> Adjudicate {
-        Adjudicate { claim, denials: Vec::new(), document: Vec::new(), note: Vec::new() }
-    }
-
-    fn denial_of(&self, line: usize) -> Option<Reason> {
-        let find = |line| self.denials.iter().find(|it| it.line.map(usize::from) == line);
-        find(Some(line)).or(find(None)).map(|denial| denial.reason.clone())
-    }
-
-    /// The hospital may have skipped its checks, so only the insurer's own records count.
-    fn rule(
-        &self,
-        (lineage, first): (&[Dated<Claim>], &Dated<Claim>),
-        schedule: &FeeSchedule,
-        mut plan: Option<&mut Plan>,
-    ) -> Result<Vec<LineRuling>, Error> {
-        let claim = &lineage[0].record;
-        // To deny a claim takes no belief in its document.
-        let is_denied = (1..=claim.lines.len()).all(|line| self.denial_of(line).is_some());
-        let Shown { remainder, days } =
-            if is_denied { Shown::default() } else { document::check_lineage(lineage)? };
-        let lapsed = plan.as_ref().map_or_else(Vec::new, |it| it.lapsed(lineage, first, &days));
-        let mut unpaid = pricing::unpaid(claim, remainder);
-        let denied = |code| LineRuling::denied(Reason::new(Group::Contractual, code));
-        let rule = |(place, line): (usize, &Line)| match (
-            self.denial_of(place + 1),
-            &mut plan,
-            schedule.allowed(line),
-        ) {
-            (Some(reason), ..) => LineRuling::denied(reason),
-            (_, None, _) => denied(NOT_INSURED),
-            _ if lapsed[place] => denied(PLAN_ENDED),
-            (_, _, None) => denied(NOT_COVERED),
-            (_, Some(plan), Some(allowed)) => {
-                let owed = unpaid.take(place, allowed);
-                LineRuling {
-                    adjustment: allowed - owed,
-                    ..plan.deductible_at(first.at).share(owed)
-                }
-            }
-        };
-        Ok(claim.lines.iter().enumerate().map(rule).collect())
-    }
-}
-
-impl Operation for Adjudicate {
-    const NAME: &str = "adjudicate";
-
-    type Output = Ruling;
-
-    /// Every one of a patient's claims updates the deductible.
-    fn batch_on(&self) -> Option<Key> {
-        Some(self.claim.coverage().deductible_key())
-    }
-
-    async fn run(&self, transaction: &Transaction) -> Result<Ruling, Error> {
-        let (id, coverage) = (&self.claim, self.claim.coverage());
-        let ((claim, schedule), status, mut plan) = try_join!(
-            price(transaction, id),
-            require::<Status>(transaction, id.status_key()),
-            Plan::read(transaction, &coverage),
-        )?;
-        expect(&status, Stage::Submitted)?;
-        let mut named = self.denials.iter().filter_map(|denial| denial.line);
-        if let Some(line) = named.find(|line| !(1..=claim.lines.len()).contains(&(*line).into())) {
-            return Err(Error::NoLine(line));
-        }
-        let first = first_under(transaction, id, plan.as_ref()).await?;
-        if let Some(earlier) = claim.replaces {
-            let taken = reverse_from(transaction, id.numbered(earlier)).await?;
-            plan.iter_mut().for_each(|plan| plan.deductible_at(first.at).restore(taken));
-        }
-
-        let lineage = lineage(transaction, id).await?;
-        let lines = self.rule((&lineage, &first), &schedule, plan.as_mut())?;
-        let response = Response { lines, document: self.document.clone() };
-        let ruling = response.ruling();
-        let stage = if ruling == Ruling::Denied { Stage::Denied } else { Stage::Approved };
-        plan.inspect(|plan| plan.save(transaction));
-        transaction.create(id.response_key(), response.to_value());
-        transaction.put(id.status_key(), Status { stage, note: self.note.clone() }.to_value());
-        Ok(ruling)
-    }
-}
-
-/// A claim, and the fees that price it.
-pub async fn price(transaction: &Transaction, id: &ClaimId) -> Result<(Claim, FeeSchedule), Error> {
-    let claim: Claim = require(transaction, id.claim_key()).await?;
-    let schedule = require(transaction, id.contract().offer_key(claim.offer)).await?;
-    Ok((claim, schedule))
 }
 
 /// The insurer pays the hospital what its response says.
@@ -303,11 +130,12 @@ impl Operation for Coordinate {
         if secondary.payer == id.payer {
             return Err(Error::SameInsurer);
         }
+        require_member(transaction.client(), &secondary.payer, true)?;
         // Not the status, which a payment would change under it.
         let (response, void, coverage, (first, _)) = try_join!(
             require::<Response>(transaction, id.response_key()),
             find::<Voided>(transaction, id.void_key()),
-            require::<Coverage>(transaction, secondary.coverage_key()),
+            require::<Cover>(transaction, secondary.coverage_key()),
             first_version(transaction, id),
         )?;
         if void.is_some() {
@@ -316,7 +144,7 @@ impl Operation for Coordinate {
         let Ruling::Approved { patient_owes: balance, .. } = response.ruling() else {
             return Err(Error::ClaimDenied);
         };
-        if !coverage.active {
+        if !coverage.is_in_force(Day::of(transaction.client().now().date())) {
             return Err(Error::NotCovered);
         }
 

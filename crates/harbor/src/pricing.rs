@@ -3,9 +3,8 @@
 #[cfg(test)]
 mod drawn;
 
-use ledgerline_x12::Remainder;
-
-use crate::{Cents, Claim, Deductible, FeeSchedule, Line, LineRuling};
+use crate::document::Shown;
+use crate::{Cents, Claim, Deductible, FeeSchedule, Group, Line, LineRuling, Reason, Response};
 
 /// What the primary insurer pays a secondary one for taking on a patient's balance.
 pub const CROSSOVER_FEE: Cents = 150;
@@ -17,12 +16,77 @@ impl FeeSchedule {
         let for_units = fee * u64::from(line.units.thousandths()) / 1_000;
         Some(for_units.min(line.billed.into()) as Cents)
     }
+
+    /// What is allowed of each line, without what the hospital itself has `shown` not to be covered.
+    pub(crate) fn covered(&self, lines: &[Line], shown: &Shown) -> Vec<Cents> {
+        let covered = |(line, not_covered): (&Line, &Cents)| {
+            self.allowed(line).unwrap_or(0).min(line.billed - not_covered)
+        };
+        lines.iter().zip(&shown.not_covered).map(covered).collect()
+    }
 }
 
-/// What the patient's other plans have left of a bill. The insurer and the patient never owe more.
-pub(crate) fn unpaid(claim: &Claim, remainder: Option<Remainder>) -> Remainder {
-    let cents = claim.lines.iter().map(|line| line.billed).fold(0, Cents::saturating_add);
-    remainder.unwrap_or(Remainder::of(cents))
+/// Holds what a plan would rule alone to what the plan before has `left`. Its own benefit comes first, and the
+/// patient owes only the rest. Lines that share one amount, and so are pooled, share their benefits too.
+pub(crate) fn hold_to(left: &[Cents], is_pooled: impl Fn(usize) -> bool, lines: &mut [LineRuling]) {
+    let pooled = (0..lines.len()).filter(|place| is_pooled(*place));
+    let mut spare: Cents =
+        pooled.map(|place| lines[place].benefit.saturating_sub(left[place])).sum();
+    for (place, line) in lines.iter_mut().enumerate() {
+        let owed = line.eligible().min(left[place]);
+        let mut benefit = line.benefit.min(owed);
+        if is_pooled(place) {
+            let more = spare.min(owed - benefit);
+            (benefit, spare) = (benefit + more, spare - more);
+        }
+        line.adjustment += line.eligible() - owed;
+        line.deductible = line.deductible.min(owed - benefit);
+        (line.benefit, line.coinsurance) = (benefit, owed - benefit - line.deductible);
+    }
+}
+
+impl Claim {
+    /// Why each cent of each line is not in its benefit. A line's reductions and its benefit add up to its charge.
+    pub fn reductions(&self, response: &Response) -> Vec<Vec<(Reason, Cents)>> {
+        let shown = Shown::or_bare(self);
+        let mut owed = Vec::from_iter(response.lines.iter().map(LineRuling::eligible));
+        owed.resize(self.lines.len(), 0);
+        let left = self.left.clone().or_else(|| Some(shown.remainder.as_ref()?.by_line(&owed)));
+        let of_line = |(place, (line, ruling)): (usize, (&Line, &LineRuling))| {
+            let left = left.as_ref().map_or(line.billed, |left| left[place]);
+            reductions(line.billed, left, shown.not_covered[place], ruling)
+        };
+        self.lines.iter().zip(&response.lines).enumerate().map(of_line).collect()
+    }
+}
+
+/// All that is not `left` is the earlier plans': their payments and their write-offs, which the hospital has posted.
+fn reductions(
+    billed: Cents,
+    left: Cents,
+    not_covered: Cents,
+    ruling: &LineRuling,
+) -> Vec<(Reason, Cents)> {
+    let (owed, allowed) = (ruling.eligible(), ruling.eligible() + ruling.adjustment);
+    let left = left.max(owed).min(billed);
+    let prior = (Reason::new(Group::Other, "23"), billed - left);
+    if let Some(reason) = &ruling.denial {
+        return Vec::from_iter(
+            Some(prior).filter(|it| it.1 > 0).into_iter().chain([(reason.clone(), left)]),
+        );
+    }
+    let unowed = left.saturating_sub(owed);
+    let taken_off = allowed.min(left).min(billed - not_covered).saturating_sub(owed);
+    let not_covered = not_covered.min(unowed - taken_off);
+    let own = [
+        (Group::Contractual, "96", not_covered),
+        (Group::Contractual, "45", unowed - taken_off - not_covered),
+        (Group::PayerInitiated, "45", taken_off),
+        (Group::Patient, "1", ruling.deductible),
+        (Group::Patient, "2", ruling.coinsurance),
+    ];
+    let own = own.map(|(group, code, cents)| (Reason::new(group, code), cents));
+    [prior].into_iter().chain(own).filter(|(_, cents)| *cents > 0).collect()
 }
 
 impl Deductible {

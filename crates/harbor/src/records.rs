@@ -10,7 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_client::{Fields, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::{Group, Line, LineRuling, Procedure, Reason, Units};
+use crate::enrolment::Cover;
+use crate::{Calendar, Day, Group, Line, LineRuling, Procedure, Reason, Units};
 
 pub type Cents = u32;
 
@@ -31,6 +32,7 @@ pub trait Record: Sized {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Coverage {
+    /// It is false once the insurer has ended the plan, even if that is from a later day.
     pub active: bool,
     pub details: Vec<u8>,
 }
@@ -51,7 +53,7 @@ impl Record for Coverage {
     }
 
     fn from_value(bytes: &[u8]) -> Option<Self> {
-        borsh::from_slice(bytes).ok()
+        Some(Cover::from_value(bytes)?.coverage)
     }
 }
 
@@ -73,7 +75,7 @@ fn value(fields: String, body: &[u8]) -> Value {
 }
 
 /// A field that is a list.
-fn list<T: Display>(entries: impl Iterator<Item = T>) -> String {
+pub(crate) fn list<T: Display>(entries: impl Iterator<Item = T>) -> String {
     let mut text = String::new();
     entries.for_each(|entry| write!(text, "{entry},").expect("a string takes anything"));
     text.pop();
@@ -95,7 +97,7 @@ pub struct FeeSchedule {
 }
 
 impl FeeSchedule {
-    fn field(&self) -> String {
+    pub(crate) fn field(&self) -> String {
         let fees: Vec<_> = self.fees.iter().map(|(code, fee)| format!("{code}:{fee}")).collect();
         format!("fees={}", fees.join(","))
     }
@@ -123,28 +125,38 @@ pub struct Contract {
     pub agreed: OfferNumber,
     /// The fees of that one.
     pub schedule: FeeSchedule,
+    /// The offer of each day. It is empty if the one that was last accepted has them all.
+    pub calendar: Calendar,
 }
 
 impl Record for Contract {
     const NAME: &str = "contract";
 
     fn to_value(&self) -> Value {
-        let Contract { offered, agreed, schedule } = self;
-        format!("offered={offered} agreed={agreed} {}", schedule.field()).into()
+        let Contract { offered, agreed, schedule, calendar } = self;
+        let calendar = calendar.fields("offers").map_or(String::new(), |it| it + " ");
+        format!("offered={offered} agreed={agreed} {calendar}{}", schedule.field()).into()
     }
 
     fn from_value(bytes: &[u8]) -> Option<Self> {
         let fields = Fields::of(bytes)?;
         let (offered, agreed) = (fields.number("offered")?, fields.number("agreed")?);
-        Some(Contract { offered, agreed, schedule: FeeSchedule::from_value(bytes)? })
+        let calendar = Calendar::from_fields(fields, "offers")?;
+        Some(Contract { offered, agreed, schedule: FeeSchedule::from_value(bytes)?, calendar })
     }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Claim {
     pub lines: Vec<Line>,
-    /// The one in force when its first version was submitted, which prices it.
+    /// The one that prices it.
     pub offer: OfferNumber,
+    /// Its first and its last day of service. They are stated if its offer or its place depends on them.
+    pub days: Option<(Day, Day)>,
+    /// Its plan's place among the patient's. The first is 1.
+    pub place: Option<u8>,
+    /// What the plan before has left to the patient, of each line. No ruling can share out more.
+    pub left: Option<Vec<Cents>>,
     /// The id of the claim that it corrects.
     pub replaces: Option<u64>,
     /// How many corrections have led to it.
@@ -171,6 +183,15 @@ impl Claim {
         self.lines.iter().map(|line| line.billed).sum()
     }
 
+    fn optional_fields(&self) -> String {
+        let all = [
+            self.days.map(|(first, last)| format!(" first_day={} last_day={}", first.0, last.0)),
+            self.place.map(|place| format!(" place={place}")),
+            self.left.as_ref().map(|left| format!(" left={}", list(left.iter()))),
+        ];
+        all.into_iter().flatten().collect()
+    }
+
     fn details(&self) -> String {
         let is_bare = |line: &Line| line.modifiers.is_empty() && line.date.is_none();
         if self.reference.is_none() && self.mark.is_none() && self.lines.iter().all(is_bare) {
@@ -188,11 +209,12 @@ impl Record for Claim {
     fn to_value(&self) -> Value {
         let Claim { lines, offer, replaces, revision, document, .. } = self;
         let head = format!(
-            "procedures={} units={} charges={} offer={offer} replaces={} revision={revision}\n{}",
+            "procedures={} units={} charges={} offer={offer} replaces={} revision={revision}{}\n{}",
             list(lines.iter().map(|line| &line.procedure)),
             list(lines.iter().map(|line| line.units.thousandths())),
             list(lines.iter().map(|line| line.billed)),
             id_word(*replaces),
+            self.optional_fields(),
             self.details(),
         );
         value(head, document)
@@ -216,8 +238,16 @@ impl Record for Claim {
                 (Units::from_thousandths(number(&mut units)?)?, number(&mut charges)?);
             Some(Line { procedure: procedure.to_owned(), modifiers, units, billed, date })
         };
+        let lines: Vec<Line> = entries(fields, "procedures")?.map(line).collect::<Option<_>>()?;
+        let left = match entries(fields, "left") {
+            Some(mut left) => Some(lines.iter().map(|_| number(&mut left)).collect::<Option<_>>()?),
+            None => None,
+        };
         Some(Claim {
-            lines: entries(fields, "procedures")?.map(line).collect::<Option<_>>()?,
+            lines,
+            days: fields.number("first_day").map(Day).zip(fields.number("last_day").map(Day)),
+            place: fields.number("place"),
+            left,
             offer: fields.number("offer")?,
             replaces: id_in(fields, "replaces")?,
             revision: fields.number("revision")?,
@@ -512,7 +542,18 @@ mod tests {
         let (modifiers, date) = (vec!["26".into(), "LT".into()], Some("2030-01-31".into()));
         let lines = vec![Line::new("7", 1), Line { modifiers, date, ..Line::new("J1100", 2) }];
         let reference = Some("two\nlines".into());
-        let full = Claim { lines, reference, replaces: Some(0), revision: 1, ..plain.clone() };
+        let (days, place, left) =
+            (Some((Day(20_300_131), Day(20_300_201))), Some(2), Some(vec![0, 2]));
+        let full = Claim {
+            lines,
+            days,
+            place,
+            left,
+            reference,
+            replaces: Some(0),
+            revision: 1,
+            ..plain.clone()
+        };
         for claim in [plain, full] {
             for document in [&b""[..], b"\n\xff", br#"{"reference":"x","lines":[]}"#] {
                 let claim = Claim { document: document.into(), ..claim.clone() };

@@ -10,7 +10,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use crate::{
-    Claim, ClaimId, Error, Line, LineRuling, Operation, Payment, Reason, Record, Refunded,
+    Cents, Claim, ClaimId, Error, Line, LineRuling, Operation, Payment, Reason, Record, Refunded,
     Response, Ruling, Stage, Status, Voided,
 };
 
@@ -129,6 +129,14 @@ impl Version {
         Some(self.id.numbered(self.void.as_ref()?.record.replaced_by?))
     }
 
+    /// Why each cent of each line is not paid. The lists are empty until there is a ruling.
+    pub fn reductions(&self) -> Vec<Vec<(Reason, Cents)>> {
+        let claim = &self.claim.record;
+        let mut all = self.response.as_ref().map_or(Vec::new(), |it| claim.reductions(&it.record));
+        all.resize(claim.lines.len(), Vec::new());
+        all
+    }
+
     /// Each line, with its ruling once there is one.
     pub fn lines(&self) -> impl Iterator<Item = (&Line, Option<&LineRuling>)> {
         let rulings = self.response.iter().flat_map(|it| &it.record.lines).map(Some);
@@ -194,6 +202,10 @@ struct VersionForm {
     reference: Option<String>,
     /// The key of the offer whose fees price it.
     priced_by: String,
+    /// Its plan's place among the patient's. The first is 1.
+    place: u8,
+    /// What the earlier plans' figures leave in doubt. None of it is counted as left.
+    doubts: Vec<String>,
     submitted_at: String,
     billed_cents: u32,
     lines: Vec<LineForm>,
@@ -211,6 +223,8 @@ struct VersionForm {
 struct LineForm {
     #[serde(flatten)]
     line: Line,
+    /// What the plan before has left to the patient, if the claim states that.
+    left_cents: Option<u32>,
     #[schema(value_type = Option<String>)]
     denial: Option<Reason>,
     /// Once there is a ruling, this and the reductions add up to what was billed.
@@ -263,9 +277,11 @@ fn version_form(version: &Version) -> VersionForm {
         stage: version.stage().word(),
         reference: claim.reference.clone(),
         priced_by: version.id.contract().offer_key(claim.offer).to_string(),
+        place: claim.place_in_order(),
+        doubts: claim.doubts(),
         submitted_at: version.claim.time(),
         billed_cents: claim.billed(),
-        lines: version.lines().map(line_form).collect(),
+        lines: line_forms(version),
         ruling: version.response.as_ref().map(ruling_form),
         payment: version.payment.as_ref().map(|it| movement(it.time(), it.record.amount)),
         refund: version.refund.as_ref().map(|it| movement(it.time(), it.record.total)),
@@ -275,14 +291,19 @@ fn version_form(version: &Version) -> VersionForm {
     }
 }
 
-fn line_form((line, ruling): (&Line, Option<&LineRuling>)) -> LineForm {
-    let reductions = ruling.into_iter().flat_map(|ruling| ruling.reductions(line.billed));
-    LineForm {
+fn line_forms(version: &Version) -> Vec<LineForm> {
+    let mut left = version.claim.record.left.iter().flatten().copied();
+    let form = |((line, ruling), reductions): ((&Line, Option<&LineRuling>), Vec<_>)| LineForm {
         line: line.clone(),
+        left_cents: left.next(),
         denial: ruling.and_then(|ruling| ruling.denial.clone()),
         insurer_owes_cents: ruling.map(|ruling| ruling.benefit),
-        reductions: reductions.map(|(reason, cents)| Reduction { reason, cents }).collect(),
-    }
+        reductions: reductions
+            .into_iter()
+            .map(|(reason, cents)| Reduction { reason, cents })
+            .collect(),
+    };
+    version.lines().zip(version.reductions()).map(form).collect()
 }
 
 fn ruling_form(response: &Dated<Response>) -> RulingForm {

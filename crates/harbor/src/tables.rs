@@ -1,6 +1,6 @@
 //! Harbor's tables, which `tables.toml` states as a charter does.
 
-use ledgerline_client::TableTerms;
+use ledgerline_client::{Client, TableTerms};
 
 pub const INSURER: &str = "insurer";
 pub const HOSPITAL: &str = "hospital";
@@ -8,6 +8,12 @@ pub const HOSPITAL: &str = "hospital";
 /// The tables that a charter needs for Harbor to run on it.
 pub fn tables() -> Vec<TableTerms> {
     TableTerms::from_toml(include_str!("../tables.toml")).expect("Harbor's tables are well-formed")
+}
+
+/// Whether the client's charter has a field, which one that has yet to be amended may lack.
+pub(crate) fn declares(client: &Client, table: &str, field: &str) -> bool {
+    let charter = client.charter();
+    charter.terms().tables.iter().any(|it| it.name() == table && it.fields.contains_key(field))
 }
 
 /// Has every shard keep a copy of the contracts among `tables`. Billing and ruling then need only the

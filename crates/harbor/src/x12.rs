@@ -3,6 +3,7 @@
 //! Each service becomes a line, and the claim's own segments become its document.
 
 mod decisions;
+mod parties;
 mod remitting;
 
 use std::sync::Arc;
@@ -97,27 +98,39 @@ fn bill(claim: &Claim, entry: Entry, directory: &Directory) -> Result<Bill, Unma
     // A patient control number is reused for a patient's other plan, and for each interim bill.
     let name = |parts: &[&str]| Name::of(&format!("X12*{payer}*{}", parts.join("*")));
     let (account, code) = (claim.account.as_str(), claim.facility.1.as_str());
+    // That plan may be with this insurer too, under another policy. Its place then tells the claims apart.
+    let placed = |parts: &[&str]| name(&[parts, &["", &claim.responsibility]].concat());
+    let mut payers = claim.earlier.iter().flat_map(|earlier| &earlier.payers);
+    let is_second_policy = payers.any(|id| directory.members.get(id) == Some(&payer));
+    let own = |parts: &[&str]| if is_second_policy { placed(parts) } else { name(parts) };
     let earlier = || {
         let called = claim.original.as_deref();
         let number = called.and_then(|text| text.parse().ok()).map(Earlier::Numbered);
-        number.into_iter().chain([Earlier::Named(name(&[called.unwrap_or(account)]))]).collect()
+        let parts = [called.unwrap_or(account)];
+        let later = (claim.responsibility != "P").then(|| Earlier::Named(placed(&parts)));
+        number.into_iter().chain(later).chain([Earlier::Named(name(&parts))]).collect()
     };
-    let (purpose, name, shares) = match claim.frequency {
-        Frequency::Original if code == "1" => (Purpose::Original, name(&[account]), None),
+    let day = lines.iter().filter_map(|line| line.date.as_deref()).min().unwrap_or_default();
+    let (purpose, parts, shares) = match claim.frequency {
+        Frequency::Original if code == "1" => (Purpose::Original, vec![account], None),
         Frequency::Original => {
-            let day = lines.iter().filter_map(|line| line.date.as_deref()).min();
-            let own = name(&[account, code, day.unwrap_or_default()]);
-            (Purpose::Original, own, Some(name(&[account])))
+            (Purpose::Original, vec![account, code, day], Some(name(&[account])))
         }
-        Frequency::Replacement => (Purpose::Replace(earlier()), name(&[account]), None),
-        Frequency::Void => (Purpose::Void(earlier()), name(&[account]), None),
+        Frequency::Replacement => (Purpose::Replace(earlier()), vec![account], None),
+        Frequency::Void => (Purpose::Void(earlier()), vec![account], None),
     };
+    let (aliases, name) = (Vec::from_iter(is_second_policy.then(|| name(&parts))), own(&parts));
     let id = ClaimId { region, patient, provider, payer, id: name.id() };
     let (reference, document) = (Some(account.to_owned()), claim.text.clone().into_bytes());
     let submit = Submit { reference, document, ..Submit::new(id, lines) };
     let edition = entry.edition(&entry.arrival, &purpose);
-    let (aliases, refusal, copy_of) = Default::default();
-    Ok(Bill { submit, purpose, entry, name, shares, aliases, edition, refusal, copy_of })
+    let refusal = claim.earlier.as_ref().and_then(|earlier| earlier.remainder.flaw.clone());
+    Ok(Bill { submit, purpose, entry, name, shares, aliases, edition, refusal, copy_of: None })
+}
+
+/// The place of the plan that is billed. The first is 1.
+pub(crate) fn place(claim: &Claim) -> u8 {
+    1 + claim.earlier.as_ref().map_or(0, |earlier| earlier.payers.len() as u8)
 }
 
 /// Whether a claim's document has the segments of an 837's claim, sound or not.

@@ -9,10 +9,10 @@
 //! ```
 
 use crate::fault::{Code, Wrong};
-use crate::other_plans::remainder;
+use crate::other_plans::earlier;
 use crate::segment::TERMINATOR;
 use crate::values::{date, dollars, scaled};
-use crate::{Fault, Remainder, Segment};
+use crate::{EarlierPlans, Fault, Segment};
 
 /// The most in a patient control number.
 pub const ACCOUNT_CHARACTERS: usize = 38;
@@ -73,6 +73,19 @@ pub struct Party {
     pub id: String,
     /// As `2030-01-31`. Only a dependant's is read, for whom it stands in for an id.
     pub born: Option<String>,
+    pub address: Postal,
+    /// An organization's employer identification number.
+    pub tax_id: String,
+}
+
+/// A postal address. What is not known is empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Postal {
+    pub street: String,
+    pub city: String,
+    pub state: String,
+    pub postal_code: String,
+    pub country: String,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -86,8 +99,8 @@ pub struct Claim {
     /// `P` if this payer is the primary one, `S` if the secondary, and so on.
     pub responsibility: String,
     pub filing_indicator: String,
-    /// What the patient's other plans have left, if they have ruled on it.
-    pub remainder: Option<Remainder>,
+    /// `None` if it is to the patient's first plan, or is a void.
+    pub earlier: Option<EarlierPlans>,
     pub currency: Option<String>,
     pub provider: Party,
     pub payer: Party,
@@ -108,12 +121,15 @@ pub struct Service {
     pub modifiers: Vec<String>,
     pub revenue_code: Option<String>,
     pub cents: u32,
+    /// As much of that as the hospital itself says is not covered: `SV207`.
+    pub not_covered: u32,
     /// What it is counted in: `UN` for units, `DA` for days, or `MJ` for minutes.
     pub measure: String,
     /// Of a unit.
     pub thousandths: u32,
-    /// Its first day, as `2030-01-31`.
+    /// Its first day and its last, as `2030-01-31`.
     pub date: Option<String>,
+    pub last_date: Option<String>,
     /// What the billing system calls the line.
     pub control_number: Option<String>,
 }
@@ -186,12 +202,14 @@ pub(crate) fn cents(segment: &Segment, element: usize) -> Result<u32, Fault> {
     scaled(&required(segment, element, "the amount")?, 2).ok_or_else(wrong)
 }
 
-/// The first day of a date or a range.
-fn first_day(segment: &Segment, element: usize) -> Result<String, Fault> {
+/// The first and the last day of a date or a range.
+fn days(segment: &Segment, element: usize) -> Result<[String; 2], Fault> {
     let days: Option<Vec<String>> = segment.element(element).split('-').map(date).collect();
-    let days = days.filter(|days| days.len() <= 2 && days.is_sorted());
-    days.map(|mut days| days.remove(0))
-        .ok_or_else(|| segment.wrong(element, Wrong::Date, "there is no such date"))
+    match days.as_deref() {
+        Some([day]) => Ok([day.clone(), day.clone()]),
+        Some([first, last]) if first <= last => Ok([first.clone(), last.clone()]),
+        _ => Err(segment.wrong(element, Wrong::Date, "there is no such date")),
+    }
 }
 
 impl Party {
@@ -212,13 +230,19 @@ impl Party {
             ("", _) if code == "QC" => Default::default(),
             _ => (name.element(8).into(), required(name, 9, &format!("the {role}'s id"))?),
         };
+        let element = |id: &str, number| {
+            own.iter().find(|it| it.id() == id).map_or("", |it| it.element(number)).to_owned()
+        };
+        let [city, state, postal_code, country] = [1, 2, 3, 4].map(|number| element("N4", number));
         Ok(Party {
             position: name.position,
             name: name.element(3).into(),
             first_name: name.element(4).into(),
             qualifier,
             id,
-            born: birth.map(|it| first_day(it, 2)).transpose()?,
+            born: birth.map(|it| days(it, 2)).transpose()?.map(|[day, _]| day),
+            address: Postal { street: element("N3", 1), city, state, postal_code, country },
+            tax_id: find(own, "REF", "EI").map_or("", |it| it.element(2)).into(),
         })
     }
 }
@@ -232,7 +256,7 @@ impl Claim {
         }
         let text = text_of(above, run)?;
         let own = until(run, &["SBR", "LX"]);
-        let statement = find(own, "DTP", "434").map(|it| first_day(it, 3)).transpose()?;
+        let statement = find(own, "DTP", "434").map(|it| days(it, 3)).transpose()?;
         let (frequency, facility) = frequency(clm)?;
         let policy = |element| {
             insured.iter().find(|it| it.id() == "SBR").map_or("", |it| it.element(element))
@@ -245,7 +269,7 @@ impl Claim {
             facility,
             responsibility: policy(1).into(),
             filing_indicator: policy(9).into(),
-            remainder: None,
+            earlier: None,
             currency: find(billing, "CUR", "85").map(|it| it.element(2).into()),
             provider: Party::read(billing, "85", "billing provider", clm)?,
             subscriber: Party::read(insured, "IL", "subscriber", clm)?,
@@ -256,7 +280,7 @@ impl Claim {
         };
         if frequency != Frequency::Void {
             check_payee(clm, billing)?;
-            claim.remainder = remainder(&claim, run)?;
+            claim.earlier = earlier(&claim, run)?;
         }
         Ok(claim)
     }
@@ -317,8 +341,12 @@ fn frequency(clm: &Segment) -> Result<(Frequency, (String, String)), Fault> {
     Ok((frequency, (component(0).into(), component(2).into())))
 }
 
-/// A line with no date of its own has that of the `statement`.
-fn services(kind: Kind, run: &[Segment], statement: Option<String>) -> Result<Vec<Service>, Fault> {
+/// A line with no date of its own has the days of the `statement`.
+fn services(
+    kind: Kind,
+    run: &[Segment],
+    statement: Option<[String; 2]>,
+) -> Result<Vec<Service>, Fault> {
     let (clm, wanted) = (&run[0], kind.service_segment());
     let is_service = |segment: &&Segment| ["SV1", "SV2", "SV3"].contains(&segment.id());
     let mut services = Vec::new();
@@ -331,12 +359,8 @@ fn services(kind: Kind, run: &[Segment], statement: Option<String>) -> Result<Ve
         if is_line {
             let missing =
                 || line[0].fault(Code::MissingSegment(wanted), format!("the line has no {wanted}"));
-            let service = Service::read(
-                kind,
-                first.filter(|it| it.id() == wanted).ok_or_else(missing)?,
-                line,
-            )?;
-            services.push(Service { date: service.date.or(statement.clone()), ..service });
+            let segment = first.filter(|it| it.id() == wanted).ok_or_else(missing)?;
+            services.push(Service::read(kind, segment, line, statement.clone())?);
         }
     }
     let sum: i64 = services.iter().map(|service| i64::from(service.cents)).sum();
@@ -359,7 +383,12 @@ impl Service {
         ["UN", "DA", ""].contains(&self.measure.as_str())
     }
 
-    fn read(kind: Kind, segment: &Segment, line: &[Segment]) -> Result<Service, Fault> {
+    fn read(
+        kind: Kind,
+        segment: &Segment,
+        line: &[Segment],
+        statement: Option<[String; 2]>,
+    ) -> Result<Service, Fault> {
         // An SV2 is an SV1 with a revenue code in front.
         let (revenue_code, at) = match kind {
             Kind::Professional => (None, 1),
@@ -377,15 +406,25 @@ impl Service {
             || segment.wrong(at + 3, Wrong::Character, "units must be above 0, to three places");
         // What follows an SVD is another payer's ruling on the line.
         let own = until(line, &["SVD"]);
+        let own_days = find(own, "DTP", "472").map(|it| days(it, 3)).transpose()?;
+        let (date, last_date) = own_days.or(statement).map(|[first, last]| (first, last)).unzip();
+        let charge = cents(segment, at + 1)?;
+        let is_all_covered = kind == Kind::Professional || segment.element(7).is_empty();
+        let not_covered = if is_all_covered { 0 } else { cents(segment, 7)? };
+        if not_covered > charge {
+            return Err(segment.wrong(7, Wrong::Value, "more is not covered than is charged"));
+        }
         Ok(Service {
             qualifier,
             procedure,
             modifiers: codes.take(4).filter(|modifier| !modifier.is_empty()).collect(),
             revenue_code,
-            cents: cents(segment, at + 1)?,
+            cents: charge,
+            not_covered,
             measure: segment.element(at + 2).into(),
             thousandths: units.ok_or_else(wrong)?,
-            date: find(own, "DTP", "472").map(|it| first_day(it, 3)).transpose()?,
+            date,
+            last_date,
             control_number: find(own, "REF", "6R").map(|it| it.element(2).to_owned()),
         })
     }

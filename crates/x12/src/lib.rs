@@ -23,11 +23,11 @@ mod values;
 mod writer;
 
 pub use acknowledgement::acknowledge;
-pub use claim::{ACCOUNT_CHARACTERS, Claim, Found, Frequency, Party, Service};
+pub use claim::{ACCOUNT_CHARACTERS, Claim, Found, Frequency, Party, Postal, Service};
 pub use envelope::{Group, Interchange, Set, read};
 pub use fault::{Fault, NotX12};
-pub use other_plans::NOT_ITS_OWN;
-pub use remainder::{Left, LeftOfLine, Remainder, bundles};
+pub use other_plans::EarlierPlans;
+pub use remainder::{Figures, PLACES, Remainder, Report};
 pub use remittance::{Adjustment, Advice, Decision, Paid, Remittance};
 use segment::Segment;
 pub use writer::{Address, is_plain};

@@ -8,7 +8,7 @@ use std::time::SystemTime;
 
 use crate::values::{day_and_time, decimal, dollars};
 use crate::writer::{Body, Envelope, clean, fitted};
-use crate::{Address, Party, Service};
+use crate::{Address, Party, Postal, Service};
 
 /// The claim filing indicators that an 835 allows, of those that an 837 does.
 const FILING_INDICATORS: [&str; 19] = [
@@ -18,6 +18,9 @@ const FILING_INDICATORS: [&str; 19] = [
 
 /// The code lists that an 835 allows for a procedure.
 const QUALIFIERS: [&str; 10] = ["AD", "ER", "HC", "HP", "IV", "N4", "N6", "NU", "UI", "WK"];
+
+/// Stands for a tax number that is not known. No one is given it.
+const NO_TAX_ID: &str = "000000000";
 
 /// All that one insurer has to tell one hospital.
 #[derive(Clone, Debug)]
@@ -44,9 +47,10 @@ pub struct Advice {
     /// The hospital's number for it, and the insurer's.
     pub account: String,
     pub control_number: String,
+    /// The place of the plan among the patient's. The first is 1.
+    pub place: u8,
     /// As in [`Claim`](crate::Claim).
     pub facility: (String, String),
-    pub responsibility: String,
     pub filing_indicator: String,
     pub subscriber: Party,
     pub dependant: Option<Party>,
@@ -125,7 +129,7 @@ impl Remittance {
             "TRN",
             "1",
             &clean(&self.trace, 50),
-            &format!("1{:0>9}", clean(&self.payer.id, 9)),
+            &format!("1{:0>9}", tax_id(&self.payer).unwrap_or(clean(&self.payer.id, 9))),
         ]);
         body.add(&["DTM", "405", &day]);
         self.name_parties(&mut body);
@@ -137,8 +141,7 @@ impl Remittance {
         let reversals = self.advices.iter().filter(|it| it.decision == Decision::Reversal);
         let returned: i64 = reversals.map(|advice| advice.sum(Paid::paid)).sum();
         if returned != 0 {
-            let (payee, year_end) =
-                (fitted(&self.payee.id, 1, 50, "UNKNOWN"), format!("{}1231", &day[..4]));
+            let ((_, payee), year_end) = (self.payee_id(), format!("{}1231", &day[..4]));
             let reason = format!("72:{}", clean(&self.trace, 50));
             body.add(&["PLB", &payee, &year_end, &reason, &dollars(-returned)]);
         }
@@ -146,27 +149,55 @@ impl Remittance {
         Envelope { from, to, at, control_number, is_test: false, contents }.around(vec![body])
     }
 
-    /// The guide demands an address for the payer, which the ledger does not have.
+    /// Its NPI, or else its tax number, with the qualifier.
+    fn payee_id(&self) -> (&'static str, String) {
+        match clean(&self.payee.id, 50) {
+            id if self.payee.qualifier == "XX" && id.len() >= 2 => ("XX", id),
+            _ => ("FI", tax_id(&self.payee).unwrap_or(NO_TAX_ID.into())),
+        }
+    }
+
     fn name_parties(&self, body: &mut Body) {
         let Remittance { payer, payee, .. } = self;
         body.add(&["N1", "PR", &fitted(&payer.name, 1, 60, "UNKNOWN")]);
-        body.add(&["N3", "UNKNOWN"]);
-        body.add(&["N4", "UNKNOWN"]);
+        locate(&payer.address, body);
         body.add(&["REF", "2U", &fitted(&payer.id, 1, 50, "UNKNOWN")]);
         body.add(&["PER", "BL", &fitted(&payer.name, 1, 60, "UNKNOWN")]);
-        let qualifier = if payee.qualifier == "XX" { "XX" } else { "FI" };
-        let (name, id) =
-            (fitted(&payee.name, 1, 60, "UNKNOWN"), fitted(&payee.id, 2, 80, "UNKNOWN"));
-        body.add(&["N1", "PE", &name, qualifier, &id]);
+        let (qualifier, id) = self.payee_id();
+        body.add(&["N1", "PE", &fitted(&payee.name, 1, 60, "UNKNOWN"), qualifier, &id]);
+        if payee.address != Postal::default() {
+            locate(&payee.address, body);
+        }
+        tax_id(payee).filter(|_| qualifier == "XX").inspect(|id| body.add(&["REF", "TJ", id]));
     }
 }
 
+fn tax_id(party: &Party) -> Option<String> {
+    let digits = party.tax_id.replace('-', "");
+    (digits.len() == 9 && digits.bytes().all(|it| it.is_ascii_digit())).then_some(digits)
+}
+
+/// The guide demands a street and a city, and then a state and a postal code, or else a country.
+fn locate(Postal { street, city, state, postal_code, country }: &Postal, body: &mut Body) {
+    let code = |text: &str| {
+        let is_code = text.len() == 2 && text.bytes().all(|it| it.is_ascii_alphabetic());
+        if is_code { text.to_ascii_uppercase() } else { String::new() }
+    };
+    let postal_code = fitted(&postal_code.replace(['-', ' '], ""), 3, 15, "");
+    let (state, mut country) = (code(state), code(country));
+    if country.is_empty() && (state.is_empty() || postal_code.is_empty()) {
+        country = "US".into();
+    }
+    body.add(&["N3", &fitted(street, 1, 55, "UNKNOWN")]);
+    body.add(&["N4", &fitted(city, 2, 30, "UNKNOWN"), &state, &postal_code, &country]);
+}
+
 fn advise(advice: &Advice, body: &mut Body) {
-    let status = match (advice.decision, advice.responsibility.as_str()) {
+    let status = match (advice.decision, advice.place) {
         (Decision::Reversal, _) => "22",
         (Decision::Denied, _) => "4",
-        (_, "S") => "2",
-        (_, "T") => "3",
+        (_, 2) => "2",
+        (_, 3..) => "3",
         _ => "1",
     };
     let patient = advice.sum(|paid| paid.adjusted(Some("PR")));

@@ -186,7 +186,8 @@ fn claim_with(place: &str, plans: &str, [first, second]: [&str; 2]) -> String {
 /// The dollars that are left of that, and of each of its lines.
 fn left(place: &str, plans: &str, lines: [&str; 2]) -> Option<(u32, Vec<u32>)> {
     let text = claim_with(place, plans, lines);
-    let mut remainder = Claim::from_text(&text)?.remainder.expect("another plan has ruled");
+    let mut remainder = Claim::from_text(&text)?.earlier.expect("another plan has ruled").remainder;
+    remainder.flaw.is_none().then_some(())?;
     let lines = Vec::from_iter((0..2).map(|place| remainder.take(place, u32::MAX) / 100));
     Some((lines.iter().sum(), lines))
 }
@@ -356,7 +357,7 @@ fn a_deductible_that_has_come_off_the_lines_payments_is_left_beside_their_shares
         for ((charge, ruling), number) in lines.iter().zip(1..) {
             text += &format!("LX*{number}~SV1*HC:1*{charge}*UN*1~{ruling}");
         }
-        let mut remainder = Claim::from_text(&text).unwrap().remainder.unwrap();
+        let mut remainder = Claim::from_text(&text).unwrap().earlier.unwrap().remainder;
         (0..lines.len()).map(|place| remainder.take(place, u32::MAX)).sum::<u32>()
     };
     let of_claim = "CLM*A*79.04***11:B:1~SBR*P~CAS*PR*1*21.89**2*15~AMT*D*39.15~AMT*EAF*36.89~";

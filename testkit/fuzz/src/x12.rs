@@ -38,9 +38,7 @@ pub fn run(input: &[u8]) -> bool {
 }
 
 fn remit(claim: Claim) -> String {
-    let Claim {
-        account, facility, responsibility, filing_indicator, subscriber, dependant, ..
-    } = claim;
+    let Claim { account, facility, filing_indicator, subscriber, dependant, .. } = claim;
     let paid = |service: Service| Paid {
         submitted: Some(service.clone()),
         service,
@@ -52,7 +50,7 @@ fn remit(claim: Claim) -> String {
         member: subscriber.id.clone(),
         account,
         facility,
-        responsibility,
+        place: 1,
         filing_indicator,
         subscriber,
         dependant,

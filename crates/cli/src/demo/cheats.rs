@@ -63,7 +63,7 @@ async fn show_insurers_cheats(exchange: &Exchange, like: &ClaimId) -> anyhow::Re
     attempt(insurer, "cuts the contract's fee to $1.00 without asking", |transaction| {
         let schedule = FeeSchedule { fees: [(KNEE_SCAN.into(), 100)].into() };
         transaction.create(claim.contract().offer_key(2), schedule.to_value());
-        let cut = Contract { offered: 2, agreed: 2, schedule };
+        let cut = Contract { offered: 2, agreed: 2, schedule, ..Contract::default() };
         transaction.put(claim.contract().key(), cut.to_value());
     })
     .await?;

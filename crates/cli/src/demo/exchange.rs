@@ -59,7 +59,11 @@ impl Exchange {
         let (payer, provider) = (self.insurer.name().into(), self.hospital.name().into());
         let contract = ContractId { payer, provider };
         let schedule = FeeSchedule { fees: [(KNEE_SCAN.into(), FEE)].into() };
-        save(&self.insurer, Offer { contract: contract.clone(), schedule }).await?;
+        save(
+            &self.insurer,
+            Offer { contract: contract.clone(), schedule, days: Default::default() },
+        )
+        .await?;
         save(&self.hospital, Accept { contract, offer: None }).await.map(drop)
     }
 
@@ -157,7 +161,12 @@ async fn cover(insurer: &Client, id: &CoverageId) -> anyhow::Result<()> {
     let coverage = Coverage { active: true, details: Vec::new() };
     let (remaining, coinsurance_percent) = (DEDUCTIBLE, COINSURANCE_PERCENT);
     let deductible = Deductible { remaining, coinsurance_percent, details: Vec::new() };
-    save(insurer, Enrol { plan: id.clone(), coverage, deductible }).await.map(drop)
+    save(
+        insurer,
+        Enrol { plan: id.clone(), coverage, deductible, days: Default::default(), place: None },
+    )
+    .await
+    .map(drop)
 }
 
 async fn save<O: Operation>(client: &Client, operation: O) -> anyhow::Result<Saved<O::Output>> {

@@ -68,7 +68,9 @@ pub fn open_routes(described: &Routes) -> Router {
 pub fn problem(error: Error) -> Problem {
     let kind = match error {
         Error::Ledger(error) => return error.into(),
-        Error::Missing(_) | Error::NoOriginal | Error::NoFee(_) => ProblemType::NotFound,
+        Error::Missing(_) | Error::NoOriginal | Error::NoFee(_) | Error::NoOffer(_) => {
+            ProblemType::NotFound
+        }
         Error::WrongStage { .. }
         | Error::Voided
         | Error::ClaimDenied
@@ -83,12 +85,24 @@ pub fn problem(error: Error) -> Problem {
         | Error::Lines
         | Error::BadLine { .. }
         | Error::BadProcedure
+        | Error::Days { .. }
+        | Error::Ending
+        | Error::BadPlace
+        | Error::BadLeft
+        | Error::Coinsurance
+        | Error::DeniedTwice(_)
         | Error::NoLine(_) => ProblemType::Malformed,
         Error::Malformed(_)
         | Error::Document(_)
         | Error::NotCovered
         | Error::Refundable(_)
         | Error::Revisions
+        | Error::TwoOffers(_)
+        | Error::Place { .. }
+        | Error::NoLeft(_)
+        | Error::OldCharter(_)
+        | Error::Expelled(_)
+        | Error::RunningOff(_)
         | Error::SameInsurer => ProblemType::Denied,
     };
     Problem::new(kind, error.to_string())
@@ -164,7 +178,11 @@ async fn offer(
     Body(asked): Body<Offer>,
 ) -> Answer<Offered> {
     let contract = ContractId { payer: client.name().into(), provider: asked.hospital };
-    let offer = harbor::Offer { contract, schedule: FeeSchedule { fees: asked.fees_cents } };
+    let offer = harbor::Offer {
+        contract,
+        schedule: FeeSchedule { fees: asked.fees_cents },
+        days: Default::default(),
+    };
     save(&client, &headers, offer, |offer| Offered { offer }).await
 }
 
@@ -218,6 +236,8 @@ async fn enrol(
         plan: CoverageId { region, patient, payer: client.name().into() },
         coverage: harbor::Coverage { active: !lapsed, details: Vec::new() },
         deductible: harbor::Deductible { remaining, coinsurance_percent, details: Vec::new() },
+        days: Default::default(),
+        place: None,
     };
     save(&client, &headers, enrolment, |()| Amount { cents: remaining }).await
 }

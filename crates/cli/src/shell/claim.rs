@@ -212,7 +212,13 @@ pub async fn run(member: &Member, Arguments { action, saving }: Arguments) -> an
             };
             let contract = ContractId { payer: me.clone(), provider: provider.clone() };
             let schedule = FeeSchedule { fees: fees.into_iter().collect() };
-            clerk.operate(contract.key(), Offer { contract, schedule }, tell).await
+            clerk
+                .operate(
+                    contract.key(),
+                    Offer { contract, schedule, days: Default::default() },
+                    tell,
+                )
+                .await
         }
         Action::Accept { insurer: payer, offer } => {
             let tell = |Contract { agreed, schedule, .. }| {
@@ -229,7 +235,13 @@ pub async fn run(member: &Member, Arguments { action, saving }: Arguments) -> an
             let deductible =
                 Deductible { remaining, coinsurance_percent: coinsurance, details: vec![] };
             let key = plan.coverage_key();
-            clerk.operate(key, Enrol { plan, coverage, deductible }, |()| String::new()).await
+            clerk
+                .operate(
+                    key,
+                    Enrol { plan, coverage, deductible, days: Default::default(), place: None },
+                    |()| String::new(),
+                )
+                .await
         }
         Action::Submit { claim: Named { id }, bill } => {
             let tell = |allowed| format!("Submitted. The contract allows {}.", dollars(allowed));

@@ -102,8 +102,7 @@ async fn each_line_is_priced_by_its_units_or_denied_with_its_reason() {
 
     let story = save(hospital, Inquire { claim }).await.unwrap().value;
     assert_eq!(story.latest().claim.record.lines, lines);
-    let reductions =
-        story.latest().lines().flat_map(|(line, it)| it.unwrap().reductions(line.billed));
+    let reductions = story.latest().reductions().into_iter().flatten();
     assert_eq!(
         Vec::from_iter(reductions.map(|(reason, cents)| format!("{reason} {cents}"))),
         ["CO-45 5000", "PR-1 5000", "PR-2 4000", "PI-97 700", "CO-96 900"]
@@ -115,7 +114,12 @@ async fn the_longest_claim_is_settled_and_corrected() {
     let (_cluster, exchange, claim) = start().await;
     let (procedure, units) = ("x".repeat(16), Units::try_from(999.999).unwrap());
     let schedule = FeeSchedule { fees: [(procedure.clone(), 99_999)].into() };
-    save(&exchange.insurer, Offer { contract: claim.contract(), schedule }).await.unwrap();
+    save(
+        &exchange.insurer,
+        Offer { contract: claim.contract(), schedule, days: Default::default() },
+    )
+    .await
+    .unwrap();
     save(&exchange.hospital, Accept { contract: claim.contract(), offer: None }).await.unwrap();
     let lines = vec![Line { units, ..Line::new(procedure, Cents::MAX / LINES as Cents) }; LINES];
     save(&exchange.hospital, Submit::new(claim.clone(), lines.clone())).await.unwrap();
@@ -219,7 +223,9 @@ async fn a_hospital_cannot_void_or_correct_and_keep_the_money() {
 
     // A correction is no way to the higher fees of a later contract.
     let schedule = FeeSchedule { fees: [(PROCEDURE.into(), 15_000)].into() };
-    save(insurer, Offer { contract: claim.contract(), schedule }).await.unwrap();
+    save(insurer, Offer { contract: claim.contract(), schedule, days: Default::default() })
+        .await
+        .unwrap();
     save(hospital, Accept { contract: claim.contract(), offer: None }).await.unwrap();
     let repriced = |cheat: &Transaction| {
         withdraw(cheat, Some(2));
@@ -248,7 +254,9 @@ async fn a_correction_is_no_way_back_to_fees_that_have_been_cut() {
     let agree = async |fees: [Cents; 3]| {
         let codes = [PROCEDURE, "cut", "raised"].map(String::from);
         let schedule = FeeSchedule { fees: codes.into_iter().zip(fees).collect() };
-        save(insurer, Offer { contract: claim.contract(), schedule }).await.unwrap();
+        save(insurer, Offer { contract: claim.contract(), schedule, days: Default::default() })
+            .await
+            .unwrap();
         save(hospital, Accept { contract: claim.contract(), offer: None }).await.unwrap();
     };
     let (line, cheap) = (Line::new(PROCEDURE, 15_000), Line::new(PROCEDURE, 200));

@@ -253,7 +253,8 @@ impl Trial {
                     CODES[..2].iter().map(|it| (it.to_string(), dice.random_range(1..20_000)));
                 let (contract, schedule) = (id.contract(), FeeSchedule { fees: fees.collect() });
                 model.contract(&id).offers.push(schedule.fees.clone());
-                let saved = save(insurer, Offer { contract, schedule }).await;
+                let saved =
+                    save(insurer, Offer { contract, schedule, days: Default::default() }).await;
                 (
                     "offer",
                     Some(model.contract(&id).offers.len() as Cents),
@@ -278,7 +279,13 @@ impl Trial {
                 let coverage = Coverage { active, details: vec![] };
                 let deductible =
                     Deductible { remaining, coinsurance_percent: percent as u8, details: vec![] };
-                let enrol = Enrol { plan: id.coverage(), coverage, deductible };
+                let enrol = Enrol {
+                    plan: id.coverage(),
+                    coverage,
+                    deductible,
+                    days: Default::default(),
+                    place: None,
+                };
                 ("enrol", Some(0), save(insurer, enrol).await.map(|_| 0))
             }
             5 => {

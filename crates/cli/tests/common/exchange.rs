@@ -25,7 +25,9 @@ impl Exchange {
         let contract =
             ContractId { payer: insurer.name().into(), provider: hospital.name().into() };
         let schedule = FeeSchedule { fees: [(PROCEDURE.into(), 10_000)].into() };
-        save(&insurer, Offer { contract: contract.clone(), schedule }).await.unwrap();
+        save(&insurer, Offer { contract: contract.clone(), schedule, days: Default::default() })
+            .await
+            .unwrap();
         save(&hospital, Accept { contract, offer: None }).await.unwrap();
         Exchange { insurer, other_insurer, hospital, other_hospital }
     }
@@ -42,7 +44,12 @@ impl Exchange {
         let coverage = Coverage { active, details: Vec::new() };
         let deductible =
             Deductible { remaining: deductible, coinsurance_percent: 20, details: Vec::new() };
-        save(insurer, Enrol { plan: id.clone(), coverage, deductible }).await.unwrap();
+        save(
+            insurer,
+            Enrol { plan: id.clone(), coverage, deductible, days: Default::default(), place: None },
+        )
+        .await
+        .unwrap();
     }
 
     /// The insurer's, the other insurer's and the hospital's.

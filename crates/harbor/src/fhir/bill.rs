@@ -1,12 +1,12 @@
 //! The hospital's side: from a Claim resource to a [`Bill`].
 
+use ledgerline_x12::PLACES;
 use serde::Deserialize;
 use serde_json::Value;
 
 use super::bundle::Entries;
 use super::file::{content_of, replaces_another};
-use super::other_plans::PLANS;
-use super::resource::{Identifier, Item, Reference, Resource};
+use super::resource::{Concept, Identifier, Item, Reference, Resource};
 use super::response::KEYS;
 use super::served::{claim_named, claim_resource, claim_summary, number_in, resource_id};
 use crate::bill::{Earlier, Purpose};
@@ -29,6 +29,9 @@ const STANDARD_SYSTEMS: [&str; 5] = [
     "https://www.nubc.org/CodeSystem/RevenueCodes",
     "http://www.ada.org/cdt",
 ];
+
+/// The ends of the systems by which FHIR says that there is no code.
+const NO_CODE: [&str; 2] = ["/data-absent-reason", "/v3-NullFlavor"];
 
 /// What is wrong with a resource. Only [`Flaw::Json`] can quote a patient's data.
 #[derive(Debug, thiserror::Error)]
@@ -74,7 +77,7 @@ pub enum Flaw {
     )]
     Misplaced(usize),
     #[error(
-        "its `insurance` must have at most {PLANS} plans, of which exactly one is `focal`, and that one has no `claimResponse`"
+        "its `insurance` must have at most {PLACES} plans, of which exactly one is `focal`, and that one has no `claimResponse`"
     )]
     Focal,
     #[error(
@@ -82,10 +85,12 @@ pub enum Flaw {
          its Bundle, that is complete, says what was paid, and has no item that the Claim lacks"
     )]
     Secondary,
+    #[error("item {0} needs dates such as 2030-01-31, of which the first is not after the last")]
+    Date(u16),
     #[error(
-        "an earlier plan's items do not add up to what it has paid, so what is left of each is in doubt"
+        "an earlier plan's response is for another patient, unless the directory lists both as one"
     )]
-    PaidOnItems,
+    OtherPatient,
     #[error("an earlier plan's response {0}, so what it has left is in doubt")]
     InDoubt(&'static str),
     #[error("its `payee` is not its provider, and no one else can be paid")]
@@ -153,7 +158,7 @@ pub(super) fn map(
         let given = Identifier::deserialize(&whole[role]["identifier"]).ok();
         reference.aliases.extend(Reference::identifiers_of(target).into_iter().chain(given));
     }
-    let of_plans = resource.other_currencies.iter().map(String::as_str);
+    let of_plans = resource.responses.iter().flat_map(|it| it.currencies());
     if let Some(other) =
         resource.currencies().chain(of_plans).find(|found| *found != directory.currency)
     {
@@ -176,7 +181,12 @@ pub(super) fn map(
     }
     let edition = entry.edition(&format!("{} {}", sent["id"], sent["meta"]), &purpose);
     let aliases = resource.other_names().map(|name| Name::of(&name)).collect();
-    let refusal = refusal.map(|flaw| flaw.to_string());
+    let mut patients = resource.responses.iter().filter_map(|it| it.patient.as_ref());
+    let is_anothers = patients.any(|it| is_another(it, &resource.patient, directory));
+    let refusal =
+        refusal.or(resource.check_days().err()).or(is_anothers.then_some(Flaw::OtherPatient));
+    let refusal =
+        refusal.map(|flaw| flaw.to_string()).or_else(|| resource.remainder.as_ref()?.flaw.clone());
     let (reference, document) = (Some(reference), document.into_bytes());
     let submit = Submit { reference, document, ..Submit::new(claim, lines) };
     Ok(Bill { submit, purpose, entry, name, shares: None, aliases, edition, refusal, copy_of })
@@ -238,11 +248,44 @@ fn patient(reference: &Reference, payer: &str, directory: &Directory) -> Result<
     }
 }
 
+/// Whether two references are known to be to different patients. Each insurer may have its own name for one, so
+/// only names of the same kind, or that the directory lists, can tell.
+fn is_another(one: &Reference, other: &Reference, directory: &Directory) -> bool {
+    // A literal reference has no system, and may be on any server and of any version.
+    let names = |it: &Reference| {
+        let literal =
+            it.reference.as_deref().and_then(|it| it.rsplit_once("Patient/")?.1.split('/').next());
+        let identifiers = it.identifier.iter().chain(&it.aliases).filter(|it| it.system.is_some());
+        let identifiers = identifiers.filter_map(|it| Some((it.system.clone(), it.token()?)));
+        Vec::from_iter(literal.map(|id| (None, id.to_owned())).into_iter().chain(identifiers))
+    };
+    let listed = |it: &Reference| {
+        let payers = || directory.members.values().map(String::as_str).chain([""]);
+        let at_any =
+            |name: String| payers().filter_map(move |payer| patient_named(&name, payer, directory));
+        Vec::from_iter(it.names().flat_map(at_any))
+    };
+    let ([names, others], [listed, also]) = ([one, other].map(names), [one, other].map(listed));
+    let is_same =
+        names.iter().any(|it| others.contains(it)) || listed.iter().any(|it| also.contains(it));
+    let is_alike = names.iter().any(|(system, _)| others.iter().any(|it| it.0 == *system));
+    !is_same && (is_alike || !(listed.is_empty() || also.is_empty()))
+}
+
+/// As in an 837, an item is priced by its revenue code only if it has no other.
 fn procedure(directory: &Directory, item: &Item) -> Result<Procedure, Flaw> {
-    let service = &item.product_or_service;
-    let listed = service.names().find_map(|name| directory.procedures.get(&name).cloned());
-    let standard = || STANDARD_SYSTEMS.iter().find_map(|system| service.code_in(system));
-    listed.or_else(standard).ok_or(Flaw::UnlistedCode(item.sequence.get()))
+    let listed =
+        |it: &Concept| it.names().find_map(|name| directory.procedures.get(&name).cloned());
+    let (service, revenue) = (&item.product_or_service, &item.revenue);
+    let standard =
+        STANDARD_SYSTEMS.iter().find_map(|system| service.code_where(|it| it == Some(system)));
+    let is_code =
+        |system: Option<&str>| system.is_none_or(|it| !NO_CODE.iter().any(|end| it.ends_with(end)));
+    let code = match service.code_where(is_code) {
+        Some(_) => standard.map(String::from),
+        None => listed(revenue).or(revenue.code_where(is_code).map(String::from)),
+    };
+    listed(service).or(code).ok_or(Flaw::UnlistedCode(item.sequence.get()))
 }
 
 pub(super) fn value_in<'a>(system: &str, token: &'a str) -> Option<&'a str> {

@@ -9,9 +9,9 @@ use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Value, json};
 
 use super::Flaw;
-use super::other_plans::{Insurance, Response, remainder, responses};
+use super::other_plans::{Insurance, Response, responses};
 use crate::lines::whole;
-use crate::{Cents, Claim, LINES, Line, Procedure, Units, is_date};
+use crate::{Cents, Claim, Day, LINES, Line, Procedure, Units};
 
 /// The relationships by which one Claim takes the place of another.
 pub(super) const REPLACING: [&str; 2] = ["prior", "replaces"];
@@ -54,12 +54,13 @@ pub(crate) struct Resource {
     pub(super) item: Vec<Item>,
     total: Option<Money>,
     modifier_extension: Option<IgnoredAny>,
-    /// What the patient's other plans have left, if they have ruled on it.
+    /// The place of its focal plan, from 1, and what the earlier ones have left.
+    #[serde(skip)]
+    pub place: u8,
     #[serde(skip)]
     pub remainder: Option<Remainder>,
-    /// The currencies that those plans' responses name.
     #[serde(skip)]
-    pub(super) other_currencies: BTreeSet<String>,
+    pub(super) responses: Vec<Response>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -73,7 +74,10 @@ struct Payee {
 #[serde(rename_all = "camelCase")]
 pub(super) struct Item {
     pub sequence: NonZeroU16,
+    #[serde(default)]
     pub product_or_service: Concept,
+    #[serde(default)]
+    pub revenue: Concept,
     #[serde(default)]
     modifier: Vec<Concept>,
     serviced_date: Option<String>,
@@ -104,7 +108,7 @@ pub(super) struct Reference {
     pub aliases: Vec<Identifier>,
 }
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize)]
 pub(super) struct Concept {
     #[serde(default, deserialize_with = "with_codes")]
     coding: Vec<Coding>,
@@ -134,6 +138,7 @@ struct Related {
 #[derive(Clone, Debug, Deserialize)]
 struct Period {
     start: Option<String>,
+    end: Option<String>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -217,8 +222,12 @@ impl Resource {
         }
         self.check_payee(contained)?;
         let responses = responses(self, &self.insurance, contained)?;
-        self.other_currencies = responses.iter().flat_map(Response::currencies).collect();
-        self.remainder = remainder(self, &responses)?;
+        let charges = self.item.iter().map(Item::billed).collect::<Result<Vec<_>, _>>()?;
+        let wide = Vec::from_iter(charges.iter().copied().map(i64::from));
+        let reports =
+            responses.iter().map(|it| it.report(self, &wide)).collect::<Result<Vec<_>, _>>()?;
+        self.remainder = (!reports.is_empty()).then(|| Remainder::after(&charges, &reports));
+        (self.place, self.responses) = (1 + reports.len() as u8, responses);
         Ok(())
     }
 
@@ -245,8 +254,19 @@ impl Resource {
         shown.eq(lines.iter().map(|line| Some((line.billed, line.units))))
     }
 
-    pub fn days(&self) -> impl Iterator<Item = Option<String>> {
-        self.item.iter().map(|item| item.day(self))
+    /// The first and the last day of each item, as far as they are given and are days.
+    pub fn days(&self) -> impl Iterator<Item = [Option<Day>; 2]> {
+        self.item.iter().map(|item| item.times(self).map(|time| day_of(time?)))
+    }
+
+    /// Every date that an item goes by must be a day, since its price and its cover depend on that.
+    pub(super) fn check_days(&self) -> Result<(), Flaw> {
+        let is_wrong = |item: &&Item| match item.times(self).map(|time| time.map(day_of)) {
+            [Some(None), _] | [_, Some(None)] => true,
+            [Some(first), Some(last)] => first > last,
+            _ => false,
+        };
+        self.item.iter().find(is_wrong).map_or(Ok(()), |item| Err(Flaw::Date(item.sequence.get())))
     }
 
     /// The names of the claim that it replaces, if it replaces one.
@@ -337,16 +357,17 @@ impl Item {
         let modifiers = self.modifier.iter().map(|it| Some(it.coding.first()?.code.clone()));
         let modifiers =
             modifiers.collect::<Option<_>>().ok_or(Flaw::Modifier(self.sequence.get()))?;
-        let date = self.day(claim);
+        let date =
+            self.times(claim).into_iter().flatten().next().and_then(day_of).map(String::from);
         Ok(Line { procedure, modifiers, units: self.units()?, billed: self.billed()?, date })
     }
 
-    /// If it has none of its own, it has the first of the period that its `claim` bills.
-    fn day(&self, claim: &Resource) -> Option<String> {
-        let mut periods = self.serviced_period.iter().chain(&claim.billable_period);
-        let start = periods.find_map(|period| period.start.as_ref());
-        let date = self.serviced_date.as_ref().or(start).and_then(|time| time.get(..10));
-        date.filter(|date| is_date(date)).map(str::to_owned)
+    /// When it began and ended. If it does not say, it has the period that its `claim` bills.
+    fn times<'a>(&'a self, claim: &'a Resource) -> [Option<&'a str>; 2] {
+        let periods = self.serviced_period.iter().chain(&claim.billable_period);
+        let periods = periods.map(|it| [it.start.as_deref(), it.end.as_deref()]);
+        let mut all = [[self.serviced_date.as_deref(); 2]].into_iter().chain(periods);
+        all.find(|times| *times != [None; 2]).unwrap_or_default()
     }
 
     fn units(&self) -> Result<Units, Flaw> {
@@ -363,6 +384,11 @@ impl Item {
     }
 }
 
+/// Of FHIR's `date` or `dateTime`, in the time zone in which it is given.
+fn day_of(time: &str) -> Option<Day> {
+    time.split('T').next()?.parse().ok()
+}
+
 impl Quantity {
     /// Whether a fee for each unit can be multiplied by it. In UCUM, what is only counted is in braces.
     fn is_count(&self) -> bool {
@@ -372,7 +398,9 @@ impl Quantity {
             MEASURES.split(' ').any(|it| word == it || word.strip_suffix('s') == Some(it))
         };
         let is_counted = |code: &str| {
-            ["1", "d"].contains(&code) || (code.starts_with('{') && code.ends_with('}'))
+            let unit =
+                code.strip_suffix('}').and_then(|it| it.split_once('{')).map_or(code, |it| it.0);
+            ["", "1", "d", "[arb'U]"].contains(&unit)
         };
         let ucum = self.code.as_deref().filter(|_| self.system.as_deref() == Some(UCUM));
         self.comparator.is_none()
@@ -428,7 +456,7 @@ impl Reference {
 
     /// Turns a reference to a contained resource into one by identifier. The text `#patient-1` means
     /// nothing outside its own Claim: in the next one it is someone else.
-    fn resolve(&mut self, role: &'static str, contained: &[Value]) -> Result<(), Flaw> {
+    pub fn resolve(&mut self, role: &'static str, contained: &[Value]) -> Result<(), Flaw> {
         let Some(id) = self.reference.as_ref().and_then(|it| it.strip_prefix('#')) else {
             return Ok(());
         };
@@ -453,9 +481,8 @@ impl Concept {
         self.coding.iter().any(|coding| coding.code == code)
     }
 
-    pub fn code_in(&self, system: &str) -> Option<String> {
-        let coding = self.coding.iter().find(|coding| coding.system.as_deref() == Some(system));
-        coding.map(|coding| coding.code.clone())
+    pub fn code_where(&self, is_wanted: impl Fn(Option<&str>) -> bool) -> Option<&str> {
+        Some(&self.coding.iter().find(|coding| is_wanted(coding.system.as_deref()))?.code)
     }
 
     pub fn names(&self) -> impl Iterator<Item = String> {

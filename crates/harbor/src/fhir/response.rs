@@ -34,11 +34,10 @@ impl ClaimResponse {
         let currency = sent.as_ref().and_then(|sent| sent.currencies().next());
         let currency =
             currency.filter(|it| it.len() == 3 && it.bytes().all(|it| it.is_ascii_uppercase()));
-        let lines: Vec<_> = version.lines().collect();
+        let (lines, reductions) = (Vec::from_iter(version.lines()), version.reductions());
         let item = |(place, (line, ruling)): (usize, &Ruled)| {
             let mut adjudication = amounts(&[(line, *ruling)], currency);
-            let reductions = ruling.iter().flat_map(|ruling| ruling.reductions(line.billed));
-            adjudication.extend(reductions.map(|reduction| explain(reduction, currency)));
+            adjudication.extend(reductions[place].iter().map(|it| explain(it.clone(), currency)));
             json!({ "itemSequence": claim["item"][place]["sequence"], "adjudication": adjudication })
         };
         // This is the insurer's word, and an identifier that the hospital gave could be anyone's.
@@ -72,6 +71,11 @@ impl ClaimResponse {
         });
         if let Some(payment) = payment(version, currency) {
             response["payment"] = payment;
+        }
+        let doubts = version.claim.record.doubts();
+        if !doubts.is_empty() {
+            let note = |(text, number): (String, u32)| json!({ "number": number, "type": "display", "text": text });
+            response["processNote"] = doubts.into_iter().zip(1..).map(note).collect();
         }
         ClaimResponse(response)
     }

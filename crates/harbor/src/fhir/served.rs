@@ -7,7 +7,7 @@ use super::bill::{MEMBERS, PATIENTS, value_in};
 use super::resource::{Resource, is_text};
 use super::response::{KEYS, as_code, concept, money};
 use crate::lines::MODIFIERS;
-use crate::{ClaimId, Line, Version, document};
+use crate::{ClaimId, Line, Version};
 
 /// FHIR's limit.
 const ID_BYTES: usize = 64;
@@ -133,7 +133,7 @@ fn made_from(version: &Version) -> Value {
     let coverage =
         json!({ "identifier": { "system": KEYS, "value": id.coverage().coverage_key().as_str() } });
     // So that a secondary claim, corrected from this, is not taken for one that no plan has paid.
-    let sequence = if document::is_secondary(claim) { 2 } else { 1 };
+    let sequence = claim.place_in_order();
     let mut resource = json!({
         "resourceType": "Claim",
         "type": concept(CLAIM_TYPE, kind(&claim.document)),

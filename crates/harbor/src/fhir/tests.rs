@@ -18,7 +18,7 @@ fn dated<R>(record: R) -> Dated<R> {
 
 fn submitted(bill: Bill) -> Version {
     let status = dated(Status { stage: Stage::Submitted, note: Vec::new() });
-    let (id, claim) = (bill.id().clone(), dated(bill.submit.under(1)));
+    let (id, claim) = (bill.id().clone(), dated(bill.submit.draft()));
     Version { id, claim, status, response: None, payment: None, refund: None, void: None }
 }
 
@@ -354,7 +354,8 @@ fn after(mut response: Value) -> Value {
 /// The dollars that are left of each line, unless it is refused.
 fn left_after(response: &Value) -> Option<[u32; 2]> {
     let claim = after(response.clone()).to_string();
-    let mut remainder = Resource::parse(claim.as_bytes()).ok()?.remainder?;
+    let mut remainder =
+        Resource::parse(claim.as_bytes()).ok()?.remainder.filter(|it| it.flaw.is_none())?;
     Some([(0, 10_000), (1, 5_000)].map(|(place, charge)| remainder.take(place, charge) / 100))
 }
 

@@ -9,6 +9,7 @@ mod recoded;
 
 use std::collections::BTreeSet;
 
+use ledgerline_x12::Remainder;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -173,8 +174,13 @@ fn x12(
         }
     }
     text.extend(lines);
-    let remainder = ledgerline_x12::Claim::from_text(&text).and_then(|it| it.remainder);
+    let remainder = read_837(&text);
     (text, remainder)
+}
+
+/// `None` if it is refused.
+fn read_837(text: &str) -> Option<Remainder> {
+    Some(ledgerline_x12::Claim::from_text(text)?.earlier?.remainder).filter(|it| it.flaw.is_none())
 }
 
 fn entry(code: &str, dollars: Dollars) -> Value {
@@ -235,7 +241,10 @@ fn secondary_claim(charges: &[Dollars], responses: Vec<Value>) -> (String, Optio
         "contained": responses,
     });
     let text = claim.to_string();
-    let remainder = fhir::Resource::parse(text.as_bytes()).ok().and_then(|it| it.remainder);
+    let remainder = fhir::Resource::parse(text.as_bytes())
+        .ok()
+        .and_then(|it| it.remainder)
+        .filter(|it| it.flaw.is_none());
     (text, remainder)
 }
 

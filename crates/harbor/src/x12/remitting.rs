@@ -11,7 +11,8 @@ use ledgerline_x12::{
 use sha2::{Digest, Sha256};
 
 use super::decisions::Period;
-use crate::{ClaimId, ContractId, Directory, Error, Line, LineRuling, Reason, Version, document};
+use super::parties;
+use crate::{ClaimId, ContractId, Directory, Error, Line, Reason, Version};
 
 /// An 835, and what it comes to.
 #[derive(Clone, Debug)]
@@ -51,8 +52,8 @@ impl Entry {
     fn new(version: &Version, decision: Decision, at: SystemTime, directory: &Directory) -> Entry {
         let (id, reference) = (version.id.clone(), version.claim.record.reference.clone());
         let sent = sent(version);
-        let payer = member(&id.payer, sent.as_ref().map(|it| &it.payer), directory);
-        let payee = member(&id.provider, sent.as_ref().map(|it| &it.provider), directory);
+        let payer = parties::payer(&id.payer, sent.as_ref().map(|it| &it.payer), directory);
+        let payee = parties::payee(&id.provider, sent.as_ref().map(|it| &it.provider), directory);
         Entry { at, id, reference, payer, payee, advice: advice(version, sent, decision) }
     }
 }
@@ -77,8 +78,16 @@ fn write_all(mut entries: Vec<Entry>, period: Range<SystemTime>) -> Vec<Remitted
     let mut all = BTreeMap::<[String; 3], Remittance>::new();
     for Entry { id, payer, payee, advice, .. } in entries {
         let key = [id.payer, id.provider, payee.id.clone()];
-        let new = || Remittance { payer, payee, trace: String::new(), advices: Vec::new() };
-        all.entry(key).or_insert_with(new).advices.push(advice);
+        let new = || Remittance {
+            payer: payer.clone(),
+            payee: payee.clone(),
+            trace: String::new(),
+            advices: Vec::new(),
+        };
+        let remittance = all.entry(key).or_insert_with(new);
+        parties::prefer_fuller(&mut remittance.payer, payer);
+        parties::prefer_fuller(&mut remittance.payee, payee);
+        remittance.advices.push(advice);
     }
     let write = |([payer, provider, payee], mut remittance): ([String; 3], Remittance)| {
         let [start, end] = [period.start, period.end].map(humantime::format_rfc3339);
@@ -103,43 +112,26 @@ fn sent(version: &Version) -> Option<Claim> {
     (record.reference.as_ref() == Some(&claim.account)).then_some(claim)
 }
 
-/// A member, with the id that an 837 `gave` it if that is known to be its own.
-fn member(name: &str, gave: Option<&Party>, directory: &Directory) -> Party {
-    match gave.filter(|party| directory.members.get(&party.id).is_some_and(|it| it == name)) {
-        Some(Party { qualifier, id, .. }) => {
-            Party { qualifier: qualifier.clone(), id: id.clone(), ..named(name) }
-        }
-        None => named(name),
-    }
-}
-
-fn named(name: &str) -> Party {
-    Party { name: name.into(), id: name.into(), ..Party::default() }
-}
-
 fn advice(version: &Version, sent: Option<Claim>, decision: Decision) -> Advice {
     let (id, record) = (&version.id, &version.claim.record);
-    let is_secondary = document::is_secondary(record);
-    let paid = |(place, (line, ruling)): (usize, (&Line, Option<&LineRuling>))| {
+    let paid = |(place, (line, reductions)): (usize, (&Line, Vec<_>))| {
         let (service, submitted) = service(line, sent.as_ref().map(|it| &it.services[place]));
-        let reductions = ruling.into_iter().flat_map(|ruling| ruling.reductions(line.billed));
-        let adjustment = |(reason, cents): (Reason, _)| match (reason.group().code(), reason.code())
-        {
-            // A billing system would write this off, though another plan has paid it.
-            ("PI", "45") if is_secondary => Adjustment { group: "OA", reason: "23".into(), cents },
-            (group, code) => Adjustment { group, reason: code.into(), cents },
+        let adjustment = |(reason, cents): (Reason, _)| Adjustment {
+            group: reason.group().code(),
+            reason: reason.code().into(),
+            cents,
         };
-        Paid { service, submitted, adjustments: reductions.map(adjustment).collect() }
+        Paid { service, submitted, adjustments: reductions.into_iter().map(adjustment).collect() }
     };
-    let services = version.lines().enumerate().map(paid).collect();
-    let Claim { facility, responsibility, filing_indicator, subscriber, dependant, .. } =
-        sent.unwrap_or_else(|| Claim { subscriber: named(&id.patient), ..Claim::default() });
+    let services = record.lines.iter().zip(version.reductions()).enumerate().map(paid).collect();
+    let Claim { facility, filing_indicator, subscriber, dependant, .. } = sent
+        .unwrap_or_else(|| Claim { subscriber: parties::named(&id.patient), ..Claim::default() });
     Advice {
         decision,
         account: account(record).unwrap_or(id.id.to_string()),
         control_number: id.id.to_string(),
         facility,
-        responsibility,
+        place: record.place_in_order(),
         filing_indicator,
         subscriber,
         dependant,

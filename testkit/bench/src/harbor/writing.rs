@@ -27,17 +27,9 @@ fn note(random: &mut impl Rng) -> Vec<u8> {
 }
 
 fn bill(random: &mut impl Rng, claim: ClaimId, bytes: u32) -> harbor::Submit {
-    harbor::Submit {
-        claim,
-        lines: vec![Line::new(
-            random.random_range(PROCEDURES).to_string(),
-            random.random_range(FEES),
-        )],
-        reference: None,
-        mark: None,
-        document: filler(random, bytes as usize),
-        note: note(random),
-    }
+    let line = Line::new(random.random_range(PROCEDURES).to_string(), random.random_range(FEES));
+    let (document, note) = (filler(random, bytes as usize), note(random));
+    harbor::Submit { document, note, ..harbor::Submit::new(claim, vec![line]) }
 }
 
 impl Task {
@@ -127,9 +119,13 @@ impl Record {
             Record::Offer { payer, provider } => {
                 let fees = PROCEDURES.map(|code| (code.to_string(), random.random_range(FEES)));
                 let schedule = harbor::FeeSchedule { fees: fees.collect() };
-                harbor::Offer { contract: names.contract(payer, provider), schedule }
-                    .run(transaction)
-                    .await?;
+                harbor::Offer {
+                    contract: names.contract(payer, provider),
+                    schedule,
+                    days: Default::default(),
+                }
+                .run(transaction)
+                .await?;
             }
             Record::Acceptance { payer, provider } => {
                 // On a ledger that has been used before, another host may have yet to make this run's offer.

@@ -30,9 +30,13 @@ pub async fn show(member: &Member, id: &ClaimId) -> anyhow::Result<()> {
     add("document", (!claim.document.is_empty()).then(|| abridged(&claim.document)));
     add("contract", Some(printable(id.contract().offer_key(claim.offer).as_str())));
     add("replaces", version.replaces().map(|id| printable(id.claim_key().as_str())));
-    for ((line, ruling), number) in version.lines().zip(1..) {
+    for (((line, ruling), reductions), number) in version.lines().zip(version.reductions()).zip(1..)
+    {
         if claim.lines.len() > 1 || ruling.is_some_and(|ruling| ruling.denial.is_some()) {
-            add(&format!("line {number}"), Some(printable(telling::line(line, ruling))));
+            add(
+                &format!("line {number}"),
+                Some(printable(telling::line(line, ruling, &reductions))),
+            );
         }
     }
     let ruling = version.response.as_ref().map(|it| telling::ruling(it.record.ruling()));

@@ -115,7 +115,7 @@ fn in_x12(charges: &[Dollars], plans: &[Plan]) -> (String, Option<Remainder>) {
         }
     }
     text.extend(lines);
-    let remainder = ledgerline_x12::Claim::from_text(&text).and_then(|it| it.remainder);
+    let remainder = read_837(&text);
     (text, remainder)
 }
 

@@ -1,0 +1,212 @@
+//! How an insurer rules on a claim. The hospital may have skipped its checks, so they are all made again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, SystemTime};
+
+use borsh::BorshSerialize;
+use futures::try_join;
+use ledgerline_client::{Key, Transaction};
+
+use crate::amending::reverse_from;
+use crate::contracts::Offered;
+use crate::document::Shown;
+use crate::operations::{expect, require};
+use crate::plan::{Plan, Uncovered};
+use crate::story::lineage;
+use crate::{
+    Claim, ClaimId, Dated, Day, Denial, Error, FeeSchedule, Group, LineRuling, Operation, Reason,
+    Record, Response, Ruling, Stage, Status, origin, pricing,
+};
+
+/// X12's reason codes.
+const ANOTHER_PLAN_FIRST: &str = "22";
+const NOT_BEGUN: &str = "26";
+const PLAN_ENDED: &str = "27";
+const NOT_INSURED: &str = "31";
+const NOT_COVERED: &str = "96";
+const COVERED_IN_PART: &str = "239";
+
+/// How far a claim's timestamp may be from the moment at which its hospital worked out the day.
+const MIDNIGHT: Duration = Duration::from_secs(10 * 60);
+
+/// The insurer prices each line of a claim, or denies it.
+#[derive(Clone, Debug, BorshSerialize)]
+pub struct Adjudicate {
+    pub claim: ClaimId,
+    pub denials: Vec<Denial>,
+    pub document: Vec<u8>,
+    pub note: Vec<u8>,
+}
+
+/// A claim, as far as it is believed.
+struct Case<'a> {
+    /// Newest first.
+    lineage: &'a [Dated<Claim>],
+    shown: Shown,
+    offer: Offered,
+    /// When its first version was submitted.
+    billed: SystemTime,
+}
+
+impl Case<'_> {
+    /// Whether its lines are of the days for which the replicas have checked its offer.
+    fn has_its_offer(&self) -> bool {
+        let claim = &self.lineage[0].record;
+        let is_stated = |days: (Day, Day)| match (claim.days, &self.offer.calendar.0[..]) {
+            (Some((first, last)), _) => first <= days.0 && days.1 <= last,
+            (None, []) => true,
+            (None, spans) => spans.iter().any(|span| span.value == claim.offer && span.holds(days)),
+        };
+        let is_kept = self.lineage.get(1).is_some_and(|it| it.record.offer == claim.offer);
+        let is_of_today = || {
+            let times = [self.billed - MIDNIGHT, self.billed + MIDNIGHT];
+            is_kept || times.map(Day::of).into_iter().any(|day| is_stated((day, day)))
+        };
+        (claim.days.is_none() && self.offer.calendar.0.is_empty())
+            || self.shown.days.iter().all(|days| days.map_or_else(is_of_today, is_stated))
+    }
+}
+
+impl Adjudicate {
+    pub fn new(claim: ClaimId) -> Adjudicate {
+        Adjudicate { claim, denials: Vec::new(), document: Vec::new(), note: Vec::new() }
+    }
+
+    fn denial_of(&self, line: usize) -> Option<Reason> {
+        let find = |line| self.denials.iter().find(|it| it.line.map(usize::from) == line);
+        find(Some(line)).or(find(None)).map(|denial| denial.reason.clone())
+    }
+
+    fn check_denials(&self, claim: &Claim) -> Result<(), Error> {
+        let mut seen = BTreeSet::new();
+        self.denials.iter().try_for_each(|denial| match denial.line {
+            Some(line) if !(1..=claim.lines.len()).contains(&line.into()) => {
+                Err(Error::NoLine(line))
+            }
+            line if !seen.insert(line) => Err(Error::DeniedTwice(line)),
+            _ => Ok(()),
+        })
+    }
+
+    /// Denies every line: for the reason that it was given, or else because the patient is not insured.
+    fn deny(&self, claim: &Claim) -> Vec<LineRuling> {
+        let reason =
+            |line| self.denial_of(line).unwrap_or(Reason::new(Group::Contractual, NOT_INSURED));
+        (1..=claim.lines.len()).map(reason).map(LineRuling::denied).collect()
+    }
+
+    /// Prices each line as if this were the patient's only plan, and then holds that to what is left.
+    fn rule(
+        &self,
+        Case { lineage, shown, offer, billed }: &Case,
+        plan: &mut Plan,
+    ) -> Vec<LineRuling> {
+        let claim = &lineage[0].record;
+        let (place, covered) =
+            (claim.place.or(shown.place).unwrap_or(1), offer.schedule.covered(&claim.lines, shown));
+        let (mut lines, mut taken) = (Vec::new(), BTreeMap::new());
+        for (number, period) in
+            plan.periods_of(lineage, &shown.days, *billed).into_iter().enumerate()
+        {
+            let line = &claim.lines[number];
+            let is_excluded = line.billed > 0 && shown.not_covered[number] == line.billed;
+            let priced = match (period, offer.schedule.allowed(line)) {
+                (Err(Uncovered::NotBegun), _) => Err(NOT_BEGUN),
+                (Err(Uncovered::Ended), _) => Err(PLAN_ENDED),
+                (Err(Uncovered::InPart), _) => Err(COVERED_IN_PART),
+                (Ok(period), _) if plan.periods[period].terms.place > Some(place) => {
+                    Err(ANOTHER_PLAN_FIRST)
+                }
+                (Ok(period), Some(allowed)) if !is_excluded => Ok((period, allowed)),
+                _ => Err(NOT_COVERED),
+            };
+            lines.push(match (self.denial_of(number + 1), priced) {
+                (Some(reason), _) => LineRuling::denied(reason),
+                (None, Err(code)) => LineRuling::denied(Reason::new(Group::Contractual, code)),
+                (None, Ok((period, allowed))) => {
+                    let alone = plan.periods[period].deductible.share(covered[number]);
+                    *taken.entry(period).or_default() += alone.deductible;
+                    LineRuling { adjustment: allowed - covered[number], ..alone }
+                }
+            });
+        }
+        let remainder = shown.remainder.as_ref();
+        if let Some(left) = claim.left.clone().or_else(|| Some(remainder?.by_line(&covered))) {
+            pricing::hold_to(
+                &left,
+                |place| remainder.is_some_and(|it| it.is_pooled(place)),
+                &mut lines,
+            );
+        }
+        plan.note(&self.claim, taken, lines.iter().map(|line| line.deductible).sum(), *billed);
+        lines
+    }
+}
+
+impl Operation for Adjudicate {
+    const NAME: &str = "adjudicate";
+
+    type Output = Ruling;
+
+    /// Every one of a patient's claims updates the deductible.
+    fn batch_on(&self) -> Option<Key> {
+        Some(self.claim.coverage().deductible_key())
+    }
+
+    async fn run(&self, transaction: &Transaction) -> Result<Ruling, Error> {
+        let (id, coverage) = (&self.claim, self.claim.coverage());
+        let ((lineage, offer), status, mut plan) = try_join!(
+            async {
+                let lineage = lineage(transaction, id).await?;
+                let key = id.contract().offer_key(lineage[0].record.offer);
+                Ok((lineage, require::<Offered>(transaction, key).await?))
+            },
+            require::<Status>(transaction, id.status_key()),
+            Plan::read(transaction, &coverage),
+        )?;
+        expect(&status, Stage::Submitted)?;
+        let claim = &lineage[0].record;
+        self.check_denials(claim)?;
+        // To deny a claim takes no belief in its document.
+        let is_denied = (1..=claim.lines.len()).all(|line| self.denial_of(line).is_some());
+        let shown = if is_denied { Shown::bare(&claim.lines) } else { Shown::checked(&lineage)? };
+        let mut case =
+            Case { lineage: &lineage, shown, offer, billed: lineage[lineage.len() - 1].at };
+        if plan.as_ref().is_some_and(|plan| !plan.is_timeless()) || !case.has_its_offer() {
+            case.billed = first_billed(transaction, id, &lineage).await?;
+        }
+        if !is_denied && !case.has_its_offer() {
+            return Err(Error::Document("it has a day for which the claim names no offer".into()));
+        }
+        if let Some(earlier) = claim.replaces {
+            reverse_from(transaction, id.numbered(earlier), plan.as_mut(), case.billed).await?;
+        }
+
+        let lines = plan.as_mut().map_or_else(|| self.deny(claim), |plan| self.rule(&case, plan));
+        let response = Response { lines, document: self.document.clone() };
+        let ruling = response.ruling();
+        let stage = if ruling == Ruling::Denied { Stage::Denied } else { Stage::Approved };
+        plan.inspect(|plan| plan.save(transaction));
+        transaction.create(id.response_key(), response.to_value());
+        transaction.put(id.status_key(), Status { stage, note: self.note.clone() }.to_value());
+        Ok(ruling)
+    }
+}
+
+/// When the first of a claim's versions was submitted, even if that was to another consortium.
+pub(crate) async fn first_billed(
+    transaction: &Transaction,
+    id: &ClaimId,
+    lineage: &[Dated<Claim>],
+) -> Result<SystemTime, Error> {
+    let first = lineage.iter().rev().find_map(|it| it.record.replaces).unwrap_or(id.id);
+    origin::time(transaction, origin::of_claim(&id.numbered(first)), lineage[lineage.len() - 1].at)
+        .await
+}
+
+/// A claim, and the fees that price it.
+pub async fn price(transaction: &Transaction, id: &ClaimId) -> Result<(Claim, FeeSchedule), Error> {
+    let claim: Claim = require(transaction, id.claim_key()).await?;
+    let schedule = require(transaction, id.contract().offer_key(claim.offer)).await?;
+    Ok((claim, schedule))
+}

@@ -1,0 +1,190 @@
+//! What one list of a ClaimResponse's amounts says, in the terms of X12's adjustments.
+
+use ledgerline_x12::Figures;
+use serde::Deserialize;
+
+use super::resource::{Concept, Money, cents};
+
+/// X12's groups. Their system has several spellings, and no other has these codes.
+const GROUPS: [&str; 5] = ["PR", "CO", "OA", "PI", "CR"];
+
+/// The categories of cost sharing, each with X12's reason for it.
+const COST_SHARING: [(&str, &str); 3] = [("deductible", "1"), ("coinsurance", "2"), ("copay", "3")];
+
+/// The categories that are totals by nature, so that a second in one list is no part of a sum.
+const TOTALS: [&str; 3] = ["benefit", "eligible", "memberliability"];
+
+/// The other categories whose amounts are known to be no part of what is eligible and unpaid, or are counted.
+const KNOWN: [&str; 9] = [
+    "submitted",
+    "tax",
+    "noncovered",
+    "discount",
+    "adjustment",
+    "paidbypatient",
+    "paidtopatient",
+    "paidtoprovider",
+    "priorpayerpaid",
+];
+
+#[derive(Clone, Debug, Deserialize)]
+pub(super) struct Adjudication {
+    category: Concept,
+    reason: Option<Concept>,
+    pub amount: Option<Money>,
+}
+
+pub(super) fn signed_cents(money: &Money) -> Option<i64> {
+    cents(money.value.abs()).map(|size| i64::from(size) * money.value.signum() as i64)
+}
+
+impl Adjudication {
+    fn cents(&self) -> Option<i64> {
+        signed_cents(self.amount.as_ref()?)
+    }
+
+    fn group(&self) -> Option<&'static str> {
+        GROUPS.into_iter().find(|group| self.category.has(group))
+    }
+
+    /// A payer's own code says nothing.
+    fn reason(&self) -> &str {
+        let is_x12s = |system: Option<&str>| {
+            system.is_none_or(|it| it.contains("x12.org") || it.contains("wpc-edi.com"))
+        };
+        self.reason.as_ref().and_then(|it| it.code_where(is_x12s)).unwrap_or_default()
+    }
+
+    fn is_known(&self) -> bool {
+        let codes =
+            COST_SHARING.iter().map(|(code, _)| code).chain(&TOTALS).chain(&KNOWN).chain(&GROUPS);
+        self.cents().unwrap_or(0) == 0 || codes.into_iter().any(|code| self.category.has(code))
+    }
+}
+
+/// What a response says of an item, or of the whole Claim.
+#[derive(Default)]
+pub(super) struct Said {
+    pub figures: Figures,
+    pub benefit: Option<i64>,
+    /// Whether it names the patient's share, and whether as one sum.
+    pub is_named: bool,
+    pub is_total: bool,
+    pub is_contradictory: bool,
+}
+
+/// The entries of the lists that rule on one thing.
+struct Entries<'a>(Vec<&'a Adjudication>);
+
+impl Entries<'_> {
+    fn sum(&self, is_wanted: impl Fn(&Adjudication) -> bool) -> Option<i64> {
+        self.0
+            .iter()
+            .filter(|it| is_wanted(it))
+            .filter_map(|it| it.cents())
+            .reduce(|sum, next| sum + next)
+    }
+
+    fn of(&self, code: &str) -> Option<i64> {
+        self.sum(|it| it.category.has(code))
+    }
+
+    /// What X12's groups and a `discount` say. One amount may be given as both.
+    fn adjustments(&self) -> Figures {
+        let grouped = self
+            .0
+            .iter()
+            .filter_map(|it| Some(Figures::of_adjustment(it.group()?, it.reason(), it.cents()?)));
+        let grouped: Figures = grouped.sum();
+        let discount = self.of("discount").unwrap_or(0) - (grouped.adjusted + grouped.added);
+        Figures { adjusted: grouped.adjusted + discount.max(0), ..grouped }
+    }
+
+    /// The parts of the patient's share: the group `PR`, and the cost sharing that it does not repeat.
+    fn parts(&self, in_group: Option<i64>) -> Option<i64> {
+        let unrepeated = |(code, reason): (&str, &str)| {
+            let repeated = self.sum(|it| it.group() == Some("PR") && it.reason() == reason);
+            Some((self.of(code)? - repeated.unwrap_or(0)).max(0))
+        };
+        let beside = COST_SHARING.into_iter().filter_map(unrepeated).reduce(|sum, next| sum + next);
+        // An entry that gives no reason may be any of them.
+        let unreasoned = self.sum(|it| it.group() == Some("PR") && it.reason().is_empty());
+        let beside = beside.map(|it| (it - unreasoned.unwrap_or(0)).max(0));
+        in_group.into_iter().chain(beside).reduce(|sum, next| sum + next)
+    }
+}
+
+impl Said {
+    pub fn new(lists: &[&[Adjudication]], charge: i64) -> Said {
+        Said::paying(lists, charge, None)
+    }
+
+    pub fn is_inferred(&self) -> bool {
+        !self.is_named && self.figures.share > Some(0)
+    }
+
+    /// The plan has `paid` so much, unless the lists say otherwise.
+    pub fn paying(lists: &[&[Adjudication]], charge: i64, paid: Option<i64>) -> Said {
+        let entries = Entries(lists.iter().copied().flatten().collect());
+        let (to_patient, eligible) = (entries.of("paidtopatient"), entries.of("eligible"));
+        let paid_out =
+            to_patient.into_iter().chain(entries.of("paidtoprovider")).reduce(|a, b| a + b);
+        let benefit =
+            entries.of("benefit").filter(|it| *it != 0 || paid_out.is_none()).or(paid_out);
+        let (mut figures, known) = (entries.adjustments(), benefit.or(paid));
+        figures.paid = known.unwrap_or(0);
+        if let Some(to_patient) = entries.sum(|it| it.group().is_some() && it.reason() == "100") {
+            // What it has paid the patient may be in its benefit as well.
+            let excess = figures.paid + figures.adjusted + figures.share.unwrap_or(0) - charge;
+            figures.adjusted -= excess.min(to_patient).min(figures.paid).max(0);
+        }
+        let prior = entries.of("priorpayerpaid").filter(|_| figures.prior == 0).unwrap_or(0);
+
+        let (liability, parts) = (entries.of("memberliability"), entries.parts(figures.share));
+        let has = |code| entries.0.iter().any(|it| it.category.has(code));
+        // A rate stands for a coinsurance that is not named.
+        let is_whole = figures.share.is_some()
+            || has("coinsurance")
+            || !has("eligpercent")
+            || eligible.is_none();
+        let named = liability.or(parts.filter(|_| is_whole));
+        let is_total = liability.or(figures.share).is_some();
+        // The hospital is to collect from the patient what the plan has sent them, but no other plan owes that.
+        let sharing = entries.parts(None).unwrap_or(0);
+        let is_balanced = |share| figures.paid + figures.adjusted + prior + share == charge;
+        let sent = |share: i64| {
+            to_patient.filter(|it| is_total && share >= it + sharing && !is_balanced(share))
+        };
+        let named = named.map(|share| share - sent(share).unwrap_or(0));
+        let inferred = eligible.filter(|it| *it > 0).zip(known).map(|(eligible, paid)| {
+            let outside = Some(charge - eligible).filter(|it| (0..=figures.adjusted).contains(it));
+            eligible - paid - prior - (figures.adjusted - outside.unwrap_or(0)).max(0)
+        });
+        let inferred = inferred.filter(|_| entries.0.iter().all(|it| it.is_known()));
+        figures.share = named.or(inferred.map(|it| it.max(0))).or(parts);
+        (figures.adjusted, figures.prior) = (figures.adjusted + prior, figures.prior + prior);
+
+        // Its rate may be above the charge, though no adjustment says so.
+        let share = figures.share.unwrap_or(0);
+        let implied =
+            (figures.adjusted == prior && share != charge).then_some(figures.paid + share + prior);
+        if let Some(rate) = eligible.or(implied).filter(|it| *it > charge && figures.added == 0) {
+            (figures.adjusted, figures.added) = (figures.adjusted - (rate - charge), rate - charge);
+        }
+        let rest = charge - figures.paid - figures.adjusted - share;
+        figures.unpriced =
+            eligible.filter(|it| *it > 0).map_or(0, |it| (charge - it).min(rest).max(0));
+        figures.is_included |= benefit == Some(0) && share == 0 && figures.adjusted == 0;
+
+        let is_twice = |list: &&[Adjudication]| {
+            let count = |code| {
+                list.iter().filter(|it| it.amount.is_some() && it.category.has(code)).count()
+            };
+            TOTALS.into_iter().any(|code| count(code) > 1)
+        };
+        let is_contradictory = lists.iter().any(is_twice)
+            || (liability.is_some() && liability < parts)
+            || (lists.len() == 1 && entries.of("submitted") > Some(charge));
+        Said { figures, benefit, is_named: named.is_some(), is_total, is_contradictory }
+    }
+}

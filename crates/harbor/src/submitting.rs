@@ -1,0 +1,244 @@
+//! How a hospital files a claim or a correction: under which offer, in which place, and with what left.
+
+use borsh::BorshSerialize;
+use futures::try_join;
+use ledgerline_client::{Client, Transaction};
+use ledgerline_x12::PLACES;
+
+use crate::contracts::Offered;
+use crate::document::{self, Shown};
+use crate::enrolment::Cover;
+use crate::operations::require;
+use crate::tables::declares;
+use crate::{
+    Cents, Claim, ClaimId, Contract, Dated, Day, Error, FeeSchedule, Line, OfferNumber, Operation,
+    Record, Stage, Status, story,
+};
+
+/// The hospital bills the insurer, and learns how much the contract allows.
+#[derive(Clone, Debug, BorshSerialize)]
+pub struct Submit {
+    pub claim: ClaimId,
+    pub lines: Vec<Line>,
+    /// The plan's place among the patient's, from 1. An 837 or a FHIR Claim gives this and `left` by itself.
+    pub place: Option<u8>,
+    /// What the plan before has left to the patient, of each line.
+    pub left: Option<Vec<Cents>>,
+    /// The hospital's own name for it.
+    pub reference: Option<String>,
+    /// See [`Claim::mark`]. Only a [`Bill`](crate::Bill) has one.
+    pub mark: Option<String>,
+    pub document: Vec<u8>,
+    pub note: Vec<u8>,
+}
+
+impl Submit {
+    pub fn new(claim: ClaimId, lines: Vec<Line>) -> Submit {
+        let (place, left, reference, mark, document, note) = Default::default();
+        Submit { claim, lines, place, left, reference, mark, document, note }
+    }
+
+    /// As its record has it, but for what depends on other records.
+    pub(crate) fn draft(&self) -> Claim {
+        let Submit { lines, reference, mark, document, .. } = self.clone();
+        Claim { lines, reference, mark, document, ..Claim::default() }
+    }
+
+    /// Files it in place of the `earlier` versions, which are newest first.
+    ///
+    /// A line that has no fee or no cover goes in, to be denied, unless the whole bill is like that.
+    pub(crate) async fn file(
+        &self,
+        transaction: &Transaction,
+        mut claim: Claim,
+        earlier: &[Dated<Claim>],
+    ) -> Result<Cents, Error> {
+        let (id, client) = (&self.claim, transaction.client());
+        require_parties(client, id, earlier.is_empty())?;
+        Line::check_all(&claim.lines)?;
+        let (cover, contract) = try_join!(
+            story::find::<Cover>(transaction, id.coverage().coverage_key()),
+            require::<Contract>(transaction, id.contract().key()),
+        )?;
+        let (shown, is_sound) = Shown::read(&claim)
+            .map_or_else(|_| (Shown::bare(&claim.lines), false), |it| (it, true));
+        let billed = earlier.last().map_or_else(|| Day::of(client.now().date()), day_billed);
+        let days = days(&shown, billed);
+        if earlier.is_empty() {
+            require_cover(cover.as_ref().ok_or(Error::Missing(Cover::NAME))?, &shown, billed)?;
+        }
+        if contract.agreed == 0 {
+            return Err(Error::Missing(Contract::NAME));
+        }
+        claim.offer = match earlier.first() {
+            Some(replaced) => {
+                offer_of_correction(transaction, id, &contract, replaced, days).await?
+            }
+            None => contract.offer_for(days)?,
+        };
+        let schedule = match claim.offer == contract.agreed {
+            true => contract.schedule,
+            false => {
+                require::<FeeSchedule>(transaction, id.contract().offer_key(claim.offer)).await?
+            }
+        };
+        let allowed = claim.lines.iter().filter_map(|line| schedule.allowed(line));
+        let allowed = allowed.reduce(|sum, next| sum + next);
+        let allowed = allowed.ok_or_else(|| Error::NoFee(claim.lines[0].procedure.clone()))?;
+
+        let given = Vec::from_iter(cover.iter().flat_map(|cover| cover.record.places(days)));
+        let place = self.place_among(&shown, &given, earlier)?;
+        let left = self.left_of_lines(place, &shown, &schedule)?;
+        if declares(client, "claim", "place") {
+            // What a document that fails its checks says of other plans is not known.
+            let is_known = place > 1
+                || self.place.is_some()
+                || shown.place.is_some()
+                || (is_sound && !document::may_hide_a_plan(earlier));
+            (claim.place, claim.left) = (is_known.then_some(place), left);
+            let has_places =
+                cover.is_some_and(|it| it.record.calendar.0.iter().any(|it| it.value > 0));
+            claim.days = (has_places || !contract.calendar.0.is_empty()).then_some(days);
+        } else if self.left.is_some() {
+            return Err(Error::OldCharter("what is left of a claim that has no 837 or FHIR Claim"));
+        }
+        let status = Status { stage: Stage::Submitted, note: self.note.clone() };
+        transaction.create(id.claim_key(), claim.to_value());
+        transaction.create(id.status_key(), status.to_value());
+        Ok(allowed)
+    }
+
+    /// Its place, which must be any that the insurer has `given`, and that of its `earlier` versions.
+    fn place_among(
+        &self,
+        shown: &Shown,
+        given: &[u64],
+        earlier: &[Dated<Claim>],
+    ) -> Result<u8, Error> {
+        let given = given.iter().map(|place| u8::try_from(*place).unwrap_or(u8::MAX));
+        let kept = document::place_of(earlier);
+        let usual = kept.or(given.clone().next()).unwrap_or(1 + u8::from(self.left.is_some()));
+        let stated = self.place.or(shown.place).unwrap_or(usual);
+        if !(1..=PLACES).contains(&stated) {
+            return Err(Error::BadPlace);
+        }
+        let wanted = [
+            shown.place.map(|it| (it, "its document gives the plan")),
+            kept.map(|it| (it, "only a void and a new claim can change the corrected claim's")),
+        ];
+        let mut wanted = wanted
+            .into_iter()
+            .flatten()
+            .chain(given.map(|it| (it, "the insurer has given the plan")));
+        let other = wanted.find(|(place, _)| *place != stated);
+        other.map_or(Ok(stated), |(wanted, by)| Err(Error::Place { stated, wanted, by }))
+    }
+
+    fn left_of_lines(
+        &self,
+        place: u8,
+        shown: &Shown,
+        schedule: &FeeSchedule,
+    ) -> Result<Option<Vec<Cents>>, Error> {
+        let fits = |left: &[Cents]| {
+            left.len() == self.lines.len()
+                && left.iter().zip(&self.lines).all(|(left, line)| *left <= line.billed)
+                && shown.remainder.as_ref().is_none_or(|it| it.covers(left))
+        };
+        match (&self.left, &shown.remainder) {
+            (Some(left), _) if place > 1 && fits(left) => Ok(Some(left.clone())),
+            (Some(_), _) => Err(Error::BadLeft),
+            (None, Some(remainder)) => {
+                Ok(Some(remainder.by_line(&schedule.covered(&self.lines, shown))))
+            }
+            (None, None) if place > 1 => Err(Error::NoLeft(place)),
+            (None, None) => Ok(None),
+        }
+    }
+}
+
+impl Operation for Submit {
+    const NAME: &str = "submit";
+
+    type Output = Cents;
+
+    async fn run(&self, transaction: &Transaction) -> Result<Cents, Error> {
+        self.file(transaction, self.draft(), &[]).await
+    }
+}
+
+/// No one could rule on a claim to an insurer that has been expelled. One that is running off settles what is open.
+pub(crate) fn require_member(client: &Client, name: &str, is_new: bool) -> Result<(), Error> {
+    let charter = client.charter();
+    match charter.member_named(name) {
+        Some(member) if charter.in_good_standing(member).is_none() => {
+            Err(Error::Expelled(name.into()))
+        }
+        Some(member) if is_new && charter.is_running_off(member) => {
+            Err(Error::RunningOff(name.into()))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn require_parties(client: &Client, id: &ClaimId, is_new: bool) -> Result<(), Error> {
+    [&id.payer, &id.provider].into_iter().try_for_each(|name| require_member(client, name, is_new))
+}
+
+/// A plan that has been ended takes only a claim that has a day from before the end.
+fn require_cover(
+    Dated { at, record }: &Dated<Cover>,
+    shown: &Shown,
+    today: Day,
+) -> Result<(), Error> {
+    if record.coverage.active {
+        return Ok(());
+    }
+    let last = record.calendar.0.last().map_or_else(|| Day::of(*at), |span| span.last);
+    let is_in_time = |days: &Option<(Day, Day)>| match days {
+        Some((first, _)) => *first <= last,
+        None => !record.calendar.0.is_empty() && today <= last,
+    };
+    shown.days.iter().any(is_in_time).then_some(()).ok_or(Error::NotCovered)
+}
+
+/// The first and the last day of a claim, in which a line without one is of the day when it was `billed`.
+fn days(shown: &Shown, billed: Day) -> (Day, Day) {
+    let all = shown.days.iter().map(|days| days.unwrap_or((billed, billed)));
+    all.reduce(|all, next| (all.0.min(next.0), all.1.max(next.1))).expect("a claim has a line")
+}
+
+/// A claim that has been loaded into a new consortium bears a later time, but still states its days.
+fn day_billed(Dated { at, record }: &Dated<Claim>) -> Day {
+    let stated = record.days.filter(|_| record.lines.iter().any(|line| line.date.is_none()));
+    stated.map_or(Day::of(*at), |(first, last)| Day::of(*at).clamp(first.min(last), last))
+}
+
+/// That of its days. But an offer that states no start does not reach what was billed before it was accepted.
+async fn offer_of_correction(
+    transaction: &Transaction,
+    id: &ClaimId,
+    contract: &Contract,
+    replaced: &Dated<Claim>,
+    days: (Day, Day),
+) -> Result<OfferNumber, Error> {
+    let (kept, billed) = (replaced.record.offer, Day::of(replaced.at));
+    if !declares(transaction.client(), "claim", "first_day") {
+        return Ok(kept);
+    }
+    let before = replaced.record.days.unwrap_or_else(|| {
+        (Day::FIRST, self::days(&Shown::or_bare(&replaced.record), billed).1.max(billed))
+    });
+    let last = contract.offer_for((days.1, days.1));
+    if before.0 <= days.0
+        && days.1 <= before.1
+        && let Ok(last) = last
+        && last > kept
+    {
+        let offered: Offered = require(transaction, id.contract().offer_key(last)).await?;
+        if offered.from.is_none() && (days.1 <= billed || contract.calendar.0.is_empty()) {
+            return Ok(kept);
+        }
+    }
+    contract.offer_for(days)
+}
