@@ -4,20 +4,16 @@ use std::fs::File;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::str::FromStr;
-use std::sync::mpsc;
 use std::time::Duration;
 use std::{fmt, io};
 
 use serde_json::Value;
-use sqlx::postgres::{PgConnectOptions, PgConnection};
+use sqlx::postgres::PgConnection;
 use sqlx::sqlite::{SqliteConnectOptions, SqliteConnection, SqliteJournalMode, SqliteSynchronous};
 use sqlx::{AssertSqlSafe, ConnectOptions};
-use tracing::field::Field;
-use tracing::level_filters::LevelFilter;
-use tracing::{Event, Subscriber};
-use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
 
 use crate::Error;
+use crate::postgres::Postgres;
 use crate::rows::Table;
 
 /// How long one side waits for the other, so that a connection that has died silently holds up neither. It is
@@ -33,7 +29,7 @@ const SQLITE_BUSY: i32 = 5;
 #[derive(Clone)]
 pub enum Database {
     Sqlite(PathBuf),
-    Postgres(Box<PgConnectOptions>),
+    Postgres(Box<Postgres>),
 }
 
 impl FromStr for Database {
@@ -44,7 +40,7 @@ impl FromStr for Database {
         // like libpq's other notation, or like a URL with a slip.
         match text.split_once("://") {
             Some(("postgres" | "postgresql", rest)) if !has_a_slip(rest) => {
-                Ok(Database::Postgres(Box::new(parse_discreetly(text)?)))
+                Ok(Database::Postgres(Box::new(Postgres::from_url(text)?)))
             }
             None if !(text.contains('=') || text.contains(':') && text.contains('@')) => {
                 Ok(Database::Sqlite(text.into()))
@@ -61,30 +57,6 @@ fn has_a_slip(rest: &str) -> bool {
     let (address, parameters) = rest.split_once('?').unwrap_or((rest, ""));
     let after_user = address.rsplit('@').next().unwrap_or_default();
     after_host.contains('@') || after_user.contains('=') || parameters.contains('?')
-}
-
-/// The driver warns of a parameter that it does not know, and of a bad line in `.pgpass`, and quotes them.
-/// Either may hold a password, so its warnings are repeated without those fields.
-fn parse_discreetly(url: &str) -> Result<PgConnectOptions, sqlx::Error> {
-    struct Warnings(mpsc::Sender<String>);
-
-    impl<S: Subscriber> Layer<S> for Warnings {
-        fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
-            let mut words = Vec::new();
-            event.record(&mut |field: &Field, value: &dyn fmt::Debug| {
-                if ["message", "path"].contains(&field.name()) {
-                    words.push(format!("{value:?}"));
-                }
-            });
-            let _ = self.0.send(words.join(": "));
-        }
-    }
-
-    let (sender, warnings) = mpsc::channel();
-    let listener = tracing_subscriber::registry().with(Warnings(sender)).with(LevelFilter::WARN);
-    let options = tracing::subscriber::with_default(listener, || url.parse());
-    warnings.try_iter().for_each(|warning| tracing::warn!("{warning}"));
-    options
 }
 
 impl Database {
@@ -108,10 +80,7 @@ impl fmt::Display for Database {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Database::Sqlite(path) => path.display().fmt(formatter),
-            Database::Postgres(it) => {
-                let name = it.get_database().unwrap_or(it.get_username());
-                write!(formatter, "postgres://{}:{}/{name}", it.get_host(), it.get_port())
-            }
+            Database::Postgres(server) => server.fmt(formatter),
         }
     }
 }
@@ -157,9 +126,8 @@ impl Connection {
                     .busy_timeout(PATIENCE);
                 in_time(options.disable_statement_logging().connect()).await.map(Connection::Sqlite)
             }
-            Database::Postgres(options) => {
-                let options = options.clone().disable_statement_logging();
-                let mut connection = Connection::Postgres(in_time(options.connect()).await?);
+            Database::Postgres(server) => {
+                let mut connection = Connection::Postgres(in_time(server.connect()).await?);
                 let settings = format!(
                     "SET client_min_messages = warning; SET idle_in_transaction_session_timeout = {}",
                     PATIENCE.as_millis()

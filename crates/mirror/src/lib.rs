@@ -7,6 +7,7 @@
 mod backlog;
 mod database;
 mod place;
+mod postgres;
 mod rows;
 
 use std::collections::BTreeSet;
@@ -48,6 +49,8 @@ pub enum Error {
          any / ? # = or @ in its names and its password escaped"
     )]
     UnknownDatabase,
+    #[error("cannot use the database's URL: {0}")]
+    Setting(String),
     #[error("its encoding must be UTF8, since other members may write any character")]
     Encoding,
     #[error("it is {0}'s mirror: give each member a database of its own")]

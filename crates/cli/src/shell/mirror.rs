@@ -18,7 +18,7 @@ const REPORT_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A SQLite file, or a URL such as postgres://user@host/claims?sslmode=verify-full.
+    /// A SQLite file, or a URL such as postgres://user@host/claims?sslrootcert=ca.pem.
     #[arg(default_value = "ledgerline.db", env = "LEDGERLINE_DATABASE", hide_env_values = true)]
     database: String,
 
