@@ -179,3 +179,14 @@ fn a_store_that_cannot_be_opened_is_emptied_and_refilled() {
         .unwrap();
     assert!(cluster.log(victim).contains("the store is damaged"));
 }
+
+#[test]
+fn a_replica_leaves_no_memory_in_a_core() {
+    let cluster = TestCluster::start(&Plan::default());
+    let pid = cluster.pid(replica(0, 0)).unwrap();
+    let filter = std::fs::read_to_string(format!("/proc/{pid}/coredump_filter")).unwrap();
+    assert_eq!(filter, "00000000\n");
+    let limits = std::fs::read_to_string(format!("/proc/{pid}/limits")).unwrap();
+    let limit = limits.lines().find_map(|line| line.strip_prefix("Max core file size")).unwrap();
+    assert!(limit.split_whitespace().take(2).all(|bytes| ["0", "1"].contains(&bytes)), "{limit}");
+}

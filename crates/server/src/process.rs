@@ -31,12 +31,13 @@ pub enum LogFormat {
     Json,
 }
 
-/// Sets up the allocator, the limit on open files, and a log of this `level` on standard error.
+/// Sets up the allocator, the limits on open files and on cores, and a log of this `level` on standard error.
 /// The program must have mimalloc as its global allocator.
 pub fn prepare(format: LogFormat, level: &str) {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, NEVER_PURGE);
     start_logging(format, level);
     use_allowed_descriptors();
+    forbid_core_dumps();
 }
 
 /// Reports the error that ends the program.
@@ -83,4 +84,12 @@ fn start_logging(format: LogFormat, level: &str) {
 fn use_allowed_descriptors() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// A core would hold keys and patients' records. Linux ignores a limit of 0 if cores are piped to a program,
+/// but writes none anywhere under a limit of 1. Where that cannot be had, the filter leaves out all memory.
+/// An undumpable process would do as well, but may not read its own `/proc/self/io`, as the store does.
+fn forbid_core_dumps() {
+    let _ = setrlimit(Resource::Core, Rlimit { current: Some(1), maximum: Some(1) });
+    let _ = std::fs::write("/proc/self/coredump_filter", "0");
 }

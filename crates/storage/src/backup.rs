@@ -4,9 +4,9 @@
 //! manifest and links to those files are what a power loss would have left, and the replica takes
 //! no part in making them. `journal/backup-and-audit.md` has the alternatives.
 
-use std::fs::{self, DirBuilder, File, Metadata};
+use std::fs::{self, File, Metadata};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -76,11 +76,15 @@ impl Backup {
                 return Err(foreign.into());
             }
         }
-        let frozen = frozen.join("store");
-        let taken = freeze_at_seal(&data.store(), &frozen)
-            .and_then(|report| Backup::add(&data, &frozen, series, report.epoch));
+        let (frozen, live) = (frozen.join("store"), frozen.join("live"));
+        let taken = freeze_at_seal(&data.store(), &frozen).and_then(|report| {
+            // The output of a merge that is under way has been linked too, and is no part of the store.
+            remove(&live)?;
+            RocksStore::link_live_files(&frozen, &live).map_err(Flaw::from)?;
+            Backup::add(&data, &live, series, report.epoch)
+        });
         // Until they go, the links keep the space of files that the replica has deleted.
-        remove(&frozen)?;
+        remove(&frozen).and(remove(&live))?;
         taken
     }
 
@@ -180,7 +184,7 @@ fn open_copy(store: &Path) -> std::result::Result<SealedCopy<RocksStore>, Flaw> 
 
 /// A backup holds all of a shard's data, so no one else may look into its folder.
 fn lock_private(path: &Path, data: &Path) -> Result<File> {
-    DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(at(path))?;
+    directory::create(path).map_err(at(path))?;
     let lock = File::open(path).map_err(at(path))?;
     lock.try_lock().map_err(|_| BackupError::Busy(data.to_owned()))?;
     Ok(lock)

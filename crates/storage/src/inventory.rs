@@ -31,10 +31,9 @@ fn checksum(listing: &Listing) -> Digest {
     Hasher::new("backup inventory").with(listing).finish()
 }
 
-/// Of a file's first so many bytes.
-fn digest_of(path: &Path, bytes: u64) -> io::Result<Digest> {
+fn digest_of(path: &Path) -> io::Result<Digest> {
     let (mut hasher, mut chunk) = (Hasher::new("backup file"), Vec::new());
-    let mut file = File::open(path)?.take(bytes);
+    let mut file = File::open(path)?;
     while (&mut file).take(CHUNK_BYTES).read_to_end(&mut chunk)? > 0 {
         hasher.add(&chunk);
         chunk.clear();
@@ -42,14 +41,12 @@ fn digest_of(path: &Path, bytes: u64) -> io::Result<Digest> {
     Ok(hasher.finish())
 }
 
-/// It reads the files whose digests are not `known`, from their `source`. One that RocksDB was still writing
-/// may have grown there since it was copied.
+/// It reads the files whose digests are not `known`, from their `source`.
 fn list(store: &Path, source: &Path, known: impl Fn(&str) -> Option<Digest>) -> io::Result<Files> {
     let describe = |entry: io::Result<fs::DirEntry>| {
         let entry = entry?;
         let name = entry.file_name().to_string_lossy().into_owned();
-        let bytes = fs::metadata(entry.path())?.len();
-        let digest = known(&name).map_or_else(|| digest_of(&source.join(&name), bytes), Ok)?;
+        let digest = known(&name).map_or_else(|| digest_of(&source.join(&name)), Ok)?;
         Ok((name, digest))
     };
     fs::read_dir(store)?.map(describe).collect()

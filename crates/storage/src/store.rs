@@ -248,6 +248,13 @@ impl RocksStore {
         RocksStore::new(rocks, None, Upkeep::new(cache, DEFAULT_CACHE_BYTES, REMOVAL))
     }
 
+    /// Makes a new store `to`, of links to the files that the manifest of an idle one names.
+    pub(crate) fn link_live_files(from: &Path, to: &Path) -> Result<(), StoreError> {
+        let store = RocksStore::open_read_only(from)?;
+        let checkpoint = rocksdb::checkpoint::Checkpoint::new(&store.database.rocks);
+        checkpoint.and_then(|it| it.create_checkpoint(to)).map_err(classify)
+    }
+
     fn new(rocks: DB, row_key: Option<RowKey>, upkeep: Upkeep) -> Result<RocksStore, StoreError> {
         let mut store = RocksStore::without_writer(rocks, row_key, upkeep)?;
         store.start_writer()?;

@@ -63,6 +63,7 @@ fn a_backup_can_be_restored_although_a_file_was_growing_while_it_was_taken() {
         }
     });
     let backup = take(&cluster, owner).path;
+    assert!(!backup.join("store/999999.sst").exists(), "no manifest names it");
     printed_by(&check(&cluster, &backup, &[]));
     lose_and_restore(&mut cluster, owner, &backup);
     cluster.restart(owner).unwrap();

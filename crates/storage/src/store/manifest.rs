@@ -14,6 +14,8 @@ use std::path::{Path, PathBuf};
 
 use ledgerline_replica::StoreError;
 
+use super::options::BACKGROUND_JOBS;
+
 /// No record crosses the end of a block.
 const BLOCK_BYTES: usize = 32 << 10;
 
@@ -27,8 +29,9 @@ const HEADER_BYTES: usize = 7;
 const TYPES: RangeInclusive<u8> = 1..=4;
 const BEGINNINGS: RangeInclusive<u8> = 1..=2;
 
-/// They share one sync, so the second may be there without the first.
-const RECORDS_OF_A_FLUSH: usize = 2;
+/// A flush writes two records and a merge one. Jobs that end together share one sync, so any of their
+/// records may be there without the first.
+const RECORDS_OF_A_SYNC: usize = BACKGROUND_JOBS as usize + 1;
 
 /// What cannot be read here is left for RocksDB to complain of.
 fn read(store: &Path) -> (PathBuf, Vec<u8>) {
@@ -56,7 +59,7 @@ pub fn drop_torn_end(store: &Path) -> io::Result<()> {
     };
     let is_torn = end < manifest.len()
         && sectors.any(|sector| sector.iter().all(|byte| *byte == 0))
-        && (end..written).filter(begins_a_record).nth(RECORDS_OF_A_FLUSH - 1).is_none();
+        && (end..written).filter(begins_a_record).nth(RECORDS_OF_A_SYNC - 1).is_none();
     if is_torn { File::options().write(true).open(path)?.set_len(end as u64) } else { Ok(()) }
 }
 

@@ -30,7 +30,7 @@ const RUNS_THAT_SLOW_WRITES: i32 = 32;
 const RUNS_THAT_STOP_WRITES: i32 = 48;
 
 /// One flush and two merges, so that small runs do not pile up while the largest is rewritten.
-const BACKGROUND_JOBS: i32 = 3;
+pub const BACKGROUND_JOBS: i32 = 3;
 
 /// Two options that have no setter.
 ///
