@@ -82,7 +82,8 @@ impl SecretKey {
     /// Parses a key file: the Ed25519 seed and then the X25519 secret, in hexadecimal.
     pub fn from_hex(text: &str) -> Option<SecretKey> {
         let mut key = SecretKey(Box::default());
-        hex::decode_to_slice(text.trim(), key.0.as_flattened_mut()).ok().map(|()| key)
+        let digits = text.trim_start_matches('\u{feff}').trim();
+        hex::decode_to_slice(digits, key.0.as_flattened_mut()).ok().map(|()| key)
     }
 
     /// The secrets as a key file holds them.

@@ -4,6 +4,7 @@ mod credit;
 mod declared;
 mod expression;
 mod fields;
+mod idle;
 mod index;
 mod mistake;
 mod parse;

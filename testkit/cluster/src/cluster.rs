@@ -66,6 +66,7 @@ impl Cluster {
         let (members, replicas): (Vec<_>, Vec<_>) =
             (keys(topology.members.into()), keys(topology.shards.len() * REPLICAS));
         let charter = Charter::new(topology.terms(&members, &replicas))?;
+        charter.terms().require_effect(None)?;
 
         folder.create()?;
         for (member, key) in charter.terms().members.iter().zip(&members) {

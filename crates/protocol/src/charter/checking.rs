@@ -35,6 +35,10 @@ pub enum CharterError {
     UnknownExpelled(String),
     #[error("\"{0}\" is running off, but is not listed as a member, or has been expelled")]
     UnknownRunningOff(String),
+    #[error(
+        "`running_off` has no effect, since no table's rule asks whether a member `is running off`"
+    )]
+    IdleRunningOff,
     #[error("these terms succeed another charter, and count only as a link of its chain")]
     NotFounding,
     #[error("it does not name the charter in force as its predecessor")]
@@ -80,7 +84,7 @@ impl Charter {
         }
     }
 
-    pub(super) fn index(terms: Terms) -> Result<Charter, CharterError> {
+    pub(crate) fn index(terms: Terms) -> Result<Charter, CharterError> {
         for (what, count, most) in [
             ("members", terms.members.len(), u16::MAX.into()),
             ("shards", terms.shards.len(), limits::SHARDS),

@@ -187,7 +187,7 @@ impl ReplicaTerms {
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
-#[serde(deny_unknown_fields)]
+#[serde(default, deny_unknown_fields)]
 pub struct Timing {
     pub epoch_ms: u32,
     /// How long after its end an epoch is closed.

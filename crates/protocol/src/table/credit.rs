@@ -12,7 +12,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Fields, Kind, Location, Records, Table, TableTerms};
+use super::{Fields, Grant, Kind, Location, Records, Table, TableTerms};
 use crate::quorum::{REPLICAS, VOUCH};
 use crate::{
     Charter, Header, Item, Key, MemberTerms, Part, Timestamp, Value, Version, Violation, Write,
@@ -58,13 +58,16 @@ impl Credit {
         if let Some(who) = terms.credit.keys().find(|who| !is_known(who)) {
             return Err(format!("`{who}` is neither a member nor a role that some member has"));
         }
-        let owner = table.write.first().and_then(|grant| grant.segment);
-        let owner = owner.filter(|owner| table.write.iter().all(|it| it.segment == Some(*owner)));
+        // A role may take from any account, within its owner's limit.
+        let owner = table.write.iter().find_map(|grant| grant.segment);
+        let fits = |it: &Grant| it.segment == owner || it.segment.is_none() && it.role.is_some();
+        let owner = owner.filter(|_| table.write.iter().all(fits));
         match owner {
             _ if terms.credit.is_empty() => Ok(None),
             _ if !terms.kind.is_counter() => Err("only a counter can have a credit limit".into()),
             None => {
-                Err("every grant to write must name the same segment, which is the owner".into())
+                Err("the grants to write must name one segment, which is the owner, or else a role"
+                    .into())
             }
             Some(owner) => Ok(Some(Credit { owner, limits: terms.credit.clone() })),
         }

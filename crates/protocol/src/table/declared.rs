@@ -20,10 +20,10 @@ use crate::{Charter, Hasher, Key, MemberTerms, Timestamp, Value, Violation, Writ
 pub struct RuleId([u8; 4]);
 
 #[derive(Debug)]
-struct Rule {
+pub(super) struct Rule {
     id: RuleId,
     name: String,
-    condition: Expression,
+    pub condition: Expression,
 }
 
 impl Rule {
@@ -43,8 +43,11 @@ struct Transfer {
 
 #[derive(Debug, Default)]
 pub(super) struct Declared {
-    consults: Vec<Template>,
-    rules: Vec<Rule>,
+    pub consults: Vec<Template>,
+    /// The name of each of those.
+    pub consulted: Vec<String>,
+    /// One for each field's `changes`, and then the named ones.
+    pub rules: Vec<Rule>,
     deletion: Option<Rule>,
     transfer: Option<Transfer>,
     pub indexes: Vec<Index>,
@@ -52,6 +55,14 @@ pub(super) struct Declared {
 }
 
 impl Declared {
+    /// All that may be evaluated for a write, the segments of keys included.
+    pub fn expressions(&self) -> impl Iterator<Item = &Expression> {
+        let conditions = self.rules.iter().chain(&self.deletion).map(|rule| &rule.condition);
+        let accounts = self.transfer.iter().flat_map(|it| [&it.from, &it.to]);
+        let segments = self.consults.iter().chain(accounts).flat_map(|key| &key.segments);
+        conditions.chain(segments).chain(self.transfer.iter().map(|it| &it.amount))
+    }
+
     pub fn compile(
         terms: &TableTerms,
         table: &Table,
@@ -92,6 +103,7 @@ impl Declared {
         };
         Ok(Declared {
             consults,
+            consulted: consulted.iter().map(|(name, _)| name.to_string()).collect(),
             rules,
             deletion,
             transfer: transfer.transpose()?,
@@ -372,7 +384,7 @@ impl Location<'_> {
     }
 
     /// Whether any write here is subject to more than the grants.
-    pub(crate) fn has_rules(&self) -> bool {
+    pub fn has_rules(&self) -> bool {
         let Declared { rules, deletion, transfer, indexes, credit, .. } = &self.table.declared;
         !(self.table.fields.is_empty() && rules.is_empty() && indexes.is_empty())
             || deletion.is_some()

@@ -50,21 +50,40 @@ pub(crate) enum Expression {
 }
 
 impl Expression {
+    /// Whether it, or any part of it, passes a test.
+    pub fn any(&self, test: &impl Fn(&Expression) -> bool) -> bool {
+        use Expression::*;
+        test(self)
+            || match self {
+                Number(_) | Word(_) | Segment(_) | Author | Own(_) | Field(..) | Exists(_) => false,
+                IsMember(inner, _)
+                | IsRunningOff(inner)
+                | Not(inner)
+                | AsNumber(inner)
+                | Has(inner)
+                | Entries { list: inner, .. }
+                | Sum(inner)
+                | Each(inner) => inner.any(test),
+                Binary(_, operands) => operands.iter().any(|it| it.any(test)),
+            }
+    }
+
+    /// The record that it looks at, unless that is the one being written.
+    pub fn source(&self) -> Option<Source> {
+        match self {
+            Expression::Field(source, _) | Expression::Exists(source) => Some(*source),
+            _ => None,
+        }
+    }
+
     /// Whether it rests on a field of the record that is being written, even through a key.
     pub fn uses_new_record(&self, consults: &[Template]) -> bool {
-        use Expression::*;
-        let uses = |inner: &Expression| inner.uses_new_record(consults);
-        match self {
-            Own(_) => true,
-            Number(_) | Word(_) | Segment(_) | Author => false,
-            Field(Source::Old, _) | Exists(Source::Old) => false,
-            Field(Source::Consulted(number), _) | Exists(Source::Consulted(number)) => {
-                consults[*number].segments.iter().any(uses)
+        self.any(&|part| match part.source() {
+            Some(Source::Consulted(number)) => {
+                consults[number].segments.iter().any(|it| it.uses_new_record(consults))
             }
-            IsMember(inner, _) | IsRunningOff(inner) | Not(inner) | AsNumber(inner) => uses(inner),
-            Has(inner) | Entries { list: inner, .. } | Sum(inner) | Each(inner) => uses(inner),
-            Binary(_, operands) => operands.iter().any(uses),
-        }
+            _ => matches!(part, Expression::Own(_)),
+        })
     }
 }
 

@@ -7,6 +7,7 @@ mod charter;
 mod declared;
 mod evidence;
 mod forgery;
+mod idle;
 mod limits;
 mod lists;
 mod long_chain;

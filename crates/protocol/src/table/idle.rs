@@ -1,0 +1,149 @@
+//! Clauses that can have no effect. Whoever signs one is misled, so tools refuse to add it.
+//!
+//! They do not make a charter invalid, since charters that were signed with them must still be read.
+
+use super::expression::{Expression, Source};
+use super::mistake::at;
+use super::{Grant, Kind, Mistake, Origin, Table, TableTerms};
+use crate::{Charter, CharterError, Terms};
+
+/// A table's pattern, the clause's own text, and why it has no effect.
+type Idle<'a> = (&'a str, String, Mistake);
+
+impl Terms {
+    /// Checks that these terms have no clause without effect, unless the `earlier` charter had it too.
+    pub fn require_effect(&self, earlier: Option<&Charter>) -> Result<(), CharterError> {
+        let charter = Charter::index(self.clone())?;
+        let excused = earlier.map(idle_clauses).unwrap_or_default();
+        if let Some((table, _, why)) =
+            idle_clauses(&charter).into_iter().find(|it| !excused.contains(it))
+        {
+            return Err(CharterError::Table(table.into(), why));
+        }
+        let mut all = charter.tables().iter().flat_map(|table| table.declared.expressions());
+        let is_asked = all.any(|it| it.any(&|it| matches!(it, Expression::IsRunningOff(_))));
+        let is_new = |name| earlier.is_none_or(|it| !it.terms().running_off.contains(name));
+        (is_asked || !self.running_off.iter().any(is_new))
+            .then_some(())
+            .ok_or(CharterError::IdleRunningOff)
+    }
+}
+
+fn idle_clauses(charter: &Charter) -> Vec<Idle<'_>> {
+    let listed = charter.tables().iter().filter(|table| table.origin == Origin::Listed).skip(1);
+    let mut found = Vec::new();
+    for (terms, table) in charter.terms().tables.iter().zip(listed) {
+        let mut note = |clause: &[&str], text: &str, why: &str| {
+            let mistake =
+                at(clause)(format!("{} has no effect, since {why}", name_of(clause, text)));
+            found.push((terms.pattern.as_str(), text.to_owned(), mistake));
+        };
+        idle_grants(terms, table, &mut note);
+        idle_conditions(terms, table, &mut note);
+        idle_limits(terms, table, charter, &mut note);
+    }
+    found
+}
+
+fn name_of(clause: &[&str], text: &str) -> String {
+    match clause {
+        [grants @ ("look_up" | "create")] => format!("\"{text}\" in `{grants}`"),
+        [clause] => format!("`{clause}`"),
+        ["changes", _] => format!("\"{text}\""),
+        ["rules", _] => "all or part of it".into(),
+        _ => "it".into(),
+    }
+}
+
+impl Grant {
+    fn includes(&self, other: &Grant) -> bool {
+        (self.role.is_none() || self.role == other.role)
+            && (self.segment.is_none() || self.segment == other.segment)
+    }
+}
+
+fn idle_grants(terms: &TableTerms, table: &Table, note: &mut impl FnMut(&[&str], &str, &str)) {
+    for (text, grant) in terms.look_up.iter().zip(&table.look_up) {
+        if table.read.iter().any(|wider| wider.includes(grant)) {
+            note(&["look_up"], text, "`read` allows that and more");
+        }
+    }
+    for (text, grant) in terms.create.iter().zip(&table.create) {
+        if table.kind.is_counter() {
+            note(&["create"], text, "a counter is only added to");
+        } else if table.write.iter().any(|wider| wider.includes(grant)) {
+            note(&["create"], text, "`write` allows that already");
+        }
+    }
+}
+
+fn idle_conditions(terms: &TableTerms, table: &Table, note: &mut impl FnMut(&[&str], &str, &str)) {
+    // Why no write here can ever replace a record.
+    let is_final = match table.kind {
+        Kind::WriteOnce => Some("a write-once record is never changed or deleted"),
+        Kind::Counter | Kind::ZeroSum => Some("a counter is only added to"),
+        Kind::Record => {
+            table.write.is_empty().then_some("`write` lets no one change or delete a record")
+        }
+    };
+    let is_closed =
+        table.write.is_empty() && table.create.is_empty() && table.kind != Kind::ZeroSum;
+    let is_closed = is_closed.then_some("no one may write to the table");
+    let needs_old =
+        |expression: &Expression| expression.any(&|it| it.source() == Some(Source::Old));
+    let blame = |uses_old: bool| match is_final {
+        Some(why) if uses_old => Some(format!("there is no `old`: {why}")),
+        _ => is_closed.map(String::from),
+    };
+
+    if let (Some(text), Some(why)) = (&terms.delete, is_final) {
+        note(&["delete"], text, why);
+    }
+    for (field, changes) in &terms.changes {
+        for change in changes {
+            if let Some(why) =
+                is_final.filter(|_| !change.trim_start().starts_with("->")).or(is_closed)
+            {
+                note(&["changes", field], change, why);
+            }
+        }
+    }
+    let declared = &table.declared;
+    for ((name, text), rule) in terms.rules.iter().zip(&declared.rules[terms.changes.len()..]) {
+        if let Some(why) = blame(needs_old(&rule.condition)) {
+            note(&["rules", name], text, &why);
+        }
+    }
+    if let (Some(transfer), Some(why)) = (&terms.transfer, is_closed) {
+        note(&["transfer"], &format!("{transfer:?}"), why);
+    }
+    for (number, (name, key)) in declared.consulted.iter().zip(&declared.consults).enumerate() {
+        let is_it = |it: &Expression| it.source() == Some(Source::Consulted(number));
+        if !declared.expressions().any(|it| it.any(&is_it)) {
+            note(&["consults", name], &terms.consults[name], "no rule uses it");
+        } else if let Some(why) = blame(key.segments.iter().any(needs_old)) {
+            note(&["consults", name], &terms.consults[name], &why);
+        }
+    }
+}
+
+fn idle_limits(
+    terms: &TableTerms,
+    table: &Table,
+    charter: &Charter,
+    note: &mut impl FnMut(&[&str], &str, &str),
+) {
+    for (who, limit) in terms.credit.iter().filter(|(_, limit)| **limit > 0) {
+        let role = charter.member_named(who).map_or(who, |member| &charter.member(member).role);
+        let may_debit = |grant: &Grant| {
+            grant.segment.is_none() || grant.role.as_ref().is_none_or(|it| it == role)
+        };
+        if !table.write.iter().any(may_debit) {
+            note(
+                &["credit", who],
+                &limit.to_string(),
+                "`write` lets no one take from such an account",
+            );
+        }
+    }
+}

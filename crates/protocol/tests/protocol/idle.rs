@@ -1,0 +1,70 @@
+//! Clauses that can have no effect.
+
+use ledgerline_protocol::{Charter, CharterError, Epoch, TableTerms, Terms};
+use ledgerline_samples::terms;
+
+fn terms_with(kind: &str, clauses: &str) -> Terms {
+    let write = if clauses.contains("write =") { "" } else { "write = ['insurer {a}']" };
+    let head =
+        format!("pattern = 't/{{a}}'\nkind = '{kind}'\ngroup = ['a']\nread = ['{{a}}']\n{write}");
+    let tables =
+        TableTerms::from_toml(&format!("[[tables]]\n{head}\n{}", clauses.replace("; ", "\n")));
+    Terms { tables: tables.unwrap(), ..terms() }
+}
+
+#[test]
+fn a_new_one_is_refused_and_a_charter_that_has_one_still_loads_and_can_be_amended() {
+    for (kind, clauses, why) in [
+        ("write-once", "delete = 'author = {a}'", "`delete` has no effect"),
+        ("zero-sum", "delete = 'author = {a}'", "a counter is only added to"),
+        (
+            "record",
+            "write = []; create = ['anyone']; delete = 'author = {a}'",
+            "lets no one change",
+        ),
+        ("counter", "create = ['hospital']", "in `create` has no effect"),
+        ("record", "create = ['insurer {a}']", "`write` allows that already"),
+        ("record", "look_up = ['hospital {a}']", "`read` allows that and more"),
+        ("write-once", "fields.s = 'x | y'; changes.s = ['-> x', 'x -> y']", "\"x -> y\" has no"),
+        (
+            "write-once",
+            "fields.n = 'number'; rules.up = 'if exists old then n > old.n'",
+            "no `old`",
+        ),
+        ("record", "consults.other = 't/b'", "no rule uses it"),
+        ("record", "write = []; rules.mine = 'author = {a}'", "no one may write"),
+        ("zero-sum", "credit = { hospital = 5 }", "lets no one take"),
+    ] {
+        let terms = terms_with(kind, clauses);
+        let said = terms.require_effect(None).expect_err(clauses).to_string();
+        assert!(said.contains(why), "{said}");
+
+        let charter = Charter::from_toml(&Charter::new(terms).unwrap().to_toml()).unwrap();
+        assert_eq!(charter.successor(Epoch(7)).require_effect(Some(&charter)), Ok(()));
+    }
+}
+
+#[test]
+fn an_old_one_excuses_no_other_in_its_place() {
+    let charter = Charter::new(terms_with("write-once", "delete = 'author = {a}'")).unwrap();
+    let mut next = charter.successor(Epoch(7));
+    next.tables[0].delete = Some("author = 'm0'".into());
+    assert!(next.require_effect(Some(&charter)).is_err());
+    let next = Terms { running_off: vec!["m1".into()], ..charter.successor(Epoch(7)) };
+    assert_eq!(next.require_effect(Some(&charter)), Err(CharterError::IdleRunningOff));
+}
+
+#[test]
+fn the_same_clauses_pass_where_they_bind() {
+    for (kind, clauses) in [
+        ("record", "delete = 'author = {a}'; create = ['hospital']; look_up = ['hospital']"),
+        ("write-once", "fields.s = 'x | y'; changes.s = ['-> x']"),
+        (
+            "record",
+            "fields.n = 'word'; consults = { b = 't/{n}', c = 't/{b.n}' }; rules.r = 'exists c'",
+        ),
+        ("zero-sum", "write = ['{a}', 'insurer']; credit = { hospital = 5 }"),
+    ] {
+        assert_eq!(terms_with(kind, clauses).require_effect(None), Ok(()), "{clauses}");
+    }
+}
