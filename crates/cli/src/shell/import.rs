@@ -5,8 +5,10 @@
 //! lines the batch had, and what they were. So the ledger itself says where to resume, and a batch
 //! that a dead process left in flight races its own repeat for one write-once key.
 
+mod batching;
 mod lines;
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::BufReader;
 use std::path::{Path, PathBuf};
@@ -63,6 +65,10 @@ struct Import<'a> {
 
 pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { file: path, name, against } = arguments;
+    let mut tables = BTreeSet::new();
+    if !against.iter().all(|key| tables.insert(batching::table_of(key))) {
+        return Err(Failure::new(Exit::Usage, "--against names two accounts of one table").into());
+    }
     let file = File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
     let length = Some(file.metadata()?).filter(|it| it.is_file()).map(|it| it.len());
     let Some(name) = name.or_else(|| name_of(&path).filter(|_| length.is_some())) else {
@@ -104,7 +110,7 @@ impl Import<'_> {
         let key = Key::from(key);
         let batch = match self.lines.peek(self.batch_lines) {
             Ok([]) => return Ok(false),
-            Ok(batch) => batch,
+            Ok(lines) => &lines[..batching::unrelated(lines, &member.client)],
             Err(error) => return Err(self.wrong_line(error, &key).await),
         };
 
@@ -139,7 +145,8 @@ impl Import<'_> {
                 return Ok(true);
             }
             Err(error) => {
-                let error = member.explain(error, batch[0].keys());
+                let error =
+                    member.explain(error, batch[0].writes().into_iter().map(|(key, _)| key));
                 return Err(self.wrong_line(error, &key).await);
             }
         }

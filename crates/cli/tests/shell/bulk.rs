@@ -150,3 +150,41 @@ fn an_export_that_has_found_nothing_before_its_snapshot_ends_is_not_from_one_sna
     let said: Value = serde_json::from_reader(export.0.stdout.take().unwrap()).unwrap();
     assert_eq!(said, json!({"records": 1, "one_snapshot": false}));
 }
+
+#[test]
+fn a_line_that_is_wrong_by_itself_is_not_saved_beside_one_that_makes_up_for_it() {
+    let desk = Desk::new(&Plan::new(1, 8));
+    let moving = |from: &str, taken: i64, to: &str, given: i64| {
+        let add =
+            |who, amount| json!({"op": "add", "key": format!("acct/{who}/main"), "amount": amount});
+        format!("{}\n", json!({"writes": [add(from, -taken), add(to, given)]}))
+    };
+    let create = "{\"op\": \"create\", \"key\": \"once/r0/g/a\", \"value\": {\"text\": \"\"}}\n";
+    for (number, (lines, code, why)) in [
+        ([moving("m0", 5, "m7", 4), moving("m0", 5, "m7", 6)], 5, "line 1: denied: the amounts"),
+        (
+            [moving("m7", 5, "m0", 5), moving("m0", 9, "m7", 9)],
+            5,
+            "line 1: denied: this member may not",
+        ),
+        (
+            [record("rec/r0/g/x", &"x".repeat(1 << 20 | 1)), record("rec/r0/g/x", "")],
+            5,
+            "line 1: denied",
+        ),
+        ([create.into(), create.into()], 4, "line 2: not saved"),
+        (["{\"key\": \"a\", \"key\": \"b\"}".into(), String::new()], 1, "\"key\" is given twice"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        desk.write("slips", lines.concat());
+        desk.fails(&format!("import slips --name {number}"), code, why);
+    }
+    desk.write(
+        "slips",
+        format!("\u{feff}{}{}", moving("m0", 5, "m7", 5), moving("m0", 1, "m7", 1)),
+    );
+    desk.said("import slips");
+    assert_eq!(desk.said("get acct/m7/main"), "6\n");
+}

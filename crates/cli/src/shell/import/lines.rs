@@ -5,6 +5,7 @@ use std::io::{BufRead, Read};
 use anyhow::{anyhow, ensure};
 use ledgerline_client::{Key, Kind, Transaction, limits};
 use ledgerline_gateway::json::{Contents, Whole, Write};
+use ledgerline_input::{json, without_mark};
 use ledgerline_protocol::{Digest, Hasher};
 use serde::Deserialize;
 
@@ -44,7 +45,8 @@ impl Total {
     /// With its other side, if one of the accounts that it may be set `against` is of its table.
     fn into_writes(self, against: &[String]) -> anyhow::Result<Vec<Write>> {
         let Total { key, total } = self;
-        let total: i64 = total.parse().map_err(|_| anyhow!("its total is not an amount"))?;
+        let total = total.parse().ok().filter(|it| (-limits::AMOUNT..=limits::AMOUNT).contains(it));
+        let total = total.ok_or_else(|| anyhow!("its total is not an amount"))?;
         let other = against.iter().find(|it| it.split('/').next() == key.split('/').next());
         let other = other.map(|other| (other.clone(), total.saturating_neg()));
         let adds = [(key, total)].into_iter().chain(other);
@@ -61,16 +63,21 @@ struct Group {
 impl Line {
     fn parse(text: &[u8], against: &[String]) -> anyhow::Result<Line> {
         ensure!(text.len() <= LINE_BYTES, "it is longer than {LINE_BYTES} bytes");
-        let (bytes, text) = (text.len(), text.trim_ascii_end());
+        let (bytes, text) = (text.len(), without_mark(text).trim_ascii_end());
         let content =
             if text.is_empty() { Content::Writes(Vec::new()) } else { parse(text, against)? };
         Ok(Line { content, digest: Hasher::new("import line").with(text).finish(), bytes })
     }
 
-    pub fn keys(&self) -> Vec<&str> {
+    /// Each key that it writes, with the amount if it adds one.
+    pub fn writes(&self) -> Vec<(&str, Option<i64>)> {
+        let amount = |write: &Write| match write {
+            Write::Add { amount, .. } => Some(amount.0),
+            _ => None,
+        };
         match &self.content {
-            Content::Record(record) => vec![&record.key],
-            Content::Writes(writes) => writes.iter().map(Write::key).collect(),
+            Content::Record(record) => vec![(&record.key, None)],
+            Content::Writes(writes) => writes.iter().map(|it| (it.key(), amount(it))).collect(),
         }
     }
 
@@ -90,8 +97,10 @@ impl Line {
 
 /// Picks the form by its telling field, so that an error speaks of the form that was meant.
 fn parse(text: &[u8], against: &[String]) -> anyhow::Result<Content> {
-    let json: serde_json::Value = serde_json::from_slice(text)
-        .map_err(|error| anyhow!("it is not JSON, at column {}", error.column()))?;
+    let json: serde_json::Value = json::parse(text).map_err(|error| match error.is_data() {
+        true => anyhow!("{}", error.to_string().replace(" at line 1 ", ", at ")),
+        false => anyhow!("it is not JSON, at column {}", error.column()),
+    })?;
     Ok(if json.get("writes").is_some() {
         Content::Writes(Group::deserialize(json)?.writes)
     } else if json.get("op").is_some() {

@@ -1,0 +1,81 @@
+//! Which lines may share a transaction. Replicas judge only its net effect, so a line must not be saved
+//! beside one that would hide its fault, or make up for it.
+
+use std::collections::{HashMap, HashSet};
+
+use ledgerline_client::{Charter, Client, Key, Kind};
+use ledgerline_protocol::MemberTerms;
+
+use super::lines::Line;
+
+/// How many of the first `lines` can be saved together only if each could be in its turn. It is at least 1.
+pub fn unrelated(lines: &[Line], client: &Client) -> usize {
+    let charter = client.charter().at(client.now());
+    let Some(author) = charter.in_good_standing(client.member()) else { return 1 };
+    let (writes, written, needed) = Default::default();
+    let mut batch = Batch { charter, author, writes, written, needed };
+    lines.iter().take_while(|line| batch.admit(&line.writes())).count().max(1)
+}
+
+pub fn table_of(key: &str) -> &str {
+    key.split('/').next().unwrap_or_default()
+}
+
+struct Batch<'a> {
+    charter: &'a Charter,
+    author: &'a MemberTerms,
+    /// For each key, the sign of what is added to it, if that is how it is written.
+    writes: HashMap<&'a str, Option<i64>>,
+    /// The tables of those keys, and the tables that their rules look at.
+    written: HashSet<&'a str>,
+    needed: HashSet<&'a str>,
+}
+
+impl<'a> Batch<'a> {
+    fn admit(&mut self, writes: &[(&'a str, Option<i64>)]) -> bool {
+        let written = HashSet::from_iter(writes.iter().map(|(key, _)| table_of(key)));
+        let needed = HashSet::from_iter(written.iter().flat_map(|table| self.needs(table)));
+        let is_apart = self.balances(writes)
+            && !writes.iter().any(|(key, amount)| self.is_hidden(key, *amount))
+            && written.is_disjoint(&self.needed)
+            && needed.is_disjoint(&self.written);
+        self.writes.extend(writes.iter().map(|(key, amount)| (*key, amount.map(i64::signum))));
+        self.written.extend(written);
+        self.needed.extend(needed);
+        is_apart
+    }
+
+    /// The tables that a write to `table` consults, or must move money in.
+    fn needs(&self, table: &str) -> impl Iterator<Item = &'a str> {
+        let terms = self.charter.terms().tables.iter().find(|terms| terms.name() == table);
+        let keys = terms
+            .into_iter()
+            .flat_map(|it| it.consults.values().chain(it.transfer.iter().map(|it| &it.from)));
+        keys.map(|key| table_of(key))
+    }
+
+    fn balances(&self, writes: &[(&str, Option<i64>)]) -> bool {
+        let mut sums = HashMap::<&str, i128>::new();
+        for (key, amount) in writes {
+            if let Some(amount) = amount
+                && self.charter.locate(&Key::from(*key)).is_ok_and(|it| it.kind() == Kind::ZeroSum)
+            {
+                *sums.entry(table_of(key)).or_default() += i128::from(*amount);
+            }
+        }
+        sums.values().all(|sum| *sum == 0)
+    }
+
+    /// Whether it would replace an earlier write, or be set against an add that might not be allowed.
+    fn is_hidden(&self, key: &str, amount: Option<i64>) -> bool {
+        match (self.writes.get(key), amount) {
+            (None, _) => false,
+            (Some(Some(sign)), Some(amount)) if *sign == amount.signum() => false,
+            (Some(Some(_)), Some(_)) => !self
+                .charter
+                .locate(&Key::from(key))
+                .is_ok_and(|it| it.may_write(self.author) && !it.has_rules()),
+            _ => true,
+        }
+    }
+}
