@@ -5,7 +5,6 @@ mod outline;
 mod quorum;
 mod safety;
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -134,9 +133,11 @@ impl Current {
     fn judge(&self, terms: &Terms) -> anyhow::Result<Arc<Charter>> {
         let Some(charter) = self.read()? else {
             ensure!(terms.succeeds.is_none(), "this changes a charter. Name that with --charter");
+            terms.require_effect(None)?;
             return Ok(Arc::new(Charter::new(terms.clone())?));
         };
         charter.admits(terms)?;
+        terms.require_effect(Some(&charter))?;
         Ok(Arc::new(charter))
     }
 }
@@ -166,18 +167,19 @@ fn propose(outline: &Path, current: &Current, delay: Duration, out: &Path) -> an
             charter.successor(charter.epoch_of(begins));
         terms = Terms { consortium, version, succeeds, founded, ..terms };
     }
-    current.judge(&terms).map_err(|error| match error.downcast() {
+    let charter = current.judge(&terms).map_err(|error| match error.downcast() {
         Ok(error) => with_line(error, outline),
         Err(other) => other,
     })?;
     safety::check(&terms)?;
     say(title(&terms))?;
+    safety::warnings(&charter, &terms).try_for_each(say)?;
     write_file(out, Proposal::new(terms).to_toml())
 }
 
 /// If the mistake is in one of the tables in the file at `path`, says on which line.
 pub fn with_line(error: CharterError, path: &Path) -> anyhow::Error {
-    match std::fs::read_to_string(path).ok().and_then(|text| error.line_in(&text)) {
+    match ledgerline_input::read_text(path).ok().and_then(|text| error.line_in(&text)) {
         Some(line) => anyhow::Error::from(error).context(format!("{}:{line}", path.display())),
         None => error.into(),
     }
@@ -188,6 +190,7 @@ fn diff(proposal: &Proposal, current: &Current) -> anyhow::Result<()> {
     let old = current.charter.is_some().then(|| charter.terms());
     say(title(&proposal.terms))?;
     clauses::difference(old, &proposal.terms).into_iter().try_for_each(say)?;
+    safety::warnings(&charter, &proposal.terms).try_for_each(say)?;
     say(signatures(proposal, &charter)?)?;
     Ok(())
 }
@@ -215,16 +218,20 @@ async fn sign(
     write_file(path, proposal.to_toml())
 }
 
-/// A founder's signature is also its proof that it holds its key, so no one is left out.
+/// A founder's signature is also its proof that it holds its key, so only the expelled are left out.
 fn found(proposal: Proposal, out: &Path) -> anyhow::Result<()> {
     let charter = Charter::new(proposal.terms.clone())?;
     let signers = proposal.signers(&charter)?;
-    let members = (0..=u16::MAX).take(charter.terms().members.len()).map(MemberId);
-    let missing: Vec<_> = members.filter(|member| !signers.contains(member)).collect();
+    let missing: Vec<_> = founders(&charter).filter(|member| !signers.contains(member)).collect();
     ensure!(missing.is_empty(), "it still lacks the signatures of {}", names(&charter, &missing));
     ensure!(!out.exists(), "{} exists already", out.display());
     say(title(charter.terms()))?;
     write_file(out, charter.to_toml())
+}
+
+fn founders(charter: &Charter) -> impl Iterator<Item = MemberId> {
+    let members = (0..=u16::MAX).take(charter.terms().members.len()).map(MemberId);
+    members.filter(|member| charter.in_good_standing(*member).is_some())
 }
 
 async fn submit(proposal: &Proposal, member: &Member, force: bool) -> anyhow::Result<()> {
@@ -307,7 +314,7 @@ fn signatures(proposal: &Proposal, charter: &Charter) -> anyhow::Result<String> 
     let needed = if proposal.terms.succeeds.is_some() {
         terms.threshold.into()
     } else {
-        terms.members.len()
+        founders(charter).count()
     };
     let names = if signers.is_empty() { "no one".into() } else { names(charter, &signers) };
     Ok(format!("Signed by {names}: {} of the {needed} that it takes.", signers.len()))
@@ -318,7 +325,7 @@ fn names(charter: &Charter, members: &[MemberId]) -> String {
 }
 
 fn read(path: &Path) -> anyhow::Result<Proposal> {
-    let read = || anyhow::Ok(Proposal::from_toml(&fs::read_to_string(path)?)?);
+    let read = || anyhow::Ok(Proposal::from_toml(&ledgerline_input::read_text(path)?)?);
     read().with_context(|| format!("cannot read the proposal {}", path.display()))
 }
 

@@ -35,6 +35,11 @@ fn harbor_is_founded_anew_and_loaded_after_the_loss_of_one_shard_of_two() {
 }
 
 #[test]
+fn a_member_runs_off_and_a_frozen_balance_is_released() {
+    follow("docs/leaving.md", tempfile::tempdir().unwrap().path());
+}
+
+#[test]
 fn the_guide_works_and_no_secret_leaves_its_file() {
     let folder = tempfile::tempdir().unwrap();
     let printed = follow("docs/operating.md", folder.path());
@@ -165,6 +170,7 @@ fn a_diff_shows_every_change_to_a_rule() {
     let [charter, proposal] = ["old.toml", "new.toml"].map(|name| cluster.dir().join(name));
     let with_rule = |mut terms: Terms, (name, text): (&str, &str)| {
         terms.tables = vec![TableTerms::new("bed/{ward}/{id}", Kind::Record, &["ward"])];
+        terms.tables[0].write.push("anyone".into());
         terms.tables[0].rules.insert(name.into(), text.into());
         terms
     };

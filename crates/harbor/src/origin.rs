@@ -5,9 +5,21 @@
 
 use std::time::SystemTime;
 
-use ledgerline_client::{Key, Value};
+use ledgerline_client::{Charter, Key, Timestamp, Value};
 
 use crate::{Claim, ClaimId, Coverage, Dated, Error, Record, Source};
+
+/// The role of the member that loads what was saved from another consortium.
+pub const LOADER: &str = "loader";
+
+/// A claim's record that bears an earlier time than this was loaded, and does not say when it was made.
+pub fn loaded_before(charter: &Charter) -> SystemTime {
+    let is_loading = |version: &Charter| {
+        version.terms().tables.iter().any(|it| it.name() == "status" && it.write == [LOADER])
+    };
+    let first_with_rules = charter.chain().take_while(|version| !is_loading(version)).last();
+    first_with_rules.map_or(Timestamp(u64::MAX), Charter::begins).date()
+}
 
 /// The key of a record's origin, if its time bears on money.
 pub fn key_of(key: &Key, value: &Value) -> Option<Key> {

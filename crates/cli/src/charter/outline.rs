@@ -1,10 +1,10 @@
 //! A consortium as people write it down, with the names of files in place of keys.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail, ensure};
+use ledgerline_harbor::origin::LOADER;
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
     CharterError, ConsortiumId, MemberTerms, ReplicaTerms, ShardTerms, TableTerms, Terms,
@@ -44,23 +44,26 @@ struct Outline {
     shards: Vec<Shard>,
 }
 
-/// The role of the member that loads what was saved from another consortium.
-const LOADER: &str = "loader";
-
 /// Rules allow steps, and an export has only where they led. So a table is loaded without them, and
 /// only by the loader. Its layout stays, so that an amendment can put the rules in force.
-fn open_for_loading(table: &mut TableTerms) {
+fn open_for_loading(table: &mut TableTerms, members: &[Member]) {
     (table.delete, table.transfer) = (None, None);
     (table.consults, table.changes, table.rules, table.create) = Default::default();
-    // The rows of an index follow from the record that a write replaces.
-    table.look_up.push(LOADER.into());
+    // The rows of an index follow from the record that a write replaces, and a debit may rest on its balance.
+    if table.kind.is_counter() {
+        table.read.push(LOADER.into());
+    } else if !table.read.iter().any(|grant| grant == "anyone") {
+        table.look_up.push(LOADER.into());
+    }
     if table.credit.is_empty() {
         table.write = vec![LOADER.into()];
     } else {
-        // Only its owner may take an account into debt, so the loader needs one of its own.
-        let owner = table.write.first().and_then(|grant| grant.split_whitespace().last());
-        table.write = owner.map(String::from).into_iter().collect();
-        table.credit.insert(LOADER.into(), i64::MAX.unsigned_abs());
+        // A member that was expelled cannot load its own debt, and a debt may be from before its limit was cut.
+        let mut words = table.write.iter().flat_map(|grant| grant.split_whitespace());
+        let owner = words.find(|word| word.starts_with('{'));
+        table.write = owner.into_iter().chain([LOADER]).map(String::from).collect();
+        table.credit =
+            members.iter().map(|it| (it.role.clone(), i64::MAX.unsigned_abs())).collect();
     }
 }
 
@@ -95,7 +98,7 @@ struct Replica {
 /// The terms on which the outline in `path` would found a new consortium.
 pub fn read(path: &Path, founded: Timestamp) -> anyhow::Result<Terms> {
     let read = || -> anyhow::Result<Terms> {
-        let text = fs::read_to_string(path)?;
+        let text = ledgerline_input::read_text(path)?;
         let outline: Outline =
             toml::from_str(&text).map_err(|error| CharterError::in_toml(&text, &error))?;
         outline.check_regions()?;
@@ -163,14 +166,18 @@ impl Outline {
         }
         let mut tables = [harbor, self.tables].concat();
         if self.loading {
-            tables.iter_mut().for_each(open_for_loading);
+            ensure!(
+                self.members.iter().any(|it| it.role == LOADER),
+                "`loading` needs a member whose role is {LOADER}"
+            );
+            tables.iter_mut().for_each(|table| open_for_loading(table, &self.members));
         }
         Ok(Terms {
             consortium: ConsortiumId(rand::random()),
             version: 1,
             threshold: self.threshold,
             expelled: self.expelled,
-            running_off: self.running_off,
+            running_off: if self.loading { Vec::new() } else { self.running_off },
             succeeds: None,
             founded,
             timing: self.timing,

@@ -1,15 +1,36 @@
-//! Terms that would make a valid charter, and that no member should agree to.
+//! Terms that would make a valid charter, and that no member should agree to, or not unawares.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
 
 use anyhow::{Context, bail, ensure};
-use ledgerline_protocol::{ShardId, Terms};
+use ledgerline_protocol::{Charter, Kind, ShardId, Terms};
 
 pub fn check(terms: &Terms) -> anyhow::Result<()> {
     check_threshold(terms)?;
     check_addresses(terms)
+}
+
+/// Only its owner can read a balance or take from it, so this cannot say how much is at stake.
+pub fn warnings(charter: &Charter, terms: &Terms) -> impl Iterator<Item = String> {
+    let accounts = charter.terms().tables.iter().filter(|table| table.kind == Kind::ZeroSum);
+    let accounts = Vec::from_iter(accounts.map(|table| table.name())).join(" and ");
+    let has_accounts = !accounts.is_empty();
+    let is_new = move |name: &&String| {
+        let member = charter.member_named(name);
+        has_accounts && member.is_some_and(|it| charter.in_good_standing(it).is_some())
+    };
+    terms.expelled.iter().filter(is_new).map(move |name| {
+        let advice = match charter.terms().running_off.contains(name) {
+            true => "Have it show that nothing is open, and that its balance is 0.",
+            false => "To settle first, list it under `running_off` instead.",
+        };
+        format!(
+            "Warning: expelling {name} freezes its balance in {accounts}, whatever it holds or owes. \
+             Payments, refunds and voids that move money to or from it will fail. {advice}"
+        )
+    })
 }
 
 /// Any minority may be dishonest, and so may any one member.
