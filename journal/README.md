@@ -103,6 +103,12 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [What an operator can get wrong, and what a leaked key can do](what-an-operator-can-get-wrong.md). *Gone:* restoring a peer's backup ([bug 1](bugs/01-lent-backup.md))
 - [Naming the cause: clocks, seals and expired history](naming-the-cause.md)
 - [One request for each idempotency key](one-request-for-a-key.md)
+- [Growing a charter without changing its bytes](optional-fields.md)
+- [Members who leave](leaving.md)
+- [Clauses that have no effect](idle-clauses.md)
+- [Whom the mirror trusts](mirror-trust.md)
+- [What people type and save](typed-input.md)
+- [What we assumed of the kernel and of RocksDB](outside-assumptions.md)
 
 ## Testing and measuring
 

@@ -1,5 +1,6 @@
 -- The mirror's tables, the same in SQLite and in PostgreSQL. Amounts are in cents. Times are in UTC, to the second,
--- and are those of the transactions that wrote the records.
+-- and are those of the transactions that wrote the records. A claim's records that were loaded from another consortium
+-- all have the time at which this one was founded. format-3.sql has the rest.
 
 -- One row for each version of a claim: a correction is a new row, which `replaces` the old.
 CREATE TABLE claims (

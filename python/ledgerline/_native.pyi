@@ -137,6 +137,15 @@ class Arrival:
     @property
     def lines(self) -> list[Line]: ...
     @property
+    def place(self) -> int:
+        """Its plan's place among the patient's. The first is 1."""
+    @property
+    def left(self) -> list[int] | None:
+        """What the plan before has left to the patient, of each line."""
+    @property
+    def doubts(self) -> list[str]:
+        """What the earlier plans' figures leave in doubt. None of it is counted as left."""
+    @property
     def replaces(self) -> ClaimId | None:
         """The claim that it corrects."""
     @property
@@ -182,6 +191,9 @@ class Ruling:
     @property
     def adjustment(self) -> int:
         """What the insurer has taken off the amount that the contract allows."""
+    @property
+    def doubts(self) -> list[str]:
+        """What the earlier plans' figures leave in doubt. None of it is counted as left."""
 
 @final
 class Bill:
@@ -190,6 +202,9 @@ class Bill:
     @property
     def claim(self) -> ClaimId:
         """The same identifier always gives the same id."""
+    @property
+    def doubts(self) -> list[str]:
+        """What the earlier plans' figures leave in doubt. None of it is counted as left."""
     def submit(self) -> Operation[tuple[ClaimId, str]]:
         """Gives the claim, and "submitted", "corrected", "voided" or "repeated"."""
 
@@ -204,10 +219,20 @@ def enrol(
     deductible: int = 0,
     coinsurance_percent: int = 0,
     active: bool = True,
+    from_: str | None = None,
+    until: str | None = None,
+    place: int | None = None,
 ) -> Operation[None]:
-    """The insurer starts, renews or ends a patient's plan."""
+    """The insurer starts, renews or ends a patient's plan. Its days are as 2030-01-31."""
 
-def offer(*, payer: str, provider: str, fees: dict[str, int]) -> Operation[int]:
+def offer(
+    *,
+    payer: str,
+    provider: str,
+    fees: dict[str, int],
+    from_: str | None = None,
+    until: str | None = None,
+) -> Operation[int]:
     """The insurer proposes the most that it allows for each procedure. Gives the offer's number."""
 
 def accept(*, payer: str, provider: str, offer: int | None = None) -> Operation[dict[str, int]]:
@@ -220,6 +245,8 @@ def submit(
     claim: ClaimId,
     lines: list[Line],
     *,
+    place: int | None = None,
+    left: list[int] | None = None,
     reference: str | None = None,
     document: bytes | None = None,
 ) -> Operation[int]:
@@ -230,6 +257,8 @@ def correct(
     lines: list[Line],
     *,
     id: int,
+    place: int | None = None,
+    left: list[int] | None = None,
     reference: str | None = None,
     document: bytes | None = None,
 ) -> Operation[int]:

@@ -109,6 +109,9 @@ impl ClaimId {
 pub struct Arrival {
     claim: ClaimId,
     lines: Vec<Line>,
+    place: u8,
+    left: Option<Vec<Cents>>,
+    doubts: Vec<String>,
     replaces: Option<ClaimId>,
     reference: Option<String>,
     document: Vec<u8>,
@@ -124,10 +127,12 @@ impl Arrival {
 
 impl From<rust::Arrival> for Arrival {
     fn from(rust::Arrival { id, claim, .. }: rust::Arrival) -> Arrival {
-        let rust::Claim { lines, replaces, reference, document, .. } = claim.unwrap_or_default();
+        let claim = claim.unwrap_or_default();
+        let (place, doubts) = (claim.place_in_order(), claim.doubts());
+        let rust::Claim { lines, left, replaces, reference, document, .. } = claim;
         let replaces = replaces.map(|earlier| ClaimId(id.numbered(earlier)));
         let lines = lines.into_iter().map(Line).collect();
-        Arrival { claim: ClaimId(id), lines, replaces, reference, document }
+        Arrival { claim: ClaimId(id), lines, place, left, doubts, replaces, reference, document }
     }
 }
 
@@ -182,21 +187,23 @@ impl Line {
 }
 
 #[pyclass(module = "ledgerline.harbor", frozen, get_all)]
-#[derive(Default)]
 pub struct Ruling {
     approved: bool,
     insurer_owes: Cents,
     patient_owes: Cents,
     adjustment: Cents,
+    doubts: Vec<String>,
 }
 
-impl From<rust::Ruling> for Ruling {
-    fn from(ruling: rust::Ruling) -> Ruling {
-        match ruling {
-            rust::Ruling::Approved { insurer_owes, patient_owes, adjustment } => {
-                Ruling { approved: true, insurer_owes, patient_owes, adjustment }
-            }
-            rust::Ruling::Denied => Ruling::default(),
+impl From<(rust::Ruling, Vec<String>)> for Ruling {
+    fn from((ruling, doubts): (rust::Ruling, Vec<String>)) -> Ruling {
+        let [insurer_owes, patient_owes, adjustment] = ruling.amounts();
+        Ruling {
+            approved: ruling != rust::Ruling::Denied,
+            insurer_owes,
+            patient_owes,
+            adjustment,
+            doubts,
         }
     }
 }
@@ -206,8 +213,19 @@ pub fn account_key(member: &str) -> String {
     rust::account_key(member).to_string()
 }
 
+fn days(from: Option<&str>, until: Option<&str>) -> PyResult<rust::Days> {
+    let day = |name, text: Option<&str>| {
+        text.map(str::parse).transpose().map_err(|why| invalid(format!("{name}: {why}")))
+    };
+    Ok(rust::Days { from: day("from_", from)?, until: day("until", until)? })
+}
+
 #[pyfunction]
-#[pyo3(signature = (*, region, patient, payer, deductible = 0, coinsurance_percent = 0, active = true))]
+#[pyo3(signature = (
+    *, region, patient, payer, deductible = 0, coinsurance_percent = 0, active = true,
+    from_ = None, until = None, place = None,
+))]
+#[expect(clippy::too_many_arguments, reason = "Python takes them by name")]
 pub fn enrol(
     region: String,
     patient: String,
@@ -215,22 +233,29 @@ pub fn enrol(
     deductible: Cents,
     coinsurance_percent: u8,
     active: bool,
-) -> Operation {
+    from_: Option<&str>,
+    until: Option<&str>,
+    place: Option<u8>,
+) -> PyResult<Operation> {
     let plan = CoverageId { region, patient, payer };
     let coverage = rust::Coverage { active, details: Vec::new() };
     let deductible =
         rust::Deductible { remaining: deductible, coinsurance_percent, details: Vec::new() };
-    Operation::new(
-        rust::Enrol { plan, coverage, deductible, days: Default::default(), place: None },
-        |()| Reply::of(None::<bool>),
-    )
+    let enrol = rust::Enrol { plan, coverage, deductible, days: days(from_, until)?, place };
+    Ok(Operation::new(enrol, |()| Reply::of(None::<bool>)))
 }
 
 #[pyfunction]
-#[pyo3(signature = (*, payer, provider, fees))]
-pub fn offer(payer: String, provider: String, fees: BTreeMap<Procedure, Cents>) -> Operation {
+#[pyo3(signature = (*, payer, provider, fees, from_ = None, until = None))]
+pub fn offer(
+    payer: String,
+    provider: String,
+    fees: BTreeMap<Procedure, Cents>,
+    from_: Option<&str>,
+    until: Option<&str>,
+) -> PyResult<Operation> {
     let (contract, schedule) = (rust::ContractId { payer, provider }, rust::FeeSchedule { fees });
-    Operation::new(rust::Offer { contract, schedule, days: Default::default() }, Reply::of)
+    Ok(Operation::new(rust::Offer { contract, schedule, days: days(from_, until)? }, Reply::of))
 }
 
 #[pyfunction]
@@ -257,26 +282,32 @@ fn bill(
 }
 
 #[pyfunction]
-#[pyo3(signature = (claim, lines, *, reference = None, document = None))]
+#[pyo3(signature = (claim, lines, *, place = None, left = None, reference = None, document = None))]
 pub fn submit(
     claim: &ClaimId,
     lines: Vec<Line>,
+    place: Option<u8>,
+    left: Option<Vec<Cents>>,
     reference: Option<String>,
     document: Option<Vec<u8>>,
 ) -> Operation {
-    Operation::new(bill(claim.0.clone(), lines, reference, document), Reply::of)
+    let submit = rust::Submit { place, left, ..bill(claim.0.clone(), lines, reference, document) };
+    Operation::new(submit, Reply::of)
 }
 
 #[pyfunction]
-#[pyo3(signature = (claim, lines, *, id, reference = None, document = None))]
+#[pyo3(signature = (claim, lines, *, id, place = None, left = None, reference = None, document = None))]
 pub fn correct(
     claim: &ClaimId,
     lines: Vec<Line>,
     id: u64,
+    place: Option<u8>,
+    left: Option<Vec<Cents>>,
     reference: Option<String>,
     document: Option<Vec<u8>>,
 ) -> Operation {
-    let with = bill(claim.0.numbered(id), lines, reference, document);
+    let with =
+        rust::Submit { place, left, ..bill(claim.0.numbered(id), lines, reference, document) };
     Operation::new(rust::Correct { replaces: claim.0.id, with }, |it| Reply::of(it.returned))
 }
 
@@ -305,7 +336,7 @@ fn rule(
     let denials = denials.map(denial).collect::<Result<_, &str>>().map_err(invalid)?;
     let (claim, document) = (claim.0.clone(), document.unwrap_or_default());
     let operation = rust::Adjudicate { claim, denials, document, note: Vec::new() };
-    Ok(Operation::new(operation, |ruling| Reply::of(Ruling::from(ruling))))
+    Ok(Operation::new(rust::WithDoubts(operation), |ruling| Reply::of(Ruling::from(ruling))))
 }
 
 #[pyfunction]
@@ -349,6 +380,11 @@ impl Bill {
     #[getter]
     fn claim(&self) -> ClaimId {
         ClaimId(self.together.0[self.place].id().clone())
+    }
+
+    #[getter]
+    fn doubts(&self) -> Vec<String> {
+        self.together.0[self.place].doubts()
     }
 
     fn submit(&self) -> Operation {

@@ -274,3 +274,12 @@ def test_a_correction_that_could_not_be_mapped_does_not_undo_a_newer_one(
     parties.hospital.save(parties.bill(new).submit())
     with pytest.raises(HarborError, match="superseded"):
         parties.hospital.save(parties.bill(old).submit())
+
+
+def test_what_could_be_misread_is_refused(parties: Parties, resource: Any) -> None:
+    twice = json.dumps(resource).replace('"use":', '"use": "predetermination", "use":')
+    for text, why in [("", "empty"), (twice, '"use" is given twice')]:
+        with pytest.raises(ValueError, match=why):
+            fhir.read(text, parties.directory)
+    with pytest.raises(ValueError, match="until: it is not a date"):
+        harbor.offer(payer="m5", provider="m60", fees={}, until="01/04/2027")

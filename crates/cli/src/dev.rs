@@ -96,7 +96,7 @@ fn prepare_hosts(dir: &Path, topology: &Topology) -> anyhow::Result<()> {
 }
 
 fn read_tables(path: &Path) -> anyhow::Result<Vec<TableTerms>> {
-    let read = || anyhow::Ok(TableTerms::from_toml(&std::fs::read_to_string(path)?)?);
+    let read = || anyhow::Ok(TableTerms::from_toml(&ledgerline_input::read_text(path)?)?);
     read().with_context(|| path.display().to_string())
 }
 

@@ -39,8 +39,8 @@ pub fn run(Arguments { file }: Arguments) -> anyhow::Result<()> {
 
 /// Only a replica's exchange key goes into the charter. A member has no use for its own.
 pub fn read_public_keys(path: &Path) -> anyhow::Result<(PublicKey, ExchangeKey)> {
-    let text =
-        fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let text = ledgerline_input::read_text(path)
+        .with_context(|| format!("cannot read {}", path.display()))?;
     let parse = || {
         let (signing, exchange) = text.trim().strip_prefix(PUBLIC_PREFIX)?.split_once(' ')?;
         let [signing, exchange] = [signing, exchange].map(hex::FromHex::from_hex);

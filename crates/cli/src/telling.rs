@@ -9,7 +9,8 @@ use crate::money::dollars;
 /// One of a claim's records.
 #[derive(Serialize)]
 pub struct Step {
-    pub at: String,
+    /// None, if it was loaded from another consortium.
+    pub at: Option<String>,
     pub title: &'static str,
     pub detail: String,
     pub key: String,
@@ -17,39 +18,39 @@ pub struct Step {
 
 /// Version by version, in the order in which each one's records were written.
 pub fn steps(story: &Story) -> Vec<Step> {
-    story.versions.iter().flat_map(steps_of).collect()
+    story.versions.iter().flat_map(|version| steps_of(story, version)).collect()
 }
 
-fn steps_of(version: &Version) -> Vec<Step> {
+fn steps_of(story: &Story, version: &Version) -> Vec<Step> {
     let Version { id, claim, status, response, payment, refund, void } = version;
     let (payer, provider, mut steps) = (&id.payer, &id.provider, Vec::new());
     let mut add =
         |at, title, key: Key, detail| steps.push(Step { at, title, detail, key: key.to_string() });
     let title = if claim.record.replaces.is_some() { "Corrected" } else { "Submitted" };
     let detail = format!("{} billed for {}", dollars(claim.record.billed()), services(version));
-    add(claim.time(), title, id.claim_key(), detail);
+    add(story.time(claim), title, id.claim_key(), detail);
     if let Some(response) = response {
         let lines = response.record.lines.iter().zip(1..);
         let denials = lines.filter_map(|(line, at)| {
             Some(format!("; line {at} denied as {}", line.denial.as_ref()?))
         });
         let detail = ruling(response.record.ruling()) + &denials.collect::<String>();
-        add(response.time(), "Adjudicated", id.response_key(), detail);
+        add(story.time(response), "Adjudicated", id.response_key(), detail);
     }
     if let Some(payment) = payment {
         let detail = format!("{} from {payer} to {provider}", dollars(payment.record.amount));
-        add(payment.time(), "Paid", id.payment_key(), detail);
+        add(story.time(payment), "Paid", id.payment_key(), detail);
     }
     if let Some(refund) = refund {
         let detail = format!("{} in all from {provider} to {payer}", dollars(refund.record.total));
-        add(refund.time(), "Refunded", id.refund_key(), detail);
+        add(story.time(refund), "Refunded", id.refund_key(), detail);
     }
     if let Some(void) = void {
         let detail = format!("{} back from {provider} to {payer}", dollars(void.record.returned));
-        add(void.time(), "Voided", id.void_key(), detail);
+        add(story.time(void), "Voided", id.void_key(), detail);
     }
     if version.stage() == Stage::Reversed {
-        add(status.time(), "Reversed", id.status_key(), format!("closed by {payer}"));
+        add(story.time(status), "Reversed", id.status_key(), format!("closed by {payer}"));
     }
     steps
 }

@@ -7,6 +7,7 @@ use axum::extract::{FromRequest, FromRequestParts, Query, Request};
 use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use futures::TryStreamExt;
+use ledgerline_input::{json, without_mark};
 use serde::de::DeserializeOwned;
 
 use crate::access::Rejection;
@@ -72,10 +73,13 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
             () = peer.expiry() => return Err(Rejection::Expired.into()),
         };
         // Serde would take an array as the fields in their order.
-        if !bytes.trim_ascii_start().starts_with(b"{") {
-            return Err(malformed("the body must be a JSON object"));
+        if !without_mark(&bytes).trim_ascii_start().starts_with(b"{") {
+            return Err(malformed("the body must be a JSON object, in UTF-8"));
         }
-        let parsed = axum::Json::from_bytes(&bytes);
+        let text = json::checked(&bytes);
+        let text =
+            text.map_err(|error| malformed(format!("the body is not sound JSON: {error}")))?;
+        let parsed = axum::Json::from_bytes(text.as_bytes());
         parsed.map(|json| Body(json.0)).map_err(|rejection| malformed(rejection.body_text()))
     }
 }

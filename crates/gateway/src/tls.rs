@@ -3,10 +3,10 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use ledgerline_input::pem;
 use rustls::ServerConfig;
 use rustls::crypto::aws_lc_rs::default_provider;
-use rustls::pki_types::pem::{self, PemObject};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::CertificateDer;
 use tokio_rustls::TlsAcceptor;
 
 /// TLS 1.2 and 1.3, with the cipher suites that rustls chooses.
@@ -27,8 +27,8 @@ impl Tls {
     /// `chain` has the gateway's own certificate first.
     pub fn read(chain: &Path, key: &Path) -> Result<Tls, TlsError> {
         let chain = read_certificates(chain)?;
-        let key = PrivateKeyDer::from_pem_file(key)
-            .map_err(|error| TlsError::Key(key.into(), unquoted(error)))?;
+        let key =
+            pem::private_key(key).map_err(|error| TlsError::Key(key.into(), error.to_string()))?;
         let mut config = ServerConfig::builder_with_provider(default_provider().into())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
@@ -40,17 +40,5 @@ impl Tls {
 
 /// There is at least one.
 pub(crate) fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsError> {
-    let read = || {
-        let found = CertificateDer::pem_file_iter(path)?.collect::<Result<Vec<_>, _>>()?;
-        if found.is_empty() { Err(pem::Error::NoItemsFound) } else { Ok(found) }
-    };
-    read().map_err(|error| TlsError::Certificate(path.into(), unquoted(error)))
-}
-
-/// The parser's own error may quote a key.
-fn unquoted(error: pem::Error) -> String {
-    match error {
-        pem::Error::Io(error) => error.to_string(),
-        _ => "it holds none that is well-formed".into(),
-    }
+    pem::certificates(path).map_err(|error| TlsError::Certificate(path.into(), error.to_string()))
 }

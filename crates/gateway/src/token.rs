@@ -1,6 +1,6 @@
 //! The secret that lets a caller act as the member.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
@@ -38,7 +38,7 @@ impl Token {
             let file = File::options().write(true).create_new(true).mode(0o600).open(path);
             file.and_then(|mut file| writeln!(file, "{}", Token::random().0)).map_err(failed)?;
         }
-        let text = fs::read_to_string(path).map_err(failed)?.trim().to_owned();
+        let text = ledgerline_input::read_text(path).map_err(failed)?.trim().to_owned();
         let strong = text.len() >= SHORTEST && text.bytes().all(|byte| byte.is_ascii_graphic());
         strong.then_some(Token(text)).ok_or_else(|| TokenError::Weak(path.to_owned()))
     }
@@ -56,6 +56,7 @@ impl Token {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
     use std::os::unix::fs::PermissionsExt;
 
     use super::*;

@@ -5,13 +5,13 @@ use std::time::SystemTime;
 
 use borsh::BorshSerialize;
 use futures::try_join;
-use ledgerline_client::{Entry, Key, Snapshot, Transaction};
+use ledgerline_client::{Charter, Entry, Key, Snapshot, Transaction};
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use crate::{
     Cents, Claim, ClaimId, Error, Line, LineRuling, Operation, Payment, Reason, Record, Refunded,
-    Response, Ruling, Stage, Status, Voided,
+    Response, Ruling, Stage, Status, Voided, origin,
 };
 
 /// A record, and the timestamp of the transaction that wrote it.
@@ -23,6 +23,8 @@ pub struct Dated<R> {
 
 /// A transaction or a snapshot.
 pub trait Source: Sync {
+    fn charter(&self) -> &Charter;
+
     fn dated(
         &self,
         key: Key,
@@ -30,6 +32,10 @@ pub trait Source: Sync {
 }
 
 impl Source for Snapshot {
+    fn charter(&self) -> &Charter {
+        self.client().charter()
+    }
+
     async fn dated(&self, key: Key) -> Result<Option<Dated<ledgerline_client::Value>>, Error> {
         let Entry::Record { stamp, value } = self.entry(key).await? else { return Ok(None) };
         Ok(Some(Dated { at: stamp.ts.date(), record: value }))
@@ -37,6 +43,10 @@ impl Source for Snapshot {
 }
 
 impl Source for Transaction {
+    fn charter(&self) -> &Charter {
+        self.client().charter()
+    }
+
     /// What the transaction or its batch has written has no timestamp yet, and is dated now.
     async fn dated(&self, key: Key) -> Result<Option<Dated<ledgerline_client::Value>>, Error> {
         let Some(record) = self.get(key.clone()).await? else { return Ok(None) };
@@ -148,12 +158,15 @@ impl Version {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Story {
     pub versions: Vec<Version>,
+    /// See [`origin::loaded_before`].
+    pub loaded_before: SystemTime,
 }
 
 impl Story {
     /// The id may be that of any version.
     pub async fn read(source: &impl Source, id: ClaimId) -> Result<Story, Error> {
-        let mut story = Story { versions: vec![Version::read(source, id).await?] };
+        let loaded_before = origin::loaded_before(source.charter());
+        let mut story = Story { versions: vec![Version::read(source, id).await?], loaded_before };
         // A transaction's reads may disagree until it is checked, but claims never change, so these
         // links form no loop.
         while let Some(earlier) = story.versions[0].replaces() {
@@ -163,6 +176,11 @@ impl Story {
             story.versions.push(Version::read(source, later).await?);
         }
         Ok(story)
+    }
+
+    /// When one of its records was made, unless it was loaded from another consortium.
+    pub fn time<R>(&self, record: &Dated<R>) -> Option<String> {
+        (record.at >= self.loaded_before).then(|| record.time())
     }
 
     pub fn latest(&self) -> &Version {
@@ -187,6 +205,7 @@ impl Operation for Inquire {
 }
 
 /// A story as the shell, the gateway and Python show it. Amounts are in cents, and times in UTC.
+/// A record that was loaded from another consortium has no time.
 #[derive(Debug, Serialize, ToSchema)]
 pub struct StoryForm {
     /// Oldest first. All but the last are void.
@@ -206,7 +225,7 @@ struct VersionForm {
     place: u8,
     /// What the earlier plans' figures leave in doubt. None of it is counted as left.
     doubts: Vec<String>,
-    submitted_at: String,
+    submitted_at: Option<String>,
     billed_cents: u32,
     lines: Vec<LineForm>,
     ruling: Option<RulingForm>,
@@ -241,7 +260,7 @@ struct Reduction {
 
 #[derive(Debug, Serialize, ToSchema)]
 struct RulingForm {
-    at: String,
+    at: Option<String>,
     approved: bool,
     insurer_owes_cents: u32,
     /// The deductible and the coinsurance.
@@ -252,7 +271,7 @@ struct RulingForm {
 
 #[derive(Debug, Serialize, ToSchema)]
 struct Movement {
-    at: String,
+    at: Option<String>,
     cents: u32,
 }
 
@@ -265,11 +284,11 @@ impl<R> Dated<R> {
 
 impl From<&Story> for StoryForm {
     fn from(story: &Story) -> StoryForm {
-        StoryForm { versions: story.versions.iter().map(version_form).collect() }
+        StoryForm { versions: story.versions.iter().map(|it| version_form(story, it)).collect() }
     }
 }
 
-fn version_form(version: &Version) -> VersionForm {
+fn version_form(story: &Story, version: &Version) -> VersionForm {
     let (key, claim) = (|id: ClaimId| id.claim_key().to_string(), &version.claim.record);
     let movement = |at, cents| Movement { at, cents };
     VersionForm {
@@ -279,13 +298,13 @@ fn version_form(version: &Version) -> VersionForm {
         priced_by: version.id.contract().offer_key(claim.offer).to_string(),
         place: claim.place_in_order(),
         doubts: claim.doubts(),
-        submitted_at: version.claim.time(),
+        submitted_at: story.time(&version.claim),
         billed_cents: claim.billed(),
         lines: line_forms(version),
-        ruling: version.response.as_ref().map(ruling_form),
-        payment: version.payment.as_ref().map(|it| movement(it.time(), it.record.amount)),
-        refund: version.refund.as_ref().map(|it| movement(it.time(), it.record.total)),
-        void: version.void.as_ref().map(|it| movement(it.time(), it.record.returned)),
+        ruling: version.response.as_ref().map(|it| ruling_form(story, it)),
+        payment: version.payment.as_ref().map(|it| movement(story.time(it), it.record.amount)),
+        refund: version.refund.as_ref().map(|it| movement(story.time(it), it.record.total)),
+        void: version.void.as_ref().map(|it| movement(story.time(it), it.record.returned)),
         replaces: version.replaces().map(key),
         replaced_by: version.replaced_by().map(key),
     }
@@ -306,9 +325,9 @@ fn line_forms(version: &Version) -> Vec<LineForm> {
     version.lines().zip(version.reductions()).map(form).collect()
 }
 
-fn ruling_form(response: &Dated<Response>) -> RulingForm {
+fn ruling_form(story: &Story, response: &Dated<Response>) -> RulingForm {
     let ruling = response.record.ruling();
     let [insurer_owes_cents, patient_owes_cents, adjustment_cents] = ruling.amounts();
-    let (at, approved) = (response.time(), ruling != Ruling::Denied);
+    let (at, approved) = (story.time(response), ruling != Ruling::Denied);
     RulingForm { at, approved, insurer_owes_cents, patient_owes_cents, adjustment_cents }
 }

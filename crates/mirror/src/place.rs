@@ -9,8 +9,8 @@ use crate::database::Connection;
 use crate::rows::Table;
 use crate::{Error, Progress};
 
-/// Raise it when a table, or the meaning of a column, changes.
-const FORMAT: u32 = 2;
+/// Raise it when a table, or the meaning of a column, changes. [`Place::establish`] converts the earlier ones.
+const FORMAT: u32 = 3;
 
 const MIRROR: Table = Table { name: "mirror", key: "member" };
 
@@ -39,14 +39,17 @@ impl Place {
         Place { format: FORMAT, consortium, member, epoch: 0, backlog: Backlog::default() }
     }
 
-    /// Creates the tables if there are none, and otherwise checks whose they are.
+    /// Creates the tables if there are none, and otherwise checks whose they are. Those of format 2 are
+    /// extended, and every row is then loaded again over itself.
     pub async fn establish(connection: &mut Connection, client: &Client) -> Result<(), Error> {
         connection.begin_alone().await?;
         connection.run(CREATE).await?;
-        if Place::lock(connection, client).await?.is_some() {
-            return connection.run("COMMIT").await;
+        match Place::lock(connection, client).await?.map(|place| place.format) {
+            Some(FORMAT) => return connection.run("COMMIT").await,
+            Some(_) => {}
+            None => connection.create_schema().await?,
         }
-        connection.create_schema().await?;
+        connection.run(include_str!("../format-3.sql")).await?;
         let as_of = client.charter().end_of(Epoch(0));
         let progress = Progress { as_of, complete: false, records: 0 };
         Place::beginning(client).commit(connection, Epoch(0), progress, None).await
@@ -58,14 +61,14 @@ impl Place {
         client: &Client,
     ) -> Result<Option<Place>, Error> {
         connection.run("BEGIN").await?;
-        Place::lock(connection, client).await
+        Ok(Place::lock(connection, client).await?.filter(|place| place.format == FORMAT))
     }
 
     async fn lock(connection: &mut Connection, client: &Client) -> Result<Option<Place>, Error> {
         let locked = connection.text("UPDATE mirror SET member = member RETURNING place").await?;
         let Some(text) = locked else { return Ok(None) };
         let (place, ours) = (serde_json::from_str::<Place>(&text).ok(), Place::beginning(client));
-        match place.filter(|place| place.format == FORMAT).ok_or(Error::Format)? {
+        match place.filter(|place| (2..=FORMAT).contains(&place.format)).ok_or(Error::Format)? {
             place if place.consortium != ours.consortium => Err(Error::OtherConsortium),
             place if place.member != ours.member => Err(Error::OtherMember(place.member)),
             place => Ok(Some(place)),

@@ -5,10 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_client::{Fields, Key, Snapshot};
+use ledgerline_client::{Charter, Fields, Key, Snapshot};
 use ledgerline_harbor::{
-    ClaimId, Dated, Error, Line, LineRuling, Link, Record, Referral, Ruling, Source, Version,
-    is_date,
+    Cents, ClaimId, Dated, Error, Line, LineRuling, Link, Record, Referral, Ruling, Source,
+    Version, is_date, origin,
 };
 use serde_json::{Value, json};
 
@@ -23,6 +23,7 @@ pub(crate) struct Table {
 
 const CLAIMS: Table = Table { name: "claims", key: "claim" };
 const LINES: Table = Table { name: "lines", key: "claim, line" };
+const LATER_CLAIMS: Table = Table { name: "later_claims", key: "claim" };
 const RULINGS: Table = Table { name: "rulings", key: "claim" };
 const PAYMENTS: Table = Table { name: "payments", key: "record" };
 const LINKS: Table = Table { name: "links", key: "record" };
@@ -85,7 +86,8 @@ impl Rows {
                 .ok_or(Error::Malformed(Link::NAME));
         }
         let id = ClaimId::from_key(subject).ok_or(Error::Malformed("key"))?;
-        let version = Version::read(snapshot, id).await?;
+        let mut version = Version::read(snapshot, id).await?;
+        date_loaded_records(&mut version, snapshot.client().charter());
         self.add_claim(&version);
         movements(&version).for_each(|movement| self.add_movement(member, &version.id, movement));
         Ok(())
@@ -113,8 +115,14 @@ impl Rows {
             "replaced_by": version.replaced_by().map(key_of),
         });
         self.add(CLAIMS, row);
+        let mut left = claim.left.iter().flatten().copied();
         for ((line, ruling), number) in version.lines().zip(1..) {
-            self.add(LINES, line_row(&key, number, line, ruling));
+            self.add(LINES, line_row(&key, number, line, left.next(), ruling));
+        }
+        if let place @ 2.. = claim.place_in_order() {
+            let doubts =
+                claim.doubts().iter().map(|it| tame(it)).reduce(|all, it| all + "\n" + &it);
+            self.add(LATER_CLAIMS, json!({ "claim": key, "plan_place": place, "doubts": doubts }));
         }
         if let Some(response) = &version.response {
             let ruling = response.record.ruling();
@@ -174,6 +182,21 @@ impl Rows {
     }
 }
 
+/// They were loaded in the order of their keys. All that is known is that they are older than the consortium.
+fn date_loaded_records(version: &mut Version, charter: &Charter) {
+    let Version { claim, status, response, payment, refund, void, .. } = version;
+    let times = [
+        Some(&mut claim.at),
+        Some(&mut status.at),
+        response.as_mut().map(|it| &mut it.at),
+        payment.as_mut().map(|it| &mut it.at),
+        refund.as_mut().map(|it| &mut it.at),
+        void.as_mut().map(|it| &mut it.at),
+    ];
+    let (loaded_before, founded) = (origin::loaded_before(charter), charter.terms().founded.date());
+    times.into_iter().flatten().filter(|at| **at < loaded_before).for_each(|at| *at = founded);
+}
+
 fn movements(version: &Version) -> impl Iterator<Item = Movement<'_>> {
     let Version { id, payment, refund, void, .. } = version;
     let (out, back) = ((&*id.payer, &*id.provider), (&*id.provider, &*id.payer));
@@ -192,7 +215,13 @@ fn movements(version: &Version) -> impl Iterator<Item = Movement<'_>> {
     })
 }
 
-fn line_row(claim: &str, number: u32, line: &Line, ruling: Option<&LineRuling>) -> Value {
+fn line_row(
+    claim: &str,
+    number: u32,
+    line: &Line,
+    left: Option<Cents>,
+    ruling: Option<&LineRuling>,
+) -> Value {
     let denial = ruling.and_then(|it| it.denial.as_ref());
     json!({
         "claim": claim,
@@ -202,6 +231,7 @@ fn line_row(claim: &str, number: u32, line: &Line, ruling: Option<&LineRuling>) 
         "units": line.units.to_string(),
         "service_date": line.date.as_deref().filter(|date| is_date(date)),
         "billed_cents": line.billed,
+        "left_cents": left,
         "benefit_cents": ruling.map(|it| it.benefit),
         "deductible_cents": ruling.map(|it| it.deductible),
         "coinsurance_cents": ruling.map(|it| it.coinsurance),

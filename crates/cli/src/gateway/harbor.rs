@@ -15,8 +15,8 @@ use ledgerline_gateway::{
     Body, Parameters, Problem, ProblemType, Routes, Scope, idempotency_key, note_transaction,
 };
 use ledgerline_harbor::{
-    self as harbor, ClaimId, ContractId, CoverageId, Denial, Error, FeeSchedule, Inquire, Line,
-    Operation, Ruling, Stage, StoryForm, claims_at,
+    self as harbor, ClaimId, ContractId, CoverageId, Day, Days, Denial, Error, FeeSchedule,
+    Inquire, Line, Operation, Ruling, Stage, StoryForm, WithDoubts, claims_at,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -163,6 +163,10 @@ struct Offer {
     hospital: String,
     /// The most that is allowed for one unit of each procedure.
     fees_cents: BTreeMap<String, u32>,
+    /// Its first day of service. By default the first has no start, and a later one starts today, in UTC.
+    from: Option<Day>,
+    /// Its last day of service. By default it has no end.
+    until: Option<Day>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -181,7 +185,7 @@ async fn offer(
     let offer = harbor::Offer {
         contract,
         schedule: FeeSchedule { fees: asked.fees_cents },
-        days: Default::default(),
+        days: Days { from: asked.from, until: asked.until },
     };
     save(&client, &headers, offer, |offer| Offered { offer }).await
 }
@@ -194,16 +198,25 @@ struct Accept {
     offer: Option<u64>,
 }
 
+#[derive(Serialize, ToSchema)]
+struct Accepted {
+    offer: u64,
+    /// Such as `from 2030-01-31`. It is missing if the offer is for every day.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    days: Option<String>,
+}
+
 /// As a hospital: agree to an insurer's latest offer
-#[utoipa::path(post, path = "/harbor/accept", request_body = Accept, responses((status = OK, body = Done<Offered>)))]
+#[utoipa::path(post, path = "/harbor/accept", request_body = Accept, responses((status = OK, body = Done<Accepted>)))]
 async fn accept(
     State(client): State<Client>,
     headers: HeaderMap,
     Body(asked): Body<Accept>,
-) -> Answer<Offered> {
+) -> Answer<Accepted> {
     let contract = ContractId { payer: asked.insurer, provider: client.name().into() };
     let accept = harbor::Accept { contract, offer: asked.offer };
-    save(&client, &headers, accept, |contract| Offered { offer: contract.agreed }).await
+    save(&client, &headers, accept, |it| Accepted { offer: it.agreed, days: it.days_of_agreed() })
+        .await
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -216,7 +229,14 @@ struct Enrol {
     #[serde(default)]
     #[schema(maximum = 100)]
     coinsurance_percent: u8,
-    /// Ends the plan. Claims from before then are still ruled on by its terms.
+    /// Its first day of service. By default the first has no start, and a later one starts today, in UTC.
+    from: Option<Day>,
+    /// Its last day of service. By default it has no end.
+    until: Option<Day>,
+    /// Its place among the patient's plans: 1 for the primary. By default, each claim says.
+    #[schema(minimum = 1, maximum = 11)]
+    place: Option<u8>,
+    /// Ends the plan: now, or after the day in `until`. Earlier services are still ruled on by its terms.
     #[serde(default)]
     lapsed: bool,
 }
@@ -228,16 +248,14 @@ async fn enrol(
     headers: HeaderMap,
     Body(asked): Body<Enrol>,
 ) -> Answer<Amount> {
-    let Enrol { region, patient, deductible_cents: remaining, coinsurance_percent, lapsed } = asked;
-    if coinsurance_percent > 100 {
-        return Err(Problem::new(ProblemType::Malformed, "coinsurance_percent is at most 100"));
-    }
+    let Enrol { region, patient, deductible_cents: remaining, coinsurance_percent, lapsed, .. } =
+        asked;
     let enrolment = harbor::Enrol {
         plan: CoverageId { region, patient, payer: client.name().into() },
         coverage: harbor::Coverage { active: !lapsed, details: Vec::new() },
         deductible: harbor::Deductible { remaining, coinsurance_percent, details: Vec::new() },
-        days: Default::default(),
-        place: None,
+        days: Days { from: asked.from, until: asked.until },
+        place: asked.place,
     };
     save(&client, &headers, enrolment, |()| Amount { cents: remaining }).await
 }
@@ -248,6 +266,11 @@ struct Submit {
     /// claim/REGION/PATIENT/HOSPITAL/INSURER/NUMBER. The hospital chooses the number.
     claim: String,
     lines: Vec<Line>,
+    /// The plan's place among the patient's: 2 for a secondary.
+    #[schema(minimum = 1, maximum = 11)]
+    place: Option<u8>,
+    /// What the plan before has left to the patient, of each line.
+    left_cents: Option<Vec<u32>>,
     /// Your own name for it.
     reference: Option<String>,
     #[serde(default)]
@@ -258,6 +281,8 @@ impl Submit {
     fn operation(self) -> Result<harbor::Submit, Problem> {
         let (reference, document) = (self.reference, self.document.into_bytes());
         Ok(harbor::Submit {
+            place: self.place,
+            left: self.left_cents,
             reference,
             document,
             ..harbor::Submit::new(claim_id(&self.claim)?, self.lines)
@@ -350,6 +375,9 @@ struct Ruled {
     approved: bool,
     insurer_owes_cents: u32,
     patient_owes_cents: u32,
+    /// What the earlier plans' figures leave in doubt, if anything. None of it is counted as left.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    doubts: Option<Vec<String>>,
 }
 
 /// As the insurer: price each line by the contract and the plan, or deny it
@@ -361,11 +389,12 @@ async fn adjudicate(
 ) -> Answer<Ruled> {
     let (claim, document) = (claim_id(&asked.claim)?, asked.document.into_bytes());
     let adjudicate = harbor::Adjudicate { claim, denials: asked.deny, document, note: Vec::new() };
-    let ruled = |ruling: Ruling| {
+    let ruled = |(ruling, doubts): (Ruling, Vec<String>)| {
+        let doubts = Some(doubts).filter(|it| !it.is_empty());
         let [insurer_owes_cents, patient_owes_cents, _] = ruling.amounts();
-        Ruled { approved: ruling != Ruling::Denied, insurer_owes_cents, patient_owes_cents }
+        Ruled { approved: ruling != Ruling::Denied, insurer_owes_cents, patient_owes_cents, doubts }
     };
-    save(&client, &headers, adjudicate, ruled).await
+    save(&client, &headers, WithDoubts(adjudicate), ruled).await
 }
 
 /// As the insurer: close a voided claim. The result is what was restored of the deductible
@@ -457,6 +486,11 @@ async fn claims(
     let stage = Stage::from_word(&wanted.stage);
     let stage =
         stage.ok_or_else(|| Problem::new(ProblemType::Malformed, "there is no such stage"))?;
+    let mut days = wanted.after.iter().chain(&wanted.before).map(|bound| bound.split('T').next());
+    if !days.all(|day| day.is_some_and(harbor::is_date)) {
+        let detail = "`after` and `before` begin with a day such as 2030-01-31";
+        return Err(Problem::new(ProblemType::Malformed, detail));
+    }
     let snapshot = client.snapshot().await?;
     let listing =
         Listing { after: wanted.after, through: wanted.before, ..claims_at(&client, stage) };

@@ -6,9 +6,9 @@ use anyhow::ensure;
 use ledgerline_client::{Key, Listed, Listing, Transaction};
 use ledgerline_harbor::{
     Accept, Adjudicate, Cents, ClaimId, Contract, ContractId, Correct, Corrected, Coverage,
-    CoverageId, Deductible, Denial, Enrol, Error, FeeSchedule, HOSPITAL, Line, Offer, OfferNumber,
-    Operation, Pay, Procedure, Reason, Record, Refund, Reverse, Stage, Submit, Void, claims_at,
-    is_date,
+    CoverageId, Day, Days, Deductible, Denial, Enrol, Error, FeeSchedule, HOSPITAL, Line, Offer,
+    OfferNumber, Operation, Pay, Procedure, Reason, Record, Refund, Reverse, Stage, Submit, Void,
+    WithDoubts, claims_at, is_date,
 };
 use serde_json::json;
 
@@ -36,15 +36,17 @@ enum Action {
         /// A billing code and its fee in dollars, such as 73721=1200.
         #[arg(value_name = "PROCEDURE=DOLLARS", required = true, value_parser = parse_fee)]
         fees: Vec<(Procedure, Cents)>,
+        #[command(flatten)]
+        days: InForce,
     },
-    /// As a hospital: agree to an insurer's latest offer, which prices your bills from then on.
+    /// As a hospital: agree to an insurer's latest offer, which prices your services on its days.
     Accept {
         insurer: String,
         /// Refuse if the latest is not this one, which you have read with `get`.
         #[arg(long, value_name = "NUMBER")]
         offer: Option<OfferNumber>,
     },
-    /// As an insurer: start or renew a patient's plan.
+    /// As an insurer: start, renew or end a patient's plan.
     Enrol {
         region: String,
         patient: String,
@@ -55,6 +57,14 @@ enum Action {
         #[arg(long, value_name = "PERCENT", default_value_t = 0)]
         #[arg(value_parser = clap::value_parser!(u8).range(..=100))]
         coinsurance: u8,
+        #[command(flatten)]
+        days: InForce,
+        /// Its place among the patient's plans: 1 for the primary. By default, each claim says.
+        #[arg(long, value_name = "NUMBER")]
+        place: Option<u8>,
+        /// End the plan: now, or after the day in --until.
+        #[arg(long, conflicts_with_all = ["deductible", "coinsurance", "from", "place"])]
+        lapsed: bool,
     },
     /// As a hospital: bill an insurer.
     Submit {
@@ -109,6 +119,16 @@ enum Action {
 }
 
 #[derive(clap::Args)]
+struct InForce {
+    /// Its first day of service. By default the first has no start, and a later one starts today, in UTC.
+    #[arg(long, value_name = "YYYY-MM-DD")]
+    from: Option<Day>,
+    /// Its last day of service. By default it has no end.
+    #[arg(long, value_name = "YYYY-MM-DD")]
+    until: Option<Day>,
+}
+
+#[derive(clap::Args)]
 struct Billing {
     /// A service and its charge, such as 73721:26:LT=1850 or J1100=80,4,2030-01-31. Repeat it for each.
     #[arg(long, value_name = "CODE[:MODIFIER]=DOLLARS[,UNITS[,DATE]]", value_parser = parse_line)]
@@ -120,6 +140,12 @@ struct Billing {
     /// What you ask for it.
     #[arg(long, value_name = "DOLLARS", requires = "procedure", value_parser = parse_dollars)]
     billed: Option<Cents>,
+    /// The plan's place among the patient's: 2 for a secondary.
+    #[arg(long, value_name = "NUMBER")]
+    place: Option<u8>,
+    /// What the plan before has left to the patient. Repeat it for each line.
+    #[arg(long, value_name = "DOLLARS", value_parser = parse_dollars)]
+    left: Option<Vec<Cents>>,
     /// Your own name for the claim, which its remittance repeats.
     #[arg(long, value_name = "TEXT")]
     reference: Option<String>,
@@ -130,21 +156,36 @@ struct Billing {
 
 impl Billing {
     fn submit(self, claim: ClaimId) -> Submit {
-        let Billing { line: mut lines, procedure, billed, reference, document } = self;
+        let Billing { line: mut lines, procedure, billed, place, left, reference, document } = self;
         lines.extend(procedure.zip(billed).map(|(procedure, billed)| Line::new(procedure, billed)));
         let document = document.unwrap_or_default().into_bytes();
-        Submit { reference, document, ..Submit::new(claim, lines) }
+        Submit { place, left, reference, document, ..Submit::new(claim, lines) }
     }
 }
 
 fn parse_line(text: &str) -> Result<Line, &'static str> {
     let (service, rest) = text.split_once('=').ok_or("it is not a line such as 73721:LT=1850")?;
+    if could_be_one_amount(rest) {
+        return Err(
+            "that comma may be part of the amount: write 1850.00 for one unit, or 1.00,850 for 850 units at $1",
+        );
+    }
     let (mut codes, mut rest) = (service.split(':').map(str::to_owned), rest.splitn(3, ','));
     let procedure = codes.next().unwrap_or_default();
     let billed = parse_dollars(rest.next().unwrap_or_default())?;
-    let units: f64 = rest.next().map_or(Ok(1.0), str::parse).map_err(|_| "units are a number")?;
+    let is_plain = |units: &&str| units.bytes().all(|it| it.is_ascii_digit() || it == b'.');
+    let units = Some(rest.next().unwrap_or("1")).filter(is_plain).and_then(|it| it.parse().ok());
+    let units: f64 = units.ok_or("units are a number such as 4 or 1.5")?;
     let (units, date) = (units.try_into()?, rest.next().map(parse_date).transpose()?);
     Ok(Line { procedure, modifiers: codes.collect(), units, billed, date })
+}
+
+/// Whether whole dollars and then units also read as thousands, as in `1,850.00`, or as cents, as in `185,05`.
+fn could_be_one_amount(text: &str) -> bool {
+    let Some((dollars, rest)) = text.split_once(',') else { return false };
+    let digits = rest.bytes().take_while(u8::is_ascii_digit).count();
+    !dollars.contains('.')
+        && (dollars.len() <= 3 && digits == 3 || digits > 1 && rest.starts_with('0'))
 }
 
 fn parse_denial(text: &str) -> Result<Denial, &'static str> {
@@ -200,7 +241,7 @@ fn parse_fee(text: &str) -> Result<(Procedure, Cents), &'static str> {
 pub async fn run(member: &Member, Arguments { action, saving }: Arguments) -> anyhow::Result<()> {
     let (clerk, me) = (Clerk { member, saving }, member.client.name().to_owned());
     match action {
-        Action::Contract { hospital: provider, fees } => {
+        Action::Contract { hospital: provider, fees, days: InForce { from, until } } => {
             let hospital = member.charter().member_named(&provider);
             let is_hospital =
                 hospital.is_some_and(|it| member.charter().member(it).role == HOSPITAL);
@@ -211,37 +252,46 @@ pub async fn run(member: &Member, Arguments { action, saving }: Arguments) -> an
                 )
             };
             let contract = ContractId { payer: me.clone(), provider: provider.clone() };
-            let schedule = FeeSchedule { fees: fees.into_iter().collect() };
-            clerk
-                .operate(
-                    contract.key(),
-                    Offer { contract, schedule, days: Default::default() },
-                    tell,
-                )
-                .await
+            let mut schedule = FeeSchedule::default();
+            for (code, fee) in fees {
+                if schedule.fees.insert(code.clone(), fee).is_some() {
+                    let why = format!("the fee of {} is given twice", printable(code));
+                    return Err(Failure::new(Exit::Usage, why).into());
+                }
+            }
+            let (key, days) = (contract.key(), Days { from, until });
+            clerk.operate(key, Offer { contract, schedule, days }, tell).await
         }
         Action::Accept { insurer: payer, offer } => {
-            let tell = |Contract { agreed, schedule, .. }| {
+            let tell = |contract: Contract| {
+                let days = contract.days_of_agreed().map_or(String::new(), |it| format!(", {it}"));
+                let Contract { agreed, schedule, .. } = contract;
                 let fees =
                     schedule.fees.iter().map(|(code, fee)| format!("{code} at {}", dollars(*fee)));
-                format!("Accepted offer {agreed}: {}.", printable(Vec::from_iter(fees).join(", ")))
+                format!(
+                    "Accepted offer {agreed}{days}: {}.",
+                    printable(Vec::from_iter(fees).join(", "))
+                )
             };
             let contract = ContractId { payer, provider: me };
             clerk.operate(contract.key(), Accept { contract, offer }, tell).await
         }
-        Action::Enrol { region, patient, deductible: remaining, coinsurance } => {
+        Action::Enrol {
+            region,
+            patient,
+            deductible: remaining,
+            coinsurance,
+            days,
+            place,
+            lapsed,
+        } => {
             let plan = CoverageId { region, patient, payer: me };
-            let coverage = Coverage { active: true, details: Vec::new() };
+            let coverage = Coverage { active: !lapsed, details: Vec::new() };
             let deductible =
                 Deductible { remaining, coinsurance_percent: coinsurance, details: vec![] };
-            let key = plan.coverage_key();
-            clerk
-                .operate(
-                    key,
-                    Enrol { plan, coverage, deductible, days: Default::default(), place: None },
-                    |()| String::new(),
-                )
-                .await
+            let (key, days) = (plan.coverage_key(), Days { from: days.from, until: days.until });
+            let enrol = Enrol { plan, coverage, deductible, days, place };
+            clerk.operate(key, enrol, |()| String::new()).await
         }
         Action::Submit { claim: Named { id }, bill } => {
             let tell = |allowed| format!("Submitted. The contract allows {}.", dollars(allowed));
@@ -292,7 +342,10 @@ impl Clerk<'_> {
     async fn adjudicate(&self, claim: ClaimId, denials: Vec<Denial>) -> anyhow::Result<()> {
         let (key, adjudicate) =
             (claim.response_key(), Adjudicate { denials, ..Adjudicate::new(claim) });
-        self.operate(key, adjudicate, |it| format!("Adjudicated: {}.", ruling(it))).await
+        let tell = |(it, doubts): (_, Vec<_>)| {
+            format!("Adjudicated: {}.{}", ruling(it), in_doubt(&doubts))
+        };
+        self.operate(key, WithDoubts(adjudicate), tell).await
     }
 
     async fn operate<O: Operation>(
@@ -312,6 +365,19 @@ impl Clerk<'_> {
     }
 }
 
+/// Lines to follow a claim's result.
+pub fn in_doubt(doubts: &[String]) -> String {
+    doubts.iter().map(|doubt| format!("\n  in doubt: {}", printable(doubt))).collect()
+}
+
+/// The same in JSON. A claim that has none has no such field.
+pub fn with_doubts(mut result: serde_json::Value, doubts: &[String]) -> serde_json::Value {
+    if !doubts.is_empty() {
+        result["doubts"] = json!(doubts);
+    }
+    result
+}
+
 pub async fn save<O: Operation>(member: &Member, operation: &O) -> Result<O::Output, Error> {
     let work = |transaction: Transaction| async move { operation.run(&transaction).await };
     Ok(member.client.transact_with(member.options(), work).await?.value)
@@ -326,7 +392,15 @@ pub fn advised(error: Error) -> anyhow::Error {
         Error::OtherOffer(_) => {
             (Exit::Conflict, "Read it with `ledgerline get offer/INSURER/HOSPITAL/NUMBER`.")
         }
-        Error::Missing(Contract::NAME) | Error::NoFee(_) => (
+        Error::NoLeft(_) => (
+            Exit::Other,
+            "Send what that plan ruled in the 837 or the Claim, or give --left for each line.",
+        ),
+        Error::OldCharter(_) => {
+            (Exit::Other, "Propose the same outline again: see docs/operating.md.")
+        }
+        Error::Expelled(_) | Error::RunningOff(_) => (Exit::Denied, ""),
+        Error::Missing(Contract::NAME) | Error::NoFee(_) | Error::NoOffer(_) => (
             Exit::NotFound,
             "The insurer must first run `ledgerline claim contract`, and the hospital `claim accept`.",
         ),
@@ -369,6 +443,22 @@ async fn list(member: &Member, Wanted { stage, since, before }: Wanted) -> anyho
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_comma_that_may_be_part_of_an_amount_is_not_taken_for_units() {
+        let read =
+            |text| parse_line(&format!("J1={text}")).map(|it| (it.billed, f64::from(it.units)));
+        for text in
+            ["1,850.00", "1,850", "12,000,2", "1,234,567", "185,05", "1,850,2030-01-31", "5,1e3"]
+        {
+            assert!(read(text).is_err(), "{text}");
+        }
+        let plain = ["80,4", "1.00,850", "1850,100", "80,0.5", "80,12,2030-01-31"].map(read);
+        assert_eq!(
+            plain,
+            [(8_000, 4.0), (100, 850.0), (185_000, 100.0), (8_000, 0.5), (8_000, 12.0)].map(Ok)
+        );
+    }
 
     proptest::proptest! {
         #![proptest_config(proptest::test_runner::Config::with_cases(20_000))]

@@ -8,7 +8,7 @@ use ledgerline_harbor::{Bill, Billed, Bills, Directory, Effect, Obstacles, Opera
 use serde_json::json;
 
 use super::Member;
-use super::claim::{Named, advised, save};
+use super::claim::{Named, advised, in_doubt, save, with_doubts};
 use super::failure::{Failure, report};
 use super::output::{printable, say, say_json};
 
@@ -69,7 +69,7 @@ async fn submit(member: &Member, path: &Path, directory: &Path) -> anyhow::Resul
         match saved {
             Ok(all) => all
                 .into_iter()
-                .try_for_each(|billed| tell(member, billed))
+                .try_for_each(|(billed, doubts)| tell(member, billed, &doubts))
                 .map_err(Failure::while_saving)?,
             Err(error) => {
                 if let Some(earlier) = last.replace(error) {
@@ -91,7 +91,7 @@ async fn save_whole(
     member: &Member,
     bills: &Bills,
     obstacles: &mut Obstacles,
-) -> anyhow::Result<Vec<Billed>> {
+) -> anyhow::Result<Vec<(Billed, Vec<String>)>> {
     let ids = Vec::from_iter(bills.0.iter().map(Bill::id));
     let checked = ids.iter().try_for_each(|id| obstacles.check(id));
     let saved = match checked {
@@ -100,23 +100,31 @@ async fn save_whole(
     };
     let key = printable(ids[0].claim_key().as_str());
     let what = if ids.len() == 1 { key } else { format!("the transaction that begins with {key}") };
-    saved.map_err(|error| member.explain(advised(error).context(what), ["claim"]))
+    let saved = saved.map_err(|error| member.explain(advised(error).context(what), ["claim"]))?;
+    Ok(saved.into_iter().zip(bills.0.iter().map(Bill::doubts)).collect())
 }
 
-fn tell(member: &Member, Billed { claim, effect }: Billed) -> std::io::Result<()> {
+fn tell(
+    member: &Member,
+    Billed { claim, effect }: Billed,
+    doubts: &[String],
+) -> std::io::Result<()> {
     let key = claim.claim_key();
     if member.json {
-        return say_json(&json!({ "claim": key.as_str(), "result": effect.word() }));
+        return say_json(&with_doubts(
+            json!({ "claim": key.as_str(), "result": effect.word() }),
+            doubts,
+        ));
     }
     let words = if effect == Effect::Repeated { "already saved" } else { effect.word() };
-    say(format!("{}  {words}", printable(key.as_str())))
+    say(format!("{}  {words}{}", printable(key.as_str()), in_doubt(doubts)))
 }
 
 pub fn read<T, E>(path: &Path, parse: impl FnOnce(&str) -> Result<T, E>) -> anyhow::Result<T>
 where
     anyhow::Error: From<E>,
 {
-    let text = std::fs::read_to_string(path).map_err(anyhow::Error::new);
+    let text = ledgerline_input::read_text(path).map_err(anyhow::Error::new);
     let parsed = text.and_then(|text| Ok(parse(&text)?));
     parsed.with_context(|| format!("cannot use {}", path.display()))
 }

@@ -1,6 +1,6 @@
 //! `ledgerline watch`: the change feed.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
@@ -82,7 +82,7 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
 }
 
 fn resumption(path: &Path) -> anyhow::Result<Option<Start>> {
-    match fs::read_to_string(path) {
+    match ledgerline_input::read_text(path) {
         Ok(text) => Ok(Some(Start::After(text.trim().parse()?))),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),

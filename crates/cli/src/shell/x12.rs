@@ -17,7 +17,7 @@ use ledgerline_x12::{Found, Interchange, acknowledge};
 use serde_json::json;
 
 use super::Member;
-use super::claim::{advised, save};
+use super::claim::{advised, in_doubt, save, with_doubts};
 use super::failure::Failure;
 use super::output::{count, printable, progress_bar, say, say_json, sync_file};
 use crate::money::dollars;
@@ -129,11 +129,18 @@ async fn bill(
     let (obstacles, mut outage) = (RefCell::default(), None);
     while claims.peek().is_some() {
         let (found, bills): (Vec<_>, Vec<_>) = claims.by_ref().take(AT_ONCE).unzip();
-        for (found, fate) in found.into_iter().zip(save_all(member, &bills, &obstacles).await) {
+        let fates = save_all(member, &bills, &obstacles).await;
+        for ((found, bill), fate) in found.into_iter().zip(&bills).zip(fates) {
             match fate {
                 Ok(fate) => {
+                    let doubts = bill
+                        .as_ref()
+                        .ok()
+                        .filter(|_| fate.is_ok())
+                        .map_or(Vec::new(), Bill::doubts);
                     *tally.entry(word(&fate)).or_default() += 1;
-                    bar.suspend(|| tell(member, found, &fate)).map_err(Failure::while_saving)?;
+                    bar.suspend(|| tell(member, found, &fate, &doubts))
+                        .map_err(Failure::while_saving)?;
                 }
                 Err(error) => outage = outage.or(Some((found.position, error))),
             }
@@ -233,18 +240,25 @@ fn word(fate: &Fate<Billed>) -> &'static str {
     fate.as_ref().map_or("rejected", |billed| billed.effect.word())
 }
 
-fn tell(member: &Member, found: &Found, fate: &Fate<Billed>) -> std::io::Result<()> {
+fn tell(
+    member: &Member,
+    found: &Found,
+    fate: &Fate<Billed>,
+    doubts: &[String],
+) -> std::io::Result<()> {
     let key = fate.as_ref().map(|billed| billed.claim.claim_key().to_string());
     if member.json {
-        return say_json(&json!({
+        let result = json!({
             "segment": found.position, "account": found.account, "result": word(fate),
             "claim": key.as_ref().ok(), "reason": key.as_ref().err(),
-        }));
+        });
+        return say_json(&with_doubts(result, doubts));
     }
     let is_repeat = fate.as_ref().is_ok_and(|billed| billed.effect == Effect::Repeated);
     let (word, detail) =
         (if is_repeat { "already saved" } else { word(fate) }, key.unwrap_or_else(Clone::clone));
-    say(printable(format!("segment {}  {}  {word}  {detail}", found.position, found.account)))
+    say(printable(format!("segment {}  {}  {word}  {detail}", found.position, found.account))
+        + &in_doubt(doubts))
 }
 
 fn conclude(

@@ -5,6 +5,7 @@ mod common;
 mod databases;
 mod office;
 mod starting;
+mod trust;
 
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
@@ -365,7 +366,7 @@ async fn a_database_that_is_not_its_own_or_not_trusted_is_refused_and_left_alone
         mirror.assert_exact(office).await;
         query(
             &mirror.database,
-            r#"UPDATE mirror SET place = REPLACE(place, '"format":2', '"format":0')"#,
+            r#"UPDATE mirror SET place = REPLACE(place, '"format":3', '"format":0')"#,
         )
         .unwrap();
         refused(cluster, hospital, &mirror.database, "this version's format");
@@ -382,6 +383,31 @@ async fn a_database_that_is_not_its_own_or_not_trusted_is_refused_and_left_alone
     refused(cluster, hospital, &postgres.url("m2").replace(PASSWORD, "hunter22"), "password");
     refused(cluster, hospital, &format!("mysql://office:{PASSWORD}@localhost"), "postgres://");
     refused(cluster, hospital, &format!("host=localhost password={PASSWORD}"), "postgres://");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mirror_of_format_2_is_converted_and_keeps_what_its_owner_has_added() {
+    let setting = Setting::start(&plan(8)).await;
+    setting.office.begin(0..10).await;
+    let mirrors = setting.mirrors(&setting.office.exchange.hospital);
+    catch_up_all(&mirrors);
+    let as_it_was = r#"DROP TABLE later_claims; ALTER TABLE lines DROP COLUMN left_cents;
+        UPDATE mirror SET place = REPLACE(place, '"format":3', '"format":2');
+        CREATE VIEW ours AS SELECT claim FROM open_claims UNION SELECT claim FROM lines"#;
+    mirrors.iter().for_each(|mirror| drop(query(&mirror.database, as_it_was).unwrap()));
+    assert_eq!(
+        catch_up_all(&mirrors),
+        catch_up_all(&[Mirror {
+            database: setting.postgres.create("new", ""),
+            ..mirrors[0].clone()
+        }])
+        .repeat(2)
+    );
+    for mirror in &mirrors {
+        mirror.assert_exact(&setting.office).await;
+        let counts = "SELECT COUNT(*), (SELECT COUNT(*) FROM later_claims) FROM ours";
+        assert_eq!(query(&mirror.database, counts).unwrap(), ["10|0"]);
+    }
 }
 
 #[test]

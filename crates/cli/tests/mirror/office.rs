@@ -159,8 +159,9 @@ impl Expected {
                 let denial = or_null(it.denial.as_ref());
                 format!("{}|{}|{}|{}|{denial}", it.benefit, it.deductible, it.coinsurance, it.adjustment)
             });
+            let left = or_null(claim.left.as_ref().map(|left| left[number - 1]));
             let (modifiers, date) = (line.modifiers.join(":"), or_null(line.date.as_ref()));
-            self.add("lines", &[&key, &number, &line.procedure, &modifiers, &line.units, &date, &line.billed, &ruled]);
+            self.add("lines", &[&key, &number, &line.procedure, &modifiers, &line.units, &date, &line.billed, &ruled, &left]);
         }
         if let Some(response) = &version.response {
             let [insurer, patient, adjustment] = response.record.ruling().amounts();

@@ -3,6 +3,7 @@
 mod bulk;
 #[path = "../common/mod.rs"]
 mod common;
+mod days;
 mod failures;
 mod interruptions;
 mod keeping;
@@ -10,6 +11,7 @@ mod leaps;
 mod older_charter;
 mod reading;
 mod time;
+mod typing;
 mod x12;
 
 use std::fs;

@@ -40,6 +40,8 @@ pub enum Flaw {
     Json(#[from] serde_json::Error),
     #[error("it is a {0}, not a Claim or a Bundle with Claims")]
     OtherResource(String),
+    #[error("there is none: the file is empty")]
+    Empty,
     #[error("only a Claim whose use is `claim`, and whose status is `active`, asks for payment")]
     NotPayable,
     #[error("it has a modifierExtension, which may change what it means")]

@@ -61,6 +61,9 @@ impl<'a> File<'a> {
     /// Maps each resource by itself, so that one that is wrong stops no other. A Bundle maps whole or
     /// not at all, and the Claims of a `transaction` are also saved together.
     pub fn each(&self, directory: &Directory) -> Vec<Result<Bills, Rejected>> {
+        if self.resources.is_empty() {
+            return vec![Err(Rejected { line: 1, flaw: Flaw::Empty })];
+        }
         let of_piece = |piece: &Piece| match self.map(piece, directory) {
             Ok(all) => Vec::from_iter(all.into_iter().map(Ok)),
             Err(flaw) => vec![Err(Rejected { line: piece.line, flaw })],
@@ -75,7 +78,7 @@ impl<'a> File<'a> {
     }
 
     fn map(&self, piece: &Piece, directory: &Directory) -> Result<Vec<Bills>, Flaw> {
-        let value: Value = serde_json::from_str(piece.text)?;
+        let value: Value = ledgerline_input::json::parse(piece.text)?;
         let (all, claims) = claims_in(&value);
         let is_bundle = value["resourceType"] == "Bundle";
         if is_bundle && value["entry"].get(ENTRIES).is_some() {

@@ -30,6 +30,10 @@ pub async fn show(member: &Member, id: &ClaimId) -> anyhow::Result<()> {
     add("document", (!claim.document.is_empty()).then(|| abridged(&claim.document)));
     add("contract", Some(printable(id.contract().offer_key(claim.offer).as_str())));
     add("replaces", version.replaces().map(|id| printable(id.claim_key().as_str())));
+    add("place", Some(claim.place_in_order()).filter(|it| *it > 1).map(|it| it.to_string()));
+    let left = claim.left.as_ref().map(|left| Vec::from_iter(left.iter().map(|it| dollars(*it))));
+    add("left", left.map(|left| left.join(", ")));
+    claim.doubts().iter().for_each(|doubt| add("in doubt", Some(printable(doubt))));
     for (((line, ruling), reductions), number) in version.lines().zip(version.reductions()).zip(1..)
     {
         if claim.lines.len() > 1 || ruling.is_some_and(|ruling| ruling.denial.is_some()) {
@@ -58,7 +62,12 @@ pub async fn history(member: &Member, id: &ClaimId) -> anyhow::Result<()> {
     }
     let row = |Step { at, title, detail, key }| {
         let number = key.rsplit('/').next().unwrap_or_default();
-        [at, format!("claim {number}"), title.to_lowercase(), printable(detail)]
+        [
+            at.unwrap_or("before the reload".into()),
+            format!("claim {number}"),
+            title.to_lowercase(),
+            printable(detail),
+        ]
     };
     Ok(say_table(&Vec::from_iter(telling::steps(&story).into_iter().map(row)))?)
 }

@@ -1,0 +1,27 @@
+//! A ruling, for an interface that has a person to show it to.
+
+use borsh::BorshSerialize;
+use ledgerline_client::{Key, Transaction};
+
+use crate::operations::require;
+use crate::{Adjudicate, Claim, Error, Operation, Ruling};
+
+/// The same request as its [`Adjudicate`], which also gives the claim's [doubts](Claim::doubts).
+#[derive(Clone, Debug, BorshSerialize)]
+pub struct WithDoubts(pub Adjudicate);
+
+impl Operation for WithDoubts {
+    const NAME: &str = Adjudicate::NAME;
+
+    type Output = (Ruling, Vec<String>);
+
+    fn batch_on(&self) -> Option<Key> {
+        self.0.batch_on()
+    }
+
+    async fn run(&self, transaction: &Transaction) -> Result<Self::Output, Error> {
+        let ruling = self.0.run(transaction).await?;
+        let claim: Claim = require(transaction, self.0.claim.claim_key()).await?;
+        Ok((ruling, claim.doubts()))
+    }
+}
