@@ -10,6 +10,9 @@ missed FHIR, which is read as a `Value`. The second pass was not timed.
 and then exactly three, or units with a leading zero. `80.00,100` is the way out. `1850,25` is still 25 units, as the manual has it: the exchange is in the
 United States, and `80,12` is too ordinary to refuse.
 
+Some 160 variants of a directory, an import, a topology, a Claim, an 837 and a key, as editors and spreadsheets would save them, each gave the clean file's
+result or an error. Only a record's own text, which is stored as it is given, differed in silence.
+
 **`import`** saved two unbalanced transfers whose errors cancel. The cause is wider: replicas judge a batch's net effect. A forbidden debit could hide behind a credit,
 a bad put behind a later put, and a record could be excused by the next line's.
 

@@ -20,6 +20,7 @@ pub struct Offer {
     pub contract: ContractId,
     pub schedule: FeeSchedule,
     /// Unless they are stated, it has no end, and it starts today if another has been accepted.
+    #[borsh(serialize_with = "crate::operations::if_stated::<2, _>")]
     pub days: Days,
 }
 

@@ -18,8 +18,10 @@ pub struct Enrol {
     pub deductible: Deductible,
     /// Unless they are stated, an enrolment has no end, and starts now if there has been another.
     /// An ending may have an `until`, which is the plan's last day.
+    #[borsh(serialize_with = "crate::operations::if_stated::<2, _>")]
     pub days: Days,
     /// Its place among the patient's plans, from 1. Unless it is stated, each claim says.
+    #[borsh(serialize_with = "crate::operations::if_stated::<3, _>")]
     pub place: Option<u8>,
 }
 

@@ -45,6 +45,15 @@ pub trait Operation: Sync + BorshSerialize {
     }
 }
 
+/// Encodes a field only if it states something, so that a [request](Operation::request) that was saved before
+/// the field existed is still known by its key. No `TAG` is an `Option`'s, so such a field can come before one.
+pub(crate) fn if_stated<const TAG: u8, T: BorshSerialize + Default + PartialEq>(
+    field: &T,
+    writer: &mut impl std::io::Write,
+) -> std::io::Result<()> {
+    if *field == T::default() { Ok(()) } else { (TAG, field).serialize(writer) }
+}
+
 /// The insurer pays the hospital what its response says.
 #[derive(Clone, Debug, BorshSerialize)]
 pub struct Pay {
@@ -182,5 +191,19 @@ pub(crate) fn transfer(transaction: &Transaction, from: &str, to: &str, amount: 
     if amount > 0 {
         transaction.add(account_key(from), -i64::from(amount));
         transaction.add(account_key(to), i64::from(amount));
+    }
+}
+
+#[cfg(test)]
+mod requests {
+    use crate::{ClaimId, Line, Operation, Submit};
+
+    #[test]
+    fn one_that_states_no_newer_field_has_the_bytes_that_it_had_without_them() {
+        let id = ClaimId::from_key(&"claim/r0/ada/m7/m0/1".into()).unwrap();
+        let plain = Submit::new(id.clone(), vec![Line::new("73721", 100)]);
+        let as_it_was = ("submit", id, &plain.lines, [None::<String>, None], ["", ""]);
+        assert_eq!(plain.request(), borsh::to_vec(&as_it_was).unwrap());
+        assert_ne!(plain.request(), Submit { place: Some(1), ..plain }.request());
     }
 }

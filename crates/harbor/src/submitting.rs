@@ -21,8 +21,10 @@ pub struct Submit {
     pub claim: ClaimId,
     pub lines: Vec<Line>,
     /// The plan's place among the patient's, from 1. An 837 or a FHIR Claim gives this and `left` by itself.
+    #[borsh(serialize_with = "crate::operations::if_stated::<2, _>")]
     pub place: Option<u8>,
     /// What the plan before has left to the patient, of each line.
+    #[borsh(serialize_with = "crate::operations::if_stated::<3, _>")]
     pub left: Option<Vec<Cents>>,
     /// The hospital's own name for it.
     pub reference: Option<String>,
