@@ -9,6 +9,8 @@
 //!
 //! Only the plans that come before the one that is billed are read. A later one's ruling changes nothing.
 
+use std::collections::BTreeMap;
+
 use crate::claim::{cents, find, until};
 use crate::fault::{Code, Wrong};
 use crate::values::scaled;
@@ -58,7 +60,8 @@ pub(crate) fn earlier(claim: &Claim, run: &[Segment]) -> Result<Option<EarlierPl
     }
     let charges = Vec::from_iter(claim.services.iter().map(|service| service.cents));
     let billed = charges.iter().copied().map(i64::from).sum();
-    let reports = earlier.iter().map(|plan| plan.report(billed)).collect::<Result<Vec<_>, _>>()?;
+    let reports =
+        earlier.iter().map(|plan| plan.report(billed, run)).collect::<Result<Vec<_>, _>>()?;
     let payers = earlier.iter().map(|plan| plan.payer.to_owned()).collect();
     Ok((own > 0).then(|| EarlierPlans { payers, remainder: Remainder::after(&charges, &reports) }))
 }
@@ -169,7 +172,19 @@ impl Plan<'_> {
         self.has_lines() || self.own.iter().any(is_amount)
     }
 
-    fn report(&self, billed: i64) -> Result<Report, Fault> {
+    /// A line is bundled into the one that its `SVD06` names, if that has been raised by its charge.
+    fn joined(&self, lines: &[Figures], run: &[Segment]) -> Vec<(usize, usize)> {
+        let number = |segment: &Segment, element| segment.element(element).parse::<u32>().ok();
+        let raised = loops(run, "LX").enumerate().filter(|(place, _)| lines[*place].added > 0);
+        let raised =
+            BTreeMap::from_iter(raised.filter_map(|(at, line)| Some((number(&line[0], 1)?, at))));
+        let rulings = self.lines.iter().enumerate();
+        let rulings = rulings.flat_map(|(place, all)| all.iter().map(move |it| (place, &it[0])));
+        let named = rulings.filter_map(|(place, it)| Some((place, *raised.get(&number(it, 6)?)?)));
+        named.filter(|(place, other)| place != other).collect()
+    }
+
+    fn report(&self, billed: i64, run: &[Segment]) -> Result<Report, Fault> {
         let of_ruling = |ruling: &&[Segment]| figures(ruling, signed(&ruling[0], 2)?);
         let lines = self.lines.iter().map(|rulings| rulings.iter().map(of_ruling).sum());
         let lines = lines.collect::<Result<Vec<Figures>, Fault>>()?;
@@ -187,7 +202,8 @@ impl Plan<'_> {
         {
             (own.adjusted, own.declined) = (billed, billed);
         }
-        Ok(Report { own: without_repeats(own, &lines, billed), lines, is_contradictory: false })
+        let (own, joined) = (without_repeats(own, &lines, billed), self.joined(&lines, run));
+        Ok(Report { own, lines, joined, is_contradictory: false })
     }
 }
 

@@ -186,9 +186,9 @@ fn claim_with(place: &str, plans: &str, [first, second]: [&str; 2]) -> String {
 /// The dollars that are left of that, and of each of its lines.
 fn left(place: &str, plans: &str, lines: [&str; 2]) -> Option<(u32, Vec<u32>)> {
     let text = claim_with(place, plans, lines);
-    let mut remainder = Claim::from_text(&text)?.earlier.expect("another plan has ruled").remainder;
+    let remainder = Claim::from_text(&text)?.earlier.expect("another plan has ruled").remainder;
     remainder.flaw.is_none().then_some(())?;
-    let lines = Vec::from_iter((0..2).map(|place| remainder.take(place, u32::MAX) / 100));
+    let lines = Vec::from_iter(remainder.by_line(&[u32::MAX; 2]).iter().map(|it| it / 100));
     Some((lines.iter().sum(), lines))
 }
 
@@ -196,20 +196,25 @@ fn left(place: &str, plans: &str, lines: [&str; 2]) -> Option<(u32, Vec<u32>)> {
 fn what_other_plans_have_left_is_what_the_last_leaves_to_the_patient() {
     let of_the_claim = |place, plans| left(place, plans, ["", ""]).map(|(dollars, _)| dollars);
     for (place, plans, expected) in [
-        ("S", "SBR*P~AMT*D*90~", Some(60)),
-        ("S", "SBR*P~AMT*D*200~", Some(0)),
+        ("S", "SBR*P~AMT*D*90~", None),
+        ("S", "SBR*P~AMT*D*150~", Some(0)),
+        ("S", "SBR*P~CAS*CO*94*-66~CAS*PR*1*16~AMT*D*200~", Some(16)),
+        ("S", "SBR*P~CAS*CO*45*60~CAS*PR*1*100~AMT*D*-10~", Some(100)),
+        ("S", "SBR*P~CAS*PR*45*40**2*20~AMT*D*90~", Some(60)),
         ("S", "SBR*P~AMT*A8*150~", Some(150)),
         ("S", "SBR*P~AMT*D*90~AMT*EAF*20~", Some(20)),
         ("S", "SBR*P~AMT*D*90~AMT*EAF*100~", Some(60)),
         ("S", "SBR*P~CAS*CO*45*40~CAS*PR*1*25**2*-5~AMT*D*90~", Some(20)),
-        ("S", "SBR*P~CAS*CO*45*40~AMT*D*90~", Some(20)),
+        ("S", "SBR*P~CAS*CO*45*40~AMT*D*90~", None),
         ("S", "SBR*P~CAS*CO*45*40~CAS*PR*2*20~AMT*D*90~AMT*EAF*60~", Some(20)),
         ("S", "SBR*P~CAS*CO*45*40~CAS*PR*1*110~AMT*D*0~AMT*EAF*150~", Some(110)),
         ("S", "SBR*P~CAS*CO*22*150~AMT*D*0~AMT*EAF*150~", Some(150)),
         ("S", "SBR*P~CAS*CO*45*40~CAS*CO*45*40~AMT*D*90~AMT*EAF*20~", None),
         ("S", "SBR*P~CAS*CO*96*150~AMT*D*0~", Some(0)),
         ("T", "SBR*S~CAS*OA*23*130~CAS*PR*2*5~AMT*D*15~SBR*P~AMT*D*90~AMT*EAF*20~", Some(5)),
-        ("T", "SBR*P~AMT*D*90~AMT*EAF*20~SBR*S~AMT*D*15~", Some(5)),
+        ("T", "SBR*P~AMT*D*90~AMT*EAF*20~SBR*S~AMT*D*15~", None),
+        ("T", "SBR*P~AMT*D*90~SBR*S~CAS*OA*23*130~CAS*PR*2*5~AMT*D*15~", Some(5)),
+        ("T", "SBR*P~AMT*D*90~SBR*S~CAS*PR*204*150~AMT*D*0~", None),
         ("T", "SBR*P~AMT*D*90~AMT*EAF*20~SBR*S~CAS*PR*204*150~AMT*D*0~", Some(20)),
         ("T", "SBR*P~CAS*CO*109*150~AMT*D*0~SBR*S~AMT*D*90~AMT*EAF*20~", Some(20)),
         ("S", "", None),
@@ -269,14 +274,11 @@ fn a_claim_whose_other_plans_figures_conflict_or_are_astray_is_rejected() {
         ("S", plan, "SVD*7*60~CAS*CO*45*-20~"),
         ("S", "SBR*P~", "SVD*7*-60~"),
         ("S", "SBR*P~AMT*D*60~AMT*EAF*20~", &ruled.repeat(2)),
-        ("S", "SBR*P~AMT*D*50~AMT*EAF*30~", ruled),
-        ("S", "SBR*P~CAS*PR*2*5~AMT*D*60~", "SVD*7*60~CAS*PR*2*5~"),
         ("S", "SBR*P~AMT*D*60~SBR*P~AMT*D*60~", ""),
         ("S", "SBR*T~AMT*D*0~", ""),
     ];
-    let second = |first: &str| if first.ends_with("*5~") { "SVD*7*0~CAS*CO*45*50~" } else { "" };
     let priced = cases.iter().filter_map(|(place, plans, first)| {
-        Some(format!("{plans} {first}: {:?}", left(place, plans, [first, second(first)])?))
+        Some(format!("{plans} {first}: {:?}", left(place, plans, [first, ""])?))
     });
     assert_eq!(Vec::from_iter(priced), [""; 0]);
 }
@@ -294,14 +296,15 @@ fn a_plan_whose_own_place_is_unknown_still_comes_after_the_first() {
 }
 
 #[test]
-fn a_plan_that_comes_later_and_has_only_turned_the_claim_away_counts_for_nothing() {
-    let cases = [
-        ("P", "SBR*S~CAS*CO*22*150~AMT*D*0~"),
-        ("S", "SBR*P~AMT*D*90~AMT*EAF*20~SBR*T~AMT*D*0~AMT*EAF*0~"),
-        ("S", "SBR*P~AMT*D*90~AMT*EAF*20~SBR*T~AMT*D*20~AMT*EAF*0~"),
-    ];
-    let left = cases.map(|(place, plans)| left(place, plans, ["", ""]).unwrap().0);
-    assert_eq!(left, [150, 20, 0]);
+fn a_later_plans_ruling_changes_nothing() {
+    for later in
+        ["CAS*CO*22*150~AMT*D*0~", "CAS*OA*23*130~AMT*D*20~", "AMT*D*20~AMT*EAF*0~", "CAS*XX*1~"]
+    {
+        let first = Claim::from_text(&claim_with("P", &format!("SBR*S~{later}"), ["", ""]));
+        assert_eq!(first.unwrap().earlier, None, "{later}");
+        let plans = format!("SBR*P~AMT*D*90~AMT*EAF*20~SBR*T~{later}");
+        assert_eq!(left("S", &plans, ["", ""]).unwrap().0, 20, "{later}");
+    }
 }
 
 #[test]
@@ -324,17 +327,39 @@ fn a_write_off_is_not_paid_because_the_plan_has_paid_the_hospital_nothing() {
         ("CAS*CO*45*40~AMT*D*0~AMT*EAF*150~", ["", ""], 110),
         // It has paid the patient.
         ("AMT*D*0~", ["SVD*7*0~CAS*OA*100*80~CAS*PR*2*20~AMT*EAF*100~", settled], 20),
-        ("CAS*CO*45*50~CAS*OA*100*100~AMT*D*0~AMT*EAF*100~", ["", ""], 0),
-        ("CAS*CO*29*150~AMT*D*0~AMT*EAF*150~", ["", ""], 0),
     ];
     let found = cases.map(|(plan, lines, _)| left("S", &format!("SBR*P~{plan}"), lines).unwrap().0);
     assert_eq!(found, cases.map(|(.., dollars)| dollars));
 }
 
 #[test]
-fn nor_because_another_adjustment_only_repeats_its_payment() {
-    let plan = "SBR*P~CAS*CO*45*40~CAS*OA*23*90~AMT*D*90~AMT*EAF*50~";
-    assert_eq!(left("S", plan, ["", ""]).unwrap().0, 20);
+fn what_is_in_doubt_adds_nothing_and_is_told() {
+    let ruled = "SVD*7*60~CAS*CO*45*25~CAS*PR*2*15~";
+    for (own, second, told) in [
+        (
+            "",
+            "SVD*7*0~CAS*OA*18*50~",
+            "$50.00 is adjusted for a reason that does not say who owes it",
+        ),
+        ("", "SVD*7*0~CAS*CO*109*50~", "$50.00 is said to be for another plan to cover"),
+        ("", "SVD*7*0~", "$50.00 is neither paid, adjusted nor left to the patient"),
+        ("AMT*EAF*90~", "SVD*7*0~CAS*CO*45*50~", "$75.00 is asked for beyond what it has left"),
+    ] {
+        let claim = Claim::from_text(&claim_with("S", &format!("SBR*P~{own}"), [ruled, second]));
+        let remainder = claim.unwrap().earlier.unwrap().remainder;
+        assert_eq!(remainder.by_line(&[10_000, 5_000]), [1_500, 0], "{second}");
+        assert_eq!((remainder.doubts, remainder.flaw), (vec![format!("plan 1: {told}")], None));
+    }
+}
+
+#[test]
+fn what_is_left_of_the_whole_claim_goes_first_to_the_lines_that_can_be_paid() {
+    let claim = claim_with("S", "SBR*P~CAS*CO*45*20~CAS*PR*1*70~AMT*D*60~", ["", ""]);
+    let remainder = Claim::from_text(&claim).unwrap().earlier.unwrap().remainder;
+    assert_eq!(remainder.by_line(&[3_000, 5_000]), [3_000, 4_000]);
+    assert_eq!(remainder.by_line(&[0, 5_000]), [2_000, 5_000]);
+    let covered = [[7_000, 0], [7_000, 1], [0, 7_000]].map(|left| remainder.covers(&left));
+    assert_eq!(covered, [true, false, false]);
 }
 
 #[test]
@@ -372,14 +397,14 @@ fn a_deductible_that_has_come_off_the_lines_payments_is_left_beside_their_shares
 
 /// The first line is for $100, and the second, for $50, has the figures of both.
 #[test]
-fn a_bundle_without_svd06_is_paid_in_full_or_is_rejected() {
+fn a_bundle_without_svd06_is_paid_in_full() {
     let ruling = |raised: u32, adjusted: u32| {
         format!("SVD*7*60~CAS*OA*94*-{raised}~CAS*CO*45*{adjusted}~CAS*PR*1*70~")
     };
     let cases = [
         ("SVD*7*0~CAS*CO*97*100~", ruling(100, 20), Some(70)),
-        ("SVD*7*0~CAS*CO*97*100~", ruling(90, 10), None),
-        ("SVD*7*0~CAS*CO*59*100~", ruling(100, 20), None),
+        ("SVD*7*0~CAS*CO*97*100~", ruling(90, 10), Some(70)),
+        ("SVD*7*0~CAS*CO*59*100~", ruling(100, 20), Some(70)),
         // No line has been raised, so the first is only not paid.
         ("SVD*7*0~CAS*CO*97*100~", "SVD*7*30~CAS*PR*1*20~".into(), Some(20)),
     ];
@@ -395,15 +420,15 @@ fn an_amt_eaf_does_not_settle_figures_that_contradict_it_or_each_other() {
         ("S", "CAS*CO*45*80~AMT*D*90~AMT*EAF*59~", ["", ""], None),
         ("S", "CAS*CO*45*40~CAS*PR*2*50~AMT*D*90~AMT*EAF*50~", ["", ""], None),
         ("S", "CAS*CO*45*30~AMT*D*90~AMT*EAF*20~", [ruled, settled], None),
-        ("S", "CAS*PR*2*20~AMT*D*90~AMT*EAF*60~", ["", ""], None),
-        ("S", "AMT*D*90~", ["SVD*7*60~CAS*PR*2*20~AMT*EAF*40~", settled], None),
+        ("S", "CAS*PR*2*20~AMT*D*90~AMT*EAF*60~", ["", ""], Some(20)),
+        ("S", "AMT*D*90~", ["SVD*7*60~CAS*PR*2*20~AMT*EAF*40~", settled], Some(20)),
         (
             "T",
             "AMT*D*90~SBR*S~CAS*OA*23*90~CAS*CO*45*40~CAS*PR*2*5~AMT*D*15~AMT*EAF*45~",
             ["", ""],
-            None,
+            Some(5),
         ),
-        ("T", "AMT*D*90~SBR*S~CAS*OA*23*90~CAS*CO*45*40~AMT*D*15~AMT*EAF*45~", ["", ""], None),
+        ("T", "AMT*D*90~SBR*S~CAS*OA*23*90~CAS*CO*45*40~AMT*D*15~AMT*EAF*45~", ["", ""], Some(5)),
         // The claim only repeats its lines.
         ("S", "CAS*CO*45*40~CAS*PR*2*20~AMT*D*90~AMT*EAF*20~", [ruled, settled], Some(20)),
     ];
@@ -412,7 +437,7 @@ fn an_amt_eaf_does_not_settle_figures_that_contradict_it_or_each_other() {
 }
 
 #[test]
-fn an_adjustment_is_understood_or_its_claim_is_rejected() {
+fn a_claim_that_has_only_amounts_in_doubt_is_rejected() {
     let cases = [
         ("CAS*CO*45*30**253*2**59*5**97*3~CAS*PR*1*5**2*10**3*5~AMT*D*90~", Some(20)),
         ("CAS*PR*204*150~AMT*D*0~", Some(150)),
@@ -422,6 +447,9 @@ fn an_adjustment_is_understood_or_its_claim_is_rejected() {
         // It has had the claim before, or has yet to rule.
         ("CAS*OA*18*150~AMT*D*0~AMT*EAF*150~", None),
         ("CAS*OA*133*150~AMT*D*0~", None),
+        // All that is asked for has been written off, or paid to the patient.
+        ("CAS*CO*45*50~CAS*OA*100*100~AMT*D*0~AMT*EAF*100~", None),
+        ("CAS*CO*29*150~AMT*D*0~AMT*EAF*150~", None),
         ("CAS*CR*45*150~AMT*D*0~AMT*EAF*150~", None),
         ("CAS*PR*23*60~AMT*D*90~", None),
         ("CAS*PR**60~AMT*D*90~", None),
@@ -432,9 +460,9 @@ fn an_adjustment_is_understood_or_its_claim_is_rejected() {
 
 /// The first plan allows $160 of $150, and leaves a deductible of $16.
 #[test]
-fn the_plans_together_pay_no_more_than_the_bill_even_if_the_first_allows_more() {
+fn a_share_is_not_cut_down_because_its_plans_rate_is_above_the_charges() {
     let plan = "SBR*P~CAS*CO*94*-10~CAS*PR*1*16~AMT*D*144~";
-    assert_eq!(left("S", plan, ["", ""]).unwrap().0, 6);
+    assert_eq!(left("S", plan, ["", ""]).unwrap().0, 16);
 }
 
 /// As Medicare rules: the first line is packaged, and the second has a negative adjustment that is not its charge.
@@ -459,7 +487,7 @@ fn a_plan_that_says_that_none_of_the_claim_is_its_own_leaves_what_was_owed_befor
         ("S", "AMT*D*0~", lines, 150),
         ("T", "CAS*CO*45*40~CAS*PR*2*20~AMT*D*90~SBR*S~CAS*CO*27*150~AMT*D*0~", ["", ""], 20),
         ("T", "CAS*CO*29*150~AMT*D*0~SBR*S~CAS*CO*27*150~AMT*D*0~", ["", ""], 0),
-        ("S", "CAS*CO*22*150~AMT*D*0~AMT*EAF*0~", ["", ""], 0),
+        ("S", "CAS*CO*22*150~AMT*D*0~AMT*EAF*20~", ["", ""], 20),
     ];
     let found = cases.map(|(place, plan, lines, _)| left(place, &format!("SBR*P~{plan}"), lines));
     assert_eq!(found.map(|it| it.unwrap().0), cases.map(|(.., dollars)| dollars));
@@ -467,7 +495,7 @@ fn a_plan_that_says_that_none_of_the_claim_is_its_own_leaves_what_was_owed_befor
 
 /// The second line has the figures of both, and an incentive of $1 as well.
 #[test]
-fn a_bundle_without_svd06_does_not_pass_for_a_packaged_line() {
+fn a_bundle_has_room_for_a_share_that_its_priced_line_has_not() {
     let ruling = |reason: &str, named: &str, plan: &str| {
         let second = "SVD*7*100~CAS*OA*94*-100~CAS*CO*45*31**144*-1~CAS*PR*2*20~";
         left("S", plan, [&format!("SVD*7*0{named}~CAS*CO*{reason}*100~"), second]).map(|it| it.1)
@@ -480,17 +508,22 @@ fn a_bundle_without_svd06_does_not_pass_for_a_packaged_line() {
         ruling("59", "", deductible),
         ruling("97", "****2", deductible),
     ];
-    assert_eq!(found, [None, None, None, Some(vec![70, 0])]);
+    assert_eq!(found, [vec![0, 20], vec![20, 50], vec![20, 50], vec![20, 50]].map(Some));
 }
 
 #[test]
-fn a_plan_that_says_that_part_of_the_claim_is_not_its_own_must_say_what_is_left() {
+fn a_plan_that_says_that_part_of_the_claim_is_not_its_own_leaves_that_only_if_it_is_asked_for() {
     let (ruled, away) = ("SVD*7*60~CAS*CO*45*25~CAS*PR*2*15~", "SVD*7*0~CAS*OA*109*50~");
     let in_part = "SVD*7*30~CAS*OA*109*20~";
     let cases = [
-        ("S", "", [ruled, away], None),
+        ("S", "", [ruled, away], Some(vec![15, 0])),
         ("S", "CAS*CO*45*40~CAS*OA*109*50~AMT*D*60~", ["", ""], None),
-        ("T", "AMT*D*90~AMT*EAF*20~SBR*S~CAS*OA*23*130~CAS*CO*27*20~AMT*D*0~", ["", ""], None),
+        (
+            "T",
+            "AMT*D*90~AMT*EAF*20~SBR*S~CAS*OA*23*130~CAS*CO*27*20~AMT*D*0~",
+            ["", ""],
+            Some(vec![20, 0]),
+        ),
         ("S", "AMT*EAF*65~", [ruled, away], Some(vec![15, 50])),
         ("S", "AMT*EAF*15~", [ruled, away], Some(vec![15, 0])),
         ("S", "", [ruled, "SVD*7*0~CAS*OA*109*50~AMT*EAF*50~"], Some(vec![15, 50])),
@@ -513,18 +546,16 @@ fn a_plan_that_says_that_part_of_the_claim_is_not_its_own_must_say_what_is_left(
 #[test]
 fn no_figure_of_another_plan_is_passed_over() {
     let cases = [
-        ("P", "SBR*S~CAS*CO*45*40~CAS*PR*2*20~", ""),
-        ("P", "SBR*U~AMT*EAF*20~", ""),
+        ("S", "SBR*P~CAS*CO*45*40~CAS*PR*2*20~", ""),
+        ("U", "SBR*U~AMT*EAF*20~", ""),
         ("P", "CAS*CO*45*40~AMT*EAF*20~", ""),
         ("S", "SBR*P~CAS*CO*22*150~AMT*D*0~", "SVD*7*60~"),
-        // It says that an earlier plan has paid $90, and there is none.
-        ("S", "SBR*P~CAS*OA*23*90~AMT*D*0~AMT*EAF*150~", ""),
-        ("S", "SBR*P~AMT*D*0~", "SVD*7*0~CAS*OA*23*90~AMT*EAF*100~"),
     ];
-    let priced = cases.iter().filter(|(place, plans, first)| {
-        Claim::from_text(&claim_with(place, plans, [first, ""])).is_some()
-    });
+    let priced =
+        cases.iter().filter(|(place, plans, first)| left(place, plans, [first, ""]).is_some());
     assert_eq!(Vec::from_iter(priced), [&("", "", ""); 0]);
+    // It says that an earlier plan has paid $90, and there is none.
+    assert_eq!(left("S", "SBR*P~CAS*OA*23*90~AMT*D*0~AMT*EAF*150~", ["", ""]).unwrap().0, 60);
 }
 
 /// As on a replacement that reports the insurer's own payment, which goes back when it is saved.
@@ -540,5 +571,5 @@ fn what_a_later_plan_takes_off_its_lines_payments_does_not_count_as_paid() {
         "SBR*P~AMT*D*90~NM1*PR*2*Q*****PI*7~SBR*S~CAS*OA*23*90~AMT*D*10~NM1*PR*2*R*****PI*8~";
     let first = "SVD*7*60~CAS*CO*45*20~CAS*PR*2*20~SVD*8*70~CAS*CO*45*20~CAS*PR*2*10~";
     let second = "SVD*7*30~CAS*CO*45*20~SVD*8*30~CAS*CO*45*20~";
-    assert_eq!(left("T", plans, [first, second]), None, "$10 is left");
+    assert_eq!(left("T", plans, [first, second]), Some((10, vec![10, 0])));
 }

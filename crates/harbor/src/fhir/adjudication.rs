@@ -55,6 +55,10 @@ impl Adjudication {
         self.reason.as_ref().and_then(|it| it.code_where(is_x12s)).unwrap_or_default()
     }
 
+    fn is_adjustment(&self) -> bool {
+        self.group().is_some_and(|group| group != "PR") || self.category.has("discount")
+    }
+
     fn is_known(&self) -> bool {
         let codes =
             COST_SHARING.iter().map(|(code, _)| code).chain(&TOTALS).chain(&KNOWN).chain(&GROUPS);
@@ -114,66 +118,104 @@ impl Entries<'_> {
     }
 }
 
+/// What the rest of a response adds to a list that is of the whole Claim.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Whole {
+    pub paid: Option<i64>,
+    pub adjusted: i64,
+    pub has_items: bool,
+}
+
+impl Entries<'_> {
+    fn has(&self, code: &str) -> bool {
+        self.0.iter().any(|it| it.category.has(code))
+    }
+
+    fn benefit(&self) -> Option<i64> {
+        let paid_out =
+            self.sum(|it| it.category.has("paidtopatient") || it.category.has("paidtoprovider"));
+        self.of("benefit").filter(|it| *it != 0 || paid_out.is_none()).or(paid_out)
+    }
+
+    /// All but the patient's share, of which this has only the group `PR`.
+    fn figures(&self, charge: i64, paid: i64) -> Figures {
+        let mut figures = Figures { paid, ..self.adjustments() };
+        // What it has paid the patient may be in its benefit as well.
+        let to_patient = self.sum(|it| it.group().is_some() && it.reason() == "100").unwrap_or(0);
+        let excess = paid + figures.adjusted + figures.share.unwrap_or(0) - charge;
+        figures.adjusted -= excess.min(to_patient).min(paid).max(0);
+        // A denial may give its reason, and no amount.
+        let declines =
+            |it: &&Adjudication| Figures::of_adjustment("OA", it.reason(), 1).declined > 0;
+        let amounts =
+            self.sum(|it| !it.category.has("submitted") && !it.category.has("noncovered"));
+        if amounts == Some(0) && figures.share.is_none() && self.0.iter().any(declines) {
+            (figures.adjusted, figures.declined) = (charge, charge);
+        }
+        figures
+    }
+
+    /// The share that they name, if that is all of it. `rest` is what is neither paid nor adjusted.
+    fn named(&self, in_group: Option<i64>, rest: i64) -> Option<i64> {
+        let Some(share) = self.of("memberliability").or(in_group.and(self.parts(in_group))) else {
+            // A rate stands for a coinsurance that is not named.
+            let lacks_some =
+                self.has("eligpercent") && self.has("eligible") && !self.has("coinsurance");
+            return self.parts(None).filter(|_| !lacks_some);
+        };
+        // The hospital is to collect from the patient what the plan has sent them, but no other plan owes that.
+        let sharing = self.parts(None).unwrap_or(0);
+        let sent = self.of("paidtopatient").filter(|sent| share >= sent + sharing && share != rest);
+        Some(share - sent.unwrap_or(0))
+    }
+
+    /// What is eligible and is not `paid`, less the part of what is `adjusted` that can be in that.
+    fn inferred(&self, charge: i64, paid: i64, adjusted: i64) -> Option<i64> {
+        let eligible =
+            self.of("eligible").filter(|it| *it > 0 && self.0.iter().all(|it| it.is_known()))?;
+        let outside = Some(charge - eligible).filter(|it| (0..=adjusted).contains(it));
+        Some((eligible - paid - (adjusted - outside.unwrap_or(0)).max(0)).max(0))
+    }
+}
+
 impl Said {
-    pub fn new(lists: &[&[Adjudication]], charge: i64) -> Said {
-        Said::paying(lists, charge, None)
+    pub fn of_item(lists: &[&[Adjudication]], charge: i64) -> Said {
+        Said::new(lists, charge, Whole::default())
     }
 
     pub fn is_inferred(&self) -> bool {
         !self.is_named && self.figures.share > Some(0)
     }
 
-    /// The plan has `paid` so much, unless the lists say otherwise.
-    pub fn paying(lists: &[&[Adjudication]], charge: i64, paid: Option<i64>) -> Said {
-        let entries = Entries(lists.iter().copied().flatten().collect());
-        let (to_patient, eligible) = (entries.of("paidtopatient"), entries.of("eligible"));
-        let paid_out =
-            to_patient.into_iter().chain(entries.of("paidtoprovider")).reduce(|a, b| a + b);
-        let benefit =
-            entries.of("benefit").filter(|it| *it != 0 || paid_out.is_none()).or(paid_out);
-        let (mut figures, known) = (entries.adjustments(), benefit.or(paid));
-        figures.paid = known.unwrap_or(0);
-        if let Some(to_patient) = entries.sum(|it| it.group().is_some() && it.reason() == "100") {
-            // What it has paid the patient may be in its benefit as well.
-            let excess = figures.paid + figures.adjusted + figures.share.unwrap_or(0) - charge;
-            figures.adjusted -= excess.min(to_patient).min(figures.paid).max(0);
-        }
-        let prior = entries.of("priorpayerpaid").filter(|_| figures.prior == 0).unwrap_or(0);
+    pub fn is_silent(&self) -> bool {
+        [self.figures.paid, self.figures.adjusted, self.figures.share.unwrap_or(0)] == [0; 3]
+    }
 
+    pub fn new(lists: &[&[Adjudication]], charge: i64, whole: Whole) -> Said {
+        let entries = Entries(lists.iter().copied().flatten().collect());
+        let (benefit, eligible) = (entries.benefit(), entries.of("eligible").filter(|it| *it > 0));
+        let paid = benefit.or(whole.paid);
+        let mut figures = entries.figures(charge, paid.unwrap_or(0));
+        let prior = entries.of("priorpayerpaid").filter(|_| figures.prior == 0).unwrap_or(0);
         let (liability, parts) = (entries.of("memberliability"), entries.parts(figures.share));
-        let has = |code| entries.0.iter().any(|it| it.category.has(code));
-        // A rate stands for a coinsurance that is not named.
-        let is_whole = figures.share.is_some()
-            || has("coinsurance")
-            || !has("eligpercent")
-            || eligible.is_none();
-        let named = liability.or(parts.filter(|_| is_whole));
         let is_total = liability.or(figures.share).is_some();
-        // The hospital is to collect from the patient what the plan has sent them, but no other plan owes that.
-        let sharing = entries.parts(None).unwrap_or(0);
-        let is_balanced = |share| figures.paid + figures.adjusted + prior + share == charge;
-        let sent = |share: i64| {
-            to_patient.filter(|it| is_total && share >= it + sharing && !is_balanced(share))
-        };
-        let named = named.map(|share| share - sent(share).unwrap_or(0));
-        let inferred = eligible.filter(|it| *it > 0).zip(known).map(|(eligible, paid)| {
-            let outside = Some(charge - eligible).filter(|it| (0..=figures.adjusted).contains(it));
-            eligible - paid - prior - (figures.adjusted - outside.unwrap_or(0)).max(0)
-        });
-        let inferred = inferred.filter(|_| entries.0.iter().all(|it| it.is_known()));
-        figures.share = named.or(inferred.map(|it| it.max(0))).or(parts);
-        (figures.adjusted, figures.prior) = (figures.adjusted + prior, figures.prior + prior);
+        let named = entries.named(figures.share, charge - figures.paid - figures.adjusted - prior);
+        let adjusted = figures.adjusted.max(whole.adjusted);
+        figures.share =
+            named.or_else(|| entries.inferred(charge, paid? + prior, adjusted)).or(parts);
 
         // Its rate may be above the charge, though no adjustment says so.
         let share = figures.share.unwrap_or(0);
-        let implied =
-            (figures.adjusted == prior && share != charge).then_some(figures.paid + share + prior);
-        if let Some(rate) = eligible.or(implied).filter(|it| *it > charge && figures.added == 0) {
-            (figures.adjusted, figures.added) = (figures.adjusted - (rate - charge), rate - charge);
-        }
-        let rest = charge - figures.paid - figures.adjusted - share;
-        figures.unpriced =
-            eligible.filter(|it| *it > 0).map_or(0, |it| (charge - it).min(rest).max(0));
+        let is_bare = !whole.has_items && entries.sum(|it| it.is_adjustment()).is_none();
+        let is_rate = is_bare && (!is_total || figures.paid > charge);
+        let rate = eligible.or(is_rate.then_some(figures.paid + share + prior));
+        let raised = rate.filter(|_| figures.added == 0).map_or(0, |rate| (rate - charge).max(0));
+        figures.adjusted += prior - raised;
+        (figures.prior, figures.added) = (figures.prior + prior, figures.added + raised);
+        let unpriced = |eligible: i64| {
+            charge - figures.adjusted - eligible.max(figures.paid + share + prior) + prior
+        };
+        figures.unpriced = eligible.map_or(0, unpriced).max(0);
         figures.is_included |= benefit == Some(0) && share == 0 && figures.adjusted == 0;
 
         let is_twice = |list: &&[Adjudication]| {

@@ -4,12 +4,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledgerline_x12::{Figures, PLACES, Report};
+use ledgerline_x12::{Figures, PLACES, Report, bundles};
 use serde::Deserialize;
 use serde_json::Value;
 
 use super::Flaw;
-use super::adjudication::{Adjudication, Said, signed_cents};
+use super::adjudication::{Adjudication, Said, Whole, signed_cents};
 use super::resource::{Money, Reference, Resource};
 
 #[derive(Clone, Debug, Deserialize)]
@@ -135,11 +135,13 @@ impl Response {
         self.amounts().filter_map(|money| money.currency.as_deref())
     }
 
-    /// What it says of each item, and last of the `addItem`s that are in place of several items or of none.
-    fn items(&self, claim: &Resource, charges: &[i64]) -> Result<Vec<Said>, Flaw> {
+    /// What it says of each item, and which it has priced as one. The first of those has what it says of them all.
+    ///
+    /// An `addItem` is added to the items that it names, or else stands for those of which nothing else is said.
+    fn items(&self, claim: &Resource, charges: &[i64]) -> Result<(Vec<Said>, Joined), Flaw> {
         let places = BTreeMap::from_iter(claim.item.iter().map(|it| it.sequence.get()).zip(0..));
         let place_of = |sequence: &u16| places.get(sequence).copied().ok_or(Flaw::Secondary);
-        let mut rulings = vec![Vec::new(); charges.len() + 1];
+        let (mut rulings, mut joined) = (vec![Vec::new(); charges.len()], Vec::new());
         for Item { item_sequence, adjudication } in &self.item {
             let place: usize = place_of(item_sequence)?;
             if !rulings[place].is_empty() {
@@ -147,76 +149,113 @@ impl Response {
             }
             rulings[place].push(&adjudication[..]);
         }
-        for Item { item_sequence, adjudication } in &self.add_item {
-            let named = item_sequence.iter().map(place_of).collect::<Result<Vec<_>, _>>()?;
-            rulings[if let [place] = named[..] { place } else { charges.len() }].push(adjudication);
+        let (named, unnamed): (Vec<_>, Vec<_>) =
+            self.add_item.iter().partition(|it| !it.item_sequence.is_empty());
+        for Item { item_sequence, adjudication } in named {
+            let first = place_of(&item_sequence[0])?;
+            for sequence in item_sequence {
+                joined.push((first, place_of(sequence)?));
+            }
+            rulings[first].push(adjudication);
         }
-        let charges = charges.iter().copied().chain([charges.iter().sum()]);
-        Ok(rulings.iter().zip(charges).map(|(lists, charge)| Said::new(lists, charge)).collect())
+        if !unnamed.is_empty() {
+            let bundled = BTreeSet::from_iter(joined.iter().map(|(_, place)| *place));
+            let is_idle = |at: &usize| {
+                !bundled.contains(at) && Said::of_item(&rulings[*at], charges[*at]).is_silent()
+            };
+            let idle = Vec::from_iter((0..charges.len()).filter(is_idle));
+            let unnamed = Vec::from_iter(unnamed.iter().map(|it| &it.adjudication[..]));
+            joined.extend(idle.iter().map(|place| (idle[0], *place)));
+            match idle.first() {
+                Some(first) => rulings[*first].extend(unnamed),
+                None if Said::of_item(&unnamed, 0).figures.share <= Some(0) => {}
+                None => return Err(Flaw::InDoubt("leaves a share of what was not billed")),
+            }
+        }
+        joined.retain(|(one, other)| one != other);
+        let mut items = Vec::from_iter(charges.iter().map(|_| Said::default()));
+        for places in bundles(charges.len(), joined.clone()) {
+            let lists = Vec::from_iter(places.iter().flat_map(|place| &rulings[*place]).copied());
+            let said = Said::of_item(&lists, places.iter().map(|place| charges[*place]).sum());
+            places.iter().for_each(|place| items[*place].benefit = said.benefit.and(Some(0)));
+            items[places[0]] = said;
+        }
+        Ok((items, joined))
     }
 
     /// Its figures, as an 837 would give them.
     pub fn report(&self, claim: &Resource, charges: &[i64]) -> Result<Report, Flaw> {
-        let (items, billed) = (self.items(claim, charges)?, charges.iter().sum());
+        let ((items, joined), billed) = (self.items(claim, charges)?, charges.iter().sum());
         let of_items: Figures = items.iter().map(|it| it.figures).sum();
-        let [mut header, mut total] =
-            [&self.adjudication, &self.total].map(|it| Said::new(&[it], billed));
-        let payment = self.payment.as_ref().and_then(|it| signed_cents(&it.amount));
-        let benefit = total.benefit.or(header.benefit);
         let by_item = items.iter().any(|it| it.benefit.is_some()).then_some(of_items.paid);
-        let has_all = items[..charges.len()].iter().all(|it| it.benefit.is_some());
+        let mut whole = Whole { has_items: by_item.is_some(), ..Whole::default() };
+        let [mut header, total] =
+            [&self.adjudication, &self.total].map(|it| Said::new(&[it], billed, whole));
         // A payment may have interest in it, or be less an offset.
-        let paid = benefit.or(if has_all { by_item } else { by_item.max(payment) });
+        let payment = self.payment.as_ref().and_then(|it| signed_cents(&it.amount));
+        let has_all = items.iter().all(|it| it.benefit.is_some());
+        let paid = total.benefit.or(header.benefit).or(if has_all {
+            by_item
+        } else {
+            by_item.max(payment)
+        });
         let paid = paid.ok_or(Flaw::Secondary)?;
-        if total.benefit.is_none() {
-            total = Said::paying(&[&self.total], billed, Some(paid));
-        }
+        let apart = Some(header.figures.adjusted).filter(|it| *it != of_items.adjusted);
+        (whole.paid, whole.adjusted) = (Some(paid), of_items.adjusted + apart.unwrap_or(0));
+        let mut total = Said::new(&[&self.total], billed, whole);
         // What the whole leaves of what is eligible is only a guess beside a share that is named.
         if items.iter().chain([&header, &total]).any(|it| it.is_named) {
-            for it in [&mut header, &mut total] {
-                it.figures.share.take_if(|_| !it.is_named);
+            for it in [&mut header, &mut total].into_iter().filter(|it| !it.is_named) {
+                it.figures.share = None;
             }
         }
 
-        // The amounts of the whole are sums, with the items' in them, unless they have come off the items' benefits.
-        let shortfall = by_item.map_or(0, |it| it - payment.map_or(paid, |it| it.min(paid)));
-        let has_come_off = |it: &Said| {
-            shortfall > 0 && it.figures.share.unwrap_or(0) + it.figures.adjusted == shortfall
-        };
-        let beside = [&header, &total].into_iter().find(|it| has_come_off(it));
-        let beside = beside.map_or(Figures::default(), |it| it.figures);
-        let own = |amount: fn(&Figures) -> i64| {
-            let whole = amount(&header.figures).max(amount(&total.figures));
-            (whole - amount(&of_items)).max(amount(&beside)).max(0)
-        };
-        let (added, whole) = (own(|it| it.added), header.figures.share.max(total.figures.share));
-        let (mut lines, is_short) = (
-            Vec::from_iter(items.iter().map(|it| it.figures)),
-            whole.is_some() && whole < of_items.share,
-        );
-        let unplaced = lines.pop().expect("the last is of no one item");
-        let own = Figures {
-            share: whole.map(|_| own(|it| it.share.unwrap_or(0))),
-            adjusted: own(|it| it.adjusted + it.added) - added,
-            prior: own(|it| it.prior),
-            declined: own(|it| it.declined),
-            doubtful: own(|it| it.doubtful),
-            added,
-            unpriced: own(|it| it.unpriced),
-            ..Figures::default()
-        };
-        let come_off = (own.share.unwrap_or(0) + own.adjusted).clamp(0, shortfall.max(0));
-        let paid = by_item.filter(|_| come_off > 0).map_or(paid, |it| paid.min(it - come_off));
+        let shortfall = by_item.map_or(0, |it| it - payment.map_or(paid, |it| it.min(paid))).max(0);
+        let wholes = [header.figures, total.figures];
+        // The header's write-off may have come off with either's share, or by itself.
+        let share =
+            header.figures.share.or(total.figures.share.filter(|it| Some(*it) != of_items.share));
+        let ways = [
+            Figures { share, ..header.figures },
+            Figures { share, ..Figures::default() },
+            Figures { share: None, ..header.figures },
+        ];
+        let has_come_off =
+            |it: &Figures| shortfall > 0 && it.share.unwrap_or(0) + it.adjusted == shortfall;
+        let come_off = ways.into_iter().find(has_come_off).unwrap_or_default();
+        let own = beside(of_items, wholes, come_off);
+        let taken_off = (own.share.unwrap_or(0) + own.adjusted).clamp(0, shortfall);
+        let paid = by_item.filter(|_| taken_off > 0).map_or(paid, |it| paid.min(it - taken_off));
+
         // Only a list of the kinds of cost sharing may leave some out.
-        let is_whole = header.is_total || total.is_total || items.iter().any(|it| it.is_inferred());
-        let disagrees = is_short && is_whole && beside.share.is_none();
-        let own = Figures {
-            paid,
-            asked: whole.filter(|_| disagrees),
-            ..[own, unplaced].into_iter().sum()
-        };
+        let is_complete = header.is_total || total.is_total || items.iter().any(Said::is_inferred);
+        let share = header.figures.share.max(total.figures.share);
+        let asked =
+            share.filter(|_| is_complete && come_off.share.is_none() && share < of_items.share);
         let is_contradictory =
-            disagrees || items.iter().chain([&header, &total]).any(|it| it.is_contradictory);
-        Ok(Report { own, lines, is_contradictory })
+            asked.is_some() || items.iter().chain([&header, &total]).any(|it| it.is_contradictory);
+        let lines = items.iter().map(|it| it.figures).collect();
+        Ok(Report { own: Figures { paid, asked, ..own }, lines, joined, is_contradictory })
+    }
+}
+
+type Joined = Vec<(usize, usize)>;
+
+/// What is said of the whole Claim beside its `items`. The amounts of the `wholes` are sums, with the items' in them,
+/// but for those that have `come_off` the items' benefits.
+fn beside(items: Figures, wholes: [Figures; 2], come_off: Figures) -> Figures {
+    let own = |amount: fn(&Figures) -> i64| {
+        (amount(&wholes[0]).max(amount(&wholes[1])) - amount(&items)).max(amount(&come_off)).max(0)
+    };
+    let (added, taken) = (own(|it| it.added), own(|it| it.adjusted + it.added));
+    Figures {
+        share: wholes[0].share.or(wholes[1].share).map(|_| own(|it| it.share.unwrap_or(0))),
+        adjusted: taken - added,
+        prior: own(|it| it.prior),
+        declined: own(|it| it.declined),
+        doubtful: own(|it| it.doubtful),
+        added,
+        unpriced: (own(|it| it.unpriced + it.adjusted) - taken).max(0),
+        ..Figures::default()
     }
 }

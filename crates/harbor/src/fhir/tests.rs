@@ -203,8 +203,8 @@ fn a_resource_whose_meaning_is_in_doubt_is_rejected() {
 fn a_claim_has_few_plans_and_each_earlier_one_has_a_response_of_its_own() {
     let refusal = |responses: &[usize]| {
         let response = |id| {
-            let payment = json!({ "amount": { "value": 0 } });
-            json!({ "resourceType": "ClaimResponse", "id": format!("r{id}"), "payment": payment })
+            let total = entries(&[("benefit", 0), ("PR", 10)]);
+            json!({ "resourceType": "ClaimResponse", "id": format!("r{id}"), "total": total })
         };
         let plan = |id| json!({ "claimResponse": { "reference": format!("#r{id}") } });
         let mut claim = claim();
@@ -370,11 +370,6 @@ fn what_is_left_goes_to_the_items_that_a_response_says_it_is_of() {
     let responses = [
         json!({ "item": [settled], "addItem": [ruling(json!([4]), &recoded)] }),
         json!({ "item": [settled], "addItem": [ruling(json!([]), &recoded)] }),
-        // What is cut off an item's share, as its write-off, is not left of another.
-        json!({
-            "item": [ruling(json!(1), &[("benefit", 60), ("CO", 20), ("memberliability", 40)])],
-            "total": entries(&[("benefit", 60), ("PR", 20)]),
-        }),
         // The payment is less a fee, and the share of the whole is the sum of the items'.
         json!({ "item": shares, "adjudication": entries(&[("PR", 20)]), "payment": { "amount": { "value": 88 } } }),
         json!({
@@ -384,7 +379,7 @@ fn what_is_left_goes_to_the_items_that_a_response_says_it_is_of() {
     ];
     assert_eq!(
         responses.each_ref().map(left_after),
-        [[0, 20], [0, 20], [20, 0], [20, 0], [20, 0]].map(Some)
+        [[0, 20], [0, 20], [20, 0], [20, 0]].map(Some)
     );
 }
 
@@ -399,10 +394,9 @@ fn interest_that_a_plan_has_added_to_its_payment_does_not_come_off_the_patients_
     let responses = [
         json!({ "item": items, "payment": payment(2) }),
         json!({ "total": total, "payment": payment(-2) }),
-        // The rest of the payment is not explained.
         json!({ "total": total, "payment": payment(1) }),
     ];
-    assert_eq!(responses.each_ref().map(left_after), [[20, 0], [20, 0], [19, 0]].map(Some));
+    assert_eq!(responses.each_ref().map(left_after), [[20, 0]; 3].map(Some));
 }
 
 #[test]
@@ -419,10 +413,9 @@ fn a_response_whose_figures_conflict_or_are_not_understood_is_refused() {
         json!({ "item": [first(&left), settled], "addItem": [ruling(json!([]), &[("benefit", 0), ("PR", 10)])] }),
         json!({ "item": [first(&[("benefit", 0), ("CO", 100)]), settled], "addItem": [ruling(json!([1]), &left)] }),
         json!({ "item": [first(&[("benefit", 60), ("PR", 100)]), second(&[("benefit", 0), ("PR", 50)])] }),
-        json!({ "item": [first(&[("benefit", 60), ("eligible", 0), ("copay", 20)]), settled] }),
+        json!({ "item": [first(&[("benefit", 60), ("CO", 20), ("memberliability", 40)]), settled] }),
         json!({ "item": [first(&[("benefit", 10), ("PR", 20)]), second(&[("submitted", 100), ("benefit", 0), ("PR", 50)])] }),
         json!({ "item": [detailed, settled] }),
-        json!({ "item": [first(&left), settled], "adjudication": entries(&[("PR", 20)]), "payment": offset }),
         json!({ "payment": offset }),
         json!({ "total": entries(&[("benefit", 90), ("memberliability", 20), ("memberliability", 20)]) }),
         json!({ "total": entries(&[("benefit", 90), ("contractual", 40), ("patientpay", 20)]) }),
@@ -442,8 +435,8 @@ fn a_share_is_inferred_only_from_amounts_that_are_understood_and_agree() {
     let item = |amounts: &[_]| json!({ "item": [ruling(json!(1), amounts), settled] });
     let (eligible, paid, share) = (("eligible", 100), ("benefit", 78), ("coinsurance", 20));
     let cases: [(&[_], _); 11] = [
-        (&[eligible, paid, share], None),
-        (&[eligible, ("benefit", 90), share], None),
+        (&[eligible, paid, share], Some(20)),
+        (&[eligible, ("benefit", 90), share, ("CO", 50)], None),
         (&[paid, ("PR", 22), ("memberliability", 20)], None),
         (&[eligible, paid, ("withheld", 2)], None),
         (&[("benefit", 0), ("paidtopatient", 80)], None),
@@ -464,27 +457,104 @@ fn a_share_is_inferred_only_from_amounts_that_are_understood_and_agree() {
     (apart[0]["total"], apart[1]["total"]) = (entries(&[share]), entries(&[eligible, paid]));
     apart[0]["item"][1] = ruling(json!(4), &[("eligible", 0), ("benefit", 0)]);
     apart[2]["item"][0]["adjudication"][1]["reason"] = json!({ "coding": [{ "code": "100" }] });
-    assert_eq!(apart.map(left), [None; 3]);
+    assert_eq!(apart.map(left), [None, Some(20), None]);
 }
 
 #[test]
-fn a_bundle_whose_share_is_more_than_the_item_that_has_it_is_refused() {
-    let items =
-        [ruling(json!(1), &[("benefit", 0)]), ruling(json!(4), &[("benefit", 60), ("PR", 70)])];
-    assert_eq!(left_after(&json!({ "item": items })), None);
+fn a_share_is_not_cut_down_for_a_rate_above_the_charges_or_for_want_of_a_contract() {
+    let (nothing, paid) = (ruling(json!(1), &[("benefit", 0)]), ("benefit", 60));
+    let packaged = ruling(json!(4), &[("eligible", 130), paid, ("coinsurance", 70)]);
+    let mut balance = entries(&[("PR", 70), ("eligible", 80), paid, ("coinsurance", 20)]);
+    balance[0]["reason"] = response::concept(response::REASONS, "45");
+    let cases = [
+        (json!({ "item": [nothing, packaged] }), 70),
+        (
+            json!({ "total": entries(&[("eligible", 160), ("benefit", 144), ("deductible", 16)]) }),
+            16,
+        ),
+        (json!({ "total": entries(&[("benefit", 400), ("deductible", 100)]) }), 100),
+        (
+            json!({ "total": entries(&[("eligible", 80), paid, ("coinsurance", 20), ("memberliability", 90)]) }),
+            90,
+        ),
+        (json!({ "total": balance }), 90),
+    ];
+    let left = cases.each_ref().map(|it| left_after(&it.0).map(|[first, second]| first + second));
+    assert_eq!(left, cases.map(|it| Some(it.1)));
 }
 
 #[test]
-fn a_plan_that_comes_later_and_has_only_turned_the_claim_away_counts_for_nothing() {
-    let mut claim = after(json!({ "total": entries(&[("eligible", 0), ("benefit", 0)]) }));
-    let left = [(); 2].map(|()| {
-        claim["insurance"].as_array_mut().unwrap().reverse();
-        let resource = Resource::parse(claim.to_string().as_bytes()).unwrap();
-        resource.remainder.unwrap().take(0, 10_000)
-    });
-    assert_eq!(left, [10_000, 0]);
+fn a_later_plans_response_changes_nothing() {
+    let mut claim = after(json!({ "total": entries(&[("benefit", 30), ("OA", 120)]) }));
+    claim["insurance"].as_array_mut().unwrap().reverse();
+    let resource = Resource::parse(claim.to_string().as_bytes()).unwrap();
+    assert_eq!((resource.place, resource.remainder), (1, None));
     (claim["insurance"][0]["sequence"], claim["insurance"][1]["sequence"]) = (3.into(), 2.into());
     assert!(bill(&claim).unwrap().refusal.is_some(), "the first plan has not said what it paid");
+}
+
+#[test]
+fn a_response_that_is_known_to_be_for_another_patient_is_refused() {
+    let named = |system, value| json!({ "identifier": { "system": system, "value": value } });
+    let own = |value| named("urn:ledgerline:patient", value);
+    let cases = [
+        (json!({ "reference": "https://payer.example/Patient/1/_history/2" }), true),
+        (own("r0/p9"), true),
+        (named("urn:payer:members", "Z9"), true),
+        (json!({ "reference": "Patient/2" }), false),
+        (own("r0/ada"), false),
+        (named("urn:mrn", "2"), false),
+    ];
+    for (patient, is_priced) in cases {
+        let claim = after(json!({ "patient": patient, "total": entries(&[("benefit", 150)]) }));
+        assert_eq!(bill(&claim).unwrap().refusal.is_none(), is_priced, "{patient}");
+    }
+}
+
+#[test]
+fn a_date_that_is_no_day_is_refused_wherever_an_item_has_it_from() {
+    let period = |start, end| json!({ "start": start, "end": end });
+    for (pointer, value, is_day) in [
+        ("/item/0/servicedDate", json!("2027-01-04"), true),
+        ("/billablePeriod", period("2027-01-04T23:00:00-05:00", "2027-01-04"), true),
+        ("/item/0/servicedDate", json!("01/04/2027"), false),
+        ("/item/0/servicedDate", json!("2027-01"), false),
+        ("/item/0/servicedDate", json!("2027-01-04 or so"), false),
+        ("/item/0/servicedPeriod", period("2027-01-04", "2027-02-30"), false),
+        ("/billablePeriod", period("2027-01-04", "2027-01-03"), false),
+    ] {
+        let refusal = changed(pointer, value.clone()).unwrap().refusal;
+        assert_eq!(refusal.is_some_and(|it| it.contains("item 1 needs dates")), !is_day, "{value}");
+    }
+}
+
+#[test]
+fn a_room_is_priced_by_its_revenue_code_and_units_may_be_arbitrary() {
+    let procedure = |service: Value| {
+        let mut claim = claim();
+        claim["item"][0]["productOrService"] = service;
+        claim["item"][0]["revenue"] = json!({ "coding": [{ "code": "0120" }] });
+        bill(&claim).ok().map(|bill| bill.submit.lines[0].procedure.clone())
+    };
+    let absent = "http://terminology.hl7.org/CodeSystem/data-absent-reason";
+    let services = [
+        response::concept(absent, "not-applicable"),
+        json!({ "text": "Room" }),
+        response::concept("urn:codes", "exam"),
+        response::concept("urn:codes", "unlisted"),
+    ];
+    assert_eq!(
+        services.map(procedure).each_ref().map(Option::as_deref),
+        [Some("0120"), Some("0120"), Some("1"), None]
+    );
+    let is_counted = |code| {
+        let quantity = json!({ "value": 1, "system": "http://unitsofmeasure.org", "code": code });
+        changed("/item/0/quantity", quantity).unwrap().refusal.is_none()
+    };
+    assert_eq!(
+        ["[arb'U]", "d{stay}", "{visit}", "min{timed}", "mL"].map(is_counted),
+        [true, true, true, false, false]
+    );
 }
 
 #[test]
@@ -501,7 +571,7 @@ fn what_a_response_says_is_not_its_plans_to_cover_is_not_written_off() {
         (json!({ "total": denied("22", 150) }), Some([100, 50])),
         (json!({ "item": [first, second], "total": entries(&[("CO", 150)]) }), Some([100, 50])),
         (json!({ "total": denied("29", 150) }), Some([0, 0])),
-        (json!({ "item": [ruled, second] }), None),
+        (json!({ "item": [ruled, second] }), Some([15, 0])),
         (json!({ "item": [item(1, denied("29", 100)), second] }), None),
         (
             json!({ "item": [ruled, ruling(json!(4), &[("benefit", 0), ("PR", 50)])] }),
@@ -512,7 +582,7 @@ fn what_a_response_says_is_not_its_plans_to_cover_is_not_written_off() {
 }
 
 #[test]
-fn a_response_counts_for_nothing_only_if_it_says_nothing_but_that_the_claim_is_not_its_own() {
+fn a_response_passes_a_claim_on_only_if_it_says_nothing_but_that_the_claim_is_not_its_own() {
     let because = |codings: Value, amounts: &[_]| {
         let mut entries = entries(amounts);
         entries[0]["reason"] = json!({ "coding": codings });
@@ -530,13 +600,15 @@ fn a_response_counts_for_nothing_only_if_it_says_nothing_but_that_the_claim_is_n
         (json!({ "total": away(("noncovered", 150)) }), Some([100, 50])),
         (json!({ "total": away(("priorpayerpaid", 90)) }), None),
         (json!({ "total": away(("paidtopatient", 90)) }), None),
-        (json!({ "total": away(("discount", 40)) }), None),
-        (json!({ "total": away(nothing).as_array().unwrap()[..2], "item": [above_fee] }), None),
-        (json!({ "total": because(late, &[all, nothing]) }), None),
+        (
+            json!({ "total": away(nothing).as_array().unwrap()[..2], "item": [above_fee] }),
+            Some([60, 50]),
+        ),
+        (json!({ "total": because(late, &[all, nothing]) }), Some([0, 0])),
         // The reason is not on an amount in one of X12's groups.
         (json!({ "total": ended(&[nothing]) }), Some([100, 50])),
-        (json!({ "total": ended(&[nothing, ("eligible", 0)]) }), None),
-        (json!({ "item": [ruled, item(4, ended(&[nothing]))] }), None),
+        (json!({ "total": ended(&[nothing, ("eligible", 0)]) }), Some([100, 50])),
+        (json!({ "item": [ruled, item(4, ended(&[nothing]))] }), Some([15, 0])),
         (json!({ "item": [ruled, item(4, ended(&[nothing, ("PR", 50)]))] }), Some([15, 50])),
         (json!({ "item": [ruled, item(4, ended(&[("discount", 50), nothing]))] }), Some([15, 0])),
     ];
@@ -556,7 +628,7 @@ fn neither_a_response_under_the_focal_plan_nor_a_modifier_inside_one_is_passed_o
 #[test]
 fn a_response_must_be_in_the_directorys_currency_even_if_its_claim_names_none() {
     let paid_in =
-        |code| bill(&after(json!({ "payment": { "amount": { "value": 9, "currency": code } } })));
+        |code| bill(&after(json!({ "payment": { "amount": { "value": 150, "currency": code } } })));
     assert_eq!(paid_in("USD").unwrap().refusal, None);
     assert!(paid_in("JPY").is_err_and(|flaw| flaw.to_string().contains("in JPY")));
 }
@@ -627,7 +699,7 @@ fn a_reference_in_a_bundle_is_to_the_entry_of_its_own_server_and_version() {
 #[test]
 fn a_response_in_the_bundle_may_be_named_with_its_version_but_serves_only_one_plan() {
     let is_priced = |references: &[&str]| {
-        let response = json!({ "resourceType": "ClaimResponse", "id": "r", "payment": { "amount": { "value": 9 } } });
+        let response = json!({ "resourceType": "ClaimResponse", "id": "r", "total": entries(&[("benefit", 9), ("PR", 1)]) });
         let plan = |reference| json!({ "claimResponse": { "reference": reference } });
         let mut claim = claim();
         claim["insurance"] =
@@ -655,7 +727,7 @@ fn a_coding_may_lack_its_code() {
 
 /// The plan has taken $2 off the whole Claim, as for sequestration, or $10 off its payment for another claim.
 #[test]
-fn the_items_shares_are_paid_beside_a_write_off_of_the_whole_claim_unless_that_would_cut_them() {
+fn the_items_shares_are_paid_beside_a_write_off_of_the_whole_claim() {
     let items =
         |first: &[_], second: &[_]| json!([ruling(json!(1), first), ruling(json!(4), second)]);
     let discounted = items(
@@ -673,20 +745,19 @@ fn the_items_shares_are_paid_beside_a_write_off_of_the_whole_claim_unless_that_w
         (response(&discounted, cut, &[("benefit", 94)], 94), Some([16, 8])),
         (response(&discounted, cut, &[], 94), Some([16, 8])),
         (response(&discounted, &[], &[("CO", 30), ("PR", 24)], 86), Some([16, 8])),
-        // The rest may be a deductible.
-        (response(&discounted, cut, &[("benefit", 74)], 74), None),
-        (response(&unshared, cut, &[("eligible", 120), ("benefit", 94)], 94), None),
-        // The $2 are in the benefit too, and would come off the $30 that are left.
-        (response(&in_full, cut, &[("benefit", 118)], 118), None),
-        (response(&in_full, cut, &[("benefit", 120)], 118), None),
-        (response(&discounted, cut, &[("benefit", 96), ("CO", 32), ("PR", 24)], 94), None),
+        // The rest may be a deductible, but that is not said.
+        (response(&discounted, cut, &[("benefit", 74)], 74), Some([16, 8])),
+        (response(&unshared, cut, &[("eligible", 120), ("benefit", 94)], 94), Some([24, 0])),
+        (response(&in_full, cut, &[("benefit", 118)], 118), Some([20, 10])),
+        (response(&in_full, cut, &[("benefit", 120)], 118), Some([20, 10])),
+        (response(&discounted, cut, &[("benefit", 96), ("CO", 32), ("PR", 24)], 94), Some([16, 8])),
     ];
     assert_eq!(cases.each_ref().map(|it| left_after(&it.0)), cases.map(|it| it.1));
 }
 
 /// The plan has taken a deductible of $10 off the whole Claim, so $34 are left, and not the items' $24.
 #[test]
-fn a_share_that_only_the_total_gives_is_not_taken_for_a_fee_or_an_offset() {
+fn a_share_that_only_the_total_gives_is_left_if_it_has_come_off_the_payment() {
     let items = json!([
         ruling(json!(1), &[("eligible", 80), ("benefit", 64), ("coinsurance", 16)]),
         ruling(json!(4), &[("eligible", 40), ("benefit", 32), ("coinsurance", 8)]),
@@ -701,13 +772,13 @@ fn a_share_that_only_the_total_gives_is_not_taken_for_a_fee_or_an_offset() {
         "item": [ruling(json!(1), &[("benefit", 80), ("PR", 20)]), ruling(json!(4), &[("benefit", 40), ("PR", 10)])],
         "total": entries(&[("PR", 40)]), "payment": { "amount": { "value": 110 } },
     });
-    let refused = [
+    let found = [
         left(&[("CO", 2)], &[("deductible", 10)], 84),
         left(&[], &[("CO", 30), ("deductible", 10)], 86),
         left(&[], &[("deductible", 10)], 86),
         left_after(&in_full),
     ];
-    assert_eq!(refused, [None; 4]);
+    assert_eq!(found, [[26, 8], [26, 8], [26, 8], [30, 10]].map(Some));
     // All that is missing is the write-off.
     assert_eq!(left(&[("CO", 2)], &[("coinsurance", 24)], 94), Some([16, 8]));
 }
@@ -719,5 +790,11 @@ fn a_deductible_of_the_whole_claim_does_not_hide_the_rest_of_what_is_eligible() 
         "item": [ruling(json!(1), &[("benefit", 64), ("CO", 20)]), ruling(json!(4), &[("benefit", 32), ("CO", 10)])],
         "adjudication": entries(&[("deductible", 10)]), "total": entries(&[("eligible", 120), ("benefit", 86)]),
     });
-    assert_eq!(left_after(&response), None);
+    let remainder =
+        Resource::parse(after(response).to_string().as_bytes()).unwrap().remainder.unwrap();
+    assert_eq!(remainder.by_line(&[10_000, 5_000]), [1_000, 0]);
+    assert_eq!(
+        remainder.doubts,
+        ["plan 1: $24.00 is neither paid, adjusted nor left to the patient"]
+    );
 }

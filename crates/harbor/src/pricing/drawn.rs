@@ -15,7 +15,6 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
-use super::*;
 use crate::fhir;
 
 const CLAIMS: u64 = 10_000;
@@ -111,10 +110,14 @@ impl Report {
         self.lines.iter().flatten().filter_map(figure).reduce(|sum, next| sum + next)
     }
 
-    /// Whether it leaves in doubt what was paid on each line, in a way for which a claim may be refused.
-    fn is_in_doubt(&self, is_alone: bool) -> bool {
+    /// Whether it leaves in doubt what was paid on each line.
+    fn is_in_doubt(&self) -> bool {
         self.of_lines(|it| Some(it.paid)).is_some_and(|paid| paid < self.whole.paid)
-            || (self.deductible > 0 && self.lines.len() > 1 && !is_alone)
+            || (self.deductible > 0 && self.lines.len() > 1)
+    }
+
+    fn states_a_share(&self) -> bool {
+        self.whole.share.or(self.of_lines(|it| it.share)).is_some()
     }
 
     /// Every way in which the plan can have ruled, if so much was `owed`.
@@ -299,8 +302,10 @@ impl Case {
         let left = || possible.iter().map(|left| places.iter().map(|it| left[*it]));
         let was_left = left().any(|left| left.zip(&paid).all(|(left, paid)| *paid <= left));
         let is_enough = left().any(|left| left.sum::<Dollars>() <= total);
+        let is_in_doubt = self.reports.iter().any(Report::is_in_doubt);
+        let is_told = !remainder.doubts.is_empty();
         assert!(
-            total <= *most && was_left && is_enough,
+            total <= *most && (is_in_doubt || (was_left && (is_enough || is_told))),
             "{paid:?} on {places:?} of {possible:?}: {text}"
         );
     }
@@ -315,8 +320,8 @@ fn check(format: Format) {
         let case = Case::draw(random);
         let (text, remainder) = format(&case.charges, &case.reports, random);
         let Some(remainder) = remainder else {
-            let is_alone = case.reports.len() == 1;
-            assert!(case.reports.iter().any(|it| it.is_in_doubt(is_alone)), "refused: {text}");
+            let is_open = |it: &Report| !it.states_a_share() || it.whole.adjusted.is_none();
+            assert!(case.reports.iter().any(is_open), "refused: {text}");
             continue;
         };
         for denied in 0..1 << case.charges.len() {

@@ -51,7 +51,7 @@ impl Plan {
     }
 
     fn only_passes_it_on(&self) -> bool {
-        let mut others = (PAID..DECLINED).map(|kind| self.sum(kind));
+        let mut others = (PAID..PRIOR).map(|kind| self.sum(kind));
         self.is_declined_owed.is_none() && others.all(|it| it == 0)
     }
 
@@ -75,13 +75,9 @@ impl Plan {
         std::array::from_fn(|kind| if is_own(kind) { self.sum(kind) } else { 0 })
     }
 
-    fn may_be_refused(&self, is_alone: bool, is_fhir: bool) -> bool {
-        let is_open = self.is_declined_owed.is_none() && !self.only_passes_it_on();
-        (self.sum(DECLINED) > 0 && is_open)
-            || self.has_moved(DECLINED)
-            || (self.has_moved(SHARE) && !is_alone && self.lines.len() > 1)
-            || ((self.has_moved(WRITTEN_OFF) || self.has_moved(PRIOR))
-                && (is_fhir || (!is_alone && self.lines.len() > 1)))
+    fn may_be_refused(&self) -> bool {
+        let leaves_nothing = self.left().iter().all(|it| *it == 0);
+        (self.sum(DECLINED) > 0 && leaves_nothing) || self.has_moved(DECLINED)
     }
 }
 
@@ -170,10 +166,10 @@ fn check(is_fhir: bool) {
             plans.push(plan);
         }
         let (text, remainder) = if is_fhir { in_fhir } else { in_x12 }(&charges, &plans);
-        let may_be_refused = plans.iter().any(|it| it.may_be_refused(plans.len() == 1, is_fhir));
+        let may_be_refused = plans.iter().any(|it| it.may_be_refused());
         let last = plans.last().unwrap();
         if !remainder.as_ref().map_or(may_be_refused, |it| is_right(&charges, last, it)) {
-            wrong.push(format!("{owed:?} is left, and not {remainder:?}: {text}"));
+            wrong.push(format!("{owed:?} is left: {text}"));
         }
     }
     assert_none(wrong);

@@ -109,10 +109,6 @@ fn x12(case: &Case, random: &mut StdRng) -> [String; 2] {
     [start, text + &lines.concat()]
 }
 
-fn read_x12(text: &str) -> Option<Remainder> {
-    ledgerline_x12::Claim::from_text(text)?.remainder
-}
-
 /// Repeats a segment, or changes an amount or its sign.
 fn spoilt_x12(text: &str, random: &mut StdRng) -> String {
     let mut segments = Vec::from_iter(text.split_terminator('~').map(String::from));
@@ -193,7 +189,7 @@ type Format = fn(&Case, bool, &mut StdRng) -> (String, Option<Remainder>);
 fn in_x12(case: &Case, is_spoilt: bool, random: &mut StdRng) -> (String, Option<Remainder>) {
     let [start, rest] = x12(case, random);
     let text = start + &if is_spoilt { spoilt_x12(&rest, random) } else { rest };
-    let remainder = read_x12(&text);
+    let remainder = read_837(&text);
     (text, remainder)
 }
 
