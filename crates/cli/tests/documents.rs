@@ -27,6 +27,11 @@ fn the_billing_page() {
 }
 
 #[test]
+fn the_page_on_secondary_claims() {
+    check("docs/secondary.md");
+}
+
+#[test]
 fn the_x12_page() {
     check("docs/x12.md");
 }

@@ -53,11 +53,12 @@ impl Record for Cover {
 }
 
 impl Cover {
+    /// One that ends today is not.
     pub fn is_in_force(&self, today: Day) -> bool {
-        if self.calendar.0.is_empty() {
-            self.coverage.active
-        } else {
-            self.calendar.at(today).is_some()
+        let has = |day| self.calendar.at(day).is_some();
+        match self.coverage.active {
+            true => self.calendar.0.is_empty() || has(today),
+            false => has(today) && has(today.next()),
         }
     }
 

@@ -105,12 +105,14 @@ impl<'a> Ruling<'a> {
 
     /// What it leaves in all. Unless that `counts` by itself, it is only a bound on a later plan's word.
     fn left(&self, counts: bool) -> i64 {
+        let stated = self.of_lines() + self.report.own.share.unwrap_or(0);
         let left = match self.report.own.asked {
-            Some(asked) => asked.min(self.most()),
-            None if !counts || self.passes_it_on() => self.most(),
-            None => (self.of_lines() + self.report.own.share.unwrap_or(0)).min(self.most()),
+            Some(asked) => asked,
+            None if counts && !self.passes_it_on() => stated,
+            None if self.states_a_share() => stated + self.all.declined,
+            None => i64::MAX,
         };
-        left.max(0)
+        left.min(self.most()).max(0)
     }
 
     fn is_contradictory(&self) -> bool {
@@ -264,7 +266,10 @@ impl Remainder {
         let mut remainder = Remainder { cents, budgets, order, doubts, flaw };
         let placed: i64 =
             remainder.by_line(&vec![0; charges.len()]).into_iter().map(i64::from).sum();
-        remainder.doubts.extend(doubt(cents - placed, "of what is left fits on no line"));
+        let said = rulings.last().filter(|it| !it.passes_it_on()).map_or(cents, |it| it.left(true));
+        let what =
+            "of the patient's share is more than the lines charge, or than a plan before had left";
+        remainder.doubts.extend(doubt(said - placed, what));
         remainder
     }
 

@@ -23,12 +23,18 @@ impl Desk {
     }
 
     pub fn open_under(plan: &Plan) -> Desk {
-        let (cluster, folder) = (TestCluster::start(plan), tempfile::tempdir().unwrap());
-        std::os::unix::fs::symlink(cluster.dir(), folder.path().join("cluster")).unwrap();
-        let desk = Desk { cluster, folder };
+        let desk = Desk::beside(TestCluster::start(plan));
         desk.said("claim contract m7 99213=150 73721=1200 0120=1500 00142=60");
         desk.said("claim accept m0 --as m7");
         desk.said("claim enrol r0 W1001");
+        desk
+    }
+
+    /// With nothing agreed yet.
+    pub fn beside(cluster: TestCluster) -> Desk {
+        let folder = tempfile::tempdir().unwrap();
+        std::os::unix::fs::symlink(cluster.dir(), folder.path().join("cluster")).unwrap();
+        let desk = Desk { cluster, folder };
         desk.list(json!({}));
         desk
     }
@@ -61,6 +67,21 @@ impl Desk {
     #[track_caller]
     pub fn said(&self, words: &str) -> String {
         succeed(&mut self.command(words))
+    }
+
+    #[track_caller]
+    pub fn refuses(&self, words: &str, why: &str) {
+        let output = self.run(words);
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && said.contains(why), "{words}: {said}");
+    }
+
+    /// Writes a claim's record as the hospital's own software might, or says why it cannot.
+    pub fn write_claim(&self, claim: &str, record: &str) -> Result<(), String> {
+        let status = claim.replacen("claim", "status", 1);
+        let writes = ["create", claim, record, "create", &status, "stage=submitted"];
+        let output = self.command("txn --as m7").args(writes).output().unwrap();
+        output.status.success().then_some(()).ok_or(String::from_utf8_lossy(&output.stderr).into())
     }
 
     /// The result of each claim in a file, of `x12` or `fhir`. What is refused as a whole has none.

@@ -265,6 +265,8 @@ async fn a_correction_is_no_way_back_to_fees_that_have_been_cut() {
     save(hospital, Submit::new(claim.clone(), vec![line.clone(), cheap.clone()])).await.unwrap();
     agree([100, 499, 90_000]).await;
 
+    let story = save(hospital, Inquire { claim: claim.clone() }).await.unwrap().value;
+    let days = story.latest().claim.record.days;
     let twice = Line { units: Units::try_from(2.0).unwrap(), ..line.clone() };
     for lines in [
         vec![line.clone(); 400],
@@ -276,7 +278,7 @@ async fn a_correction_is_no_way_back_to_fees_that_have_been_cut() {
         let padded = |cheat: &Transaction| {
             mark_void(cheat, &claim, 0, Some(2));
             let lines = lines.clone();
-            file(cheat, &claim.numbered(2), &Claim { lines, offer: 2, ..correction() });
+            file(cheat, &claim.numbered(2), &Claim { lines, days, offer: 2, ..correction() });
         };
         denied(hospital, "fees that have since been cut", padded).await;
     }

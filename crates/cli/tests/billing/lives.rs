@@ -9,8 +9,8 @@ use ledgerline_client::{Client, Transaction};
 use ledgerline_cluster::Plan;
 use ledgerline_harbor::{
     Accept, Adjudicate, CROSSOVER_FEE, Cents, ClaimId, ContractId, Coordinate, Correct, Coverage,
-    CoverageId, Deductible, Denial, Enrol, Error, FeeSchedule, Line, Obstacles, Offer, Refund,
-    Reverse, Stage, Submit, Units, Void, account_key,
+    CoverageId, Days, Deductible, Denial, Enrol, Error, FeeSchedule, Line, Obstacles, Offer,
+    Refund, Reverse, Stage, Submit, Units, Void, account_key,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -30,6 +30,9 @@ const INSURERS_CREDIT: i64 = 80_000;
 /// The last has no fee.
 const CODES: [&str; 3] = ["99213", "0450", "J1100"];
 
+/// Every line is of this day, and every offer and enrolment starts on it. So the latest of each counts.
+const DAY: &str = "2020-01-31";
+
 type Fees = BTreeMap<String, Cents>;
 
 #[derive(Default)]
@@ -47,7 +50,8 @@ struct Terms {
 #[derive(Default)]
 struct Enrolments {
     all: Vec<Terms>,
-    is_active: bool,
+    /// `None` until the insurer has written anything.
+    is_active: Option<bool>,
 }
 
 /// Its number is its place among them all.
@@ -56,6 +60,7 @@ struct Claim {
     id: ClaimId,
     lines: Vec<Line>,
     offer: usize,
+    /// The one by which it was ruled on.
     enrolment: usize,
     replaces: Option<usize>,
     stage: Stage,
@@ -111,16 +116,15 @@ impl Model {
     }
 
     fn submit(&mut self, id: &ClaimId, lines: &[Line]) -> Option<Cents> {
-        let plan = self.plan(&id.coverage());
-        let enrolment = plan.all.len().checked_sub(1).filter(|_| plan.is_active)?;
+        self.plan(&id.coverage()).is_active?;
         let offer = self.contract(id).agreed?;
         let allowed = allowed_in_all(&self.contract(id).offers[offer], lines)?;
-        self.file(id, lines, [offer, enrolment], None);
+        self.file(id, lines, offer, None);
         Some(allowed)
     }
 
-    fn file(&mut self, id: &ClaimId, lines: &[Line], terms: [usize; 2], replaces: Option<usize>) {
-        let (id, lines, [offer, enrolment]) = (id.clone(), lines.to_vec(), terms);
+    fn file(&mut self, id: &ClaimId, lines: &[Line], offer: usize, replaces: Option<usize>) {
+        let (id, lines, enrolment) = (id.clone(), lines.to_vec(), 0);
         let (stage, (deducted, owed, held, is_linked)) = (Stage::Submitted, Default::default());
         self.claims.push(Claim {
             id,
@@ -144,9 +148,13 @@ impl Model {
         let claim = self.at(number, Stage::Submitted)?;
         claim.replaces.and_then(|earlier| self.reverse(earlier));
         let fees = self.contract(&claim.id).offers[claim.offer].clone();
-        let terms = &mut self.plan(&claim.id.coverage()).all[claim.enrolment];
+        let (all, mut none) =
+            (&mut self.plan(&claim.id.coverage()).all, Terms { remaining: 0, percent: 0 });
+        let (is_enrolled, enrolment) = (!all.is_empty(), all.len().saturating_sub(1));
+        let terms = all.last_mut().unwrap_or(&mut none);
         let (before, mut owed) = (terms.remaining, None);
-        let lines = claim.lines.iter().zip(denied).filter(|(_, is_denied)| !**is_denied);
+        let lines =
+            claim.lines.iter().zip(denied).filter(|(_, is_denied)| is_enrolled && !**is_denied);
         for allowed in lines.filter_map(|(line, _)| allowed(&fees, line)) {
             let deducted = allowed.min(terms.remaining);
             let share = deducted + (allowed - deducted) * terms.percent / 100;
@@ -157,7 +165,7 @@ impl Model {
         let stage = if owed.is_some() { Stage::Approved } else { Stage::Denied };
         let deducted = before - terms.remaining;
         self.advices.extend(owed.is_none().then(|| (claim.id.clone(), 4, 0)));
-        self.claims[number] = Claim { stage, owed, deducted, ..claim };
+        self.claims[number] = Claim { stage, owed, deducted, enrolment, ..claim };
         Some(owed.map_or(0, |it| it[0]))
     }
 
@@ -187,29 +195,27 @@ impl Model {
     }
 
     fn correct(&mut self, number: usize, id: &ClaimId, lines: &[Line]) -> Option<Cents> {
-        let (claim, contract) = (self.claims[number].clone(), self.contract(id));
-        let (kept, now) = (&contract.offers[claim.offer], &contract.offers[contract.agreed?]);
-        let gain = |lines: &[Line]| -> Cents {
-            let gain =
-                |it| allowed(kept, it).unwrap_or(0).saturating_sub(fee(now, it).unwrap_or(0));
-            lines.iter().map(gain).sum()
-        };
-        allowed_in_all(kept, lines).filter(|_| gain(lines) <= gain(&claim.lines))?;
+        let offer = self.contract(id).agreed?;
+        allowed_in_all(&self.contract(id).offers[offer], lines)?;
         let returned = self.void(number)?;
-        self.file(id, lines, [claim.offer, claim.enrolment], Some(number));
+        self.file(id, lines, offer, Some(number));
         Some(returned)
     }
 
     fn reverse(&mut self, number: usize) -> Option<Cents> {
         let claim = self.at(number, Stage::Voided)?;
         self.claims[number].stage = Stage::Reversed;
-        self.plan(&claim.id.coverage()).all[claim.enrolment].remaining += claim.deducted;
+        if let Some(terms) = self.plan(&claim.id.coverage()).all.get_mut(claim.enrolment) {
+            terms.remaining += claim.deducted;
+        }
         Some(claim.deducted + claim.replaces.and_then(|it| self.reverse(it)).unwrap_or(0))
     }
 
     fn coordinate(&mut self, number: usize, secondary: &CoverageId) -> Option<Cents> {
         let claim = self.claims[number].clone();
-        let is_open = !claim.stage.is_void() && !claim.is_linked && self.plan(secondary).is_active;
+        let is_open = !claim.stage.is_void()
+            && !claim.is_linked
+            && self.plan(secondary).is_active == Some(true);
         let [_, balance] = claim.owed.filter(|_| is_open)?;
         self.send(&claim.id.payer, &secondary.payer, CROSSOVER_FEE)?;
         self.claims[number].is_linked = true;
@@ -229,7 +235,7 @@ type Step = (&'static str, Option<Cents>, Result<Cents, Error>);
 
 impl Trial {
     fn lines(&mut self) -> Vec<Line> {
-        let (dice, date) = (&mut self.dice, Some("2020-01-31".to_owned()));
+        let (dice, date) = (&mut self.dice, Some(DAY.to_owned()));
         let count = dice.random_range(1..=3);
         let line = |_| Line {
             units: Units::from_thousandths([1_000, 2_000, 333][dice.random_range(0..3)]).unwrap(),
@@ -247,14 +253,14 @@ impl Trial {
         let (payer, provider) = (MEMBERS[payer].to_owned(), MEMBERS[provider].to_owned());
         let id = ClaimId { region, patient, provider, payer, id: model.claims.len() as u64 };
         let (insurer, hospital) = (&clients[&id.payer], &clients[&id.provider]);
+        let days = Days { from: DAY.parse().ok(), until: None };
         match dice.random_range(0..12) {
             0 => {
                 let fees =
                     CODES[..2].iter().map(|it| (it.to_string(), dice.random_range(1..20_000)));
                 let (contract, schedule) = (id.contract(), FeeSchedule { fees: fees.collect() });
                 model.contract(&id).offers.push(schedule.fees.clone());
-                let saved =
-                    save(insurer, Offer { contract, schedule, days: Default::default() }).await;
+                let saved = save(insurer, Offer { contract, schedule, days }).await;
                 (
                     "offer",
                     Some(model.contract(&id).offers.len() as Cents),
@@ -274,7 +280,7 @@ impl Trial {
             3 | 4 => {
                 let [remaining, percent] = [15_000, 50].map(|it| dice.random_range(0..it));
                 let (plan, active) = (model.plan(&id.coverage()), dice.random_bool(0.8));
-                plan.is_active = active;
+                plan.is_active = Some(active);
                 plan.all.extend(active.then_some(Terms { remaining, percent }));
                 let coverage = Coverage { active, details: vec![] };
                 let deductible =
@@ -283,7 +289,7 @@ impl Trial {
                     plan: id.coverage(),
                     coverage,
                     deductible,
-                    days: Default::default(),
+                    days: if active { days } else { Days::default() },
                     place: None,
                 };
                 ("enrol", Some(0), save(insurer, enrol).await.map(|_| 0))

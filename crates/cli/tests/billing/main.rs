@@ -1,8 +1,10 @@
 //! A claim's whole life, on real clusters with a liar in every shard.
 
+mod chains;
 mod clocks;
 #[path = "../common/mod.rs"]
 mod common;
+mod days;
 mod desk;
 mod drawn;
 mod exports;
@@ -10,12 +12,14 @@ mod hang_ups;
 mod life;
 mod lives;
 mod matching;
+mod places;
 mod plans;
 mod reloading;
 mod remittances;
 mod resending;
 mod responses;
 mod secondary;
+mod stored;
 
 use common::TestCluster;
 use ledgerline_cluster::Plan;

@@ -55,7 +55,7 @@ fn where_an_837_has_other_codes_and_ids_the_835_gives_the_ledgers() {
         assert!(all.contains("SVC*HC:73721*1000*1000**1*HC:G0463~"), "{all}");
         assert_eq!(all.matches("REF*1W*W1001~").count(), 2, "{all}");
     }
-    assert_eq!(all.matches("REF*PQ*m7~").count(), 2, "{all}");
+    assert_eq!(all.matches("REF*PQ*m7~").count(), 1, "{all}");
     assert_eq!(checked_total(&desk), 100_900);
 }
 
@@ -167,8 +167,12 @@ fn without_a_directory_an_835_names_no_payee_but_the_one_that_was_paid() {
 
 /// The NPI and the payer's id are the true ones, and all else is someone else's.
 #[test]
-fn an_835_takes_no_members_name_or_address_and_no_subscriber_from_a_document() {
+fn an_835_takes_no_subscriber_from_a_document_nor_what_the_directory_says_of_a_member() {
     let desk = Desk::open();
+    let mut insurer =
+        json!({ "street": "3 Oak St", "city": "Bath", "state": "me", "postal_code": "04530-1234" });
+    (insurer["name"], insurer["tax_id"]) = ("First Mutual".into(), "01-2345678".into());
+    desk.list(json!({ "organizations": { "m0": insurer, "m7": { "name": "Bay Hospital" } } }));
     let document = "NM1*85*2*OTHER*****XX*1234567893~SBR*P~NM1*IL*1*HALE*BOB****MI*W2002~\
         NM1*PR*2*OTHER*****PI*60054~N3*OTHER~N4*OTHER*??*0~NM1*QC*1*HALE*EVE~\
         CLM*B*9***11:B:1~LX*1~SV1*HC:99213*9*UN*1~";
@@ -179,12 +183,37 @@ fn an_835_takes_no_members_name_or_address_and_no_subscriber_from_a_document() {
     let said = desk.said("x12 remit out --directory directory --json");
     let (all, said) = (read("out"), serde_json::from_str::<Value>(&said).unwrap());
     assert!(!all.contains("OTHER") && !all.contains("W2002"), "{all}");
-    assert!(all.contains("N1*PE*m7*XX*1234567893~") && all.contains("REF*2U*60054~"), "{all}");
+    let payer = "N1*PR*First Mutual~\nN3*3 Oak St~\nN4*Bath*ME*045301234~\nREF*2U*60054~";
+    for part in [payer, "*1012345678~", "N1*PE*Bay Hospital*XX*1234567893~"] {
+        assert!(all.contains(part), "{part}: {all}");
+    }
     assert_eq!(checked_total(&desk), 900);
 
     let before = said["next_since"].as_str().unwrap();
     desk.said(&format!("x12 remit own --directory directory --before {before} --as m7"));
     assert_eq!(read("own"), all);
+}
+
+#[test]
+fn an_835_names_its_parties_from_the_claim_or_the_directory_and_is_valid_without_either() {
+    let desk = Desk::open();
+    desk.settle(&desk.bill("fhir", resource("F", 100)));
+    let parties = |flags: &str| {
+        desk.said(&format!("x12 remit out{flags}"));
+        assert!(checked_total(&desk) > 0);
+        let all = std::fs::read_to_string(desk.folder.path().join("out")).unwrap();
+        String::from_iter(all.lines().filter(|it| it.starts_with("N1") || it.starts_with("N4")))
+    };
+    assert_eq!(parties(""), "N1*PR*m0~N4*UNKNOWN***US~N1*PE*m7*FI*000000000~");
+    assert_eq!(
+        parties(" --directory directory"),
+        "N1*PR*m0~N4*UNKNOWN***US~N1*PE*m7*XX*1234567893~"
+    );
+    desk.settle(&desk.bill("x12", file("B1", &[&scan("A", 1, "", 1000)])));
+    assert_eq!(
+        parties(" --directory directory"),
+        "N1*PR*PENOBSCOT MUTUAL~N4*BANGOR*ME*04401~N1*PE*ST BRENDAN HOSPITAL*XX*1234567893~N4*PORTLAND*ME*041011234~"
+    );
 }
 
 #[test]

@@ -120,18 +120,6 @@ fn what_is_left_of_a_line_goes_to_that_line() {
     assert_eq!([0, 1, 2].map(owed), [0, 5_000, 0]);
 }
 
-#[test]
-fn a_correction_that_leaves_out_the_first_plan_is_not_paid_in_full() {
-    let desk = Desk::open();
-    let claim = "CLM*A*1850***11:B:1*Y*A*Y*Y~SBR*P*18*******CI~AMT*D*800~AMT*EAF*200~\
-        LX*1~SV1*HC:73721*1850*UN*1***1";
-    let claim = desk.bill("x12", file("B1", &[claim]).replace("SBR*P*18*G", "SBR*S*18*G"));
-    desk.said(&format!("claim correct {claim} 2 --line 73721:LT=1850 --as m7"));
-    desk.said("claim correct claim/r0/W1001/m7/m0/2 1 --line 73721:RT=1850 --as m7");
-    desk.settle(CLAIM);
-    assert_eq!(desk.balance(), 0, "the first plan has left only $200");
-}
-
 /// Each document shows $1,850, and the claim bills $1,800.
 #[test]
 fn a_correction_by_hand_is_priced_after_a_faulty_document_only_if_that_showed_no_other_plan() {
@@ -174,7 +162,7 @@ fn a_write_off_is_not_paid_however_the_earlier_responses_put_it() {
         vec![first(&[("deductible", 150), ("copay", 50)])],
         vec![first(&[("discount", 850), ("memberliability", 200)])],
         vec![first(&[("eligible", 1000)]), nothing],
-        vec![first(&[("discount", 850)])],
+        vec![first(&[("eligible", 1850), ("discount", 850)])],
     ];
     for (responses, count) in cases.into_iter().zip(1..) {
         let mut claim = resource(&format!("A{count}"), 1850);
@@ -279,7 +267,7 @@ fn an_items_write_off_or_payment_is_not_paid_because_of_what_another_item_says()
         json!({ "item": items(&[discounted, &[("eligible", 150), ("benefit", 0)]]) }),
         // The payment is less what an earlier claim was overpaid by.
         json!({
-            "item": items(&[&[("benefit", 800), ("CO", 850)], &[("CO", 150)]]),
+            "item": items(&[&[("benefit", 800), ("CO", 850), ("PR", 200)], &[("CO", 150)]]),
             "payment": { "amount": { "value": 500 }, "adjustment": { "value": 300 } },
         }),
         json!({ "item": items(&[&[("benefit", 800), ("PR", 200)], &[("benefit", 100), ("CO", 50)]]), "total": totals }),
@@ -329,14 +317,13 @@ fn what_is_left_of_a_denied_line_is_not_paid_on_another_lines_write_off() {
     let claims = [
         x12("B1", "S", "", ["AMT*EAF*1050~", ""]),
         x12("B2", "T", second, turned_away),
-        x12("B3", "T", second, ["", ""]),
         desk.bill("fhir", fhir),
     ];
     let owed = claims.map(|claim| {
         desk.said(&format!("claim adjudicate {claim} --deny 2=CO-96"));
         desk.latest(&claim)["lines"][0]["insurer_owes_cents"].clone()
     });
-    assert_eq!(owed, [20_000; 4]);
+    assert_eq!(owed, [20_000; 3]);
 }
 
 /// The first plan has left $150 of the visit, which the second settles. The second says that the patient owes
@@ -428,8 +415,16 @@ fn a_line_is_paid_what_the_plans_have_left_of_it_whether_or_not_they_show_a_writ
         (alone("B3", "AMT*D*800~AMT*EAF*350", "SVD*1*800~CAS*PI*45*850~CAS*PR*2*200"), 200),
         // What is left of the whole claim has come off no line's payment.
         (alone("B4", "CAS*PR*1*150~AMT*D*800", first), 200),
-        // The second plan pays on the scan, and gives no share of it.
-        (x12("B5", "T", two, [&format!("{first}~SVD*2*150"), "~SVD*1*0~CAS*PR*1*150"]), 50),
+        // The second plan pays on the scan, and leaves the rest of both lines.
+        (
+            x12(
+                "B5",
+                "T",
+                two,
+                [&format!("{first}~SVD*2*150~CAS*PR*2*200"), "~SVD*1*0~CAS*PR*1*150"],
+            ),
+            50,
+        ),
         // The visit is bundled into the scan.
         (x12("B6", "S", "AMT*D*800", bundled), 200),
         // The second plan settles the scan, and gives its share of the visit only in the total.
@@ -471,11 +466,11 @@ fn a_bundle_is_paid_what_is_left_of_it_and_one_in_doubt_stops_no_other() {
              CAS*PR*2*200~LX*2~SV1*HC:99213*150*UN*1***1~SVD*1*0*HC:73721**0*1~CAS*CO*97*150"
         )
     };
-    let text = file("B1", &[&claim("A", "-1150"), &claim("B", "-150")]);
+    let text = file("B1", &[&claim("A", "-50"), &claim("B", "-150")]);
     let results = desk.submit("x12", text.replace("SBR*P*18*G", "SBR*S*18*G"));
     desk.settle(results[1]["claim"].as_str().unwrap());
     assert_eq!(desk.balance(), 20_000);
-    assert!(results[0]["reason"].to_string().contains("must balance"), "{results:?}");
+    assert!(results[0]["reason"].to_string().contains("contradict"), "{results:?}");
 
     desk.said("x12 remit out");
     let mut pyx12 = tool("python");

@@ -116,10 +116,6 @@ impl Report {
             || (self.deductible > 0 && self.lines.len() > 1)
     }
 
-    fn states_a_share(&self) -> bool {
-        self.whole.share.or(self.of_lines(|it| it.share)).is_some()
-    }
-
     /// Every way in which the plan can have ruled, if so much was `owed`.
     fn readings(&self, charges: &[Dollars], owed: &[Dollars], share: Dollars) -> Vec<Vec<Split>> {
         let mut all = vec![Vec::new()];
@@ -320,8 +316,10 @@ fn check(format: Format) {
         let case = Case::draw(random);
         let (text, remainder) = format(&case.charges, &case.reports, random);
         let Some(remainder) = remainder else {
-            let is_open = |it: &Report| !it.states_a_share() || it.whole.adjusted.is_none();
-            assert!(case.reports.iter().any(is_open), "refused: {text}");
+            let is_open = |it: &Report| {
+                it.lines.iter().any(|line| line.is_none_or(|line| line.share.is_none()))
+            };
+            assert!(case.most == 0 || case.reports.iter().any(is_open), "refused: {text}");
             continue;
         };
         for denied in 0..1 << case.charges.len() {

@@ -1,0 +1,204 @@
+//! Claims are priced by their days of service.
+
+use std::time::{Duration, SystemTime};
+
+use ledgerline_harbor::Day;
+use serde_json::{Value, json};
+
+use crate::desk::{Desk, file, resource, scan};
+
+fn claim(patient: &str, id: u8) -> String {
+    format!("claim/r0/{patient}/m7/m0/{id}")
+}
+
+/// So many days from today.
+fn day(days: i64) -> Day {
+    let (now, apart) = (SystemTime::now(), Duration::from_secs(days.unsigned_abs() * 86_400));
+    Day::of(if days < 0 { now - apart } else { now + apart })
+}
+
+fn scans(days: &[&str]) -> String {
+    Vec::from_iter(days.iter().map(|day| format!("--line 73721=1200,1,{day}"))).join(" ")
+}
+
+/// For each line of a claim that is ruled on now, the dollars that the insurer owes, or else its denial.
+fn ruled(desk: &Desk, claim: &str) -> Vec<String> {
+    desk.said(&format!("claim adjudicate {claim}"));
+    let outcome = |line: &Value| match line["denial"].as_str() {
+        Some(reason) => reason.into(),
+        None => (line["insurer_owes_cents"].as_u64().unwrap() / 100).to_string(),
+    };
+    desk.latest(claim)["lines"].as_array().unwrap().iter().map(outcome).collect()
+}
+
+fn billed(desk: &Desk, claim: &str, days: &[&str]) -> Vec<String> {
+    desk.said(&format!("claim submit {claim} {} --as m7", scans(days)));
+    ruled(desk, claim)
+}
+
+fn agree(desk: &Desk, terms: &str) {
+    desk.said(&format!("claim contract m7 {terms}"));
+    desk.said("claim accept m0 --as m7");
+}
+
+#[test]
+fn a_late_bill_has_the_deductible_of_its_day_and_a_reversal_restores_that_one() {
+    let (desk, before) = (Desk::open(), &*day(-2).to_string());
+    desk.said("claim enrol r0 ada --deductible 200");
+    assert_eq!(billed(&desk, &claim("ada", 1), &[before]), ["1000"]);
+    desk.said("claim enrol r0 ada --deductible 1000");
+    assert_eq!(billed(&desk, &claim("ada", 2), &[before, &day(1).to_string()]), ["1200", "200"]);
+
+    // Terms that are given later, for those same days, do not have what the earlier ones took.
+    desk.said(&format!("claim enrol r0 ada --deductible 50 --from {before} --until {before}"));
+    for id in [1, 2] {
+        desk.said(&format!("claim void {} --as m7", claim("ada", id)));
+        desk.said(&format!("claim reverse {}", claim("ada", id)));
+    }
+    let days = [day(-3), day(-2), day(1)].map(|day| day.to_string());
+    assert_eq!(
+        billed(&desk, &claim("ada", 3), &days.each_ref().map(|it| &**it)),
+        ["1000", "1150", "200"]
+    );
+}
+
+#[test]
+fn a_plan_that_has_ended_still_pays_for_the_days_on_which_it_was_in_force() {
+    let desk = Desk::open();
+    let days = [day(-9), day(0), day(2)].map(|day| day.to_string());
+    let days = days.each_ref().map(|it| &**it);
+    desk.said("claim enrol r0 W1001 --lapsed");
+    assert_eq!(billed(&desk, &claim("W1001", 1), &days), ["1200", "1200", "CO-27"]);
+    desk.refuses(
+        &format!("claim submit {} {} --as m7", claim("W1001", 2), scans(&days[2..])),
+        "lapsed",
+    );
+
+    for (id, until, expected) in [(3, -9, ["1200", "CO-27", "CO-27"]), (4, 2, ["1200"; 3])] {
+        desk.said(&format!("claim enrol r0 W1001 --lapsed --until {}", day(until)));
+        assert_eq!(billed(&desk, &claim("W1001", id), &days), expected);
+    }
+    desk.said(&format!("claim submit {} --line 73721=1200 --as m7", claim("W1001", 5)));
+    assert_eq!(ruled(&desk, &claim("W1001", 5)), ["1200"], "today is before its end");
+}
+
+#[test]
+fn days_outside_an_enrolment_are_denied() {
+    let desk = Desk::open();
+    desk.said("claim enrol r0 ada --from 2026-01-01 --until 2026-12-31");
+    let days = ["2015-06-01", "2025-12-31", "2026-01-01", "2026-12-31", "2027-01-01", "2031-06-01"];
+    assert_eq!(
+        billed(&desk, &claim("ada", 1), &days),
+        ["CO-26", "CO-26", "1200", "1200", "CO-27", "CO-27"]
+    );
+    desk.refuses("claim enrol r0 ada --from 2026-01-02 --until 2026-01-01", "after its last day");
+
+    // An earlier enrolment that had no end does not come back after one that has.
+    desk.said("claim enrol r0 W1001 --until 2990-12-31");
+    assert_eq!(
+        billed(&desk, &claim("W1001", 1), &["2015-06-01", "2990-12-31", "2991-01-01"]),
+        ["1200", "1200", "CO-27"]
+    );
+    let stay = scan("A", 1, "", 1200).replace("D8*20270104", "RD8*29901230-29910102");
+    assert_eq!(ruled(&desk, &desk.bill("x12", file("B1", &[&stay]))), ["CO-239"]);
+}
+
+#[test]
+fn a_service_is_priced_by_the_offer_of_its_day() {
+    let (desk, before) = (Desk::open(), &*day(-2).to_string());
+    agree(&desk, "73721=900");
+    assert_eq!(billed(&desk, &claim("W1001", 1), &[before]), ["1200"]);
+    desk.said(&format!("claim submit {} --line 73721=1200 --as m7", claim("W1001", 2)));
+    assert_eq!(ruled(&desk, &claim("W1001", 2)), ["900"]);
+
+    // An offer counts only once it is accepted.
+    desk.said("claim contract m7 73721=1100 --from 2015-01-01");
+    assert_eq!(billed(&desk, &claim("W1001", 3), &[before]), ["1200"]);
+    agree(&desk, "73721=700 --from 2020-02-01 --until 2020-02-29");
+    agree(&desk, "73721=500 --from 2990-01-01 --until 2990-12-31");
+    let days = ["2020-01-31", "2020-02-29", "2020-03-01", "2989-12-31", "2990-01-01"];
+    let paid =
+        days.iter().zip(10..).flat_map(|(day, id)| billed(&desk, &claim("W1001", id), &[day]));
+    assert_eq!(Vec::from_iter(paid), ["1200", "700", "1200", "900", "500"]);
+    let submit = |days| format!("claim submit {} {} --as m7", claim("W1001", 20), scans(days));
+    desk.refuses(&submit(&["2991-01-01"]), "no offer in force on 2991-01-01");
+    desk.refuses(&submit(&["2020-03-01", "2020-01-05"]), "in force from 2020-02-01");
+
+    let mut stay = resource("A", 1200);
+    stay["billablePeriod"] = json!({ "start": "2989-12-30", "end": "2990-01-02" });
+    assert_eq!(desk.submit("fhir", stay), [Value::Null; 0]);
+    let stay = scan("A", 1, "", 1200).replace("D8*20270104", "RD8*29891230-29900102");
+    let results = desk.submit("x12", file("B1", &[&stay]));
+    assert!(results[0]["reason"].to_string().contains("from 2990-01-01"), "{results:?}");
+}
+
+#[test]
+fn a_correction_is_priced_by_the_offer_of_its_own_days() {
+    let desk = Desk::open();
+    agree(&desk, "73721=900 --from 2021-01-01");
+    assert_eq!(billed(&desk, &claim("W1001", 1), &["2020-12-31"]), ["1200"]);
+    let correct = |id: u8, day| {
+        desk.said(&format!(
+            "claim correct {} {id} {} --as m7",
+            claim("W1001", id - 1),
+            scans(&[day])
+        ));
+        ruled(&desk, &claim("W1001", id))
+    };
+    assert_eq!([correct(2, "2021-01-01"), correct(3, "2020-12-30")], [["900"], ["1200"]]);
+    agree(&desk, "73721=1000 --from 2020-12-01 --until 2020-12-31");
+    assert_eq!(correct(4, "2020-12-30"), ["1000"]);
+}
+
+#[test]
+fn a_hospital_can_name_no_offer_but_that_of_the_days_which_its_claim_has() {
+    let desk = Desk::open();
+    agree(&desk, "73721=900 --from 2021-01-01");
+    desk.said("claim contract m7 73721=5000 --from 2015-01-01");
+    let write = |id, fields: &str, day: &str| {
+        let details =
+            json!({ "reference": null, "lines": [[[], Some(day).filter(|it| !it.is_empty())]] });
+        let bill =
+            format!("procedures=73721 units=1000 charges=120000 replaces=none revision=0 {fields}");
+        desk.write_claim(&claim("W1001", id), &format!("{bill}\n{details}\n"))
+    };
+    for fields in [
+        "offer=1",
+        "offer=1 first_day=20201231 last_day=20210101",
+        "offer=1 first_day=20210101 last_day=20201231",
+        "offer=1 first_day=20201231",
+        "offer=2 first_day=20201231 last_day=20210101",
+        "offer=3 first_day=20201231 last_day=20201231",
+    ] {
+        assert!(write(1, fields, "").is_err_and(|it| it.contains("denied by a rule")), "{fields}");
+    }
+    let old = "offer=1 first_day=20201231 last_day=20201231";
+    for (id, fields, day) in [(1, old, "2021-01-01"), (2, old, ""), (3, "offer=2", "2020-12-31")] {
+        write(id, fields, day).unwrap();
+        desk.refuses(&format!("claim adjudicate {}", claim("W1001", id)), "names no offer");
+        desk.said(&format!("claim deny {} CO-16", claim("W1001", id)));
+    }
+    write(4, old, "2020-12-31").unwrap();
+    assert_eq!(ruled(&desk, &claim("W1001", 4)), ["1200"]);
+
+    let mut command = desk.command("put contract/m0/m7 --as m7");
+    let moved =
+        "offered=3 agreed=2 fees=73721:90000 starts=0,20300101 ends=20291231,99991231 offers=1,2";
+    let output = command.arg(moved).output().unwrap();
+    assert!(
+        String::from_utf8_lossy(&output.stderr).contains("the calendar is the one"),
+        "{output:?}"
+    );
+}
+
+#[test]
+fn a_charge_that_the_hospital_marks_as_not_covered_is_not_paid() {
+    let desk = Desk::open();
+    desk.said("claim enrol r0 W1001 --coinsurance 20");
+    let stay =
+        "CLM*A*2500***11:A:1**A*Y*Y~LX*1~SV2*0120**1600*DA*1**600~LX*2~SV2*0120**900*DA*1**900";
+    let claim = desk.bill("x12", file("B1", &[stay]).replace("005010X222A1", "005010X223A2"));
+    assert_eq!(ruled(&desk, &claim), ["800", "CO-96"]);
+    desk.said(&format!("claim pay {claim}"));
+    assert_eq!(desk.remitted("CAS"), ["CAS*CO*96*600~", "CAS*PR*2*200~", "CAS*CO*96*900~"]);
+}
