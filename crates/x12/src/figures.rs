@@ -8,12 +8,13 @@ pub const PLACES: u8 = 11;
 /// The reasons by which a plan says that another is liable, or that it does not cover the patient.
 const NOT_ITS_OWN: [&str; 10] = ["19", "20", "21", "22", "26", "27", "31", "32", "33", "109"];
 
-/// The reasons for which an amount in the group `OA` is a write-off. That group does not say whose it is.
-const PRICING: [&str; 5] = ["45", "59", "94", "97", "253"];
+/// The reasons for which an amount is written off in any group: it is paid elsewhere, or withheld by law.
+const PRICING: [&str; 4] = ["59", "94", "97", "253"];
 
 /// The reasons for an amount that is included in the payment for another service.
 const INCLUDED: [&str; 2] = ["59", "97"];
 
+const ABOVE_FEE: &str = "45";
 const PRIOR: &str = "23";
 const PAID_TO_PATIENT: &str = "100";
 
@@ -31,6 +32,8 @@ pub struct Figures {
     pub prior: i64,
     pub declined: i64,
     pub doubtful: i64,
+    /// As much of it as no contract makes the hospital write off.
+    pub unbound: i64,
     /// What its negative adjustments add to the charge: a higher rate, interest, or a bundled line.
     pub added: i64,
     /// What is known to be outside the plan's price, though no adjustment names it.
@@ -50,8 +53,9 @@ impl Figures {
             (_, PAID_TO_PATIENT) => figures,
             ("CO" | "PI" | "OA", PRIOR) => Figures { prior: cents, ..figures },
             _ if NOT_ITS_OWN.contains(&reason) => Figures { declined: cents, ..figures },
-            ("CO" | "PI", _) => figures,
-            ("OA", _) if PRICING.contains(&reason) => figures,
+            ("CO", _) => figures,
+            ("PI" | "OA", _) if PRICING.contains(&reason) => figures,
+            ("PI", _) | ("OA", ABOVE_FEE) => Figures { unbound: cents.max(0), ..figures },
             _ => Figures { doubtful: cents.max(0), ..figures },
         }
     }
@@ -61,10 +65,10 @@ impl Figures {
         charge - self.paid - self.adjusted
     }
 
-    /// What the patient owes of a line, if anyone says. The hospital can add only what the plan has declined.
+    /// What the patient owes of a line, if anyone says. The hospital can add only what is declined or unbound.
     pub(crate) fn share_of(&self, charge: i64) -> Option<i64> {
         let stated = self.share.map(|share| share.min(self.rest_of(charge)));
-        let most = stated.unwrap_or(self.rest_of(charge)) + self.declined;
+        let most = stated.unwrap_or(self.rest_of(charge)) + self.declined + self.unbound;
         self.asked.map(|asked| asked.min(most)).or(stated).map(|share| share.max(0))
     }
 }
@@ -80,6 +84,7 @@ impl Sum for Figures {
             prior: sum.prior + next.prior,
             declined: sum.declined + next.declined,
             doubtful: sum.doubtful + next.doubtful,
+            unbound: sum.unbound + next.unbound,
             added: sum.added + next.added,
             unpriced: sum.unpriced + next.unpriced,
             is_included: sum.is_included || next.is_included,

@@ -211,10 +211,11 @@ impl Plan<'_> {
 fn without_repeats(mut own: Figures, lines: &[Figures], billed: i64) -> Figures {
     let lines: Figures = lines.iter().copied().sum();
     let shares = own.share.unwrap_or(0) + lines.share.unwrap_or(0);
-    if own.paid + own.adjusted + lines.adjusted + shares != billed {
+    let excess = own.paid + own.adjusted + lines.adjusted + shares - billed;
+    if excess != 0 {
         let taken_off = (lines.paid - own.paid).max(0);
         own.share.take_if(|share| Some(*share) == lines.share && *share > taken_off);
-        if own.adjusted == lines.adjusted && own.adjusted > taken_off {
+        if excess > 0 && own.adjusted == lines.adjusted && own.adjusted > taken_off {
             return Figures {
                 paid: own.paid,
                 share: own.share,

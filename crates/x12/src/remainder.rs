@@ -96,7 +96,7 @@ impl<'a> Ruling<'a> {
         own.share.unwrap_or(self.taken_off - own.adjusted).clamp(0, self.taken_off)
     }
 
-    /// The most that its figures can leave.
+    /// The most that its figures can leave, without what is unbound.
     fn most(&self) -> i64 {
         let open = self.open().map(|line| line.rest().max(0)).sum::<i64>() + self.moved();
         (self.of_lines() + self.report.own.share.unwrap_or(open)).min(self.rest())
@@ -107,12 +107,12 @@ impl<'a> Ruling<'a> {
     fn left(&self, counts: bool) -> i64 {
         let stated = self.of_lines() + self.report.own.share.unwrap_or(0);
         let left = match self.report.own.asked {
-            Some(asked) => asked,
+            Some(asked) => asked.min(self.most() + self.all.unbound),
             None if counts && !self.passes_it_on() => stated,
             None if self.states_a_share() => stated + self.all.declined,
-            None => i64::MAX,
+            None => self.most(),
         };
-        left.min(self.most()).max(0)
+        left.min(self.rest() + self.all.declined + self.all.unbound).max(0)
     }
 
     fn is_contradictory(&self) -> bool {
@@ -120,7 +120,7 @@ impl<'a> Ruling<'a> {
         self.report.is_contradictory
             || is_wrong(self.all.share, self.rest())
             || self.lines.iter().any(|line| is_wrong(line.figures.share, line.rest()))
-            || (self.taken_off > 0 && self.report.own.declined > 0)
+            || (self.taken_off > 0 && self.report.own.declined > 0 && !self.states_a_share())
             || self.all.asked.is_some_and(|asked| asked < 0)
     }
 
@@ -160,14 +160,19 @@ impl<'a> Ruling<'a> {
 
     fn budget(&self, left: i64) -> Budget {
         let pool = (left - self.of_lines()).max(0);
-        let rest = |it: &Line| (it.rest() + it.figures.declined - it.share.unwrap_or(0)).max(0);
+        let unbound = |it: &Line| if left > self.most() { it.figures.unbound } else { 0 };
+        let rest = |it: &Line| {
+            (it.rest() + it.figures.declined + unbound(it) - it.share.unwrap_or(0)).max(0)
+        };
+        let Figures { asked, declined, .. } = self.report.own;
+        let moved = (self.moved() + asked.map_or(0, |_| declined)).min(self.taken_off);
         // What is of no one line goes first to the lines that have no share.
-        let spare = (pool - self.moved() - self.open().map(rest).sum::<i64>()).max(0);
+        let spare = (pool - moved - self.open().map(rest).sum::<i64>()).max(0);
         let mut budget =
             Budget { lines: Vec::new(), line_at: vec![0; self.report.lines.len()], pool };
         for (number, line) in self.lines.iter().enumerate() {
             let unshared = if line.share.is_some() { rest(line).min(spare) } else { rest(line) };
-            let room = unshared + self.moved().min(line.figures.paid.max(0));
+            let room = unshared + moved.min(line.figures.paid.max(0));
             budget.lines.push(Allowance { own: line.share.unwrap_or(0), room });
             line.places.iter().for_each(|place| budget.line_at[*place] = number);
         }
@@ -216,7 +221,7 @@ impl Budget {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Remainder {
     cents: i64,
-    /// The charges, and then one for each plan. Every later payment has come out of each.
+    /// The charges, and then one for each plan, out of which every later plan's payment has come.
     budgets: Vec<Budget>,
     /// The places of the lines, in the order in which they draw on a pool.
     order: Vec<usize>,
@@ -231,46 +236,51 @@ impl Remainder {
     pub fn after(charges: &[u32], reports: &[Report]) -> Remainder {
         let charges = Vec::from_iter(charges.iter().copied().map(i64::from));
         let rulings = Vec::from_iter(reports.iter().map(|it| Ruling::new(&charges, it)));
-        let (mut cents, mut budgets) = (charges.iter().sum::<i64>(), Vec::<Budget>::new());
-        let (mut order, mut doubts, mut flaw) = (Vec::from_iter(0..charges.len()), vec![], None);
-        for (turn, ruling) in rulings.iter().enumerate() {
-            let counts = !rulings[turn + 1..].iter().any(Ruling::has_priced);
-            let of_plan = |what: &str| format!("plan {}: {what}", turn + 1);
-            let own_flaw = ruling.flaw(counts).map(of_plan);
-            doubts.extend(own_flaw.clone());
-            doubts.extend(ruling.doubts().filter(|_| counts).map(|it| of_plan(&it)));
-            flaw = flaw.or(own_flaw);
-
-            let (left, paid) = (ruling.left(counts), ruling.all.paid);
-            // It has only turned the claim away, and a later plan has ruled on it all the same.
-            if left == 0 && paid == 0 && !rulings[turn + 1..].iter().all(Ruling::passes_it_on) {
-                continue;
-            }
-            for budget in &mut budgets {
-                for Line { places, figures, .. } in &ruling.lines {
-                    let paid = figures.paid - ruling.taken_off;
-                    places.iter().fold(paid, |rest, place| budget.spend(*place, rest));
-                }
-            }
-            let owed = if budgets.is_empty() {
-                left
-            } else {
-                cents - (paid - ruling.report.own.added).max(0)
-            };
-            cents = owed.clamp(0, left);
-            budgets.push(ruling.budget(left));
-            order.sort_by_key(|place| ruling.report.lines[*place].is_included);
-        }
         let lines = charges.iter().map(|own| Allowance { own: *own, room: 0 }).collect();
-        budgets.insert(0, Budget { lines, line_at: (0..charges.len()).collect(), pool: 0 });
-        let mut remainder = Remainder { cents, budgets, order, doubts, flaw };
-        let placed: i64 =
-            remainder.by_line(&vec![0; charges.len()]).into_iter().map(i64::from).sum();
-        let said = rulings.last().filter(|it| !it.passes_it_on()).map_or(cents, |it| it.left(true));
+        let order = Vec::from_iter(0..charges.len());
+        let budgets = vec![Budget { lines, line_at: order.clone(), pool: 0 }];
+        let mut all =
+            Remainder { cents: charges.iter().sum(), budgets, order, doubts: vec![], flaw: None };
+        for (turn, ruling) in rulings.iter().enumerate() {
+            let later = &rulings[turn + 1..];
+            let counts = !later.iter().any(Ruling::has_priced);
+            let of_plan = |what: &str| format!("plan {}: {what}", turn + 1);
+            let flaw = ruling.flaw(counts).map(of_plan);
+            all.doubts.extend(flaw.clone());
+            all.doubts.extend(ruling.doubts().filter(|_| counts).map(|it| of_plan(&it)));
+            all.flaw = all.flaw.or(flaw);
+            // One that has only turned the claim away is passed over, if a later one has ruled all the same.
+            let left = ruling.left(counts);
+            let is_written_off = left == 0 && ruling.all.paid == 0 && ruling.rest() == 0;
+            if !is_written_off || later.iter().all(Ruling::passes_it_on) {
+                all.add(ruling, left);
+            }
+        }
+        let said = rulings.last().filter(|it| !it.passes_it_on()).map_or(0, |it| it.left(true));
         let what =
             "of the patient's share is more than the lines charge, or than a plan before had left";
-        remainder.doubts.extend(doubt(said - placed, what));
-        remainder
+        all.doubts.extend(doubt(said - all.cents, what));
+        all
+    }
+
+    /// Takes the next plan's payments off what was owed, and holds the rest to what it has `left`.
+    fn add(&mut self, ruling: &Ruling, left: i64) {
+        // The first plan's payments do not come off the charges, since its rate may be above them.
+        let earlier = &mut self.budgets[1..];
+        if !earlier.is_empty() {
+            self.cents -= (ruling.all.paid - ruling.report.own.added).max(0);
+        }
+        for budget in earlier {
+            for Line { places, figures, .. } in &ruling.lines {
+                let paid = figures.paid - ruling.taken_off;
+                places.iter().fold(paid, |rest, place| budget.spend(*place, rest));
+            }
+        }
+        self.budgets.push(ruling.budget(left));
+        self.order.sort_by_key(|place| ruling.report.lines[*place].is_included);
+        self.cents = self.cents.clamp(0, left);
+        // What no line can take is left of none.
+        self.cents = self.by_line(&vec![0; self.order.len()]).into_iter().map(i64::from).sum();
     }
 
     /// Takes what is still owed of the line at `place`, up to the `most` that is wanted.

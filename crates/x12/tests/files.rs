@@ -240,7 +240,7 @@ fn what_a_plan_has_moved_between_lines_or_groups_changes_nothing_of_what_is_left
         // And to split the first.
         (plan, ["SVD*7*30~CAS*CO*45*50~CAS*PR*2*20~SVD*7*30~CAS*OA*94*-40~CAS*CO*45*10~", settled]),
         // Each `AMT*EAF` is all that is unpaid.
-        (plan, ["SVD*7*60~CAS*PI*45*20~CAS*PR*2*20~AMT*EAF*40~", settled]),
+        (plan, ["SVD*7*60~CAS*CO*45*20~CAS*PR*2*20~AMT*EAF*40~", settled]),
         (
             plan,
             [
@@ -248,7 +248,7 @@ fn what_a_plan_has_moved_between_lines_or_groups_changes_nothing_of_what_is_left
                 "SVD*7*0~CAS*OA*97*50~AMT*EAF*50~",
             ],
         ),
-        ("SBR*P~CAS*PI*45*40~CAS*PR*2*20~AMT*D*90~AMT*EAF*60~", ["", ""]),
+        ("SBR*P~CAS*PI*45*40~CAS*PR*2*20~AMT*D*90~", ["", ""]),
     ];
     let lines = cases.map(|(plans, lines)| left("S", plans, lines).map(|(_, lines)| lines));
     assert_eq!(lines, [(); 5].map(|()| Some(vec![20, 0])));
@@ -308,11 +308,20 @@ fn a_later_plans_ruling_changes_nothing() {
 }
 
 #[test]
-fn an_adjustment_beside_a_payment_is_not_the_patients_whatever_its_group() {
-    let of_claim = left("S", "SBR*P~CAS*OA*45*40~CAS*PR*2*20~AMT*D*90~AMT*EAF*60~", ["", ""]);
-    let line = "SVD*7*60~CAS*OA*45*20~CAS*PR*2*20~AMT*EAF*40~";
-    let of_line = left("S", "SBR*P~AMT*D*60~", [line, ""]);
-    assert_eq!([of_claim, of_line].map(|it| it.unwrap().0), [20, 20]);
+fn what_no_contract_writes_off_is_left_only_if_the_patient_is_said_to_owe_it() {
+    for (group, asked) in
+        [("PI*45", 60), ("OA*45", 60), ("PI*242", 60), ("CO*45", 20), ("PI*97", 20)]
+    {
+        let (cut, settled) = (format!("CAS*{group}*40~CAS*PR*2*20~"), "SVD*7*50~");
+        let line = format!("SVD*7*40~{cut}");
+        let found = [
+            left("S", &format!("SBR*P~{cut}AMT*D*90~"), ["", ""]),
+            left("S", &format!("SBR*P~{cut}AMT*D*90~AMT*EAF*60~"), ["", ""]),
+            left("S", "SBR*P~AMT*D*90~AMT*EAF*60~", [&line, settled]),
+            left("S", "SBR*P~AMT*D*90~", [&format!("{line}AMT*EAF*60~"), settled]),
+        ];
+        assert_eq!(found.map(|it| it.unwrap().0), [20, asked, asked, asked], "{group}");
+    }
 }
 
 /// Each `AMT*EAF` is what the hospital has yet to collect, which is more than the plan has left to the patient.
@@ -321,9 +330,9 @@ fn a_write_off_is_not_paid_because_the_plan_has_paid_the_hospital_nothing() {
     let settled = "SVD*7*0~CAS*CO*45*50~";
     let cases = [
         // All that it allows has gone to the deductible.
-        ("CAS*PI*45*40~CAS*PR*1*110~AMT*D*0~AMT*EAF*150~", ["", ""], 110),
-        ("AMT*D*0~", ["SVD*7*0~CAS*PI*45*40~CAS*PR*1*60~AMT*EAF*100~", settled], 60),
-        ("CAS*PI*45*40~AMT*D*0~AMT*EAF*100~", ["SVD*7*0~CAS*PR*1*60~", settled], 60),
+        ("CAS*CO*45*40~CAS*PR*1*110~AMT*D*0~AMT*EAF*150~", ["", ""], 110),
+        ("AMT*D*0~", ["SVD*7*0~CAS*CO*45*40~CAS*PR*1*60~AMT*EAF*100~", settled], 60),
+        ("CAS*CO*45*40~AMT*D*0~AMT*EAF*100~", ["SVD*7*0~CAS*PR*1*60~", settled], 60),
         ("CAS*CO*45*40~AMT*D*0~AMT*EAF*150~", ["", ""], 110),
         // It has paid the patient.
         ("AMT*D*0~", ["SVD*7*0~CAS*OA*100*80~CAS*PR*2*20~AMT*EAF*100~", settled], 20),
@@ -441,7 +450,7 @@ fn a_claim_that_has_only_amounts_in_doubt_is_rejected() {
     let cases = [
         ("CAS*CO*45*30**253*2**59*5**97*3~CAS*PR*1*5**2*10**3*5~AMT*D*90~", Some(20)),
         ("CAS*PR*204*150~AMT*D*0~", Some(150)),
-        ("CAS*PI*45*40~AMT*D*0~AMT*EAF*150~", Some(110)),
+        ("CAS*CO*45*40~AMT*D*0~AMT*EAF*150~", Some(110)),
         // It has paid the patient.
         ("CAS*CO*45*50~CAS*PR*100*80**2*20~AMT*D*0~", Some(20)),
         // It has had the claim before, or has yet to rule.

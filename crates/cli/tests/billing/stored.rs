@@ -8,8 +8,6 @@
 //! - `stored/secondary.837` has two claims for `W1002`, of which the first plan has left $200. `S1` is paid.
 //! - Offer 2 cuts the fee to $900.
 
-use std::fs;
-
 use base64::prelude::{BASE64_STANDARD, Engine};
 use ledgerline_client::TableTerms;
 use ledgerline_cluster::Plan;
@@ -37,6 +35,7 @@ async fn stored() -> Desk {
                 rules,
                 transfer,
                 read: vec![],
+                look_up: vec![],
                 write: vec![],
                 ..table
             };
@@ -70,9 +69,9 @@ async fn stored() -> Desk {
     desk
 }
 
+/// The shell's charter file stays the founding one.
 async fn adopt(desk: &Desk, tables: Vec<TableTerms>) {
-    let charter = amend(&desk.cluster, |terms| terms.tables.clone_from(&tables)).await;
-    fs::write(desk.cluster.charter_path(), charter.to_toml()).unwrap();
+    amend(&desk.cluster, |terms| terms.tables.clone_from(&tables)).await;
 }
 
 fn owed(desk: &Desk, claim: &str) -> [Value; 2] {

@@ -171,8 +171,9 @@ impl Entries<'_> {
 
     /// What is eligible and is not `paid`, less the part of what is `adjusted` that can be in that.
     fn inferred(&self, charge: i64, paid: i64, adjusted: i64) -> Option<i64> {
-        let eligible =
-            self.of("eligible").filter(|it| *it > 0 && self.0.iter().all(|it| it.is_known()))?;
+        // Where nothing is eligible, an adjustment says whose the charge is.
+        let eligible = self.of("eligible").filter(|it| *it > 0 || adjusted == 0)?;
+        self.0.iter().all(|it| it.is_known()).then_some(())?;
         let outside = Some(charge - eligible).filter(|it| (0..=adjusted).contains(it));
         Some((eligible - paid - (adjusted - outside.unwrap_or(0)).max(0)).max(0))
     }
@@ -203,6 +204,13 @@ impl Said {
         let adjusted = figures.adjusted.max(whole.adjusted);
         figures.share =
             named.or_else(|| entries.inferred(charge, paid? + prior, adjusted)).or(parts);
+
+        // A `memberliability` may take in what no contract makes the hospital write off.
+        let excess = liability
+            .and(named)
+            .map_or(0, |it| it + figures.paid + figures.adjusted + prior - charge);
+        figures.adjusted -= excess.min(figures.unbound).max(0);
+        figures.unbound = 0;
 
         // Its rate may be above the charge, though no adjustment says so.
         let share = figures.share.unwrap_or(0);

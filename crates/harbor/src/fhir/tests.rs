@@ -478,6 +478,11 @@ fn a_share_is_not_cut_down_for_a_rate_above_the_charges_or_for_want_of_a_contrac
             90,
         ),
         (json!({ "total": balance }), 90),
+        (
+            json!({ "total": entries(&[paid, ("PI", 70), ("coinsurance", 20), ("memberliability", 90)]) }),
+            90,
+        ),
+        (json!({ "total": entries(&[paid, ("PI", 70), ("coinsurance", 20)]) }), 20),
     ];
     let left = cases.each_ref().map(|it| left_after(&it.0).map(|[first, second]| first + second));
     assert_eq!(left, cases.map(|it| Some(it.1)));

@@ -192,7 +192,7 @@ fn entry(code: &str, dollars: Dollars) -> Value {
 }
 
 fn response(id: usize, report: &Report, random: &mut StdRng) -> Value {
-    let group = *["CO", "OA", "discount"].choose(random).unwrap();
+    let group = *["CO", "PI", "discount"].choose(random).unwrap();
     let mut word = || *["PR", "memberliability", "eligible", "copay"].choose(random).unwrap();
     let entries = |it: &Figures, word: &str| {
         let share =

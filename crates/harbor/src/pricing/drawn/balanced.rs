@@ -77,7 +77,8 @@ impl Plan {
 
     fn may_be_refused(&self) -> bool {
         let leaves_nothing = self.left().iter().all(|it| *it == 0);
-        (self.sum(DECLINED) > 0 && leaves_nothing) || self.has_moved(DECLINED)
+        (self.sum(DECLINED) > 0 && leaves_nothing)
+            || (self.has_moved(DECLINED) && self.is_declined_owed.is_none())
     }
 }
 
