@@ -5,13 +5,13 @@ use std::time::SystemTime;
 
 use borsh::BorshSerialize;
 use futures::try_join;
-use ledgerline_client::{Entry, Key, Snapshot, Transaction};
+use ledgerline_client::{Charter, Entry, Key, Snapshot, Transaction};
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use crate::{
-    Claim, ClaimId, Error, Line, LineRuling, Operation, Payment, Reason, Record, Refunded,
-    Response, Ruling, Stage, Status, Voided,
+    Cents, Claim, ClaimId, Error, Line, LineRuling, Operation, Payment, Reason, Record, Refunded,
+    Response, Ruling, Stage, Status, Voided, origin,
 };
 
 /// A record, and the timestamp of the transaction that wrote it.
@@ -23,6 +23,8 @@ pub struct Dated<R> {
 
 /// A transaction or a snapshot.
 pub trait Source: Sync {
+    fn charter(&self) -> &Charter;
+
     fn dated(
         &self,
         key: Key,
@@ -30,6 +32,10 @@ pub trait Source: Sync {
 }
 
 impl Source for Snapshot {
+    fn charter(&self) -> &Charter {
+        self.client().charter()
+    }
+
     async fn dated(&self, key: Key) -> Result<Option<Dated<ledgerline_client::Value>>, Error> {
         let Entry::Record { stamp, value } = self.entry(key).await? else { return Ok(None) };
         Ok(Some(Dated { at: stamp.ts.date(), record: value }))
@@ -37,6 +43,10 @@ impl Source for Snapshot {
 }
 
 impl Source for Transaction {
+    fn charter(&self) -> &Charter {
+        self.client().charter()
+    }
+
     /// What the transaction or its batch has written has no timestamp yet, and is dated now.
     async fn dated(&self, key: Key) -> Result<Option<Dated<ledgerline_client::Value>>, Error> {
         let Some(record) = self.get(key.clone()).await? else { return Ok(None) };
@@ -129,6 +139,14 @@ impl Version {
         Some(self.id.numbered(self.void.as_ref()?.record.replaced_by?))
     }
 
+    /// Why each cent of each line is not paid. The lists are empty until there is a ruling.
+    pub fn reductions(&self) -> Vec<Vec<(Reason, Cents)>> {
+        let claim = &self.claim.record;
+        let mut all = self.response.as_ref().map_or(Vec::new(), |it| claim.reductions(&it.record));
+        all.resize(claim.lines.len(), Vec::new());
+        all
+    }
+
     /// Each line, with its ruling once there is one.
     pub fn lines(&self) -> impl Iterator<Item = (&Line, Option<&LineRuling>)> {
         let rulings = self.response.iter().flat_map(|it| &it.record.lines).map(Some);
@@ -140,12 +158,15 @@ impl Version {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Story {
     pub versions: Vec<Version>,
+    /// See [`origin::loaded_before`].
+    pub loaded_before: SystemTime,
 }
 
 impl Story {
     /// The id may be that of any version.
     pub async fn read(source: &impl Source, id: ClaimId) -> Result<Story, Error> {
-        let mut story = Story { versions: vec![Version::read(source, id).await?] };
+        let loaded_before = origin::loaded_before(source.charter());
+        let mut story = Story { versions: vec![Version::read(source, id).await?], loaded_before };
         // A transaction's reads may disagree until it is checked, but claims never change, so these
         // links form no loop.
         while let Some(earlier) = story.versions[0].replaces() {
@@ -155,6 +176,11 @@ impl Story {
             story.versions.push(Version::read(source, later).await?);
         }
         Ok(story)
+    }
+
+    /// When one of its records was made, unless it was loaded from another consortium.
+    pub fn time<R>(&self, record: &Dated<R>) -> Option<String> {
+        (record.at >= self.loaded_before).then(|| record.time())
     }
 
     pub fn latest(&self) -> &Version {
@@ -179,6 +205,7 @@ impl Operation for Inquire {
 }
 
 /// A story as the shell, the gateway and Python show it. Amounts are in cents, and times in UTC.
+/// A record that was loaded from another consortium has no time.
 #[derive(Debug, Serialize, ToSchema)]
 pub struct StoryForm {
     /// Oldest first. All but the last are void.
@@ -194,7 +221,11 @@ struct VersionForm {
     reference: Option<String>,
     /// The key of the offer whose fees price it.
     priced_by: String,
-    submitted_at: String,
+    /// Its plan's place among the patient's. The first is 1.
+    place: u8,
+    /// What the earlier plans' figures leave in doubt. None of it is counted as left.
+    doubts: Vec<String>,
+    submitted_at: Option<String>,
     billed_cents: u32,
     lines: Vec<LineForm>,
     ruling: Option<RulingForm>,
@@ -211,6 +242,8 @@ struct VersionForm {
 struct LineForm {
     #[serde(flatten)]
     line: Line,
+    /// What the plan before has left to the patient, if the claim states that.
+    left_cents: Option<u32>,
     #[schema(value_type = Option<String>)]
     denial: Option<Reason>,
     /// Once there is a ruling, this and the reductions add up to what was billed.
@@ -227,7 +260,7 @@ struct Reduction {
 
 #[derive(Debug, Serialize, ToSchema)]
 struct RulingForm {
-    at: String,
+    at: Option<String>,
     approved: bool,
     insurer_owes_cents: u32,
     /// The deductible and the coinsurance.
@@ -238,7 +271,7 @@ struct RulingForm {
 
 #[derive(Debug, Serialize, ToSchema)]
 struct Movement {
-    at: String,
+    at: Option<String>,
     cents: u32,
 }
 
@@ -251,11 +284,11 @@ impl<R> Dated<R> {
 
 impl From<&Story> for StoryForm {
     fn from(story: &Story) -> StoryForm {
-        StoryForm { versions: story.versions.iter().map(version_form).collect() }
+        StoryForm { versions: story.versions.iter().map(|it| version_form(story, it)).collect() }
     }
 }
 
-fn version_form(version: &Version) -> VersionForm {
+fn version_form(story: &Story, version: &Version) -> VersionForm {
     let (key, claim) = (|id: ClaimId| id.claim_key().to_string(), &version.claim.record);
     let movement = |at, cents| Movement { at, cents };
     VersionForm {
@@ -263,31 +296,38 @@ fn version_form(version: &Version) -> VersionForm {
         stage: version.stage().word(),
         reference: claim.reference.clone(),
         priced_by: version.id.contract().offer_key(claim.offer).to_string(),
-        submitted_at: version.claim.time(),
+        place: claim.place_in_order(),
+        doubts: claim.doubts(),
+        submitted_at: story.time(&version.claim),
         billed_cents: claim.billed(),
-        lines: version.lines().map(line_form).collect(),
-        ruling: version.response.as_ref().map(ruling_form),
-        payment: version.payment.as_ref().map(|it| movement(it.time(), it.record.amount)),
-        refund: version.refund.as_ref().map(|it| movement(it.time(), it.record.total)),
-        void: version.void.as_ref().map(|it| movement(it.time(), it.record.returned)),
+        lines: line_forms(version),
+        ruling: version.response.as_ref().map(|it| ruling_form(story, it)),
+        payment: version.payment.as_ref().map(|it| movement(story.time(it), it.record.amount)),
+        refund: version.refund.as_ref().map(|it| movement(story.time(it), it.record.total)),
+        void: version.void.as_ref().map(|it| movement(story.time(it), it.record.returned)),
         replaces: version.replaces().map(key),
         replaced_by: version.replaced_by().map(key),
     }
 }
 
-fn line_form((line, ruling): (&Line, Option<&LineRuling>)) -> LineForm {
-    let reductions = ruling.into_iter().flat_map(|ruling| ruling.reductions(line.billed));
-    LineForm {
+fn line_forms(version: &Version) -> Vec<LineForm> {
+    let mut left = version.claim.record.left.iter().flatten().copied();
+    let form = |((line, ruling), reductions): ((&Line, Option<&LineRuling>), Vec<_>)| LineForm {
         line: line.clone(),
+        left_cents: left.next(),
         denial: ruling.and_then(|ruling| ruling.denial.clone()),
         insurer_owes_cents: ruling.map(|ruling| ruling.benefit),
-        reductions: reductions.map(|(reason, cents)| Reduction { reason, cents }).collect(),
-    }
+        reductions: reductions
+            .into_iter()
+            .map(|(reason, cents)| Reduction { reason, cents })
+            .collect(),
+    };
+    version.lines().zip(version.reductions()).map(form).collect()
 }
 
-fn ruling_form(response: &Dated<Response>) -> RulingForm {
+fn ruling_form(story: &Story, response: &Dated<Response>) -> RulingForm {
     let ruling = response.record.ruling();
     let [insurer_owes_cents, patient_owes_cents, adjustment_cents] = ruling.amounts();
-    let (at, approved) = (response.time(), ruling != Ruling::Denied);
+    let (at, approved) = (story.time(response), ruling != Ruling::Denied);
     RulingForm { at, approved, insurer_owes_cents, patient_owes_cents, adjustment_cents }
 }

@@ -20,12 +20,12 @@ pub const FIELD_BYTES: usize = 16 << 10;
 
 /// The most that one table may declare of each kind.
 pub const TABLE_FIELDS: usize = 32;
-pub const TABLE_CONSULTS: usize = 8;
+pub const TABLE_CONSULTS: usize = 16;
 pub const TABLE_RULES: usize = 32;
 pub const TABLE_INDEXES: usize = 4;
 
 /// The most words and signs in one rule.
-pub const RULE_TOKENS: usize = 128;
+pub const RULE_TOKENS: usize = 192;
 
 /// The most ranges that a transaction scans in one shard.
 pub const PART_SCANS: usize = 16;

@@ -1,166 +1,318 @@
-//! What is still owed of a claim after its earlier plans, in whatever format they were reported.
+//! What earlier plans have left to the patient of each line of a claim, in whatever format they were reported.
 //!
-//! What each plan has left is a budget. Every later payment, by another plan or by this one, comes out of
-//! every budget before it.
+//! Only what a plan says that the patient owes is left. Nothing is inferred from what it has not paid: an amount
+//! that is in doubt adds nothing, and is told. What one plan has left also bounds what the later ones can leave.
 
-/// What one plan has said of a claim.
-pub struct Left {
-    pub paid: u32,
-    pub cents: u32,
-    /// How much of what is left has come off what the lines are said to be paid.
-    pub taken_off: u32,
-    pub lines: Vec<LeftOfLine>,
+use crate::{Figures, Report, bundles};
+
+/// A line, or those that a plan has priced as one.
+struct Line {
+    places: Vec<usize>,
+    charge: i64,
+    figures: Figures,
+    /// What the patient owes, if anyone says.
+    share: Option<i64>,
 }
 
-/// Lines that a plan has bundled count as one.
-pub struct LeftOfLine {
-    /// Where they are in the claim. Each place is in exactly one line.
-    pub places: Vec<usize>,
-    pub paid: u32,
-    /// What the plan has neither paid nor written off of the charge.
-    pub unexplained: u32,
-    /// What it leaves to the patient, if it says.
-    pub share: Option<u32>,
+impl Line {
+    fn rest(&self) -> i64 {
+        self.figures.rest_of(self.charge)
+    }
 }
 
-/// What the patient still owes after the other plans: not what they have paid, nor what they have
-/// made the hospital write off.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Remainder {
-    cents: u32,
-    budgets: Vec<Budget>,
+/// A report, laid against the charges of its claim.
+struct Ruling<'a> {
+    report: &'a Report,
+    lines: Vec<Line>,
+    /// Of the claim and its lines together.
+    all: Figures,
+    /// How much more its lines are said to be paid than it has paid.
+    taken_off: i64,
 }
 
-/// A line is paid from what is its own, then from what is loose, then from what is extra.
+/// The line that has the price of those that are only said to be included in another: the one that has been raised
+/// by just their charges, or is priced above its own.
+fn packaged(charges: &[i64], lines: &[Figures]) -> Vec<(usize, usize)> {
+    let is_included = |place: &usize| lines[*place].is_included && lines[*place].paid == 0;
+    let (included, others): (Vec<_>, Vec<_>) = (0..lines.len()).partition(is_included);
+    let moved: i64 = included.iter().map(|place| charges[*place]).sum();
+    let has_price = |at: &usize| {
+        lines[*at].added == moved || lines[*at].paid + lines[*at].share.unwrap_or(0) > charges[*at]
+    };
+    let all = Vec::from_iter(others.into_iter().filter(has_price));
+    let Some(first) = all.first().filter(|_| moved > 0) else { return Vec::new() };
+    all.iter().chain(&included).map(|place| (*first, *place)).collect()
+}
+
+impl<'a> Ruling<'a> {
+    fn new(charges: &[i64], report: &'a Report) -> Ruling<'a> {
+        let (own, of_lines) = (report.own, report.lines.iter().copied().sum::<Figures>());
+        let all = Figures { paid: own.paid, ..[own, of_lines].into_iter().sum() };
+        let line = |places: Vec<usize>| {
+            let charge = places.iter().map(|place| charges[*place]).sum();
+            let figures: Figures = places.iter().map(|place| report.lines[*place]).sum();
+            Line { places, charge, figures, share: figures.share_of(charge) }
+        };
+        let joined = if report.joined.is_empty() {
+            packaged(charges, &report.lines)
+        } else {
+            report.joined.clone()
+        };
+        let lines = bundles(charges.len(), joined).into_iter().map(line).collect();
+        Ruling { report, lines, all, taken_off: (of_lines.paid - own.paid).max(0) }
+    }
+
+    fn rest(&self) -> i64 {
+        self.all.rest_of(self.lines.iter().map(|line| line.charge).sum())
+    }
+
+    fn states_a_share(&self) -> bool {
+        self.all.share.or(self.all.asked).is_some()
+    }
+
+    /// Whether all that it says is that the claim is for another plan to cover.
+    fn passes_it_on(&self) -> bool {
+        let Figures { paid, adjusted, prior, declined, .. } = self.all;
+        !self.states_a_share() && [paid, self.rest(), adjusted - prior - declined] == [0; 3]
+    }
+
+    /// Whether it has done more than turn the claim away.
+    fn has_priced(&self) -> bool {
+        self.all.paid > 0 || self.all.adjusted > self.all.declined
+    }
+
+    fn of_lines(&self) -> i64 {
+        self.lines.iter().filter_map(|line| line.share).sum()
+    }
+
+    /// The lines for which no one gives a share.
+    fn open(&self) -> impl Iterator<Item = &Line> {
+        self.lines.iter().filter(|line| line.share.is_none())
+    }
+
+    /// As much of what has been taken off its lines' payments as can be the patient's share.
+    fn moved(&self) -> i64 {
+        let own = self.report.own;
+        own.share.unwrap_or(self.taken_off - own.adjusted).clamp(0, self.taken_off)
+    }
+
+    /// The most that its figures can leave, without what is unbound.
+    fn most(&self) -> i64 {
+        let open = self.open().map(|line| line.rest().max(0)).sum::<i64>() + self.moved();
+        (self.of_lines() + self.report.own.share.unwrap_or(open)).min(self.rest())
+            + self.all.declined
+    }
+
+    /// What it leaves in all. Unless that `counts` by itself, it is only a bound on a later plan's word.
+    fn left(&self, counts: bool) -> i64 {
+        let stated = self.of_lines() + self.report.own.share.unwrap_or(0);
+        let left = match self.report.own.asked {
+            Some(asked) => asked.min(self.most() + self.all.unbound),
+            None if counts && !self.passes_it_on() => stated,
+            None if self.states_a_share() => stated + self.all.declined,
+            None => self.most(),
+        };
+        left.min(self.rest() + self.all.declined + self.all.unbound).max(0)
+    }
+
+    fn is_contradictory(&self) -> bool {
+        let is_wrong = |share: Option<i64>, rest| !(0..=rest).contains(&share.unwrap_or(0));
+        self.report.is_contradictory
+            || is_wrong(self.all.share, self.rest())
+            || self.lines.iter().any(|line| is_wrong(line.figures.share, line.rest()))
+            || (self.taken_off > 0 && self.report.own.declined > 0 && !self.states_a_share())
+            || self.all.asked.is_some_and(|asked| asked < 0)
+    }
+
+    /// What it has not accounted for, where the hospital does not say what is owed either.
+    fn unexplained(&self) -> i64 {
+        let asked = self.lines.iter().filter(|line| line.figures.asked.is_some());
+        let answered: i64 = asked.map(|line| line.rest() - line.figures.share.unwrap_or(0)).sum();
+        let rest = self.rest() - self.all.share.unwrap_or(0) - self.all.unpriced - answered;
+        if self.report.own.asked.is_some() { 0 } else { rest }
+    }
+
+    fn doubts(&self) -> impl Iterator<Item = String> {
+        let (left, share) = (self.left(true), self.all.share.unwrap_or(0));
+        let asked = self.report.own.asked.or(self.all.asked);
+        let all = [
+            (self.unexplained(), "is neither paid, adjusted nor left to the patient"),
+            (self.all.doubtful, "is adjusted for a reason that does not say who owes it"),
+            (self.all.declined - (left - share).max(0), "is said to be for another plan to cover"),
+            (asked.map_or(0, |it| it - left), "is asked for beyond what it has left"),
+            (asked.map_or(0, |_| share - left), "of the patient's share is not asked for"),
+        ];
+        all.into_iter().filter_map(|(cents, what)| doubt(cents, what))
+    }
+
+    /// Why nothing can be made of it.
+    fn flaw(&self, counts: bool) -> Option<&'static str> {
+        let is_open =
+            self.unexplained() > 0 || (self.all.share.is_none() && self.doubts().count() > 0);
+        if self.is_contradictory() {
+            Some("its figures contradict each other, or come to more than was billed")
+        } else if counts && is_open && self.left(true) == 0 {
+            Some("it does not say what the patient owes")
+        } else {
+            None
+        }
+    }
+
+    fn budget(&self, left: i64) -> Budget {
+        let pool = (left - self.of_lines()).max(0);
+        let unbound = |it: &Line| if left > self.most() { it.figures.unbound } else { 0 };
+        let rest = |it: &Line| {
+            (it.rest() + it.figures.declined + unbound(it) - it.share.unwrap_or(0)).max(0)
+        };
+        let Figures { asked, declined, .. } = self.report.own;
+        let moved = (self.moved() + asked.map_or(0, |_| declined)).min(self.taken_off);
+        // What is of no one line goes first to the lines that have no share.
+        let spare = (pool - moved - self.open().map(rest).sum::<i64>()).max(0);
+        let mut budget =
+            Budget { lines: Vec::new(), line_at: vec![0; self.report.lines.len()], pool };
+        for (number, line) in self.lines.iter().enumerate() {
+            let unshared = if line.share.is_some() { rest(line).min(spare) } else { rest(line) };
+            let room = unshared + moved.min(line.figures.paid.max(0));
+            budget.lines.push(Allowance { own: line.share.unwrap_or(0), room });
+            line.places.iter().for_each(|place| budget.line_at[*place] = number);
+        }
+        budget
+    }
+}
+
+fn doubt(cents: i64, what: &str) -> Option<String> {
+    (cents > 0).then(|| format!("${}.{:02} {what}", cents / 100, cents % 100))
+}
+
+/// What one plan has left.
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Budget {
-    /// What is of the lines that have no share.
-    loose: u32,
-    /// What has come off the lines' payments, or is more than the lines that have no share can account for.
-    extra: u32,
     lines: Vec<Allowance>,
     /// Which of those each place in the claim has.
     line_at: Vec<usize>,
+    /// What is of no one line.
+    pool: i64,
 }
 
-/// A line's share, and the most that it can have of the rest.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// What is left of a line, and the most that it can have of the pool.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Allowance {
-    own: u32,
-    loose: u32,
-    extra: u32,
-}
-
-/// The places of a claim's `lines`, each with those that it is `joined` to.
-pub fn bundles(lines: usize, joined: impl IntoIterator<Item = (usize, usize)>) -> Vec<Vec<usize>> {
-    let mut all = Vec::from_iter((0..lines).map(|place| vec![place]));
-    let mut bundle_at = Vec::from_iter(0..lines);
-    for (one, other) in joined {
-        let mut pair = [bundle_at[one], bundle_at[other]];
-        pair.sort_by_key(|bundle| all[*bundle].len());
-        if pair[0] != pair[1] {
-            let moved = std::mem::take(&mut all[pair[0]]);
-            moved.iter().for_each(|place| bundle_at[*place] = pair[1]);
-            all[pair[1]].extend(moved);
-        }
-    }
-    all.retain(|places| !places.is_empty());
-    all.iter_mut().for_each(|places| places.sort_unstable());
-    all
-}
-
-impl Left {
-    fn places(&self) -> usize {
-        self.lines.iter().map(|line| line.places.len()).sum()
-    }
-
-    fn shows_more_than_paid(&self) -> bool {
-        self.lines.iter().map(|line| u64::from(line.paid)).sum::<u64>() > self.paid.into()
-    }
+    own: i64,
+    room: i64,
 }
 
 impl Budget {
-    fn new(plan: &Left) -> Budget {
-        let rest =
-            plan.lines.iter().filter_map(|it| it.share).fold(plan.cents, u32::saturating_sub);
-        let unmoved = rest.saturating_sub(plan.taken_off);
-        let open = plan.lines.iter().filter(|it| it.share.is_none()).map(|it| it.unexplained);
-        let spare = open.fold(unmoved, u32::saturating_sub);
-        let allowance = |line: &LeftOfLine| {
-            let moved = plan.taken_off.min(line.paid);
-            let Some(own) = line.share else {
-                return Allowance { own: 0, loose: line.unexplained, extra: moved };
-            };
-            let most = line.unexplained.min(own.saturating_add(spare)).saturating_add(moved);
-            Allowance { own, loose: 0, extra: most.saturating_sub(own) }
-        };
-        let mut line_at = vec![0; plan.places()];
-        for (number, line) in plan.lines.iter().enumerate() {
-            line.places.iter().for_each(|place| line_at[*place] = number);
-        }
-        let (loose, lines) = (unmoved - spare, plan.lines.iter().map(allowance).collect());
-        Budget { loose, extra: rest - loose, lines, line_at }
-    }
-
-    fn left_of(&self, place: usize) -> u32 {
-        let Allowance { own, loose, extra } = self.lines[self.line_at[place]];
-        own.saturating_add(loose.min(self.loose) + extra.min(self.extra))
+    fn left_of(&self, place: usize) -> i64 {
+        let Allowance { own, room } = self.lines[self.line_at[place]];
+        own + room.min(self.pool)
     }
 
     /// Returns what the line has no room for.
-    fn spend(&mut self, place: usize, cents: u32) -> u32 {
-        let Allowance { own, loose, extra } = &mut self.lines[self.line_at[place]];
-        let mut rest = cents.saturating_sub(*own);
-        *own -= cents - rest;
-        for (most, pool) in [(loose, &mut self.loose), (extra, &mut self.extra)] {
-            let part = rest.min(*most).min(*pool);
-            (rest, *most, *pool) = (rest - part, *most - part, *pool - part);
-        }
-        rest
+    fn spend(&mut self, place: usize, wanted: i64) -> i64 {
+        let cents = wanted.clamp(0, self.left_of(place));
+        let Allowance { own, room } = &mut self.lines[self.line_at[place]];
+        let pooled = (cents - *own).max(0);
+        (*own, *room, self.pool) = (*own - (cents - pooled), *room - pooled, self.pool - pooled);
+        wanted - cents
     }
 }
 
+/// What the patient still owes after the earlier plans.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Remainder {
+    cents: i64,
+    /// The charges, and then one for each plan, out of which every later plan's payment has come.
+    budgets: Vec<Budget>,
+    /// The places of the lines, in the order in which they draw on a pool.
+    order: Vec<usize>,
+    /// What a person should look at. None of it is counted as left.
+    pub doubts: Vec<String>,
+    /// The one of those for which the claim should not be submitted.
+    pub flaw: Option<String>,
+}
+
 impl Remainder {
-    /// So many `cents`, of any lines.
-    pub fn of(cents: u32) -> Remainder {
-        Remainder { cents, budgets: Vec::new() }
-    }
-
-    /// What is left after all the `plans`, of at most `cents`. `None` if there are several, and what one has
-    /// paid on each line is in doubt.
-    pub fn after(cents: u32, plans: &[Left]) -> Option<Remainder> {
-        let is_in_doubt = |(turn, plan): (usize, &Left)| {
-            plan.lines.len() > 1
-                && (plan.taken_off > 0 || (turn > 0 && plan.shows_more_than_paid()))
-        };
-        if plans.len() > 1 && plans.iter().enumerate().any(is_in_doubt) {
-            return None;
-        }
-        let mut remainder = Remainder::of(u32::MAX);
-        for plan in plans {
-            for budget in &mut remainder.budgets {
-                for line in &plan.lines {
-                    let paid = line.paid.min(plan.paid);
-                    line.places.iter().fold(paid, |rest, place| budget.spend(*place, rest));
-                }
+    /// Of a claim with these `charges`. The `reports` are in the order in which their plans pay.
+    pub fn after(charges: &[u32], reports: &[Report]) -> Remainder {
+        let charges = Vec::from_iter(charges.iter().copied().map(i64::from));
+        let rulings = Vec::from_iter(reports.iter().map(|it| Ruling::new(&charges, it)));
+        let lines = charges.iter().map(|own| Allowance { own: *own, room: 0 }).collect();
+        let order = Vec::from_iter(0..charges.len());
+        let budgets = vec![Budget { lines, line_at: order.clone(), pool: 0 }];
+        let mut all =
+            Remainder { cents: charges.iter().sum(), budgets, order, doubts: vec![], flaw: None };
+        for (turn, ruling) in rulings.iter().enumerate() {
+            let later = &rulings[turn + 1..];
+            let counts = !later.iter().any(Ruling::has_priced);
+            let of_plan = |what: &str| format!("plan {}: {what}", turn + 1);
+            let flaw = ruling.flaw(counts).map(of_plan);
+            all.doubts.extend(flaw.clone());
+            all.doubts.extend(ruling.doubts().filter(|_| counts).map(|it| of_plan(&it)));
+            all.flaw = all.flaw.or(flaw);
+            // One that has only turned the claim away is passed over, if a later one has ruled all the same.
+            let left = ruling.left(counts);
+            let is_written_off = left == 0 && ruling.all.paid == 0 && ruling.rest() == 0;
+            if !is_written_off || later.iter().all(Ruling::passes_it_on) {
+                all.add(ruling, left);
             }
-            remainder.cents = remainder.cents.saturating_sub(plan.paid).min(plan.cents);
-            remainder.budgets.push(Budget::new(plan));
-            // What no line can take is left of none.
-            let mut trial = remainder.clone();
-            remainder.cents = (0..plan.places()).map(|place| trial.take(place, u32::MAX)).sum();
         }
-        Some(Remainder { cents: remainder.cents.min(cents), ..remainder })
+        let said = rulings.last().filter(|it| !it.passes_it_on()).map_or(0, |it| it.left(true));
+        let what =
+            "of the patient's share is more than the lines charge, or than a plan before had left";
+        all.doubts.extend(doubt(said - all.cents, what));
+        all
     }
 
-    /// Takes what is still owed of the line at `place`, up to what is `allowed` for it.
-    pub fn take(&mut self, place: usize, allowed: u32) -> u32 {
-        let limits = self.budgets.iter().map(|budget| budget.left_of(place));
-        let owed = limits.fold(allowed.min(self.cents), u32::min);
-        for budget in &mut self.budgets {
-            budget.spend(place, owed);
+    /// Takes the next plan's payments off what was owed, and holds the rest to what it has `left`.
+    fn add(&mut self, ruling: &Ruling, left: i64) {
+        // The first plan's payments do not come off the charges, since its rate may be above them.
+        let earlier = &mut self.budgets[1..];
+        if !earlier.is_empty() {
+            self.cents -= (ruling.all.paid - ruling.report.own.added).max(0);
         }
+        for budget in earlier {
+            for Line { places, figures, .. } in &ruling.lines {
+                let paid = figures.paid - ruling.taken_off;
+                places.iter().fold(paid, |rest, place| budget.spend(*place, rest));
+            }
+        }
+        self.budgets.push(ruling.budget(left));
+        self.order.sort_by_key(|place| ruling.report.lines[*place].is_included);
+        self.cents = self.cents.clamp(0, left);
+        // What no line can take is left of none.
+        self.cents = self.by_line(&vec![0; self.order.len()]).into_iter().map(i64::from).sum();
+    }
+
+    /// Takes what is still owed of the line at `place`, up to the `most` that is wanted.
+    pub fn take(&mut self, place: usize, most: u32) -> u32 {
+        let limits = self.budgets.iter().map(|budget| budget.left_of(place));
+        let owed = limits.fold(self.cents.min(most.into()), i64::min);
+        self.budgets.iter_mut().for_each(|budget| _ = budget.spend(place, owed));
         self.cents -= owed;
-        owed
+        owed as u32
+    }
+
+    /// What is left of each line. What is of no one line goes first where it is `allowed`, so that it can be paid.
+    pub fn by_line(&self, allowed: &[u32]) -> Vec<u32> {
+        let (mut rest, mut left) = (self.clone(), vec![0; self.order.len()]);
+        self.order.iter().for_each(|place| left[*place] = rest.take(*place, allowed[*place]));
+        self.order.iter().for_each(|place| left[*place] += rest.take(*place, u32::MAX));
+        left
+    }
+
+    /// Whether so much can be `left` of each line.
+    pub fn covers(&self, left: &[u32]) -> bool {
+        let mut rest = self.clone();
+        left.len() == self.order.len()
+            && left.iter().enumerate().all(|(place, cents)| rest.take(place, *cents) == *cents)
+    }
+
+    /// Whether the line shares in an amount that a plan has left of several lines, or of the whole claim.
+    pub fn is_pooled(&self, place: usize) -> bool {
+        self.budgets.last().is_some_and(|budget| {
+            let line = budget.line_at[place];
+            budget.lines[line].room.min(budget.pool) > 0
+                || budget.line_at.iter().filter(|it| **it == line).count() > 1
+        })
     }
 }

@@ -9,12 +9,12 @@ mod recoded;
 
 use std::collections::BTreeSet;
 
+use ledgerline_x12::Remainder;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
-use super::*;
 use crate::fhir;
 
 const CLAIMS: u64 = 10_000;
@@ -110,10 +110,10 @@ impl Report {
         self.lines.iter().flatten().filter_map(figure).reduce(|sum, next| sum + next)
     }
 
-    /// Whether it leaves in doubt what was paid on each line, in a way for which a claim may be refused.
-    fn is_in_doubt(&self, is_alone: bool) -> bool {
+    /// Whether it leaves in doubt what was paid on each line.
+    fn is_in_doubt(&self) -> bool {
         self.of_lines(|it| Some(it.paid)).is_some_and(|paid| paid < self.whole.paid)
-            || (self.deductible > 0 && self.lines.len() > 1 && !is_alone)
+            || (self.deductible > 0 && self.lines.len() > 1)
     }
 
     /// Every way in which the plan can have ruled, if so much was `owed`.
@@ -173,8 +173,13 @@ fn x12(
         }
     }
     text.extend(lines);
-    let remainder = ledgerline_x12::Claim::from_text(&text).and_then(|it| it.remainder);
+    let remainder = read_837(&text);
     (text, remainder)
+}
+
+/// `None` if it is refused.
+fn read_837(text: &str) -> Option<Remainder> {
+    Some(ledgerline_x12::Claim::from_text(text)?.earlier?.remainder).filter(|it| it.flaw.is_none())
 }
 
 fn entry(code: &str, dollars: Dollars) -> Value {
@@ -187,7 +192,7 @@ fn entry(code: &str, dollars: Dollars) -> Value {
 }
 
 fn response(id: usize, report: &Report, random: &mut StdRng) -> Value {
-    let group = *["CO", "OA", "discount"].choose(random).unwrap();
+    let group = *["CO", "PI", "discount"].choose(random).unwrap();
     let mut word = || *["PR", "memberliability", "eligible", "copay"].choose(random).unwrap();
     let entries = |it: &Figures, word: &str| {
         let share =
@@ -235,7 +240,10 @@ fn secondary_claim(charges: &[Dollars], responses: Vec<Value>) -> (String, Optio
         "contained": responses,
     });
     let text = claim.to_string();
-    let remainder = fhir::Resource::parse(text.as_bytes()).ok().and_then(|it| it.remainder);
+    let remainder = fhir::Resource::parse(text.as_bytes())
+        .ok()
+        .and_then(|it| it.remainder)
+        .filter(|it| it.flaw.is_none());
     (text, remainder)
 }
 
@@ -290,8 +298,10 @@ impl Case {
         let left = || possible.iter().map(|left| places.iter().map(|it| left[*it]));
         let was_left = left().any(|left| left.zip(&paid).all(|(left, paid)| *paid <= left));
         let is_enough = left().any(|left| left.sum::<Dollars>() <= total);
+        let is_in_doubt = self.reports.iter().any(Report::is_in_doubt);
+        let is_told = !remainder.doubts.is_empty();
         assert!(
-            total <= *most && was_left && is_enough,
+            total <= *most && (is_in_doubt || (was_left && (is_enough || is_told))),
             "{paid:?} on {places:?} of {possible:?}: {text}"
         );
     }
@@ -306,8 +316,10 @@ fn check(format: Format) {
         let case = Case::draw(random);
         let (text, remainder) = format(&case.charges, &case.reports, random);
         let Some(remainder) = remainder else {
-            let is_alone = case.reports.len() == 1;
-            assert!(case.reports.iter().any(|it| it.is_in_doubt(is_alone)), "refused: {text}");
+            let is_open = |it: &Report| {
+                it.lines.iter().any(|line| line.is_none_or(|line| line.share.is_none()))
+            };
+            assert!(case.most == 0 || case.reports.iter().any(is_open), "refused: {text}");
             continue;
         };
         for denied in 0..1 << case.charges.len() {

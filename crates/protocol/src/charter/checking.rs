@@ -34,6 +34,12 @@ pub enum CharterError {
     Threshold,
     #[error("\"{0}\" is expelled, but is not listed as a member")]
     UnknownExpelled(String),
+    #[error("\"{0}\" is running off, but is not listed as a member, or has been expelled")]
+    UnknownRunningOff(String),
+    #[error(
+        "`running_off` has no effect, since no table's rule asks whether a member `is running off`"
+    )]
+    IdleRunningOff,
     #[error("these terms succeed another charter, and count only as a link of its chain")]
     NotFounding,
     #[error("it does not name the charter in force as its predecessor")]
@@ -79,7 +85,7 @@ impl Charter {
         }
     }
 
-    pub(super) fn index(terms: Terms) -> Result<Charter, CharterError> {
+    pub(crate) fn index(terms: Terms) -> Result<Charter, CharterError> {
         for (what, count, most) in [
             ("members", terms.members.len(), u16::MAX.into()),
             ("shards", terms.shards.len(), limits::SHARDS),
@@ -103,6 +109,7 @@ impl Charter {
             seated: vec![seated; terms.shards.len() * REPLICAS],
             origin: None,
             expelled: vec![false; terms.members.len()],
+            running_off: vec![false; terms.members.len()],
             tables,
             table_ids,
             shards,
@@ -114,6 +121,7 @@ impl Charter {
             charter.add_member(MemberId(number as u16), member)?;
         }
         terms.expelled.iter().try_for_each(|name| charter.expel(name))?;
+        terms.running_off.iter().try_for_each(|name| charter.run_off(name))?;
         if !(1..=charter.parties.len()).contains(&terms.threshold.into()) {
             return Err(CharterError::Threshold);
         }
@@ -141,6 +149,13 @@ impl Charter {
         let member = self.member_named(name).ok_or(CharterError::UnknownExpelled(name.into()))?;
         self.expelled[usize::from(member.0)] = true;
         self.parties.remove(&self.terms.members[usize::from(member.0)].key);
+        Ok(())
+    }
+
+    fn run_off(&mut self, name: &str) -> Result<(), CharterError> {
+        let member = self.member_named(name).filter(|it| self.in_good_standing(*it).is_some());
+        let member = member.ok_or(CharterError::UnknownRunningOff(name.into()))?;
+        self.running_off[usize::from(member.0)] = true;
         Ok(())
     }
 

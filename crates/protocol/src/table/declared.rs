@@ -20,10 +20,10 @@ use crate::{Charter, Hasher, Key, MemberTerms, Timestamp, Value, Violation, Writ
 pub struct RuleId([u8; 4]);
 
 #[derive(Debug)]
-struct Rule {
+pub(super) struct Rule {
     id: RuleId,
     name: String,
-    condition: Expression,
+    pub condition: Expression,
 }
 
 impl Rule {
@@ -43,8 +43,11 @@ struct Transfer {
 
 #[derive(Debug, Default)]
 pub(super) struct Declared {
-    consults: Vec<Template>,
-    rules: Vec<Rule>,
+    pub consults: Vec<Template>,
+    /// The name of each of those.
+    pub consulted: Vec<String>,
+    /// One for each field's `changes`, and then the named ones.
+    pub rules: Vec<Rule>,
     deletion: Option<Rule>,
     transfer: Option<Transfer>,
     pub indexes: Vec<Index>,
@@ -52,6 +55,14 @@ pub(super) struct Declared {
 }
 
 impl Declared {
+    /// All that may be evaluated for a write, the segments of keys included.
+    pub fn expressions(&self) -> impl Iterator<Item = &Expression> {
+        let conditions = self.rules.iter().chain(&self.deletion).map(|rule| &rule.condition);
+        let accounts = self.transfer.iter().flat_map(|it| [&it.from, &it.to]);
+        let segments = self.consults.iter().chain(accounts).flat_map(|key| &key.segments);
+        conditions.chain(segments).chain(self.transfer.iter().map(|it| &it.amount))
+    }
+
     pub fn compile(
         terms: &TableTerms,
         table: &Table,
@@ -92,6 +103,7 @@ impl Declared {
         };
         Ok(Declared {
             consults,
+            consulted: consulted.iter().map(|(name, _)| name.to_string()).collect(),
             rules,
             deletion,
             transfer: transfer.transpose()?,
@@ -146,6 +158,9 @@ fn consults<'a>(
         let names = Names { consulted: &consulted[..direct.min(consulted.len())], ..names };
         let compile = || {
             names.table.require_new_name(name)?;
+            if names.table.field(name).is_some_and(|field| field.optional) {
+                return Err(format!("`exists {name}` could mean the field of that name"));
+            }
             let other = table_of(key, tables)?;
             if other.kind.is_counter() {
                 return Err("a counter cannot be consulted".into());
@@ -183,9 +198,11 @@ fn require_reachable(table: &Table, other: &Table, key: &Template) -> Result<(),
 }
 
 fn any_change(names: &Names, field: &str, changes: &[String]) -> Result<Expression, String> {
-    let declared = names.table.fields.iter().find(|(name, _)| name == field);
-    if !matches!(declared, Some((_, FieldType::OneOf(_)))) || changes.len() > limits::RULE_TOKENS {
-        return Err("it must be a field with choices, and the list must not be endless".into());
+    let declared = names.table.field(field).filter(|it| !it.optional).map(|it| &it.of);
+    if !matches!(declared, Some(FieldType::OneOf(_))) || changes.len() > limits::RULE_TOKENS {
+        return Err("it must be a field with choices that is not optional, and the list must not \
+                    be endless"
+            .into());
     }
     let change = |change: &String| {
         let (from, to) = change.split_once("->").ok_or(format!("`{change}` has no `->`"))?;
@@ -347,9 +364,19 @@ impl Transfer {
 }
 
 impl Location<'_> {
-    /// What rules see of a value here. In a table with no fields, only that it exists.
+    /// Where no field is required, a value that begins with none has none.
+    fn is_all_body(&self, value: &[u8]) -> bool {
+        self.table.fields.iter().all(|field| field.optional && !field.begins(value))
+    }
+
+    /// What rules see of a value here.
     pub(crate) fn fields_of<'a>(&self, value: &'a [u8]) -> Option<Fields<'a>> {
-        if self.has_fields() { Fields::of(value) } else { Some(Fields("")) }
+        if self.is_all_body(value) { Some(Fields("")) } else { Fields::of(value) }
+    }
+
+    /// The same, given a quote of it.
+    pub(crate) fn fields_of_line<'a>(&self, line: &'a str) -> Fields<'a> {
+        Fields(if self.is_all_body(line.as_bytes()) { "" } else { line })
     }
 
     pub(crate) fn has_fields(&self) -> bool {
@@ -357,7 +384,7 @@ impl Location<'_> {
     }
 
     /// Whether any write here is subject to more than the grants.
-    pub(crate) fn has_rules(&self) -> bool {
+    pub fn has_rules(&self) -> bool {
         let Declared { rules, deletion, transfer, indexes, credit, .. } = &self.table.declared;
         !(self.table.fields.is_empty() && rules.is_empty() && indexes.is_empty())
             || deletion.is_some()
