@@ -101,8 +101,8 @@ pub(super) const PAUSED_ITEMS: usize = 2_048;
 /// The reservations that one member may have made, or renewed, within the life of one.
 pub(super) const RESERVED_KEYS: usize = 4_096;
 
-/// What a transaction takes in memory beyond its part.
-pub(crate) const TRANSACTION_BYTES: usize = 1 << 10;
+/// What a transaction takes in memory beyond its part: its entry, and its share of the batches of its verdict.
+pub(crate) const TRANSACTION_BYTES: usize = 2 << 10;
 
 /// What each of a part's keys and ranges takes, with its lock, however short it is on the wire.
 pub(super) const ITEM_BYTES: usize = 400;

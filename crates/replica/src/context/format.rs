@@ -15,7 +15,9 @@ mod tests {
     use ledgerline_protocol::{
         Digest, Epoch, Key, Position, Seat, Selection, ShardId, Statement, Watermark, Write, encode,
     };
-    use ledgerline_samples::{TS, batch, contradiction, payment, receipt, replica, signed, viewpoint};
+    use ledgerline_samples::{
+        TS, batch, contradiction, payment, receipt, replica, signed, viewpoint,
+    };
 
     use super::DISK_FORMAT;
     use crate::io::{Citation, Name, WalRecord};
@@ -30,7 +32,12 @@ mod tests {
     fn records() -> Vec<(&'static str, WalRecord)> {
         let (header, part) = (payment().header, payment().parts[0].1.clone());
         let (stamp, peer) = (header.stamp(), replica(0, 1));
-        let later = |fact, cited| WalRecord::Transaction { name: Name::Stamp(stamp), part: None, fact, cited };
+        let later = |fact, cited| WalRecord::Transaction {
+            name: Name::Stamp(stamp),
+            part: None,
+            fact,
+            cited,
+        };
         let start = viewpoint().start_of(peer.seat);
         let position = Position { start, sequence: 9 };
         let mut hard = HardState { start, position, fence: TS, ..HardState::default() };
@@ -48,10 +55,14 @@ mod tests {
             }))
         };
         let mut rounds = Rounds::default();
-        rounds.take_over(Some(2));
+        rounds.certify(2);
+        rounds.give_up();
         let name = Name::Header(header.clone());
         vec![
-            ("held", WalRecord::Transaction { name, part: Some(part), fact: Fact::HELD, cited: None }),
+            (
+                "held",
+                WalRecord::Transaction { name, part: Some(part), fact: Fact::HELD, cited: None },
+            ),
             ("batch", WalRecord::Batch { number: 400, seat: peer.seat, batch: batch() }),
             ("rounds", later(Fact::rounds(rounds), cited(Statement::Vote { stamp, round: 2 }))),
             ("verdict", later(Fact::verdict(4), cited(Statement::Ack { stamp, round: 4 }))),

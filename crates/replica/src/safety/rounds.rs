@@ -11,8 +11,6 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::Round;
 
-
-
 /// The first round in which a replica acks only after the round's leader has.
 pub const FIRST_LED_ROUND: Round = 3;
 
@@ -78,13 +76,6 @@ impl Rounds {
             self.next = round + 1;
             Claim::Vote(round + 1)
         })
-    }
-
-    /// Upon a hand-over that lists the part, with a certificate of round `cert` or with none. An earlier
-    /// start may have acked that round or given it up, so this one can do neither.
-    pub fn take_over(&mut self, cert: Option<Round>) {
-        self.cert = self.cert.max(cert);
-        self.next = self.next.max(self.after_cert() + 1);
     }
 
     /// At the end of a start it gives up the round after its certificate, whatever it may have said before.
@@ -153,8 +144,7 @@ mod tests {
             [(None, None, 1), (None, Some(0), 2), (Some(2), Some(1), 4), (Some(0), Some(3), 5)]
         {
             let mut rounds = own.map_or(Rounds::default(), certified);
-            rounds.take_over(listed);
-            assert_eq!((rounds.ack(), rounds.cert()), (None, own.max(listed)));
+            listed.map(|round| rounds.certify(round));
             assert_eq!(rounds.resume(), Vote(vote));
             assert_eq!([rounds.ack(), rounds.give_up()], [None, None]);
         }
@@ -164,12 +154,11 @@ mod tests {
 
     #[test]
     fn every_rule_leads_forwards_and_no_way_leads_back() {
-        let rules: [fn(&mut Rounds); 6] = [
+        let rules: [fn(&mut Rounds); 5] = [
             |it| _ = it.certify(it.after_cert()),
             |it| _ = it.certify(it.after_cert() + 1),
             |it| _ = it.ack(),
             |it| _ = it.give_up(),
-            |it| it.take_over(Some(1)),
             |it| _ = it.resume(),
         ];
         let mut reached = vec![Rounds::default()];

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::{Certificate, Decision, Header, Part, Stamp, Statement, Verdict};
 
 use super::{Askers, Pending, Proofs, Talk};
-use crate::admit::{Charge, weight};
+use crate::admit::{Charge, TRANSACTION_BYTES, weight};
 use crate::context::Context;
 use crate::safety::rounds::Rounds;
 use crate::safety::txn_state::TxnState;
@@ -42,6 +42,8 @@ pub(crate) struct Entry {
     #[borsh(skip)]
     pub(super) is_queued: [bool; 2],
 }
+
+const _: () = assert!(size_of::<Entry>() <= TRANSACTION_BYTES / 2);
 
 impl Entry {
     pub(super) fn new(stamp: Stamp, talk: Talk) -> Entry {

@@ -91,11 +91,7 @@ impl Replica {
         }
         self.is_fenced |= listed.has_entry() && !shard.has(Flaw::SetsNoFence);
         let cert = listed.rounds.cert().filter(|_| !shard.has(Flaw::TakesNoCertificates));
-        if shard.has(Flaw::LeavesARoundOpen) {
-            cert.map(|round| self.rounds.certify(round));
-        } else if listed.holds || listed.rounds.cert().is_some() {
-            self.rounds.take_over(cert);
-        }
+        cert.map(|round| self.rounds.certify(round));
     }
 }
 
