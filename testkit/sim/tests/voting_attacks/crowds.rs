@@ -136,8 +136,8 @@ fn attack_41_a_crowd_earns_large_windows_and_deserts_them_as_an_epoch_closes() {
             let prompt = world.build(member, &draft([(Y, Absent)], []));
             world.start_commit(&prompt);
         }
-        if (EARNED..EARNED + 10).contains(&tick) {
-            flood(world, &seats(0), &draft([(Y, Absent)], []), 20, oldest_open(world));
+        if tick == EARNED {
+            flood(world, &seats(0), &draft([(Y, Absent)], []), 200, oldest_open(world));
         }
     });
     let floors = 8 * CROWD.len() as u64;
