@@ -16,7 +16,7 @@ In `testkit/sim/tests`. No seed, load or limit was changed, except where a row s
 | `crowds`: `attack_42_a_stock_..._is_appealed_...`, now `..._gets_its_verdicts_...` | The liar shows verdicts in place of appeals. The readers need a second shard's denial, so the windows allow 120 and not 240, and they are shown half as often |
 | `crowds`: `attack_45`, and the second `attack_46` | `stall` keeps a transaction undecided, where requests were dropped |
 | `crowds`: `a_crowd_that_deserts_readers_of_large_documents_...` | The readers name a second shard, or they would be fetched and commit |
-| `crowds`: `attack_41_a_crowd_earns_large_windows_...` | Its 200 parts each come at once, and not over 100 ms. They now abort so soon that the windows never filled |
+| `crowds`: `attack_41_a_crowd_earns_large_windows_...` | Its 200 parts each come within 10 ms, and not 100. They now abort so soon that the windows never filled |
 | `crowds`: `attack_47` | It holds echoes, where it held `Witnessed` |
 | `desertion`: `..._keeps_deserting_...`, `..._keeps_withholding_...`, `a_crash_with_much_in_flight_...`, `attack_27_a_liar_says_...` | They span two shards, since one shard leaves nothing to a finisher. The liar says `Lacks`, and the waiter is stamped just behind |
 | `desertion`: `a_member_that_keeps_abandoning_...` | **Its limit has a new form.** It allowed 150 parts, each held for at least 500 ms. They now abort after about 200 ms, so 183 get in, and it allows 75 s of holding in all |

@@ -136,8 +136,9 @@ fn attack_41_a_crowd_earns_large_windows_and_deserts_them_as_an_epoch_closes() {
             let prompt = world.build(member, &draft([(Y, Absent)], []));
             world.start_commit(&prompt);
         }
-        if tick == EARNED {
-            flood(world, &seats(0), &draft([(Y, Absent)], []), 200, oldest_open(world));
+        for _ in (0..10).filter(|_| tick == EARNED) {
+            flood(world, &seats(0), &draft([(Y, Absent)], []), 20, oldest_open(world));
+            world.run_for(ms(1));
         }
     });
     let floors = 8 * CROWD.len() as u64;

@@ -219,3 +219,14 @@ fn an_old_key_learns_from_its_peers_what_another_shard_will_no_longer_tell_it() 
     assert!(world.run_within(ms(5_000), |world| world.health(b).applied >= epoch));
     world.settle();
 }
+
+#[test]
+fn a_part_of_an_epoch_that_is_closed_but_not_sealed_gets_no_yes() {
+    let (mut world, _) = one_shard();
+    let late = world.put(HONEST, X, "comes after the reports");
+    let held = world.hold_if(|packet| matches!(packet.peer(), Some(Peer::Report(_))));
+    world.run_for(ms(4_000));
+    assert_eq!(world.abort_reason(&late), Reason::Closed);
+    world.lift(held);
+    world.settle();
+}
