@@ -18,6 +18,11 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 
 - [The main job, and its target](main-job.md)
 - [Where the protocol departs from Basil](departures-from-basil.md)
+- [Shard verdicts: one commit path of three hops](verdicts.md). It ended the log shard, appeals, late votes, views and witnesses, wherever an entry below speaks of them
+- [Voting and resolving under shard verdicts](verdicts-voting.md), and [their tests](verdicts-tests-voting.md)
+- [Starting, and replacing a key](verdicts-starting.md), and [their tests](verdicts-tests-starting.md)
+- [The upgrade to shard verdicts](verdicts-upgrade.md)
+- [The simulator's own tests under shard verdicts](verdicts-tests-simulator.md)
 - [Rounds, batches and timers under shard verdicts](verdicts-rounds.md), and [what became of the tests of deciding](verdicts-tests-rounds.md)
 - [Replicas keep outcomes, not evidence](outcomes-not-evidence.md)
 - [The store holds only what is sealed](sealed-store.md)

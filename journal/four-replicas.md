@@ -46,7 +46,7 @@ costs every commit two more hops whenever a liar is silent or votes abort: p50 w
 and only during a second fault. We kept five. **The price** is that a hostile member and a liar can stop a shard's seals
 for as long as another of its replicas is out, and for good if that one has lost its disk, until operators waive its
 fence. An attack on the code then found a second price, which six would not have:
-[an outage in another shard](../docs/threat-model.md#an-outage-in-another-shard) can hold up a vote of 3 to 2.
+an outage in another shard can hold up a vote of 3 to 2.
 
 ## What the design had missed
 

@@ -337,7 +337,7 @@ Nothing reversed a commit, got a wrong answer accepted or made a replica panic. 
 |---|---|---|
 | A member has its own reader aborted, tells only the 3 holders, and then shows the other 3 the appeal | They turned away every write of what it had read until the epoch was applied, which is for good while seals are held up. It took no liar, no slot and no right to write | They ask their peers for the outcome |
 | A request is being held for its rows when its sender's key is rotated | A commit vote, in the new key's time, on the old key's request. The transport drops only what it still has | What is held is dropped too |
-| Two of five working replicas hold a rival whose log shard is down | An honest transaction that touches only their shard stays undecided, against promise 4 as it was worded | [No rule can decide it](../docs/threat-model.md#an-outage-in-another-shard). The promise says so, and a script pins it |
+| Two of five working replicas hold a rival whose log shard is down | An honest transaction that touches only their shard stays undecided, against promise 4 as it was worded | No rule can decide it. The promise says so, and a script pins it |
 
 Left as it is, from reading alone:
 

@@ -6,7 +6,7 @@ ones Rejoining, for good.
 **Cause.** A start needed four peers that were not stale, and a hand-over needed four that had started.
 
 **Fix.** A start takes four answers, of which three remember what they witnessed. The fourth may have lost its disk, but may not
-be [a newcomer that cannot say](39-restart-during-a-rotation.md). [The protocol](../../docs/protocol.md#starting) has the argument.
+be [a newcomer that cannot say](39-restart-during-a-rotation.md). The protocol has the argument.
 
 **Test.** `testkit/sim/tests/recovery/starting.rs`, and `a_shard_comes_back_when_two_disks_are_restored_and_a_third_replica_restarts`
 on real processes. The random simulator now demands that five honest replicas start without the traitor.

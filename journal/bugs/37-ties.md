@@ -32,7 +32,7 @@ It also only hid [bug 35](35-lone-witness.md) and half of [bug 38](38-replacemen
 replica down. Those have fixes of their own.
 
 **What is left.** Four replicas wait at three to one, if the one holds a rival that another shard's outage has stranded.
-[No rule decides that safely](../../docs/threat-model.md#an-outage-in-another-shard).
+No rule decides that safely.
 
 **Test.** `two_votes_against_two_abort_without_a_fifth`, `five_decide_beside_a_rival_that_another_shard_has_stranded` and
 `the_seals_go_on_after_two_lost_disks_or_one_beside_a_dead_replica`, in `testkit/sim/tests/recovery`. The starved writers are

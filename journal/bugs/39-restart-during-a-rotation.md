@@ -7,9 +7,9 @@ had rejoined. Each waited for the other. The simulator hid it, by making the tra
 
 **Fix.** The two never witness for the same time: a successor is no witness until it has rejoined, and a lease drops the old key
 when that key's time ends. So the old key's answer counts until the successor can have rejoined, and the successor's once the old
-time is sealed, or if the asker's disk is from after the change. [The protocol](../../docs/protocol.md#starting) has the argument.
+time is sealed, or if the asker's disk is from after the change. The protocol has the argument.
 Two disks that were lost before the successor had rejoined left three seats waiting for four hand-overs, so a successor now
-[makes do with three](../../docs/protocol/charter.md#every-moment-has-a-key-that-speaks-for-it) in just that case.
+makes do with three in just that case.
 
 **Test.** `testkit/sim/tests/recovery/rotating.rs`, and `a_retired_key_that_thinks_itself_seated_clears_no_disk`. The simulator's
 excuse is gone.

@@ -8,7 +8,7 @@ benchmark and the check of the promises made their liars honest in the same way.
 decision, which honest replicas can do only by agreeing on it again.
 
 **Fix.** All of those excuses are deleted, and none is left: the one case that
-[no rule decides](../../docs/threat-model.md#an-outage-in-another-shard) needs a shard without its quorum, and no run ends with
+no rule decides needs a shard without its quorum, and no run ends with
 one. The random attacker has two new moves, in `random/wedges.rs`, that leave four replicas at three against one. In the model,
 four must decide everything, and they can read the log shard only once something has made it talk.
 

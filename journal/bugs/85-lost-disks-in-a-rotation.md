@@ -27,7 +27,7 @@ needed a late vote from the fourth replica that was left. That one had prepared 
 the successor was let in. And the successor waited for the old time's seal.
 
 Such a late vote now passes the rival, if two peers say that they are stale, for then the three voters are honest. Without that evidence it would be
-[unsafe](../../docs/threat-model.md#an-outage-in-another-shard). To cast no commit vote in the new time until the old is sealed would have stopped a shard
+unsafe. To cast no commit vote in the new time until the old is sealed would have stopped a shard
 for 3 s at every rotation.
 
 **Found by a second check.** "Stale" was any such answer of the last second, so a disk that was lost just after another had rejoined passed for

@@ -10,7 +10,7 @@ two lapses, but it counted those only when a transaction was saved.
 **Fix.** It also counts them when it has asked for a commit and got an abort. So it loses two attempts, and no more.
 
 That left an author whose round trip is itself longer than the grace. So an abort by just two votes is now
-[acked only on the word of the author or of an honest finisher](../../docs/protocol.md#the-log-shard). A replica that anyone else shows it to
+acked only on the word of the author or of an honest finisher. A replica that anyone else shows it to
 finishes the transaction itself, finds the four commit votes, and has the commit logged. How far off the author is no longer matters.
 
 **Found by an independent check.** A member could make up a header, get two abort votes for it, and so have six honest replicas finish it in

@@ -111,7 +111,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [85. Lost disks during a rotation could stop a shard for good](85-lost-disks-in-a-rotation.md)
 - [86. A member that was charged for one stall could not write a much-read record](86-overdrawn-writer.md)
 - [87. A liar aborts the writes of a distant author that misses one replica](87-distant-author.md)
-- [88. Readers that queued behind one attempt at a write held up the next](88-queued-readers.md) (**open**)
+- [88. Readers that queued behind one attempt at a write held up the next](88-queued-readers.md)
 - [89. A transaction that scanned a range and wrote in it was kept out by its own reservation](89-own-reservation.md)
 - [90. One call could keep a whole queue of batched calls from being sent](90-batch-that-was-never-sent.md)
 - [91. `backup check` passed a backup that its replica would throw away](91-backup-that-checks.md)
@@ -161,7 +161,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [135. An old key could leave with one of the last two copies of its time](135-one-copy-after-an-old-key.md)
 - [136. `/healthz` was not served while a restored store was checked](136-no-probe-after-a-restore.md)
 - [137. An overload leaves a few outcomes unknown](137-unknown-in-an-overload.md) (**open**)
-- [138. Over slow links, a crowd that deserts holds the seals back](138-seals-over-slow-links.md) (**open**)
+- [138. Over slow links, a crowd that deserts holds the seals back](138-seals-over-slow-links.md)
 - [139. An old key could not decide what another shard logged](139-old-key-turned-away-elsewhere.md)
 - [140. An old key was let go on a seal that was not yet synced](140-unsynced-last-seal.md)
 - [141. A replica that spills a decided transaction never joins its view change](141-spilled-in-a-view-change.md)

@@ -21,7 +21,7 @@ The numbers are those of [the list](../../docs/promise-list.md#where-the-documen
 | | what | verdict |
 |---|---|---|
 | 1 | Ties, and a vote of 3 to 2 at five replicas | **Fixed:** [37](37-ties.md) |
-| | Four replicas wait at 3 to 1, beside a rival that another shard's outage has stranded | **No fix:** [two histories](../../docs/threat-model.md#an-outage-in-another-shard) look the same to them, and end differently. B7 excludes it, since a shard has lost its quorum. `four_still_wait_beside_a_rival_that_another_shard_has_stranded` |
+| | Four replicas wait at 3 to 1, beside a rival that another shard's outage has stranded | **No fix:** two histories look the same to them, and end differently. B7 excludes it, since a shard has lost its quorum. `four_still_wait_beside_a_rival_that_another_shard_has_stranded` |
 | 2 | Stallers on a much-read record | In part **fixed:** [56](56-reader-splits-its-acks.md), [86](86-overdrawn-writer.md), [96](96-stock-of-appeals.md). The rest is **open:** [64](64-much-read-record.md), [65](65-stallers-on-skewed-keys.md), and at over 100 ms [88](88-queued-readers.md) |
 | 3 | A damaged disk or a crash beside a liar | **Fixed:** [42](42-ready-too-soon.md), [37](37-ties.md) |
 | 4 | Unknowns and refusals beside a quorum | **Fixed:** [66](66-shed-after-outage.md), [78](78-refused-after-a-stall.md), [95](95-overload-that-feeds-itself.md) |
