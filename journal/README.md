@@ -118,7 +118,8 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 
 ## Testing and measuring
 
-- [A model of the rules](model.md)
+- [A model of the rules](model.md). *Gone:* its models of voting and deciding
+- [A model of shard verdicts](verdicts-model.md)
 - [A simulator that assumes the worst, and what it found](simulator.md)
 - [Checking histories](checking-histories.md)
 - [Earlier runs of the check from outside](promise-runs.md)

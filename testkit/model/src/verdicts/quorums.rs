@@ -85,3 +85,36 @@ pub fn are_in_step(seats: impl Iterator<Item = Signed> + Clone, count: usize) ->
             seats.clone().enumerate().filter(in_step).count() >= count
         })
 }
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::quorum::{OVERLAP, REPLICAS};
+    use ledgerline_protocol::{Seat, StartNumber, Tally, Timestamp};
+
+    use super::*;
+
+    /// Every way in which each seat can be silent, or sign once knowing of up to 3 starts of each fragile one.
+    #[test]
+    fn it_finds_a_quorum_just_when_the_rule_that_ships_does() {
+        let shipped = |known: Viewpoint| {
+            let number = |seat: usize| u64::from(known.get(seat).copied().unwrap_or_default());
+            let starts =
+                std::array::from_fn(|seat| StartNumber::new(1, Timestamp(number(seat)), 0));
+            ledgerline_protocol::Viewpoint { chain: 1, starts }
+        };
+        for digits in 0..10u32.pow(REPLICAS as u32) {
+            let known: [_; REPLICAS] = std::array::from_fn(|seat| {
+                let digit = (digits / 10u32.pow(seat as u32) % 10) as u8;
+                (digit < 9).then_some([digit / 3, digit % 3])
+            });
+            let signed = known.map(|known| {
+                let mut signed = Signed::default();
+                known.into_iter().for_each(|known| signed.add(known));
+                signed
+            });
+            let spoke = Seat::all().zip(known).filter_map(|(seat, it)| Some((seat, shipped(it?))));
+            let is_quorum = Tally::from_iter(spoke).quorum(Some).is_some();
+            assert_eq!(are_in_step(signed.into_iter(), OVERLAP), is_quorum, "{known:?}");
+        }
+    }
+}
