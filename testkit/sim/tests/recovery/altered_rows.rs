@@ -81,6 +81,10 @@ fn a_copy_does_not_take_a_page_from_those_two_while_others_answer() {
         let saved = alter_at_l_and_r(&mut world);
         stop_asking_for_pages(&mut world, r);
         world.damage_store(copier);
+        world.start(copier);
+        // Before its scrub can have put it right.
+        world.run_until(|world| world.stored_row(copier, KEY).is_some());
+        assert_eq!(world.stored_row(copier, KEY), saved);
         start_and_await(&mut world, copier);
         assert_eq!(world.stored_row(copier, KEY), saved);
     }
@@ -117,6 +121,7 @@ fn nor_while_one_of_the_others_is_behind_and_two_are_cut_off() {
     let mut world = with_a_sealed_record();
     let [_, _, copier, behind, unheard @ ..] = cast();
     keep_seals_from(&mut world, &[behind]);
+    world.run_for(ms(2_000));
     assert!(!is_misled(&mut world, copier, &unheard), "bug 84: it has copied the altered row");
 }
 

@@ -384,3 +384,17 @@ fn a_replica_is_ready_and_votes_yes_once_its_fence_has_passed_and_needs_no_seal_
     assert_eq!(world.vote(r, &header), Some(Commit));
     world.settle();
 }
+
+/// Two peers' clocks keep its shard's clock going, and one of them may be the liar's.
+#[test]
+fn a_replica_that_hears_only_two_peers_closes_no_epoch() {
+    let mut world = World::new(Setup::default());
+    let [l, r, a, ..] = cast();
+    world.drop_if(move |it| it.is_to(r) && !it.is_from(l) && !it.is_from(a));
+    drop_peer_to(&mut world, r, |peer| matches!(peer, Peer::Seal(_)));
+    world.run_for(ms(1_100));
+    let closed = world.health(r).closed;
+    world.run_for(ms(10_000));
+    assert_eq!((world.phase(r), world.health(r).closed), (Some(Phase::Isolated), closed));
+    world.settle();
+}
