@@ -43,6 +43,7 @@ script verbs. `recovery/hand_overs.rs` is new. [The departures](verdicts-startin
 | `a_retired_replica_answers_no_read_and_is_handed_nothing_of_the_new_time` | For "witnesses no position" |
 | In `charter.rs`: those on a prepared change, a parked read, a missed change and a veto | Kept undecided, or unheard, by the network. The liar votes and acks no |
 | In `charter.rs`: the three on crowds | Peers fetch a part that two have voted for. So a true copy that commits counts as the change, bug 123's crowd copies only the rival, and the overtaking crowd has 82 members for 12, which now run out of budget |
+| In `altered_rows.rs`: those on a copier | A founding now leaves epoch 1 empty, so they had come to replay history, and caught none of three planted bugs. They force a full copy again, and look before the scrub can |
 
 ## Weaker than they were
 

@@ -23,6 +23,12 @@ fn stop_asking_for_pages(world: &mut World, replica: ReplicaId) {
         .drop_if(move |it| it.is_from(replica) && matches!(it.peer(), Some(Peer::WantPage { .. })));
 }
 
+/// With the seal of the first epoch, which is empty, it would replay the history instead.
+fn have_all_data_copied(world: &mut World, copier: ReplicaId) {
+    drop_peer_to(world, copier, |it| matches!(it, Peer::Seal(seal) if seal.report.epoch.0 == 1));
+    world.damage_store(copier);
+}
+
 /// Has the pages of the four sound replicas come after those of L and R.
 fn slow_down_sound_pages(world: &mut World) {
     let [l, r, ..] = cast();
@@ -80,7 +86,7 @@ fn a_copy_does_not_take_a_page_from_those_two_while_others_answer() {
         slow_down_sound_pages(&mut world);
         let saved = alter_at_l_and_r(&mut world);
         stop_asking_for_pages(&mut world, r);
-        world.damage_store(copier);
+        have_all_data_copied(&mut world, copier);
         world.start(copier);
         // Before its scrub can have put it right.
         world.run_until(|world| world.stored_row(copier, KEY).is_some());
@@ -102,7 +108,7 @@ fn is_misled(world: &mut World, copier: ReplicaId, unheard: &[ReplicaId]) -> boo
         let is_page = matches!(it.peer(), Some(Peer::Page { .. } | Peer::NoPage { .. }));
         is_page && it.is_to(copier) && unheard.iter().any(|peer| it.is_from(*peer))
     });
-    world.damage_store(copier);
+    have_all_data_copied(world, copier);
     world.start(copier);
     world.run_within(ms(10_000), |world| world.stored_row(copier, KEY) == altered)
 }
@@ -121,7 +127,6 @@ fn nor_while_one_of_the_others_is_behind_and_two_are_cut_off() {
     let mut world = with_a_sealed_record();
     let [_, _, copier, behind, unheard @ ..] = cast();
     keep_seals_from(&mut world, &[behind]);
-    world.run_for(ms(2_000));
     assert!(!is_misled(&mut world, copier, &unheard), "bug 84: it has copied the altered row");
 }
 

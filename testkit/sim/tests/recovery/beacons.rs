@@ -100,6 +100,24 @@ fn what_was_applied_is_not_claimed_until_the_log_is_synced() {
     world.settle();
 }
 
+/// It hears no batch, so nothing but its own heartbeat has it sync a seal.
+#[test]
+fn nor_if_the_power_fails_in_the_first_sync_after_a_seal() {
+    let mut world = World::new(Setup::default());
+    let [r, ..] = cast();
+    let claimed = watch_claims(&mut world, r);
+    drop_peer_to(&mut world, r, |peer| matches!(peer, Peer::Batch(_)));
+    for round in 0..10 {
+        world.run_for(ms(3_000 + 7 * round));
+        let before = world.health(r).applied;
+        world.run_until(|world| world.health(r).applied > before);
+        world.crash_in_next_sync(r);
+        world.start(r);
+        assert!(world.health(r).applied >= claimed.get());
+    }
+    world.settle();
+}
+
 /// The log does not hold what was copied, so a sync is not enough for it.
 #[test]
 fn what_was_copied_is_not_claimed_until_the_store_has_made_it_durable() {

@@ -289,7 +289,7 @@ fn a_seal_stands_for_what_was_listed_and_has_been_applied_since() {
     });
     world.start(r);
     let epoch = world.charter().epoch_of(header.ts());
-    world.run_until(|world| world.health(a).applied > epoch);
+    world.run_until(|world| world.health(a).applied >= epoch);
     assert!(!has_started(&world, r));
     world.lift(questions);
     world.run_until(|world| has_started(world, r));
