@@ -67,7 +67,8 @@ fn wait_until_sealed(cluster: &TestCluster) {
 async fn an_insurer_learns_of_each_of_its_claims_once_and_of_no_one_elses() {
     // Harbor's own rules let no malformed claim in, but a consortium may change them.
     let mut plan = plan_with_liars();
-    plan.tables.iter_mut().find(|table| table.name() == "claim").unwrap().rules.clear();
+    let claims = plan.tables.iter_mut().find(|table| table.name() == "claim").unwrap();
+    (claims.rules, claims.consults) = Default::default();
     let cluster = TestCluster::start(&plan);
     let exchange = Exchange::open(&cluster).await;
     let mut inbox = Inbox::open(&exchange.insurer, Start::Now).await.unwrap();
