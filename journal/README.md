@@ -103,6 +103,8 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [What an operator can get wrong, and what a leaked key can do](what-an-operator-can-get-wrong.md). *Gone:* restoring a peer's backup ([bug 1](bugs/01-lent-backup.md))
 - [Naming the cause: clocks, seals and expired history](naming-the-cause.md)
 - [One request for each idempotency key](one-request-for-a-key.md)
+- [Secondary claims: the cap as a record](secondary-claims.md)
+- [Pricing by the day of service](dates-of-service.md)
 - [Growing a charter without changing its bytes](optional-fields.md)
 - [Members who leave](leaving.md)
 - [Clauses that have no effect](idle-clauses.md)

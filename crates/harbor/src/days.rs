@@ -14,6 +14,9 @@ use crate::records::list;
 
 pub(crate) const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 
+/// From the first of 1970 to the last of 9999.
+const DAYS_TO_LAST: u32 = 2_932_896;
+
 /// A day from 1970 on. It is written `2030-01-31`, and in a record's fields `20300131`.
 #[derive(
     Clone,
@@ -39,7 +42,7 @@ impl Day {
     pub(crate) const LAST: Day = Day(99_991_231);
 
     pub fn of(time: SystemTime) -> Day {
-        let time = time.clamp(SystemTime::UNIX_EPOCH, Day::LAST.start());
+        let time = time.clamp(SystemTime::UNIX_EPOCH, SystemTime::UNIX_EPOCH + DAY * DAYS_TO_LAST);
         let text = humantime::format_rfc3339_seconds(time).to_string();
         Day(text[..10].replace('-', "").parse().expect("a date is digits and dashes"))
     }
@@ -198,6 +201,7 @@ mod tests {
     #[test]
     fn only_days_that_exist_are_read() {
         assert_eq!(day("2028-02-28").next().next().to_string(), "2028-03-01");
+        assert_eq!(Day::of(Day::LAST.start() + DAY), Day::LAST);
         for text in ["2027-02-29", "01/04/2027", "2027-1-4", "2027-01", "2027-01-04T00:00:00Z", ""]
         {
             assert!(text.parse::<Day>().is_err(), "{text}");

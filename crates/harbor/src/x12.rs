@@ -135,7 +135,7 @@ pub(crate) fn place(claim: &Claim) -> u8 {
 
 /// Whether a claim's document has the segments of an 837's claim, sound or not.
 pub(crate) fn passes_for_claim(document: &[u8]) -> bool {
-    let has = |start: &[u8]| document.windows(start.len()).any(|it| it == start);
+    let has = |start: &[u8]| memchr::memmem::find(document, start).is_some();
     has(b"CLM*") && has(b"LX*")
 }
 

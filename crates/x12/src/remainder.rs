@@ -160,7 +160,8 @@ impl<'a> Ruling<'a> {
 
     fn budget(&self, left: i64) -> Budget {
         let pool = (left - self.of_lines()).max(0);
-        let unbound = |it: &Line| if left > self.most() { it.figures.unbound } else { 0 };
+        let takes_unbound = left > self.most();
+        let unbound = |it: &Line| if takes_unbound { it.figures.unbound } else { 0 };
         let rest = |it: &Line| {
             (it.rest() + it.figures.declined + unbound(it) - it.share.unwrap_or(0)).max(0)
         };

@@ -1,0 +1,60 @@
+# Secondary claims: the cap as a record
+
+**The problem.** The first release worked out what earlier plans had left from the hospital's own document, anew for each version
+of a claim, in 1,441 lines, and paid in full when in doubt. Every independent check found another wrong amount:
+
+| case | right | came out |
+|---|---|---|
+| a correction leaves out the first plan | $200, or a refusal | $1,200, so $2,000 on a bill of $1,850 |
+| a primary claim is corrected after the secondary has paid | $960 | $0 |
+| the secondary 835 | `OA-23` 1650 | `CO-45` 650 and `OA-23` 1000: the write-off twice |
+| a second plan with a $200 deductible, and $200 left | $200 | $0 |
+| ten claims that balance and state their share | paid | refused |
+
+**The design.** A claim has `place` and `left` as fields. Replicas hold a ruling to `left`, a claim to the place in its coverage, and a
+correction to its claim's place. The hospital's client works `left` out once. The insurer only checks that the document allows it.
+
+## Choices
+
+**Where the place is kept.** A table of its own would have added a read to every submission, and so to the benchmark. The coverage is
+read anyway, but had no fields, and its stored values are not text. So [a table may gain optional fields](optional-fields.md), and a coverage
+has a line of fields only once its insurer states a day or a place.
+
+**No signed balance.** An earlier plan that is a member could write what it has left, for the later plan's rules to consult. That works only within one
+region, and for one id of the patient, and a void would have to withdraw it. It is left out. The earlier plans' figures stay the hospital's word.
+
+**A cap for each line, and a share of the whole claim.** A deductible for a stay is of no one line, but `left` must be. Spread by charges, a part falls on
+lines that this plan has no fee for, and is lost. So it goes first to what the contract allows. A second loss came from this plan's own deductible: it
+falls on the first lines, which is where `left` went. Spreading in proportion mends that for a coinsurance but not for a deductible. So lines that share
+an amount share their benefits. A line that the insurer then denies takes its part with it, which the first release moved to other lines.
+
+**The deductible.** A secondary plan credits its deductible with what it would have taken alone, but its response shows only what the patient owes. A
+reversal needs the first figure. A new field on the response would not exist before the amendment, so it is noted in the insurer's own record, and only
+where the response does not tell. [Dates of service](dates-of-service.md) needed the same note.
+
+**Doubt: nothing, or a refusal?** A doubtful amount adds nothing and is shown. If that leaves nothing at all, a ruling of $0 would close the hospital's
+account and lose the money quietly, so the claim is refused while it can still be mended. A stored claim is never refused for this: it is priced by what is certain.
+
+**`PI` and `OA-45`.** Neither is a contract's write-off, and the first release cut them out of an `AMT*EAF`. Now they are left if the claim says that
+the patient owes them, and not otherwise.
+
+**One reader.** Both formats are mapped to one set of figures, and one function works out what is left. That is 1,170 lines, of which FHIR's many ways to
+say one thing are 500. It is a smaller cut than we had hoped for. What went is the inference of a share from what was not paid, the reading of later plans, and most reasons to refuse.
+
+## Wrong guesses
+
+- Bundles could do without a structure of their own, as a pool that the bundled lines share. Two bundles in one claim then traded shares when a line was
+  denied. The random test of bundles found it, and lines that are priced as one are again one line.
+- Only the last plan matters. A plan that denies a claim as `PR-204` says that the patient owes all of the bill, the first plan's write-off included.
+- A sum for the claim that equals the sum of its lines is a repeat. In a claim that does not give every figure it may be beside them, and dropping it raised what was left.
+  An adjustment is now taken for a repeat only if the claim accounts for more than was billed.
+- A FHIR benefit and share that exceed the charge always mean a rate above the charges. With one figure spoilt, 202 of 10,000 random claims were then overpaid. It now
+  takes an `eligible`, or a list with no write-off.
+
+## Tests
+
+`billing/chains.rs` sends random bills through three plans on a real cluster, in both formats, each with the earlier plans' real answers, and corrects and voids them.
+Every line must agree with a calculation of 15 lines. `billing/places.rs` has the rules, and `billing/stored.rs` the first release's own records.
+
+The random tests of the reader were kept, with three changes. A claim that does not state a share may be refused. One that is paid less than it might be must show a
+doubt. And where an amount for the whole claim has come off several lines' payments, only the total is checked, since no one can tell which line it came off.
