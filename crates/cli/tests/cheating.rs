@@ -113,7 +113,8 @@ async fn paid_means_paid() {
 async fn with_grants_alone_the_same_cheats_work() {
     let mut plan = plan();
     for table in &mut plan.tables {
-        (table.rules, table.changes, table.transfer, table.credit) = Default::default();
+        (table.rules, table.consults, table.changes, table.transfer, table.credit) =
+            Default::default();
     }
     let (_cluster, Exchange { insurer, .. }, claim) = start(&plan).await;
     let cut = Contract { offered: 1, agreed: 1, schedule: fees(100), ..Contract::default() };

@@ -25,7 +25,14 @@ fn exported(desk: &Desk, tables: &[&str], sign: &str) -> Vec<String> {
 
 fn loaded_with(lines: &[String]) -> Desk {
     let desk = Desk::open();
-    fs::write(desk.folder.path().join("survivors"), lines.join("\n")).unwrap();
+    let create = |line: &String| {
+        let mut write: Value = line.parse().unwrap();
+        write["op"] = "create".into();
+        write
+    };
+    // A claim and its status are right only together.
+    let all = json!({ "writes": Value::from_iter(lines.iter().map(create)) });
+    fs::write(desk.folder.path().join("survivors"), all.to_string()).unwrap();
     desk.said("import survivors --as m7");
     desk
 }

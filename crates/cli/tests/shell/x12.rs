@@ -167,12 +167,15 @@ fn a_replacement_that_renames_its_claim_takes_the_new_name() {
 #[test]
 fn a_secondary_insurer_pays_no_more_than_the_other_plans_have_left() {
     let desk = open();
-    let file = sample("professional").replace("OI***Y***Y", "AMT*D*120");
+    let file = sample("professional").replace("SBR*S*", "SBR*U*").replace("SBR*P**", "SBR*S**");
+    let file = file.replace("OI***Y***Y", "AMT*D*120~\nCAS*PR*2*40").replace("SBR*U*", "SBR*P*");
+    let segments = file.lines().count() - 4;
+    let file = file.replace(&format!("SE*{}*", segments - 1), &format!("SE*{segments}*"));
     let billed = desk.submit(&file.replace("OKAFOR*CLEO", "MUÑOZ*CLEO"));
     desk.settle(&billed[1], "");
     desk.said("x12 remit out");
     assert_eq!((desk.check_x12("out"), desk.balance()), (4_000, 4_000));
-    assert_eq!(desk.segments("out", "CAS"), ["CAS*CO*45*10~", "CAS*OA*23*110~"]);
+    assert_eq!(desk.segments("out", "CAS"), ["CAS*OA*23*120~"]);
     assert_eq!(desk.segments("out", "NM1*QC"), ["NM1*QC*1*MUNOZ*CLEO~"]);
 
     let unreadable = desk.submit(&file.replace("D*120", "D*1,20"));
