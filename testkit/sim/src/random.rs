@@ -66,6 +66,7 @@ enum Action {
     Fault,
     PutOut(ReplicaId),
     Amend,
+    Rotate(ReplicaId),
     /// A write by the member that a change may expel.
     Lodge,
     /// A crash or a cut for a replica that is in the middle of rebuilding itself.
@@ -163,20 +164,14 @@ impl Run {
     }
 
     fn storm(&mut self) {
-        let Plan { storm, bursts, faults, schemes, .. } = self.plan;
+        let storm = self.plan.storm;
         self.run_agenda(ms(100));
         // A fair run is held to a deadline, and a start takes four peers, which a liar and an outage would
         // not leave. Of the other runs, some have their storm while the shards are being founded.
         if self.plan.is_fair || !self.plan.out.is_empty() || self.dice.chance(0.85) {
             self.await_founding();
         }
-        let actions = (0..bursts).map(|_| Action::Burst);
-        let actions = actions.chain((0..FEED_READS).map(|_| Action::ReadFeed));
-        let actions = actions.chain((0..faults).map(|_| Action::Fault));
-        for action in actions.chain((0..schemes).map(|_| Action::Scheme(None))) {
-            let delay = self.dice.up_to(storm);
-            self.schedule(delay, action);
-        }
+        self.schedule_storm();
         for victim in self.plan.out.clone() {
             let delay = self.dice.up_to(storm);
             self.schedule(delay, Action::PutOut(victim));
@@ -195,6 +190,17 @@ impl Run {
             self.schedule(storm / 4, Action::Attack(attack_scripts::Move::Hog(0)));
         }
         self.run_agenda(storm);
+    }
+
+    fn schedule_storm(&mut self) {
+        let Plan { storm, bursts, faults, schemes, .. } = self.plan;
+        let actions = (0..bursts).map(|_| Action::Burst);
+        let actions = actions.chain((0..FEED_READS).map(|_| Action::ReadFeed));
+        let actions = actions.chain((0..faults).map(|_| Action::Fault));
+        for action in actions.chain((0..schemes).map(|_| Action::Scheme(None))) {
+            let delay = self.dice.up_to(storm);
+            self.schedule(delay, action);
+        }
     }
 
     fn await_founding(&mut self) {
@@ -244,6 +250,10 @@ impl Run {
             Action::Fault => self.strike(),
             Action::PutOut(victim) => self.put_out(victim),
             Action::Amend => self.amend(),
+            Action::Rotate(seat) => {
+                let (change, ..) = self.rotation(seat);
+                self.world.start_commit(&change);
+            }
             Action::Lodge => self.lodge(),
             Action::Interrupt(replica) => self.interrupt(replica),
             Action::MoveClock(replica) => self.move_clock(replica),
@@ -257,12 +267,17 @@ impl Run {
         }
     }
 
-    /// Ends every fault but each shard's one traitor, and demands that all comes right.
-    fn calm(&mut self) {
+    /// Ends every fault but each shard's one traitor.
+    fn end_storm(&mut self) {
         self.world.note(|| "the storm is over".into());
         self.agenda.clear();
         self.world.set_weather(Weather { loss: 0.0, strays: 0.0, ..self.plan.weather });
         self.world.heal();
+    }
+
+    /// Demands that all comes right.
+    fn calm(&mut self) {
+        self.end_storm();
         if !self.plan.out.is_empty() {
             self.carry_on_with_four();
         }
@@ -291,6 +306,7 @@ impl Run {
             self.world.wait_for_pruning();
         }
         self.lose_disks_awkwardly();
+        self.storm_through_a_rotation();
         self.world.auditor.replay();
     }
 

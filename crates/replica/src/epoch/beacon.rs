@@ -1,9 +1,12 @@
 //! Telling peers how far we have got, and passing on the seals that they lack.
 
-use ledgerline_protocol::{Beacon, Peer, ReplicaId};
+use ledgerline_protocol::{Beacon, Epoch, Peer, ReplicaId};
 
 use super::Epochs;
 use crate::context::Context;
+
+/// A peer that is no further behind than this is sent every seal that it has missed.
+const MISSED_SEALS: u64 = 8;
 
 fn news(cx: &Context) -> [bool; 2] {
     [!cx.is_starting(), cx.abstains(cx.clock)]
@@ -46,7 +49,13 @@ impl Epochs {
         let newest = self.newest_seal(cx).filter(|seal| seal.report.epoch > beacon.sealed).cloned();
         let next = beacon.applied + 1;
         let is_stuck = next < cx.sealed() && next <= cx.ledger.applied();
-        for seal in is_stuck.then(|| cx.ledger.seal_of(next)).flatten().into_iter().chain(newest) {
+        // Where epochs are shorter than heartbeats, the newest alone would leave it a gap to copy each time.
+        let missed = (beacon.sealed.0.saturating_add(1)..cx.sealed().0).map(Epoch);
+        let is_near = cx.sealed() <= beacon.sealed + MISSED_SEALS;
+        let wanted = is_stuck.then_some(next).into_iter().chain(missed.take_while(|_| is_near));
+        let seals =
+            wanted.filter_map(|it| self.seals.get(&it).cloned().or_else(|| cx.ledger.seal_of(it)));
+        for seal in Vec::from_iter(seals.chain(newest)) {
             cx.effects.tell(peer, Peer::Seal(seal));
         }
     }

@@ -46,6 +46,12 @@ impl Fault {
     pub const BESIDE_AN_OUTAGE: [Fault; 5] =
         [Fault::Pause, Fault::Isolate, Fault::Partition, Fault::Censor, Fault::Clock];
 
+    #[rustfmt::skip]
+    pub const AROUND_A_ROTATION: [Fault; 11] = {
+        use Fault::*;
+        [Crash, CrashWhileSyncing, CrashAfterSigning, Blackout, Isolate, Partition, Censor, Wipe, RollBack, Copy, DamageLog]
+    };
+
     fn strikes_many(self) -> bool {
         matches!(self, Fault::Blackout | Fault::Partition | Fault::Censor | Fault::QuorumLoss)
     }

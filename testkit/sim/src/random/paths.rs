@@ -68,6 +68,7 @@ paths! {
     DisksInTurn "fault: a disk fails as soon as the last is back",
     RestartBesideALoss "fault: restarts beside a lost disk and a silent traitor",
     RestartDuringARotation "fault: restarts during a rotation, beside a silent traitor",
+    StormThroughARotation "fault: a storm of restarts and bad disks through a rotation",
     TwoLossesDuringARotation "fault: a power cut during a rotation, which costs two disks",
     LossDuringTwoRotations "fault: a lost disk, and two rotations in quick succession",
     RollBackDuringARotation "fault: rollback during a rotation, which the traitor denies",

@@ -4,15 +4,18 @@
 use std::time::Duration;
 
 use ledgerline_commit::Done;
-use ledgerline_protocol::{Message, Peer, Phase, ReplicaId, ShardId, Timestamp};
+use ledgerline_protocol::{Message, Peer, Phase, ReplicaId, ShardId, Submission, Timestamp};
 
 use super::disks::ROLLBACK;
+use super::faults::Fault;
 use super::paths::Path;
 use super::plan::Traitor;
-use super::{HONEST_MEMBERS, Run};
-use crate::{Fate, World, ms};
+use super::{Action, HONEST_MEMBERS, Run};
+use crate::{Fate, World, ms, replica};
 
 const ONE_RUN_IN: u64 = 7;
+
+const STORMY_ROTATIONS: f64 = 0.15;
 
 /// Longer than an old key is listened to without a sign that it is needed.
 const LONG_POWER_CUT: Duration = ms(310_000);
@@ -36,6 +39,38 @@ impl Run {
             2 => self.restart_during_a_rotation(traitor, &honest),
             _ => self.roll_back_during_a_rotation(traitor, &honest),
         }
+        self.world.settle();
+    }
+
+    /// A second storm, which lasts from just before a key changes until its successor should be serving. The seat
+    /// is any, the traitor's included. Half of the time another change is proposed in the middle of it.
+    pub(super) fn storm_through_a_rotation(&mut self) {
+        let is_twinned = matches!(self.traitor(ShardId(0)), Some((_, Traitor::Twins)));
+        if is_twinned || !self.dice.chance(STORMY_ROTATIONS) {
+            return;
+        }
+        let seat = replica(0, self.dice.seed());
+        let Some(begins) = self.rotate(seat) else { return };
+        self.coverage.add(Path::StormThroughARotation);
+        self.back_up(seat.shard);
+        self.world.run_for((begins - ms(500)).since(self.world.now()));
+        let timing = self.plan.setup.timing;
+        let storm = timing.close_after() + 2 * timing.epoch() + ms(2_500);
+        // Only the first storm's outage leaves no replica to spare.
+        self.plan.out.clear();
+        (self.plan.is_fair, self.plan.storm) = (false, storm);
+        self.plan.kinds_of_fault =
+            Vec::from_iter((0..3).map(|_| self.dice.pick(&Fault::AROUND_A_ROTATION)));
+        self.plan.kinds_of_fault.push(self.dice.pick(&[Fault::Wipe, Fault::RollBack, Fault::Copy]));
+        (self.plan.bursts, self.plan.faults) = (6, self.dice.within(2..=8));
+        self.schedule_storm();
+        if self.dice.chance(0.5) {
+            let (delay, next) = (self.dice.up_to(storm), replica(0, self.dice.seed()));
+            self.schedule(delay, Action::Rotate(next));
+        }
+        self.run_agenda(storm);
+        self.end_storm();
+        self.finish_operations();
         self.world.settle();
     }
 
@@ -190,13 +225,18 @@ impl Run {
         self.world.run_until(|world| world.is_seated(rotated));
     }
 
-    /// Says when the new key takes the seat, unless a traitor has had the change aborted.
-    fn rotate(&mut self, seat: ReplicaId) -> Option<Timestamp> {
+    /// The change, its version, and when that begins.
+    pub(super) fn rotation(&mut self, seat: ReplicaId) -> (Submission, u32, Timestamp) {
         let mut terms = self.world.next_terms(self.world.now() + self.plan.setup.timing.horizon());
         World::replace_in(&mut terms, seat);
         let (version, begins) = (terms.version, terms.begins());
         let ts = self.world.aim(HONEST_MEMBERS[0], 0);
-        let change = self.world.propose(terms).submission(HONEST_MEMBERS[0], ts);
+        (self.world.propose(terms).submission(HONEST_MEMBERS[0], ts), version, begins)
+    }
+
+    /// Says when the new key takes the seat, unless a traitor has had the change aborted.
+    fn rotate(&mut self, seat: ReplicaId) -> Option<Timestamp> {
+        let (change, version, begins) = self.rotation(seat);
         matches!(self.world.commit(&change), Done::Committed { .. }).then(|| {
             self.world.run_until(|world| world.charter().version() == version);
             begins

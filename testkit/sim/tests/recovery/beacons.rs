@@ -4,7 +4,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use ledgerline_protocol::{Epoch, Peer, ReplicaId, Seal, Statement};
+use ledgerline_protocol::{Epoch, Peer, Phase, ReplicaId, Seal, Statement, Timing};
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, Hardware, Setup, World, ms};
 
@@ -157,5 +157,29 @@ fn a_beacon_that_comes_late_does_not_make_its_sender_seem_to_abstain() {
     world.rule(move |packet| if packet.is_from(r) { Fate::Delay(ms(3)) } else { Fate::Pass });
     world.lift(early);
     save(&mut world, KEY, "saved");
+    world.settle();
+}
+
+/// Two hear none of the liar's reports, so that they can make no seal until they report themselves.
+#[test]
+fn two_that_are_behind_catch_up_with_epochs_that_are_shorter_than_heartbeats() {
+    let timing = Timing { epoch_ms: 50, ..Timing::default() };
+    let hardware = Hardware { flush: ms(400), ..Hardware::default() };
+    let mut world = World::new(Setup { timing, hardware, ..Setup::default() });
+    let [l, _, _, _, behind @ ..] = cast();
+    world.corrupt(l);
+    world.drop_if(move |packet| {
+        packet.is_from(l)
+            && behind.iter().any(|it| packet.is_to(*it))
+            && matches!(packet.peer(), Some(Peer::Report(_)))
+    });
+    behind.iter().for_each(|it| world.crash(*it));
+    world.run_for(ms(5_000));
+    behind.iter().for_each(|it| world.start(*it));
+    world.run_for(ms(10_000));
+    let copies = behind.map(|it| world.count(it, Event::CaughtUp));
+    world.run_for(ms(5_000));
+    assert_eq!(behind.map(|it| world.count(it, Event::CaughtUp)), copies);
+    assert_eq!(behind.map(|it| world.phase(it)), [Some(Phase::Serving); 2]);
     world.settle();
 }
