@@ -37,3 +37,4 @@ mod starting;
 mod timers;
 mod two_faults;
 mod two_sources;
+mod viewpoints;
