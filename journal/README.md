@@ -24,6 +24,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [The upgrade to shard verdicts](verdicts-upgrade.md)
 - [The simulator's own tests under shard verdicts](verdicts-tests-simulator.md)
 - [Rounds, batches and timers under shard verdicts](verdicts-rounds.md), and [what became of the tests of deciding](verdicts-tests-rounds.md)
+- [An independent check of starting, keys, sealing and the upgrade](verdicts-attack.md)
 - [Upgrading a released consortium to shard verdicts](verdicts-upgrade.md)
 - [Replicas keep outcomes, not evidence](outcomes-not-evidence.md)
 - [The store holds only what is sealed](sealed-store.md)

@@ -81,4 +81,6 @@ The tests of `safety/view_change.rs` went with it, and `safety/rounds.rs` has it
 `table/spill/tests.rs` no longer checks what a spill tells a late vote.
 
 Planted rows went if they edited `view_change.rs`, `fallback.rs`, late votes, or the wait for witnesses. Two more went, on logging and replaying a no
-vote: the fence now stands in for that record. So did the one on a starting replica's position, which it has no way to send.
+vote: the fence now stands in for that record. So did the one on a starting replica's position, which it has no way to send, and the one on a position behind a backlog, since any message now keeps a lease as it arrives.
+
+The equivocating liar now splits round 0 before round 1, and sometimes acks what it gives up. Its own test gives each round a tick of its own, and allows that ack.

@@ -81,6 +81,8 @@ pub enum Peer {
     WantHandOver {
         hello: Signed,
         from: Stamp,
+        /// As on the first page, if this asks for a later one.
+        until: Option<Timestamp>,
     },
     HandOver(HandOver),
     /// "I lack these, which you have listed."

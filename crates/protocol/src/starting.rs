@@ -54,6 +54,9 @@ pub struct HandOver {
     pub heading: Heading,
     /// The stamp that was asked for.
     pub from: Stamp,
+    /// The list ends before this time, which was past all of the sender's entries when it made the first page.
+    /// What it has said since is out of step with the asker's earlier starts, and would only make the list grow.
+    pub until: Timestamp,
     #[borsh(deserialize_with = "at_most::<LISTED_ENTRIES, _>")]
     pub listed: Vec<Listed>,
     pub rest: Rest,

@@ -146,7 +146,7 @@ fn hand_over() -> HandOver {
         vec![Listed { stamp: stamp(0), holding: Holding::Held, reached: Reached::Certificate(0) }];
     let rest =
         Rest::End { hellos: vec![sign(me(), Statement::Hello(sender))], positions: Vec::new() };
-    HandOver { heading, from: Stamp::default(), listed, rest }
+    HandOver { heading, from: Stamp::default(), until: Timestamp::NEVER, listed, rest }
 }
 
 fn record(ts: u64, value: &str) -> Answer {
@@ -193,7 +193,7 @@ fn every_liar_keeps_its_replica_alive() {
     let asking = [
         Peer::Probe { nonce: 1 },
         Peer::Hello(hello.clone()),
-        Peer::WantHandOver { hello, from: Stamp::default() },
+        Peer::WantHandOver { hello, from: Stamp::default(), until: None },
     ];
     let needs = Vec::from_iter(
         asking.map(|it| (peer(1), it.into())).into_iter().chain([(peer(0), prepare(0))]),
@@ -292,10 +292,13 @@ fn equivocate_contradicts_itself_when_asked_twice() {
 fn equivocate_acks_each_round_to_some_peers_and_gives_it_up_to_the_others() {
     let mut liar = liar(LiarKind::Equivocate);
     for (round, helped, hindered) in [(0, 2, 1), (1, 1, 2), (4, 4, 3)] {
-        liar.inbound(NOW, peer(5), told(&batch(replica(0, 5), 1, [stamp(0)], round)));
-        let sent = liar.outbound(NOW, Vec::new());
+        let now = Timestamp(NOW.0 + u64::from(round));
+        liar.inbound(now, peer(5), told(&batch(replica(0, 5), 1, [stamp(0)], round)));
+        let sent = liar.outbound(now, Vec::new());
         let (help, hindrance) = (batched(&sent, helped), batched(&sent, hindered));
-        let ([vote, ack], [giving_up]) = (&help[..], &hindrance[..]) else { panic!("{sent:?}") };
+        let ([vote, ack], [giving_up, ..]) = (&help[..], &hindrance[..]) else {
+            panic!("{sent:?}")
+        };
         assert_eq!(vote.statement, votes(round)[0]);
         let contradiction = Contradiction::between(ShardId(0), ack, giving_up).unwrap();
         assert_eq!(contradiction.verify(&mut verifier()), Ok(me()));

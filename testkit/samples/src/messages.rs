@@ -231,6 +231,7 @@ fn on_restarts() -> Named<Peer> {
     };
     let heading = Heading { asker: start, sender: start, footing, chain: 1, seal: None };
     let hand_over = HandOver {
+        until: stamp.ts,
         heading: heading.clone(),
         from: stamp,
         listed: vec![Listed { stamp, holding: Holding::Held, reached: Reached::Certificate(2) }],
@@ -244,7 +245,7 @@ fn on_restarts() -> Named<Peer> {
         ("hello", Peer::Hello(hello.clone())),
         ("echo", Peer::Echo(7)),
         ("beacon", Peer::Beacon(beacon)),
-        ("want-hand-over", Peer::WantHandOver { hello, from: stamp }),
+        ("want-hand-over", Peer::WantHandOver { hello, from: stamp, until: Some(stamp.ts) }),
         ("hand-over", Peer::HandOver(hand_over)),
         ("want-entries", Peer::WantEntries { start, lacks }),
         ("entries", Peer::Entries(Entries { heading, handed })),

@@ -181,7 +181,7 @@ fn peer(peer: &Peer) -> String {
             let rows = page.as_ref().map(|page| (page.rows.len(), page.more));
             format!("page {tag}: {digest:?}, rows and more {rows:?}")
         }
-        Peer::WantHandOver { hello, from } => {
+        Peer::WantHandOver { hello, from, .. } => {
             format!("want hand-over for {} from {}", statement(&hello.statement), stamp(*from))
         }
         Peer::HandOver(page) => {

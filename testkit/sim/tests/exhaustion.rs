@@ -428,7 +428,11 @@ fn with_made_up_aborts(victim: ReplicaId, liar: ReplicaId, count: usize) -> (Wor
 
 fn want_hand_over(world: &World, liar: ReplicaId) -> Peer {
     let start = world.viewpoint_of(liar, world.now()).start_of(liar.seat);
-    Peer::WantHandOver { hello: world.sign(liar, Statement::Hello(start)), from: Stamp::default() }
+    Peer::WantHandOver {
+        hello: world.sign(liar, Statement::Hello(start)),
+        from: Stamp::default(),
+        until: None,
+    }
 }
 
 /// Asks the same so many times at once, and counts the listings and hand-overs that come back.

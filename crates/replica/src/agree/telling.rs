@@ -85,11 +85,12 @@ const SHOW_WORK_BYTES: usize = 4 * OVERLAP * PATH_BYTES;
 
 /// Whether nothing that a replica has said in its present start shows it to have our certificate.
 fn lacks_certificate(cx: &Context, entry: &Entry, seat: Seat) -> bool {
-    let start = cx.gate.hard_state().hello_of(seat);
-    let is_current =
-        |heard: &&Heard| heard.proof.viewpoint().is_some_and(|it| it.start_of(seat) >= start);
-    let [ack, vote] =
-        [&entry.talk.acks, &entry.talk.votes].map(|it| it.get(seat).filter(is_current));
+    let start_in = |heard: &Heard| heard.proof.viewpoint().map(|it| it.start_of(seat));
+    let heard = [&entry.talk.acks, &entry.talk.votes].map(|tally| tally.get(seat));
+    // We may have missed its `Hello`.
+    let newest = heard.into_iter().flatten().filter_map(start_in).max();
+    let start = newest.max(Some(cx.gate.hard_state().hello_of(seat)));
+    let [ack, vote] = heard.map(|heard| heard.filter(|it| start_in(it) == start));
     let shown = ack.map(|ack| ack.round).max(vote.and_then(|vote| vote.round.checked_sub(2)));
     shown < entry.rounds().cert()
 }

@@ -44,7 +44,7 @@ impl Epochs {
     }
 
     pub fn on_beacon(&self, cx: &mut Context, peer: ReplicaId, beacon: Beacon) {
-        cx.peers.hear_beacon(peer.seat, beacon);
+        cx.peers.hear_beacon(peer.seat, beacon, cx.now);
         cx.hear_clock(peer, beacon.clock);
         let newest = self.newest_seal(cx).filter(|seal| seal.report.epoch > beacon.sealed).cloned();
         let next = beacon.applied + 1;

@@ -36,8 +36,8 @@ struct PeerClock {
 pub(crate) struct Peers {
     me: Seat,
     beacons: Tally<Beacon>,
-    /// Whether each abstains, by the beacon that it sent last, and the start and time of that.
-    abstaining: BySeat<((StartNumber, Timestamp), bool)>,
+    /// Whether each abstains, by the beacon that it sent last, with the start and time of that, and when it came.
+    abstaining: BySeat<((StartNumber, Timestamp), Timestamp, bool)>,
     clocks: Tally<PeerClock>,
     /// The median of the shard's clocks less ours, and of their last readings.
     median: Option<(i128, Timestamp)>,
@@ -49,23 +49,30 @@ impl Peers {
         Peers { me, beacons, abstaining, clocks, median }
     }
 
-    pub fn hear_beacon(&mut self, peer: Seat, beacon: Beacon) {
+    pub fn hear_beacon(&mut self, peer: Seat, beacon: Beacon, now: Timestamp) {
         self.beacons.insert(peer, beacon);
         // One from its start that has been overtaken would have us give up parts that it votes for.
-        let sent = (beacon.start, beacon.clock);
-        if sent >= self.abstaining[peer].0 {
-            self.abstaining[peer] = (sent, beacon.abstains);
+        // But nothing signs that order, and a lying old key must not speak for its successor for long.
+        let (sent, (last_sent, heard_at, _)) =
+            ((beacon.start, beacon.clock), self.abstaining[peer]);
+        if sent >= last_sent || now >= heard_at + LEASE {
+            self.abstaining[peer] = (sent, now, beacon.abstains);
         }
     }
 
     /// Whether a peer's last beacon said that it casts no yes votes.
     pub fn abstains(&self, peer: Seat) -> bool {
-        self.abstaining[peer].1
+        self.abstaining[peer].2
     }
 
     /// Whether it said that it has started.
     pub fn has_started(&self, peer: Seat) -> bool {
         self.beacons.get(peer).is_some_and(|beacon| beacon.sealed_as_of.is_some())
+    }
+
+    /// The number that a peer's last beacon bore.
+    pub fn start(&self, peer: Seat) -> Option<StartNumber> {
+        self.beacons.get(peer).map(|beacon| beacon.start)
     }
 
     pub fn watermarks(&self) -> Tally<[Watermark; 2]> {

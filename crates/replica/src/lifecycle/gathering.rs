@@ -65,6 +65,7 @@ struct Source {
     lacking: VecDeque<Listed>,
     /// Where its next page begins, unless it has listed all.
     from: Stamp,
+    until: Option<Timestamp>,
     has_listed_all: bool,
     ask_at: Timestamp,
     unanswered: u32,
@@ -115,7 +116,10 @@ impl Source {
     /// Whether its peer would now give a hand-over that counts for more.
     fn is_outdated(&self, cx: &Context, seat: Seat) -> bool {
         self.giver.is_some_and(|giver| {
-            giver.start < cx.gate.hard_state().hello_of(seat)
+            // We may have missed its `Hello`. It would then answer for no list of its earlier start.
+            let is_cut_short = self.whole().is_none() && Some(giver.start) < cx.peers.start(seat);
+            is_cut_short
+                || giver.start < cx.gate.hard_state().hello_of(seat)
                 || (giver.footing == Footing::Stale && cx.peers.has_started(seat))
         })
     }
@@ -125,7 +129,7 @@ impl Source {
         let hard = cx.gate.hard_state();
         if self.lacking.is_empty() {
             let hello = hard.hellos.get(cx.me.seat).filter(|_| !self.has_listed_all)?.clone();
-            return Some(Peer::WantHandOver { hello, from: self.from });
+            return Some(Peer::WantHandOver { hello, from: self.from, until: self.until });
         }
         (!lacks.is_empty()).then_some(Peer::WantEntries { start: hard.start, lacks })
     }
@@ -181,7 +185,8 @@ impl Gathering {
                 self.caps[seat].review(cx, table);
                 if let Some(lacks) = self.strike_off(cx, table, resolver, seat) {
                     let source = &mut self.sources[seat];
-                    let question = source.question(cx, lacks).filter(|_| !self.caps[seat].is_full());
+                    let question =
+                        source.question(cx, lacks).filter(|_| !self.caps[seat].is_full());
                     source.ask(cx, peer, question);
                 }
             }
@@ -274,7 +279,7 @@ impl Lifecycle {
         table: &mut Table,
         epochs: &mut Epochs,
         peer: ReplicaId,
-        HandOver { heading, from, listed, rest }: HandOver,
+        HandOver { heading, from, until, listed, rest }: HandOver,
     ) {
         let mut giver = Giver { start: heading.sender, footing: heading.footing };
         // Its chain may be too short to show it a newer key.
@@ -317,6 +322,7 @@ impl Lifecycle {
             giver: Some(giver),
             lacking,
             from,
+            until: Some(until),
             has_listed_all,
             ..Source::default()
         };

@@ -48,12 +48,7 @@ pub(super) fn listed(entry: &Entry) -> Option<Listed> {
 }
 
 /// Looks at one entry, without bringing it back if it is spilled.
-fn peek<T>(
-    cx: &Context,
-    table: &Table,
-    stamp: Stamp,
-    look: impl Fn(&Entry) -> T,
-) -> Option<T> {
+fn peek<T>(cx: &Context, table: &Table, stamp: Stamp, look: impl Fn(&Entry) -> T) -> Option<T> {
     let mut seen = table.get(stamp).map(&look);
     if table.may_be_spilled(cx, stamp) {
         table.visit(cx, stamp..stamp.next(), |entry| {
@@ -96,10 +91,12 @@ pub(super) fn list(
     epochs: &Epochs,
     peer: ReplicaId,
     asker: StartNumber,
-    from: Stamp,
+    (from, until): (Stamp, Option<Timestamp>),
 ) {
     let Some(heading) = heading(cx, epochs, peer, asker) else { return };
+    let until = until.unwrap_or_else(|| table.end(cx));
     let Range { start, end } = stamps_for(cx, peer, asker);
+    let end = Stamp { ts: until, ..Stamp::default() }.clamp(start, end);
     let (mut page, mut passed, mut batches) = (Vec::new(), 0, 0);
     let mut next = Some(from.clamp(start, end));
     while let Some(start) = next.filter(|_| passed < LISTED_ENTRIES && batches < BATCHES_PER_PAGE) {
@@ -118,8 +115,10 @@ pub(super) fn list(
         positions: hard.positions.words().cloned().collect(),
     };
     let rest = next.map_or_else(end, Rest::From);
-    cx.effects
-        .tell_after_sync(peer, Peer::HandOver(HandOver { heading, from, listed: page, rest }));
+    cx.effects.tell_after_sync(
+        peer,
+        Peer::HandOver(HandOver { heading, from, until, listed: page, rest }),
+    );
 }
 
 pub(super) fn hand(

@@ -63,9 +63,9 @@ impl Lifecycle {
             Peer::Probe { nonce } => giving::welcome(cx, epochs, peer, nonce),
             Peer::Welcome(welcome) => self.on_welcome(cx, table, epochs, peer, welcome),
             Peer::Hello(hello) => drop(self.on_hello(cx, peer, hello)),
-            Peer::WantHandOver { hello, from } => {
+            Peer::WantHandOver { hello, from, until } => {
                 if let Some(start) = self.on_hello(cx, peer, hello).filter(|_| self.has_probed()) {
-                    giving::list(cx, table, epochs, peer, start, from);
+                    giving::list(cx, table, epochs, peer, start, (from, until));
                 }
             }
             Peer::WantEntries { start, lacks } if self.has_probed() => {

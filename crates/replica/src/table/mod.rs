@@ -16,9 +16,12 @@ mod talk;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Index, IndexMut, Range, RangeBounds};
 use std::sync::Arc;
+use std::time::Duration;
 
 use foldhash::HashMap;
-use ledgerline_protocol::{Address, Epoch, Header, MemberId, Part, Said, SealedIds, Stamp};
+use ledgerline_protocol::{
+    Address, Epoch, Header, MemberId, Part, Said, SealedIds, Stamp, Timestamp,
+};
 use slab::Slab;
 
 use crate::admit::Charge;
@@ -118,6 +121,13 @@ impl Table {
     /// Those in memory, in serial order.
     pub fn range(&self, stamps: impl RangeBounds<Stamp>) -> impl Iterator<Item = &Entry> {
         self.order.range(stamps).map(|(_, handle)| &self[*handle])
+    }
+
+    /// A time that is past every entry. Those that are spilled are of closed epochs.
+    pub fn end(&self, cx: &Context) -> Timestamp {
+        let last =
+            self.order.last_key_value().map(|(stamp, _)| stamp.ts + Duration::from_micros(1));
+        cx.charter.end_of(cx.closed()).max(last.unwrap_or_default())
     }
 
     /// What we know of a transaction. If it was spilled, this reads the store.

@@ -5,7 +5,7 @@
 
 use ledgerline_protocol::{
     Address, Decision, Digest, Footing, Holding, Message, Peer, Report, Round, Said, Stamp,
-    Statement, Step,
+    Statement, Step, Timestamp,
 };
 use rand::RngExt;
 
@@ -19,8 +19,8 @@ const ROUNDS: usize = 8_192;
 pub struct Equivocate {
     /// What each party was last told on each question.
     told: Recent<(Address, Digest), Decision>,
-    /// The rounds in which it has split its peers.
-    split: Recent<(Stamp, Round), ()>,
+    /// The rounds in which it has split its peers, and when.
+    split: Recent<(Stamp, Round), Timestamp>,
 }
 
 impl Equivocate {
@@ -38,12 +38,13 @@ impl Equivocate {
 
     /// The halves change places from one round to the next.
     fn split(&mut self, wire: &mut Wire, Said { stamp, round, .. }: Said) {
-        // A no vote comes before any certificate, and a later vote would replace its yes at once.
-        let round = if round == 1 { 0 } else { round };
+        // Round 0 comes first, and in a batch of its own, or its vote there would be replaced at once.
+        let is_early = self.split.get(&(stamp, 0)).is_none_or(|at| *at == wire.now);
+        let round = if round == 1 && is_early { 0 } else { round };
         if self.split.get(&(stamp, round)).is_some() {
             return;
         }
-        self.split.entry((stamp, round), || ());
+        self.split.entry((stamp, round), || wire.now);
         for peer in wire.peers() {
             if is_even(peer) == round.is_multiple_of(2) {
                 [Step::Vote, Step::Ack]

@@ -398,7 +398,11 @@ fn a_liar_that_asks_for_hand_overs_without_end_gets_few() {
     world.take_over(l);
     let hello = world.sign(l, Statement::Hello(StartNumber::new(1, world.now(), 0)));
     for _ in 0..2_000 {
-        world.send(l, a, Peer::WantHandOver { hello: hello.clone(), from: Stamp::default() });
+        world.send(
+            l,
+            a,
+            Peer::WantHandOver { hello: hello.clone(), from: Stamp::default(), until: None },
+        );
         world.run_for(ms(1));
     }
     let pages = world.inbox(l).iter().filter(|it| is_page(it)).count();

@@ -13,6 +13,7 @@ mod evidence;
 mod hand_overs;
 mod hearsay;
 mod held_up;
+mod hindered_starts;
 mod hindering;
 mod hops;
 mod lone_witness;

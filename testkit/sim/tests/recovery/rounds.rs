@@ -265,7 +265,10 @@ fn an_answer_is_not_answered() {
     assert!(talk.get() > 2, "R answers the repeats of A, which holds the part");
 
     // Slowly, so that no answer comes too soon after the last to be answered itself.
-    world.rule(|packet| if packet.claims().is_empty() { Fate::Pass } else { Fate::Delay(ms(100)) });
+    world.rule(|packet| match packet.batch() {
+        Some(batch) if batch.nonce.is_none() => Fate::Delay(ms(100)),
+        _ => Fate::Pass,
+    });
     world.run_for(ms(1_000));
     world.crash(a);
     world.run_for(ms(1_000));
