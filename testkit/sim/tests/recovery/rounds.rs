@@ -168,7 +168,8 @@ fn attack_26_a_quorum_that_only_the_liar_stands_behind_is_ignored() {
     let (mut world, [l, _, a, ..]) = (World::new(Setup::default()), cast());
     let (header, _) = split(&mut world, &[]);
     let (stamp, round) = (header.stamp(), 1);
-    let kinds: [(_, fn(Signatures) -> Show); 2] = [
+    type Wrap = fn(Signatures) -> Show;
+    let kinds: [(_, Wrap); 2] = [
         (Statement::Vote { stamp, round }, |votes| {
             Show::Certificate(Certificate { round: 1, votes })
         }),
