@@ -23,6 +23,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Starting, and replacing a key](verdicts-starting.md), and [their tests](verdicts-tests-starting.md)
 - [The upgrade to shard verdicts](verdicts-upgrade.md)
 - [The simulator's own tests under shard verdicts](verdicts-tests-simulator.md)
+- [The author's side of shard verdicts](verdicts-authors.md), and [what became of its tests](verdicts-tests-authors.md)
 - [Rounds, batches and timers under shard verdicts](verdicts-rounds.md), and [what became of the tests of deciding](verdicts-tests-rounds.md)
 - [An independent check of starting, keys, sealing and the upgrade](verdicts-attack.md)
 - [Upgrading a released consortium to shard verdicts](verdicts-upgrade.md)

@@ -50,12 +50,11 @@ groups:
           summary: "{{ $labels.instance }} holds proof that a replica has lied"
           runbook_url: file:///usr/share/ledgerline/docs/alerts.md#a-replica-has-lied
 
-      # A rolling restart makes 10: five peers start, and the replica learns five numbers at its own start.
       - alert: LedgerlineSeatKeepsRestarting
-        expr: increase(ledgerline_events_total{event="peer_started"}[30m]) > 15
+        expr: increase(ledgerline_peer_starts_total[30m]) > 10
         labels: { severity: warning }
         annotations:
-          summary: "A peer of {{ $labels.instance }} keeps starting again"
+          summary: "The replica in seat {{ $labels.seat }} keeps starting again, says {{ $labels.instance }}"
           runbook_url: file:///usr/share/ledgerline/docs/alerts.md#a-seat-keeps-restarting
 
       - alert: LedgerlineDataDisputed

@@ -73,8 +73,8 @@ tests:
   - name: LedgerlineSeatKeepsRestarting
     interval: 1m
     input_series:
-      - { series: 'ledgerline_events_total{instance="sick", event="peer_started"}', values: 5+2x10 }
-      - { series: 'ledgerline_events_total{instance="well", event="peer_started"}', values: 5 6 7 8 5 6 7 7 7 7 7 }
+      - { series: 'ledgerline_peer_starts_total{instance="sick", seat="3"}', values: 1+2x10 }
+      - { series: 'ledgerline_peer_starts_total{instance="well", seat="3"}', values: 1 2 3 3 1 1 2 2 2 2 2 }
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="LedgerlineSeatKeepsRestarting", alertstate="firing"})
         eval_time: 10m

@@ -1,6 +1,6 @@
 # 133. Four slow replicas refuse calls on a member's own keys
 
-**Open.** Nothing is lost or wrong: the call fails with no effect. But D2 promises that it is saved.
+**Its test passes under shard verdicts** (see the end), but the cause is still there at greater distances. Nothing is lost or wrong: the call fails with no effect. But D2 promises that it is saved.
 
 **How it showed.** An independent check ran 8 clusters on 32 cores. Among 270,741 calls, 26 on keys of their own failed
 beside a quorum, most of them while only four replicas worked: one lied, and one was out or rejoining. Fifteen were told
@@ -54,5 +54,9 @@ The first three were also run once each on real processes. Calls failed in all o
 much to compare the counts. What a member may have under way is what a hostile one may desert, so the budget cannot grow
 unless clearing gets faster.
 
-**Test.** `calls_on_a_members_own_keys_are_saved_by_four_slow_replicas_as_by_five` is expected to fail. No test shows the
+**Test.** `calls_on_a_members_own_keys_are_saved_by_four_slow_replicas_as_by_five` was expected to fail. No test shows the
 refusals for overload.
+
+**Under shard verdicts.** A commit takes three hops, so on the test's links *H* is under 1/*k*, and the window grows with the load. The test
+passes. Over 40 s, five replicas and four saved 100% (to the nearest percent) at each of 15, 17, 20, 25, 30, 35, 50 and 100 calls a second. The windows are unchanged, so
+where a commit on *k* shards takes over 1/*k* s, the budget and the cliff past it should be as they were. That was not run again.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ledgerline_protocol::{
-    Charter, FolderMark, Health, MacKeys, Phase, Signer, Timestamp, Verifier, Viewpoint,
+    Charter, FolderMark, Health, MacKeys, Phase, Signer, Timestamp, Verifier,
 };
 use ledgerline_replica::{Effects, Recovery, Replica, StoreError};
 use ledgerline_storage::{DataFolder, Owner, RocksStore};
@@ -126,8 +126,6 @@ struct Life {
     clock: Clock,
     /// The phase that was last reported.
     phase: Option<Phase>,
-    /// The starts that have been reported.
-    viewpoint: Viewpoint,
 }
 
 impl Life {
@@ -186,12 +184,7 @@ impl Server {
             Signer::new(self.config.charter.consortium(), self.mac_keys.owner(), &self.config.key);
         let (syncs, mut clock) =
             (self.metrics.as_ref().map(|it| it.syncs.clone()), self.clock.restarted());
-        let life = Life {
-            replica: recovery.start(clock.now()),
-            clock,
-            phase: None,
-            viewpoint: Viewpoint::default(),
-        };
+        let life = Life { replica: recovery.start(clock.now()), clock, phase: None };
         Ok((life, LogStage { log, signer, syncs }))
     }
 
@@ -286,15 +279,9 @@ impl Server {
         Ok(effects)
     }
 
-    fn tick_ended(&mut self, began: Instant, Life { replica, phase, viewpoint, .. }: &mut Life) {
+    fn tick_ended(&mut self, began: Instant, Life { replica, phase, .. }: &mut Life) {
         if let Some(metrics) = &mut self.metrics {
             metrics.tick_ended(began, || replica.health());
-        }
-        let before = mem::replace(viewpoint, replica.viewpoint());
-        for peer in self.mac_keys.owner().peers() {
-            if viewpoint.start_of(peer.seat) != before.start_of(peer.seat) {
-                tracing::info!(%peer, "a peer has started");
-            }
         }
         if phase.replace(replica.phase()) != Some(replica.phase()) {
             let Health { phase, closed, applied, .. } = replica.health();

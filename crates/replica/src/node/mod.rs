@@ -7,7 +7,7 @@ mod replay;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_protocol::{Address, Charter, Health, Message, Phase, Timestamp, Viewpoint};
+use ledgerline_protocol::{Address, Charter, Health, Message, Phase, Timestamp};
 
 use crate::admit::Rota;
 use crate::agree::{Agreement, equivocation};
@@ -235,11 +235,6 @@ impl<S: Store> Replica<S> {
             events: Event::ALL.iter().map(event).collect(),
             contradictions: equivocation::kept(cx),
         }
-    }
-
-    /// The newest start of each seat that it knows of.
-    pub fn viewpoint(&self) -> Viewpoint {
-        self.cx.viewpoint()
     }
 
     pub fn phase(&self) -> Phase {
