@@ -20,13 +20,14 @@ use crate::network::Site;
 use crate::record::{Outage, Recovery, Span, Stop, now};
 
 #[rustfmt::skip]
-pub const LIES: [&str; 9] = [
+pub const LIES: [&str; 11] = [
     "silent", "slow", "abort", "equivocate", "stale", "forge", "bad-signatures", "root-per-vote", "mixed",
+    "bad-macs", "out-of-step",
 ];
 
 /// Longer than a call may take, so that a cluster that merely waits a fault out is caught.
 const LONG: Duration = Duration::from_secs(6);
-/// Longer than the second of writes that a disk may lose unnoticed.
+/// Long enough for a disk that is put back to lack whole epochs.
 const SHORT: Duration = Duration::from_secs(2);
 /// Between two faults, so that clients have dialled again whoever came back from the first.
 pub const CALM: Duration = Duration::from_secs(1);

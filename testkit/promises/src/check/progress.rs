@@ -28,7 +28,7 @@ pub fn unopposed_are_saved(record: &Record) -> Finding {
     judge(record, &[Purpose::Private], is_main)
 }
 
-/// That contended calls are decided too shows in the seals, which must go on meanwhile.
+/// Contended calls must end meanwhile too, which `transactions_end` judges.
 pub fn four_go_on(record: &Record) -> Finding {
     judge(record, &[Purpose::Private], |record, call| {
         let began_in = |span: &Span| (span.start..span.end).contains(&call.span.start);
@@ -146,13 +146,16 @@ fn judge(record: &Record, purposes: &[Purpose], chosen: fn(&Record, &Call) -> bo
     finding
 }
 
-/// The calls that met no outage. A contended key can be held from a shard that its user does not
-/// touch, so for those any outage counts.
+/// The calls that had four working replicas. A contended key can be held from a shard that its
+/// user does not touch, so those need four in every shard.
 fn promised(record: &Record, purpose: Purpose) -> impl Iterator<Item = &Call> {
     record.calls.iter().filter(move |call| {
         let mut met = record.outages.iter().filter(|it| !it.span.overlap(call.span).is_zero());
         call.purpose == purpose
-            && met.all(|it| purpose == Purpose::Private && it.shards.is_disjoint(&call.shards))
+            && met.all(|it| match purpose {
+                Purpose::Private => it.shards.is_disjoint(&call.shards),
+                _ => it.shards.is_empty(),
+            })
     })
 }
 

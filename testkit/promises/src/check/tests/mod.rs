@@ -289,6 +289,7 @@ fn a_transaction_late_undecided_refused_or_hung() {
     catches(transactions_end, |record| record.calls[UPDATER].span = seconds(10, 16));
     catches(transactions_end, |record| record.calls[UPDATER].answer = Answer::Unknown);
     catches(transactions_end, |record| record.outages.clear());
+    catches(transactions_end, |record| record.outages[0].shards.clear());
     catches(transactions_end, |record| record.calls[IN_THE_DARK].answer = Answer::Never);
 }
 
