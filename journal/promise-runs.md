@@ -148,3 +148,33 @@ It passed 17 of its 22 rows. In one run, on an Intel Xeon, 1,600,467 transaction
 | `quorum-loss` | Another shard did not go on | The benchmark was wrong: it also asked a shard that an earlier fault still had down. It no longer holds that against the row |
 
 `restart-all` kills every replica four times in 13 s, and saved 60%, or 85% at 2,500 a second. With five votes it saved 99.98%.
+
+## The last runs of the first release
+
+**On `6afe86e`,** an independent check recorded 295,299 calls in 12 runs, with this harness and with one that was written without reading the code. It had
+kills, pauses, power cuts, bad links and clocks, lost, old, damaged and full disks, liars, deserters, and keys that were replaced while two disks were lost.
+**Nothing was lost, wrong or forbidden. Two runs broke a promise on progress:** 14 calls on keys of their own were refused beside a quorum, 8 of them with no fault at all.
+That is [bug 133](bugs/133-own-keys-on-four.md). Each run was made once, with a new seed, on 7 cores that the simulator and a build also used at idle priority.
+Seventeen short scripts for earlier bugs passed, and so did one that counts verifications.
+
+These were then run once each, beside a control without the fault or the attack. The machine had 30 cores, and little else to do.
+
+| load | with | saved | by the control | unknown | oldest seal | |
+|---|---|---|---|---|---|---|
+| 3,200 a second on one shard, a silent liar and deserters | crashes | all | all | 0 | 4.0 s | passed |
+| the same | lost disks | all but 2 | all | 0 | 5.1 s | passed |
+| 8,000 a second on one shard, a liar | damaged disks | 89.7% | all | **1** | 5.5 s | **failed:** calls were shed as overload, so probably [bug 137](bugs/137-unknown-in-an-overload.md) |
+| 1,450 a second on skewed keys | members that stall | 86.5% | 97.6% | 0 | 3.7 s | **both failed:** the difference is [bug 65](bugs/65-stallers-on-skewed-keys.md) |
+
+[The matrix](../docs/results.md#the-matrix) missed two rows of 22.
+
+While its new case was being tried on an older commit, the check found [bug 139](bugs/139-old-key-turned-away-elsewhere.md). That fix came after `6afe86e`,
+so none of these runs has it. Two more were made **on `1f7f32d`,** which does: that case with the seed that had shown it, and this harness beside liars. Their 44,962 calls broke no promise.
+The case had also passed twice without the fix, so the simulator's test is the evidence for that.
+
+**On `1f7f32d`, which ships the final code,** another independent check made the 12 runs again with new seeds, and four more with disks lost around a change of keys. Each had 8 cores, beside
+the simulator at idle priority. **Of 374,432 calls, none was lost, wrong or forbidden, and no shard stopped. Three runs broke a promise on progress:**
+
+- Ten calls on keys of their own were refused beside four replicas, which is [bug 133](bugs/133-own-keys-on-four.md).
+- A snapshot expired after 6 s, as disks were lost and a seat changed hands. That fits [bug 130](bugs/130-snapshot-held-by-too-few.md).
+- One call was refused as too far ahead, a second after every replica's clock had been put right from up to 3 s off, which is beyond the charter's bound. Its client had probably followed the wrong clocks, but we have not shown that.

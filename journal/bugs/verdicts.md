@@ -16,7 +16,26 @@ A verdict that names neither a bug nor a test rests on reading alone.
 
 ## Where the documents promised less
 
-The numbers are those of [the list](../../docs/promise-list.md#where-the-documents-promised-less-at-213b7f9).
+This is what they said at 213b7f9. TM is the threat model.
+"Brief" means less than the brief. "New" means less than README.md and TM promised at 870e621.
+
+| ↓ | the documents said | less than |
+|---|---|---|
+| 1 | Promise 4 has exceptions. One is at **five** working replicas: a 3 to 2 vote beside another shard's outage waits, and a member can arrange it (TM). With four, a tie ends as unknown and stops seals, snapshots and feeds, and a mere crash beside a silent liar usually leaves one (README). | New: five sufficed "whatever other clients do". Brief, since the documents call four a quorum |
+| 2 | While members stall on a much-read record, most of its updates can fail, so do 4 to 40% of other calls, and "some outcomes have been left unknown" (README). `stalls.md` still promises 2 s. | Brief (B7, B13). New: it was "up to 1.4 s" |
+| 3 | A damaged disk beside a liar can stall a busy shard: half saved, a ninth unknown, 19 s to serve. A shard "loses half of its throughput or more" after a crash beside a silent liar (README). | Brief (B7, B14). New: only a lost disk stopped seals, and "other keys still commit" |
+| 4 | A starved client can overrun 5 s or end unknown (README); `promises.md` lists unknowns and refusals with a quorum. "Seals within 6 s at any speed" and a lane for parts over 4 MiB are not promised; greedy readers get others' scans and feeds "mostly refused"; a member that is cut off can be charged, and kept from contended keys for 200 s (TM). | Brief (B7). The TM items are new |
+| 5 | "Any member can still keep a counter from being read", except in a snapshot (reading, README). The guide says that a balance can be read "however many payments it is taking". | The guide, and the spirit of B13 |
+| 6 | The only way out of a tie beside a lost disk and a liar is a waiver, which can reverse a saved transaction (operating). | Brief (B2, B17) |
+| 7 | Three lost disks stop a shard for good, and backups do not restart it (TM). | B17, though beyond one fault |
+| 8 | A transaction that only reads has no proof unless asked. **Two** leaked retired keys forge a proof of votes (TM). | New: all had proofs, and it took four keys. The first is also less than B1 |
+| 9 | An attempt that fails may see a state that never existed (TM), and a batched call sees others' uncommitted writes (guide). | New. The second is less than B4, for a batch that aborts |
+| 10 | Every touched shard sees transfers' accounts and amounts, and consulted fields, such as a contract's fees (TM). | New: it saw only the nets |
+| 11 | 60,000 has "little slack", and none for two faults in a shard; nothing over 11 GB a replica was run. One machine fell from 17,000 to 12,000 (README). | Brief (B11); the last is new |
+| 12 | A disk that is under a second old can pass as current, and vote; so can a stale one with a wrong clock (TM). | User (B16) |
+| 13 | A partial refund is in no 835. A secondary FHIR Claim is priced as if no other plan had paid, and replicas do not enforce it for X12 (x12, fhir). | D61 and D62, as a user would read them |
+
+And these are the verdicts.
 
 | | what | verdict |
 |---|---|---|
