@@ -743,3 +743,18 @@ fn a_replica_counts_no_vote_from_a_longer_chain_until_it_has_that() {
     [links, seals].into_iter().for_each(|rule| world.lift(rule));
     world.settle();
 }
+
+/// Every hand-over has a seal of the time that it is in doubt about.
+#[test]
+fn a_replica_that_starts_in_doubt_learns_that_the_change_has_aborted() {
+    let mut world = World::new(Setup::default());
+    let [away, ..] = cast();
+    let change = submission(&world, &expulsion(&world));
+    let stall = world.stall(&change, [away]);
+    world.crash(away);
+    world.lift(stall);
+    world.run_for(ms(20_000));
+    world.start(away);
+    assert!(world.run_within(ms(5_000), |world| world.phase(away) == Some(Phase::Serving)));
+    world.settle();
+}

@@ -398,3 +398,23 @@ fn a_replica_that_hears_only_two_peers_closes_no_epoch() {
     assert_eq!((world.phase(r), world.health(r).closed), (Some(Phase::Isolated), closed));
     world.settle();
 }
+
+/// No one may vote or ack in a sealed epoch, so the reporters are the last that can say what committed.
+#[test]
+fn a_report_does_not_outrun_the_outcomes_that_it_covers() {
+    let mut world = World::new(Setup::default());
+    let [l, _, a, b, c, _] = cast();
+    world.corrupt(l);
+    let submission = world.put(AUTHOR, KEY, "saved");
+    let header = &submission.header;
+    world.stall(&submission, cast());
+    certify(&mut world, header, Commit, &[a, b, c]);
+    world.run_until(|world| world.health(a).closed >= world.charter().epoch_of(header.ts()));
+    world.run_for(ms(50));
+    let decide = Request::Decide { header: header.clone(), evidence: world.evidence(header, Commit) };
+    world.send(raw(AUTHOR), a, decide);
+    world.run_until(|world| has_reported(world, a, header));
+    world.restart(a);
+    assert_eq!(world.health(a).undecided, 0);
+    world.settle();
+}
