@@ -62,3 +62,25 @@ hand-over only while its giver's number is the newest that it knows.
 - **An echo is an unsigned message,** not a field of a batch. As a field, each pulse would have had five peers sign a batch for all five.
 - **Any replica copies data while it starts,** once its peers have shown that they are of its history.
 - **A replica is reported as serving only once its fence has passed.** Otherwise a client that waits for that has its first writes aborted.
+
+## What a start costs
+
+One shard on 4 cores that also ran its load, 1,200 transactions a second beside a silent liar, one run of 25 s each (`bench --shards 1 --members 24
+--patients 20000 --rate 1200 --liars silent --faults ...`). The fence is 1.5 s of each time. Every audit was clean.
+
+| fault | times | serving again after | saved | p99 |
+|---|---|---|---|---|
+| `kill` | 4 | 2.6 to 3.0 s | 100% | 83 ms |
+| `wipe` | 5 | 2.7 to 3.4 s | 100% | 111 ms |
+| `rollback` | 3 | 3.3 to 3.5 s | 100% | 79 ms |
+| `restart-all` | 5 | 2.3 to 2.7 s | 63% | |
+
+Not measured: a start after hours of held-up seals. Each peer then reads its whole spill, and the asker reads its own once for each peer.
+The first version looked each listed stamp up apart, again for every request, and was replaced by one pass before it was ever timed.
+
+## Wrong guesses
+
+- A successor judged once, as it began, whether it was its shard's newest key. With an empty folder its chain may be too short to tell. A
+  restaged test found that, and it now judges again at each link, as does whoever takes its hand-over.
+- Over a dozen planted bugs were at first not caught by the tests that were meant for them. Most had a second defence behind them. Three tests of
+  copying had silently stopped making a full copy, since a founding now leaves the first epoch empty.

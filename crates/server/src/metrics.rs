@@ -117,7 +117,8 @@ impl Collector for Latest {
             .encode_descriptor("verifications", "Signatures verified.", None, MetricType::Counter)?
             .encode_counter::<[(&str, &str); 0], _, u64>(&health.verifications, None)?;
         let help = "Starts of each seat of the shard, as this replica has seen them.";
-        let mut starts = encoder.encode_descriptor("peer_starts", help, None, MetricType::Counter)?;
+        let mut starts =
+            encoder.encode_descriptor("peer_starts", help, None, MetricType::Counter)?;
         for (seat, count) in health.peer_starts.iter().enumerate() {
             starts
                 .encode_family(&[("seat", seat.to_string())])?

@@ -411,7 +411,8 @@ fn a_report_does_not_outrun_the_outcomes_that_it_covers() {
     certify(&mut world, header, Commit, &[a, b, c]);
     world.run_until(|world| world.health(a).closed >= world.charter().epoch_of(header.ts()));
     world.run_for(ms(50));
-    let decide = Request::Decide { header: header.clone(), evidence: world.evidence(header, Commit) };
+    let decide =
+        Request::Decide { header: header.clone(), evidence: world.evidence(header, Commit) };
     world.send(raw(AUTHOR), a, decide);
     world.run_until(|world| has_reported(world, a, header));
     world.restart(a);
