@@ -258,6 +258,7 @@ fn replicas_that_all_know_the_verdict_stop_talking_however_slow_their_links() {
 fn an_answer_is_not_answered() {
     let (mut world, [l, r, a, b, c, d]) = (World::new(Setup::default()), cast());
     world.take_over(l);
+    stop_seals(&mut world);
     world.withhold(move |packet, _| packet.involves(c) || packet.involves(d));
     let submission = world.put(AUTHOR, KEY, "saved");
     world.prepare(&submission, [a]);
