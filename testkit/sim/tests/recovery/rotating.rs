@@ -292,8 +292,8 @@ fn also_if_the_last_epoch_of_the_old_key_is_sealed_before_the_one_before_it() {
 #[test]
 fn an_old_key_is_let_go_only_on_a_seal_that_outlasts_a_power_cut() {
     let (mut world, [one, other, rotated, ..], begins) = rotating();
-    // So that the seal comes between two heartbeats, each of which syncs.
-    world.set_weather(Weather { latency: ms(30), ..Weather::default() });
+    // So that no heartbeat or echo, each of which syncs, comes between the seal and the power cut.
+    world.set_weather(Weather { latency: ms(35), ..Weather::default() });
     run_to(&mut world, begins);
     world.run_until(|world| world.is_seated(rotated));
     cast().into_iter().for_each(|replica| world.crash(replica));

@@ -273,7 +273,8 @@ fn an_answer_is_not_answered() {
     });
     world.run_for(ms(1_000));
     world.crash(a);
-    world.run_for(ms(1_000));
+    // Its finisher has asked them, and counts as waiting for 2 s.
+    world.run_for(ms(3_000));
     talk.set(0);
     world.run_for(ms(2_000));
     assert_eq!(talk.get(), 0);
