@@ -48,4 +48,4 @@ witnesses, appeals, late votes or the clearing of disks. Its table of weaker tes
 | `a_retired_key_that_thinks_itself_seated_clears_no_disk` | Deleted, and not named. No disk is cleared, and an asker heeds no page from a longer chain |
 | `a_lying_old_key_holds_up_no_one_...` | It demanded 100 to 1,000 finishers, and now under 100. That is stricter, since no peer finishes for an old key any more |
 | `attack_34_...` | Its second half went, in which R stayed silent once it knew the outcome. The fence no longer bars reports |
-| `an_old_key_is_let_go_only_on_a_seal_that_outlasts_a_power_cut` | Unchanged, but it had stopped catching its planted bug. It now has a latency of 35 ms, so that no other sync comes between the seal and the power cut |
+| `an_old_key_is_let_go_only_on_a_seal_that_outlasts_a_power_cut` | Unchanged, but it had stopped catching its planted bug. It now has a latency of 35 ms, so that no other sync comes between the seal and the power cut, and no copy of the seal is in flight |

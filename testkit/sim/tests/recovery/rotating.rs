@@ -295,7 +295,10 @@ fn an_old_key_is_let_go_only_on_a_seal_that_outlasts_a_power_cut() {
     // So that no heartbeat or echo, each of which syncs, comes between the seal and the power cut.
     world.set_weather(Weather { latency: ms(35), ..Weather::default() });
     run_to(&mut world, begins);
+    // Nor is a copy of it still on its way afterwards.
+    let copies = drop_peer(&mut world, |peer| matches!(peer, Peer::Seal(_)));
     world.run_until(|world| world.is_seated(rotated));
+    world.lift(copies);
     cast().into_iter().for_each(|replica| world.crash(replica));
     [one, other].into_iter().for_each(|replica| world.wipe(replica));
     cast().into_iter().for_each(|replica| world.start(replica));
