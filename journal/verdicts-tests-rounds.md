@@ -25,7 +25,7 @@ at f4d92c9. A test that is not named here is unchanged, as is `lookups.rs`. **Bo
 | was | is | why |
 |---|---|---|
 | `a_liars_abort_does_not_reverse_a_fast_commit`, `old_acks_and_a_liars_word_do_not_reverse_a_decision` | `a_liars_no_does_not_reverse_a_verdict_that_only_it_has`, and `…_outlasts_a_power_cut_everywhere` | A decision that only the liar can prove still stands |
-| `five_votes_make_no_fast_commit`, `late_votes_make_no_fast_commit` | `three_votes_make_no_certificate_and_three_acks_no_verdict`, `four_no_votes_are_not_final` | One short of each quorum |
+| `five_votes_make_no_fast_commit`, `late_votes_make_no_fast_commit` | `three_votes_make_no_certificate_and_three_acks_no_verdict`, `attack_51_four_no_votes_are_not_final` | One short of each quorum |
 | `four_replicas_whose_acks_are_two_against_two_decide` | `four_replicas_of_which_two_acked_and_two_gave_up_decide` | The same 2 s |
 | `two_votes_against_two_abort_without_a_fifth` | `four_replicas_whose_votes_are_split_abort_without_a_fifth` | Also 1 to 3, and 3 to 1 |
 | `an_appeal_ends_the_wait_of_the_rival_…` | **`two_rivals_that_split_four_replicas_both_end_and_the_key_is_written`** | The earlier rival was saved within 300 ms. With four, 3 to 1 now aborts, by design. It asserts both outcomes and a further write within 1 s |

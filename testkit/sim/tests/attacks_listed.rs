@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use ledgerline_sim::planted::repository;
 
-const ATTACKS: u32 = 48;
+const ATTACKS: u32 = 51;
 
 /// A test's name, and its file from the root of the repository.
 type Test = (String, PathBuf);

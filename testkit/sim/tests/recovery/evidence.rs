@@ -110,6 +110,7 @@ fn a_liar_and_a_client_that_equivocate_together_split_the_acks_and_only_the_liar
     let first_acks = |header| honest.map(|it| world.acks_of(it, header).first().copied());
     let is_split = |header| [0, 1].iter().all(|it| first_acks(header).contains(&Some(*it)));
     assert!(headers.iter().any(is_split));
+    assert!(headers.iter().any(|header| world.highest_round(header, SHARD) > 1));
     // The odd seats are told both sides of one round. The others may hear them by chance.
     let convicted = honest.map(|replica| convicted_by(&mut world, replica));
     assert!(convicted.iter().flatten().all(|it| *it == l), "{convicted:?}");

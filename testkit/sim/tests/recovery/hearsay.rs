@@ -128,7 +128,7 @@ fn a_liar_cannot_have_a_peer_ask_all_the_others_about_every_outcome_that_it_make
         world.run_for(ms(1));
     }
     world.run_for(ms(1_000));
-    assert!(fetches.get() < 10_000, "{} questions", fetches.get());
+    assert_eq!(fetches.get(), 0);
     world.settle();
 }
 

@@ -145,7 +145,7 @@ fn three_votes_make_no_certificate_and_three_acks_no_verdict() {
 
 /// B alone has the certificate of round 1, and the others go on to a yes.
 #[test]
-fn four_no_votes_are_not_final() {
+fn attack_51_four_no_votes_are_not_final() {
     let (mut world, [l, r, a, b, c, d]) = (World::new(Setup::default()), cast());
     let (header, hush) = split(&mut world, &[r, a]);
     world.run_until(|world| world.votes_of(b, &header) == [0, 1]);

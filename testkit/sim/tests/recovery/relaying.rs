@@ -109,7 +109,7 @@ fn a_replicas_own_macs_cannot_be_reflected_as_another_shards_acks() {
 
 /// Votes name bare stamps, so a liar there can have any shard say no to anything.
 #[test]
-fn the_no_of_a_shard_that_is_not_touched_aborts_nothing() {
+fn attack_50_the_no_of_a_shard_that_is_not_touched_aborts_nothing() {
     let mut world = World::new(Setup { shards: 3, ..Setup::default() });
     let (liar, a) = (replica(2, 0), cast()[2]);
     world.take_over(liar);

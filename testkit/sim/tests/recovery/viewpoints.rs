@@ -29,7 +29,7 @@ const CASES: [Case; 5] = [
 ];
 
 #[test]
-fn a_fourth_vote_counts_only_in_step_and_under_its_own_key_and_a_known_chain() {
+fn attack_49_a_fourth_vote_counts_only_in_step_and_under_its_own_key_and_a_known_chain() {
     for (number, (change, counts)) in CASES.into_iter().enumerate() {
         let (mut world, [l, a, b, c, ..]) = (World::new(Setup::default()), cast());
         world.take_over(l);
@@ -74,7 +74,7 @@ fn lacking_the_liars_ack() -> (World, Header) {
 }
 
 #[test]
-fn so_does_a_fourth_ack_of_another_shard_in_signatures_and_under_macs() {
+fn attack_49_so_does_a_fourth_ack_of_another_shard_in_signatures_and_under_macs() {
     for (number, (change, counts)) in CASES.into_iter().enumerate() {
         let ((mut world, header), liar, [a, b, ..]) =
             (lacking_the_liars_ack(), replica(1, 0), cast());
@@ -99,7 +99,7 @@ fn so_does_a_fourth_ack_of_another_shard_in_signatures_and_under_macs() {
 
 /// A seal of format 6 has no viewpoints, and so need not be in step.
 #[test]
-fn a_viewpoint_cannot_be_changed_or_cut_off_to_pass_a_root_as_one_of_format_6() {
+fn attack_49_a_viewpoint_cannot_be_changed_or_cut_off_to_pass_a_root_as_one_of_format_6() {
     let mut world = World::new(Setup::default());
     world.run_until_sealed(world.now());
     let report = world.seal(SHARD, world.health(cast()[0]).applied).unwrap();
