@@ -48,6 +48,7 @@ No seed, load or limit was loosened. Tests whose scripts only say acks in place 
 | `a_crowd_keeps_no_finisher_..._from_its_confirmation`, now `..._ack` | `Inquire` for `Log` |
 | `much_read`: `a_write_outwaits_the_appeals_...`, `a_write_waits_for_an_earlier_reader_...`, `a_key_that_was_reserved_...` | The same limits, with no appeal. Echoes are slow, where witnesses were |
 | `overdrawing`: `a_budget_is_not_refilled_...` | It waits until the restarted replica serves, and not for 1 s, since that abstains up to its fence |
+| `a_liar_takes_back_its_total_...`, `a_pause_is_kept_open_even_where_...` | Their planted bugs went uncaught, since four clear a reader without the fifth. Two replicas are now away, and two hold the add |
 | `own_keys` | It passes, and is no longer expected to fail |
 | `readers`: `a_reader_casts_no_vote_...` | Two checks take 8 clearances, and not 10 |
 | `hold_outcomes`, here and in `sealed_reads` | It withholds acks from replicas too. Without that, `attack_20_a_reader_is_cleared_behind_a_saved_write` passed and showed nothing, so it now asserts that the write is undecided |

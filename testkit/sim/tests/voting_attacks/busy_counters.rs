@@ -352,12 +352,13 @@ fn only_a_counter_can_be_paused() {
 #[test]
 fn a_liar_takes_back_its_total_while_the_reader_waits_for_another_shard() {
     let mut world = World::new(Setup { shards: 2, ..Setup::default() });
-    let (liar, away) =
-        (ShardId(0).replicas().next().unwrap(), ShardId(0).replicas().last().unwrap());
+    let [liar, _, _, _, away @ ..] = seats(0);
     world.corrupt(liar);
     [0, 1].into_iter().for_each(|shard| drop(world.run(RIVAL, payment(&world, shard, 7))));
     let (pause, counters) = (next_pause(&mut world, 50), [0, 1].map(|it| balance(&world, it)));
-    world.drop_if(move |packet| packet.is_from(away) && packet.is_to(client(HONEST)));
+    world.drop_if(move |packet| {
+        away.iter().any(|it| packet.is_from(*it)) && packet.is_to(client(HONEST))
+    });
     let slow = world.hold_if(|packet| {
         ShardId(1).replicas().any(|it| packet.is_from(it))
             && matches!(packet.reply(), Some(Reply::Checked { round: 0, .. }))

@@ -167,13 +167,14 @@ fn a_liar_that_clears_a_reader_only_once_does_not_let_later_adds_pass_it() {
 /// The four that have cleared the reader would be enough to commit a later add.
 #[test]
 fn a_pause_is_kept_open_even_where_the_stalled_add_is_not_held() {
-    let (mut world, [holder, .., liar]) = one_shard();
+    let (mut world, [holder, other, .., liar]) = one_shard();
     world.take_over(liar);
     let (at, counters) = (next_pause(&mut world, 250).begins, [balance(&world, 0)]);
     run_to(&mut world, at - ms(20));
     let (reader, held) = (start_reading(&mut world, at, &counters), hold_finishers(&mut world));
     let hidden = world.build_at(RIVAL, &payment(&world, 0, 1), at);
-    world.send(raw(RIVAL), holder, prepare(&hidden));
+    // So that the rest are no quorum.
+    [holder, other].into_iter().for_each(|to| world.send(raw(RIVAL), to, prepare(&hidden)));
     let later = world.build_at(RIVAL, &payment(&world, 0, 1), at + ms(20));
     world.start_commit(&later);
     run_to(&mut world, at + ms(500));
