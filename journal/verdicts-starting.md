@@ -82,5 +82,8 @@ The first version looked each listed stamp up apart, again for every request, an
 
 - A successor judged once, as it began, whether it was its shard's newest key. With an empty folder its chain may be too short to tell. A
   restaged test found that, and it now judges again at each link, as does whoever takes its hand-over.
+- The design spared only the shard's *newest* key from being stale on an empty log. Seed 224 of `no_loss_of_reports_around_a_change_of_keys_stops_the_seals`,
+  past the test's own range, stopped a shard for good: a successor has yet to start, a change names the next key for the same seat, and two disks are lost.
+  That made three stale. Only a new key in *another* seat shows that a successor has run, so only that counts now.
 - Over a dozen planted bugs were at first not caught by the tests that were meant for them. Most had a second defence behind them. Three tests of
   copying had silently stopped making a full copy, since a founding now leaves the first epoch empty.

@@ -17,7 +17,7 @@ use crate::{Header, Part, Round, Seal, Show, Signed, Stamp, StartNumber, Tag, Ti
 pub enum Footing {
     /// Its log is damaged, empty, or behind a position of its own.
     Stale,
-    /// Its log is empty, but it is its shard's newest key, and knows of no earlier start.
+    /// Its log is empty, but no other seat has had a key since its own, and it knows of no earlier start.
     New,
     /// It knows of nothing wrong with its log.
     Starting,

@@ -283,7 +283,7 @@ impl Lifecycle {
     ) {
         let mut giver = Giver { start: heading.sender, footing: heading.footing };
         // Its chain may be too short to show it a newer key.
-        if giver.footing == Footing::New && !is_newest_key(cx, giver.start.seated()) {
+        if giver.footing == Footing::New && !is_newest_key(cx, peer, giver.start.seated()) {
             giver.footing = Footing::Stale;
         }
         let is_awaited = |it: &mut Gathering| {

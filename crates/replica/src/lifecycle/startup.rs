@@ -98,11 +98,12 @@ impl Probe {
     }
 }
 
-/// Whether the key that this version `seated` is no founder's, and no other has come to our shard since. Such a
-/// key begins with an empty log, and has nothing to forget: a seal covers all that its predecessor said.
-pub(super) fn is_newest_key(cx: &Context, seated: u32) -> bool {
+/// Whether the key that this version `seated` is no founder's, and no other seat has had a new key since, which
+/// would show that it has run. Such a key begins with an empty log, and has nothing to forget: a seal covers all
+/// that its predecessor said.
+pub(super) fn is_newest_key(cx: &Context, replica: ReplicaId, seated: u32) -> bool {
     cx.charter.beginning_of(seated) > Timestamp::default()
-        && cx.me.shard.replicas().all(|it| cx.charter.seated(it).version <= seated)
+        && replica.peers().all(|it| cx.charter.seated(it).version <= seated)
 }
 
 /// A stale replica takes the data first. In a gap it has all of that, and the missing seals may need its reports.
@@ -206,7 +207,8 @@ impl Lifecycle {
 
     /// Again whenever the chain has grown, which may show a newer key than ours.
     pub(super) fn judge_empty_log(&mut self, cx: &mut Context) {
-        if cx.gate.footing() == Footing::New && !is_newest_key(cx, cx.gate.tenure.seated().version)
+        if cx.gate.footing() == Footing::New
+            && !is_newest_key(cx, cx.me, cx.gate.tenure.seated().version)
         {
             self.find_stale(cx);
         }

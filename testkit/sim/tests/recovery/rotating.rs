@@ -341,6 +341,20 @@ fn a_shard_survives_the_loss_of_two_disks_before_a_successor_has_started_on_an_e
     assert_survives_two_lost_disks(world, &[]);
 }
 
+/// No one lies. Its own seat's next key shows nothing about it, so it is still the fourth that is not stale.
+#[test]
+fn also_if_that_successor_is_itself_about_to_be_replaced() {
+    let (mut world, [_, _, rotated, ..], _) = rotating();
+    save(&mut world, KEY, "saved");
+    let hand_overs = stop_hand_overs(&mut world);
+    await_successor(&mut world, Phase::Starting);
+    world.wipe(rotated);
+    world.start(rotated);
+    rotate(&mut world, rotated).unwrap();
+    world.run_until(|world| world.health(rotated).charter == 3);
+    assert_survives_two_lost_disks(world, &[hand_overs]);
+}
+
 fn drop_reports_on(world: &mut World, epoch: Epoch) -> Rule {
     world.drop_if(
         move |it| matches!(it.statement(), Some(Statement::Report(it)) if it.epoch == epoch),
