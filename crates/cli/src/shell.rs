@@ -7,6 +7,7 @@ mod claim;
 mod export;
 mod failure;
 mod fhir;
+mod filing;
 mod import;
 mod list;
 mod member;

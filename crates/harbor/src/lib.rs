@@ -18,6 +18,7 @@ mod doubting;
 mod enrolment;
 mod error;
 pub mod fhir;
+mod filing;
 mod inbox;
 mod keys;
 mod lines;
@@ -44,6 +45,7 @@ pub use directory::{Directory, Organization, Patient};
 pub use doubting::WithDoubts;
 pub use enrolment::Enrol;
 pub use error::Error;
+pub use filing::Filing;
 pub use inbox::{Arrival, Inbox};
 pub use keys::{ClaimId, ContractId, CoverageId, account_key};
 pub use lines::{

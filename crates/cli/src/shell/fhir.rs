@@ -4,12 +4,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use ledgerline_harbor::fhir::{self, Action, Settle};
-use ledgerline_harbor::{Bill, Billed, Bills, Directory, Effect, Obstacles, Operation};
+use ledgerline_harbor::{Billed, Bills, Directory, Effect, Error, Operation};
 use serde_json::json;
 
 use super::Member;
-use super::claim::{Named, advised, in_doubt, save, with_doubts};
+use super::claim::{Named, advised, in_doubt, with_doubts};
 use super::failure::{Failure, report};
+use super::filing;
 use super::output::{printable, say, say_json};
 
 #[derive(clap::Args)]
@@ -60,25 +61,29 @@ async fn submit(member: &Member, path: &Path, directory: &Path) -> anyhow::Resul
     let text = as_text(&bytes);
     let file = fhir::File::new(&text);
     file.delivery().note(&member.client, member.options()).await.map_err(advised)?;
-    let (mut obstacles, mut last) = (Obstacles::default(), None);
-    for bills in file.each(&directory) {
-        let saved = match bills.with_context(|| format!("cannot use {}", path.display())) {
-            Ok(bills) => save_whole(member, &bills, &mut obstacles).await,
-            Err(error) => Err(error),
-        };
-        match saved {
-            Ok(all) => all
-                .into_iter()
-                .try_for_each(|(billed, doubts)| tell(member, billed, &doubts))
-                .map_err(Failure::while_saving)?,
-            Err(error) => {
-                if let Some(earlier) = last.replace(error) {
-                    report(&earlier, member.json);
-                }
+    let mut all = Vec::new();
+    let mapped =
+        Vec::from_iter(file.each(&directory).into_iter().map(|it| it.map(|bills| all.push(bills))));
+    filing::file(member, &all, |outcomes| {
+        let (mut outcomes, mut last) = (all.iter().zip(outcomes), None);
+        for mapped in mapped {
+            let saved =
+                mapped.with_context(|| format!("cannot use {}", path.display())).and_then(|()| {
+                    let (bills, outcome) = outcomes.next().expect("each has an outcome");
+                    Ok(outcome
+                        .map_err(|error| explain(member, bills, error))?
+                        .into_iter()
+                        .zip(&bills.0))
+                });
+            match saved {
+                Ok(mut all) => all
+                    .try_for_each(|(billed, bill)| tell(member, billed, &bill.doubts()))
+                    .map_err(Failure::while_saving)?,
+                Err(error) => last.replace(error).iter().for_each(|it| _ = report(it, member.json)),
             }
         }
-    }
-    last.map_or(Ok(()), Err)
+        last.map_or(Ok(()), Err)
+    })
 }
 
 /// What is not UTF-8 becomes a NUL, which JSON allows nowhere. So only its own resource is refused.
@@ -87,21 +92,11 @@ fn as_text(bytes: &[u8]) -> String {
     chunks.flat_map(|it| [it.valid(), if it.invalid().is_empty() { "" } else { "\0" }]).collect()
 }
 
-async fn save_whole(
-    member: &Member,
-    bills: &Bills,
-    obstacles: &mut Obstacles,
-) -> anyhow::Result<Vec<(Billed, Vec<String>)>> {
-    let ids = Vec::from_iter(bills.0.iter().map(Bill::id));
-    let checked = ids.iter().try_for_each(|id| obstacles.check(id));
-    let saved = match checked {
-        Ok(()) => save(member, bills).await.inspect_err(|it| obstacles.learn_of_all(&ids, it)),
-        Err(error) => Err(error),
-    };
-    let key = printable(ids[0].claim_key().as_str());
-    let what = if ids.len() == 1 { key } else { format!("the transaction that begins with {key}") };
-    let saved = saved.map_err(|error| member.explain(advised(error).context(what), ["claim"]))?;
-    Ok(saved.into_iter().zip(bills.0.iter().map(Bill::doubts)).collect())
+fn explain(member: &Member, Bills(bills): &Bills, error: Error) -> anyhow::Error {
+    let key = printable(bills[0].id().claim_key().as_str());
+    let what =
+        if bills.len() == 1 { key } else { format!("the transaction that begins with {key}") };
+    member.explain(advised(error).context(what), ["claim"])
 }
 
 fn tell(

@@ -1,30 +1,26 @@
 //! `ledgerline x12`: 837 files in, and 999 and 835 files out.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
-use futures::future::join_all;
 use ledgerline_client::Error::Conflict;
 use ledgerline_harbor::x12::{self, Remitted, Unmapped};
 use ledgerline_harbor::{
-    Bill, Billed, ClaimId, ContractId, Coverage, Directory, Effect, Error, Obstacles, Record,
+    Bill, Billed, Bills, ClaimId, ContractId, Coverage, Directory, Effect, Error, Obstacles, Record,
 };
 use ledgerline_x12::{Found, Interchange, acknowledge};
 use serde_json::json;
 
 use super::Member;
-use super::claim::{advised, in_doubt, save, with_doubts};
+use super::claim::{advised, in_doubt, with_doubts};
 use super::failure::Failure;
+use super::filing::{self, Outcomes};
 use super::output::{count, printable, progress_bar, say, say_json, sync_file};
 use crate::money::dollars;
 use crate::sealed::snapshot_after;
-
-/// How many claims are saved side by side.
-const AT_ONCE: usize = 64;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -123,30 +119,38 @@ async fn bill(
 ) -> anyhow::Result<BTreeMap<&'static str, u64>> {
     let noted = file.delivery().note(&member.client, member.options()).await;
     noted.map_err(|error| stopped(error, "nothing was billed".into()))?;
-    let claims = file.bills(directory);
+    let mut all = Vec::new();
+    let mut enter = |bill| all.push(Bills(vec![bill]));
+    let claims = Vec::from_iter(
+        file.bills(directory).map(|(found, bill)| (found, own(member, bill).map(&mut enter))),
+    );
+    filing::file(member, &all, |outcomes| tell_all(member, claims, &all, outcomes))
+}
+
+/// Each of the `claims` that is not rejected already has one of `all`, and one of the `outcomes`.
+fn tell_all(
+    member: &Member,
+    claims: Vec<(&Found, Fate<()>)>,
+    all: &[Bills],
+    outcomes: Outcomes,
+) -> anyhow::Result<BTreeMap<&'static str, u64>> {
     let (bar, mut tally) = (progress_bar(Some(claims.len() as u64)), BTreeMap::new());
-    let mut claims = claims.map(|(found, bill)| (found, own(member, bill))).peekable();
-    let (obstacles, mut outage) = (RefCell::default(), None);
-    while claims.peek().is_some() {
-        let (found, bills): (Vec<_>, Vec<_>) = claims.by_ref().take(AT_ONCE).unzip();
-        let fates = save_all(member, &bills, &obstacles).await;
-        for ((found, bill), fate) in found.into_iter().zip(&bills).zip(fates) {
-            match fate {
-                Ok(fate) => {
-                    let doubts = bill
-                        .as_ref()
-                        .ok()
-                        .filter(|_| fate.is_ok())
-                        .map_or(Vec::new(), Bill::doubts);
-                    *tally.entry(word(&fate)).or_default() += 1;
-                    bar.suspend(|| tell(member, found, &fate, &doubts))
-                        .map_err(Failure::while_saving)?;
-                }
-                Err(error) => outage = outage.or(Some((found.position, error))),
-            }
-        }
-        bar.inc(bills.len() as u64);
+    let (mut outcomes, mut outage) = (all.iter().map(|bills| &bills.0[0]).zip(outcomes), None);
+    for (found, mapped) in claims {
+        let saved = mapped.map(|()| outcomes.next().expect("each bill has an outcome"));
+        bar.inc(1);
         bar.set_message(count(bar.position(), "claim"));
+        let (fate, doubts) = match saved {
+            Ok((bill, Ok(mut billed))) => (Ok(billed.remove(0)), bill.doubts()),
+            Ok((_, Err(error))) if Obstacles::is_outage(&error) => {
+                outage = outage.or(Some((found.position, error)));
+                continue;
+            }
+            Ok((bill, Err(error))) => (Err(explain(&error, bill.id())), Vec::new()),
+            Err(reason) => (Err(reason), Vec::new()),
+        };
+        *tally.entry(word(&fate)).or_default() += 1;
+        bar.suspend(|| tell(member, found, &fate, &doubts)).map_err(Failure::while_saving)?;
     }
     let Some((position, error)) = outage else { return Ok(tally) };
     let left = count(bar.position() - tally.values().sum::<u64>(), "claim");
@@ -164,56 +168,6 @@ fn own(member: &Member, bill: Result<Bill, Unmapped>) -> Fate<Bill> {
         (provider, me) if provider == me => Ok(bill),
         (provider, me) => Err(format!("its billing provider is {provider}, and you are {me}")),
     }
-}
-
-/// One patient's claims go in the order of the file, since a correction may follow its original.
-/// An error is one that says nothing about its claim, such as an outage.
-async fn save_all(
-    member: &Member,
-    bills: &[Fate<Bill>],
-    obstacles: &RefCell<Obstacles>,
-) -> Vec<Result<Fate<Billed>, Error>> {
-    let mut queues = BTreeMap::<_, Vec<_>>::new();
-    for (place, bill) in bills.iter().enumerate() {
-        let patient = bill.as_ref().ok().map(|bill| &bill.id().patient);
-        queues.entry(patient).or_default().push((place, bill));
-    }
-    let save_queue = async |queue: Vec<(usize, &Fate<Bill>)>| {
-        let mut fates = Vec::new();
-        for (place, bill) in queue {
-            fates.push((place, save_one(member, bill, obstacles).await));
-        }
-        fates
-    };
-    let queues = join_all(queues.into_values().map(save_queue)).await;
-    let mut fates = Vec::from_iter(queues.into_iter().flatten());
-    fates.sort_by_key(|(place, _)| *place);
-    fates.into_iter().map(|(_, fate)| fate).collect()
-}
-
-async fn save_one(
-    member: &Member,
-    bill: &Fate<Bill>,
-    obstacles: &RefCell<Obstacles>,
-) -> Result<Fate<Billed>, Error> {
-    let bill = match bill {
-        Ok(bill) => bill,
-        Err(reason) => return Ok(Err(reason.clone())),
-    };
-    match save_past(member, bill, obstacles).await {
-        Err(error) if Obstacles::is_outage(&error) => Err(error),
-        saved => Ok(saved.map_err(|error| explain(&error, bill.id()))),
-    }
-}
-
-/// Saves a bill, unless it would only wait for what an earlier one has waited for in vain.
-async fn save_past(
-    member: &Member,
-    bill: &Bill,
-    obstacles: &RefCell<Obstacles>,
-) -> Result<Billed, Error> {
-    obstacles.borrow().check(bill.id())?;
-    save(member, bill).await.inspect_err(|error| obstacles.borrow_mut().learn(bill.id(), error))
 }
 
 /// Harbor's errors name no patient, but whoever mends the file must know what was looked for.

@@ -1,0 +1,221 @@
+//! Saving a file's bills as fast as the ledger takes them, with the results that they would have one by one.
+//!
+//! Originals do not bear on each other unless they share a name, so those to one insurer share a transaction. Any
+//! other bill has one of its own, and waits for those before it that have its patient or one of its names.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use futures::channel::oneshot;
+use futures::future::{Shared, join_all};
+use futures::{FutureExt, Stream, StreamExt, stream};
+use ledgerline_client::{Client, Options, Transaction};
+use tokio::sync::Semaphore;
+
+use crate::bill::Purpose;
+use crate::notes::Name;
+use crate::{Bill, Billed, Bills, Error, Obstacles, Operation};
+
+/// The most originals in one transaction, and the most bytes of their documents.
+const TOGETHER: usize = 64;
+const TOGETHER_BYTES: usize = 256 << 10;
+
+/// How many transactions may be under way, and how many of those may be of several originals.
+const AT_ONCE: usize = 64;
+const GROUPS_AT_ONCE: usize = 8;
+
+type Outcome = Result<Vec<Billed>, Error>;
+
+/// What is tried as one transaction.
+#[derive(Default)]
+struct Step {
+    /// Its places in the file.
+    places: Vec<usize>,
+    bytes: usize,
+    /// The earlier steps that must be over first.
+    after: Vec<usize>,
+}
+
+/// The steps that have had a patient's bills.
+#[derive(Default)]
+struct History {
+    last_change: Option<usize>,
+    originals_since: Vec<usize>,
+}
+
+impl Bill {
+    /// Every name under which it may leave a note or make a claim.
+    fn names(&self) -> impl Iterator<Item = Name> {
+        [self.name, self.entry.known.name]
+            .into_iter()
+            .chain(self.shares)
+            .chain(self.aliases.iter().copied())
+    }
+}
+
+fn steps(all: &[Bills]) -> Vec<Step> {
+    let (mut steps, mut open) = (Vec::<Step>::new(), HashMap::<&str, usize>::new());
+    let (mut named, mut patients) =
+        (BTreeMap::<Name, usize>::new(), HashMap::<&str, History>::new());
+    for (place, Bills(bills)) in all.iter().enumerate() {
+        let original = match &bills[..] {
+            [bill] if bill.purpose == Purpose::Original && bill.copy_of.is_none() => Some(bill),
+            _ => None,
+        };
+        let mut after = Vec::from_iter(
+            bills.iter().flat_map(Bill::names).filter_map(|it| named.get(&it).copied()),
+        );
+        for history in bills.iter().filter_map(|bill| patients.get(&*bill.id().patient)) {
+            after.extend(history.last_change);
+            after.extend(history.originals_since.iter().filter(|_| original.is_none()));
+        }
+        // A step waits only for earlier ones, so an original joins none that began before what it waits for.
+        let (payer, bytes) =
+            (original.map(|it| &*it.id().payer), original.map_or(0, |it| it.submit.document.len()));
+        let joined = payer.and_then(|payer| open.get(payer).copied()).filter(|number| {
+            let step = &steps[*number];
+            step.places.len() < TOGETHER
+                && step.bytes + bytes <= TOGETHER_BYTES
+                && after.iter().all(|it| it < number)
+        });
+        let number = joined.unwrap_or(steps.len());
+        steps.resize_with(steps.len().max(number + 1), Step::default);
+        steps[number].places.push(place);
+        steps[number].bytes += bytes;
+        steps[number].after.extend(after);
+
+        open.extend(payer.map(|payer| (payer, number)));
+        named.extend(bills.iter().flat_map(Bill::names).map(|name| (name, number)));
+        for bill in bills {
+            let history = patients.entry(&bill.id().patient).or_default();
+            match original {
+                Some(_) => history.originals_since.push(number),
+                None => {
+                    *history = History { last_change: Some(number), originals_since: Vec::new() }
+                }
+            }
+        }
+    }
+    steps
+}
+
+/// Why originals were not saved together.
+enum Apart {
+    /// Those at these places are refused, as far as one attempt can tell.
+    Refused(Vec<usize>),
+    Ledger(ledgerline_client::Error),
+}
+
+impl From<ledgerline_client::Error> for Apart {
+    fn from(error: ledgerline_client::Error) -> Apart {
+        Apart::Ledger(error)
+    }
+}
+
+fn is_outage(error: &ledgerline_client::Error) -> bool {
+    Obstacles::is_outage(&error.clone().into())
+}
+
+/// The bills of one file, on their way to the ledger.
+pub struct Filing<'a> {
+    client: &'a Client,
+    options: Options,
+    all: &'a [Bills],
+    obstacles: Mutex<Obstacles>,
+    groups: Semaphore,
+}
+
+impl<'a> Filing<'a> {
+    /// Each of `all` is saved whole or not at all.
+    pub fn new(client: &'a Client, options: Options, all: &'a [Bills]) -> Filing<'a> {
+        let groups = Semaphore::new(GROUPS_AT_ONCE);
+        Filing { client, options, all, obstacles: Mutex::default(), groups }
+    }
+
+    /// Saves them, and gives the outcome of each, in their order. One that fails stops no other.
+    pub fn outcomes(&self) -> impl Stream<Item = Outcome> {
+        let mut ends = Vec::<Shared<oneshot::Receiver<()>>>::new();
+        let begin = move |Step { places, after, .. }: Step| {
+            let earlier = join_all(after.into_iter().map(|number| ends[number].clone()));
+            let (under_way, end) = oneshot::channel();
+            ends.push(end.shared());
+            async move {
+                earlier.await;
+                let outcomes = self.save(places).await;
+                drop(under_way);
+                outcomes
+            }
+        };
+        let (mut early, mut next) = (BTreeMap::new(), 0);
+        stream::iter(steps(self.all)).map(begin).buffer_unordered(AT_ONCE).flat_map(
+            move |outcomes| {
+                early.extend(outcomes);
+                let due = std::iter::from_fn(|| early.remove(&next).inspect(|_| next += 1));
+                stream::iter(Vec::from_iter(due))
+            },
+        )
+    }
+
+    fn obstacles(&self) -> MutexGuard<'_, Obstacles> {
+        self.obstacles.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Whatever cannot be saved together is tried by itself, which tells why.
+    async fn save(&self, mut places: Vec<usize>) -> Vec<(usize, Outcome)> {
+        let (mut alone, mut outcomes) = (Vec::new(), Vec::new());
+        let _turn = if places.len() > 1 { self.groups.acquire().await.ok() } else { None };
+        alone.extend(
+            places.extract_if(.., |it| self.obstacles().check(self.all[*it].0[0].id()).is_err()),
+        );
+        while places.len() > 1 {
+            match self.save_together(&places).await {
+                Ok(all) => {
+                    outcomes.extend(places.drain(..).zip(all.into_iter().map(|it| Ok(vec![it]))))
+                }
+                Err(Apart::Refused(some)) => {
+                    alone.extend(places.extract_if(.., |it| some.contains(it)))
+                }
+                Err(Apart::Ledger(error)) if is_outage(&error) => {
+                    self.obstacles().learn(self.all[places[0]].0[0].id(), &error.clone().into());
+                    outcomes
+                        .extend(places.drain(..).map(|place| (place, Err(error.clone().into()))));
+                }
+                Err(Apart::Ledger(_)) => break,
+            }
+        }
+        let alone = alone
+            .into_iter()
+            .chain(places)
+            .map(async |place| (place, self.save_alone(place).await));
+        outcomes.extend(join_all(alone).await);
+        outcomes
+    }
+
+    async fn save_together(&self, places: &[usize]) -> Result<Vec<Billed>, Apart> {
+        let work = |transaction: Transaction| async move {
+            let runs = places.iter().map(|place| self.all[*place].0[0].run(&transaction));
+            let (mut all, mut refused) = (Vec::new(), Vec::new());
+            for (outcome, place) in join_all(runs).await.into_iter().zip(places) {
+                match outcome {
+                    Ok(billed) => all.push(billed),
+                    Err(Error::Ledger(error)) if is_outage(&error) => {
+                        return Err(Apart::Ledger(error));
+                    }
+                    Err(_) => refused.push(*place),
+                }
+            }
+            if refused.is_empty() { Ok(all) } else { Err(Apart::Refused(refused)) }
+        };
+        Ok(self.client.transact_with(self.options.clone(), work).await?.value)
+    }
+
+    /// Unless it would only wait for what an earlier one has waited for in vain.
+    async fn save_alone(&self, place: usize) -> Outcome {
+        let bills = &self.all[place];
+        let ids = Vec::from_iter(bills.0.iter().map(Bill::id));
+        ids.iter().try_for_each(|id| self.obstacles().check(id))?;
+        let work = |transaction: Transaction| async move { bills.run(&transaction).await };
+        let saved = self.client.transact_with(self.options.clone(), work).await;
+        Ok(saved.inspect_err(|error| self.obstacles().learn_of_all(&ids, error))?.value)
+    }
+}
