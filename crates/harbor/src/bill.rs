@@ -26,6 +26,8 @@ pub struct Bill {
     pub(crate) edition: Name,
     /// Why it cannot be priced, if it is sound otherwise.
     pub(crate) refusal: Option<String>,
+    #[borsh(skip)]
+    pub(crate) doubts: Vec<String>,
     /// The claim that a gateway served, if this was made from one.
     pub(crate) copy_of: Option<ClaimId>,
 }
@@ -83,7 +85,7 @@ impl Bill {
 
     /// What its earlier plans' figures leave in doubt. None of that is counted as left.
     pub fn doubts(&self) -> Vec<String> {
-        self.submit.draft().doubts()
+        self.doubts.clone()
     }
 
     fn has_named(&self, story: &Story) -> bool {
@@ -150,6 +152,27 @@ impl Bill {
         })
     }
 
+    fn as_original(&self) -> Submit {
+        let mark = self.entry.mark(Unused { identifier: true, ..Unused::default() });
+        Submit { mark: Some(mark.to_text(self.edition)), ..self.submit.clone() }
+    }
+
+    /// Saves a plain original without reading its notes or its claim. If any of them is there after all, the
+    /// transaction fails as `AlreadyExists`, and only [`run`](Operation::run) can tell what is to be done.
+    pub(crate) async fn run_as_new(&self, transaction: &Transaction) -> Result<Billed, Error> {
+        let is_plain =
+            self.purpose == Purpose::Original && self.aliases.is_empty() && self.shares.is_none();
+        if !is_plain || self.refusal.is_some() || self.copy_of.is_some() {
+            return self.run(transaction).await;
+        }
+        self.entry.delivery.note(transaction.client(), Options::default()).await?;
+        self.as_original().run(transaction).await?;
+        Note::Claim(self.name).write(transaction, &Pointer::to(self.id()));
+        Note::Entry(self.entry.known.name)
+            .write(transaction, &(Pointer::to(self.id()), self.edition));
+        Ok(Billed { claim: self.id().clone(), effect: Effect::Submitted })
+    }
+
     async fn submit(&self, transaction: &Transaction) -> Result<Billed, Error> {
         let (noted, is_there) =
             try_join!(self.named(transaction, self.name), exists(transaction, self.id()))?;
@@ -163,8 +186,7 @@ impl Bill {
         if noted.is_some() || is_there || others.contains(&true) || self.copy_of.is_some() {
             return Err(Error::IdentifierReused);
         }
-        let mark = self.entry.mark(Unused { identifier: true, ..Unused::default() });
-        let submit = Submit { mark: Some(mark.to_text(self.edition)), ..self.submit.clone() };
+        let submit = self.as_original();
         try_join!(
             submit.run(transaction),
             Note::Claim(self.name).keep(transaction, Pointer::to(self.id())),

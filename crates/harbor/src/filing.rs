@@ -4,6 +4,7 @@
 //! other bill has one of its own, and waits for those before it that have its patient or one of its names.
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use futures::channel::oneshot;
@@ -123,13 +124,15 @@ pub struct Filing<'a> {
     all: &'a [Bills],
     obstacles: Mutex<Obstacles>,
     groups: Semaphore,
+    /// Until one of its originals turns out to be there.
+    seems_new: AtomicBool,
 }
 
 impl<'a> Filing<'a> {
     /// Each of `all` is saved whole or not at all.
     pub fn new(client: &'a Client, options: Options, all: &'a [Bills]) -> Filing<'a> {
         let groups = Semaphore::new(GROUPS_AT_ONCE);
-        Filing { client, options, all, obstacles: Mutex::default(), groups }
+        Filing { client, options, all, obstacles: Mutex::default(), groups, seems_new: true.into() }
     }
 
     /// Saves them, and gives the outcome of each, in their order. One that fails stops no other.
@@ -168,7 +171,8 @@ impl<'a> Filing<'a> {
             places.extract_if(.., |it| self.obstacles().check(self.all[*it].0[0].id()).is_err()),
         );
         while places.len() > 1 {
-            match self.save_together(&places).await {
+            let as_new = self.seems_new.load(Ordering::Relaxed);
+            match self.save_together(&places, as_new).await {
                 Ok(all) => {
                     outcomes.extend(places.drain(..).zip(all.into_iter().map(|it| Ok(vec![it]))))
                 }
@@ -179,6 +183,9 @@ impl<'a> Filing<'a> {
                     self.obstacles().learn(self.all[places[0]].0[0].id(), &error.clone().into());
                     outcomes
                         .extend(places.drain(..).map(|place| (place, Err(error.clone().into()))));
+                }
+                Err(Apart::Ledger(ledgerline_client::Error::AlreadyExists { .. })) if as_new => {
+                    self.seems_new.store(false, Ordering::Relaxed)
                 }
                 Err(Apart::Ledger(_)) => break,
             }
@@ -191,9 +198,16 @@ impl<'a> Filing<'a> {
         outcomes
     }
 
-    async fn save_together(&self, places: &[usize]) -> Result<Vec<Billed>, Apart> {
+    async fn save_together(&self, places: &[usize], as_new: bool) -> Result<Vec<Billed>, Apart> {
         let work = |transaction: Transaction| async move {
-            let runs = places.iter().map(|place| self.all[*place].0[0].run(&transaction));
+            let run = async |bill: &Bill| {
+                if as_new {
+                    bill.run_as_new(&transaction).await
+                } else {
+                    bill.run(&transaction).await
+                }
+            };
+            let runs = places.iter().map(|place| run(&self.all[*place].0[0]));
             let (mut all, mut refused) = (Vec::new(), Vec::new());
             for (outcome, place) in join_all(runs).await.into_iter().zip(places) {
                 match outcome {

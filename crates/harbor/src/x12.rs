@@ -124,8 +124,21 @@ fn bill(claim: &Claim, entry: Entry, directory: &Directory) -> Result<Bill, Unma
     let (reference, document) = (Some(account.to_owned()), claim.text.clone().into_bytes());
     let submit = Submit { reference, document, ..Submit::new(id, lines) };
     let edition = entry.edition(&entry.arrival, &purpose);
-    let refusal = claim.earlier.as_ref().and_then(|earlier| earlier.remainder.flaw.clone());
-    Ok(Bill { submit, purpose, entry, name, shares, aliases, edition, refusal, copy_of: None })
+    let remainder = claim.earlier.as_ref().map(|earlier| &earlier.remainder);
+    let (refusal, doubts) =
+        remainder.map(|it| (it.flaw.clone(), it.doubts.clone())).unwrap_or_default();
+    Ok(Bill {
+        submit,
+        purpose,
+        entry,
+        name,
+        shares,
+        aliases,
+        edition,
+        refusal,
+        doubts,
+        copy_of: None,
+    })
 }
 
 /// The place of the plan that is billed. The first is 1.

@@ -36,7 +36,8 @@ impl Segment {
     }
 
     pub fn id(&self) -> &str {
-        self.element(0)
+        let end = self.text.bytes().position(|byte| byte == ELEMENT as u8);
+        self.text[..end.unwrap_or(self.text.len())].trim()
     }
 
     /// Counted from 1, and without padding. It is empty if it is left out.

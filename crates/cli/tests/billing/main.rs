@@ -8,6 +8,7 @@ mod days;
 mod desk;
 mod drawn;
 mod exports;
+mod filing;
 mod hang_ups;
 mod life;
 mod lives;

@@ -189,9 +189,21 @@ pub(super) fn map(
         refusal.or(resource.check_days().err()).or(is_anothers.then_some(Flaw::OtherPatient));
     let refusal =
         refusal.map(|flaw| flaw.to_string()).or_else(|| resource.remainder.as_ref()?.flaw.clone());
+    let doubts = resource.remainder.map_or(Vec::new(), |it| it.doubts);
     let (reference, document) = (Some(reference), document.into_bytes());
     let submit = Submit { reference, document, ..Submit::new(claim, lines) };
-    Ok(Bill { submit, purpose, entry, name, shares: None, aliases, edition, refusal, copy_of })
+    Ok(Bill {
+        submit,
+        purpose,
+        entry,
+        name,
+        shares: None,
+        aliases,
+        edition,
+        refusal,
+        doubts,
+        copy_of,
+    })
 }
 
 fn purpose(resource: &Resource, own: &str, claim: &ClaimId) -> Result<Purpose, Flaw> {
