@@ -22,7 +22,8 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Voting and resolving under shard verdicts](verdicts-voting.md), and [their tests](verdicts-tests-voting.md)
 - [Starting, and replacing a key](verdicts-starting.md), and [their tests](verdicts-tests-starting.md)
 - [The upgrade to shard verdicts](verdicts-upgrade.md)
-- [The simulator's own tests under shard verdicts](verdicts-tests-simulator.md)
+- [The simulator under shard verdicts](verdicts-simulator.md), and [its own tests](verdicts-tests-simulator.md)
+- [A check of the restaged tests](verdicts-tests-check.md)
 - [The author's side of shard verdicts](verdicts-authors.md), and [what became of its tests](verdicts-tests-authors.md)
 - [Rounds, batches and timers under shard verdicts](verdicts-rounds.md), and [what became of the tests of deciding](verdicts-tests-rounds.md)
 - [An independent check of starting, keys, sealing and the upgrade](verdicts-attack.md)

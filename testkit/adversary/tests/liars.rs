@@ -338,7 +338,11 @@ fn stale_welcomes_a_peer_with_its_first_position() {
 fn stale_and_forge_vote_yes_on_what_should_abort_under_a_viewpoint_that_fits_any_quorum() {
     for kind in [LiarKind::Stale, LiarKind::Forge] {
         let sent = vote_on_many(&mut liar(kind), NOW, 1);
-        assert_eq!(votes_told(&sent), votes(0), "{kind}");
+        let mut yes = votes_told(&sent);
+        let no = yes.split_off(64);
+        assert_eq!(yes, votes(0), "{kind}");
+        // The forger also tries to derail one in sixteen.
+        assert!(no.len() <= if kind == LiarKind::Forge { 16 } else { 0 }, "{kind}: {no:?}");
         for batch in batches(&sent, 1) {
             assert_eq!(batch.batch().viewpoint.starts[1..], [StartNumber::default(); 5], "{kind}");
         }

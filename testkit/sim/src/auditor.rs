@@ -13,6 +13,7 @@ mod starts;
 mod trade;
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use ledgerline_protocol::{
@@ -93,10 +94,9 @@ impl Auditor {
     }
 
     pub fn learn_header(&mut self, header: &Header, now: Timestamp) {
-        if !self.cases.contains_key(&header.stamp()) {
+        if let Entry::Vacant(vacant) = self.cases.entry(header.stamp()) {
             let (parts, decided) = Default::default();
-            let case = Case { header: header.clone(), parts, began: now, decided };
-            self.cases.insert(header.stamp(), case);
+            vacant.insert(Case { header: header.clone(), parts, began: now, decided });
             self.judge(header.stamp(), now);
         }
     }
