@@ -55,7 +55,7 @@ pub(crate) struct Ledger<S: ?Sized> {
     pub(super) scratch: Scratch,
     /// Exactly what the store's data holds now, for some keys. Of a long row it has only the outline,
     /// until someone reads the rest: six replicas vote on a read, and only two answer it.
-    cache: RefCell<RowCache>,
+    pub(super) cache: RefCell<RowCache>,
     /// The keys that are being fetched for the cache. A write takes its key out.
     fetching: HashSet<Key>,
     /// No transaction after this epoch is spilled. `None` if none is.

@@ -8,13 +8,14 @@
 //! every seal but those in between.
 
 use std::borrow::Borrow;
+use std::cell::RefCell;
 use std::ops::{ControlFlow, Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::{Entry, Epoch, Key, Stamp, Timestamp};
 
 use super::ledger::{KEY_WORK_BYTES, Ledger, SEEK_WORK_BYTES, SNAPSHOT_LIFE};
-use super::schema::{self, REPLACED, Stored};
+use super::schema::{self, Need, REPLACED, Stored};
 use crate::io::{Change, Rows, Store};
 
 /// The most that is kept of one epoch. A few bytes can delete a document, and must not hold up the seals.
@@ -75,10 +76,14 @@ impl Undo {
         usize::from(self.filling % 2)
     }
 
-    /// The space for a row that is to be kept.
-    pub(super) fn fill(&mut self) -> u8 {
-        self.is_used[self.place()] = true;
+    /// The space for the rows that are to be kept.
+    fn space(&self) -> u8 {
         REPLACED[self.place()]
+    }
+
+    fn note_kept(&mut self, rows: &Rows, loaded_bytes: usize) {
+        self.is_used[self.place()] |= rows.iter().len() > 0;
+        self.loaded_bytes = loaded_bytes;
     }
 }
 
@@ -95,26 +100,38 @@ impl<S: Store + ?Sized> Ledger<S> {
     /// must be stored in the same batch. What it has written itself, before a crash or in another slice, is no loss.
     pub fn keep_replaced(&mut self, keys: impl Iterator<Item = impl Borrow<Key>>) -> Rows {
         let (epoch, began) = (self.applied() + 1, self.metadata().applied_until);
-        let mut kept = Rows::default();
         if self.metadata().undo.oldest >= epoch {
-            return kept;
+            return Rows::default();
         }
-        let keys = Vec::from_iter(keys);
-        let wanted =
-            keys.iter().map(|key| schema::keyed(schema::DATA, key.borrow().as_str())).collect();
-        let room_bytes = REPLACED_BYTES.saturating_sub(self.metadata().undo.loaded_bytes);
-        let fetched = self.store().fetch(wanted, room_bytes)();
-        if fetched.len() < keys.len() {
-            self.undo_mut().lose_through(epoch);
-            return kept;
-        }
-        for (place, row) in fetched {
-            self.undo_mut().loaded_bytes += row.as_ref().map_or(0, Vec::len);
+        let mut kept = Rows::default();
+        let (mut missing, mut loaded_bytes) = (Vec::new(), self.metadata().undo.loaded_bytes);
+        let space = self.metadata().undo.space();
+        let mut keep = |key: &Key, row: Option<&[u8]>| {
             if let Some(row) = row.filter(|row| stamp_of(row).is_some_and(|it| it.ts < began)) {
-                let space = self.undo_mut().fill();
-                kept.push((&schema::replaced(space, keys[place].borrow(), epoch), Some(&row)));
+                kept.push((&schema::replaced(space, key, epoch), Some(row)));
+            }
+            row.map_or(0, <[u8]>::len)
+        };
+        // The vote on a write has usually read its row.
+        for key in keys {
+            let cache = RefCell::borrow(&self.cache);
+            let cached = cache.get(key.borrow().as_str().as_bytes());
+            match cached.filter(|row| row.is_none_or(|row| Need::Whole.is_met_by(row))) {
+                Some(row) => loaded_bytes += keep(key.borrow(), row),
+                None => missing.push(key),
             }
         }
+        let wanted = missing.iter().map(|key| schema::keyed(schema::DATA, key.borrow().as_str()));
+        let room_bytes = REPLACED_BYTES.saturating_sub(loaded_bytes);
+        let fetched = self.store().fetch(wanted.collect(), room_bytes)();
+        if room_bytes == 0 || fetched.len() < missing.len() {
+            self.undo_mut().lose_through(epoch);
+            return Rows::default();
+        }
+        for (place, row) in fetched {
+            loaded_bytes += keep(missing[place].borrow(), row.as_deref());
+        }
+        self.undo_mut().note_kept(&kept, loaded_bytes);
         kept
     }
 
