@@ -43,7 +43,7 @@ impl<K: Keys> Default for KeyMap<K> {
 }
 
 /// The table draws on both ends of a hash.
-fn widened(hash: u32) -> u64 {
+pub(super) fn widened(hash: u32) -> u64 {
     u64::from(hash) << u32::BITS | u64::from(hash)
 }
 

@@ -5,6 +5,7 @@ mod conflicts;
 mod debits;
 mod holders;
 mod key_map;
+mod last_writes;
 mod ledger;
 #[cfg(test)]
 pub(crate) mod map_store;

@@ -3,12 +3,10 @@
 //! Memory has the last few seconds of it. While held-up seals resume, an add is held against all that was written since
 //! the hold-up began, so what is older goes to scratch rows.
 
-use std::collections::BTreeMap;
-use std::ops::Bound;
-
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_protocol::{Digest, Epoch, Header, Key, KeyRange, Stamp, Watermark, Write, encode};
+use ledgerline_protocol::{Digest, Epoch, Header, Key, Stamp, Watermark, Write, encode};
 
+use super::last_writes::LastWrites;
 use super::ledger::{KEY_WORK_BYTES, Ledger, SEEK_WORK_BYTES};
 use super::older_adds::OlderAdds;
 use super::ranges::{CutShort, Found, Reach};
@@ -33,7 +31,7 @@ impl Watermarks {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 enum Effect {
     Put,
     Deleted,
@@ -41,7 +39,7 @@ enum Effect {
 }
 
 /// The last thing that the history did to a key.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LastWrite {
     epoch: Epoch,
     /// The history does not say who deleted a key, so for that it is the last in its slice.
@@ -59,9 +57,21 @@ impl LastWrite {
         LastWrite { epoch, stamp: stamps[by.map_or(stamps.len() - 1, |by| (*by).into())], effect }
     }
 
+    pub(super) fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    pub(super) fn is_put(&self) -> bool {
+        self.effect == Effect::Put
+    }
+
+    pub(super) fn is_before(&self, other: &LastWrite) -> bool {
+        self.stamp < other.stamp
+    }
+
     /// Becomes the `other`, if that is later.
     pub(super) fn follow(&mut self, other: LastWrite) {
-        if self.stamp < other.stamp {
+        if self.is_before(&other) {
             *self = other;
         }
     }
@@ -74,45 +84,11 @@ impl LastWrite {
     }
 }
 
-type Writes = BTreeMap<Key, LastWrite>;
-
-/// A range can hold any number of deleted keys, so those are kept apart, where no scan has to pass them.
 #[derive(Default)]
 pub(super) struct Recent {
-    present: Writes,
-    deleted: Writes,
+    writes: LastWrites,
     /// How many have gone to scratch rows. It keeps their names apart, though a copy may repeat a write.
     moved: u64,
-}
-
-impl Recent {
-    fn get(&self, key: &Key) -> Option<&LastWrite> {
-        self.present.get(key).or_else(|| self.deleted.get(key))
-    }
-
-    /// The records that were put in a range, and not deleted since.
-    fn records_in(&self, range: &KeyRange) -> impl Iterator<Item = (&Key, &LastWrite)> {
-        let from = self.present.range::<str, _>((range.start(), Bound::Unbounded));
-        let within = from.take_while(|(key, _)| range.contains(key.as_str()));
-        within.filter(|(_, last)| last.effect == Effect::Put)
-    }
-
-    fn take_through(&mut self, epoch: Epoch) -> Vec<(Key, LastWrite)> {
-        let both = [&mut self.present, &mut self.deleted].into_iter();
-        both.flat_map(|writes| writes.extract_if(.., move |_, it| it.epoch <= epoch)).collect()
-    }
-
-    fn insert(&mut self, key: Key, write: LastWrite) {
-        let (these, others) = match write.effect {
-            Effect::Deleted => (&mut self.deleted, &mut self.present),
-            Effect::Put | Effect::Added => (&mut self.present, &mut self.deleted),
-        };
-        // A copy that begins again repeats earlier writes.
-        if others.get(&key).is_none_or(|other| other.stamp < write.stamp) {
-            others.remove(&key);
-            these.entry(key).or_insert(write).follow(write);
-        }
-    }
 }
 
 fn writes_in(epoch: Epoch, slice: History) -> Vec<(Key, LastWrite)> {
@@ -128,7 +104,7 @@ impl<S: Store + ?Sized> Ledger<S> {
         let (mut rows, mut adds) = (ScratchRows::new(), Vec::new());
         for (key, write) in writes.into_iter().filter(|(_, write)| write.epoch > oldest.epoch) {
             if write.epoch > in_memory.epoch {
-                self.recent.insert(key, write);
+                self.recent.writes.insert(key, write);
             } else if write.effect == Effect::Added {
                 adds.push((key, write));
             } else {
@@ -180,7 +156,7 @@ impl<S: Store + ?Sized> Ledger<S> {
             self.forget_older();
         }
         if in_memory > before.in_memory.epoch {
-            let leaving = self.recent.take_through(in_memory);
+            let leaving = self.recent.writes.take_through(in_memory);
             self.note_written(leaving);
         }
     }
@@ -200,7 +176,7 @@ impl<S: Store + ?Sized> Ledger<S> {
     }
 
     fn last_add(&self, key: &Key) -> Option<LastWrite> {
-        let last = self.recent.get(key).copied().or_else(|| self.older_add(key));
+        let last = self.recent.writes.get(key).copied().or_else(|| self.older_add(key));
         last.filter(|last| last.effect == Effect::Added)
     }
 
@@ -221,7 +197,7 @@ impl<S: Store + ?Sized> Ledger<S> {
         ranges: &[Found],
         reach: Reach,
     ) -> Result<bool, CutShort> {
-        let mut written = keys.clone().filter_map(|key| Some((key, self.recent.get(key)?)));
+        let mut written = keys.clone().filter_map(|key| Some((key, self.recent.writes.get(key)?)));
         // Only a transaction that has long been undecided has a watermark from before what is in memory.
         let is_in_memory = watermark >= self.metadata().watermarks.in_memory.epoch;
         Ok(written.all(|(key, last)| self.shows(key, self.stored_stamp(key), last))
@@ -239,10 +215,10 @@ impl<S: Store + ?Sized> Ledger<S> {
 
     /// It passes no more keys than the scan itself did.
     fn shows_range(&self, found: &Found) -> bool {
-        let deleted = |(key, _): &(Key, Stamp)| self.recent.deleted.get_key_value(key);
-        let mut written =
-            self.recent.records_in(found.range).chain(found.records.iter().filter_map(deleted));
-        written.all(|(key, last)| self.shows(key, found.writer_of(key), last))
+        let shows = |key: &Key, last: &LastWrite| self.shows(key, found.writer_of(key), last);
+        let writes = &self.recent.writes;
+        writes.all_records_in(found.range, shows)
+            && found.records.iter().all(|(key, _)| writes.get(key).is_none_or(|it| shows(key, it)))
     }
 
     fn shows_older_writes<'a>(
@@ -259,8 +235,9 @@ impl<S: Store + ?Sized> Ledger<S> {
             self.note_work(KEY_WORK_BYTES + work_bytes);
             walk.bytes_left().map(|_| last)
         };
-        let is_last =
-            |key: &Key, it: &LastWrite| it.epoch > watermark && self.recent.get(key).is_none();
+        let is_last = |key: &Key, it: &LastWrite| {
+            it.epoch > watermark && self.recent.writes.get(key).is_none()
+        };
         for key in keys {
             self.note_work(SEEK_WORK_BYTES);
             let last = last_of(key)?.or_else(|| self.older_add(key)).filter(|it| is_last(key, it));

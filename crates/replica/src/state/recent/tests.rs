@@ -1,4 +1,6 @@
-use ledgerline_protocol::Timestamp;
+use std::collections::BTreeMap;
+
+use ledgerline_protocol::{KeyRange, Timestamp};
 
 use super::*;
 use crate::io::StoreError;
@@ -37,8 +39,8 @@ fn after_a_hold_up(is_restart: bool) -> Ledger<Map> {
 fn the_counters_of_a_long_hold_up_do_not_fill_the_memory() {
     for is_restart in [false, true] {
         let Ledger { recent, .. } = after_a_hold_up(is_restart);
-        assert_eq!(recent.present.len(), ADDS_IN_AN_EPOCH as usize);
-        assert!(recent.get(&counter(EPOCHS * ADDS_IN_AN_EPOCH - 1)).is_some());
+        assert_eq!(recent.writes.len(), ADDS_IN_AN_EPOCH as usize);
+        assert!(recent.writes.get(&counter(EPOCHS * ADDS_IN_AN_EPOCH - 1)).is_some());
     }
 }
 
