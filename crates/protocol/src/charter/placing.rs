@@ -65,6 +65,13 @@ impl Charter {
         Ok(&found.ok_or(Violation::UnknownRegion)?.1)
     }
 
+    pub fn is_index_row(&self, key: &Key) -> bool {
+        let name = key.as_str().split('/').next().unwrap_or_default();
+        self.table_ids
+            .get(name)
+            .is_some_and(|id| self.tables[usize::from(id.0)].origin == Origin::Index)
+    }
+
     fn table_of(&self, segments: &Segments) -> Result<(TableId, &Table), Violation> {
         let id = *self.table_ids.get(segments.get(0)).ok_or(Violation::UnknownTable)?;
         Ok((id, &self.tables[usize::from(id.0)]))

@@ -96,9 +96,14 @@ fn apply_slice(cx: &mut Context, table: &mut Table, slice: &CutSlice, place: &[u
     }));
     rows.push((place, Some(&slice.history_row)));
     let firsts = slices::by_key(&writes).map(|writes| writes[0]);
-    let keys = firsts.filter(|(key, by, _)| !creates(parts[usize::from(*by)], key));
+    let keys = firsts.filter(|(key, by, _)| {
+        !cx.charter.is_index_row(key) && !creates(parts[usize::from(*by)], key)
+    });
     let replaced = cx.ledger.keep_replaced(keys.map(|(key, ..)| key));
-    cx.ledger.write(vec![Change::Rows(rows), Change::Rows(replaced)]);
+    let items = parts.iter().flat_map(|part| &part.items);
+    let unindexed =
+        cx.ledger.keep_index_rows(items.flat_map(|it| cx.charter.replaced_index_rows(it)));
+    cx.ledger.write([rows, replaced, unindexed].map(Change::Rows).into());
 }
 
 /// Most writes do, and have no row to replace. But a copy of a change to the charter may have come first.

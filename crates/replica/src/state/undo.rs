@@ -12,7 +12,7 @@ use std::cell::RefCell;
 use std::ops::{ControlFlow, Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_protocol::{Entry, Epoch, Key, Stamp, Timestamp};
+use ledgerline_protocol::{Entry, Epoch, Key, Stamp, Timestamp, Value};
 
 use super::ledger::{KEY_WORK_BYTES, Ledger, SEEK_WORK_BYTES, SNAPSHOT_LIFE};
 use super::schema::{self, Need, REPLACED, Stored};
@@ -132,6 +132,18 @@ impl<S: Store + ?Sized> Ledger<S> {
             loaded_bytes += keep(missing[place].borrow(), row.as_deref());
         }
         self.undo_mut().note_kept(&kept, loaded_bytes);
+        kept
+    }
+
+    /// The same for the rows of indexes, each with its last writer. They are over half of all rows, and blank.
+    pub fn keep_index_rows(&mut self, replaced: impl Iterator<Item = (Key, Stamp)>) -> Rows {
+        let (epoch, began) = (self.applied() + 1, self.metadata().applied_until);
+        let (undo, mut kept) = (self.undo_mut(), Rows::default());
+        for (key, stamp) in replaced.filter(|(_, stamp)| stamp.ts < began && undo.oldest < epoch) {
+            let row = Stored::Record { stamp, value: Value::empty() };
+            kept.encode(&[&schema::replaced(undo.space(), &key, epoch)], Some(&row));
+        }
+        undo.note_kept(&kept, undo.loaded_bytes + kept.bytes());
         kept
     }
 

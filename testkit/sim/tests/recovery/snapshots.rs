@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use ledgerline_commit::{Breadth, Done, ReadError};
 use ledgerline_protocol::{
-    Address, Decision, Digest, Draft, Epoch, Key, KeyRange, MemberId, Phase, Proposal, Query,
-    Refusal, ReplicaId, Reply, Request, ShardId, Target, Write, encode,
+    Address, Answer, Decision, Digest, Draft, Entry, Epoch, Key, KeyRange, MemberId, Phase,
+    Proposal, Query, Refusal, ReplicaId, Reply, Request, ShardId, TableTerms, Target, Write,
+    encode,
 };
 use ledgerline_replica::{Event, Store};
 use ledgerline_sim::{Dice, Setup, World, ms, raw};
@@ -106,6 +107,60 @@ fn answers(world: &mut World, replica: ReplicaId, at: Epoch) -> Result<Vec<Diges
         }
     };
     keys.chain([range]).map(ask).collect()
+}
+
+const INDEXED: &str = r#"
+    [[tables]]
+    pattern = "job/{id}"
+    kind = "record"
+    group = ["id"]
+    read = ["anyone"]
+    write = ["anyone"]
+    fields = { state = "word" }
+    indexes = { by_state = "{state}", by_time = "{time}" }
+"#;
+
+/// Each of these rows is kept without a look at the store. A write may move one, write it anew or delete it.
+#[test]
+fn the_rows_of_an_index_read_the_same_at_each_snapshot_after_a_power_cut() {
+    let tables = TableTerms::from_toml(INDEXED).unwrap();
+    let (mut world, r) = (World::new(Setup { tables, ..Setup::default() }), cast()[1]);
+    let listings = |world: &mut World, at| {
+        ["job.by_state/0/", "job.by_time/0/"].map(|prefix| {
+            let target = Target::Range { range: KeyRange::prefix(prefix).into(), limit: 10 };
+            let read = Request::Read { tag: 1, query: Query { target, at: Some(at) }, full: true };
+            match world.ask(raw(OTHER), r, read).pop() {
+                Some(Reply::Answer { answer: Some(Answer::Rows { rows, .. }), .. }) => rows,
+                other => panic!("{other:?}"),
+            }
+        })
+    };
+    let (mut snapshots, mut dice) = (Vec::new(), Dice::new(1));
+    for _ in 0..12 {
+        for _ in 0..3 {
+            let key = Key::from(dice.pick(&["job/a", "job/b"]));
+            let (entry, mut draft) = (world.get(AUTHOR, key.clone()), Draft::default());
+            draft.reads.insert(key.clone(), entry.version());
+            if let Entry::Record { value, .. } = entry {
+                draft.held.insert(key.clone(), value);
+            }
+            let state = dice.pick(&[Some("state=open\n"), Some("state=done\n"), None]);
+            draft.writes.insert(key, state.map_or(Write::Delete, |it| Write::Put(it.into())));
+            let submission = world.build(AUTHOR, &draft);
+            assert_saved(&world.commit(&submission));
+        }
+        let (now, epoch) = (world.now(), world.charter().epoch_of(world.now()));
+        world.run_until_sealed(now);
+        snapshots.push((epoch, listings(&mut world, epoch)));
+    }
+    assert!(snapshots.iter().filter(|(_, [by_state, _])| by_state.len() == 2).count() > 2);
+    // Otherwise replaying the log would make the last of them again.
+    world.run_for(ms(15_000));
+    world.crash(r);
+    start_and_await(&mut world, r);
+    for (epoch, before) in snapshots {
+        assert_eq!(listings(&mut world, epoch), before, "epoch {epoch}");
+    }
 }
 
 /// It runs for long enough to turn from each space of replaced rows to the other.
