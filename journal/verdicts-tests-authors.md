@@ -68,6 +68,8 @@ No seed, load or limit was loosened. Tests whose scripts only say acks in place 
 | `repair`: `two_lost_disks_..._two_against_two` | The two are paused first, or they would fetch the part. The no votes come from withdrawals |
 | `repair`: `status_tells_what_has_stopped_the_seals_...` | `status` no longer names replicas that lost their votes, since they count again. It must still name the transaction, and exit with 6 |
 | `bench`: `a_replica_that_is_killed_paused_or_cut_off_...` | Reversed: over 75% must now commit in round 0. **A pause has no sign of its own any more** but `faults_injected` |
+| that one, and `what_a_replica_makes_up_for_...` | A hand-over now counts as making up for what was missed |
+| `bench`: `harbor_stays_correct_beside_...` | One shard needs no finisher, so it must show abandoned parts. A second run, on two shards, must show finishers |
 | `hostile_wire`: `long_paths`, both | Each ack is in the longest batch, and in a verdict with a 10 MB path. The control's batches are unsigned |
 | `hostile_work`: `mixed` | The liar sends batches and verdicts |
 | `verify` | It has the new proofs, and all ten of format 6, from that release's own bytes |

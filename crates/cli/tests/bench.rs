@@ -94,11 +94,16 @@ fn harbor_runs_twice_on_a_cluster_that_is_kept() {
 
 #[test]
 fn harbor_stays_correct_beside_a_liar_and_hostile_members() {
-    let flags = "--shards 1 --members 20 --rate 40 --seconds 4 --liars mixed --hostile-percent 20";
-    let report = clean_run(&tempdir().unwrap(), flags);
-    assert_eq!((&report["liars"], &report["hostile_members"]), (&1.into(), &2.into()));
-    assert!(number(&report["events"], "finisher_started") > 0.0, "{report}");
-    assert!(number(&report, "hostile_held_share") > 0.0, "{report}");
+    let load = "--members 20 --rate 40 --seconds 4 --liars mixed --hostile-percent 20";
+    // One shard ends what is deserted by its own timers. Only verdicts of several need a finisher.
+    for (shards, attacks, sign) in
+        [(1, "", "abandoned"), (2, " --misbehave stall-early,stall-late", "finisher_started")]
+    {
+        let report = clean_run(&tempdir().unwrap(), &format!("--shards {shards} {load}{attacks}"));
+        assert_eq!((&report["liars"], &report["hostile_members"]), (&shards.into(), &2.into()));
+        assert!(number(&report["events"], sign) > 0.0, "{report}");
+        assert!(number(&report, "hostile_held_share") > 0.0, "{report}");
+    }
 }
 
 /// The simulator holds the defence to its deadlines. This shows that the raids bite on real
@@ -131,7 +136,7 @@ fn a_replica_that_is_killed_paused_or_cut_off_misses_votes_and_nothing_is_lost()
         let report = survives(fault);
         assert!(number(&report, "fast_path_share") > 0.75, "five need no later round: {report}");
         // One that was paused finds the parts in its sockets.
-        let signs = ["part_fetched", "caught_up"];
+        let signs = ["part_fetched", "handed_over", "caught_up"];
         let has_made_up = signs.iter().any(|event| report["events"][event].is_number());
         assert!(has_made_up || fault == "pause", "{report}");
     }
@@ -143,7 +148,7 @@ fn what_a_replica_makes_up_for_after_the_load_is_counted() {
     let flags = "--shards 1 --members 8 --rate 20 --seconds 3 --faults kill";
     let report = clean_run(&tempdir().unwrap(), flags);
     assert!(number(&report["faults"][0], "ended_s") > 3.0, "{report}");
-    let signs = ["part_fetched", "caught_up"];
+    let signs = ["part_fetched", "handed_over", "caught_up"];
     assert!(signs.iter().any(|event| report["events"][event].is_number()), "{report}");
 }
 
