@@ -228,7 +228,7 @@ impl Driver {
             endpoint,
             session: Session::new(charter.clone(), rand::random()),
             verifier: Verifier::new(charter.clone(), rand::random()),
-            cadence: Cadence::new(LONGEST_ROUND.mul_f64(ledgerline_transport::knob("round", 8.) / 8.)),
+            cadence: Cadence::new(LONGEST_ROUND),
             waiters: HashMap::default(),
             limit: limit.clone(),
             behind: BTreeSet::new(),
@@ -340,7 +340,7 @@ impl Driver {
         let step = self.session.step(now, &mut self.verifier);
         self.last_tag.store(self.session.last_tag(), Ordering::SeqCst);
         let patience =
-            Some((self.cadence.patience() * OUTCOME_PATIENCE).mul_f64(ledgerline_transport::knob("defer", 1.))).filter(|it| *it > LONGEST_ROUND);
+            Some(self.cadence.patience() * OUTCOME_PATIENCE).filter(|it| *it > LONGEST_ROUND);
         let sent_at = std::time::Instant::now();
         let endpoint = self.endpoint.get_mut();
         for (replica, request) in step.requests {

@@ -85,7 +85,7 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
     disk.vet_restored(&config.key)?;
     let mac_keys = Arc::new(MacKeys::new(config.charter.clone(), me, &config.key));
     let (stop, cadence) =
-        (StopSignal::listen().map_err(ServerError::Signal)?, Cadence::new(LONGEST_TICK.mul_f64(ledgerline_transport::knob("tick", 20.) / 20.)));
+        (StopSignal::listen().map_err(ServerError::Signal)?, Cadence::new(LONGEST_TICK));
     let (load, clock) = (Load::new(), Clock::default());
     let mut server =
         Server { config, mac_keys, disk, mark, metrics, read_log, stop, cadence, load, clock };

@@ -95,7 +95,7 @@ impl Cadence {
         if elapsed >= SAMPLE_EVERY {
             let per_s = f64::from(std::mem::take(&mut self.messages)) / elapsed.as_secs_f64();
             self.by_rate = smoothed(self.by_rate, PERIOD_PER_RATE.mul_f64(per_s));
-            let pressure = wait().saturating_sub(FREE_WAIT).div_duration_f64(SATURATED_WAIT) * 300. / crate::knob("sat", 300.);
+            let pressure = wait().saturating_sub(FREE_WAIT).div_duration_f64(SATURATED_WAIT);
             (self.sampled, self.by_wait) = (began, self.longest.mul_f64(pressure.min(1.0)));
         }
         began + self.by_wait.min(self.by_rate)

@@ -32,8 +32,3 @@ pub use fault::{Rejection, TransportError};
 pub use files::{FileError, read_charter, read_key, without_keys, write_key};
 pub use frame::{Frame, Inbox};
 pub use tls::Credentials;
-
-pub fn knob(name: &'static str, default: f64) -> f64 {
-    static H: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| std::env::var("H").unwrap_or_default().split(',').filter_map(|it| { let (k, v) = it.split_once('=')?; Some((k.to_owned(), v.parse().ok()?)) }).collect());
-    H.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
-}
