@@ -49,3 +49,20 @@ witnesses, appeals, late votes or the clearing of disks. Its table of weaker tes
 | `a_lying_old_key_holds_up_no_one_...` | It demanded 100 to 1,000 finishers, and now under 100. That is stricter, since no peer finishes for an old key any more |
 | `attack_34_...` | Its second half went, in which R stayed silent once it knew the outcome. The fence no longer bars reports |
 | `an_old_key_is_let_go_only_on_a_seal_that_outlasts_a_power_cut` | Unchanged, but it had stopped catching its planted bug. It now has a latency of 35 ms, so that no other sync comes between the seal and the power cut, and no copy of the seal is in flight |
+
+## The simulator's list
+
+[That list](verdicts-tests-simulator.md) was compared with the same diff. Of the 150 tests in its files, 20 are gone by name. Each is renamed, or is of late votes,
+proposals, the lone source or a fence that barred reports. The restaged ones keep their limits, and the auditor's checks are stricter. The list lacks these:
+
+| test | finding |
+|---|---|
+| `altered_rows.rs` | It hides the first seal, and has one more assertion |
+| `old_rows::lose_a_write_after` | It kills the replica, where it cut the power |
+| `attack_15_...` | It now stops the finishers |
+| `liars::stale_and_forge_vote_yes_...` | The forger may vote no on 16 of 64 as well. It must still vote yes on all |
+| `a_replica_that_is_behind_does_not_blame...` | Weaker in form: the reasons must have `StaleRead` and no `Throttled`, where it compared the whole reply |
+| `hostile::stall_late_...` | It no longer counts justifications, which are gone. That the client tells no one is still asserted |
+
+Hiding the first seal worked around a fault of the product. A replica that had lost its disk applied a shard's first, unused epochs while it started, no longer
+counted as empty, and replayed all history in place of a full copy. `attack_06_an_empty_replica_...` showed that, and the fix belongs in `sync/catch_up.rs`.
