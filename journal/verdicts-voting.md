@@ -34,6 +34,8 @@ The design reserves a held or waiting write's keys upon any abort. Trace: a paym
 comes, and readers of those keys are turned away for a second. So an abort reserves at once only if the replica's own shard said no. After another shard's no,
 the old rule holds. `a_write_that_another_shard_denies_keeps_no_reader_out` has the trace.
 
+The rule for an overdrawn member's deferred write went, when its planted bug was no longer caught. Each replica now either turns such a write away, or holds it, and both reserve.
+
 ## A part that three replicas lack
 
 Peers fetch a part a wait after 2 yes votes. So an author that leaves out three replicas holds a key for 20 ms, or 6 round trips, and is never charged, since the part commits.

@@ -217,7 +217,10 @@ impl Records for View<'_> {
 
 impl Item {
     /// The record as the transaction read it, with the time at which it was written.
-    pub(crate) fn found(&self, location: &Location) -> Result<Option<(Timestamp, Fields<'_>)>, Violation> {
+    pub(crate) fn found(
+        &self,
+        location: &Location,
+    ) -> Result<Option<(Timestamp, Fields<'_>)>, Violation> {
         match (self.read, self.quote.as_deref()) {
             (Some(Version::Absent), _) => Ok(None),
             (Some(Version::Written(stamp)), Some(quote)) => {

@@ -240,14 +240,13 @@ fn lacks_part(entry: &Entry) -> bool {
 /// Keeps the place of a write that aborts although it was held or waiting here.
 ///
 /// If our shard said no, readers have overtaken it at other replicas. If another shard did, it may be a denial,
-/// which must not shut readers out. So that counts only once the write has waited out its grace. One that
-/// was deferred held no key meanwhile, so readers could overtake it at any replica at any time.
+/// which must not shut readers out. So that counts only once the write has waited out its grace.
 fn keep_place_if_cut_short(cx: &mut Context, entry: &Entry) {
     let (Entry { pending, part: Some(part), .. }, header) = (entry, entry.header()) else { return };
     let had_place = matches!(entry.lock, Lock::Queued | Lock::Prepared) || pending.was_dequeued;
     let has_waited = cx.policy.may_have_waited(&pending.tab, cx.now) && cx.is_past_grace(header);
     let was_outvoted = entry.verdict_says() == Some(Decision::Abort);
-    if had_place && (was_outvoted || has_waited) || pending.was_deferred {
+    if had_place && (was_outvoted || has_waited) {
         vote::keep_place(cx, header, part);
         cx.charge_for_checking(header.author());
     }

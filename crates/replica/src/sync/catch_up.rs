@@ -223,7 +223,11 @@ fn choose_snapshot(cx: &Context, epochs: &Epochs, failures: u32) -> Option<Epoch
 
 fn next_selection(cx: &mut Context, replay: &mut Replay, at: Epoch) -> Option<Selection> {
     let (kept, store) = (replay.kept, cx.ledger.metadata());
-    let is_empty = store.frontier == Epoch(0);
+    // A replica that has lost its disk applies the seals of a shard's first, unused epochs while it starts.
+    let is_unused = store.seal.as_ref().is_some_and(|seal| {
+        seal.report.first_used == Epoch(0) && store.frontier == seal.report.epoch
+    });
+    let is_empty = store.frontier == Epoch(0) || is_unused && cx.gate.hard_state().stale;
     let history_is_gone = replay.history.epoch < kept && store.base + 1 < kept;
     if history_is_gone || (is_empty && at > Epoch(WORTH_REPLAYING_EPOCHS)) {
         begin_full_copy(cx, replay, at);

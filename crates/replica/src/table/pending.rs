@@ -27,8 +27,6 @@ pub(crate) struct Pending {
     pub waits_until: Option<Timestamp>,
     /// Why we abstain on it, if we do.
     pub abstains: Option<Reason>,
-    /// Whether its vote has ever been put off because its author is overdrawn.
-    pub was_deferred: bool,
     /// Whether it was waiting for a key when round 0 ended here.
     pub was_dequeued: bool,
     /// Whether its author has asked for a no vote.

@@ -240,9 +240,7 @@ fn judge(cx: &mut Context, table: &mut Table, case: Case) {
         Err(Objection::HoldBack(_)) if table[handle].askers.has_honest_replica() => {
             vote(cx, table, handle, Err(Reason::Overtaken));
         }
-        Err(Objection::HoldBack(until)) => waiting::hold_back(cx, table, handle, until),
-        Err(Objection::Defer(until)) => {
-            table[handle].pending.was_deferred = true;
+        Err(Objection::HoldBack(until) | Objection::Defer(until)) => {
             waiting::hold_back(cx, table, handle, until);
         }
     }

@@ -7,7 +7,7 @@ use ledgerline_protocol::{
     Evidence, Header, MemberId, Peer, Reason, Request, Said, ShardId, Step, Submission, Write,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Setup, World, ms, raw};
+use ledgerline_sim::{Fate, Setup, World, ms, raw};
 
 use crate::busy_counters::{balance, next_pause, payment, run_to, start_reading, totals};
 use crate::script::*;
@@ -122,6 +122,34 @@ fn a_write_that_another_shard_denies_keeps_no_reader_out() {
     assert!(matches!(world.abort_reason(&denied), Reason::Denied(_)));
     world.run_for(ms(10));
     assert_eq!(is_kept_from_readers(&mut world), [false; 6]);
+    world.settle();
+}
+
+/// It may have been waiting there for a reader.
+#[test]
+fn but_one_that_another_shard_turns_away_after_its_grace_keeps_its_place() {
+    let mut world = with_shards(2);
+    let slow = near_and_far(&mut world);
+    world.prepare(&slow, seats(0));
+    world.run_until(|world| seats(0).iter().all(|it| world.health(*it).undecided == 0));
+    assert_eq!(is_kept_from_readers(&mut world), [true; 6]);
+    world.settle();
+}
+
+#[test]
+fn an_author_is_not_charged_for_a_part_that_reaches_another_shard_a_little_late() {
+    let mut world = with_shards(2);
+    world.rule(|it| {
+        let is_far = seats(1).into_iter().any(|replica| it.is_to(replica));
+        let is_late = is_far && matches!(it.request(), Some(Request::Prepare { .. }));
+        if is_late { Fate::Delay(ms(30)) } else { Fate::Pass }
+    });
+    let genuine = near_and_far(&mut world);
+    let waiter = world.build_at(ATTACKER, &draft([], [(X, put(""))]), genuine.header.ts() + ms(1));
+    world.start_commit(&waiter);
+    world.save(&genuine);
+    let total = |event| seats(0).into_iter().map(|it| world.count(it, event)).sum::<u64>();
+    assert!(total(Event::FinisherStarted) > 0 && total(Event::Stalled) == 0);
     world.settle();
 }
 
