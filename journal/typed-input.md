@@ -7,8 +7,8 @@ faults. Now `crates/input` makes one pass that refuses a repeat by name, before 
 missed FHIR, which is read as a `Value`. The second pass was not timed.
 
 **`--line 73721=1,850.00`** billed $1 for 850 units. Changing the separator would break every script. So only what has two readings is refused: up to three digits
-and then exactly three, or units with a leading zero. `80.00,100` is the way out. `1850,25` is still 25 units, as the manual has it: the exchange is in the
-United States, and `80,12` is too ordinary to refuse.
+and then exactly three, units with a leading zero, or two digits, as in `18,50`. `80.00,100` is the way out. `80,12` was at first thought too ordinary to refuse, but
+to bill $18 for 50 units is worse.
 
 Some 160 variants of a directory, an import, a topology, a Claim, an 837 and a key, as editors and spreadsheets would save them, each gave the clean file's
 result or an error. Only a record's own text, which is stored as it is given, differed in silence.

@@ -89,6 +89,5 @@ pub fn run_replica(arguments: ReplicaArguments) -> Result<()> {
     };
     let severable = Severable::new(me, arguments.switch);
     let distant = Distant::new(me, &config.charter, severable, distances);
-    Ok(ledgerline_server::run(config, distant
-    )?)
+    Ok(ledgerline_server::run(config, distant)?)
 }

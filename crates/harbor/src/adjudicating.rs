@@ -1,7 +1,7 @@
 //! How an insurer rules on a claim. The hospital may have skipped its checks, so they are all made again.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use borsh::BorshSerialize;
 use futures::try_join;
@@ -9,6 +9,7 @@ use ledgerline_client::{Key, Transaction};
 
 use crate::amending::reverse_from;
 use crate::contracts::Offered;
+use crate::days::MIDNIGHT;
 use crate::document::Shown;
 use crate::operations::{expect, require};
 use crate::plan::{Plan, Uncovered};
@@ -25,9 +26,6 @@ const PLAN_ENDED: &str = "27";
 const NOT_INSURED: &str = "31";
 const NOT_COVERED: &str = "96";
 const COVERED_IN_PART: &str = "239";
-
-/// How far a claim's timestamp may be from the moment at which its hospital worked out the day.
-const MIDNIGHT: Duration = Duration::from_secs(10 * 60);
 
 /// The insurer prices each line of a claim, or denies it.
 #[derive(Clone, Debug, BorshSerialize)]
@@ -57,13 +55,18 @@ impl Case<'_> {
             (None, []) => true,
             (None, spans) => spans.iter().any(|span| span.value == claim.offer && span.holds(days)),
         };
-        let is_kept = self.lineage.get(1).is_some_and(|it| it.record.offer == claim.offer);
-        let is_of_today = || {
-            let times = [self.billed - MIDNIGHT, self.billed + MIDNIGHT];
-            is_kept || times.map(Day::of).into_iter().any(|day| is_stated((day, day)))
-        };
-        (claim.days.is_none() && self.offer.calendar.0.is_empty())
-            || self.shown.days.iter().all(|days| days.map_or_else(is_of_today, is_stated))
+        if claim.days.is_none() && self.offer.calendar.0.is_empty() {
+            return true;
+        }
+        // A hospital does not know when a claim that has been loaded from another consortium was first billed.
+        let written = self.lineage[self.lineage.len() - 1].at;
+        let today = [self.billed - MIDNIGHT, self.billed + MIDNIGHT, written].map(Day::of);
+        let is_of_today = || today.into_iter().any(|day| is_stated((day, day)));
+        // An offer is kept only for what was done before the claim was first billed.
+        let is_kept_too_long =
+            |(_, last): (Day, Day)| claim.in_force.is_some() && today.iter().all(|day| last > *day);
+        !claim.days.is_some_and(is_kept_too_long)
+            && self.shown.days.iter().all(|days| days.map_or_else(is_of_today, is_stated))
     }
 }
 
@@ -130,8 +133,11 @@ impl Adjudicate {
                 }
             });
         }
-        let remainder = shown.remainder.as_ref();
-        if let Some(left) = claim.left.clone().or_else(|| Some(remainder?.by_line(&covered))) {
+        let (remainder, payable) =
+            (shown.remainder.as_ref(), lines.iter().map(LineRuling::eligible));
+        if let Some(left) =
+            claim.left.clone().or_else(|| Some(remainder?.by_line(&Vec::from_iter(payable))))
+        {
             pricing::hold_to(
                 &left,
                 |place| remainder.is_some_and(|it| it.is_pooled(place)),
@@ -177,6 +183,15 @@ impl Operation for Adjudicate {
         }
         if !is_denied && !case.has_its_offer() {
             return Err(Error::Document("it has a day for which the claim names no offer".into()));
+        }
+        // A claim that states its place is of this release. An older one is priced as far as it can be.
+        let goes_by_days =
+            plan.as_ref().is_some_and(Plan::has_terms) || !case.offer.calendar.0.is_empty();
+        let Shown { flaw, has_bad_day, .. } = &case.shown;
+        if let Some(flaw) =
+            flaw.as_ref().filter(|_| claim.place.is_some() || (*has_bad_day && goes_by_days))
+        {
+            return Err(Error::Document(flaw.clone()));
         }
         if let Some(earlier) = claim.replaces {
             reverse_from(transaction, id.numbered(earlier), plan.as_mut(), case.billed).await?;

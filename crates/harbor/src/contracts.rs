@@ -6,12 +6,12 @@
 use borsh::BorshSerialize;
 use ledgerline_client::{Fields, Transaction, Value};
 
-use crate::days::Span;
+use crate::days::{MIDNIGHT, Span};
 use crate::operations::{find, require};
 use crate::tables::declares;
 use crate::{
-    Calendar, Contract, ContractId, Day, Days, Error, FeeSchedule, OfferNumber, Operation, Record,
-    is_code,
+    Calendar, Contract, ContractId, Dated, Day, Days, Error, FeeSchedule, OfferNumber, Operation,
+    Record, is_code, story,
 };
 
 /// The insurer proposes all the fees for some days, in place of any offer that is still open.
@@ -57,10 +57,10 @@ impl Contract {
         }
     }
 
-    /// The days of the offer that was last accepted, such as `from 2030-01-31`, unless it has them all.
+    /// The days of the offer that was last accepted, such as `from 2030-01-31`, unless it is the first and has them all.
     pub fn days_of_agreed(&self) -> Option<String> {
-        let span = self.calendar.0.iter().find(|span| span.value == self.agreed)?;
-        Some(span.days().to_string())
+        let span = self.spans().0.into_iter().find(|span| span.value == self.agreed)?;
+        (span != Span::always(1)).then(|| span.days().to_string())
     }
 
     /// The one offer that is in force on all these days.
@@ -127,18 +127,26 @@ impl Operation for Accept {
 
     async fn run(&self, transaction: &Transaction) -> Result<Contract, Error> {
         let before: Contract = require(transaction, self.contract.key()).await?;
-        let (offered, spans) = (before.offered, before.spans());
+        let offered = before.offered;
         if self.offer.is_some_and(|offer| offer != offered) {
             return Err(Error::OtherOffer(offered));
         }
-        let Offered { schedule, calendar, .. } =
-            require(transaction, self.contract.offer_key(offered)).await?;
-        // It has one span of its own, and gives no other offer a day that it did not have.
-        let (own, others): (Vec<&Span>, _) = calendar.0.iter().partition(|it| it.value == offered);
-        let is_kept = |span: &&Span| {
-            spans.0.iter().any(|it| it.value == span.value && it.holds((span.first, span.last)))
-        };
-        if !calendar.0.is_empty() && (own.len() != 1 || !others.iter().all(is_kept)) {
+        let found = story::find(transaction, self.contract.offer_key(offered)).await?;
+        let Dated { at, record: Offered { schedule, from, calendar } } =
+            found.ok_or(Error::Missing(Offered::NAME))?;
+        // Its calendar must be the one that follows from its own days, which are all that a hospital is told.
+        let own = calendar
+            .0
+            .iter()
+            .find(|span| span.value == offered)
+            .copied()
+            .unwrap_or(Span::always(offered));
+        let days = Days { from: Some(own.first), until: Some(own.last) };
+        let follows =
+            |made| before.calendar_with(days, Day::of(made)).is_ok_and(|it| it == calendar);
+        let is_sound = from.is_none_or(|from| from == own.first)
+            && [at - MIDNIGHT, at + MIDNIGHT].into_iter().any(follows);
+        if !is_sound && before.agreed != offered {
             return Err(Error::Malformed(Offered::NAME));
         }
         let contract = Contract { offered, agreed: offered, schedule, calendar };

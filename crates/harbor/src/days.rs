@@ -14,6 +14,9 @@ use crate::records::list;
 
 pub(crate) const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 
+/// How far a record's timestamp may be from the moment at which its author worked out the day.
+pub(crate) const MIDNIGHT: Duration = Duration::from_secs(10 * 60);
+
 /// From the first of 1970 to the last of 9999.
 const DAYS_TO_LAST: u32 = 2_932_896;
 
@@ -150,6 +153,11 @@ pub struct Calendar(pub(crate) Vec<Span>);
 impl Calendar {
     pub(crate) fn at(&self, day: Day) -> Option<&Span> {
         self.0.iter().find(|span| span.holds((day, day)))
+    }
+
+    /// The spans that have any of these days.
+    pub(crate) fn during(&self, (first, last): (Day, Day)) -> impl Iterator<Item = &Span> {
+        self.0.iter().filter(move |span| span.first <= last && first <= span.last)
     }
 
     pub(crate) fn clear(&mut self, first: Day, last: Day) {

@@ -17,6 +17,9 @@ pub(crate) struct Shown {
     pub days: Vec<Option<(Day, Day)>>,
     /// What the hospital itself says is not covered of each line.
     pub not_covered: Vec<Cents>,
+    /// Why the mapping refuses a document that can still be read, and whether that is for a date.
+    pub flaw: Option<String>,
+    pub has_bad_day: bool,
 }
 
 impl Shown {
@@ -24,7 +27,7 @@ impl Shown {
     pub fn bare(lines: &[Line]) -> Shown {
         let day = |line: &Line| line.date.as_ref()?.parse().ok().map(|day| (day, day));
         let (days, not_covered) = (lines.iter().map(day).collect(), vec![0; lines.len()]);
-        Shown { place: None, remainder: None, days, not_covered }
+        Shown { place: None, remainder: None, days, not_covered, flaw: None, has_bad_day: false }
     }
 
     pub fn read(claim: &Claim) -> Result<Shown, Error> {
@@ -32,6 +35,7 @@ impl Shown {
         if fhir::passes_for_claim(&claim.document) {
             let resource = fhir::shown_by(claim).map_err(Error::Document)?;
             resource.days().enumerate().for_each(|(place, days)| shown.widen(place, days));
+            (shown.flaw, shown.has_bad_day) = (resource.flaw(), resource.check_days().is_err());
             (shown.place, shown.remainder) = (Some(resource.place), resource.remainder);
         } else if x12::passes_for_claim(&claim.document) {
             let sent = x12::shown_by(claim).map_err(|why| Error::Document(why.into()))?;
@@ -40,7 +44,7 @@ impl Shown {
                 shown.widen(place, days.map(|day| day.as_ref()?.parse().ok()));
                 shown.not_covered[place] = service.not_covered;
             }
-            shown.place = Some(x12::place(&sent));
+            (shown.place, shown.flaw) = (Some(x12::place(&sent)), sent.flaw());
             shown.remainder = sent.earlier.map(|earlier| earlier.remainder);
         }
         Ok(shown)

@@ -63,9 +63,16 @@ impl Cover {
     }
 
     /// Each place that the insurer has given the plan on any of these days.
-    pub fn places(&self, (first, last): (Day, Day)) -> impl Iterator<Item = u64> {
-        let spans = self.calendar.0.iter().filter(move |it| it.first <= last && first <= it.last);
-        spans.map(|span| span.value).filter(|place| *place > 0)
+    pub fn places(&self, days: (Day, Day)) -> impl Iterator<Item = u64> {
+        self.calendar.during(days).map(|span| span.value).filter(|place| *place > 0)
+    }
+
+    /// Whether it covers a day, as far as a record that was `written` then tells.
+    pub fn has(&self, day: Day, written: SystemTime) -> bool {
+        match self.calendar.0.is_empty() {
+            true => self.coverage.active || day <= Day::of(written),
+            false => self.calendar.at(day).is_some(),
+        }
     }
 }
 

@@ -151,6 +151,8 @@ pub struct Claim {
     pub lines: Vec<Line>,
     /// The one that prices it.
     pub offer: OfferNumber,
+    /// The later offer that is in force on its last day, if it is a correction that keeps its claim's.
+    pub in_force: Option<OfferNumber>,
     /// Its first and its last day of service. They are stated if its offer or its place depends on them.
     pub days: Option<(Day, Day)>,
     /// Its plan's place among the patient's. The first is 1.
@@ -186,6 +188,7 @@ impl Claim {
     fn optional_fields(&self) -> String {
         let all = [
             self.days.map(|(first, last)| format!(" first_day={} last_day={}", first.0, last.0)),
+            self.in_force.map(|offer| format!(" in_force={offer}")),
             self.place.map(|place| format!(" place={place}")),
             self.left.as_ref().map(|left| format!(" left={}", list(left.iter()))),
         ];
@@ -246,6 +249,7 @@ impl Record for Claim {
         Some(Claim {
             lines,
             days: fields.number("first_day").map(Day).zip(fields.number("last_day").map(Day)),
+            in_force: fields.number("in_force"),
             place: fields.number("place"),
             left,
             offer: fields.number("offer")?,

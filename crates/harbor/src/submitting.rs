@@ -72,11 +72,15 @@ impl Submit {
         if contract.agreed == 0 {
             return Err(Error::Missing(Contract::NAME));
         }
-        claim.offer = match earlier.first() {
-            Some(replaced) => {
-                offer_of_correction(transaction, id, &contract, replaced, days).await?
+        (claim.offer, claim.in_force) = match earlier.first() {
+            Some(replaced) if !declares(client, "claim", "in_force") => {
+                (replaced.record.offer, None)
             }
-            None => contract.offer_for(days)?,
+            Some(replaced) => {
+                offer_of_correction(transaction, id, &contract, replaced.record.offer, days, billed)
+                    .await?
+            }
+            None => (contract.offer_for(days)?, None),
         };
         let schedule = match claim.offer == contract.agreed {
             true => contract.schedule,
@@ -90,7 +94,16 @@ impl Submit {
 
         let given = Vec::from_iter(cover.iter().flat_map(|cover| cover.record.places(days)));
         let place = self.place_among(&shown, &given, earlier)?;
-        let left = self.left_of_lines(place, &shown, &schedule)?;
+        let left = self.left_of_lines(place, &shown, || {
+            let is_covered = |days: &Option<(Day, Day)>| {
+                let (first, last) = days.unwrap_or((billed, billed));
+                cover
+                    .as_ref()
+                    .is_none_or(|it| it.record.has(first, it.at) && it.record.has(last, it.at))
+            };
+            let all = schedule.covered(&self.lines, &shown).into_iter().zip(&shown.days);
+            all.map(|(cents, days)| if is_covered(days) { cents } else { 0 }).collect()
+        })?;
         if declares(client, "claim", "place") {
             // What a document that fails its checks says of other plans is not known.
             let is_known = place > 1
@@ -140,7 +153,7 @@ impl Submit {
         &self,
         place: u8,
         shown: &Shown,
-        schedule: &FeeSchedule,
+        payable: impl FnOnce() -> Vec<Cents>,
     ) -> Result<Option<Vec<Cents>>, Error> {
         let fits = |left: &[Cents]| {
             left.len() == self.lines.len()
@@ -150,9 +163,7 @@ impl Submit {
         match (&self.left, &shown.remainder) {
             (Some(left), _) if place > 1 && fits(left) => Ok(Some(left.clone())),
             (Some(_), _) => Err(Error::BadLeft),
-            (None, Some(remainder)) => {
-                Ok(Some(remainder.by_line(&schedule.covered(&self.lines, shown))))
-            }
+            (None, Some(remainder)) => Ok(Some(remainder.by_line(&payable()))),
             (None, None) if place > 1 => Err(Error::NoLeft(place)),
             (None, None) => Ok(None),
         }
@@ -216,31 +227,23 @@ fn day_billed(Dated { at, record }: &Dated<Claim>) -> Day {
     stated.map_or(Day::of(*at), |(first, last)| Day::of(*at).clamp(first.min(last), last))
 }
 
-/// That of its days. But an offer that states no start does not reach what was billed before it was accepted.
+/// That of its `days`. But an offer that states no start does not reach a service from before the claim was first
+/// `billed`. The correction then has the offer that it has `kept`, and names that other one.
 async fn offer_of_correction(
     transaction: &Transaction,
     id: &ClaimId,
     contract: &Contract,
-    replaced: &Dated<Claim>,
+    kept: OfferNumber,
     days: (Day, Day),
-) -> Result<OfferNumber, Error> {
-    let (kept, billed) = (replaced.record.offer, Day::of(replaced.at));
-    if !declares(transaction.client(), "claim", "first_day") {
-        return Ok(kept);
-    }
-    let before = replaced.record.days.unwrap_or_else(|| {
-        (Day::FIRST, self::days(&Shown::or_bare(&replaced.record), billed).1.max(billed))
-    });
-    let last = contract.offer_for((days.1, days.1));
-    if before.0 <= days.0
-        && days.1 <= before.1
-        && let Ok(last) = last
-        && last > kept
+    billed: Day,
+) -> Result<(OfferNumber, Option<OfferNumber>), Error> {
+    if let Ok(later) = contract.offer_for((days.1, days.1))
+        && later > kept
+        && days.1 <= billed
+        && contract.calendar.during(days).all(|span| [kept, later].contains(&span.value))
+        && require::<Offered>(transaction, id.contract().offer_key(later)).await?.from.is_none()
     {
-        let offered: Offered = require(transaction, id.contract().offer_key(last)).await?;
-        if offered.from.is_none() && (days.1 <= billed || contract.calendar.0.is_empty()) {
-            return Ok(kept);
-        }
+        return Ok((kept, Some(later)));
     }
-    contract.offer_for(days)
+    Ok((contract.offer_for(days)?, None))
 }

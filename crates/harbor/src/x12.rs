@@ -124,9 +124,8 @@ fn bill(claim: &Claim, entry: Entry, directory: &Directory) -> Result<Bill, Unma
     let (reference, document) = (Some(account.to_owned()), claim.text.clone().into_bytes());
     let submit = Submit { reference, document, ..Submit::new(id, lines) };
     let edition = entry.edition(&entry.arrival, &purpose);
-    let remainder = claim.earlier.as_ref().map(|earlier| &earlier.remainder);
-    let (refusal, doubts) =
-        remainder.map(|it| (it.flaw.clone(), it.doubts.clone())).unwrap_or_default();
+    let doubts = claim.earlier.as_ref().map_or(Vec::new(), |it| it.remainder.doubts.clone());
+    let refusal = claim.flaw();
     Ok(Bill {
         submit,
         purpose,

@@ -105,7 +105,9 @@ pub enum Party {
 
 /// Where a message came from, and so where its reply goes. A member may run many clients, so it
 /// takes a connection to tell them apart; a replica is one process, reached over any connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub enum Address {
     Member { member: MemberId, connection: u64 },
     Replica(ReplicaId),

@@ -32,6 +32,8 @@ pub struct Figures {
     pub prior: i64,
     pub declined: i64,
     pub doubtful: i64,
+    /// As much of it as the plan has paid to the patient.
+    pub sent: i64,
     /// As much of it as no contract makes the hospital write off.
     pub unbound: i64,
     /// What its negative adjustments add to the charge: a higher rate, interest, or a bundled line.
@@ -44,13 +46,14 @@ pub struct Figures {
 impl Figures {
     /// Of one adjustment, with X12's group and reason code.
     pub fn of_adjustment(group: &str, reason: &str, cents: i64) -> Figures {
+        let reason = reason.trim_start_matches('0');
         if group == "PR" && ![PRIOR, PAID_TO_PATIENT].contains(&reason) {
             return Figures { share: Some(cents), ..Figures::default() };
         }
         let (added, is_included) = ((-cents).max(0), INCLUDED.contains(&reason));
         let figures = Figures { adjusted: cents, added, is_included, ..Figures::default() };
         match (group, reason) {
-            (_, PAID_TO_PATIENT) => figures,
+            (_, PAID_TO_PATIENT) => Figures { sent: cents, ..figures },
             ("CO" | "PI" | "OA", PRIOR) => Figures { prior: cents, ..figures },
             _ if NOT_ITS_OWN.contains(&reason) => Figures { declined: cents, ..figures },
             ("CO", _) => figures,
@@ -84,6 +87,7 @@ impl Sum for Figures {
             prior: sum.prior + next.prior,
             declined: sum.declined + next.declined,
             doubtful: sum.doubtful + next.doubtful,
+            sent: sum.sent + next.sent,
             unbound: sum.unbound + next.unbound,
             added: sum.added + next.added,
             unpriced: sum.unpriced + next.unpriced,

@@ -66,6 +66,17 @@ pub(crate) fn earlier(claim: &Claim, run: &[Segment]) -> Result<Option<EarlierPl
     Ok((own > 0).then(|| EarlierPlans { payers, remainder: Remainder::after(&charges, &reports) }))
 }
 
+impl Claim {
+    /// Why it is not to be billed, though it can be read.
+    pub fn flaw(&self) -> Option<String> {
+        let code = self.responsibility.as_str();
+        match place_of(code).is_some() || ["U", ""].contains(&code) {
+            true => self.earlier.as_ref()?.remainder.flaw.clone(),
+            false => Some("SBR01 must be P, S, T, A to H, or U".into()),
+        }
+    }
+}
+
 fn unsaid(at: &Segment) -> Fault {
     at.fault(Code::MissingSegment("AMT"), "each earlier plan must say what it has paid (AMT*D)")
 }

@@ -3,6 +3,8 @@
 //! Only what a plan says that the patient owes is left. Nothing is inferred from what it has not paid: an amount
 //! that is in doubt adds nothing, and is told. What one plan has left also bounds what the later ones can leave.
 
+use std::cmp::Reverse;
+
 use crate::{Figures, Report, bundles};
 
 /// A line, or those that a plan has priced as one.
@@ -78,7 +80,7 @@ impl<'a> Ruling<'a> {
 
     /// Whether it has done more than turn the claim away.
     fn has_priced(&self) -> bool {
-        self.all.paid > 0 || self.all.adjusted > self.all.declined
+        self.all.paid > 0 || self.all.adjusted > self.all.declined + self.all.prior
     }
 
     fn of_lines(&self) -> i64 {
@@ -169,12 +171,15 @@ impl<'a> Ruling<'a> {
         let moved = (self.moved() + asked.map_or(0, |_| declined)).min(self.taken_off);
         // What is of no one line goes first to the lines that have no share.
         let spare = (pool - moved - self.open().map(rest).sum::<i64>()).max(0);
-        let mut budget =
-            Budget { lines: Vec::new(), line_at: vec![0; self.report.lines.len()], pool };
+        // A share that is above its line's charge is owed all the same, and goes to the other lines.
+        let own = |line: &Line| line.share.unwrap_or(0).min(line.charge);
+        let above = self.of_lines() - self.lines.iter().map(own).sum::<i64>();
+        let line_at = vec![0; self.report.lines.len()];
+        let mut budget = Budget { lines: Vec::new(), line_at, pool: pool + above };
         for (number, line) in self.lines.iter().enumerate() {
             let unshared = if line.share.is_some() { rest(line).min(spare) } else { rest(line) };
             let room = unshared + moved.min(line.figures.paid.max(0));
-            budget.lines.push(Allowance { own: line.share.unwrap_or(0), room });
+            budget.lines.push(Allowance { own: own(line), room: room + above });
             line.places.iter().for_each(|place| budget.line_at[*place] = number);
         }
         budget
@@ -224,8 +229,8 @@ pub struct Remainder {
     cents: i64,
     /// The charges, and then one for each plan, out of which every later plan's payment has come.
     budgets: Vec<Budget>,
-    /// The places of the lines, in the order in which they draw on a pool.
-    order: Vec<usize>,
+    /// Whether each line is said to be included in another, and so is the last to draw on a pool.
+    included: Vec<bool>,
     /// What a person should look at. None of it is counted as left.
     pub doubts: Vec<String>,
     /// The one of those for which the claim should not be submitted.
@@ -238,10 +243,15 @@ impl Remainder {
         let charges = Vec::from_iter(charges.iter().copied().map(i64::from));
         let rulings = Vec::from_iter(reports.iter().map(|it| Ruling::new(&charges, it)));
         let lines = charges.iter().map(|own| Allowance { own: *own, room: 0 }).collect();
-        let order = Vec::from_iter(0..charges.len());
-        let budgets = vec![Budget { lines, line_at: order.clone(), pool: 0 }];
-        let mut all =
-            Remainder { cents: charges.iter().sum(), budgets, order, doubts: vec![], flaw: None };
+        let included = vec![false; charges.len()];
+        let budgets = vec![Budget { lines, line_at: (0..charges.len()).collect(), pool: 0 }];
+        let mut all = Remainder {
+            cents: charges.iter().sum(),
+            budgets,
+            included,
+            doubts: vec![],
+            flaw: None,
+        };
         for (turn, ruling) in rulings.iter().enumerate() {
             let later = &rulings[turn + 1..];
             let counts = !later.iter().any(Ruling::has_priced);
@@ -252,7 +262,7 @@ impl Remainder {
             all.flaw = all.flaw.or(flaw);
             // One that has only turned the claim away is passed over, if a later one has ruled all the same.
             let left = ruling.left(counts);
-            let is_written_off = left == 0 && ruling.all.paid == 0 && ruling.rest() == 0;
+            let is_written_off = [left, ruling.all.paid, ruling.all.sent, ruling.rest()] == [0; 4];
             if !is_written_off || later.iter().all(Ruling::passes_it_on) {
                 all.add(ruling, left);
             }
@@ -269,19 +279,19 @@ impl Remainder {
         // The first plan's payments do not come off the charges, since its rate may be above them.
         let earlier = &mut self.budgets[1..];
         if !earlier.is_empty() {
-            self.cents -= (ruling.all.paid - ruling.report.own.added).max(0);
+            self.cents -= (ruling.all.paid + ruling.all.sent - ruling.report.own.added).max(0);
         }
         for budget in earlier {
             for Line { places, figures, .. } in &ruling.lines {
-                let paid = figures.paid - ruling.taken_off;
+                let paid = figures.paid + figures.sent - ruling.taken_off;
                 places.iter().fold(paid, |rest, place| budget.spend(*place, rest));
             }
         }
         self.budgets.push(ruling.budget(left));
-        self.order.sort_by_key(|place| ruling.report.lines[*place].is_included);
+        self.included = ruling.report.lines.iter().map(|line| line.is_included).collect();
         self.cents = self.cents.clamp(0, left);
         // What no line can take is left of none.
-        self.cents = self.by_line(&vec![0; self.order.len()]).into_iter().map(i64::from).sum();
+        self.cents = self.by_line(&vec![0; self.included.len()]).into_iter().map(i64::from).sum();
     }
 
     /// Takes what is still owed of the line at `place`, up to the `most` that is wanted.
@@ -293,18 +303,20 @@ impl Remainder {
         owed as u32
     }
 
-    /// What is left of each line. What is of no one line goes first where it is `allowed`, so that it can be paid.
+    /// What is left of each line. What is of no one line goes first where most is `allowed`, so that it can be paid.
     pub fn by_line(&self, allowed: &[u32]) -> Vec<u32> {
-        let (mut rest, mut left) = (self.clone(), vec![0; self.order.len()]);
-        self.order.iter().for_each(|place| left[*place] = rest.take(*place, allowed[*place]));
-        self.order.iter().for_each(|place| left[*place] += rest.take(*place, u32::MAX));
+        let (mut rest, mut left) = (self.clone(), vec![0; self.included.len()]);
+        let mut order = Vec::from_iter(0..left.len());
+        order.sort_by_key(|place| (self.included[*place], Reverse(allowed[*place])));
+        order.iter().for_each(|place| left[*place] = rest.take(*place, allowed[*place]));
+        order.iter().for_each(|place| left[*place] += rest.take(*place, u32::MAX));
         left
     }
 
     /// Whether so much can be `left` of each line.
     pub fn covers(&self, left: &[u32]) -> bool {
         let mut rest = self.clone();
-        left.len() == self.order.len()
+        left.len() == self.included.len()
             && left.iter().enumerate().all(|(place, cents)| rest.take(place, *cents) == *cents)
     }
 

@@ -215,6 +215,10 @@ fn what_other_plans_have_left_is_what_the_last_leaves_to_the_patient() {
         ("T", "SBR*P~AMT*D*90~AMT*EAF*20~SBR*S~AMT*D*15~", None),
         ("T", "SBR*P~AMT*D*90~SBR*S~CAS*OA*23*130~CAS*PR*2*5~AMT*D*15~", Some(5)),
         ("T", "SBR*P~AMT*D*90~SBR*S~CAS*PR*204*150~AMT*D*0~", None),
+        ("T", "SBR*P~AMT*D*90~SBR*S~CAS*OA*23*90~CAS*CO*27*60~AMT*D*0~", None),
+        ("T", "SBR*P~CAS*OA*100*90~CAS*CO*45*60~AMT*D*0~SBR*S~CAS*PR*27*150~AMT*D*0~", Some(0)),
+        ("T", "SBR*P~AMT*D*90~AMT*EAF*20~SBR*S~CAS*OA*100*20~CAS*PR*2*20~AMT*D*0~", Some(0)),
+        ("S", "SBR*P~CAS*PR*023*130**2*20~AMT*D*0~", Some(20)),
         ("T", "SBR*P~AMT*D*90~AMT*EAF*20~SBR*S~CAS*PR*204*150~AMT*D*0~", Some(20)),
         ("T", "SBR*P~CAS*CO*109*150~AMT*D*0~SBR*S~AMT*D*90~AMT*EAF*20~", Some(20)),
         ("S", "", None),
@@ -365,7 +369,7 @@ fn what_is_in_doubt_adds_nothing_and_is_told() {
 fn what_is_left_of_the_whole_claim_goes_first_to_the_lines_that_can_be_paid() {
     let claim = claim_with("S", "SBR*P~CAS*CO*45*20~CAS*PR*1*70~AMT*D*60~", ["", ""]);
     let remainder = Claim::from_text(&claim).unwrap().earlier.unwrap().remainder;
-    assert_eq!(remainder.by_line(&[3_000, 5_000]), [3_000, 4_000]);
+    assert_eq!(remainder.by_line(&[3_000, 5_000]), [2_000, 5_000]);
     assert_eq!(remainder.by_line(&[0, 5_000]), [2_000, 5_000]);
     let covered = [[7_000, 0], [7_000, 1], [0, 7_000]].map(|left| remainder.covers(&left));
     assert_eq!(covered, [true, false, false]);
@@ -472,6 +476,11 @@ fn a_claim_that_has_only_amounts_in_doubt_is_rejected() {
 fn a_share_is_not_cut_down_because_its_plans_rate_is_above_the_charges() {
     let plan = "SBR*P~CAS*CO*94*-10~CAS*PR*1*16~AMT*D*144~";
     assert_eq!(left("S", plan, ["", ""]).unwrap().0, 16);
+    let lines = ["SVD*7*60~CAS*CO*45*30~CAS*PR*2*10~", "SVD*7*320~CAS*OA*94*-350~CAS*PR*2*80~"];
+    assert_eq!(left("S", "SBR*P~", lines), Some((90, vec![40, 50])));
+    for place in ["s", "2"] {
+        assert!(Claim::from_text(&claim_with(place, "", ["", ""])).unwrap().flaw().is_some());
+    }
 }
 
 /// As Medicare rules: the first line is packaged, and the second has a negative adjustment that is not its charge.

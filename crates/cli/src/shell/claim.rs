@@ -185,7 +185,7 @@ fn could_be_one_amount(text: &str) -> bool {
     let Some((dollars, rest)) = text.split_once(',') else { return false };
     let digits = rest.bytes().take_while(u8::is_ascii_digit).count();
     !dollars.contains('.')
-        && (dollars.len() <= 3 && digits == 3 || digits > 1 && rest.starts_with('0'))
+        && (dollars.len() <= 3 && digits == 3 || digits == 2 || digits > 1 && rest.starts_with('0'))
 }
 
 fn parse_denial(text: &str) -> Result<Denial, &'static str> {
@@ -448,12 +448,19 @@ mod tests {
     fn a_comma_that_may_be_part_of_an_amount_is_not_taken_for_units() {
         let read =
             |text| parse_line(&format!("J1={text}")).map(|it| (it.billed, f64::from(it.units)));
-        for text in
-            ["1,850.00", "1,850", "12,000,2", "1,234,567", "185,05", "1,850,2030-01-31", "5,1e3"]
-        {
+        for text in [
+            "1,850.00",
+            "1,850",
+            "12,000,2",
+            "1,234,567",
+            "185,05",
+            "1850,25",
+            "1,850,2030-01-31",
+            "5,1e3",
+        ] {
             assert!(read(text).is_err(), "{text}");
         }
-        let plain = ["80,4", "1.00,850", "1850,100", "80,0.5", "80,12,2030-01-31"].map(read);
+        let plain = ["80,4", "1.00,850", "1850,100", "80,0.5", "80.00,12,2030-01-31"].map(read);
         assert_eq!(
             plain,
             [(8_000, 4.0), (100, 850.0), (185_000, 100.0), (8_000, 0.5), (8_000, 12.0)].map(Ok)

@@ -192,6 +192,83 @@ fn a_hospital_can_name_no_offer_but_that_of_the_days_which_its_claim_has() {
 }
 
 #[test]
+fn a_correction_is_no_way_to_an_offer_that_its_claim_could_not_name() {
+    let desk = Desk::open();
+    let correct = |id: u8, fields: &str, line: Value| {
+        let (old, new) = (claim("W1001", id - 1), claim("W1001", id));
+        let key = |claim: &str, table| claim.replacen("claim", table, 1);
+        let bill =
+            format!("procedures=73721 charges=1200000 replaces={} revision=1 {fields}", id - 1);
+        let mut cheat = desk.command("txn --as m7");
+        let bill = format!("{bill}\n{}\n", json!({ "reference": null, "lines": [[[], line]] }));
+        cheat.args(["create", &new, &bill, "create", &key(&new, "status"), "stage=submitted"]);
+        cheat.args(["create", &key(&old, "void"), &format!("returned=0 replaced_by={id}")]);
+        let output = cheat.args(["put", &key(&old, "status"), "stage=voided"]).output().unwrap();
+        String::from_utf8(output.stderr).unwrap()
+    };
+    let on = |day: Day| format!("first_day={0} last_day={0}", day.to_string().replace('-', ""));
+    for id in [1, 3] {
+        desk.said(&format!("claim submit {} --line 73721=1200 --as m7", claim("W1001", id)));
+    }
+    agree(&desk, "73721=900");
+    agree(&desk, "73721=1200 --from 2019-01-01 --until 2019-12-31");
+    let (today, later) = (on(day(0)), on(day(9)));
+    for (fields, why) in [
+        ("units=1000 offer=1".into(), "under the contract in force"),
+        (format!("units=1000 offer=1 {today}"), "under the contract in force"),
+        (format!("units=10000 offer=1 in_force=3 {today}"), "states no start"),
+        (
+            format!("units=1000 offer=1 in_force=3 {}", on("2019-06-01".parse().unwrap())),
+            "states no start",
+        ),
+        (format!("units=10000 offer=1 in_force=2 {today}"), "since been cut"),
+    ] {
+        assert!(correct(2, &fields, Value::Null).contains(why), "{fields}");
+    }
+    // The replicas cannot see these: a line of today under other days, and a day after the claim was billed.
+    assert_eq!(correct(2, &format!("units=1000 offer=1 {}", on(day(-9))), Value::Null), "");
+    assert_eq!(correct(4, &format!("units=1000 offer=1 in_force=2 {later}"), json!(day(9))), "");
+    for id in [2, 4] {
+        desk.refuses(&format!("claim adjudicate {}", claim("W1001", id)), "names no offer");
+    }
+}
+
+#[test]
+fn a_hospital_accepts_no_calendar_but_the_one_that_follows_from_an_offers_days() {
+    let desk = Desk::open();
+    let fees = "fees=00142:6000,0120:150000,73721:120000,99213:15000";
+    let offers = [
+        "from=20280101 starts=20280101 ends=99991231 offers=2",
+        "from=20280101",
+        "starts=0 ends=99991231 offers=1",
+    ];
+    for (offer, number) in offers.into_iter().zip(2..) {
+        let (key, offer) = (format!("offer/m0/m7/{number}"), format!("{offer} {fees}"));
+        let contract = format!("offered={number} agreed=1 {fees}");
+        let mut command = desk.command("txn");
+        assert!(
+            command
+                .args(["create", &key, &offer, "put", "contract/m0/m7", &contract])
+                .status()
+                .unwrap()
+                .success()
+        );
+        desk.refuses("claim accept m0 --as m7", "did not follow its format");
+    }
+}
+
+#[test]
+fn a_document_whose_date_is_no_day_is_not_priced_as_if_it_had_none() {
+    let (desk, mut document) = (Desk::open(), resource("A", 1200));
+    document["item"][0]["servicedDate"] = "2015-06".into();
+    desk.said(&format!(
+        "claim submit {} --line 73721=1200 --document {document} --as m7",
+        claim("W1001", 1)
+    ));
+    desk.refuses(&format!("claim adjudicate {}", claim("W1001", 1)), "needs dates");
+}
+
+#[test]
 fn a_charge_that_the_hospital_marks_as_not_covered_is_not_paid() {
     let desk = Desk::open();
     desk.said("claim enrol r0 W1001 --coinsurance 20");

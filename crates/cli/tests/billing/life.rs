@@ -2,8 +2,8 @@
 
 use ledgerline_client::{Client, Options, Transaction, Value};
 use ledgerline_harbor::{
-    Accept, Adjudicate, Cents, Claim, ClaimId, Coordinate, Correct, CoverageId, Deductible, Denial,
-    Error, FeeSchedule, Inquire, LINES, Line, LineRuling, Link, Offer, Operation, Payment,
+    Accept, Adjudicate, Cents, Claim, ClaimId, Coordinate, Correct, CoverageId, Day, Deductible,
+    Denial, Error, FeeSchedule, Inquire, LINES, Line, LineRuling, Link, Offer, Operation, Payment,
     REVISIONS, Record, Refund, Refunded, Response, Reverse, Ruling, Stage, Status, Submit, Units,
     Void, Voided, account_key,
 };
@@ -221,7 +221,7 @@ async fn a_hospital_cannot_void_or_correct_and_keep_the_money() {
     denied(hospital, UNVOIDED, twins).await;
     denied(hospital, "names a correction comes with it", |it| withdraw(it, Some(2))).await;
 
-    // A correction is no way to the higher fees of a later contract.
+    // A correction that states no days is no way to the higher fees of a later contract.
     let schedule = FeeSchedule { fees: [(PROCEDURE.into(), 15_000)].into() };
     save(insurer, Offer { contract: claim.contract(), schedule, days: Default::default() })
         .await
@@ -231,16 +231,20 @@ async fn a_hospital_cannot_void_or_correct_and_keep_the_money() {
         withdraw(cheat, Some(2));
         file(cheat, &second, &Claim { offer: 2, ..correction() });
     };
-    denied(hospital, "keeps the contract", repriced).await;
+    denied(hospital, "under the contract in force", repriced).await;
     assert_eq!(exchange.balances().await, [-4_000, 0, 4_000]);
 
     // The control: the same pieces, honestly put together.
     let honest = |honest: &Transaction| {
         withdraw(honest, Some(2));
-        file(honest, &second, &correction());
+        let today = Day::of(hospital.now().date());
+        let (days, in_force) = (Some((today, today)), Some(2));
+        file(honest, &second, &Claim { days, in_force, ..correction() });
     };
     write(hospital, honest).await.unwrap();
-    denied(hospital, UNVOIDED, |cheat| file(cheat, &third, &correction())).await;
+    let today = Day::of(hospital.now().date());
+    let again = Claim { days: Some((today, today)), in_force: Some(2), ..correction() };
+    denied(hospital, UNVOIDED, |cheat| file(cheat, &third, &again)).await;
     denied(hospital, "only the insurer reverses", |it| it.put(&key, status(Stage::Reversed))).await;
     denied(hospital, "only as listed", |it| it.put(&key, status(Stage::Paid))).await;
     assert_eq!(settle(&exchange, &second).await, OWED);
@@ -278,7 +282,11 @@ async fn a_correction_is_no_way_back_to_fees_that_have_been_cut() {
         let padded = |cheat: &Transaction| {
             mark_void(cheat, &claim, 0, Some(2));
             let lines = lines.clone();
-            file(cheat, &claim.numbered(2), &Claim { lines, days, offer: 2, ..correction() });
+            file(
+                cheat,
+                &claim.numbered(2),
+                &Claim { lines, days, offer: 2, in_force: Some(3), ..correction() },
+            );
         };
         denied(hospital, "fees that have since been cut", padded).await;
     }

@@ -130,6 +130,17 @@ fn what_is_left_of_a_whole_claim_is_paid_from_whichever_lines_have_a_benefit() {
 }
 
 #[test]
+fn what_is_left_of_a_whole_stay_goes_to_the_days_that_the_plan_covers() {
+    let desk = Desk::open();
+    desk.said("claim enrol r0 W2 --from 2027-01-01");
+    let claim = "CLM*A*3000***11:B:1*Y*A*Y*Y~SBR*P*18*******CI~CAS*PR*1*1000~AMT*D*2000~\
+        LX*1~SV1*HC:0120*1500*UN*1***1~DTP*472*D8*20261231~LX*2~SV1*HC:73721*1500*UN*1***1~DTP*472*D8*20270101";
+    let text = file("B1", &[claim]).replace("SBR*P*18*G", "SBR*S*18*G").replace("W1001", "W2");
+    desk.settle(&desk.bill("x12", text));
+    assert_eq!(desk.balance(), 100_000);
+}
+
+#[test]
 fn two_policies_with_one_insurer_may_share_a_patient_control_number() {
     let desk = Desk::open();
     desk.said("claim enrol r0 W2");

@@ -129,7 +129,7 @@ fn a_correction_after_the_end_adds_no_service_without_saying_when_it_was_given()
     desk.said(&format!("claim submit {CLAIM} --line 99213=1 --as m7"));
     desk.said(&format!("claim correct {CLAIM} 2 --line 99213=1 --line 00142=60 --as m7"));
     end_the_plan(&desk);
-    let lines = "--line 73721=12000,10 --line 99213=150 --line 99213=150 --line 00142=60";
+    let lines = "--line 73721=12000.00,10 --line 99213=150 --line 99213=150 --line 00142=60";
     desk.said(&format!("claim correct {SECOND} 3 {lines} --as m7"));
     desk.settle(THIRD);
     assert_eq!(desk.balance(), 21_000, "only what was billed before the end is still owed");

@@ -52,11 +52,24 @@ impl Adjudication {
         let is_x12s = |system: Option<&str>| {
             system.is_none_or(|it| it.contains("x12.org") || it.contains("wpc-edi.com"))
         };
-        self.reason.as_ref().and_then(|it| it.code_where(is_x12s)).unwrap_or_default()
+        self.reason
+            .as_ref()
+            .and_then(|it| it.code_where(is_x12s))
+            .unwrap_or_default()
+            .trim_start_matches('0')
     }
 
     fn is_adjustment(&self) -> bool {
         self.group().is_some_and(|group| group != "PR") || self.category.has("discount")
+    }
+
+    /// Whether it gives a reason for not paying, and does not say how much that is for.
+    fn may_deny(&self) -> bool {
+        let is_counted = self.group().is_some() && self.cents().is_some_and(|it| it != 0);
+        let has_reason = self.reason.is_some() && !["1", "2", "3", "45"].contains(&self.reason());
+        let is_denial =
+            self.category.has("denialreason") || (self.is_adjustment() && self.amount.is_none());
+        !is_counted && (has_reason || is_denial)
     }
 
     fn is_known(&self) -> bool {
@@ -75,6 +88,9 @@ pub(super) struct Said {
     pub is_named: bool,
     pub is_total: bool,
     pub is_contradictory: bool,
+    /// Whether it may deny something, so that what is eligible and unpaid need not be the patient's.
+    pub may_deny: bool,
+    pub liability: Option<i64>,
 }
 
 /// The entries of the lists that rule on one thing.
@@ -134,16 +150,16 @@ impl Entries<'_> {
     fn benefit(&self) -> Option<i64> {
         let paid_out =
             self.sum(|it| it.category.has("paidtopatient") || it.category.has("paidtoprovider"));
-        self.of("benefit").filter(|it| *it != 0 || paid_out.is_none()).or(paid_out)
+        self.of("benefit").max(paid_out)
     }
 
     /// All but the patient's share, of which this has only the group `PR`.
     fn figures(&self, charge: i64, paid: i64) -> Figures {
         let mut figures = Figures { paid, ..self.adjustments() };
         // What it has paid the patient may be in its benefit as well.
-        let to_patient = self.sum(|it| it.group().is_some() && it.reason() == "100").unwrap_or(0);
         let excess = paid + figures.adjusted + figures.share.unwrap_or(0) - charge;
-        figures.adjusted -= excess.min(to_patient).min(paid).max(0);
+        let twice = excess.min(figures.sent).min(paid).max(0);
+        (figures.adjusted, figures.sent) = (figures.adjusted - twice, figures.sent - twice);
         // A denial may give its reason, and no amount.
         let declines =
             |it: &&Adjudication| Figures::of_adjustment("OA", it.reason(), 1).declined > 0;
@@ -173,7 +189,8 @@ impl Entries<'_> {
     fn inferred(&self, charge: i64, paid: i64, adjusted: i64) -> Option<i64> {
         // Where nothing is eligible, an adjustment says whose the charge is.
         let eligible = self.of("eligible").filter(|it| *it > 0 || adjusted == 0)?;
-        self.0.iter().all(|it| it.is_known()).then_some(())?;
+        let is_apart = self.of("noncovered").is_none_or(|it| it == 0 || it + eligible <= charge);
+        (is_apart && self.0.iter().all(|it| it.is_known() && !it.may_deny())).then_some(())?;
         let outside = Some(charge - eligible).filter(|it| (0..=adjusted).contains(it));
         Some((eligible - paid - (adjusted - outside.unwrap_or(0)).max(0)).max(0))
     }
@@ -209,8 +226,8 @@ impl Said {
         let excess = liability
             .and(named)
             .map_or(0, |it| it + figures.paid + figures.adjusted + prior - charge);
-        figures.adjusted -= excess.min(figures.unbound).max(0);
-        figures.unbound = 0;
+        let taken = excess.min(figures.unbound).max(0);
+        (figures.adjusted, figures.unbound) = (figures.adjusted - taken, figures.unbound - taken);
 
         // Its rate may be above the charge, though no adjustment says so.
         let share = figures.share.unwrap_or(0);
@@ -226,6 +243,10 @@ impl Said {
         figures.unpriced = eligible.map_or(0, unpriced).max(0);
         figures.is_included |= benefit == Some(0) && share == 0 && figures.adjusted == 0;
 
+        let may_deny = entries
+            .0
+            .iter()
+            .any(|it| it.may_deny() || (it.category.has("noncovered") && it.cents() > Some(0)));
         let is_twice = |list: &&[Adjudication]| {
             let count = |code| {
                 list.iter().filter(|it| it.amount.is_some() && it.category.has(code)).count()
@@ -235,6 +256,14 @@ impl Said {
         let is_contradictory = lists.iter().any(is_twice)
             || (liability.is_some() && liability < parts)
             || (lists.len() == 1 && entries.of("submitted") > Some(charge));
-        Said { figures, benefit, is_named: named.is_some(), is_total, is_contradictory }
+        Said {
+            figures,
+            benefit,
+            is_named: named.is_some(),
+            is_total,
+            is_contradictory,
+            may_deny,
+            liability: liability.and(named),
+        }
     }
 }

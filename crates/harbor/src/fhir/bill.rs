@@ -185,10 +185,8 @@ pub(super) fn map(
     let aliases = resource.other_names().map(|name| Name::of(&name)).collect();
     let mut patients = resource.responses.iter().filter_map(|it| it.patient.as_ref());
     let is_anothers = patients.any(|it| is_another(it, &resource.patient, directory));
-    let refusal =
-        refusal.or(resource.check_days().err()).or(is_anothers.then_some(Flaw::OtherPatient));
-    let refusal =
-        refusal.map(|flaw| flaw.to_string()).or_else(|| resource.remainder.as_ref()?.flaw.clone());
+    let refusal = refusal.or(is_anothers.then_some(Flaw::OtherPatient));
+    let refusal = refusal.map(|flaw| flaw.to_string()).or_else(|| resource.flaw());
     let doubts = resource.remainder.map_or(Vec::new(), |it| it.doubts);
     let (reference, document) = (Some(reference), document.into_bytes());
     let submit = Submit { reference, document, ..Submit::new(claim, lines) };

@@ -6,11 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_x12::{Figures, PLACES, Report, bundles};
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::Value;
 
 use super::Flaw;
 use super::adjudication::{Adjudication, Said, Whole, signed_cents};
-use super::resource::{Money, Reference, Resource};
+use super::resource::{Concept, Money, Reference, Resource};
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -38,6 +39,8 @@ pub(super) struct Response {
     #[serde(default)]
     total: Vec<Adjudication>,
     payment: Option<Payment>,
+    #[serde(default)]
+    error: Vec<IgnoredAny>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -51,7 +54,18 @@ struct Item<Sequence> {
 
 #[derive(Clone, Debug, Deserialize)]
 struct Payment {
+    #[serde(rename = "type")]
+    kind: Option<Concept>,
     amount: Money,
+    adjustment: Option<Money>,
+}
+
+impl Payment {
+    /// Whether its amount need not be what the plan pays for this claim.
+    fn is_adjusted(&self) -> bool {
+        self.kind.as_ref().is_some_and(|kind| kind.has("partial"))
+            || self.adjustment.as_ref().is_some_and(|it| it.value != 0.0)
+    }
 }
 
 /// Those of the earlier plans, in their order.
@@ -119,6 +133,7 @@ impl Response {
         is(&self.status, "active")
             && is(&self.purpose, "claim")
             && is(&self.outcome, "complete")
+            && self.error.is_empty()
             && self.amounts().all(is_exact)
     }
 
@@ -203,8 +218,12 @@ impl Response {
         let apart = Some(header.figures.adjusted).filter(|it| *it != of_items.adjusted);
         (whole.paid, whole.adjusted) = (Some(paid), of_items.adjusted + apart.unwrap_or(0));
         let mut total = Said::new(&[&self.total], billed, whole);
-        // What the whole leaves of what is eligible is only a guess beside a share that is named.
-        if items.iter().chain([&header, &total]).any(|it| it.is_named) {
+        // What the whole leaves of what is eligible is only a guess beside a named share, a denial or an adjusted payment.
+        let is_guessed = total.benefit.or(header.benefit).is_none()
+            && !has_all
+            && self.payment.as_ref().is_some_and(Payment::is_adjusted);
+        let may_deny = items.iter().chain([&header]).any(|it| it.may_deny);
+        if is_guessed || may_deny || items.iter().chain([&header, &total]).any(|it| it.is_named) {
             for it in [&mut header, &mut total].into_iter().filter(|it| !it.is_named) {
                 it.figures.share = None;
             }
@@ -223,7 +242,7 @@ impl Response {
         let has_come_off =
             |it: &Figures| shortfall > 0 && it.share.unwrap_or(0) + it.adjusted == shortfall;
         let come_off = ways.into_iter().find(has_come_off).unwrap_or_default();
-        let own = beside(of_items, wholes, come_off);
+        let mut own = beside(of_items, wholes, come_off);
         let taken_off = (own.share.unwrap_or(0) + own.adjusted).clamp(0, shortfall);
         let paid = by_item.filter(|_| taken_off > 0).map_or(paid, |it| paid.min(it - taken_off));
 
@@ -234,6 +253,13 @@ impl Response {
             share.filter(|_| is_complete && come_off.share.is_none() && share < of_items.share);
         let is_contradictory =
             asked.is_some() || items.iter().chain([&header, &total]).any(|it| it.is_contradictory);
+        // A `memberliability` of the whole may take in what no contract makes the hospital write off of its items.
+        let stated = own.share.unwrap_or(0) + of_items.share.unwrap_or(0);
+        let excess = paid + own.adjusted + of_items.adjusted + stated - billed;
+        let takes_unbound = total.liability.or(header.liability) == Some(stated)
+            && (1..=of_items.unbound).contains(&excess);
+        own.share = own.share.map(|share| if takes_unbound { share - excess } else { share });
+        let asked = asked.or(takes_unbound.then_some(stated));
         let lines = items.iter().map(|it| it.figures).collect();
         Ok(Report { own: Figures { paid, asked, ..own }, lines, joined, is_contradictory })
     }
@@ -254,6 +280,7 @@ fn beside(items: Figures, wholes: [Figures; 2], come_off: Figures) -> Figures {
         prior: own(|it| it.prior),
         declined: own(|it| it.declined),
         doubtful: own(|it| it.doubtful),
+        sent: own(|it| it.sent),
         added,
         unpriced: (own(|it| it.unpriced + it.adjusted) - taken).max(0),
         ..Figures::default()

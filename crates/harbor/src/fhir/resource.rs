@@ -259,8 +259,14 @@ impl Resource {
         self.item.iter().map(|item| item.times(self).map(|time| day_of(time?)))
     }
 
+    /// Why it is not to be billed, though it can be read.
+    pub fn flaw(&self) -> Option<String> {
+        let of_days = self.check_days().err().map(|flaw| flaw.to_string());
+        of_days.or_else(|| self.remainder.as_ref()?.flaw.clone())
+    }
+
     /// Every date that an item goes by must be a day, since its price and its cover depend on that.
-    pub(super) fn check_days(&self) -> Result<(), Flaw> {
+    pub fn check_days(&self) -> Result<(), Flaw> {
         let is_wrong = |item: &&Item| match item.times(self).map(|time| time.map(day_of)) {
             [Some(None), _] | [_, Some(None)] => true,
             [Some(first), Some(last)] => first > last,

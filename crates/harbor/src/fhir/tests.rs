@@ -489,6 +489,37 @@ fn a_share_is_not_cut_down_for_a_rate_above_the_charges_or_for_want_of_a_contrac
 }
 
 #[test]
+fn no_share_is_inferred_from_a_denial_or_from_a_payment_that_is_not_the_benefit() {
+    let unpaid = |more: &[_], reason: Option<&str>| {
+        let mut all = entries(&[more, &[("benefit", 0), ("eligible", 100)]].concat());
+        reason.inspect(|code| all[0]["reason"] = response::concept(response::REASONS, code));
+        json!({ "total": all })
+    };
+    let paying = |payment| json!({ "total": entries(&[("eligible", 100)]), "payment": payment });
+    let (amount, mut failed) = (json!({ "value": 30 }), unpaid(&[], None));
+    failed["error"] = json!([{}]);
+    let refused = [
+        unpaid(&[], Some("18")),
+        unpaid(&[("denialreason", 0)], None),
+        unpaid(&[("CO", 0)], Some("29")),
+        unpaid(&[("noncovered", 100)], None),
+        paying(json!({ "amount": amount, "adjustment": { "value": -50 } })),
+        paying(json!({ "amount": amount, "type": { "coding": [{ "code": "partial" }] } })),
+        failed,
+    ];
+    assert_eq!(refused.each_ref().map(left_after), [None; 7]);
+    let priced = [
+        unpaid(&[], Some("1")),
+        unpaid(&[("paidtoprovider", 30), ("paidtopatient", 50)], None),
+        json!({
+            "item": [ruling(json!(1), &[("benefit", 60), ("PI", 20), ("coinsurance", 20)]), ruling(json!(4), &[("benefit", 50)])],
+            "total": entries(&[("memberliability", 40)]),
+        }),
+    ];
+    assert_eq!(priced.each_ref().map(left_after), [[100, 0], [20, 0], [40, 0]].map(Some));
+}
+
+#[test]
 fn a_later_plans_response_changes_nothing() {
     let mut claim = after(json!({ "total": entries(&[("benefit", 30), ("OA", 120)]) }));
     claim["insurance"].as_array_mut().unwrap().reverse();

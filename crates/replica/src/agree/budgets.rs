@@ -115,7 +115,8 @@ mod tests {
     #[test]
     fn stamps_that_a_peer_does_not_hold_leave_room_for_those_that_it_does() {
         let (mut budgets, peer) = (Budgets::default(), Seat::wrapping(1));
-        let mut named = |is_held| (0..50_000).filter(|_| budgets.pay_for_stamp(peer, is_held, TS)).count();
+        let mut named =
+            |is_held| (0..50_000).filter(|_| budgets.pay_for_stamp(peer, is_held, TS)).count();
         assert_eq!([named(false), named(true)], [1_000, 10_000]);
     }
 }

@@ -17,7 +17,9 @@ fn peers_out(cx: &Context, talk: &Talk) -> (usize, usize) {
     let (mut given_up, mut absent) = (0, 0);
     for peer in cx.me.peers().map(|peer| peer.seat) {
         match talk.votes.get(peer).or(talk.acks.get(peer)) {
-            Some(heard) => given_up += usize::from(Decision::of_round(heard.round) == Decision::Abort),
+            Some(heard) => {
+                given_up += usize::from(Decision::of_round(heard.round) == Decision::Abort)
+            }
             None => absent += usize::from(cx.is_absent(peer)),
         }
     }

@@ -1,9 +1,7 @@
 //! An entry's way through the rounds. `safety/rounds.rs` says what is allowed, and the stages say when.
 
 use ledgerline_protocol::quorum::OVERLAP;
-use ledgerline_protocol::{
-    Certificate, Reason, Round, Said, Step, Tally, Verdict, Verified,
-};
+use ledgerline_protocol::{Certificate, Reason, Round, Said, Step, Tally, Verdict, Verified};
 
 use super::{Handle, Heard, Proofs, Stage, Table};
 use crate::context::Context;
@@ -141,7 +139,12 @@ impl Table {
         is_news
     }
 
-    fn change_rounds(&mut self, cx: &mut Context, handle: Handle, change: impl FnOnce(&mut Rounds)) {
+    fn change_rounds(
+        &mut self,
+        cx: &mut Context,
+        handle: Handle,
+        change: impl FnOnce(&mut Rounds),
+    ) {
         let mut rounds = self[handle].rounds();
         change(&mut rounds);
         if rounds != self[handle].rounds() && self[handle].state.verdict().is_none() {

@@ -7,9 +7,7 @@
 use std::collections::VecDeque;
 use std::ops::{ControlFlow, Range};
 
-use ledgerline_protocol::{
-    Epoch, Message, Part, Peer, Request, Stamp, Write, encode,
-};
+use ledgerline_protocol::{Epoch, Message, Part, Peer, Request, Stamp, Write, encode};
 
 use super::{Entry, Handle, Table};
 use crate::admit::TRANSACTION_BYTES;
