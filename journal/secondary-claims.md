@@ -51,6 +51,17 @@ say one thing are 500. It is a smaller cut than we had hoped for. What went is t
 - A FHIR benefit and share that exceed the charge always mean a rate above the charges. With one figure spoilt, 202 of 10,000 random claims were then overpaid. It now
   takes an `eligible`, or a list with no write-off.
 
+## What an independent check found
+
+| fault | mended by |
+|---|---|
+| A plan that only put the bill down to earlier ones counted as having priced it, so an unstated share became $1,050 | It no longer does |
+| What a plan had paid to the patient did not count as paid: $2,200 on a bill of $1,850 | It comes off what was left, like any payment |
+| A FHIR denial, or a payment that was less an offset, became the patient's share by way of `eligible` | Nothing is inferred beside either |
+| A share of the whole stay went to a day that was not covered, or to a small line that was then denied | Covered days and the largest fee come first. A denied line still takes its part with it |
+| A share above its line's charge was cut to that charge | The excess goes to the other lines |
+| The reversal of a claim that the first release had paid did not negate what the hospital had posted | A ruling on a claim without `left` notes what it found. One with no note keeps the old reasons |
+
 ## Tests
 
 `billing/chains.rs` sends random bills through three plans on a real cluster, in both formats, each with the earlier plans' real answers, and corrects and voids them.

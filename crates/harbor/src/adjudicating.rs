@@ -15,8 +15,8 @@ use crate::operations::{expect, require};
 use crate::plan::{Plan, Uncovered};
 use crate::story::lineage;
 use crate::{
-    Claim, ClaimId, Dated, Day, Denial, Error, FeeSchedule, Group, LineRuling, Operation, Reason,
-    Record, Response, Ruling, Stage, Status, origin, pricing,
+    Cents, Claim, ClaimId, Dated, Day, Denial, Error, FeeSchedule, Group, LineRuling, Operation,
+    Reason, Record, Response, Ruling, Stage, Status, origin, pricing,
 };
 
 /// X12's reason codes.
@@ -35,6 +35,9 @@ pub struct Adjudicate {
     pub document: Vec<u8>,
     pub note: Vec<u8>,
 }
+
+/// What a ruling takes of each period's deductible.
+type Taken = BTreeMap<usize, Cents>;
 
 /// A claim, as far as it is believed.
 struct Case<'a> {
@@ -98,12 +101,12 @@ impl Adjudicate {
         (1..=claim.lines.len()).map(reason).map(LineRuling::denied).collect()
     }
 
-    /// Prices each line as if this were the patient's only plan, and then holds that to what is left.
-    fn rule(
+    /// Prices each line as if this were the patient's only plan.
+    fn rule_alone(
         &self,
         Case { lineage, shown, offer, billed }: &Case,
         plan: &mut Plan,
-    ) -> Vec<LineRuling> {
+    ) -> (Vec<LineRuling>, Taken) {
         let claim = &lineage[0].record;
         let (place, covered) =
             (claim.place.or(shown.place).unwrap_or(1), offer.schedule.covered(&claim.lines, shown));
@@ -133,19 +136,7 @@ impl Adjudicate {
                 }
             });
         }
-        let (remainder, payable) =
-            (shown.remainder.as_ref(), lines.iter().map(LineRuling::eligible));
-        if let Some(left) =
-            claim.left.clone().or_else(|| Some(remainder?.by_line(&Vec::from_iter(payable))))
-        {
-            pricing::hold_to(
-                &left,
-                |place| remainder.is_some_and(|it| it.is_pooled(place)),
-                &mut lines,
-            );
-        }
-        plan.note(&self.claim, taken, lines.iter().map(|line| line.deductible).sum(), *billed);
-        lines
+        (lines, taken)
     }
 }
 
@@ -175,7 +166,7 @@ impl Operation for Adjudicate {
         self.check_denials(claim)?;
         // To deny a claim takes no belief in its document.
         let is_denied = (1..=claim.lines.len()).all(|line| self.denial_of(line).is_some());
-        let shown = if is_denied { Shown::bare(&claim.lines) } else { Shown::checked(&lineage)? };
+        let shown = if is_denied { Shown::or_bare(claim) } else { Shown::checked(&lineage)? };
         let mut case =
             Case { lineage: &lineage, shown, offer, billed: lineage[lineage.len() - 1].at };
         if plan.as_ref().is_some_and(|plan| !plan.is_timeless()) || !case.has_its_offer() {
@@ -188,8 +179,9 @@ impl Operation for Adjudicate {
         let goes_by_days =
             plan.as_ref().is_some_and(Plan::has_terms) || !case.offer.calendar.0.is_empty();
         let Shown { flaw, has_bad_day, .. } = &case.shown;
-        if let Some(flaw) =
-            flaw.as_ref().filter(|_| claim.place.is_some() || (*has_bad_day && goes_by_days))
+        if let Some(flaw) = flaw
+            .as_ref()
+            .filter(|_| !is_denied && (claim.place.is_some() || (*has_bad_day && goes_by_days)))
         {
             return Err(Error::Document(flaw.clone()));
         }
@@ -197,11 +189,28 @@ impl Operation for Adjudicate {
             reverse_from(transaction, id.numbered(earlier), plan.as_mut(), case.billed).await?;
         }
 
-        let lines = plan.as_mut().map_or_else(|| self.deny(claim), |plan| self.rule(&case, plan));
-        let response = Response { lines, document: self.document.clone() };
+        let (mut lines, taken) = plan
+            .as_mut()
+            .map_or_else(|| (self.deny(claim), Taken::new()), |plan| self.rule_alone(&case, plan));
+        let remainder = case.shown.remainder.as_ref();
+        let found = remainder.filter(|_| claim.left.is_none());
+        let found =
+            found.map(|it| it.by_line(&Vec::from_iter(lines.iter().map(LineRuling::eligible))));
+        if let Some(left) = claim.left.as_ref().or(found.as_ref()) {
+            pricing::hold_to(
+                left,
+                |place| remainder.is_some_and(|it| it.is_pooled(place)),
+                &mut lines,
+            );
+        }
+        let shows = lines.iter().map(|line| line.deductible).sum();
+        if let Some(plan) = &mut plan {
+            plan.note(id, taken, shows, case.billed);
+            plan.save(transaction);
+        }
+        let response = Response { lines, left: found, document: self.document.clone() };
         let ruling = response.ruling();
         let stage = if ruling == Ruling::Denied { Stage::Denied } else { Stage::Approved };
-        plan.inspect(|plan| plan.save(transaction));
         transaction.create(id.response_key(), response.to_value());
         transaction.put(id.status_key(), Status { stage, note: self.note.clone() }.to_value());
         Ok(ruling)

@@ -99,10 +99,15 @@ pub(crate) fn place_of(versions: &[Dated<Claim>]) -> Option<u8> {
 /// Whether the last document among these versions fails its checks, and yet shows another plan.
 pub(crate) fn may_hide_a_plan(versions: &[Dated<Claim>]) -> bool {
     let is_read = |it: &[u8]| fhir::passes_for_claim(it) || x12::passes_for_claim(it);
-    versions.iter().map(|it| &it.record).find(|it| is_read(&it.document)).is_some_and(|claim| {
-        Shown::read(claim).is_err()
-            && (fhir::shows_other_plan(&claim.document) || x12::shows_other_plan(&claim.document))
-    })
+    versions
+        .iter()
+        .map(|it| &it.record)
+        .find(|it| is_read(&it.document))
+        .is_some_and(|claim| Shown::read(claim).is_err() && shows_other_plan(&claim.document))
+}
+
+pub(crate) fn shows_other_plan(document: &[u8]) -> bool {
+    fhir::shows_other_plan(document) || x12::shows_other_plan(document)
 }
 
 impl Claim {

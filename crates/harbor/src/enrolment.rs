@@ -86,8 +86,8 @@ impl Enrol {
         // One with no end lasts until another takes over, and does not come back.
         for number in (0..earlier).filter(|_| last >= today) {
             if plan.periods[number].active && plan.bounds(number).0 <= plan.bounds(earlier).0 {
-                let until = &mut plan.periods[number].terms.days.until;
-                *until = until.or(self.days.until);
+                let Terms { days, ends_after, .. } = &mut plan.periods[number].terms;
+                *ends_after = ends_after.or(self.days.until.filter(|_| days.until.is_none()));
             }
         }
         Ok(())

@@ -23,6 +23,10 @@ pub(crate) fn micros(time: SystemTime) -> Micros {
     time.duration_since(SystemTime::UNIX_EPOCH).map_or(0, |since| since.as_micros() as u64)
 }
 
+fn end_of(day: Day) -> Micros {
+    micros(day.start() + DAY)
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Period {
     /// When it was made. It starts then, unless it is the first or says otherwise.
@@ -38,7 +42,8 @@ pub(crate) struct Terms {
     /// Of an enrolment.
     pub days: Days,
     pub place: Option<u8>,
-    /// The last day of cover that an ending states.
+    /// The last day of cover that an ending states, or that a later enrolment has given to one that had none. Such a
+    /// one still keeps its later days from the periods before it.
     pub ends_after: Option<Day>,
 }
 
@@ -132,7 +137,6 @@ impl Plan {
     /// When a period starts, and when it is over.
     pub fn bounds(&self, period: usize) -> (Micros, Micros) {
         let Period { since, active, terms, .. } = &self.periods[period];
-        let end_of = |day: Day| micros(day.start() + DAY);
         if !active {
             return (terms.ends_after.map_or(*since, end_of), Micros::MAX);
         }
@@ -154,6 +158,7 @@ impl Plan {
                 }),
                 start => calendar.clear(day(start.saturating_sub(1)).next(), Day::LAST),
             }
+            terms.ends_after.inspect(|last| calendar.clear(last.next(), Day::LAST));
         }
         calendar
     }
@@ -162,7 +167,11 @@ impl Plan {
     fn at(&self, moment: Micros) -> Option<usize> {
         let has_it = |period: &usize| matches!(self.bounds(*period), (start, end) if (start..end).contains(&moment));
         match (0..self.periods.len()).rfind(has_it) {
-            Some(period) => self.periods[period].active.then_some(period),
+            Some(period) => {
+                let Period { active, terms, .. } = &self.periods[period];
+                (*active && terms.ends_after.is_none_or(|day| moment < end_of(day)))
+                    .then_some(period)
+            }
             // An insurer's own software has ended it, and kept no period for the time before.
             None => (!self.periods[0].active).then_some(0),
         }
@@ -170,7 +179,7 @@ impl Plan {
 
     /// The enrolment of a day. If that changed during the day, the time at which it was `billed` decides.
     fn on(&self, day: Day, billed: SystemTime) -> Option<usize> {
-        let (start, end) = (micros(day.start()), micros(day.start() + DAY));
+        let (start, end) = (micros(day.start()), end_of(day));
         let changes = (0..self.periods.len()).rev().map(|period| self.bounds(period).0);
         let changes = changes.filter(|moment| (start..end).contains(moment));
         let mut moments =

@@ -3,7 +3,7 @@
 #[cfg(test)]
 mod drawn;
 
-use crate::document::Shown;
+use crate::document::{Shown, shows_other_plan};
 use crate::{Cents, Claim, Deductible, FeeSchedule, Group, Line, LineRuling, Reason, Response};
 
 /// What the primary insurer pays a secondary one for taking on a patient's balance.
@@ -49,22 +49,25 @@ impl Claim {
     /// Why each cent of each line is not in its benefit. A line's reductions and its benefit add up to its charge.
     pub fn reductions(&self, response: &Response) -> Vec<Vec<(Reason, Cents)>> {
         let shown = Shown::or_bare(self);
-        let mut owed = Vec::from_iter(response.lines.iter().map(LineRuling::eligible));
-        owed.resize(self.lines.len(), 0);
-        let left = self.left.clone().or_else(|| Some(shown.remainder.as_ref()?.by_line(&owed)));
+        let left = self.left.as_ref().or(response.left.as_ref());
+        // The first release noted no `left`, and put its adjustment down to other plans. A reversal must say the same.
+        let is_of_first_release =
+            left.is_none() && self.place.is_none() && shows_other_plan(&self.document);
+        let cut =
+            if is_of_first_release { (Group::Other, "23") } else { (Group::PayerInitiated, "45") };
         let of_line = |(place, (line, ruling)): (usize, (&Line, &LineRuling))| {
-            let left = left.as_ref().map_or(line.billed, |left| left[place]);
-            reductions(line.billed, left, shown.not_covered[place], ruling)
+            let left = left.and_then(|left| left.get(place)).unwrap_or(&line.billed);
+            reductions([line.billed, *left, shown.not_covered[place]], cut, ruling)
         };
         self.lines.iter().zip(&response.lines).enumerate().map(of_line).collect()
     }
 }
 
 /// All that is not `left` is the earlier plans': their payments and their write-offs, which the hospital has posted.
+/// What the insurer has taken off below its contract has the reason `cut`.
 fn reductions(
-    billed: Cents,
-    left: Cents,
-    not_covered: Cents,
+    [billed, left, not_covered]: [Cents; 3],
+    cut: (Group, &str),
     ruling: &LineRuling,
 ) -> Vec<(Reason, Cents)> {
     let (owed, allowed) = (ruling.eligible(), ruling.eligible() + ruling.adjustment);
@@ -81,7 +84,7 @@ fn reductions(
     let own = [
         (Group::Contractual, "96", not_covered),
         (Group::Contractual, "45", unowed - taken_off - not_covered),
-        (Group::PayerInitiated, "45", taken_off),
+        (cut.0, cut.1, taken_off),
         (Group::Patient, "1", ruling.deductible),
         (Group::Patient, "2", ruling.coinsurance),
     ];

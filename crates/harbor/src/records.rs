@@ -8,6 +8,7 @@ use std::fmt::{Display, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_client::{Fields, Value};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::enrolment::Cover;
@@ -300,7 +301,24 @@ impl Ruling {
 pub struct Response {
     /// One for each line of the claim.
     pub lines: Vec<LineRuling>,
+    /// What the insurer has found to be left of each line, if the claim is to a later plan and does not state that.
+    /// No rule checks it. It is the first line of the body, as JSON.
+    pub left: Option<Vec<Cents>>,
     pub document: Vec<u8>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Found {
+    left_cents: Vec<Cents>,
+}
+
+/// The JSON that a body begins with as a line of its own, if it does, and the rest.
+fn split_json<T: DeserializeOwned>(body: &[u8]) -> (Option<T>, &[u8]) {
+    let mut parts = body.splitn(2, |byte| *byte == b'\n');
+    let first =
+        body.starts_with(b"{").then(|| serde_json::from_slice(parts.next()?).ok()).flatten();
+    first.and_then(|first| Some((Some(first), parts.next()?))).unwrap_or((None, body))
 }
 
 impl Response {
@@ -336,11 +354,16 @@ impl Record for Response {
             list(denials().map(|it| it.map_or("ok", |it| it.group.code()))).to_ascii_lowercase(),
             list(denials().map(|it| it.map_or("-", |it| &it.code))),
         );
-        value(fields, &self.document)
+        let found = self
+            .left
+            .clone()
+            .map(|left_cents| format!("\n{}", serde_json::json!(Found { left_cents })));
+        value(fields + &found.unwrap_or_default(), &self.document)
     }
 
     fn from_value(bytes: &[u8]) -> Option<Self> {
-        let (fields, document) = Fields::split(bytes)?;
+        let (fields, body) = Fields::split(bytes)?;
+        let (found, document) = split_json::<Found>(body);
         let names = ["benefits", "deductibles", "coinsurances", "adjustments", "reasons"];
         let [mut benefits, mut deductibles, mut coinsurances, mut adjustments, mut reasons] =
             names.map(|name| fields.text(name).unwrap_or_default().split(','));
@@ -355,7 +378,7 @@ impl Record for Response {
             })
         };
         let lines = entries(fields, "groups")?.map(line).collect::<Option<_>>()?;
-        Some(Response { lines, document: document.to_vec() })
+        Some(Response { lines, left: found.map(|it| it.left_cents), document: document.to_vec() })
     }
 }
 
@@ -396,9 +419,7 @@ pub struct Referral {
 impl Referral {
     /// It and the note, from the body of a link.
     pub fn split(body: &[u8]) -> (Option<Referral>, &[u8]) {
-        let mut parts = body.splitn(2, |byte| *byte == b'\n');
-        let first = parts.next().and_then(|line| serde_json::from_slice(line).ok());
-        first.zip(parts.next()).map_or((None, body), |(referral, note)| (Some(referral), note))
+        split_json(body)
     }
 }
 

@@ -99,6 +99,12 @@ fn days_outside_an_enrolment_are_denied() {
         billed(&desk, &claim("W1001", 1), &["2015-06-01", "2990-12-31", "2991-01-01"]),
         ["1200", "1200", "CO-27"]
     );
+    // Nor does one whose days that one had taken.
+    for days in ["--from 2020-01-01 --until 2990-12-31", "--from 2021-01-01", "--until 2990-01-31"]
+    {
+        desk.said(&format!("claim enrol r0 bob {days}"));
+    }
+    assert_eq!(billed(&desk, &claim("bob", 1), &["2990-01-31", "2990-02-01"]), ["1200", "CO-27"]);
     let stay = scan("A", 1, "", 1200).replace("D8*20270104", "RD8*29901230-29910102");
     assert_eq!(ruled(&desk, &desk.bill("x12", file("B1", &[&stay]))), ["CO-239"]);
 }

@@ -109,6 +109,10 @@ fn settle_all(desk: &Desk) {
         desk.latest(first)["lines"][0]["reductions"],
         json!([{ "reason": "OA-23", "cents": 165_000 }])
     );
+    // A reversal takes back just what its 835 had, in whichever release.
+    let all = desk.remitted("CAS");
+    let earlier = Vec::from_iter(all.iter().filter_map(|it| it.strip_prefix("CAS*OA*23*")));
+    assert_eq!(earlier, ["1000~", "1650~", "-1000~", "-1650~", "1650~"]);
     assert_eq!(desk.balance(), 96_000 + 80_000 + 96_000 + 20_000);
 }
 

@@ -150,7 +150,11 @@ impl Record {
                     LineRuling { benefit: allowed - coinsurance, coinsurance, ..Default::default() }
                 };
                 let lines = bill.lines.iter().map(approve).collect();
-                let response = harbor::Response { lines, document: filler(random, bytes as usize) };
+                let response = harbor::Response {
+                    lines,
+                    left: None,
+                    document: filler(random, bytes as usize),
+                };
                 let status = Status { stage: harbor::Stage::Approved, note: note(random) };
                 transaction.create(claim.response_key(), response.to_value());
                 transaction.put(claim.status_key(), status.to_value());
