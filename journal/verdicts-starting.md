@@ -41,7 +41,8 @@ without waiting for ever on an honest peer, and would log each one and list it o
 Now no replica acks round 0 up to its fence. If a no vote of an earlier start is in a certificate, an honest peer voted on that `ts` before it
 answered, so the fence is past it. All that is still listed is a held part, which has the old cap, or a quorum, which verifies.
 The price is a rare trip to round 2, for 1.5 s after a start, when the restarted replica is the fourth acker of a part that it did not vote on.
-It rests on the fence, as every forgotten vote did before.
+It rests on the fence, as every forgotten vote did before. That argument was too short: [the model](verdicts-model.md) showed that with disks lost in turn, the fence
+must be past the replica's own earlier votes too. It is, since it is set by clocks. So once a disk is lost, that a part has one verdict rests on the bound on clocks.
 
 ## A hand-over is taken as it comes
 
