@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Finding, describe, describe_feed};
-use crate::record::{Answer, Call, ProcessorTime, Purpose, Record, Span};
+use crate::record::{Answer, Call, Outage, ProcessorTime, Purpose, Record, Span};
 
 /// "A few seconds": the client's timeout of 3, and slack for a busy machine.
 const LIMIT: Duration = Duration::from_millis(5_500);
@@ -50,7 +50,10 @@ pub fn snapshots_are_on_offer(record: &Record) -> Finding {
             Purpose::Revisit(ts) => (record.calendar.time_of(ts), ts),
             _ => continue,
         };
-        if is_calm(record, Span { start: oldest.saturating_sub(LAG_LIMIT), end: call.span.end }) {
+        let span = Span { start: oldest.saturating_sub(LAG_LIMIT), end: call.span.end };
+        // An old snapshot is lost to a replica that was away at its seal, and it takes three.
+        let had_five = record.outages.iter().all(|it| it.span.overlap(span).is_zero());
+        if is_calm(record, span) && (had_five || matches!(call.purpose, Purpose::Snapshot(_))) {
             let is_fresh = record.calendar.time_of(ts) >= oldest;
             finding.expect(call.answer == Answer::Read && is_fresh, || describe(call));
         }
@@ -74,10 +77,11 @@ pub fn feeds_keep_up(record: &Record) -> Finding {
     finding
 }
 
-/// Any outage can hold up the seals of every shard.
+/// One shard without a quorum can hold up the seals of every shard.
 fn is_calm(record: &Record, span: Span) -> bool {
     let stalled: Duration = record.machine_stalls.iter().map(|stall| stall.overlap(span)).sum();
-    stalled < span.length() / 3 && record.outages.iter().all(|it| it.span.overlap(span).is_zero())
+    let had_quorums = |it: &Outage| it.shards.is_empty() || it.span.overlap(span).is_zero();
+    stalled < span.length() / 3 && record.outages.iter().all(had_quorums)
 }
 
 /// Whether it is of the main load, in the first act.

@@ -79,3 +79,18 @@ fn a_late_change_unless_an_outage_came_before_it_was_due() {
     };
     assert_eq!([seconds(12, 14), seconds(22, 39)].map(violations), [0, 1]);
 }
+
+#[test]
+fn a_late_change_or_a_stale_snapshot_with_four_replicas() {
+    let with_four = || {
+        let mut record = honest();
+        record.outages.push(Outage { shards: [].into(), span: seconds(0, 60), dark: None });
+        record
+    };
+    catches_in(with_four(), feeds_keep_up, |record| {
+        record.feeds[0].changes[0].arrived = Duration::from_secs(40);
+    });
+    catches_in(with_four(), snapshots_are_on_offer, |record| {
+        record.calls[SNAPSHOT].purpose = Purpose::Snapshot(9 * MICROS);
+    });
+}
