@@ -1,6 +1,6 @@
 # 133. Four slow replicas refuse calls on a member's own keys
 
-**Its test passes under shard verdicts** (see the end), but the cause is still there at greater distances. Nothing is lost or wrong: the call fails with no effect. But D2 promises that it is saved.
+**Open.** Under shard verdicts it takes greater distances than those below (see the end). Nothing is lost or wrong: the call fails with no effect. But D2 promises that it is saved.
 
 **How it showed.** An independent check ran 8 clusters on 32 cores. Among 270,741 calls, 26 on keys of their own failed
 beside a quorum, most of them while only four replicas worked: one lied, and one was out or rejoining. Fifteen were told
@@ -59,4 +59,14 @@ refusals for overload.
 
 **Under shard verdicts.** A commit takes three hops, so on the test's links *H* is under 1/*k*, and the window grows with the load. The test
 passes. Over 40 s, five replicas and four saved 100% (to the nearest percent) at each of 15, 17, 20, 25, 30, 35, 50 and 100 calls a second. The windows are unchanged, so
-where a commit on *k* shards takes over 1/*k* s, the budget and the cliff past it should be as they were. That was not run again.
+where a commit on *k* shards takes over 1/*k* s, the budget and the cliff past it are still there. Of 250 calls, with four replicas working in one shard:
+
+| shards | round trip | calls a second | not saved | all are saved at |
+|---|---|---|---|---|
+| 2 | 360 ms | 25 | 0 | |
+| 2 | 460 ms | 25 | 96 | 6 a second |
+| 3 | 360 ms | 25 | 89 | 6 |
+| 4 | 260 ms | 25 | 21 | 10 |
+| 4 | 180 ms | 100 | 29 | 50 |
+
+Their last attempts were told that their epoch had closed, or no reason, and none that it was throttled. `so_are_calls_on_four_shards_at_a_round_trip_of_260_ms` is expected to fail.

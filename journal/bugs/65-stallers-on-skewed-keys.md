@@ -9,7 +9,7 @@ charged only after it has stalled, so each hostile one gets at least one stall. 
 transactions. At a round trip of 70 ms the simulator showed stallers doing no more harm than the same calls did when they were seen through: a key then takes only
 a few updates a second, and it is the skew that fails calls.
 
-**Test.** `stallers_on_skewed_keys_fail_no_more_calls_than_honest_members_would`, which is expected to fail. Its control saves every call, and stallers cost about 1%.
+**Test.** `stallers_on_skewed_keys_fail_no_more_calls_than_honest_members_would` was expected to fail. Its control saves every call, and stallers cost about 1%.
 
 **What failed.** Over three simulated runs of 20 s, 653 of 37,822 honest calls failed. With overdrawn members refused every key that others use, 550 did, and the same
 with no allowance of lock time at all. That points at the stalls which come before any charge. Neither change was kept, since both fall as hard on an honest member
@@ -17,3 +17,5 @@ that has been charged for an outage. The changes for [bug 64](64-much-read-recor
 
 **Under shard verdicts.** The test passes, with all 3,442 calls saved. It has one shard, where a part that is withheld from some replicas is now fetched. A part
 that is withheld from a whole shard still holds its keys elsewhere for the grace, so the cause remains for calls across shards.
+On two shards, with stallers that all do that, 96.9% are saved: `nor_do_they_where_a_part_can_be_withheld_from_a_whole_shard` is expected to fail.
+On three shards 97.6% are. With the five ways of stalling mixed, all are.

@@ -165,3 +165,5 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [139. An old key could not decide what another shard logged](139-old-key-turned-away-elsewhere.md)
 - [140. An old key was let go on a seal that was not yet synced](140-unsynced-last-seal.md)
 - [141. A replica that spills a decided transaction never joins its view change](141-spilled-in-a-view-change.md)
+- [142. A liar that splits rounds keeps a write out for over 2 s](142-split-rounds.md) (**open**)
+- [143. One of four that has missed a commit refuses its readers](143-missed-by-one-of-four.md) (**open**)

@@ -207,10 +207,10 @@ fn two_rivals_that_split_four_replicas_both_end_and_the_key_is_written() {
 }
 
 /// C has missed a deletion, and so finds a true read stale until the next seal. It is the fourth.
-#[test]
-fn a_reader_of_what_one_of_four_has_missed_is_saved_within_seconds() {
-    let (mut world, [l, _, _, _, c, d]) = (World::new(Setup::default()), cast());
-    save(&mut world, KEY, "old");
+/// Returns whether a reader was saved within 4 s.
+fn read_what_one_of_four_has_missed(world: &mut World) -> bool {
+    let [l, _, _, _, c, d] = cast();
+    save(world, KEY, "old");
     world.run_for(ms(10));
     let cuts = [c, d].map(|replica| world.isolate(replica));
     let writes = [(KEY.into(), Write::Delete)].into();
@@ -226,15 +226,30 @@ fn a_reader_of_what_one_of_four_has_missed_is_saved_within_seconds() {
     loop {
         let attempt = world.build(OTHER, &reader);
         let done = world.commit(&attempt);
-        assert!(
-            world.now().since(attempt.header.ts()) < ms(1_000)
-                && world.now().since(began) < ms(4_000)
-        );
+        assert!(world.now().since(attempt.header.ts()) < ms(1_000));
+        if world.now().since(began) >= ms(4_000) {
+            return false;
+        }
         if !matches!(done, Done::Aborted { .. }) {
-            break assert_saved(&done);
+            assert_saved(&done);
+            return true;
         }
     }
+}
+
+#[test]
+fn a_reader_of_what_one_of_four_has_missed_is_saved_within_seconds() {
+    let mut world = World::new(Setup::default());
+    assert!(read_what_one_of_four_has_missed(&mut world));
     world.settle();
+}
+
+#[test]
+#[should_panic(expected = "bug 143:")]
+fn also_while_seals_are_held_back() {
+    let mut world = World::new(Setup::default());
+    stop_seals(&mut world);
+    assert!(read_what_one_of_four_has_missed(&mut world), "bug 143: every attempt aborted");
 }
 
 #[test]

@@ -513,19 +513,19 @@ fn also_if_a_gap_keeps_the_third_from_the_end_of_that_keys_time() {
 
 /// No one lies. The pages of a write reach none of those `behind`, while these keys are rotated in turn, as far as
 /// they can be. Disks are `lost` before any successor has copied anything.
-fn lose_disks_while_far_behind(
-    mut world: World,
+fn strand_and_lose_disks(
+    world: &mut World,
     behind: &[ReplicaId],
     rotated: &[ReplicaId],
     lost: &[ReplicaId],
 ) {
-    drop_peer(&mut world, |peer| matches!(peer, Peer::Page { .. }));
+    drop_peer(world, |peer| matches!(peer, Peer::Page { .. }));
     behind.iter().for_each(|replica| world.crash(*replica));
-    save(&mut world, KEY, "saved");
+    save(world, KEY, "saved");
     world.run_for(ms(30_000));
     behind.iter().for_each(|replica| world.start(*replica));
-    let begins = rotate(&mut world, rotated[0]).unwrap();
-    run_to(&mut world, begins + ms(10_000));
+    let begins = rotate(world, rotated[0]).unwrap();
+    run_to(world, begins + ms(10_000));
     assert_eq!(world.is_seated(rotated[0]), behind.len() < 2);
     for seat in &rotated[1..] {
         let mut terms = world.next_terms(world.now() + ms(500));
@@ -538,6 +538,15 @@ fn lose_disks_while_far_behind(
         world.start(*replica);
     }
     world.heal();
+}
+
+fn lose_disks_while_far_behind(
+    mut world: World,
+    behind: &[ReplicaId],
+    rotated: &[ReplicaId],
+    lost: &[ReplicaId],
+) {
+    strand_and_lose_disks(&mut world, behind, rotated, lost);
     assert!(world.run_within(ms(120_000), all_serve), "bug 135: the shard has stopped for good");
     assert_eq!(value_at(&mut world, lost[0], KEY).as_deref(), Some("saved"));
     world.settle();
@@ -563,15 +572,33 @@ fn also_if_a_second_key_is_to_be_changed_while_the_two_are_behind() {
     lose_disks_while_far_behind(with_a_sealed_record(), &cast()[4..], &cast()[2..4], &cast()[..2]);
 }
 
-/// A second lost disk would make three faults, and leave two sources for a copy that takes three.
-#[test]
-fn a_shard_survives_one_lost_disk_in_a_rotation_while_a_replica_is_behind_all_the_history_that_is_kept()
- {
+fn with_a_short_history() -> World {
     let mut setup = Setup::default();
     setup.timing.retention_epochs = 6;
     let mut world = World::new(setup);
     world.run_for(ms(15_000));
-    lose_disks_while_far_behind(world, &cast()[5..], &cast()[2..3], &cast()[..1]);
+    world
+}
+
+#[test]
+fn a_shard_survives_one_lost_disk_in_a_rotation_while_a_replica_is_behind_all_the_history_that_is_kept()
+ {
+    lose_disks_while_far_behind(with_a_short_history(), &cast()[5..], &cast()[2..3], &cast()[..1]);
+}
+
+/// A second lost disk makes three faults, and leaves two sources for a copy that takes three.
+#[test]
+fn with_two_lost_disks_it_stops_and_two_others_keep_the_data() {
+    let (mut world, [.., a, b, _]) = (with_a_short_history(), cast());
+    strand_and_lose_disks(&mut world, &cast()[5..], &cast()[2..3], &cast()[..2]);
+    world.run_for(ms(120_000));
+    let write = world.put(AUTHOR, KEY, "later");
+    let ticket = world.start_commit(&write);
+    world.run_for(ms(10_000));
+    assert!(!matches!(world.done(ticket), Some(Done::Committed { .. })) && !all_serve(&world));
+    for keeper in [a, b] {
+        assert_eq!(value_at(&mut world, keeper, KEY).as_deref(), Some("saved"));
+    }
 }
 
 /// Reports and seals are lost by sender, receiver and epoch, around one change of keys or two. Then either

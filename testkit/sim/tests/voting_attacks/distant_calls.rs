@@ -103,11 +103,11 @@ impl Call {
 }
 
 fn distant_world() -> World {
-    world_in(Weather { latency: ms(28), jitter: ms(14), ..Weather::default() })
+    world_in(1, Weather { latency: ms(28), jitter: ms(14), ..Weather::default() })
 }
 
-fn world_in(weather: Weather) -> World {
-    let mut world = World::new(Setup { members: MEMBERS, ..Setup::default() });
+fn world_in(shards: u16, weather: Weather) -> World {
+    let mut world = World::new(Setup { shards, members: MEMBERS, ..Setup::default() });
     world.set_weather(weather);
     for member in (0..MEMBERS).map(MemberId) {
         let first = world.put(member, &format!("rec/r0/own/{}", member.0), "learns the distance");
@@ -232,7 +232,7 @@ fn write_among_queued_readers(world: &mut World) -> Duration {
 #[test]
 fn readers_that_wait_for_each_other_keep_a_distant_write_out_for_under_two_seconds() {
     for latency in [ms(28), ms(40)] {
-        let mut world = world_in(Weather { latency, jitter: latency / 2, ..Weather::default() });
+        let mut world = world_in(1, Weather { latency, jitter: latency / 2, ..Weather::default() });
         world.lie(seats(0)[5], LiarKind::Silent);
         let times = [(); 6].map(|()| write_among_queued_readers(&mut world));
         assert!(times.iter().all(|took| *took < ms(2_000)), "{times:?}");
@@ -241,7 +241,7 @@ fn readers_that_wait_for_each_other_keep_a_distant_write_out_for_under_two_secon
 
 #[test]
 fn nor_do_they_keep_it_out_for_longer_at_a_round_trip_of_150_ms() {
-    let mut world = world_in(Weather { latency: ms(60), jitter: ms(30), ..Weather::default() });
+    let mut world = world_in(1, Weather { latency: ms(60), jitter: ms(30), ..Weather::default() });
     world.lie(seats(0)[5], LiarKind::Silent);
     let slowest = [(); 24].map(|()| write_among_queued_readers(&mut world)).into_iter().max();
     assert!(slowest < Some(ms(2_000)), "a write took {slowest:?}");
@@ -286,18 +286,19 @@ fn a_much_read_record_is_read_and_updated_at_a_distance_while_other_readers_dese
 }
 
 /// Each call updates two records, by Zipf's law, and the hottest has 100 updates a second. Hostile members make
-/// three calls in ten, and leave one in three of those undecided if they `stall`.
+/// three calls in ten, and `stall` one in three of those.
 ///
 /// The round trip is short. At 70 ms a record takes so few updates that a stall costs it little more than one.
-fn skewed(stall: bool) -> f64 {
-    let world = world_in(Weather { jitter: ms(1), ..Weather::default() });
+fn skewed(shards: u16, stall: fn(u64) -> Option<Misbehaviour>) -> f64 {
+    let world = world_in(shards, Weather { jitter: ms(1), ..Weather::default() });
     let [_, saved] = run_calls(world, 5, |time| {
         let rank = |purpose| 1e6_f64.powf(f64::from(scatter(time, purpose, 10_000)) / 1e4) as u64;
-        let mut updates = Vec::from([3, 4].map(|it| Key::from(format!("rec/r0/g/{}", rank(it)))));
+        let key = |rank| Key::from(format!("rec/r{}/g/{rank}", rank % u64::from(shards)));
+        let mut updates = Vec::from([3, 4].map(rank).map(key));
         updates.dedup();
         Some(match scatter(time, 0, 10) {
-            0 if stall => Call { updates, ..hostile(time, Some(any_way(time))) },
-            0..3 => Call { updates, ..hostile(time, None) },
+            0 => Call { updates, ..hostile(time, stall(time)) },
+            1..3 => Call { updates, ..hostile(time, None) },
             _ => Call { updates, ..honest(time) },
         })
     });
@@ -306,7 +307,15 @@ fn skewed(stall: bool) -> f64 {
 
 #[test]
 fn stallers_on_skewed_keys_fail_no_more_calls_than_honest_members_would() {
-    let [control, saved] = [false, true].map(skewed);
+    let [control, saved] = [skewed(1, |_| None), skewed(1, |time| Some(any_way(time)))];
     assert!(control >= 0.995, "{control} were saved with no staller");
     assert!(saved >= 0.995, "{saved} were saved");
+}
+
+#[test]
+#[should_panic(expected = "bug 65:")]
+fn nor_do_they_where_a_part_can_be_withheld_from_a_whole_shard() {
+    let [control, saved] = [skewed(2, |_| None), skewed(2, |_| Some(Misbehaviour::InsideGrace))];
+    assert!(control >= 0.995, "{control} were saved with no staller");
+    assert!(saved >= 0.995, "bug 65: {saved} were saved");
 }

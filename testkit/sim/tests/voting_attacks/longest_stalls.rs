@@ -131,3 +131,10 @@ fn nor_where_it_stalls_in_a_shard_that_is_much_wider_than_its_counters() {
     let (read, _) = beside_the_slowest_add([0, 40]);
     assert!(read.is_ok(), "bug 49: {read:?}");
 }
+
+#[test]
+#[should_panic(expected = "bug 142:")]
+fn nor_does_it_keep_a_key_from_being_written_where_replicas_are_100_ms_apart() {
+    let (_, kept_out_for) = beside_the_slowest_add([100, 100]);
+    assert!(kept_out_for < ms(2_000), "bug 142: the write was kept out for {kept_out_for:?}");
+}

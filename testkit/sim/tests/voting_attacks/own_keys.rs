@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledgerline_adversary::LiarKind;
 use ledgerline_commit::Done;
-use ledgerline_protocol::{Reason, ReplicaId};
+use ledgerline_protocol::{Draft, Reason, ReplicaId};
 use ledgerline_sim::{Setup, Weather, World, ms};
 
 use crate::script::*;
@@ -15,14 +15,20 @@ const CALL_EVERY: Duration = Duration::from_millis(40);
 /// For how long a call of the usual length makes attempts.
 const SENDS_FOR: Duration = Duration::from_secs(3);
 
-/// Each call writes a new key in each of two shards, over slow and uneven links. Two seconds in, one replica falls
+/// Each call writes a new key in each shard, over slow and uneven links. Two seconds in, one replica falls
 /// silent, and those that are `out` crash. Returns why the last attempt failed, for each call that was not saved.
-fn unsaved_calls(out: &[ReplicaId]) -> Vec<Option<Reason>> {
-    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
-    world.set_weather(Weather { latency: ms(28), jitter: ms(60), ..Weather::default() });
+fn unsaved_calls(
+    shards: u16,
+    latency: Duration,
+    call_every: Duration,
+    out: &[ReplicaId],
+) -> Vec<Option<Reason>> {
+    let mut world = World::new(Setup { shards, ..Setup::default() });
+    world.set_weather(Weather { latency, jitter: ms(60), ..Weather::default() });
     let attempt = |world: &mut World, call: u64| {
-        let [here, there] = [0, 1].map(|shard| format!("rec/r{shard}/own/{call}"));
-        let write = world.build(HONEST, &draft([], [(&here, put("")), (&there, put(""))]));
+        let own = |shard| (format!("rec/r{shard}/own/{call}").into(), put(""));
+        let writes = (0..shards).map(own).collect();
+        let write = world.build(HONEST, &Draft { writes, ..Draft::default() });
         world.start_commit(&write)
     };
     let (mut open, mut unsaved, mut call) = (Vec::new(), Vec::new(), 0);
@@ -34,7 +40,7 @@ fn unsaved_calls(out: &[ReplicaId]) -> Vec<Option<Reason>> {
         if call < CALLS {
             open.push((call, world.now() + SENDS_FOR, attempt(&mut world, call)));
         }
-        world.run_for(CALL_EVERY);
+        world.run_for(call_every);
         call += 1;
         open.retain_mut(|(call, gives_up_at, ticket)| match world.done(*ticket) {
             None => true,
@@ -55,9 +61,21 @@ fn unsaved_calls(out: &[ReplicaId]) -> Vec<Option<Reason>> {
 
 #[test]
 fn calls_on_a_members_own_keys_are_saved_by_four_slow_replicas_as_by_five() {
-    assert_eq!(unsaved_calls(&[]), [], "five replicas did not save every call");
-    let unsaved = unsaved_calls(&[seats(0)[4]]);
+    assert_eq!(
+        unsaved_calls(2, ms(28), CALL_EVERY, &[]),
+        [],
+        "five replicas did not save every call"
+    );
+    let unsaved = unsaved_calls(2, ms(28), CALL_EVERY, &[seats(0)[4]]);
     let throttled = unsaved.iter().filter(|it| **it == Some(Reason::Throttled)).count();
     assert!(throttled == 0, "{throttled} of {CALLS} calls were throttled");
     assert_eq!(unsaved, [], "four replicas did not save every call");
+}
+
+#[test]
+#[should_panic(expected = "bug 133:")]
+fn so_are_calls_on_four_shards_at_a_round_trip_of_260_ms() {
+    let unsaved = |call_every| unsaved_calls(4, ms(100), call_every, &[seats(0)[4]]).len();
+    assert_eq!(unsaved(ms(100)), 0, "calls failed that were within the member's budget");
+    assert_eq!(unsaved(CALL_EVERY), 0, "bug 133: of {CALLS} calls, some were not saved");
 }
