@@ -5,7 +5,7 @@
 
 use ledgerline_x12::Remainder;
 
-use crate::{Cents, Claim, Dated, Day, Error, Line, fhir, x12};
+use crate::{Cents, Claim, Dated, Day, Error, Line, Units, fhir, x12};
 
 /// What a claim and its document say together.
 pub(crate) struct Shown {
@@ -34,14 +34,19 @@ impl Shown {
         let mut shown = Shown::bare(&claim.lines);
         if fhir::passes_for_claim(&claim.document) {
             let resource = fhir::shown_by(claim).map_err(Error::Document)?;
-            resource.days().enumerate().for_each(|(place, days)| shown.widen(place, days));
+            for ((place, line), (days, is_in_days)) in
+                claim.lines.iter().enumerate().zip(resource.days())
+            {
+                shown.widen(place, days, is_in_days.then_some(line.units));
+            }
             (shown.flaw, shown.has_bad_day) = (resource.flaw(), resource.check_days().is_err());
             (shown.place, shown.remainder) = (Some(resource.place), resource.remainder);
         } else if x12::passes_for_claim(&claim.document) {
             let sent = x12::shown_by(claim).map_err(|why| Error::Document(why.into()))?;
             for (place, service) in sent.services.iter().enumerate() {
                 let days = [&service.date, &service.last_date];
-                shown.widen(place, days.map(|day| day.as_ref()?.parse().ok()));
+                let count = (service.measure == "DA").then_some(claim.lines[place].units);
+                shown.widen(place, days.map(|day| day.as_ref()?.parse().ok()), count);
                 shown.not_covered[place] = service.not_covered;
             }
             (shown.place, shown.flaw) = (Some(x12::place(&sent)), sent.flaw());
@@ -55,8 +60,11 @@ impl Shown {
         Shown::read(claim).unwrap_or_else(|_| Shown::bare(&claim.lines))
     }
 
-    fn widen(&mut self, place: usize, days: [Option<Day>; 2]) {
-        for day in days.into_iter().flatten() {
+    /// A service that is given one day, and a `count` of days, lasts for those.
+    fn widen(&mut self, place: usize, [first, last]: [Option<Day>; 2], count: Option<Units>) {
+        let counted = first.filter(|_| last.is_none() || last == first).zip(count);
+        let counted = counted.map(|(first, count)| first.lasting(count.thousandths()));
+        for day in [first, last, counted].into_iter().flatten() {
             let (first, last) = self.days[place].unwrap_or((day, day));
             self.days[place] = Some((first.min(day), last.max(day)));
         }

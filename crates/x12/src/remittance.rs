@@ -271,8 +271,12 @@ fn explain(advice: &Advice, paid: &Paid, body: &mut Body) {
         &decimal(service.thousandths.into(), 3),
         &paid.submitted.as_ref().map(procedure).unwrap_or_default(),
     ]);
-    if let Some(date) = &service.date {
-        body.add(&["DTM", "472", &clean(&date.replace('-', ""), 8)]);
+    let days = match (&service.date, &service.last_date) {
+        (Some(first), Some(last)) if first < last => vec![("150", first), ("151", last)],
+        (day, _) => Vec::from_iter(day.iter().map(|day| ("472", day))),
+    };
+    for (qualifier, day) in days {
+        body.add(&["DTM", qualifier, &clean(&day.replace('-', ""), 8)]);
     }
     let mut groups = BTreeMap::<&str, Vec<String>>::new();
     for Adjustment { group, reason, cents } in paid.adjustments.iter().filter(|it| it.cents > 0) {

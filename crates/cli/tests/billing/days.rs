@@ -107,6 +107,16 @@ fn days_outside_an_enrolment_are_denied() {
     assert_eq!(billed(&desk, &claim("bob", 1), &["2990-01-31", "2990-02-01"]), ["1200", "CO-27"]);
     let stay = scan("A", 1, "", 1200).replace("D8*20270104", "RD8*29901230-29910102");
     assert_eq!(ruled(&desk, &desk.bill("x12", file("B1", &[&stay]))), ["CO-239"]);
+    let range = ["DTM*150*29901230~", "DTM*151*29910102~"].map(String::from);
+    assert!(desk.remitted("DTM").windows(2).any(|it| it == range));
+    for (days, expected) in [(2, "1200"), (3, "CO-239")] {
+        let stay = scan(&format!("D{days}"), 1, "", 1200).replace("UN*1", &format!("DA*{days}"));
+        let x12 = desk.bill("x12", file("B2", &[&stay.replace("20270104", "29901230")]));
+        let mut stay = resource(&format!("D{days}"), 1200);
+        stay["item"][0]["servicedDate"] = "2990-12-30".into();
+        stay["item"][0]["quantity"] = json!({ "value": days, "unit": "days" });
+        assert_eq!([ruled(&desk, &x12), ruled(&desk, &desk.bill("fhir", stay))], [[expected]; 2]);
+    }
 }
 
 #[test]

@@ -254,9 +254,12 @@ impl Resource {
         shown.eq(lines.iter().map(|line| Some((line.billed, line.units))))
     }
 
-    /// The first and the last day of each item, as far as they are given and are days.
-    pub fn days(&self) -> impl Iterator<Item = [Option<Day>; 2]> {
-        self.item.iter().map(|item| item.times(self).map(|time| day_of(time?)))
+    /// The first and the last day of each item, as far as they are given and are days, and whether it is counted in days.
+    pub fn days(&self) -> impl Iterator<Item = ([Option<Day>; 2], bool)> {
+        let is_in_days = |item: &Item| item.quantity.as_ref().is_some_and(Quantity::is_in_days);
+        self.item
+            .iter()
+            .map(move |item| (item.times(self).map(|time| day_of(time?)), is_in_days(item)))
     }
 
     /// Why it is not to be billed, though it can be read.
@@ -396,6 +399,13 @@ fn day_of(time: &str) -> Option<Day> {
 }
 
 impl Quantity {
+    fn is_in_days(&self) -> bool {
+        let word = self.code.as_ref().or(self.unit.as_ref()).map(|it| it.to_lowercase());
+        word.is_some_and(|it| {
+            ["d", "da", "day", "days"].contains(&it.split(['{', '(']).next().unwrap_or_default())
+        })
+    }
+
     /// Whether a fee for each unit can be multiplied by it. In UCUM, what is only counted is in braces.
     fn is_count(&self) -> bool {
         let is_measure = |text: &String| {
