@@ -27,6 +27,7 @@ forgotten its history, and a claim from the morning of the day on which fees wer
 An independent check broke the first form of that three ways. The insurer trusted a kept offer although the corrected claim had never been sound. The rule on cut
 fees compared with the offer that was last accepted, which may be for 2019. And a correction that stated no days could move a line past a cut. Now a correction that keeps
 its offer names the one `in_force`, replicas check that this one has its last day and states no start, and the fees are compared with that one's.
+That still let a late bill for 2020 be corrected to today at the fees of 2020. So a correction that keeps an offer may state no later day than its claim did.
 
 ## Plans
 

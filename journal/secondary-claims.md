@@ -57,6 +57,7 @@ say one thing are 500. It is a smaller cut than we had hoped for. What went is t
 |---|---|
 | A plan that only put the bill down to earlier ones counted as having priced it, so an unstated share became $1,050 | It no longer does |
 | What a plan had paid to the patient did not count as paid: $2,200 on a bill of $1,850 | It comes off what was left, like any payment |
+| A plan that had settled the claim with no payment, as under capitation, was passed over for one that only turned it away | Only a plan that prices the claim overrides it |
 | A FHIR denial, or a payment that was less an offset, became the patient's share by way of `eligible` | Nothing is inferred beside either |
 | A share of the whole stay went to a day that was not covered, or to a small line that was then denied | Covered days and the largest fee come first. A denied line still takes its part with it |
 | A share above its line's charge was cut to that charge | The excess goes to the other lines |

@@ -53,10 +53,13 @@ impl Case<'_> {
     /// Whether its lines are of the days for which the replicas have checked its offer.
     fn has_its_offer(&self) -> bool {
         let claim = &self.lineage[0].record;
-        let is_stated = |days: (Day, Day)| match (claim.days, &self.offer.calendar.0[..]) {
-            (Some((first, last)), _) => first <= days.0 && days.1 <= last,
-            (None, []) => true,
-            (None, spans) => spans.iter().any(|span| span.value == claim.offer && span.holds(days)),
+        let spans = &self.offer.calendar.0;
+        let was_offered = |days| {
+            spans.is_empty() || spans.iter().any(|it| it.value == claim.offer && it.holds(days))
+        };
+        let is_stated = |days: (Day, Day)| {
+            was_offered(days)
+                && claim.days.is_none_or(|(first, last)| first <= days.0 && days.1 <= last)
         };
         if claim.days.is_none() && self.offer.calendar.0.is_empty() {
             return true;

@@ -77,7 +77,7 @@ impl Submit {
                 (replaced.record.offer, None)
             }
             Some(replaced) => {
-                offer_of_correction(transaction, id, &contract, replaced.record.offer, days, billed)
+                offer_of_correction(transaction, id, &contract, &replaced.record, days, billed)
                     .await?
             }
             None => (contract.offer_for(days)?, None),
@@ -228,18 +228,20 @@ fn day_billed(Dated { at, record }: &Dated<Claim>) -> Day {
 }
 
 /// That of its `days`. But an offer that states no start does not reach a service from before the claim was first
-/// `billed`. The correction then has the offer that it has `kept`, and names that other one.
+/// `billed`. The correction then keeps the offer of the claim that it has `replaced`, and names that other one.
 async fn offer_of_correction(
     transaction: &Transaction,
     id: &ClaimId,
     contract: &Contract,
-    kept: OfferNumber,
+    replaced: &Claim,
     days: (Day, Day),
     billed: Day,
 ) -> Result<(OfferNumber, Option<OfferNumber>), Error> {
+    // A claim under one offer can reach into the days of a later one only if it was billed first.
+    let (kept, reached) = (replaced.offer, replaced.days.map_or(Day::LAST, |(_, last)| last));
     if let Ok(later) = contract.offer_for((days.1, days.1))
         && later > kept
-        && days.1 <= billed
+        && days.1 <= billed.min(reached)
         && contract.calendar.during(days).all(|span| [kept, later].contains(&span.value))
         && require::<Offered>(transaction, id.contract().offer_key(later)).await?.from.is_none()
     {

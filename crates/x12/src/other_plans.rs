@@ -19,6 +19,9 @@ use crate::{Claim, Fault, Figures, PLACES, Remainder, Report, Segment};
 /// The codes of `SBR01`, in the order in which plans pay.
 const ORDER: [&str; PLACES as usize] = ["P", "S", "T", "A", "B", "C", "D", "E", "F", "G", "H"];
 
+/// What it says of a plan whose place is not known.
+const UNKNOWN: [&str; 2] = ["U", ""];
+
 /// The plans that pay before the one that is billed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EarlierPlans {
@@ -45,6 +48,9 @@ pub(crate) fn earlier(claim: &Claim, run: &[Segment]) -> Result<Option<EarlierPl
     let (placed, mut unplaced): (Vec<_>, Vec<_>) =
         plans.iter().partition(|it| it.place().is_some());
     unplaced.retain(|plan| plan.has_ruled());
+    if let Some(plan) = unplaced.iter().find(|it| !UNKNOWN.contains(&it.own[0].element(1))) {
+        return Err(plan.own[0].wrong(1, Wrong::Value, "it must be P, S, T, A to H, or U"));
+    }
     // If its own place is not known, it is the first that no other plan has.
     let is_taken = |place: &usize| placed.iter().any(|plan| plan.place() == Some(*place));
     let free = (0..).filter(|place| !is_taken(place)).nth(unplaced.len());
@@ -70,7 +76,7 @@ impl Claim {
     /// Why it is not to be billed, though it can be read.
     pub fn flaw(&self) -> Option<String> {
         let code = self.responsibility.as_str();
-        match place_of(code).is_some() || ["U", ""].contains(&code) {
+        match place_of(code).is_some() || UNKNOWN.contains(&code) {
             true => self.earlier.as_ref()?.remainder.flaw.clone(),
             false => Some("SBR01 must be P, S, T, A to H, or U".into()),
         }

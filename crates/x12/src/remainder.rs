@@ -75,7 +75,10 @@ impl<'a> Ruling<'a> {
     /// Whether all that it says is that the claim is for another plan to cover.
     fn passes_it_on(&self) -> bool {
         let Figures { paid, adjusted, prior, declined, .. } = self.all;
-        !self.states_a_share() && [paid, self.rest(), adjusted - prior - declined] == [0; 3]
+        let share = self.all.share.unwrap_or(0);
+        declined > 0
+            && self.all.asked.is_none()
+            && [paid, share, self.rest(), adjusted - prior - declined] == [0; 4]
     }
 
     /// Whether it has done more than turn the claim away.
@@ -260,10 +263,10 @@ impl Remainder {
             all.doubts.extend(flaw.clone());
             all.doubts.extend(ruling.doubts().filter(|_| counts).map(|it| of_plan(&it)));
             all.flaw = all.flaw.or(flaw);
-            // One that has only turned the claim away is passed over, if a later one has ruled all the same.
+            // One that has only turned the claim away is passed over, if a later one has priced it all the same.
             let left = ruling.left(counts);
             let is_written_off = [left, ruling.all.paid, ruling.all.sent, ruling.rest()] == [0; 4];
-            if !is_written_off || later.iter().all(Ruling::passes_it_on) {
+            if !is_written_off || counts {
                 all.add(ruling, left);
             }
         }

@@ -153,7 +153,7 @@ fn a_correction_is_priced_by_the_offer_of_its_own_days() {
     let desk = Desk::open();
     agree(&desk, "73721=900 --from 2021-01-01");
     assert_eq!(billed(&desk, &claim("W1001", 1), &["2020-12-31"]), ["1200"]);
-    let correct = |id: u8, day| {
+    let correct = |id: u8, day: &str| {
         desk.said(&format!(
             "claim correct {} {id} {} --as m7",
             claim("W1001", id - 1),
@@ -164,6 +164,9 @@ fn a_correction_is_priced_by_the_offer_of_its_own_days() {
     assert_eq!([correct(2, "2021-01-01"), correct(3, "2020-12-30")], [["900"], ["1200"]]);
     agree(&desk, "73721=1000 --from 2020-12-01 --until 2020-12-31");
     assert_eq!(correct(4, "2020-12-30"), ["1000"]);
+    // A late bill for an earlier day is no way to that day's fees for today.
+    agree(&desk, "73721=700");
+    assert_eq!([correct(5, "2021-01-01"), correct(6, &day(0).to_string())], [["900"], ["700"]]);
 }
 
 #[test]

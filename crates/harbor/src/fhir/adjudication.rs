@@ -189,10 +189,26 @@ impl Entries<'_> {
     fn inferred(&self, charge: i64, paid: i64, adjusted: i64) -> Option<i64> {
         // Where nothing is eligible, an adjustment says whose the charge is.
         let eligible = self.of("eligible").filter(|it| *it > 0 || adjusted == 0)?;
-        let is_apart = self.of("noncovered").is_none_or(|it| it == 0 || it + eligible <= charge);
-        (is_apart && self.0.iter().all(|it| it.is_known() && !it.may_deny())).then_some(())?;
-        let outside = Some(charge - eligible).filter(|it| (0..=adjusted).contains(it));
+        (self.0.iter().all(|it| it.is_known()) && !self.may_deny(charge, paid)).then_some(())?;
+        let denied = self.denied();
+        let outside = Some(charge - eligible).filter(|it| (0..=adjusted - denied).contains(it));
         Some((eligible - paid - (adjusted - outside.unwrap_or(0)).max(0)).max(0))
+    }
+
+    /// What is adjusted for another reason than its price, or than an earlier plan's payment.
+    fn denied(&self) -> i64 {
+        self.sum(|it| it.is_adjustment() && !["", "23", "45"].contains(&it.reason()))
+            .unwrap_or(0)
+            .max(0)
+    }
+
+    /// Whether what is eligible and is not `paid` may have been denied, and so need not be the patient's.
+    fn may_deny(&self, charge: i64, paid: i64) -> bool {
+        let (noncovered, eligible) =
+            (self.of("noncovered").unwrap_or(0), self.of("eligible").unwrap_or(charge));
+        self.0.iter().any(|it| it.may_deny())
+            || (noncovered > 0 && noncovered + eligible > charge)
+            || (paid == 0 && noncovered + self.denied() > 0)
     }
 }
 
@@ -243,10 +259,7 @@ impl Said {
         figures.unpriced = eligible.map_or(0, unpriced).max(0);
         figures.is_included |= benefit == Some(0) && share == 0 && figures.adjusted == 0;
 
-        let may_deny = entries
-            .0
-            .iter()
-            .any(|it| it.may_deny() || (it.category.has("noncovered") && it.cents() > Some(0)));
+        let may_deny = entries.may_deny(charge, figures.paid);
         let is_twice = |list: &&[Adjudication]| {
             let count = |code| {
                 list.iter().filter(|it| it.amount.is_some() && it.category.has(code)).count()

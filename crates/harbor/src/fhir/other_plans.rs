@@ -200,9 +200,17 @@ impl Response {
 
     /// Its figures, as an 837 would give them.
     pub fn report(&self, claim: &Resource, charges: &[i64]) -> Result<Report, Flaw> {
-        let ((items, joined), billed) = (self.items(claim, charges)?, charges.iter().sum());
+        let ((mut items, joined), billed) = (self.items(claim, charges)?, charges.iter().sum());
+        let by_item = items.iter().filter_map(|it| it.benefit).reduce(|sum, next| sum + next);
+        // What an item leaves of what is eligible is no share, if the whole Claim may have been denied.
+        let paying = Whole { paid: by_item, ..Whole::default() };
+        if [&self.adjudication, &self.total]
+            .iter()
+            .any(|it| Said::new(&[it], billed, paying).may_deny)
+        {
+            items.iter_mut().filter(|it| it.is_inferred()).for_each(|it| it.figures.share = None);
+        }
         let of_items: Figures = items.iter().map(|it| it.figures).sum();
-        let by_item = items.iter().any(|it| it.benefit.is_some()).then_some(of_items.paid);
         let mut whole = Whole { has_items: by_item.is_some(), ..Whole::default() };
         let [mut header, total] =
             [&self.adjudication, &self.total].map(|it| Said::new(&[it], billed, whole));
@@ -222,7 +230,7 @@ impl Response {
         let is_guessed = total.benefit.or(header.benefit).is_none()
             && !has_all
             && self.payment.as_ref().is_some_and(Payment::is_adjusted);
-        let may_deny = items.iter().chain([&header]).any(|it| it.may_deny);
+        let may_deny = items.iter().chain([&header, &total]).any(|it| it.may_deny);
         if is_guessed || may_deny || items.iter().chain([&header, &total]).any(|it| it.is_named) {
             for it in [&mut header, &mut total].into_iter().filter(|it| !it.is_named) {
                 it.figures.share = None;

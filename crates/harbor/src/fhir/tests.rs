@@ -506,8 +506,14 @@ fn no_share_is_inferred_from_a_denial_or_from_a_payment_that_is_not_the_benefit(
         paying(json!({ "amount": amount, "adjustment": { "value": -50 } })),
         paying(json!({ "amount": amount, "type": { "coding": [{ "code": "partial" }] } })),
         failed,
+        unpaid(&[("CO", 100)], Some("50")),
+        unpaid(&[("noncovered", 50)], None),
+        json!({
+            "item": [ruling(json!(1), &[("eligible", 100), ("benefit", 0)]), ruling(json!(4), &[("benefit", 0)])],
+            "adjudication": entries(&[("denialreason", 0)]),
+        }),
     ];
-    assert_eq!(refused.each_ref().map(left_after), [None; 7]);
+    assert_eq!(refused.each_ref().map(left_after), [None; 10]);
     let priced = [
         unpaid(&[], Some("1")),
         unpaid(&[("paidtoprovider", 30), ("paidtopatient", 50)], None),

@@ -209,7 +209,12 @@ fn check(format: Format, is_spoilt: bool) {
         let (text, remainder) = format(&case, is_spoilt, random);
         let is_right = |remainder: &Remainder, denied| {
             let [paid, owed] = case.priced(remainder.clone(), denied);
-            paid == owed || (is_spoilt && paid.iter().zip(&owed).all(|(paid, owed)| paid <= owed))
+            // A plan that has written all off is passed over only if a later one has priced the claim.
+            let has_settled = |plan: &Vec<Split>| sum(plan).paid + sum(plan).share == 0;
+            let is_told = case.plans.iter().any(has_settled) && !remainder.doubts.is_empty();
+            paid == owed
+                || ((is_spoilt || is_told)
+                    && paid.iter().zip(&owed).all(|(paid, owed)| paid <= owed))
         };
         let mut denials = 0..1 << case.charges.len();
         if !remainder.map_or(is_spoilt, |it| denials.all(|denied| is_right(&it, denied))) {
