@@ -35,3 +35,10 @@ and no seed changed. Every loosening that it found was already in its list.
 | `a_crowd_cannot_have_a_replica_ask_again_and_again_...` | The exact count of lookups cannot be restored: 2,000 parts now make 2,776. The upper bound on questions is as it was |
 | `attack_20_a_restart_makes_replicas_forget_a_reader` | Any reason for the abort will do, so it no longer shows that the marks outlast a restart. The fence keeps the same promise |
 | `bench`: `a_replica_that_is_killed_paused_or_cut_off_...` | Nothing but the count of faults shows that the pause happened |
+
+## Read later
+
+| change | finding |
+|---|---|
+| `harbor_stays_correct_beside_a_liar_and_hostile_members` looks for abandoned parts on one shard and for finishers on two, and a hand-over counts as making up | As strict |
+| Contended calls are promised beside four replicas, and the check of real processes has two more liars | Stricter |
