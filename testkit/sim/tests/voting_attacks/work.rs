@@ -33,6 +33,7 @@ fn writing(keys: impl Iterator<Item = Key>, write: &Write) -> Draft {
 
 /// What the first replica does with a request. An author sees no votes, so those are overheard.
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "a test holds few")]
 enum Response {
     Told(Reply),
     Yes,
