@@ -37,3 +37,39 @@ both over time (1b2ec2d) made no difference that we could see, and spreading the
 messages, not the ticks.
 
 **A limit.** The wait for a processor does not show time that a hypervisor steals, so on rented machines the cadence may never engage.
+
+## Under shard verdicts
+
+A commit now takes three ticks, and the guess was that shorter ones would use the quarter of the processors that seemed idle. They did not.
+These are single runs of 8 s (one of 14) on 4 cores of a busy machine: 2 shards, 340 members, mixed liars and 6% hostile. Like runs differ by up to
+half in p99, so they show only that nothing clearly wins. Every run saved all. Commit 8cb13752 has the switches.
+
+| | at 1,250 a second: p50, p99 ms | replicas' µs | at 1,450: p50, p99 ms | replicas' µs |
+|---|---|---|---|---|
+| as it is, twice | 49, 116; 45, 90 | 1,584; 1,558 | 81, 254; 127, 380 | 1,513; 1,569 |
+| ticks of at most 10 ms; of 14 | 49, 150 | 1,764 | 102, 573 | 1,621 |
+| ticks of 30 ms | | | 82, 334 | 1,503 |
+| clients' steps of 3 ms; of 14 | 57, 194 | 1,617 | 189, 1,338 | 1,633 |
+| no outcome waits for a ride | 52, 118 | 1,640 | | |
+| ticks of 10, steps of 4, and no rides | 54, 157 | 1,840 | | |
+| ticks of 30, and steps of 14 | | | 134, 429 | 1,494 |
+| saturated at a wait of 1.5 ms; of 3 ms | 60, 200; 56, 200 | 1,758; 2,097 | | |
+
+At 1,450 the cores were about 92% busy, and evenly so through the second. A tick's own price is now a sync, a signature and five peers' signatures, so
+more ticks buy queueing. The cadence stays as it was.
+
+Nor was there a cheap gain in the client. Of its processor time, by sampled stacks at 1,100 a second:
+
+| | share |
+|---|---|
+| writing to sockets, and TLS | 20% |
+| Ed25519: four acks a shard, in one batch | 18% |
+| reading from sockets, and decoding | 10% |
+| rehearsing and checking the tables' rules | 8% |
+| all encoding, with each part six times | 1.3% |
+| following Merkle paths, and the second check of a proof | under 2% |
+
+A replica also verifies its own batch when that comes back: an estimated 1.5% of its time. None of the last three reaches the 3% that a mechanism must earn.
+
+One fault was mended, with no effect on the benchmark. A replica judged whether it had processors to spare by the whole machine's load, so one that was confined to a few
+busy cores of an idle machine ran its stages side by side. It now counts only its own.

@@ -1,10 +1,12 @@
-//! How much of the machine's processor time is in use.
+//! How much is in use of the processors that this process may run on.
 //!
 //! Time that a hypervisor has stolen does not count as in use. It slows each thread, which is a reason
 //! to spread the work over more of them. The wait for a processor cannot tell the two apart.
 
 use std::time::{Duration, Instant};
 use std::{fs, thread};
+
+use rustix::thread::{CpuSet, sched_getaffinity};
 
 const SAMPLE_EVERY: Duration = Duration::from_millis(500);
 
@@ -29,7 +31,9 @@ impl Load {
     /// From 0 to 1, and 1 while it is not known.
     pub fn share(&mut self, now: Instant) -> f64 {
         if self.has_processors && now >= self.sampled + SAMPLE_EVERY {
-            let ticks = fs::read_to_string("/proc/stat").ok().as_deref().and_then(parse);
+            let stat = fs::read_to_string("/proc/stat").ok().zip(sched_getaffinity(None).ok());
+            let is_in = |ours: CpuSet| move |it| it < CpuSet::MAX_CPU && ours.is_set(it);
+            let ticks = stat.and_then(|(stat, ours)| ticks_of(&stat, is_in(ours)));
             self.share = match (self.ticks.filter(|_| now < self.sampled + 4 * SAMPLE_EVERY), ticks)
             {
                 (Some(before), Some(after)) if after.1 > before.1 => {
@@ -43,8 +47,15 @@ impl Load {
     }
 }
 
-fn parse(stat: &str) -> Option<(u64, u64)> {
-    let ticks = stat.split_whitespace().skip(1).take(8).map(|field| field.parse().ok());
+/// Those in use and in all, summed over the processors that are ours.
+fn ticks_of(stat: &str, is_ours: impl Fn(usize) -> bool) -> Option<(u64, u64)> {
+    let lines = stat.lines().filter_map(|line| line.strip_prefix("cpu")?.split_once(' '));
+    let ours = lines.filter(|(number, _)| number.parse().is_ok_and(&is_ours));
+    ours.map(|(_, fields)| parse(fields)).try_fold((0, 0), |sum, it| Some((sum.0 + it?.0, sum.1 + it?.1)))
+}
+
+fn parse(fields: &str) -> Option<(u64, u64)> {
+    let ticks = fields.split_whitespace().take(8).map(|field| field.parse().ok());
     let ticks: [u64; 8] = ticks.collect::<Option<Vec<_>>>()?.try_into().ok()?;
     let [user, nice, system, _idle, _iowait, irq, softirq, _stolen] = ticks;
     Some((user + nice + system + irq + softirq, ticks.iter().sum()))
@@ -56,7 +67,13 @@ mod tests {
 
     #[test]
     fn idle_and_stolen_time_are_not_in_use() {
-        assert_eq!(parse("cpu  1 2 4 100 200 8 16 400 0 0\ncpu0 1 2"), Some((31, 731)));
-        assert_eq!(parse("cpu  1 2 4"), None);
+        assert_eq!(parse("1 2 4 100 200 8 16 400 0 0"), Some((31, 731)));
+        assert_eq!(parse("1 2 4"), None);
+    }
+
+    #[test]
+    fn only_the_processors_that_it_may_run_on_count() {
+        let stat = "cpu  9 0 0 21 0 0 0 0\ncpu0 0 0 0 10 0 0 0 0\ncpu1 5 0 0 5 0 0 0 0\ncpu2 4 0 0 6 0 0 0 0\nintr 7";
+        assert_eq!(ticks_of(stat, |number| number > 0), Some((9, 20)));
     }
 }
