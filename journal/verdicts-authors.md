@@ -73,3 +73,13 @@ later round says nothing of the load, as one that needed a later view did not.
 
 A replica answers `Inquire` with `Lacks` if it has no part. The author could then send a large part again. It does not, since the replica fetches the part
 from its peers once two have voted yes.
+
+## Two things that looked like outages
+
+**Two replicas that are not ready.** An independent check saw calls on hot keys end as unavailable beside four working replicas, where they should end as
+conflicts. A starter and the liar both said "not ready", and two are enough to believe a refusal. It is true of those two, but their shard still has its quorum. It now takes three.
+
+**A stall of a second.** The slow test `calls_of_three_seconds_outlast_stalls_that_follow_each_other` lost 3 of 3,300 calls on keys of their own. All five
+replicas stand still for 0.9 s, which with the gap between heartbeats ends their leases. Each then woke to five silent peers, took three for out, and gave up
+every part that had arrived meanwhile. Its beacon also said that it abstained, which made it out for the others. The old protocol kept such parts, and voted a moment later.
+Now a replica without its lease counts no silence, and a lapse of under 2 s is not announced. Either would only have ended a round sooner than its timers do.

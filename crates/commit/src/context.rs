@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, VOUCH};
+use ledgerline_protocol::quorum::{BLOCKING, OVERLAP, REPLICAS, VOUCH};
 use ledgerline_protocol::{Refusal, ReplicaId, Request, Timestamp, Verifier};
 
 use crate::health::HealthRecords;
@@ -37,13 +37,23 @@ pub(crate) fn vouched<T: Copy + PartialEq>(said: [Option<T>; REPLICAS]) -> impl 
     said.into_iter().flatten().filter(move |word| support(word) >= VOUCH)
 }
 
+/// Whether enough replicas gave a refusal for it to say anything of their shard. Beside two that are not
+/// ready there is still a quorum, so that is no outage.
+pub(crate) fn is_telling(refusal: Refusal, said: &[Option<Refusal>; REPLICAS]) -> bool {
+    support(refusal, said) >= if refusal == Refusal::NotReady { BLOCKING } else { VOUCH }
+}
+
+fn support(refusal: Refusal, said: &[Option<Refusal>; REPLICAS]) -> usize {
+    said.iter().filter(|it| **it == Some(refusal)).count()
+}
+
 /// The refusals of a question that are to be believed. One that says not to ask again takes four, since the
 /// liar can join a replica that has missed a change of the charter, or has had to copy its data.
 pub(crate) fn believed_refusals(
     said: [Option<Refusal>; REPLICAS],
 ) -> impl Iterator<Item = Refusal> {
-    vouched(said).filter(move |refusal| {
+    said.into_iter().flatten().filter(move |refusal| {
         let is_final = matches!(refusal, Refusal::Denied(_) | Refusal::Invalid | Refusal::NotKept);
-        !is_final || said.iter().filter(|it| **it == Some(*refusal)).count() >= OVERLAP
+        if is_final { support(*refusal, &said) >= OVERLAP } else { is_telling(*refusal, &said) }
     })
 }

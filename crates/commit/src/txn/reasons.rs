@@ -7,7 +7,7 @@ use ledgerline_protocol::quorum::{REPLICAS, VOUCH};
 use ledgerline_protocol::{Decision, Reason, Refusal, Seat, Tally};
 
 use super::participant::Participant;
-use crate::context::vouched;
+use crate::context::{is_telling, vouched};
 use crate::done::Done;
 
 impl Participant {
@@ -59,11 +59,12 @@ impl Participant {
 
     /// Those of replicas that did not go on to judge the part.
     fn believed_refusals(&self) -> impl Iterator<Item = Refusal> {
-        vouched(by_seat(|seat| {
+        let said = by_seat(|seat| {
             let was_not_judged =
                 matches!(self.reason_of(seat), None | Some(Reason::Abandoned | Reason::Closed));
             self.refusal_of(seat).filter(|_| was_not_judged)
-        }))
+        });
+        said.into_iter().flatten().filter(move |refusal| is_telling(*refusal, &said))
     }
 }
 

@@ -1,8 +1,10 @@
 //! When an author gives up, and what it is told.
 
-use ledgerline_commit::Done;
+use ledgerline_commit::{Breadth, Done, ReadError};
 use ledgerline_protocol::Decision::Abort;
-use ledgerline_protocol::{Ack, Reason, Reasons, Refusal, Reply, ShardId, Violation};
+use ledgerline_protocol::{
+    Ack, Query, Reason, Reasons, Refusal, Reply, ShardId, Subject, Target, Violation,
+};
 use ledgerline_samples::{replica, viewpoint_after_restart};
 
 use crate::script::*;
@@ -187,4 +189,25 @@ fn a_refusal_is_not_blamed_if_the_part_was_taken_after_all() {
     script.acks_with(0, &FOUR, 1, |ack| ack.is_held = true);
     script.step();
     assert_eq!(script.done, [Done::Aborted { reason: None, refusal: None }]);
+}
+
+#[test]
+fn two_replicas_that_are_not_ready_are_no_outage_for_a_commit_or_a_read() {
+    for (sayers, refusal) in [(&[4, 5][..], None), (&[3, 4, 5], Some(Refusal::NotReady))] {
+        let mut script = Script::author();
+        script.refuse(0, sayers, Refusal::NotReady);
+        script.acks(0, &FOUR, 1);
+        script.step();
+        assert_eq!(script.done, [Done::Aborted { reason: None, refusal }]);
+
+        script.clear();
+        let query = Query { target: Target::Key("note/r0/m0/1".into()), at: None };
+        let tag = script.session.read(query, Breadth::Wide, script.now + ms(50));
+        script.step();
+        let subject = Subject::Tag(tag);
+        script.say(0, sayers, |_| Reply::Refused { subject, refusal: Refusal::NotReady });
+        script.run(50);
+        let error = refusal.map_or(ReadError::Unavailable, ReadError::Refused);
+        assert_eq!(script.done, [Done::Read(Err(error))]);
+    }
 }

@@ -65,10 +65,16 @@ impl<S: Store + ?Sized> Context<S> {
 
     /// Whether we cast no yes vote on this time, whatever the part.
     pub fn abstains(&self, ts: Timestamp) -> bool {
+        !self.has_lease() || self.abstains_for_long(ts)
+    }
+
+    /// The same, but for a brief lapse of our lease. Peers are not told of that, or a stall of a second
+    /// would have them give up every part that we are about to vote for.
+    pub fn abstains_for_long(&self, ts: Timestamp) -> bool {
         self.gate.is_fenced(ts)
             || ts >= self.gate.tenure.retired_at()
             || !self.is_caught_up()
-            || !self.has_lease()
+            || !self.gate.lease.holds(self.now - BRIEF_LAPSE)
             || self.is_short_of_disk()
     }
 

@@ -71,8 +71,9 @@ impl<S: Store + ?Sized> Context<S> {
         SHORTEST_WAIT.max(self.policy.round_trip() * WAIT_ROUND_TRIPS)
     }
 
-    /// Whether a peer says that it abstains, or has been silent for a second.
+    /// Whether a peer says that it abstains, or has been silent for a second. Without our lease the
+    /// silence may have been our own stall, and giving up would abort all that arrived meanwhile.
     pub fn is_absent(&self, peer: Seat) -> bool {
-        self.peers.abstains(peer) || !self.gate.lease.hears(peer, self.now)
+        self.peers.abstains(peer) || self.has_lease() && !self.gate.lease.hears(peer, self.now)
     }
 }

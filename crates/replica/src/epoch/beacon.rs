@@ -9,7 +9,7 @@ use crate::context::Context;
 const MISSED_SEALS: u64 = 8;
 
 fn news(cx: &Context) -> [bool; 2] {
-    [!cx.is_starting(), cx.abstains(cx.clock)]
+    [!cx.is_starting(), cx.abstains_for_long(cx.clock)]
 }
 
 impl Epochs {

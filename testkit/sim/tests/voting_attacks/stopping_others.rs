@@ -111,3 +111,22 @@ fn questions_about_an_old_epoch_keep_no_one_else_from_an_outcome_in_it() {
     let done = world.wait(asked.unwrap());
     assert!(matches!(done, Done::Committed { .. }), "{done:?}");
 }
+
+/// All five stand still for so long that their leases lapse, and wake one after another.
+#[test]
+fn a_part_that_arrives_during_a_stall_of_a_second_is_saved() {
+    let (mut world, [down, stalled @ ..]) = one_shard();
+    world.crash(down);
+    world.run_for(ms(2_000));
+    stalled.into_iter().for_each(|replica| world.pause(replica));
+    world.run_for(ms(1_000));
+    let write = world.put(HONEST, X, "genuine");
+    let ticket = world.start_commit(&write);
+    world.run_for(ms(50));
+    for replica in stalled {
+        world.resume(replica);
+        world.run_for(ms(2));
+    }
+    let done = world.wait(ticket);
+    assert!(matches!(done, Done::Committed { .. }), "{done:?}");
+}
