@@ -16,6 +16,13 @@ share of samples is the better guide. All saved 99.97% or more, and every audit 
 | Recent writes are found by hash | 1,210, 1,099, 1,132 | 1,132 | 5.9% to 2.5% |
 | An index's replaced rows are derived | 1,108, 1,056, 1,147 | 1,108 | 6.1% to 1.5% |
 
+The lead timed all three together on 32 quiet cores, at 8,000 a second under attack, in three runs of 30 s:
+
+| | replicas' µs a transaction | p99, ms |
+|---|---|---|
+| before | 2,251, 2,287, 2,631 | 242, 251, and the third run failed |
+| after | 2,091, 2,148, 2,149 | 218, 269, 245 |
+
 ## Replaced rows
 
 Each was fetched from RocksDB again, on other threads. **Wrong guess:** that the cache would have nearly all of them, since a vote has just read them. It had a quarter.
@@ -35,6 +42,16 @@ They were a `BTreeMap` of keys, because a scan must find those in its range.
 | A hash table, and a run for each epoch that a scan sorts (chosen) | A scan searches about 14 runs. The first after a quiet time sorts them all, but no run is sorted from scratch twice |
 
 The benchmark does not scan, so what this costs a load of scans was not measured.
+
+## Flushes in step
+
+Each of those runs had one spike, at second 17 to 19: a p99 of 430 to 540 ms, where other seconds had 110 to 160. We looked at each replica's writes by the second, on 2 shards at 1,400 a second.
+
+**Wrong guess:** that the memtables fill together. A flush writes about 20 MB of the 48 that would force one. It is the timer. Its first wait was spread over 10 s, but a flush is asked for at the start,
+which used that wait up. The next was spread over only 5 s, and all ten replicas flushed between seconds 11 and 16. Each wait is now from 5 to 15 s, which should halve the most that flush at one seal.
+
+It is not shown that this is the spike, which 2 shards do not have. In the one run since, 8 of the 10 still flushed between seconds 17 and 20, and the next flushes were spread over 8 s.
+**Another suspect:** a shard's five honest replicas flush at once when they catch its liar (`equivocation::keep`). We saw that in two runs of three. It makes the evidence durable, so it stays.
 
 ## Not done
 

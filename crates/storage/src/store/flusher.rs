@@ -8,9 +8,13 @@ use std::time::Duration;
 
 use ledgerline_protocol::Epoch;
 
-/// The first wait is any part of this, and later ones vary by a quarter either way, so that replicas
-/// that share a disk do not flush in step.
 const INTERVAL: Duration = Duration::from_secs(10);
+
+/// Replicas are often brought into step: all ask for a flush when they start, or catch the same liar. So each
+/// wait varies by a whole interval, which spreads their next flushes evenly.
+fn wait() -> Duration {
+    INTERVAL.mul_f64(rand::random_range(0.5..1.5))
+}
 
 pub enum Occasion {
     Regular,
@@ -91,10 +95,8 @@ fn run(
         let progress = lock(progress);
         progress.pinned != progress.durable
     };
-    let mut share = 0.0..1.0;
     loop {
-        let wait = INTERVAL.mul_f64(rand::random_range(std::mem::replace(&mut share, 0.75..1.25)));
-        let occasion = match requested.recv_timeout(wait) {
+        let occasion = match requested.recv_timeout(wait()) {
             Err(RecvTimeoutError::Disconnected) => return,
             Err(RecvTimeoutError::Timeout) if !is_behind() => continue,
             Err(RecvTimeoutError::Timeout) => Occasion::Regular,
