@@ -48,9 +48,9 @@ The benchmark does not scan, so what this costs a load of scans was not measured
 Each of those runs had one spike, at second 17 to 19: a p99 of 430 to 540 ms, where other seconds had 110 to 160. We looked at each replica's writes by the second, on 2 shards at 1,400 a second.
 
 **Wrong guess:** that the memtables fill together. A flush writes about 20 MB of the 48 that would force one. It is the timer. Its first wait was spread over 10 s, but a flush is asked for at the start,
-which used that wait up. The next was spread over only 5 s, and all ten replicas flushed between seconds 11 and 16. Each wait is now from 5 to 15 s, which should halve the most that flush at one seal.
+which used that wait up. The next was spread over only 5 s, and all ten replicas flushed between seconds 11 and 16. Each wait is now from 2.5 to 12.5 s. The longest is as it was, since tests count on it, so there are a third more flushes, and each is smaller.
 
-It is not shown that this is the spike, which 2 shards do not have. In the one run since, 8 of the 10 still flushed between seconds 17 and 20, and the next flushes were spread over 8 s.
+It is not shown that this is the spike, which 2 shards do not have. In one run with waits of 5 to 15 s, 8 of the 10 still flushed between seconds 17 and 20, and the next flushes were spread over 8 s.
 **Another suspect:** a shard's five honest replicas flush at once when they catch its liar (`equivocation::keep`). We saw that in two runs of three. It makes the evidence durable, so it stays.
 
 ## Not done

@@ -13,7 +13,7 @@ const INTERVAL: Duration = Duration::from_secs(10);
 /// Replicas are often brought into step: all ask for a flush when they start, or catch the same liar. So each
 /// wait varies by a whole interval, which spreads their next flushes evenly.
 fn wait() -> Duration {
-    INTERVAL.mul_f64(rand::random_range(0.5..1.5))
+    INTERVAL.mul_f64(rand::random_range(0.25..1.25))
 }
 
 pub enum Occasion {
