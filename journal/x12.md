@@ -38,3 +38,18 @@ around them were left out at first, and blind mutations found two faults there a
 key, and `+` passed for $0.00. Those of names, reasons, directories, lines and FHIR searches are now fuzzed on every test run.
 
 **Speed.** 5,000 claims for 200 patients took 1.4 s on a busy machine with two shards, and 0.8 s when sent again. One patient's claims go in order, and others side by side.
+
+Later, a file's originals to one insurer came to share a transaction (`harbor/src/filing.rs`). Any other bill has its own, and waits for
+those before it that have its patient or one of its names. Measured with 12 replicas and the client on 4 cores of a machine at a load of
+25 to 35, before the commit protocol of verdicts, and with no liar:
+
+| File | One by one | Grouped |
+|---|---|---|
+| 10,000 claims in 837s | 9.1 s, 9.3 s | 3.0 s, 3.0 s |
+| 5,000, of which 5% are corrections | 8.9 s, 9.2 s | 2.9 s, 2.7 s |
+| FHIR | 1,000 in 9.0 s, 8.7 s | 5,000 in 1.8 s, 1.9 s |
+
+The two columns were not run alternately, so they are rough. Creating originals without reading their keys first was: 10,000 claims took
+4.3, 4.0 and 4.3 s with the reads, and 2.9, 2.7 and 2.6 s without. That is about 3,700 a second, and **the aim of 10,000 was missed.** They
+take about 8 core-seconds, 5.5 of them in the replicas, and the profile is flat. `import` is as it was: it promises that nothing after a
+wrong line is saved, which needs order.

@@ -37,7 +37,7 @@ impl Shown {
             for ((place, line), (days, is_in_days)) in
                 claim.lines.iter().enumerate().zip(resource.days())
             {
-                shown.widen(place, days, is_in_days.then_some(line.units));
+                shown.widen(place, days, is_in_days.then_some(line.units), resource.stay());
             }
             (shown.flaw, shown.has_bad_day) = (resource.flaw(), resource.check_days().is_err());
             (shown.place, shown.remainder) = (Some(resource.place), resource.remainder);
@@ -46,7 +46,8 @@ impl Shown {
             for (place, service) in sent.services.iter().enumerate() {
                 let days = [&service.date, &service.last_date];
                 let count = (service.measure == "DA").then_some(claim.lines[place].units);
-                shown.widen(place, days.map(|day| day.as_ref()?.parse().ok()), count);
+                let stay = [0, 1].map(|end| service.statement.as_ref()?[end].parse().ok());
+                shown.widen(place, days.map(|day| day.as_ref()?.parse().ok()), count, stay);
                 shown.not_covered[place] = service.not_covered;
             }
             (shown.place, shown.flaw) = (Some(x12::place(&sent)), sent.flaw());
@@ -60,11 +61,21 @@ impl Shown {
         Shown::read(claim).unwrap_or_else(|_| Shown::bare(&claim.lines))
     }
 
-    /// A service that is given one day, and a `count` of days, lasts for those.
-    fn widen(&mut self, place: usize, [first, last]: [Option<Day>; 2], count: Option<Units>) {
+    /// A service that is given one day, and a `count` of days, lasts for those. If they would run past the end of a
+    /// `stay` of several days, its day is not its first, and it has the days of the stay.
+    fn widen(
+        &mut self,
+        place: usize,
+        [first, last]: [Option<Day>; 2],
+        count: Option<Units>,
+        stay: [Option<Day>; 2],
+    ) {
         let counted = first.filter(|_| last.is_none() || last == first).zip(count);
         let counted = counted.map(|(first, count)| first.lasting(count.thousandths()));
-        for day in [first, last, counted].into_iter().flatten() {
+        let is_of_stay =
+            stay[0].is_some() && stay[0] < first && first <= stay[1] && stay[1] < counted;
+        let counted = if is_of_stay { stay } else { [counted, None] };
+        for day in [first, last].into_iter().chain(counted).flatten() {
             let (first, last) = self.days[place].unwrap_or((day, day));
             self.days[place] = Some((first.min(day), last.max(day)));
         }

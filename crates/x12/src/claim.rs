@@ -130,6 +130,8 @@ pub struct Service {
     /// Its first day and its last, as `2030-01-31`.
     pub date: Option<String>,
     pub last_date: Option<String>,
+    /// The first day and the last of the stay that the claim is for: `DTP*434`.
+    pub statement: Option<[String; 2]>,
     /// What the billing system calls the line.
     pub control_number: Option<String>,
 }
@@ -407,7 +409,8 @@ impl Service {
         // What follows an SVD is another payer's ruling on the line.
         let own = until(line, &["SVD"]);
         let own_days = find(own, "DTP", "472").map(|it| days(it, 3)).transpose()?;
-        let (date, last_date) = own_days.or(statement).map(|[first, last]| (first, last)).unzip();
+        let (date, last_date) =
+            own_days.or(statement.clone()).map(|[first, last]| (first, last)).unzip();
         let charge = cents(segment, at + 1)?;
         let is_all_covered = kind == Kind::Professional || segment.element(7).is_empty();
         let not_covered = if is_all_covered { 0 } else { cents(segment, 7)? };
@@ -425,6 +428,7 @@ impl Service {
             thousandths: units.ok_or_else(wrong)?,
             date,
             last_date,
+            statement,
             control_number: find(own, "REF", "6R").map(|it| it.element(2).to_owned()),
         })
     }

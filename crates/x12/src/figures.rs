@@ -14,6 +14,9 @@ const PRICING: [&str; 4] = ["59", "94", "97", "253"];
 /// The reasons for an amount that is included in the payment for another service.
 const INCLUDED: [&str; 2] = ["59", "97"];
 
+/// The deductible, the coinsurance and the copay.
+const COST_SHARING: [&str; 3] = ["1", "2", "3"];
+
 const ABOVE_FEE: &str = "45";
 const PRIOR: &str = "23";
 const PAID_TO_PATIENT: &str = "100";
@@ -41,6 +44,8 @@ pub struct Figures {
     /// What is known to be outside the plan's price, though no adjustment names it.
     pub unpriced: i64,
     pub is_included: bool,
+    /// Whether some of the share is cost sharing, which a plan asks only for what it covers.
+    pub shares_cost: bool,
 }
 
 impl Figures {
@@ -48,7 +53,8 @@ impl Figures {
     pub fn of_adjustment(group: &str, reason: &str, cents: i64) -> Figures {
         let reason = reason.trim_start_matches('0');
         if group == "PR" && ![PRIOR, PAID_TO_PATIENT].contains(&reason) {
-            return Figures { share: Some(cents), ..Figures::default() };
+            let shares_cost = cents > 0 && COST_SHARING.contains(&reason);
+            return Figures { share: Some(cents), shares_cost, ..Figures::default() };
         }
         let (added, is_included) = ((-cents).max(0), INCLUDED.contains(&reason));
         let figures = Figures { adjusted: cents, added, is_included, ..Figures::default() };
@@ -92,6 +98,7 @@ impl Sum for Figures {
             added: sum.added + next.added,
             unpriced: sum.unpriced + next.unpriced,
             is_included: sum.is_included || next.is_included,
+            shares_cost: sum.shares_cost || next.shares_cost,
         })
     }
 }

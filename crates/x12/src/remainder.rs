@@ -83,7 +83,9 @@ impl<'a> Ruling<'a> {
 
     /// Whether it has done more than turn the claim away.
     fn has_priced(&self) -> bool {
-        self.all.paid > 0 || self.all.adjusted > self.all.declined + self.all.prior
+        self.all.paid > 0
+            || self.all.shares_cost
+            || self.all.adjusted > self.all.declined + self.all.prior
     }
 
     fn of_lines(&self) -> i64 {

@@ -219,6 +219,7 @@ fn what_other_plans_have_left_is_what_the_last_leaves_to_the_patient() {
         ("T", "SBR*P~CAS*OA*100*90~CAS*CO*45*60~AMT*D*0~SBR*S~CAS*PR*27*150~AMT*D*0~", Some(0)),
         ("T", "SBR*P~AMT*D*90~AMT*EAF*20~SBR*S~CAS*OA*100*20~CAS*PR*2*20~AMT*D*0~", Some(0)),
         ("T", "SBR*P~CAS*CO*24*150~AMT*D*0~SBR*S~CAS*PR*204*150~AMT*D*0~", Some(0)),
+        ("T", "SBR*P~CAS*CO*96*150~AMT*D*0~SBR*S~CAS*PR*1*150~AMT*D*0~", Some(150)),
         ("S", "SBR*P~CAS*CO*27*150~CAS*PR*1*0~AMT*D*0~", Some(150)),
         ("S", "SBR*P~CAS*PR*023*130**2*20~AMT*D*0~", Some(20)),
         ("T", "SBR*P~AMT*D*90~AMT*EAF*20~SBR*S~CAS*PR*204*150~AMT*D*0~", Some(20)),

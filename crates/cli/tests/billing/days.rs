@@ -117,6 +117,12 @@ fn days_outside_an_enrolment_are_denied() {
         stay["item"][0]["quantity"] = json!({ "value": days, "unit": "days" });
         assert_eq!([ruled(&desk, &x12), ruled(&desk, &desk.bill("fhir", stay))], [[expected]; 2]);
     }
+    // A room's days may be dated at the discharge.
+    let mut stay = resource("E", 1200);
+    stay["billablePeriod"] = json!({ "start": "2990-12-28", "end": "2990-12-31" });
+    stay["item"][0]["servicedDate"] = "2990-12-31".into();
+    stay["item"][0]["quantity"] = json!({ "value": 3, "unit": "days" });
+    assert_eq!(ruled(&desk, &desk.bill("fhir", stay)), ["1200"]);
 }
 
 #[test]

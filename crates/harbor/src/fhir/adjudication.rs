@@ -90,6 +90,8 @@ pub(super) struct Said {
     pub is_contradictory: bool,
     /// Whether it may deny something, so that what is eligible and unpaid need not be the patient's.
     pub may_deny: bool,
+    /// What it denies or does not cover, of what may be eligible.
+    pub refused: i64,
     pub liability: Option<i64>,
 }
 
@@ -202,6 +204,14 @@ impl Entries<'_> {
             .max(0)
     }
 
+    /// What is denied or not covered, unless that is just the part of the `charge` that is not eligible.
+    fn refused(&self, charge: i64) -> i64 {
+        let sequestered = self.sum(|it| it.is_adjustment() && it.reason() == "253");
+        let refused =
+            (self.denied() - sequestered.unwrap_or(0)).max(self.of("noncovered").unwrap_or(0));
+        if self.of("eligible") == Some(charge - refused) { 0 } else { refused }
+    }
+
     /// Whether what is eligible and is not `paid` may have been denied, and so need not be the patient's.
     fn may_deny(&self, charge: i64, paid: i64) -> bool {
         let (noncovered, eligible) =
@@ -257,6 +267,7 @@ impl Said {
             charge - figures.adjusted - eligible.max(figures.paid + share + prior) + prior
         };
         figures.unpriced = eligible.map_or(0, unpriced).max(0);
+        figures.shares_cost |= COST_SHARING.iter().any(|(code, _)| entries.of(code) > Some(0));
         figures.is_included |= benefit == Some(0) && share == 0 && figures.adjusted == 0;
 
         let may_deny = entries.may_deny(charge, figures.paid);
@@ -276,6 +287,7 @@ impl Said {
             is_total,
             is_contradictory,
             may_deny,
+            refused: entries.refused(charge),
             liability: liability.and(named),
         }
     }

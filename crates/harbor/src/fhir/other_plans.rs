@@ -204,10 +204,10 @@ impl Response {
         let by_item = items.iter().filter_map(|it| it.benefit).reduce(|sum, next| sum + next);
         // What an item leaves of what is eligible is no share, if the whole Claim may have been denied.
         let paying = Whole { paid: by_item, ..Whole::default() };
-        if [&self.adjudication, &self.total]
-            .iter()
-            .any(|it| Said::new(&[it], billed, paying).may_deny)
-        {
+        let refused: i64 = items.iter().map(|it| it.refused).sum();
+        let of_whole = [&self.adjudication, &self.total].map(|it| Said::new(&[it], billed, paying));
+        let refuses_more = by_item.is_some() && of_whole.iter().any(|it| it.refused > refused);
+        if refuses_more || of_whole.iter().any(|it| it.may_deny) {
             items.iter_mut().filter(|it| it.is_inferred()).for_each(|it| it.figures.share = None);
         }
         let of_items: Figures = items.iter().map(|it| it.figures).sum();
@@ -230,7 +230,7 @@ impl Response {
         let is_guessed = total.benefit.or(header.benefit).is_none()
             && !has_all
             && self.payment.as_ref().is_some_and(Payment::is_adjusted);
-        let may_deny = items.iter().chain([&header, &total]).any(|it| it.may_deny);
+        let may_deny = refuses_more || items.iter().chain([&header, &total]).any(|it| it.may_deny);
         if is_guessed || may_deny || items.iter().chain([&header, &total]).any(|it| it.is_named) {
             for it in [&mut header, &mut total].into_iter().filter(|it| !it.is_named) {
                 it.figures.share = None;
@@ -289,6 +289,7 @@ fn beside(items: Figures, wholes: [Figures; 2], come_off: Figures) -> Figures {
         declined: own(|it| it.declined),
         doubtful: own(|it| it.doubtful),
         sent: own(|it| it.sent),
+        shares_cost: wholes.iter().any(|it| it.shares_cost),
         added,
         unpriced: (own(|it| it.unpriced + it.adjusted) - taken).max(0),
         ..Figures::default()

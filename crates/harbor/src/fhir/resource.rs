@@ -262,6 +262,12 @@ impl Resource {
             .map(move |item| (item.times(self).map(|time| day_of(time?)), is_in_days(item)))
     }
 
+    /// The first day and the last of its `billablePeriod`.
+    pub fn stay(&self) -> [Option<Day>; 2] {
+        let period = self.billable_period.as_ref();
+        period.map_or([None; 2], |it| [&it.start, &it.end].map(|time| day_of(time.as_ref()?)))
+    }
+
     /// Why it is not to be billed, though it can be read.
     pub fn flaw(&self) -> Option<String> {
         let of_days = self.check_days().err().map(|flaw| flaw.to_string());

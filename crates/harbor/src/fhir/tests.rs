@@ -512,8 +512,12 @@ fn no_share_is_inferred_from_a_denial_or_from_a_payment_that_is_not_the_benefit(
             "item": [ruling(json!(1), &[("eligible", 100), ("benefit", 0)]), ruling(json!(4), &[("benefit", 0)])],
             "adjudication": entries(&[("denialreason", 0)]),
         }),
+        json!({
+            "item": [ruling(json!(1), &[("eligible", 70), ("benefit", 50)]), ruling(json!(4), &[("eligible", 40), ("benefit", 0)])],
+            "total": entries(&[("eligible", 110), ("benefit", 50), ("noncovered", 30)]),
+        }),
     ];
-    assert_eq!(refused.each_ref().map(left_after), [None; 10]);
+    assert_eq!(refused.each_ref().map(left_after), [None; 11]);
     let priced = [
         unpaid(&[], Some("1")),
         unpaid(&[("paidtoprovider", 30), ("paidtopatient", 50)], None),
