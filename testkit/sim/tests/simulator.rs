@@ -8,7 +8,7 @@ use ledgerline_replica::Event;
 use ledgerline_sim::planted::{self, repository};
 use ledgerline_sim::random;
 
-/// About a minute's work. Only so many cores are counted on, since a large machine is often shared.
+/// Two or three minutes' work. Only so many cores are counted on, since a large machine is often shared.
 const SEEDS_PER_CORE: u64 = 1_000;
 const CORES_COUNTED: usize = 8;
 
