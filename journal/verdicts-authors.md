@@ -80,6 +80,9 @@ from its peers once two have voted yes.
 conflicts. A starter and the liar both said "not ready", and two are enough to believe a refusal. It is true of those two, but their shard still has its quorum. It now takes three.
 
 **A stall of a second.** The slow test `calls_of_three_seconds_outlast_stalls_that_follow_each_other` lost 3 of 3,300 calls on keys of their own. All five
-replicas stand still for 0.9 s, which with the gap between heartbeats ends their leases. Each then woke to five silent peers, took three for out, and gave up
-every part that had arrived meanwhile. Its beacon also said that it abstained, which made it out for the others. The old protocol kept such parts, and voted a moment later.
-Now a replica without its lease counts no silence, and a lapse of under 2 s is not announced. Either would only have ended a round sooner than its timers do.
+replicas stand still for 0.9 s, again and again. The first guess, from reading, was their leases. A replica that wakes to five silent peers takes three for out, and its beacon says
+that it abstains, so every part that arrived meanwhile is given up. Now a replica without its lease counts no silence, and a lapse of under 2 s is not announced.
+The test then lost 3 calls as before.
+
+**It still fails.** Three is what 200 calls a second have under way when six stalls begin. So the second guess is that a replica which had voted yes wakes with
+its last timer long past, and gives up before its peers can vote. Beginning the wait again after a stall should cure that, and has not been tried on real processes.

@@ -51,7 +51,8 @@ impl Load {
 fn ticks_of(stat: &str, is_ours: impl Fn(usize) -> bool) -> Option<(u64, u64)> {
     let lines = stat.lines().filter_map(|line| line.strip_prefix("cpu")?.split_once(' '));
     let ours = lines.filter(|(number, _)| number.parse().is_ok_and(&is_ours));
-    ours.map(|(_, fields)| parse(fields)).try_fold((0, 0), |sum, it| Some((sum.0 + it?.0, sum.1 + it?.1)))
+    ours.map(|(_, fields)| parse(fields))
+        .try_fold((0, 0), |sum, it| Some((sum.0 + it?.0, sum.1 + it?.1)))
 }
 
 fn parse(fields: &str) -> Option<(u64, u64)> {
