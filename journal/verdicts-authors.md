@@ -84,5 +84,5 @@ replicas stand still for 0.9 s, again and again. The first guess, from reading, 
 that it abstains, so every part that arrived meanwhile is given up. Now a replica without its lease counts no silence, and a lapse of under 2 s is not announced.
 The test then lost 3 calls as before.
 
-**It still fails.** Three is what 200 calls a second have under way when six stalls begin. So the second guess is that a replica which had voted yes wakes with
-its last timer long past, and gives up before its peers can vote. Beginning the wait again after a stall should cure that, and has not been tried on real processes.
+Three is what 200 calls a second have under way when six stalls begin. A replica that had voted yes woke with its last timer long past, and gave up before
+its peers could vote. So a wait now begins again after a gap of over half a second between ticks, and at most 2 s late. None of this does more than delay giving up.

@@ -35,7 +35,7 @@ pub(super) fn ends_at(cx: &Context, entry: &Entry) -> Option<(Timestamp, Option<
     }
     let (timing, wait) = (cx.charter.timing(), cx.wait());
     // Under load a part may reach everyone long after its `ts`, and a peer's vote may overtake it.
-    let earliest = talk.voted_yes_at.or(talk.named_at)? + wait;
+    let earliest = cx.end_of_wait(talk.voted_yes_at.or(talk.named_at)?);
     let by_our_clock = |time: Timestamp| earliest.max(cx.now + time.since(cx.clock));
 
     let has_voted = talk.voted_yes_at.is_some();

@@ -102,6 +102,7 @@ impl<S: Store> Context<S> {
 
 impl<S: Store + ?Sized> Context<S> {
     pub fn begin_tick(&mut self, now: Timestamp) {
+        self.note_stall(now);
         (self.now, self.wake) = (self.now.max(now), Timestamp::NEVER);
         self.read_clock();
     }

@@ -23,6 +23,8 @@ const AWAITED: usize = 4 * BEATS_PER_LEASE as usize;
 #[derive(Default)]
 pub(super) struct Pulse {
     next_at: Timestamp,
+    /// When we last came out of a stall.
+    woke_at: Timestamp,
     /// Oldest first.
     sent: VecDeque<Sent>,
 }
@@ -34,6 +36,19 @@ struct Sent {
 }
 
 impl<S: Store + ?Sized> Context<S> {
+    /// Ticks are never further apart than pulses, unless the process has stood still.
+    pub(super) fn note_stall(&mut self, now: Timestamp) {
+        if now.since(self.now) > LEASE / 2 {
+            self.pulse.woke_at = now;
+        }
+    }
+
+    /// When a wait that `began` ends. It begins again after a stall, which peers may have shared, but
+    /// not so late that stalls could keep it from ending.
+    pub fn end_of_wait(&self, began: Timestamp) -> Timestamp {
+        self.pulse.woke_at.clamp(began, began + 2 * LEASE) + self.wait()
+    }
+
     /// Whether a batch must leave, even an empty one.
     pub fn pulse_is_due(&self) -> bool {
         self.is_running() && self.now >= self.pulse.next_at

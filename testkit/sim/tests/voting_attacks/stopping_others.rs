@@ -130,3 +130,23 @@ fn a_part_that_arrives_during_a_stall_of_a_second_is_saved() {
     let done = world.wait(ticket);
     assert!(matches!(done, Done::Committed { .. }), "{done:?}");
 }
+
+/// Two have voted when all five stand still, and every timer of theirs has run out when they wake first.
+#[test]
+fn so_is_one_that_was_half_voted_on_when_it_began() {
+    let (mut world, [down, stalled @ ..]) = one_shard();
+    world.crash(down);
+    world.run_for(ms(2_000));
+    stalled[2..].iter().for_each(|replica| world.pause(*replica));
+    let write = world.put(HONEST, X, "genuine");
+    let ticket = world.start_commit(&write);
+    world.run_for(ms(5));
+    stalled[..2].iter().for_each(|replica| world.pause(*replica));
+    world.run_for(ms(900));
+    for replica in stalled {
+        world.resume(replica);
+        world.run_for(ms(2));
+    }
+    let done = world.wait(ticket);
+    assert!(matches!(done, Done::Committed { .. }), "{done:?}");
+}
