@@ -26,7 +26,7 @@ region, and for one id of the patient, and a void would have to withdraw it. It 
 **A cap for each line, and a share of the whole claim.** A deductible for a stay is of no one line, but `left` must be. Spread by charges, a part falls on
 lines that this plan has no fee for, and is lost. So it goes first to what the contract allows. A second loss came from this plan's own deductible: it
 falls on the first lines, which is where `left` went. Spreading in proportion mends that for a coinsurance but not for a deductible. So lines that share
-an amount share their benefits. A line that the insurer then denies takes its part with it, which the first release moved to other lines.
+an amount share their benefits. The first release moved a denied line's part to other lines. Replicas now hold each line to its own, so a ruling that would lose it is refused until the hospital corrects the claim.
 
 **The deductible.** A secondary plan credits its deductible with what it would have taken alone, but its response shows only what the patient owes. A
 reversal needs the first figure. A new field on the response would not exist before the amendment, so it is noted in the insurer's own record, and only
@@ -59,7 +59,7 @@ say one thing are 500. It is a smaller cut than we had hoped for. What went is t
 | What a plan had paid to the patient did not count as paid: $2,200 on a bill of $1,850 | It comes off what was left, like any payment |
 | A plan that had settled the claim with no payment, as under capitation, was passed over for one that only turned it away | Only a plan that prices the claim overrides it |
 | A FHIR denial, or a payment that was less an offset, became the patient's share by way of `eligible` | Nothing is inferred beside either |
-| A share of the whole stay went to a day that was not covered, or to a small line that was then denied | Covered days and the largest fee come first. A denied line still takes its part with it |
+| A share of the whole stay went to a day that was not covered, or to a small line that was then denied | Covered days and the largest fee come first. A denial that would lose a part is refused |
 | A share above its line's charge was cut to that charge | The excess goes to the other lines |
 | The reversal of a claim that the first release had paid did not negate what the hospital had posted | A ruling on a claim without `left` notes what it found. One with no note keeps the old reasons |
 

@@ -196,6 +196,23 @@ impl Operation for Adjudicate {
             .as_mut()
             .map_or_else(|| (self.deny(claim), Taken::new()), |plan| self.rule_alone(&case, plan));
         let remainder = case.shown.remainder.as_ref();
+        if let Some((remainder, left)) = remainder.zip(claim.left.as_ref()) {
+            let eligible = Vec::from_iter(lines.iter().map(LineRuling::eligible));
+            let payable = |left: &[u32]| -> u64 {
+                left.iter().zip(&eligible).map(|(left, most)| u64::from(*left.min(most))).sum()
+            };
+            let strands = |place: &usize| {
+                self.denial_of(place + 1).is_some()
+                    && left[*place] > 0
+                    && remainder.is_pooled(*place)
+            };
+            let better = remainder.by_line(&eligible);
+            if let Some(place) =
+                (0..left.len()).find(strands).filter(|_| payable(&better) > payable(left))
+            {
+                return Err(Error::Stranded { line: place + 1, left: better });
+            }
+        }
         let found = remainder.filter(|_| claim.left.is_none());
         let found =
             found.map(|it| it.by_line(&Vec::from_iter(lines.iter().map(LineRuling::eligible))));

@@ -14,6 +14,7 @@ mod served;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use bill::check_patient;
 pub use bill::{Flaw, is_claim, patient_named};
 pub(crate) use bill::{id_of, is_copy, is_correction, is_same, without_system};
 pub use case::{Action, Settle};

@@ -32,12 +32,15 @@ pub struct Submit {
     pub mark: Option<String>,
     pub document: Vec<u8>,
     pub note: Vec<u8>,
+    /// Whether a directory has been asked whose the document's responses are. If not, only their names can tell.
+    #[borsh(skip)]
+    pub is_mapped: bool,
 }
 
 impl Submit {
     pub fn new(claim: ClaimId, lines: Vec<Line>) -> Submit {
         let (place, left, reference, mark, document, note) = Default::default();
-        Submit { claim, lines, place, left, reference, mark, document, note }
+        Submit { is_mapped: false, claim, lines, place, left, reference, mark, document, note }
     }
 
     /// As its record has it, but for what depends on other records.
@@ -55,6 +58,9 @@ impl Submit {
         mut claim: Claim,
         earlier: &[Dated<Claim>],
     ) -> Result<Cents, Error> {
+        if !self.is_mapped {
+            crate::fhir::check_patient(&self.document)?;
+        }
         let (id, client) = (&self.claim, transaction.client());
         require_parties(client, id, earlier.is_empty())?;
         Line::check_all(&claim.lines)?;

@@ -1,6 +1,8 @@
 //! A plan's place, and what the plan before has left, as the replicas and the insurer hold a claim to them.
 
-use crate::desk::{CLAIM, Desk, file, scan};
+use serde_json::json;
+
+use crate::desk::{CLAIM, Desk, file, resource, scan};
 use crate::remittances::checked_total;
 
 const SECOND: &str = "claim/r0/W1001/m7/m0/2";
@@ -156,4 +158,33 @@ fn two_policies_with_one_insurer_may_share_a_patient_control_number() {
     });
     assert_eq!(results, ["submitted", "repeated", "corrected", "voided"]);
     assert_eq!(desk.latest(&first)["stage"], "submitted");
+}
+
+#[test]
+fn no_denial_loses_a_share_of_the_whole_claim() {
+    let desk = Desk::open();
+    let claim = "CLM*A*3700***11:B:1*Y*A*Y*Y~SBR*P*18*******CI~CAS*CO*45*1700~CAS*PR*1*400~AMT*D*1600~\
+                 LX*1~SV1*HC:73721*1850*UN*1***1~LX*2~SV1*HC:73721*1850*UN*1***1";
+    let claim = desk.bill("x12", file("B1", &[claim]).replace("SBR*P*18*G", "SBR*S*18*G"));
+    desk.refuses(&format!("claim adjudicate {claim} --deny 1=CO-50"), "[0, 40000]");
+    desk.said(&format!("claim adjudicate {claim} --deny 2=CO-50"));
+    assert_eq!(desk.latest(&claim)["lines"][0]["insurer_owes_cents"], 40_000);
+}
+
+#[test]
+fn another_patients_response_is_refused_in_a_document_that_is_given_by_hand() {
+    let (desk, mut document) = (Desk::open(), resource("A", 1200));
+    let amount = |code, value| json!({ "category": { "coding": [{ "code": code }] }, "amount": { "value": value } });
+    document["patient"] = json!({ "reference": "Patient/ada" });
+    document["insurance"] = json!([
+        { "sequence": 1, "focal": false, "claimResponse": { "reference": "#first" } },
+        { "sequence": 2, "focal": true },
+    ]);
+    document["contained"] = json!([{
+        "resourceType": "ClaimResponse", "id": "first", "status": "active", "use": "claim", "outcome": "complete",
+        "patient": { "reference": "Patient/bob" }, "total": [amount("eligible", 1000), amount("benefit", 800)],
+    }]);
+    let submit = format!("claim submit {CLAIM} --line 73721=1200 --document {document} --as m7");
+    desk.refuses(&submit, "for another patient");
+    desk.said(&submit.replace("Patient/bob", "Patient/ada"));
 }

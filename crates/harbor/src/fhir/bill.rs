@@ -183,13 +183,12 @@ pub(super) fn map(
     }
     let edition = entry.edition(&format!("{} {}", sent["id"], sent["meta"]), &purpose);
     let aliases = resource.other_names().map(|name| Name::of(&name)).collect();
-    let mut patients = resource.responses.iter().filter_map(|it| it.patient.as_ref());
-    let is_anothers = patients.any(|it| is_another(it, &resource.patient, directory));
+    let is_anothers = has_anothers_response(&resource, directory);
     let refusal = refusal.or(is_anothers.then_some(Flaw::OtherPatient));
     let refusal = refusal.map(|flaw| flaw.to_string()).or_else(|| resource.flaw());
     let doubts = resource.remainder.map_or(Vec::new(), |it| it.doubts);
     let (reference, document) = (Some(reference), document.into_bytes());
-    let submit = Submit { reference, document, ..Submit::new(claim, lines) };
+    let submit = Submit { reference, document, is_mapped: true, ..Submit::new(claim, lines) };
     Ok(Bill {
         submit,
         purpose,
@@ -257,6 +256,21 @@ fn patient(reference: &Reference, payer: &str, directory: &Directory) -> Result<
             look_up(|name| patient_named(name, payer, directory), "patient", reference)
         }
         found => found,
+    }
+}
+
+fn has_anothers_response(resource: &Resource, directory: &Directory) -> bool {
+    let mut patients = resource.responses.iter().filter_map(|it| it.patient.as_ref());
+    patients.any(|it| is_another(it, &resource.patient, directory))
+}
+
+/// Checks a document that is given by hand, with no directory to say that two names are one patient's.
+pub(crate) fn check_patient(document: &[u8]) -> Result<(), crate::Error> {
+    match Resource::parse(document) {
+        Ok(it) if has_anothers_response(&it, &Directory::default()) => {
+            Err(crate::Error::Document(Flaw::OtherPatient.to_string()))
+        }
+        _ => Ok(()),
     }
 }
 
