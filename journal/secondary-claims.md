@@ -38,7 +38,7 @@ account and lose the money quietly, so the claim is refused while it can still b
 **`PI` and `OA-45`.** Neither is a contract's write-off, and the first release cut them out of an `AMT*EAF`. Now they are left if the claim says that
 the patient owes them, and not otherwise.
 
-**One reader.** Both formats are mapped to one set of figures, and one function works out what is left. That is 1,170 lines, of which FHIR's many ways to
+**One reader.** Both formats are mapped to one set of figures, and one function works out what is left. That is about 1,250 lines, of which FHIR's many ways to
 say one thing are 500. It is a smaller cut than we had hoped for. What went is the inference of a share from what was not paid, the reading of later plans, and most reasons to refuse.
 
 ## Wrong guesses
