@@ -1,7 +1,7 @@
-# Earlier runs of the check from outside
+# The runs of the check from outside
 
-[The check](../docs/promises.md) grew from 15 promises to 43. These are its runs before `6afe86e`, oldest first. Most were of a version that
-committed on five votes.
+[The check](../docs/promises.md) grew from 15 promises to 43. These are its runs, oldest first. The early ones were of a version that
+committed on five votes, and the last section has those of shard verdicts.
 
 ## What it had found
 
@@ -178,3 +178,76 @@ the simulator at idle priority. **Of 374,432 calls, none was lost, wrong or forb
 - Ten calls on keys of their own were refused beside four replicas, which is [bug 133](bugs/133-own-keys-on-four.md).
 - A snapshot expired after 6 s, as disks were lost and a seat changed hands. That fits [bug 130](bugs/130-snapshot-held-by-too-few.md).
 - One call was refused as too far ahead, a second after every replica's clock had been put right from up to 3 s off, which is beyond the charter's bound. Its client had probably followed the wrong clocks, but we have not shown that.
+
+## Shard verdicts
+
+An independent check made these runs, each once. **Apart from the control that must fail, no call was lost, wrong or forbidden, and none
+ended as unknown beside four working replicas.** *Ours* is `ledgerline-promises --timed --restart-in-rotation`. All others are of
+[the second check](../docs/promises.md#a-second-check), on 2 shards at 150 to 250 calls a second unless they say otherwise.
+
+Both checks were made stricter first. A contended call must now end as saved or as a conflict beside four working replicas, where five
+were needed. The second check had that rule from its seventh run, with a limit of 6 s on the seals beside four. Ours has required fresh
+snapshots and feeds beside four since seed 810112.
+
+| name | liars | faults |
+|---|---|---|
+| disks | `equivocate`, `out-of-step`, deserters | lost, old and damaged disks, backups, power cuts, storms of crashes, pauses, splits; at the end also two copies of a replica |
+| rotations | deserters | new keys beside a power cut or two lost disks, two dead replicas, restarts of all |
+| network | `forge`, `silent`, deserters | cut, lossy and one-way links, wrong clocks, full and frozen disks, three dead replicas, SIGTERM |
+| distant | `silent`, `mixed`, deserters | kills, pauses, cuts, lost and old disks and rolling restarts, at 20 ms within a region and 70 between. The delay is the benchmark's, in the honest replicas |
+| upgrade | `stale` in one shard | 20 s on format 6, clients killed in mid-call, the upgrade with one replica down, and then faults or new keys |
+
+### On the way, with 4 cores of a crowded machine
+
+| commit | run | seed | calls | result |
+|---|---|---|---|---|
+| `3d4a3300` | no fault, and 22 anomalies planted in the record | 810101 | 6,404 | passed, and all 22 were found |
+| | all six disks of a shard put back | 810102 | 995 | failed, as it must: 625 lost writes |
+| | disks | 810103 | 33,831 | passed |
+| | rotations | 810104 | 33,514 | passed |
+| | distant | 810105 | 20,550 | **failed as a test:** its deserters did not start |
+| | network | 810106 | 33,463 | passed |
+| | upgrade, and two copies | 810107 | 19,541 | passed |
+| | ours, sharing its cores with the next | 810108 | 28,672 | **failed:** 5 contended calls were refused beside four |
+| | ours, `--liar mixed` | 810109 | 25,750 | **failed:** 49 were, and the freshness of snapshots had no evidence |
+| `a955e64c` | the same, alone, as a control | 810110 | 26,690 | **failed:** 1 was |
+| | distant, waiting longer for its deserters | 810105 | 20,449 | **failed:** 1 was |
+| | new keys beside `silent` and `equivocate` | 810111 | 31,017 | **failed as a test,** twice: see below |
+| | ours | 810112 | 29,419 | passed |
+| | upgrade, and new keys | 810113 | 19,360 | passed |
+| `3534f1c8` | disks, on one shard at 450 a second with values to 2 KB, beside `mixed` | 810114 | 55,459 | **failed:** 83 contended calls were refused beside four |
+| | ours, `--liar out-of-step` | 810115 | 26,974 | passed |
+
+**The refusals.** Most said that a replica was not ready. The client took two such answers for an outage, though four others were serving.
+So a call that had lost race after race ended as unavailable, and not as a conflict. Since `b7362cde` it takes three. The rest said
+"overloaded" or "timed out", all but one on saturated cores. No change was aimed at those.
+
+**Seed 810111.** It gave a silent liar's seat to a successor that was silent too, and then tried to replace another seat of that shard.
+[The rule](../docs/protocol/charter.md#one-replacement-at-a-time) forbids that, as it did before. But `charter submit` blamed the notice,
+which had run out while it tried. The run also demanded that a replica starts again when a copy of it runs. The copy had taken over its
+connections, so it was isolated instead, until the copy died. That is harmless, and the demand was dropped.
+
+### On `f21d59c9`, side by side on 32 cores
+
+| run | cores | seed | calls | result |
+|---|---|---|---|---|
+| ours, 3 shards at 150 a second | 4 | 920206 | 38,341 | passed |
+| the same, `--liar mixed` | 4 | 920207 | 35,141 | passed |
+| rotations, and two copies | 5 | 920202 | 51,842 | passed. 3 reads of snapshots were refused, which it does not judge |
+| network | 5 | 920204 | 57,436 | passed |
+| upgrade, and new keys | 5 | 920205 | 44,648 | passed |
+| distant | 4 | 920203 | 34,282 | **failed as a test:** its deserters did not start again. It broke no promise |
+| disks | 5 | 920201 | 55,961 | **failed:** 398 calls were not saved or decided beside a quorum, 21 of them on keys of their own |
+
+The last one shared 4 of its 5 cores with a compiler, from about 45 s to 180 s. The median call on own keys took about 40 ms before that, 250 ms
+or more during it, and 55 ms afterwards, and every failure fell in that time. Of the 398, 320 were shed as overload, 59 timed out, 12 were over
+their member's budget, 4 ended as conflicts, and 3 were late. None had any effect.
+
+**A control for it did not finish, because a shard stopped for good.** It had the same seed, for 110 s on 4 other cores. One replica's folder had been put back from a copy
+that the check never synced, and 9 s later a power cut left its store and its log unreadable. In the same storm a second replica lost its disk, as planned, and
+the liar's was stale too. Three stale disks at once are [beyond the assumptions](../docs/threat-model.md#beyond-the-assumptions), and the shard did what that page says.
+This is read from the replicas' logs. The run's calls could not be judged, so the first sentence of this section does not cover it. The check now syncs
+its copies, but has not been run since. So only the timing shows that the compiler caused the 398.
+
+In the second check's runs that measured it, the newest seal beside a quorum was at most 3.8 s old. Every honest replica served again within 6.4 s of a fault's end.
+No run has `38fd25d4`, which came later and changes a timer of round 0. None was near the highest rate that holds.
