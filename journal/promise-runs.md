@@ -247,7 +247,7 @@ their member's budget, 4 ended as conflicts, and 3 were late. None had any effec
 that the check never synced, and 9 s later a power cut left its store and its log unreadable. In the same storm a second replica lost its disk, as planned, and
 the liar's was stale too. Three stale disks at once are [beyond the assumptions](../docs/threat-model.md#beyond-the-assumptions), and the shard did what that page says.
 This is read from the replicas' logs. The run's calls could not be judged, so the first sentence of this section does not cover it. The check now syncs
-its copies, but has not been run since. So only the timing shows that the compiler caused the 398.
+its copies. With that, the control passed: 28,222 calls, none refused beside a quorum, and all 389 on own keys beside four saved. It covers the first half of the failed run's faults.
 
 In the second check's runs that measured it, the newest seal beside a quorum was at most 3.8 s old. Every honest replica served again within 6.4 s of a fault's end.
 No run has `38fd25d4`, which came later and changes a timer of round 0. None was near the highest rate that holds.
