@@ -298,10 +298,11 @@ impl Case {
         let left = || possible.iter().map(|left| places.iter().map(|it| left[*it]));
         let was_left = left().any(|left| left.zip(&paid).all(|(left, paid)| *paid <= left));
         let is_enough = left().any(|left| left.sum::<Dollars>() <= total);
+        // A share of the whole claim names no line, so only its total can be held against the lines.
         let is_in_doubt = self.reports.iter().any(Report::is_in_doubt);
         let is_told = !remainder.doubts.is_empty();
         assert!(
-            total <= *most && (is_in_doubt || (was_left && (is_enough || is_told))),
+            total <= *most && (is_enough || is_told) && (was_left || is_in_doubt),
             "{paid:?} on {places:?} of {possible:?}: {text}"
         );
     }
