@@ -70,6 +70,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [The first touch of memory](first-touch.md)
 - [How the number fell on one machine](the-number-fell.md)
 - [The results with five votes](five-vote-results.md)
+- [How fast shard verdicts are](verdicts-speed.md), beside the protocol that they replaced
 
 ## Liars, overload and faults
 

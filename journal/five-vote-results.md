@@ -1,7 +1,7 @@
 # The results with five votes
 
 *These figures are of eefea63 and before, which committed on five votes. None is claimed for the present version, which
-[takes six](bugs/37-ties.md), and has [its own](../docs/results.md). "This version" and "now" below mean eefea63, unless they speak of six votes.*
+[has another protocol](verdicts.md), and [its own](../docs/results.md). "This version" and "now" below mean eefea63, unless they speak of six votes.*
 
 Under attack, [96 machines](../docs/fleet.md#the-fleet) then held the target of 60,000 transactions a second. This page is about one machine, and ends with a verdict on every target.
 

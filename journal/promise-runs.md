@@ -166,7 +166,7 @@ These were then run once each, beside a control without the fault or the attack.
 | 8,000 a second on one shard, a liar | damaged disks | 89.7% | all | **1** | 5.5 s | **failed:** calls were shed as overload, so probably [bug 137](bugs/137-unknown-in-an-overload.md) |
 | 1,450 a second on skewed keys | members that stall | 86.5% | 97.6% | 0 | 3.7 s | **both failed:** the difference is [bug 65](bugs/65-stallers-on-skewed-keys.md) |
 
-[The matrix](../docs/results.md#the-matrix) missed two rows of 22.
+[The matrix](#the-matrix-at-6afe86e) missed two rows of 22.
 
 While its new case was being tried on an older commit, the check found [bug 139](bugs/139-old-key-turned-away-elsewhere.md). That fix came after `6afe86e`,
 so none of these runs has it. Two more were made **on `1f7f32d`,** which does: that case with the seed that had shown it, and this harness beside liars. Their 44,962 calls broke no promise.
@@ -178,6 +178,19 @@ the simulator at idle priority. **Of 374,432 calls, none was lost, wrong or forb
 - Ten calls on keys of their own were refused beside four replicas, which is [bug 133](bugs/133-own-keys-on-four.md).
 - A snapshot expired after 6 s, as disks were lost and a seat changed hands. That fits [bug 130](bugs/130-snapshot-held-by-too-few.md).
 - One call was refused as too far ahead, a second after every replica's clock had been put right from up to 3 s off, which is beyond the charter's bound. Its client had probably followed the wrong clocks, but we have not shown that.
+
+## The matrix at `6afe86e`
+
+It passed 20 of its 22 rows. It offers 5,000 a second, twice what then held, and that took nearly every core before any fault.
+In one run, on 30 cores of an Intel Xeon whose other two ran tests, 1,600,467 transactions met 41 faults. Every audit was clean, and no outcome was unknown beside five working replicas.
+
+| row | what it missed | why |
+|---|---|---|
+| `restart-all` | A call took 5,819 ms to end | Starved clients: 1% of calls began over 700 ms late, and a call keeps 500 ms in hand |
+| `liar+rolling` | 1 of 199,514 ended as a conflict, where all must be saved | Not known. Four replicas work at a time, and the benchmark does not record the reason |
+
+`restart-all` kills every replica four times, and saved 62%. With five votes it saved 99.98%.
+[The run before](#the-matrix-at-0299517) missed both of these rows too, and three more. Two of those were short of processors, and no fix was made for them.
 
 ## Shard verdicts
 
