@@ -264,3 +264,10 @@ its copies. With that, the control passed: 28,222 calls, none refused beside a q
 
 In the second check's runs that measured it, the newest seal beside a quorum was at most 3.8 s old. Every honest replica served again within 6.4 s of a fault's end.
 No run has `38fd25d4`, which came later and changes a timer of round 0. None was near the highest rate that holds.
+
+### On `cb3bc5ac`, the same seven runs on an idle machine
+
+This has the timer of `38fd25d4`. The seeds were 930001 to 930007. Of 318,697 calls none was lost, wrong or forbidden, and six runs passed, the one
+of bad disks among them. The distant run failed again as a test, for two findings of idleness and no broken promise. So hostile members at a distance are not covered.
+
+The simulator passed 100,000 new seeds on the same replica: 30,000 in each of the first two ranges and 20,000 in each of the others, from 2,000,000 past each range's start.
