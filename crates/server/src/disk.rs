@@ -102,6 +102,11 @@ impl Disk {
         self.0.log().exists()
     }
 
+    /// Founding makes only a log.
+    pub fn has_store(&self) -> bool {
+        self.0.store().exists()
+    }
+
     /// A replica that has voted under an amendment must never start again without it. All replicas
     /// write one within a tick, at about the same time, so this adds only to the links that are `kept`.
     pub fn keep_charter(&self, charter: &Charter, kept: usize) -> Result<(), ServerError> {

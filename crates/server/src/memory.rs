@@ -30,10 +30,16 @@ const PIECE_BYTES: usize = 4 << 20;
 /// Touches memory until the process has grown by so many bytes, and frees it. That helps only if the
 /// allocator keeps what is freed.
 pub fn warm_heap(bytes: usize) {
-    let (before, mut pieces) = (resident_bytes(), Vec::new());
-    while pieces.len() < bytes / PIECE_BYTES && resident_bytes() < before + bytes {
+    touch(bytes, resident_bytes(), resident_bytes);
+}
+
+/// Touches what is still missing of so many `bytes` more than were resident `before`, and says how much that was.
+fn touch(bytes: usize, before: usize, resident: impl Fn() -> usize) -> usize {
+    let mut pieces = Vec::new();
+    while pieces.len() < bytes / PIECE_BYTES && resident() < before + bytes {
         pieces.push(black_box(vec![1_u8; PIECE_BYTES]));
     }
+    pieces.len() * PIECE_BYTES
 }
 
 fn resident_bytes() -> usize {
@@ -43,13 +49,27 @@ fn resident_bytes() -> usize {
 }
 
 /// Warms a replica's heap with processor time that no one else wants. To fail costs only speed.
+/// What its work has touched meanwhile counts, so one that is busy by then is left alone.
 pub(crate) fn warm_heap_aside(charter: &Charter, has_run_before: bool) {
     let bytes = BUSY_BYTES.min(charter.terms().members.len() * BYTES_FOR_A_MEMBER);
+    let at_start = resident_bytes();
     let _ = thread::Builder::new().name("warming".into()).spawn(move || {
         thread::sleep(if has_run_before { AFTER_RESTART } else { AFTER_START });
         // On Linux a priority is a thread's own.
         if rustix::process::setpriority_process(None, LOWEST_PRIORITY).is_ok() {
-            warm_heap(bytes);
+            touch(bytes, at_start, resident_bytes);
         }
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_heap_that_has_grown_by_itself_is_not_warmed_again() {
+        let (bytes, before) = (2 * PIECE_BYTES, 10 << 20);
+        assert_eq!(touch(bytes, before, || before), bytes);
+        assert_eq!(touch(bytes, before, || before + bytes), 0);
+    }
 }

@@ -74,7 +74,7 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
             "it has no vote log, and will rejoin as after a loss. A founder needs --found"
         );
     }
-    warm_heap_aside(&config.charter, disk.has_log());
+    warm_heap_aside(&config.charter, disk.has_store());
     let lost_reads = Counter::default();
     let read_log = config.read_log.as_ref().map(|path| {
         ReadLog::start(path, config.charter.clone(), lost_reads.clone())
