@@ -71,3 +71,16 @@ had not all failed. So any member could have had a free read with each new conne
 Now the read that ends a handshake is also charged to whoever the handshake names. The race has become two tests, one for each order, and neither leaves it to chance.
 Because of rustls's limit, they put one byte of a message after every 32 updates; there are as many updates as before. Both passed
 500 runs of 500 on 32 cores and again on 2. The second fails every time without the new charge, and both do without the charge for records.
+
+## AVX-512 from the library
+
+ed25519-zebra 5.0.1 takes curve25519-dalek 5.1, whose AVX-512 code is mended, and is chosen at run time. These are µs for each signature in a hot loop, on an EPYC that has those instructions,
+as the fastest third of 300 batches. A processor without them gains little.
+
+| signatures, keys | 1, 1 | 2, 2 | 4, 4 | 10, 10 | 30, 30 | 60, 20 |
+|---|---|---|---|---|---|---|
+| ed25519-zebra 4.2 | 39.9 | 30.6 | 23.7 | 19.6 | 19.1 | 12.6 |
+| 5.0.1 | 25.9 | 19.9 | 16.5 | 14.1 | 13.9 | 10.0 |
+
+Its batch decompresses each key again, which is about a fifth of what is left. Avoiding that would mean writing the batch equation ourselves, so we did not.
+The benchmark's `reference_verify_us` is timed with the same library, so it fell too.

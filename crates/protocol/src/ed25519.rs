@@ -3,8 +3,8 @@
 //! signature that one verifier accepts and the next refuses.
 
 use ed25519_zebra::batch::{self, Item};
-use rand_chacha_03::ChaCha20Rng;
-use rand_chacha_03::rand_core::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use rand_chacha::rand_core::SeedableRng;
 
 use crate::{Scheme, SignedMessage};
 
