@@ -20,6 +20,7 @@ use crate::concurrency::ConcurrencyLimit;
 use crate::driver::{Handle, now};
 use crate::queues::Queues;
 use crate::read_cache::ReadCache;
+use crate::vault::Holding;
 use crate::{Error, Expiry, Outage, Transaction};
 
 /// How long a call may take unless it is told otherwise.
@@ -44,6 +45,7 @@ struct Shared {
     queues: Queues,
     read_cache: ReadCache,
     round_turn: Mutex<()>,
+    holding: Holding,
 }
 
 /// What became of a transaction, for good.
@@ -60,6 +62,7 @@ impl Client {
             return Err(Error::Stranger);
         };
         let concurrency = ConcurrencyLimit::new(charter.shards().len());
+        let holding = Holding::new(&charter, member, key);
         let chain = Arc::new(SharedChain::new(charter));
         let clock = Arc::default();
         let driver = Handle::spawn(&chain, &clock, &concurrency, key)?;
@@ -73,6 +76,7 @@ impl Client {
             queues: Queues::default(),
             read_cache: ReadCache::default(),
             round_turn: Mutex::default(),
+            holding,
         })))
     }
 
@@ -122,6 +126,10 @@ impl Client {
 
     pub(crate) fn round_turn(&self) -> &Mutex<()> {
         &self.0.round_turn
+    }
+
+    pub(crate) fn holding(&self) -> &Holding {
+        &self.0.holding
     }
 
     pub(crate) fn read_cache(&self) -> &ReadCache {

@@ -52,6 +52,7 @@ mod snapshot;
 mod status;
 mod transact;
 mod transaction;
+mod vault;
 
 pub use audit::{ShardAudit, Verdict};
 pub use callers::on_behalf_of;
@@ -65,6 +66,7 @@ pub use ledgerline_protocol::{
     ShardId, Stamp, Stranded, Submission, TableTerms, Timestamp, TransactionId, Value, Verified,
     Violation, Write, limits,
 };
+pub use ledgerline_secrecy as secrecy;
 pub use ledgerline_transport::{FileError, read_charter, read_key};
 pub use listing::{Listed, Listing};
 pub use reading::RangeRead;
@@ -72,3 +74,4 @@ pub use snapshot::Snapshot;
 pub use status::{ClusterStatus, ReplicaStatus, ShardStatus};
 pub use transact::{Commit, Options, Saved};
 pub use transaction::Transaction;
+pub use vault::{SETTLING, Vault, VaultError, secrecy_tables};

@@ -198,6 +198,12 @@ impl Transaction {
         Ok(self.rw_set().see(key, entry))
     }
 
+    /// Reads a committed version of a record, which does not become part of the transaction.
+    pub(crate) async fn peek(&self, key: Key) -> Result<Option<Value>, Error> {
+        let reading = Reading { slots: Weak::new(), ..self.0.reading.clone() };
+        self.note(self.0.client.read_entry(key, reading).await).map(record_of)
+    }
+
     async fn fetch(&self, key: &Key, reading: Reading) -> Result<Entry, Error> {
         let (client, takes_turn) = (&self.0.client, self.rw_set().turns.contains(key));
         if takes_turn && client.expect_counter(key, false).is_ok() {

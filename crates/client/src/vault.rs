@@ -1,0 +1,153 @@
+//! Encrypting records so that two members can open them, and no replica can. `docs/encryption.md` is the guide.
+
+mod holding;
+mod naming;
+mod rotation;
+
+use std::time::{Duration, Instant};
+
+use futures::try_join;
+use ledgerline_protocol::{Charter, Key, Kind, PublicKey, TableTerms, Value, Violation};
+use ledgerline_secrecy::{CipherKey, Context, Envelope, Locked, Published};
+
+pub(crate) use holding::Holding;
+pub use rotation::SETTLING;
+
+use crate::{Client, Error, Transaction};
+
+/// Where each member lists its public keys.
+const CIPHER_KEYS: &str = "cipherkey";
+
+/// Where a member gives another the key of its pseudonyms.
+const NAME_KEYS: &str = "namekey";
+
+/// For how long a client goes on encrypting to the key that it has last seen published.
+const FRESH_FOR: Duration = Duration::from_secs(600);
+
+/// The tables that a charter needs for a [`Vault`]. Pseudonyms are used only if it has been founded with theirs.
+pub fn secrecy_tables(with_pseudonyms: bool) -> Vec<TableTerms> {
+    let cipher = TableTerms::new("cipherkey/{member}", Kind::Record, &["member"])
+        .read_by(&["anyone"])
+        .written_by(&["{member}"]);
+    let names = TableTerms::new("namekey/{owner}/{holder}", Kind::WriteOnce, &["owner", "holder"])
+        .read_by(&["{owner}", "{holder}"])
+        .written_by(&["{owner}"]);
+    [cipher].into_iter().chain(with_pseudonyms.then_some(names)).collect()
+}
+
+fn has_table(charter: &Charter, name: &str) -> bool {
+    charter.terms().tables.iter().rev().any(|table| table.name() == name)
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum VaultError {
+    #[error(transparent)]
+    Ledger(#[from] Error),
+    #[error(transparent)]
+    Locked(#[from] Locked),
+}
+
+/// A client's keys, and what it knows of other members'.
+#[derive(Clone, Copy)]
+pub struct Vault<'a> {
+    client: &'a Client,
+    /// What it must read then keeps to this one's timeout, but is no part of it.
+    transaction: Option<&'a Transaction>,
+}
+
+impl Client {
+    pub fn vault(&self) -> Vault<'_> {
+        Vault { client: self, transaction: None }
+    }
+}
+
+impl Transaction {
+    pub fn vault(&self) -> Vault<'_> {
+        Vault { client: self.client(), transaction: Some(self) }
+    }
+}
+
+impl Vault<'_> {
+    /// Whether the charter that is in force has the table for encryption.
+    pub fn encrypts(self) -> bool {
+        has_table(self.client.charter().at(self.client.now()), CIPHER_KEYS)
+    }
+
+    /// A body for this member and the context's peer, under the newest key of each.
+    pub async fn encrypt(self, context: Context<'_>, text: &[u8]) -> Result<Vec<u8>, VaultError> {
+        let pair = try_join!(self.current(self.client.name()), self.current(context.peer))?;
+        match self.keys().encrypt(pair.into(), context, text) {
+            Err(Locked::Missing) => Ok(self.reload().encrypt(pair.into(), context, text)?),
+            body => Ok(body?),
+        }
+    }
+
+    pub async fn open(self, context: Context<'_>, body: &[u8]) -> Result<Vec<u8>, VaultError> {
+        let keys = match self.keys().open(context, body) {
+            Err(Locked::Missing) => self.reload(),
+            text => return Ok(text?),
+        };
+        let text = keys.open(context, body);
+        // Its author must not be able to stop this member by naming a key that never was.
+        if let (Err(Locked::Missing), Some(envelope)) = (&text, Envelope::parse(body)) {
+            let named = keys.pair_of(context.peer, &envelope).ours;
+            if !Box::pin(self.all_keys_of(self.client.name())).await?.contains(&named) {
+                return Err(Locked::Garbled.into());
+            }
+        }
+        Ok(text?)
+    }
+
+    /// Every key that a member has had, in the charter or of its own publishing.
+    pub async fn all_keys_of(self, member: &str) -> Result<Vec<CipherKey>, Error> {
+        let published = self.published(member).await?.generations;
+        Ok(self.charter_keys(member).into_iter().chain(published.iter().map(|it| it.key)).collect())
+    }
+
+    /// Oldest first.
+    fn signing_keys(self, member: &str) -> Vec<PublicKey> {
+        let key_in = |charter: &Charter| Some(charter.member(charter.member_named(member)?).key);
+        let mut keys = Vec::from_iter(self.client.charter().chain().filter_map(key_in));
+        keys.dedup();
+        keys.reverse();
+        keys
+    }
+
+    fn charter_keys(self, member: &str) -> Vec<CipherKey> {
+        self.signing_keys(member).iter().map(|key| CipherKey::of_signing_key(&key.0)).collect()
+    }
+
+    /// The key that a member has last published, or else that which the charter has for it.
+    pub async fn current(self, member: &str) -> Result<CipherKey, Error> {
+        let charter = self.client.charter().at(self.client.now());
+        let signing = charter.member(charter.member_named(member).ok_or(Violation::BadKey)?).key;
+        let known = || holding::locked(&self.client.holding().current);
+        if let Some((at, signer, key)) = known().get(member)
+            && at.elapsed() < FRESH_FOR
+            && *signer == signing
+        {
+            return Ok(*key);
+        }
+        let (at, published) = (Instant::now(), Box::pin(self.published(member)).await?);
+        let key = published.current(member, &signing.0);
+        let key = key.unwrap_or_else(|| CipherKey::of_signing_key(&signing.0));
+        known().insert(member.into(), (at, signing, key));
+        Ok(key)
+    }
+
+    async fn published(self, member: &str) -> Result<Published, Error> {
+        let list = if self.encrypts() { self.peek(list_of(member)).await? } else { None };
+        Ok(Published::decode(list.as_deref().unwrap_or_default()))
+    }
+
+    async fn peek(self, key: Key) -> Result<Option<Value>, Error> {
+        match self.transaction {
+            Some(transaction) => transaction.peek(key).await,
+            None => self.client.get(key).await,
+        }
+    }
+}
+
+fn list_of(member: &str) -> Key {
+    format!("{CIPHER_KEYS}/{member}").into()
+}

@@ -1,0 +1,110 @@
+//! The secrets that a client holds, which follow its keyring's file as that changes.
+
+use std::collections::HashMap;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use foldhash::fast::RandomState;
+use ledgerline_protocol::{Charter, MemberId, PublicKey, SecretKey};
+use ledgerline_secrecy::{
+    CipherKey, Keyring, KeyringError, Keys, Lasting, Locked, Pseudonyms, Secret,
+};
+
+use super::{NAME_KEYS, Vault, has_table};
+
+/// A secret that has been destroyed in the file is dropped at the first use after this long.
+const CHECKED_EVERY: Duration = Duration::from_secs(1);
+
+pub(crate) struct Holding {
+    /// What the key file gives.
+    pub(super) identity: Secret,
+    /// Unless that is not the member's first key.
+    lasting: Option<Lasting>,
+    pub(super) hides_names: bool,
+    loaded: Mutex<Loaded>,
+    /// Each member's newest key, with when it was read, and the signing key that it had then.
+    pub(super) current: Mutex<HashMap<String, (Instant, PublicKey, CipherKey), RandomState>>,
+    pub(super) given: Mutex<HashMap<String, Pseudonyms, RandomState>>,
+}
+
+struct Loaded {
+    keys: Arc<Keys>,
+    file: Option<(PathBuf, Edition)>,
+    checked: Instant,
+}
+
+/// Changes whenever the file does.
+type Edition = Option<(u64, i64, i64)>;
+
+fn edition(path: &Path) -> Edition {
+    path.metadata().ok().map(|it| (it.ino(), it.ctime(), it.ctime_nsec()))
+}
+
+pub(super) fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Holding {
+    pub fn new(charter: &Charter, member: MemberId, key: &SecretKey) -> Holding {
+        let identity = Secret::of_signing_seed(key.expose_seed());
+        let joining = charter.chain().take_while(|it| it.has_member(member)).last();
+        let is_first = joining.is_some_and(|it| it.member(member).key == key.public());
+        let keys = Keys::new(&identity, Keyring::new(&charter.member(member).name)).into();
+        Holding {
+            lasting: is_first.then(|| Lasting::of(&identity)),
+            hides_names: charter.chain().last().is_some_and(|first| has_table(first, NAME_KEYS)),
+            loaded: Loaded { keys, file: None, checked: Instant::now() }.into(),
+            current: Mutex::default(),
+            given: Mutex::default(),
+            identity,
+        }
+    }
+}
+
+impl Vault<'_> {
+    /// Uses the keyring at `path`, from whenever there is one. A member that has never rotated needs none.
+    pub fn use_keyring(self, path: impl AsRef<Path>) -> Result<(), KeyringError> {
+        let path = path.as_ref();
+        let path = std::path::absolute(path).map_err(|it| KeyringError::File(path.into(), it))?;
+        self.load(&mut locked(&self.client.holding().loaded), path)
+    }
+
+    fn load(self, loaded: &mut Loaded, path: PathBuf) -> Result<(), KeyringError> {
+        let (holding, edition) = (self.client.holding(), edition(&path));
+        let keyring = Keyring::read(&path, self.client.name());
+        loaded.file = Some((path, edition));
+        loaded.keys = Keys::new(&holding.identity, keyring?).into();
+        locked(&holding.current).remove(self.client.name());
+        Ok(())
+    }
+
+    pub fn keys(self) -> Arc<Keys> {
+        self.keys_checked_within(CHECKED_EVERY)
+    }
+
+    /// The same, once it has looked at the file again.
+    pub fn reload(self) -> Arc<Keys> {
+        self.keys_checked_within(Duration::ZERO)
+    }
+
+    fn keys_checked_within(self, age: Duration) -> Arc<Keys> {
+        let mut loaded = locked(&self.client.holding().loaded);
+        if let Some((path, known)) = &loaded.file
+            && loaded.checked.elapsed() >= age
+        {
+            let changed = (edition(path) != *known).then(|| path.clone());
+            if let Some(Err(error)) = changed.map(|path| self.load(&mut loaded, path)) {
+                tracing::warn!(%error, "going on with the keyring as it was");
+            }
+            loaded.checked = Instant::now();
+        }
+        loaded.keys.clone()
+    }
+
+    pub(super) fn lasting(self) -> Result<Lasting, Locked> {
+        let kept = self.keys().keyring().lasting.clone();
+        kept.or_else(|| self.client.holding().lasting.clone()).ok_or(Locked::Replaced)
+    }
+}

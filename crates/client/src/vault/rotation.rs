@@ -1,0 +1,153 @@
+//! Changing a keyring: adding a secret, recovering from a loss, and destroying secrets.
+//!
+//! Each returns the keyring as it is to be. Nothing has changed until the caller has written that.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_protocol::{SecretKey, Timestamp};
+use ledgerline_secrecy::{
+    Binding, CipherKey, Context, Generation, Kept, Keyring, Lasting, Level, Locked, Published,
+    Secret,
+};
+
+use super::holding::locked;
+use super::naming::{context, gift_of};
+use super::{FRESH_FOR, Vault, VaultError, list_of};
+use crate::{Error, Transaction};
+
+/// So long after a key was succeeded, no client encrypts to it any more.
+pub const SETTLING: Duration = FRESH_FOR.saturating_mul(2);
+
+const READS_AT_ONCE: usize = 32;
+
+/// Of the keys that one member hands back to another.
+fn returned(peer: &str) -> Context<'_> {
+    Context { peer, subject: "returned keys", binding: Binding { key: "", clear: &[] } }
+}
+
+impl Vault<'_> {
+    /// With a new secret, and with those of any key files that the member has had before.
+    ///
+    /// It must then have every secret that the member has ever had, unless the rest `are_lost`.
+    pub async fn rotated(
+        self,
+        old_keys: &[SecretKey],
+        are_lost: bool,
+    ) -> Result<Keyring, VaultError> {
+        let (keys, name) = (self.reload(), self.client.name());
+        let (mut keyring, all) = (keys.keyring().clone(), self.all_keys_of(name).await?);
+        keyring.lasting = self.lasting().ok();
+        // The charter may have a key that has yet to take over.
+        let (identity, charters) = (&self.client.holding().identity, self.charter_keys(name));
+        let later = Vec::from_iter(charters.iter().skip_while(|it| **it != identity.public()));
+        let is_missing = |key: &&CipherKey| {
+            !keys.holds(key) && !keyring.gone.contains(key) && !later.contains(key)
+        };
+        let mut missing = BTreeSet::from_iter(all.iter().filter(is_missing).copied());
+        for secret in old_keys.iter().map(|key| Secret::of_signing_seed(key.expose_seed())) {
+            let public = secret.public();
+            if !all.contains(&public) {
+                return Err(Error::Stranger.into());
+            }
+            if public == charters[0] {
+                keyring.lasting.get_or_insert_with(|| Lasting::of(&secret));
+            }
+            if missing.remove(&public) || keyring.gone.remove(&public) {
+                keyring.secrets.push(secret);
+            }
+        }
+        match keyring.lasting {
+            None if are_lost => keyring.lasting = Some(Lasting::of(identity)),
+            None => return Err(Locked::Replaced.into()),
+            _ if !missing.is_empty() && !are_lost => return Err(Locked::Missing.into()),
+            _ => {}
+        }
+        keyring.gone.extend(missing);
+        keyring.secrets.push(Secret::generate());
+        Ok(keyring)
+    }
+
+    /// Has everyone encrypt to the newest secret in the keyring. It is safe to repeat.
+    pub async fn publish(self, key: &SecretKey) -> Result<CipherKey, VaultError> {
+        let (keys, name) = (&self.reload(), self.client.name());
+        let held = [&self.client.holding().identity].into_iter().chain(&keys.keyring().secrets);
+        let (gone, held) = (&keys.keyring().gone, &Vec::from_iter(held.map(Secret::public)));
+        let work = |transaction: Transaction| async move {
+            let list = transaction.get(list_of(name)).await?;
+            let mut all = Published::decode(list.as_deref().unwrap_or_default()).generations;
+            for key in gone.iter().chain(held) {
+                if all.iter().all(|it| it.key != *key) {
+                    all.push(Generation { key: *key, since: self.client.now().0 });
+                }
+            }
+            if !all.iter().all(|it| keys.holds(&it.key) || gone.contains(&it.key)) {
+                return Err(VaultError::Locked(Locked::Missing));
+            }
+            let newest = all[all.len() - 1].key;
+            transaction.put(list_of(name), Published::sign(name, all, key.expose_seed()).encode());
+            Ok(newest)
+        };
+        let newest = self.client.transact(work).await?.value;
+        locked(&self.client.holding().current).remove(name);
+        Ok(newest)
+    }
+
+    /// Each key that this member no longer uses, with when the next one was published.
+    pub async fn retired(self) -> Result<Vec<(CipherKey, Timestamp)>, Error> {
+        let all = self.published(self.client.name()).await?.generations;
+        Ok(all.windows(2).map(|pair| (pair[0].key, Timestamp(pair[1].since))).collect())
+    }
+
+    /// The key that the key file gives. What is encrypted to it can be erased only once that file has been replaced.
+    pub fn identity(self) -> CipherKey {
+        self.client.holding().identity.public()
+    }
+
+    /// All the keys that this member has in common with `peer`, encrypted to that one's [current](Self::current) key.
+    pub async fn give_back(self, peer: &str) -> Result<Vec<u8>, VaultError> {
+        let shared = self.reload().shared_with(peer, &self.all_keys_of(peer).await?);
+        self.encrypt(returned(peer), &Kept::encode_all(&shared)).await
+    }
+
+    /// With what `peer` has [given back](Self::give_back), and how many keys that adds.
+    pub async fn recovered(self, peer: &str, given: &[u8]) -> Result<(Keyring, usize), VaultError> {
+        let shared = Kept::decode_all(&self.open(returned(peer), given).await?);
+        let mut keyring = self.reload().keyring().clone();
+        let count = keyring.recover(peer, shared.ok_or(Locked::Garbled)?);
+        // The key of its own pseudonyms comes from the record in which it gave that, so the peer cannot forge it.
+        let gift = gift_of(self.client.name(), peer);
+        if self.hides_names()
+            && let Some(body) = self.peek(gift.clone()).await?
+        {
+            let keys =
+                ledgerline_secrecy::Keys::new(&self.client.holding().identity, keyring.clone());
+            let secret = Secret::from_bytes(&keys.open(context(peer, &gift), &body)?);
+            keyring.lasting.iter_mut().zip(secret).for_each(|(it, key)| it.pseudonyms.0 = key);
+        }
+        Ok((keyring, count))
+    }
+
+    /// Without the secrets of `doomed`, but with what is to be `kept`, and with all that opens keys of pseudonyms.
+    pub async fn without(
+        self,
+        doomed: &BTreeSet<CipherKey>,
+        kept: impl IntoIterator<Item = Kept>,
+    ) -> Result<Keyring, Error> {
+        let (keys, name) = (&self.reload(), self.client.name());
+        let peers = self.client.charter().terms().members.iter().filter(|_| self.hides_names());
+        let gifts = peers.flat_map(|it| {
+            [gift_of(name, &it.name), gift_of(&it.name, name)].map(|gift| (it, gift))
+        });
+        let opening = stream::iter(gifts).map(|(peer, gift)| async move {
+            let key =
+                |body: &[u8]| keys.key_of(context(&peer.name, &gift), body, Level::Subject).ok();
+            Ok::<_, Error>(Vec::from_iter(self.peek(gift.clone()).await?.as_deref().and_then(key)))
+        });
+        let opening = opening.buffer_unordered(READS_AT_ONCE).try_concat().await?;
+        let mut keyring = keys.keyring().clone();
+        keyring.forget(doomed, kept.into_iter().chain(opening));
+        Ok(keyring)
+    }
+}

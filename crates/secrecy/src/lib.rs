@@ -1,0 +1,28 @@
+//! Encryption between pairs of members. `docs/encryption.md` has the construction and its reasons.
+//!
+//! Each key comes from the one above it, so a member can hand over or keep any level without those above.
+//!
+//! ```text
+//! secret    one member's, for X25519. It is rotated, and destroyed to erase a period
+//! pair      agreed between one secret of each of two members
+//! subject   whom the records are about, such as a patient
+//! record    one encrypted body
+//! ```
+//!
+//! Nothing here reads the ledger. The client does that, and applications use this through it.
+
+mod envelope;
+mod keyring;
+mod keys;
+mod lasting;
+mod published;
+mod secret;
+#[cfg(test)]
+mod tests;
+
+pub use envelope::{Binding, Envelope};
+pub use keyring::{Kept, Keyring, KeyringError, Level, Pair};
+pub use keys::{Context, Keys, Locked};
+pub use lasting::{Lasting, PrivateKey, Pseudonyms, is_pseudonym};
+pub use published::{Generation, Published};
+pub use secret::{CipherKey, Secret};
