@@ -32,6 +32,6 @@ mod world;
 pub use dice::Dice;
 pub use disk::{DiskImage, Hardware, MemoryStore};
 pub use network::{Fate, Packet, Rule, Weather};
-pub use setup::{FOUNDED, Setup, client, hostile, later_key, ms, raw, replica};
+pub use setup::{FOUNDED, Setup, client, hostile, later_key, ms, raw, replica, secret_key};
 pub use trade::{CREDIT_LIMIT, trade_tables};
 pub use world::{Beginning, Ticket, World};

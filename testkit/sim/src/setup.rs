@@ -74,7 +74,8 @@ impl Setup {
     }
 }
 
-pub(crate) fn secret_key(replica: ReplicaId) -> SecretKey {
+/// The key that a seat is founded with.
+pub fn secret_key(replica: ReplicaId) -> SecretKey {
     SecretKey::from_seed(Hasher::new("replica").with(&replica).finish().0)
 }
 
