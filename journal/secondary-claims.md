@@ -70,3 +70,58 @@ Every line must agree with a calculation of 15 lines. `billing/places.rs` has th
 
 The random tests of the reader were kept, with three changes. A claim that does not state a share may be refused. One that is paid less than it might be must show a
 doubt. And where an amount for the whole claim has come off several lines' payments, only the total is checked, since no one can tell which line it came off.
+
+## The second pass: three known faults
+
+This supersedes what is said above of a denial that loses a share, of `eligible`, and of the random tests' excuses.
+
+**A share of the whole claim was lost with a denied line.** The cause was that the hospital had to divide it among the lines before anyone knew which would be
+paid. Its guess went by the fees and by the coverage record, and an enrolment that changed afterwards made it wrong.
+
+| option | outcome |
+|---|---|
+| Refuse the ruling for any denial, as for one by hand | Not built. An ordinary stay would wait for a correction, which would make the same guess |
+| Let a ruling exceed a line's `left` within the total | Not built. It gives up the rule for each line |
+| Each line states all that it can hold, and the claim states `left_in_all` | Chosen. One more rule for the replicas. The insurer divides the amount, as it already did for a stored claim. The refusal and the hospital's guess are deleted |
+
+**Another patient's response in a raw write.** Only the hospital's directory knew that two names were one patient's, so the insurer could not check. The mapping
+now puts that knowledge in the document, by giving such a response this insurer's name for the patient. One check, against the claim's key and with no directory, then
+serves every door. A hospital that forges the name can forge the figures too, and only a signed balance would stop that. A stored claim whose response names
+another id is no longer priced until it is corrected. A response from a Bundle also lost the patient that it contained, and passed for anyone's.
+
+**A denial in words was paid.** `eligible` less `benefit` is no longer a share, and the eight guards that looked for signs of a denial went with it. FHIR's own
+categories have no coinsurance, so `eligpercent` names one, if the benefit is just that percentage.
+
+Two more inferences went. An `AMT*EAF` that did not fit was cut down to what was unpaid, and now counts for nothing. An earlier plan that stated no share was taken to leave
+all that it had not paid, if a later one had priced the claim. That paid the first plan's write-off whenever the second put the bill to its deductible.
+
+The reader is not much shorter for it, since what follows added to it. What remains decides where a stated share belongs, or whether two statements are one.
+
+### The tests now say when a refusal or a doubt is right
+
+Each random test asserts that a claim is refused if and only if its model says so, and likewise for a doubt. They draw a few more things, so a seed gives another claim than before.
+One shortfall is allowed, and bounded: in an 837 that does not balance, a share of the claim that equals its lines' counts once. Being exact found four faults at once:
+
+- an `AMT*EAF` had no room for lines without a share, beside a deductible that had come off the payments;
+- a write-off of the whole Claim was counted again as what is outside its items' prices, which hid an unstated share and gave $0 with no doubt;
+- what a line had declined was left although its `AMT*EAF` said otherwise;
+- a plan that turned a claim away with only `AMT*EAF*0` was not passed over.
+
+The deleted cases are back, each with a value. These changed from an amount to a refusal: an `AMT*EAF` that does not fit with no `CAS*PR` (4 cases), an earlier plan with no
+share (3), and `eligible` with no share (4). The cluster tests that gave a share only through `eligible` now name it. The test of a deductible of $10 with $34 unpaid was right, and its
+comment misled: the other $24 may be a denial. It now also has the response that names $34.
+
+### A further attack
+
+240 random claims with a share of the whole, in five spellings, with denials and an ending after submission, agreed with a three-line calculation. Cases by hand found these:
+
+| case | right | came out |
+|---|---|---|
+| a `memberliability` that includes an `OA-100` | $200 | $1,000 |
+| a `PR-1` beside a small `paidtopatient` | $900 | $800 |
+| a deductible in the total, and the coinsurance on the item | $280 | $180, with a doubt |
+| a denied item's share, given only in the total, spilt onto another item's write-off | $350 | $400 |
+| a `DTP*472` of the claim, for a day before the plan began | denied | paid, as of today |
+| a raw claim whose line has a date that is no day | not priced | paid, as of today |
+
+Reading found two more, which have tests too: a `paidtopatient` in another list than the `memberliability`, and a share that counted twice if the payment fell short by just that much.

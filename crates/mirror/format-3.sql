@@ -7,5 +7,6 @@ ALTER TABLE lines ADD COLUMN left_cents BIGINT;
 CREATE TABLE later_claims (
     claim             TEXT PRIMARY KEY,
     plan_place        INTEGER NOT NULL,      -- 2 for a secondary plan
+    left_in_all_cents BIGINT,                -- null unless its lines' left_cents share an amount
     doubts            TEXT                   -- in the earlier plans' figures, one to a line. None of it counts as left
 );

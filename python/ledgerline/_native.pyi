@@ -143,6 +143,9 @@ class Arrival:
     def left(self) -> list[int] | None:
         """What the plan before has left to the patient, of each line."""
     @property
+    def left_in_all(self) -> int | None:
+        """What it has left in all, if the lines share an amount."""
+    @property
     def doubts(self) -> list[str]:
         """What the earlier plans' figures leave in doubt. None of it is counted as left."""
     @property

@@ -111,6 +111,7 @@ pub struct Arrival {
     lines: Vec<Line>,
     place: u8,
     left: Option<Vec<Cents>>,
+    left_in_all: Option<Cents>,
     doubts: Vec<String>,
     replaces: Option<ClaimId>,
     reference: Option<String>,
@@ -129,10 +130,20 @@ impl From<rust::Arrival> for Arrival {
     fn from(rust::Arrival { id, claim, .. }: rust::Arrival) -> Arrival {
         let claim = claim.unwrap_or_default();
         let (place, doubts) = (claim.place_in_order(), claim.doubts());
-        let rust::Claim { lines, left, replaces, reference, document, .. } = claim;
+        let rust::Claim { lines, left, left_in_all, replaces, reference, document, .. } = claim;
         let replaces = replaces.map(|earlier| ClaimId(id.numbered(earlier)));
         let lines = lines.into_iter().map(Line).collect();
-        Arrival { claim: ClaimId(id), lines, place, left, doubts, replaces, reference, document }
+        Arrival {
+            claim: ClaimId(id),
+            lines,
+            place,
+            left,
+            left_in_all,
+            doubts,
+            replaces,
+            reference,
+            document,
+        }
     }
 }
 

@@ -170,6 +170,9 @@ impl Operation for Adjudicate {
         // To deny a claim takes no belief in its document.
         let is_denied = (1..=claim.lines.len()).all(|line| self.denial_of(line).is_some());
         let shown = if is_denied { Shown::or_bare(claim) } else { Shown::checked(&lineage)? };
+        if !is_denied {
+            shown.check_patient(claim, id)?;
+        }
         let mut case =
             Case { lineage: &lineage, shown, offer, billed: lineage[lineage.len() - 1].at };
         if plan.as_ref().is_some_and(|plan| !plan.is_timeless()) || !case.has_its_offer() {
@@ -196,30 +199,12 @@ impl Operation for Adjudicate {
             .as_mut()
             .map_or_else(|| (self.deny(claim), Taken::new()), |plan| self.rule_alone(&case, plan));
         let remainder = case.shown.remainder.as_ref();
-        if let Some((remainder, left)) = remainder.zip(claim.left.as_ref()) {
-            let eligible = Vec::from_iter(lines.iter().map(LineRuling::eligible));
-            let payable = |left: &[u32]| -> u64 {
-                left.iter().zip(&eligible).map(|(left, most)| u64::from(*left.min(most))).sum()
-            };
-            let strands = |place: &usize| {
-                self.denial_of(place + 1).is_some()
-                    && left[*place] > 0
-                    && remainder.is_pooled(*place)
-            };
-            let better = remainder.by_line(&eligible);
-            if let Some(place) =
-                (0..left.len()).find(strands).filter(|_| payable(&better) > payable(left))
-            {
-                return Err(Error::Stranded { line: place + 1, left: better });
-            }
-        }
-        let found = remainder.filter(|_| claim.left.is_none());
-        let found =
-            found.map(|it| it.by_line(&Vec::from_iter(lines.iter().map(LineRuling::eligible))));
-        if let Some(left) = claim.left.as_ref().or(found.as_ref()) {
+        let eligible = Vec::from_iter(lines.iter().map(LineRuling::eligible));
+        let found = case.shown.shared_out(claim, &eligible);
+        if let Some(left) = found.as_ref().or(claim.left.as_ref()) {
             pricing::hold_to(
                 left,
-                |place| remainder.is_some_and(|it| it.is_pooled(place)),
+                |place| remainder.map_or(found.is_some(), |it| it.is_pooled(place)),
                 &mut lines,
             );
         }

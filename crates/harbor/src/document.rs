@@ -5,7 +5,7 @@
 
 use ledgerline_x12::Remainder;
 
-use crate::{Cents, Claim, Dated, Day, Error, Line, Units, fhir, x12};
+use crate::{Cents, Claim, ClaimId, Dated, Day, Error, Line, Units, fhir, x12};
 
 /// What a claim and its document say together.
 pub(crate) struct Shown {
@@ -27,7 +27,9 @@ impl Shown {
     pub fn bare(lines: &[Line]) -> Shown {
         let day = |line: &Line| line.date.as_ref()?.parse().ok().map(|day| (day, day));
         let (days, not_covered) = (lines.iter().map(day).collect(), vec![0; lines.len()]);
-        Shown { place: None, remainder: None, days, not_covered, flaw: None, has_bad_day: false }
+        let bad = lines.iter().position(|line| line.date.is_some() && day(line).is_none());
+        let flaw = bad.map(|place| format!("line {} needs a date such as 2030-01-31", place + 1));
+        Shown { place: None, remainder: None, days, not_covered, flaw, has_bad_day: bad.is_some() }
     }
 
     pub fn read(claim: &Claim) -> Result<Shown, Error> {
@@ -39,7 +41,8 @@ impl Shown {
             {
                 shown.widen(place, days, is_in_days.then_some(line.units), resource.stay());
             }
-            (shown.flaw, shown.has_bad_day) = (resource.flaw(), resource.check_days().is_err());
+            shown.flaw = shown.flaw.or(resource.flaw());
+            shown.has_bad_day |= resource.check_days().is_err();
             (shown.place, shown.remainder) = (Some(resource.place), resource.remainder);
         } else if x12::passes_for_claim(&claim.document) {
             let sent = x12::shown_by(claim).map_err(|why| Error::Document(why.into()))?;
@@ -50,7 +53,7 @@ impl Shown {
                 shown.widen(place, days.map(|day| day.as_ref()?.parse().ok()), count, stay);
                 shown.not_covered[place] = service.not_covered;
             }
-            (shown.place, shown.flaw) = (Some(x12::place(&sent)), sent.flaw());
+            (shown.place, shown.flaw) = (Some(x12::place(&sent)), shown.flaw.or(sent.flaw()));
             shown.remainder = sent.earlier.map(|earlier| earlier.remainder);
         }
         Ok(shown)
@@ -81,6 +84,21 @@ impl Shown {
         }
     }
 
+    /// Checks that the earlier plans' rulings are for the patient of the claim with this `id`.
+    pub fn check_patient(&self, claim: &Claim, id: &ClaimId) -> Result<(), Error> {
+        self.remainder.as_ref().map_or(Ok(()), |_| fhir::check_patient(&claim.document, id))
+    }
+
+    /// What is left of each line once so much is `allowed` of it, unless the claim's own `left` settles that.
+    pub fn shared_out(&self, claim: &Claim, allowed: &[Cents]) -> Option<Vec<Cents>> {
+        let Some(left) = &claim.left else {
+            return Some(self.remainder.as_ref()?.by_line(allowed));
+        };
+        let in_all = claim.left_in_all?;
+        let remainder = self.remainder.clone().unwrap_or_else(|| Remainder::after(left, &[]));
+        Some(remainder.within(left, in_all).by_line(allowed))
+    }
+
     /// Checks the newest of a claim's versions as its insurer must. It cannot be rid of an earlier plan, nor
     /// state that more is left than its document does.
     pub fn checked(lineage: &[Dated<Claim>]) -> Result<Shown, Error> {
@@ -93,7 +111,7 @@ impl Shown {
             .remainder
             .as_ref()
             .zip(claim.left.as_ref())
-            .is_some_and(|(it, left)| !it.covers(left))
+            .is_some_and(|(it, left)| !it.covers(left, claim.left_in_all))
         {
             "it leaves less of a line than the claim states"
         } else if place_of(earlier) > place.or(Some(1))

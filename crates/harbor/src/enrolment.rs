@@ -66,14 +66,6 @@ impl Cover {
     pub fn places(&self, days: (Day, Day)) -> impl Iterator<Item = u64> {
         self.calendar.during(days).map(|span| span.value).filter(|place| *place > 0)
     }
-
-    /// Whether it covers a day, as far as a record that was `written` then tells.
-    pub fn has(&self, day: Day, written: SystemTime) -> bool {
-        match self.calendar.0.is_empty() {
-            true => self.coverage.active || day <= Day::of(written),
-            false => self.calendar.at(day).is_some(),
-        }
-    }
 }
 
 impl Enrol {

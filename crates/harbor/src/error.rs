@@ -16,11 +16,6 @@ pub enum Error {
     Malformed(&'static str),
     #[error("not priced, since its document did not follow its format: {0}")]
     Document(String),
-    #[error(
-        "line {line} holds part of a share of the whole claim, which its denial would lose: ask the hospital for a \
-         correction without that line, or one that leaves these cents of the lines: {left:?}"
-    )]
-    Stranded { line: usize, left: Vec<u32> },
     #[error("the patient's coverage has lapsed")]
     NotCovered,
     #[error("the contract has no fee for procedure {0}")]

@@ -49,7 +49,14 @@ impl Claim {
     /// Why each cent of each line is not in its benefit. A line's reductions and its benefit add up to its charge.
     pub fn reductions(&self, response: &Response) -> Vec<Vec<(Reason, Cents)>> {
         let shown = Shown::or_bare(self);
-        let left = self.left.as_ref().or(response.left.as_ref());
+        // If the lines share an amount, it is the response that says which of them has it.
+        let stated = self.left.as_ref().filter(|_| self.left_in_all.is_none());
+        let eligible = Vec::from_iter(response.lines.iter().map(LineRuling::eligible));
+        let unnoted = self
+            .left_in_all
+            .filter(|_| response.left.is_none() && eligible.len() == self.lines.len());
+        let unnoted = unnoted.and_then(|_| shown.shared_out(self, &eligible));
+        let left = stated.or(response.left.as_ref()).or(unnoted.as_ref());
         // The first release noted no `left`, and put its adjustment down to other plans. A reversal must say the same.
         let is_of_first_release =
             left.is_none() && self.place.is_none() && shows_other_plan(&self.document);

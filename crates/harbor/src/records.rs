@@ -160,6 +160,8 @@ pub struct Claim {
     pub place: Option<u8>,
     /// What the plan before has left to the patient, of each line. No ruling can share out more.
     pub left: Option<Vec<Cents>>,
+    /// What it has left in all, if the lines share an amount. Each one's `left` then has as much of that as it can hold.
+    pub left_in_all: Option<Cents>,
     /// The id of the claim that it corrects.
     pub replaces: Option<u64>,
     /// How many corrections have led to it.
@@ -192,6 +194,7 @@ impl Claim {
             self.in_force.map(|offer| format!(" in_force={offer}")),
             self.place.map(|place| format!(" place={place}")),
             self.left.as_ref().map(|left| format!(" left={}", list(left.iter()))),
+            self.left_in_all.map(|cents| format!(" left_in_all={cents}")),
         ];
         all.into_iter().flatten().collect()
     }
@@ -253,6 +256,7 @@ impl Record for Claim {
             in_force: fields.number("in_force"),
             place: fields.number("place"),
             left,
+            left_in_all: fields.number("left_in_all"),
             offer: fields.number("offer")?,
             replaces: id_in(fields, "replaces")?,
             revision: fields.number("revision")?,
@@ -574,6 +578,7 @@ mod tests {
             days,
             place,
             left,
+            left_in_all: Some(2),
             reference,
             replaces: Some(0),
             revision: 1,

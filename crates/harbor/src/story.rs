@@ -223,6 +223,8 @@ struct VersionForm {
     priced_by: String,
     /// Its plan's place among the patient's. The first is 1.
     place: u8,
+    /// What the plan before has left in all, if the lines' `left_cents` share an amount.
+    left_in_all_cents: Option<u32>,
     /// What the earlier plans' figures leave in doubt. None of it is counted as left.
     doubts: Vec<String>,
     submitted_at: Option<String>,
@@ -297,6 +299,7 @@ fn version_form(story: &Story, version: &Version) -> VersionForm {
         reference: claim.reference.clone(),
         priced_by: version.id.contract().offer_key(claim.offer).to_string(),
         place: claim.place_in_order(),
+        left_in_all_cents: claim.left_in_all,
         doubts: claim.doubts(),
         submitted_at: story.time(&version.claim),
         billed_cents: claim.billed(),

@@ -32,15 +32,15 @@ pub struct Submit {
     pub mark: Option<String>,
     pub document: Vec<u8>,
     pub note: Vec<u8>,
-    /// Whether a directory has been asked whose the document's responses are. If not, only their names can tell.
-    #[borsh(skip)]
-    pub is_mapped: bool,
 }
+
+/// What is left of each line, and in all if the lines share some of that.
+type Left = (Vec<Cents>, Option<Cents>);
 
 impl Submit {
     pub fn new(claim: ClaimId, lines: Vec<Line>) -> Submit {
         let (place, left, reference, mark, document, note) = Default::default();
-        Submit { is_mapped: false, claim, lines, place, left, reference, mark, document, note }
+        Submit { claim, lines, place, left, reference, mark, document, note }
     }
 
     /// As its record has it, but for what depends on other records.
@@ -58,9 +58,6 @@ impl Submit {
         mut claim: Claim,
         earlier: &[Dated<Claim>],
     ) -> Result<Cents, Error> {
-        if !self.is_mapped {
-            crate::fhir::check_patient(&self.document)?;
-        }
         let (id, client) = (&self.claim, transaction.client());
         require_parties(client, id, earlier.is_empty())?;
         Line::check_all(&claim.lines)?;
@@ -70,6 +67,7 @@ impl Submit {
         )?;
         let (shown, is_sound) = Shown::read(&claim)
             .map_or_else(|_| (Shown::bare(&claim.lines), false), |it| (it, true));
+        shown.check_patient(&claim, id)?;
         let billed = earlier.last().map_or_else(|| Day::of(client.now().date()), day_billed);
         let days = days(&shown, billed);
         if earlier.is_empty() {
@@ -100,16 +98,7 @@ impl Submit {
 
         let given = Vec::from_iter(cover.iter().flat_map(|cover| cover.record.places(days)));
         let place = self.place_among(&shown, &given, earlier)?;
-        let left = self.left_of_lines(place, &shown, || {
-            let is_covered = |days: &Option<(Day, Day)>| {
-                let (first, last) = days.unwrap_or((billed, billed));
-                cover
-                    .as_ref()
-                    .is_none_or(|it| it.record.has(first, it.at) && it.record.has(last, it.at))
-            };
-            let all = schedule.covered(&self.lines, &shown).into_iter().zip(&shown.days);
-            all.map(|(cents, days)| if is_covered(days) { cents } else { 0 }).collect()
-        })?;
+        let (left, in_all) = self.left_of_lines(place, &shown)?.unzip();
         if declares(client, "claim", "place") {
             // What a document that fails its checks says of other plans is not known.
             let is_known = place > 1
@@ -117,6 +106,7 @@ impl Submit {
                 || shown.place.is_some()
                 || (is_sound && !document::may_hide_a_plan(earlier));
             (claim.place, claim.left) = (is_known.then_some(place), left);
+            claim.left_in_all = in_all.flatten();
             let has_places =
                 cover.is_some_and(|it| it.record.calendar.0.iter().any(|it| it.value > 0));
             claim.days = (has_places || !contract.calendar.0.is_empty()).then_some(days);
@@ -155,21 +145,20 @@ impl Submit {
         other.map_or(Ok(stated), |(wanted, by)| Err(Error::Place { stated, wanted, by }))
     }
 
-    fn left_of_lines(
-        &self,
-        place: u8,
-        shown: &Shown,
-        payable: impl FnOnce() -> Vec<Cents>,
-    ) -> Result<Option<Vec<Cents>>, Error> {
+    fn left_of_lines(&self, place: u8, shown: &Shown) -> Result<Option<Left>, Error> {
         let fits = |left: &[Cents]| {
             left.len() == self.lines.len()
                 && left.iter().zip(&self.lines).all(|(left, line)| *left <= line.billed)
-                && shown.remainder.as_ref().is_none_or(|it| it.covers(left))
+                && shown.remainder.as_ref().is_none_or(|it| it.covers(left, None))
         };
         match (&self.left, &shown.remainder) {
-            (Some(left), _) if place > 1 && fits(left) => Ok(Some(left.clone())),
+            (Some(left), _) if place > 1 && fits(left) => Ok(Some((left.clone(), None))),
             (Some(_), _) => Err(Error::BadLeft),
-            (None, Some(remainder)) => Ok(Some(remainder.by_line(&payable()))),
+            (None, Some(remainder)) => {
+                let left = Vec::from_iter((0..self.lines.len()).map(|it| remainder.most_of(it)));
+                let in_all = (!remainder.covers(&left, None)).then(|| remainder.cents());
+                Ok(Some((left, in_all)))
+            }
             (None, None) if place > 1 => Err(Error::NoLeft(place)),
             (None, None) => Ok(None),
         }

@@ -214,6 +214,13 @@ fn days(segment: &Segment, element: usize) -> Result<[String; 2], Fault> {
     }
 }
 
+/// The first and the last of all the days of service that are given. None is passed over, since the price goes by them.
+fn days_of_service(segments: &[Segment]) -> Result<Option<[String; 2]>, Fault> {
+    let given = segments.iter().filter(|it| it.is("DTP", "434") || it.is("DTP", "472"));
+    let all = given.map(|it| days(it, 3)).collect::<Result<Vec<_>, _>>()?.concat();
+    Ok(all.iter().min().zip(all.iter().max()).map(|(first, last)| [first.clone(), last.clone()]))
+}
+
 impl Party {
     /// The one that a level names with `NM1` and this code.
     fn read(level: &[Segment], code: &str, role: &str, claim: &Segment) -> Result<Party, Fault> {
@@ -258,7 +265,7 @@ impl Claim {
         }
         let text = text_of(above, run)?;
         let own = until(run, &["SBR", "LX"]);
-        let statement = find(own, "DTP", "434").map(|it| days(it, 3)).transpose()?;
+        let statement = days_of_service(own)?;
         let (frequency, facility) = frequency(clm)?;
         let policy = |element| {
             insured.iter().find(|it| it.id() == "SBR").map_or("", |it| it.element(element))
@@ -408,7 +415,7 @@ impl Service {
             || segment.wrong(at + 3, Wrong::Character, "units must be above 0, to three places");
         // What follows an SVD is another payer's ruling on the line.
         let own = until(line, &["SVD"]);
-        let own_days = find(own, "DTP", "472").map(|it| days(it, 3)).transpose()?;
+        let own_days = days_of_service(line)?;
         let (date, last_date) =
             own_days.or(statement.clone()).map(|[first, last]| (first, last)).unzip();
         let charge = cents(segment, at + 1)?;

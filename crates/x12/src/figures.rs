@@ -74,11 +74,16 @@ impl Figures {
         charge - self.paid - self.adjusted
     }
 
-    /// What the patient owes of a line, if anyone says. The hospital can add only what is declined or unbound.
+    /// What the hospital asks for a line, if the line has room for that. It can add only what is declined or unbound.
+    pub(crate) fn asked_of(&self, charge: i64) -> Option<i64> {
+        let most = self.share.unwrap_or(i64::MAX).min(self.rest_of(charge));
+        self.asked.filter(|asked| *asked <= most + self.declined + self.unbound)
+    }
+
+    /// What the patient owes of a line, if anyone says.
     pub(crate) fn share_of(&self, charge: i64) -> Option<i64> {
         let stated = self.share.map(|share| share.min(self.rest_of(charge)));
-        let most = stated.unwrap_or(self.rest_of(charge)) + self.declined + self.unbound;
-        self.asked.map(|asked| asked.min(most)).or(stated).map(|share| share.max(0))
+        self.asked_of(charge).or(stated).map(|share| share.max(0))
     }
 }
 

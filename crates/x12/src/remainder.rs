@@ -30,6 +30,8 @@ struct Ruling<'a> {
     all: Figures,
     /// How much more its lines are said to be paid than it has paid.
     taken_off: i64,
+    /// What the hospital asks for the claim, if the plan's figures have room for that.
+    asked: Option<i64>,
 }
 
 /// The line that has the price of those that are only said to be included in another: the one that has been raised
@@ -61,7 +63,9 @@ impl<'a> Ruling<'a> {
             report.joined.clone()
         };
         let lines = bundles(charges.len(), joined).into_iter().map(line).collect();
-        Ruling { report, lines, all, taken_off: (of_lines.paid - own.paid).max(0) }
+        let taken_off = (of_lines.paid - own.paid).max(0);
+        let ruling = Ruling { report, lines, all, taken_off, asked: None };
+        Ruling { asked: own.asked.filter(|asked| *asked <= ruling.most() + all.unbound), ..ruling }
     }
 
     fn rest(&self) -> i64 {
@@ -69,7 +73,7 @@ impl<'a> Ruling<'a> {
     }
 
     fn states_a_share(&self) -> bool {
-        self.all.share.or(self.all.asked).is_some()
+        self.all.share.or(self.asked).is_some() || self.open().count() < self.lines.len()
     }
 
     /// Whether all that it says is that the claim is for another plan to cover.
@@ -106,20 +110,17 @@ impl<'a> Ruling<'a> {
     /// The most that its figures can leave, without what is unbound.
     fn most(&self) -> i64 {
         let open = self.open().map(|line| line.rest().max(0)).sum::<i64>() + self.moved();
-        (self.of_lines() + self.report.own.share.unwrap_or(open)).min(self.rest())
-            + self.all.declined
+        // A share that has only come off the lines' payments says nothing of the open lines.
+        let own = self.report.own.share.filter(|share| !(1..=self.taken_off).contains(share));
+        (self.of_lines() + own.unwrap_or(open)).min(self.rest()) + self.all.declined
     }
 
-    /// What it leaves in all. Unless that `counts` by itself, it is only a bound on a later plan's word.
-    fn left(&self, counts: bool) -> i64 {
-        let stated = self.of_lines() + self.report.own.share.unwrap_or(0);
-        let left = match self.report.own.asked {
-            Some(asked) => asked.min(self.most() + self.all.unbound),
-            None if counts && !self.passes_it_on() => stated,
-            None if self.states_a_share() => stated + self.all.declined,
-            None => self.most(),
-        };
-        left.min(self.rest() + self.all.declined + self.all.unbound).max(0)
+    /// What it leaves in all. What it has declined is left too if a later plan `is_priced`, and so has taken that on.
+    fn left(&self, is_priced: bool) -> i64 {
+        let is_taken_on = (is_priced && self.all.asked.is_none()) || self.passes_it_on();
+        let declined = if is_taken_on { self.all.declined } else { 0 };
+        let stated = self.of_lines() + self.report.own.share.unwrap_or(0) + declined;
+        self.asked.unwrap_or(stated).min(self.rest() + self.all.declined + self.all.unbound).max(0)
     }
 
     fn is_contradictory(&self) -> bool {
@@ -133,14 +134,14 @@ impl<'a> Ruling<'a> {
 
     /// What it has not accounted for, where the hospital does not say what is owed either.
     fn unexplained(&self) -> i64 {
-        let asked = self.lines.iter().filter(|line| line.figures.asked.is_some());
+        let asked = self.lines.iter().filter(|it| it.figures.asked_of(it.charge).is_some());
         let answered: i64 = asked.map(|line| line.rest() - line.figures.share.unwrap_or(0)).sum();
         let rest = self.rest() - self.all.share.unwrap_or(0) - self.all.unpriced - answered;
-        if self.report.own.asked.is_some() { 0 } else { rest }
+        if self.asked.is_some() { 0 } else { rest.max(0) }
     }
 
-    fn doubts(&self) -> impl Iterator<Item = String> {
-        let (left, share) = (self.left(true), self.all.share.unwrap_or(0));
+    fn doubts(&self, left: i64) -> impl Iterator<Item = String> {
+        let share = self.all.share.unwrap_or(0);
         let asked = self.report.own.asked.or(self.all.asked);
         let all = [
             (self.unexplained(), "is neither paid, adjusted nor left to the patient"),
@@ -153,12 +154,12 @@ impl<'a> Ruling<'a> {
     }
 
     /// Why nothing can be made of it.
-    fn flaw(&self, counts: bool) -> Option<&'static str> {
+    fn flaw(&self, left: i64) -> Option<&'static str> {
         let is_open =
-            self.unexplained() > 0 || (self.all.share.is_none() && self.doubts().count() > 0);
+            self.unexplained() > 0 || (!self.states_a_share() && self.doubts(left).count() > 0);
         if self.is_contradictory() {
             Some("its figures contradict each other, or come to more than was billed")
-        } else if counts && is_open && self.left(true) == 0 {
+        } else if is_open && left == 0 {
             Some("it does not say what the patient owes")
         } else {
             None
@@ -174,15 +175,20 @@ impl<'a> Ruling<'a> {
         };
         let Figures { asked, declined, .. } = self.report.own;
         let moved = (self.moved() + asked.map_or(0, |_| declined)).min(self.taken_off);
-        // What is of no one line goes first to the lines that have no share.
-        let spare = (pool - moved - self.open().map(rest).sum::<i64>()).max(0);
+        // What is of no one line goes to the lines that have no share, then to the others, and last beyond their prices.
+        let priced = |it: &Line| (rest(it) - it.figures.unpriced).max(0);
+        let open = |it: &Line| it.share.map_or(priced(it), |_| 0);
+        let unmoved = (pool - moved).max(0);
+        let spare = (unmoved - self.lines.iter().map(open).sum::<i64>()).max(0);
+        let beyond = (unmoved - self.lines.iter().map(priced).sum::<i64>()).max(0);
         // A share that is above its line's charge is owed all the same, and goes to the other lines.
         let own = |line: &Line| line.share.unwrap_or(0).min(line.charge);
         let above = self.of_lines() - self.lines.iter().map(own).sum::<i64>();
         let line_at = vec![0; self.report.lines.len()];
         let mut budget = Budget { lines: Vec::new(), line_at, pool: pool + above };
         for (number, line) in self.lines.iter().enumerate() {
-            let unshared = if line.share.is_some() { rest(line).min(spare) } else { rest(line) };
+            let unshared =
+                rest(line).min(priced(line) + beyond).min(open(line) + spare).min(unmoved);
             let room = unshared + moved.min(line.figures.paid.max(0));
             budget.lines.push(Allowance { own: own(line), room: room + above });
             line.places.iter().for_each(|place| budget.line_at[*place] = number);
@@ -258,21 +264,23 @@ impl Remainder {
             flaw: None,
         };
         for (turn, ruling) in rulings.iter().enumerate() {
-            let later = &rulings[turn + 1..];
-            let counts = !later.iter().any(Ruling::has_priced);
-            let of_plan = |what: &str| format!("plan {}: {what}", turn + 1);
-            let flaw = ruling.flaw(counts).map(of_plan);
-            all.doubts.extend(flaw.clone());
-            all.doubts.extend(ruling.doubts().filter(|_| counts).map(|it| of_plan(&it)));
-            all.flaw = all.flaw.or(flaw);
+            let is_priced = rulings[turn + 1..].iter().any(Ruling::has_priced);
+            let left = ruling.left(is_priced);
             // One that has only turned the claim away is passed over, if a later one has priced it all the same.
-            let left = ruling.left(counts);
-            let is_written_off = [left, ruling.all.paid, ruling.all.sent, ruling.rest()] == [0; 4];
-            if !is_written_off || counts {
-                all.add(ruling, left);
+            let Figures { paid, sent, share, .. } = ruling.all;
+            let is_written_off =
+                [left, paid, sent, share.unwrap_or(0), ruling.unexplained()] == [0; 5];
+            if is_written_off && is_priced && !ruling.is_contradictory() {
+                continue;
             }
+            let of_plan = |what: &str| format!("plan {}: {what}", turn + 1);
+            let flaw = ruling.flaw(left).map(of_plan);
+            all.doubts.extend(flaw.clone());
+            all.doubts.extend(ruling.doubts(left).map(|it| of_plan(&it)));
+            all.flaw = all.flaw.or(flaw);
+            all.add(ruling, left);
         }
-        let said = rulings.last().filter(|it| !it.passes_it_on()).map_or(0, |it| it.left(true));
+        let said = rulings.last().filter(|it| !it.passes_it_on()).map_or(0, |it| it.left(false));
         let what =
             "of the patient's share is more than the lines charge, or than a plan before had left";
         all.doubts.extend(doubt(said - all.cents, what));
@@ -299,10 +307,26 @@ impl Remainder {
         self.cents = self.by_line(&vec![0; self.included.len()]).into_iter().map(i64::from).sum();
     }
 
+    /// What is left in all.
+    pub fn cents(&self) -> u32 {
+        self.cents.try_into().unwrap_or(u32::MAX)
+    }
+
+    /// The most that can be left of the line at `place`. It has that much if no other takes what they share.
+    pub fn most_of(&self, place: usize) -> u32 {
+        self.budgets.iter().map(|budget| budget.left_of(place)).fold(self.cents, i64::min) as u32
+    }
+
+    /// Holds it to what a claim states as `left` of each line, and `in_all`.
+    pub fn within(mut self, left: &[u32], in_all: u32) -> Remainder {
+        let charges = self.budgets[0].lines.iter_mut().zip(left);
+        charges.for_each(|(line, left)| line.own = line.own.min((*left).into()));
+        Remainder { cents: self.cents.min(in_all.into()), ..self }
+    }
+
     /// Takes what is still owed of the line at `place`, up to the `most` that is wanted.
     pub fn take(&mut self, place: usize, most: u32) -> u32 {
-        let limits = self.budgets.iter().map(|budget| budget.left_of(place));
-        let owed = limits.fold(self.cents.min(most.into()), i64::min);
+        let owed = i64::from(self.most_of(place).min(most));
         self.budgets.iter_mut().for_each(|budget| _ = budget.spend(place, owed));
         self.cents -= owed;
         owed as u32
@@ -318,11 +342,14 @@ impl Remainder {
         left
     }
 
-    /// Whether so much can be `left` of each line.
-    pub fn covers(&self, left: &[u32]) -> bool {
+    /// Whether so much can be `left` of each line: of all at once, unless they are held to so much `in_all`.
+    pub fn covers(&self, left: &[u32], in_all: Option<u32>) -> bool {
         let mut rest = self.clone();
-        left.len() == self.included.len()
-            && left.iter().enumerate().all(|(place, cents)| rest.take(place, *cents) == *cents)
+        let fits = |(place, cents): (usize, &u32)| match in_all {
+            Some(in_all) => *cents <= self.most_of(place) && in_all <= self.cents(),
+            None => rest.take(place, *cents) == *cents,
+        };
+        left.len() == self.included.len() && left.iter().enumerate().all(fits)
     }
 
     /// Whether the line shares in an amount that a plan has left of several lines, or of the whole claim.

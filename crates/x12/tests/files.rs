@@ -203,7 +203,7 @@ fn what_other_plans_have_left_is_what_the_last_leaves_to_the_patient() {
         ("S", "SBR*P~CAS*PR*45*40**2*20~AMT*D*90~", Some(60)),
         ("S", "SBR*P~AMT*A8*150~", Some(150)),
         ("S", "SBR*P~AMT*D*90~AMT*EAF*20~", Some(20)),
-        ("S", "SBR*P~AMT*D*90~AMT*EAF*100~", Some(60)),
+        ("S", "SBR*P~AMT*D*90~AMT*EAF*100~", None),
         ("S", "SBR*P~CAS*CO*45*40~CAS*PR*1*25**2*-5~AMT*D*90~", Some(20)),
         ("S", "SBR*P~CAS*CO*45*40~AMT*D*90~", None),
         ("S", "SBR*P~CAS*CO*45*40~CAS*PR*2*20~AMT*D*90~AMT*EAF*60~", Some(20)),
@@ -213,7 +213,8 @@ fn what_other_plans_have_left_is_what_the_last_leaves_to_the_patient() {
         ("S", "SBR*P~CAS*CO*96*150~AMT*D*0~", Some(0)),
         ("T", "SBR*S~CAS*OA*23*130~CAS*PR*2*5~AMT*D*15~SBR*P~AMT*D*90~AMT*EAF*20~", Some(5)),
         ("T", "SBR*P~AMT*D*90~AMT*EAF*20~SBR*S~AMT*D*15~", None),
-        ("T", "SBR*P~AMT*D*90~SBR*S~CAS*OA*23*130~CAS*PR*2*5~AMT*D*15~", Some(5)),
+        ("T", "SBR*P~AMT*D*90~SBR*S~CAS*OA*23*130~CAS*PR*2*5~AMT*D*15~", None),
+        ("T", "SBR*P~AMT*D*90~SBR*S~CAS*PR*1*150~AMT*D*0~", None),
         ("T", "SBR*P~AMT*D*90~SBR*S~CAS*PR*204*150~AMT*D*0~", None),
         ("T", "SBR*P~AMT*D*90~SBR*S~CAS*OA*23*90~CAS*CO*27*60~AMT*D*0~", None),
         ("T", "SBR*P~CAS*OA*100*90~CAS*CO*45*60~AMT*D*0~SBR*S~CAS*PR*27*150~AMT*D*0~", Some(0)),
@@ -340,12 +341,25 @@ fn a_write_off_is_not_paid_because_the_plan_has_paid_the_hospital_nothing() {
         ("CAS*CO*45*40~CAS*PR*1*110~AMT*D*0~AMT*EAF*150~", ["", ""], 110),
         ("AMT*D*0~", ["SVD*7*0~CAS*CO*45*40~CAS*PR*1*60~AMT*EAF*100~", settled], 60),
         ("CAS*CO*45*40~AMT*D*0~AMT*EAF*100~", ["SVD*7*0~CAS*PR*1*60~", settled], 60),
-        ("CAS*CO*45*40~AMT*D*0~AMT*EAF*150~", ["", ""], 110),
+        // No contract makes the hospital write these off.
+        ("CAS*PI*45*40~CAS*PR*1*110~AMT*D*0~AMT*EAF*150~", ["", ""], 150),
+        ("AMT*D*0~", ["SVD*7*0~CAS*PI*45*40~CAS*PR*1*60~AMT*EAF*100~", settled], 100),
+        ("CAS*PI*45*40~AMT*D*0~AMT*EAF*100~", ["SVD*7*0~CAS*PR*1*60~", settled], 100),
+        ("CAS*PI*45*40~AMT*D*0~AMT*EAF*150~", ["", ""], 150),
         // It has paid the patient.
         ("AMT*D*0~", ["SVD*7*0~CAS*OA*100*80~CAS*PR*2*20~AMT*EAF*100~", settled], 20),
     ];
     let found = cases.map(|(plan, lines, _)| left("S", &format!("SBR*P~{plan}"), lines).unwrap().0);
     assert_eq!(found, cases.map(|(.., dollars)| dollars));
+}
+
+#[test]
+fn a_share_of_the_claim_is_beside_those_of_its_lines_only_if_the_figures_need_it() {
+    let (ruled, settled) = ("SVD*7*60~CAS*CO*45*20~CAS*PR*2*20~", "SVD*7*0~CAS*CO*45*50~");
+    // $10 have come off the line's payment, and are asked for.
+    assert_eq!(left("S", "SBR*P~AMT*D*50~AMT*EAF*30~", [ruled, ""]), Some((30, vec![30, 0])));
+    let repeated = left("S", "SBR*P~CAS*PR*2*5~AMT*D*60~", ["SVD*7*60~CAS*PR*2*5~", settled]);
+    assert_eq!(repeated, Some((5, vec![5, 0])));
 }
 
 #[test]
@@ -374,8 +388,10 @@ fn what_is_left_of_the_whole_claim_goes_first_to_the_lines_that_can_be_paid() {
     let remainder = Claim::from_text(&claim).unwrap().earlier.unwrap().remainder;
     assert_eq!(remainder.by_line(&[3_000, 5_000]), [2_000, 5_000]);
     assert_eq!(remainder.by_line(&[0, 5_000]), [2_000, 5_000]);
-    let covered = [[7_000, 0], [7_000, 1], [0, 7_000]].map(|left| remainder.covers(&left));
+    let covered = [[7_000, 0], [7_000, 1], [0, 7_000]].map(|left| remainder.covers(&left, None));
     assert_eq!(covered, [true, false, false]);
+    let shared = [([7_000, 5_000], 7_000), ([7_000, 5_000], 7_001), ([7_000, 5_001], 7_000)];
+    assert_eq!(shared.map(|(left, in_all)| remainder.covers(&left, Some(in_all))), covered);
 }
 
 #[test]
@@ -442,9 +458,15 @@ fn an_amt_eaf_does_not_settle_figures_that_contradict_it_or_each_other() {
             "T",
             "AMT*D*90~SBR*S~CAS*OA*23*90~CAS*CO*45*40~CAS*PR*2*5~AMT*D*15~AMT*EAF*45~",
             ["", ""],
+            None,
+        ),
+        (
+            "T",
+            "AMT*D*90~AMT*EAF*60~SBR*S~CAS*OA*23*90~CAS*CO*45*40~CAS*PR*2*5~AMT*D*15~AMT*EAF*45~",
+            ["", ""],
             Some(5),
         ),
-        ("T", "AMT*D*90~SBR*S~CAS*OA*23*90~CAS*CO*45*40~AMT*D*15~AMT*EAF*45~", ["", ""], Some(5)),
+        ("T", "AMT*D*90~SBR*S~CAS*OA*23*90~CAS*CO*45*40~AMT*D*15~AMT*EAF*45~", ["", ""], None),
         // The claim only repeats its lines.
         ("S", "CAS*CO*45*40~CAS*PR*2*20~AMT*D*90~AMT*EAF*20~", [ruled, settled], Some(20)),
     ];
@@ -457,7 +479,10 @@ fn a_claim_that_has_only_amounts_in_doubt_is_rejected() {
     let cases = [
         ("CAS*CO*45*30**253*2**59*5**97*3~CAS*PR*1*5**2*10**3*5~AMT*D*90~", Some(20)),
         ("CAS*PR*204*150~AMT*D*0~", Some(150)),
-        ("CAS*CO*45*40~AMT*D*0~AMT*EAF*150~", Some(110)),
+        // What is asked for does not fit, and nothing else says what is owed.
+        ("CAS*CO*45*40~AMT*D*0~AMT*EAF*150~", None),
+        ("CAS*CO*45*40~CAS*OA*23*90~AMT*D*90~AMT*EAF*50~", None),
+        ("CAS*CO*45*40~AMT*D*0~AMT*EAF*110~", Some(110)),
         // It has paid the patient.
         ("CAS*CO*45*50~CAS*PR*100*80**2*20~AMT*D*0~", Some(20)),
         // It has had the claim before, or has yet to rule.
@@ -509,6 +534,7 @@ fn a_plan_that_says_that_none_of_the_claim_is_its_own_leaves_what_was_owed_befor
         ("T", "CAS*CO*45*40~CAS*PR*2*20~AMT*D*90~SBR*S~CAS*CO*27*150~AMT*D*0~", ["", ""], 20),
         ("T", "CAS*CO*29*150~AMT*D*0~SBR*S~CAS*CO*27*150~AMT*D*0~", ["", ""], 0),
         ("S", "CAS*CO*22*150~AMT*D*0~AMT*EAF*20~", ["", ""], 20),
+        ("S", "CAS*CO*22*150~AMT*D*0~AMT*EAF*0~", ["", ""], 0),
     ];
     let found = cases.map(|(place, plan, lines, _)| left(place, &format!("SBR*P~{plan}"), lines));
     assert_eq!(found.map(|it| it.unwrap().0), cases.map(|(.., dollars)| dollars));
@@ -572,12 +598,13 @@ fn no_figure_of_another_plan_is_passed_over() {
         ("P", "SBR*p~AMT*D*90~AMT*EAF*20~", ""),
         ("P", "CAS*CO*45*40~AMT*EAF*20~", ""),
         ("S", "SBR*P~CAS*CO*22*150~AMT*D*0~", "SVD*7*60~"),
+        // It says that an earlier plan has paid $90, and there is none.
+        ("S", "SBR*P~CAS*OA*23*90~AMT*D*0~AMT*EAF*150~", ""),
+        ("S", "SBR*P~AMT*D*0~", "SVD*7*0~CAS*OA*23*90~AMT*EAF*100~"),
     ];
     let priced =
         cases.iter().filter(|(place, plans, first)| left(place, plans, [first, ""]).is_some());
     assert_eq!(Vec::from_iter(priced), [&("", "", ""); 0]);
-    // It says that an earlier plan has paid $90, and there is none.
-    assert_eq!(left("S", "SBR*P~CAS*OA*23*90~AMT*D*0~AMT*EAF*150~", ["", ""]).unwrap().0, 60);
 }
 
 /// As on a replacement that reports the insurer's own payment, which goes back when it is saved.
@@ -594,4 +621,18 @@ fn what_a_later_plan_takes_off_its_lines_payments_does_not_count_as_paid() {
     let first = "SVD*7*60~CAS*CO*45*20~CAS*PR*2*20~SVD*8*70~CAS*CO*45*20~CAS*PR*2*10~";
     let second = "SVD*7*30~CAS*CO*45*20~SVD*8*30~CAS*CO*45*20~";
     assert_eq!(left("T", plans, [first, second]), Some((10, vec![10, 0])));
+}
+
+#[test]
+fn no_day_of_service_is_passed_over() {
+    let days = |own, first| {
+        let service = Claim::from_text(&claim_with("P", own, [first, ""]))?.services.remove(0);
+        Some(format!("{} {}", service.date?, service.last_date?))
+    };
+    let found = [
+        days("DTP*472*RD8*20261231-20270101~", ""),
+        days("", "DTP*472*D8*20270101~DTP*472*D8*20261231~"),
+        days("SBR*S~", "SVD*7*0~DTP*573*D8*20270105~DTP*472*RD8*20261231-20270101~"),
+    ];
+    assert_eq!(found.map(Option::unwrap), ["2026-12-31 2027-01-01"; 3]);
 }

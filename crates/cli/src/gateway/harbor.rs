@@ -94,7 +94,6 @@ pub fn problem(error: Error) -> Problem {
         | Error::NoLine(_) => ProblemType::Malformed,
         Error::Malformed(_)
         | Error::Document(_)
-        | Error::Stranded { .. }
         | Error::NotCovered
         | Error::Refundable(_)
         | Error::Revisions

@@ -304,3 +304,12 @@ fn a_charge_that_the_hospital_marks_as_not_covered_is_not_paid() {
     desk.said(&format!("claim pay {claim}"));
     assert_eq!(desk.remitted("CAS"), ["CAS*CO*96*600~", "CAS*PR*2*200~", "CAS*CO*96*900~"]);
 }
+
+#[test]
+fn a_date_that_is_no_day_does_not_pass_for_today() {
+    let (desk, claim) = (Desk::open(), "claim/r0/W1001/m7/m0/1");
+    let record = "procedures=73721 units=1000 charges=10000 offer=1 replaces=none revision=0 place=1\n\
+        {\"reference\":null,\"lines\":[[[],\"12/31/2026\"]]}\n";
+    desk.write_claim(claim, record).unwrap();
+    desk.refuses(&format!("claim adjudicate {claim}"), "line 1 needs a date");
+}

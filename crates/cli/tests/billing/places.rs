@@ -1,6 +1,6 @@
 //! A plan's place, and what the plan before has left, as the replicas and the insurer hold a claim to them.
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::desk::{CLAIM, Desk, file, resource, scan};
 use crate::remittances::checked_total;
@@ -160,31 +160,97 @@ fn two_policies_with_one_insurer_may_share_a_patient_control_number() {
     assert_eq!(desk.latest(&first)["stage"], "submitted");
 }
 
-#[test]
-fn no_denial_loses_a_share_of_the_whole_claim() {
-    let desk = Desk::open();
-    let claim = "CLM*A*3700***11:B:1*Y*A*Y*Y~SBR*P*18*******CI~CAS*CO*45*1700~CAS*PR*1*400~AMT*D*1600~\
-                 LX*1~SV1*HC:73721*1850*UN*1***1~LX*2~SV1*HC:73721*1850*UN*1***1";
-    let claim = desk.bill("x12", file("B1", &[claim]).replace("SBR*P*18*G", "SBR*S*18*G"));
-    desk.refuses(&format!("claim adjudicate {claim} --deny 1=CO-50"), "[0, 40000]");
-    desk.said(&format!("claim adjudicate {claim} --deny 2=CO-50"));
-    assert_eq!(desk.latest(&claim)["lines"][0]["insurer_owes_cents"], 40_000);
+/// Two scans, of which the first plan has left a deductible of $400 in all.
+fn two_scans(batch: &str) -> String {
+    let claim = format!(
+        "CLM*{batch}*3700***11:B:1*Y*A*Y*Y~SBR*P*18*******CI~CAS*CO*45*1700~CAS*PR*1*400~AMT*D*1600~\
+         LX*1~SV1*HC:73721*1850*UN*1***1~DTP*472*D8*20270102~LX*2~SV1*HC:73721*1850*UN*1***1~DTP*472*D8*20261230"
+    );
+    file(batch, &[&claim]).replace("SBR*P*18*G", "SBR*S*18*G")
 }
 
 #[test]
-fn another_patients_response_is_refused_in_a_document_that_is_given_by_hand() {
-    let (desk, mut document) = (Desk::open(), resource("A", 1200));
+fn no_denial_loses_a_share_of_the_whole_claim() {
+    let desk = Desk::open();
+    let [first, second, third] = ["A", "B", "C"].map(|it| desk.bill("x12", two_scans(it)));
+    let owed = |claim: &str, denial: &str| {
+        desk.said(&format!("claim adjudicate {claim}{denial}"));
+        desk.said(&format!("claim pay {claim}"));
+        [0, 1].map(|line| desk.latest(claim)["lines"][line]["insurer_owes_cents"].clone())
+    };
+    assert_eq!(owed(&first, " --deny 1=CO-50"), [0, 40_000]);
+    assert_eq!(owed(&second, " --deny 2=CO-50"), [40_000, 0]);
+    desk.said("claim enrol r0 W1001 --lapsed --until 2026-12-31");
+    assert_eq!(owed(&third, ""), [0, 40_000]);
+    assert_eq!(desk.latest(&third)["left_in_all_cents"], 40_000);
+    let (all, rest) = ("CAS*OA*23*1850~", "CAS*OA*23*1450~");
+    assert_eq!(desk.remitted("CAS*OA"), [all, rest, rest, all, all, rest]);
+    assert_eq!(checked_total(&desk), 120_000);
+}
+
+#[test]
+fn what_lines_share_is_counted_once_by_the_replicas_and_by_the_insurer() {
+    let desk = Desk::open();
+    let bill = "procedures=73721,73721 units=1000,1000 charges=185000,185000 offer=1 replaces=none revision=0 \
+        place=2 left=40000,40000";
+    let document = "NM1*85*2*H*****XX*1234567893~SBR*S~NM1*IL*1*LOVELL*ADA****MI*W1001~NM1*PR*2*P*****PI*60054~\
+        CLM*A*3700***11:B:1~SBR*P~AMT*D*1600~AMT*EAF*400~LX*1~SV1*HC:73721*1850*UN*1~LX*2~SV1*HC:73721*1850*UN*1~";
+    for (claim, in_all) in [(SECOND, ""), (CLAIM, " left_in_all=40001")] {
+        desk.write_claim(claim, &format!("{bill}{in_all}\n\n{document}")).unwrap();
+        desk.refuses(&format!("claim adjudicate {claim}"), "it leaves less");
+    }
+    let rule = |share: u32| {
+        let ruling = format!(
+            "ruling=approved insurer_owes=40000 patient_owes={share} benefits=40000,0 deductibles=0,0 \
+             coinsurances=0,{share} adjustments=80000,{} groups=ok,ok reasons=-,-",
+            120_000 - share
+        );
+        let [response, status] = ["response", "status"].map(|it| CLAIM.replacen("claim", it, 1));
+        let writes = ["create", &response, &ruling, "put", &status, "stage=approved"];
+        String::from_utf8(desk.command("txn").args(writes).output().unwrap().stderr).unwrap()
+    };
+    assert!(rule(2).contains("no more is owed in all"));
+    assert_eq!(rule(1), "");
+}
+
+/// A Claim for `Patient/1`, after a plan that has left $200 to this `patient`.
+fn after_a_response_for(patient: Value) -> Value {
+    let mut document = resource("A", 1850);
     let amount = |code, value| json!({ "category": { "coding": [{ "code": code }] }, "amount": { "value": value } });
-    document["patient"] = json!({ "reference": "Patient/ada" });
-    document["insurance"] = json!([
-        { "sequence": 1, "focal": false, "claimResponse": { "reference": "#first" } },
-        { "sequence": 2, "focal": true },
-    ]);
+    document["insurance"] =
+        json!([{ "claimResponse": { "reference": "#first" } }, { "focal": true }]);
     document["contained"] = json!([{
-        "resourceType": "ClaimResponse", "id": "first", "status": "active", "use": "claim", "outcome": "complete",
-        "patient": { "reference": "Patient/bob" }, "total": [amount("eligible", 1000), amount("benefit", 800)],
+        "resourceType": "ClaimResponse", "id": "first",
+        "patient": patient, "total": [amount("copay", 200), amount("benefit", 800)],
     }]);
-    let submit = format!("claim submit {CLAIM} --line 73721=1200 --document {document} --as m7");
-    desk.refuses(&submit, "for another patient");
-    desk.said(&submit.replace("Patient/bob", "Patient/ada"));
+    document
+}
+
+#[test]
+fn another_patients_response_is_not_paid_whichever_way_it_comes() {
+    let desk = Desk::open();
+    let own =
+        |value| json!({ "identifier": { "system": "urn:ledgerline:patient", "value": value } });
+    let mut whole = after_a_response_for(Value::Null);
+    whole["patient"] = own("r0/bob");
+    let others = [json!({ "reference": "Patient/2" }), own("r0/bob")].map(after_a_response_for);
+    for (document, id) in others.into_iter().chain([whole]).zip(1..) {
+        let claim = format!("claim/r0/W1001/m7/m0/{id}");
+        let submit =
+            format!("claim submit {claim} --line 73721=1850 --document {document} --as m7");
+        desk.refuses(&submit, "for another patient");
+        for (fields, claim) in [("", format!("{claim}0")), (" place=2 left=20000", claim)] {
+            desk.write_claim(&claim, &format!("{BILL}{fields}\n\n{document}")).unwrap();
+            desk.refuses(&format!("claim adjudicate {claim}"), "for another patient");
+            desk.said(&format!("claim deny {claim} CO-16"));
+        }
+    }
+    // The first plan has its own name for her.
+    let document = after_a_response_for(json!({ "reference": "Patient/2" }));
+    assert!(desk.submit("fhir", &document).iter().all(|it| it["result"] == "rejected"));
+    let her = json!({ "region": "r0", "id": "W1001" });
+    desk.list(json!({ "patients": { "Patient/1": her, "Patient/2": her } }));
+    desk.settle(&desk.bill("fhir", &document));
+    assert_eq!(desk.balance(), 20_000);
+    assert_eq!(desk.submit("fhir", &document)[0]["result"], "repeated");
 }

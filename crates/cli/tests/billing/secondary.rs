@@ -120,6 +120,19 @@ fn what_is_left_of_a_line_goes_to_that_line() {
     assert_eq!([0, 1, 2].map(owed), [0, 5_000, 0]);
 }
 
+#[test]
+fn a_correction_that_leaves_out_the_first_plan_is_not_paid_in_full() {
+    let desk = Desk::open();
+    let claim = "CLM*A*1850***11:B:1*Y*A*Y*Y~SBR*P*18*******CI~AMT*D*800~AMT*EAF*200~\
+        LX*1~SV1*HC:73721*1850*UN*1***1";
+    let claim = desk.bill("x12", file("B1", &[claim]).replace("SBR*P*18*G", "SBR*S*18*G"));
+    desk.said(&format!("claim correct {claim} 2 --line 73721:LT=1850 --left 200 --as m7"));
+    let again = "claim correct claim/r0/W1001/m7/m0/2 1 --line 73721:RT=1850 --as m7";
+    desk.refuses(again, "must say what");
+    desk.settle("claim/r0/W1001/m7/m0/2");
+    assert_eq!(desk.balance(), 20_000);
+}
+
 /// Each document shows $1,850, and the claim bills $1,800.
 #[test]
 fn a_correction_by_hand_is_priced_after_a_faulty_document_only_if_that_showed_no_other_plan() {
@@ -157,12 +170,12 @@ fn a_write_off_is_not_paid_however_the_earlier_responses_put_it() {
         json!({ "resourceType": "ClaimResponse", "id": id, "item": items })
     };
     let first = |amounts: &[_]| response("first", &[&[("benefit", 800)], amounts].concat());
-    let nothing = response("second", &[("eligible", 1850), ("benefit", 0)]);
+    let nothing = response("second", &[("eligible", 1850), ("benefit", 0), ("deductible", 1850)]);
     let cases = [
         vec![first(&[("deductible", 150), ("copay", 50)])],
         vec![first(&[("discount", 850), ("memberliability", 200)])],
-        vec![first(&[("eligible", 1000)]), nothing],
-        vec![first(&[("eligible", 1850), ("discount", 850)])],
+        vec![first(&[("eligible", 1000), ("copay", 200)]), nothing],
+        vec![first(&[("eligible", 1850), ("discount", 850), ("copay", 200)])],
     ];
     for (responses, count) in cases.into_iter().zip(1..) {
         let mut claim = resource(&format!("A{count}"), 1850);
@@ -227,14 +240,13 @@ fn a_write_off_is_not_paid_wherever_in_its_response_the_first_plan_puts_the_amou
     let desk = Desk::open();
     let (paid, visit) = (("benefit", 800), &[("benefit", 100)][..]);
     let payment = json!({ "amount": { "value": 900 } });
-    let rebundled =
-        json!([{ "itemSequence": [1], "adjudication": adjudication(&[paid, ("eligible", 1000)]) }]);
+    let rebundled = json!([{ "itemSequence": [1], "adjudication": adjudication(&[paid, ("eligible", 1000), ("copay", 200)]) }]);
     let responses = [
         json!({ "item": items(&[&[paid, ("memberliability", 200)], visit]) }),
-        json!({ "item": items(&[&[paid, ("eligible", 1000)], &[("benefit", 0)]]) }),
+        json!({ "item": items(&[&[paid, ("eligible", 1000), ("copay", 200)], &[("benefit", 0)]]) }),
         json!({ "item": items(&[&[paid, ("CO", 850), ("PR", 200)], visit]) }),
         json!({ "item": items(&[&[paid, ("CO", 850), ("copay", 200)], &[("benefit", 100), ("CO", 50)]]) }),
-        json!({ "total": adjudication(&[("eligible", 2000), ("discount", 900), ("benefit", 900)]) }),
+        json!({ "total": adjudication(&[("eligible", 2000), ("discount", 900), ("benefit", 900), ("copay", 200)]) }),
         json!({ "adjudication": adjudication(&[("memberliability", 200)]), "payment": payment }),
         json!({ "item": items(&[&[("benefit", 0)], visit]), "addItem": rebundled }),
     ];
@@ -259,12 +271,12 @@ fn a_response_to_a_bill_with_other_items_says_nothing_of_what_is_left() {
 #[test]
 fn an_items_write_off_or_payment_is_not_paid_because_of_what_another_item_says() {
     let desk = Desk::open();
-    let discounted = &[("eligible", 1850), ("discount", 850), ("benefit", 800)][..];
+    let discounted = &[("eligible", 1850), ("discount", 850), ("benefit", 800), ("copay", 200)][..];
     let totals = adjudication(&[("eligible", 2000), ("benefit", 900)]);
     let responses = [
         json!({ "item": items(&[discounted, &[("eligible", 100), ("benefit", 100)]]) }),
         // The visit is the patient's to pay, and this plan denies it too.
-        json!({ "item": items(&[discounted, &[("eligible", 150), ("benefit", 0)]]) }),
+        json!({ "item": items(&[discounted, &[("eligible", 150), ("benefit", 0), ("deductible", 150)]]) }),
         // The payment is less what an earlier claim was overpaid by.
         json!({
             "item": items(&[&[("benefit", 800), ("CO", 850), ("PR", 200)], &[("CO", 150)]]),
@@ -300,7 +312,7 @@ fn what_is_left_of_a_denied_line_is_not_paid_on_another_lines_write_off() {
              LX*1~SV1*HC:73721*1850*UN*1***1~SVD*1*800*HC:73721**1~CAS*CO*45*850~CAS*PR*2*200~{scan}\
              LX*2~SV1*HC:99213*150*UN*1***1~{visit}SVD*1*0*HC:99213**1~CAS*PR*1*150"
         );
-        desk.bill("x12", file(batch, &[&claim]).replace("SBR*P*18*G", &format!("SBR*{order}*18*G")))
+        file(batch, &[&claim]).replace("SBR*P*18*G", &format!("SBR*{order}*18*G"))
     };
     let second = "SBR*S*18*******CI~AMT*D*0~NM1*PR*2*TWO*****PI*2~";
     let turned_away =
@@ -315,8 +327,8 @@ fn what_is_left_of_a_denied_line_is_not_paid_on_another_lines_write_off() {
     fhir["insurance"].as_array_mut().unwrap().insert(1, plan);
 
     let claims = [
-        x12("B1", "S", "", ["AMT*EAF*1050~", ""]),
-        x12("B2", "T", second, turned_away),
+        desk.bill("x12", x12("B1", "S", "", ["AMT*EAF*1050~", ""])),
+        desk.bill("x12", x12("B2", "T", second, turned_away)),
         desk.bill("fhir", fhir),
     ];
     let owed = claims.map(|claim| {
@@ -324,6 +336,8 @@ fn what_is_left_of_a_denied_line_is_not_paid_on_another_lines_write_off() {
         desk.latest(&claim)["lines"][0]["insurer_owes_cents"].clone()
     });
     assert_eq!(owed, [20_000; 3]);
+    let silent = desk.submit("x12", x12("B3", "T", second, ["", ""]));
+    assert!(silent[0]["reason"].to_string().contains("plan 2: it does not say"), "{silent:?}");
 }
 
 /// The first plan has left $150 of the visit, which the second settles. The second says that the patient owes

@@ -2,7 +2,7 @@
 
 use ledgerline_x12::PLACES;
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::bundle::Entries;
 use super::file::{content_of, replaces_another};
@@ -152,7 +152,8 @@ pub(super) fn map(
     let whole = entries.completed(sent);
     let mut said = whole.clone();
     entries.detach(&mut said);
-    let document = text.filter(|_| said == *sent).map_or_else(|| said.to_string(), str::to_owned);
+    let mut document =
+        text.filter(|_| said == *sent).map_or_else(|| said.to_string(), str::to_owned);
     let (mut resource, refusal) = Resource::read(document.as_bytes())?;
     for (role, reference) in resource.parties() {
         let Some(target) = entries.target(&whole[role]) else { continue };
@@ -183,12 +184,20 @@ pub(super) fn map(
     }
     let edition = entry.edition(&format!("{} {}", sent["id"], sent["meta"]), &purpose);
     let aliases = resource.other_names().map(|name| Name::of(&name)).collect();
-    let is_anothers = has_anothers_response(&resource, directory);
+    let mut patients = resource.responses.iter().filter_map(|it| it.patient.as_ref());
+    let is_anothers = patients.any(|it| is_another(it, &resource.patient, directory));
+    // The insurer has no directory, so the document must say by itself that the patient is the same.
+    for id in foreign_responses(&resource, &claim) {
+        let contained = said["contained"].as_array_mut().into_iter().flatten();
+        let own = json!({ "identifier": { "system": PATIENTS, "value": name_of_patient(&claim) } });
+        contained.filter(|it| it["id"] == id).for_each(|it| it["patient"] = own.clone());
+        document = said.to_string();
+    }
     let refusal = refusal.or(is_anothers.then_some(Flaw::OtherPatient));
     let refusal = refusal.map(|flaw| flaw.to_string()).or_else(|| resource.flaw());
     let doubts = resource.remainder.map_or(Vec::new(), |it| it.doubts);
     let (reference, document) = (Some(reference), document.into_bytes());
-    let submit = Submit { reference, document, is_mapped: true, ..Submit::new(claim, lines) };
+    let submit = Submit { reference, document, ..Submit::new(claim, lines) };
     Ok(Bill {
         submit,
         purpose,
@@ -259,15 +268,28 @@ fn patient(reference: &Reference, payer: &str, directory: &Directory) -> Result<
     }
 }
 
-fn has_anothers_response(resource: &Resource, directory: &Directory) -> bool {
-    let mut patients = resource.responses.iter().filter_map(|it| it.patient.as_ref());
-    patients.any(|it| is_another(it, &resource.patient, directory))
+fn name_of_patient(claim: &ClaimId) -> String {
+    format!("{}/{}", claim.region, claim.patient)
 }
 
-/// Checks a document that is given by hand, with no directory to say that two names are one patient's.
-pub(crate) fn check_patient(document: &[u8]) -> Result<(), crate::Error> {
+/// The ids of the responses that are for another patient than the `claim`, as far as names alone tell. One that does
+/// not give the ledger's name for its patient is for the patient of its Claim.
+fn foreign_responses<'a>(resource: &'a Resource, claim: &ClaimId) -> Vec<&'a str> {
+    let (own, unlisted) = (name_of_patient(claim), Directory::default());
+    let is_own =
+        |it: &Reference| it.names().filter_map(|it| Some(value_in(PATIENTS, &it)? == own)).max();
+    let foreign = resource.responses.iter().filter(|response| {
+        let patient = response.patient.as_ref().unwrap_or(&resource.patient);
+        let is_unlike = is_another(patient, &resource.patient, &unlisted);
+        is_own(patient).or(is_unlike.then_some(false)).or(is_own(&resource.patient)) == Some(false)
+    });
+    foreign.map(|response| response.id.as_str()).collect()
+}
+
+/// The hospital and the insurer both make this check, whichever way the document has come.
+pub(crate) fn check_patient(document: &[u8], claim: &ClaimId) -> Result<(), crate::Error> {
     match Resource::parse(document) {
-        Ok(it) if has_anothers_response(&it, &Directory::default()) => {
+        Ok(it) if !foreign_responses(&it, claim).is_empty() => {
             Err(crate::Error::Document(Flaw::OtherPatient.to_string()))
         }
         _ => Ok(()),

@@ -122,6 +122,12 @@ impl<'a> Entries<'a> {
         for (response, id) in found {
             let mut fields = response.as_object().cloned().unwrap_or_default();
             fields.retain(|field, _| !["meta", "text", "contained"].contains(&field.as_str()));
+            // Its own `#patient` is not the Claim's.
+            if let Some(patient) = contained_in(response, &response["patient"]) {
+                let id = format!("patient-of-{id}");
+                fields["patient"] = json!({ "reference": format!("#{id}") });
+                contain(claim, &id, patient.clone());
+            }
             contain(claim, &id, fields.into());
         }
     }

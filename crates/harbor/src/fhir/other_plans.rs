@@ -10,7 +10,7 @@ use serde::de::IgnoredAny;
 use serde_json::Value;
 
 use super::Flaw;
-use super::adjudication::{Adjudication, Said, Whole, signed_cents};
+use super::adjudication::{Adjudication, Beside, Said, paid_to_patient, signed_cents};
 use super::resource::{Concept, Money, Reference, Resource};
 
 #[derive(Clone, Debug, Deserialize)]
@@ -24,11 +24,13 @@ pub(super) struct Insurance {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub(super) struct Response {
+    pub id: String,
     status: Option<String>,
     #[serde(rename = "use")]
     purpose: Option<String>,
     outcome: Option<String>,
     pub patient: Option<Reference>,
+    payee_type: Option<Concept>,
     #[serde(default)]
     item: Vec<Item<u16>>,
     /// The lines that the plan has ruled on in place of those that were billed, or beside them.
@@ -137,10 +139,25 @@ impl Response {
             && self.amounts().all(is_exact)
     }
 
-    fn amounts(&self) -> impl Iterator<Item = &Money> {
-        let items = self.item.iter().flat_map(|it| &it.adjudication);
+    fn of_items(&self) -> impl Iterator<Item = &Adjudication> {
         let added = self.add_item.iter().flat_map(|it| &it.adjudication);
-        let entries = items.chain(added).chain(&self.adjudication).chain(&self.total);
+        self.item.iter().flat_map(|it| &it.adjudication).chain(added)
+    }
+
+    /// What it has paid to the patient, wherever it says so.
+    fn sent(&self) -> i64 {
+        let is_payee = self
+            .payee_type
+            .as_ref()
+            .is_some_and(|it| it.has("subscriber") || it.has("beneficiary"));
+        let payment =
+            self.payment.as_ref().filter(|_| is_payee).and_then(|it| signed_cents(&it.amount));
+        let wholes = [&self.adjudication, &self.total].map(paid_to_patient);
+        wholes.into_iter().chain(payment).fold(paid_to_patient(self.of_items()), i64::max)
+    }
+
+    fn amounts(&self) -> impl Iterator<Item = &Money> {
+        let entries = self.of_items().chain(&self.adjudication).chain(&self.total);
         entries
             .filter_map(|it| it.amount.as_ref())
             .chain(self.payment.as_ref().map(|it| &it.amount))
@@ -156,6 +173,7 @@ impl Response {
     fn items(&self, claim: &Resource, charges: &[i64]) -> Result<(Vec<Said>, Joined), Flaw> {
         let places = BTreeMap::from_iter(claim.item.iter().map(|it| it.sequence.get()).zip(0..));
         let place_of = |sequence: &u16| places.get(sequence).copied().ok_or(Flaw::Secondary);
+        let beside = Beside { sent: self.sent(), ..Beside::default() };
         let (mut rulings, mut joined) = (vec![Vec::new(); charges.len()], Vec::new());
         for Item { item_sequence, adjudication } in &self.item {
             let place: usize = place_of(item_sequence)?;
@@ -176,14 +194,14 @@ impl Response {
         if !unnamed.is_empty() {
             let bundled = BTreeSet::from_iter(joined.iter().map(|(_, place)| *place));
             let is_idle = |at: &usize| {
-                !bundled.contains(at) && Said::of_item(&rulings[*at], charges[*at]).is_silent()
+                !bundled.contains(at) && Said::new(&rulings[*at], charges[*at], beside).is_silent()
             };
             let idle = Vec::from_iter((0..charges.len()).filter(is_idle));
             let unnamed = Vec::from_iter(unnamed.iter().map(|it| &it.adjudication[..]));
             joined.extend(idle.iter().map(|place| (idle[0], *place)));
             match idle.first() {
                 Some(first) => rulings[*first].extend(unnamed),
-                None if Said::of_item(&unnamed, 0).figures.share <= Some(0) => {}
+                None if Said::new(&unnamed, 0, beside).figures.share <= Some(0) => {}
                 None => return Err(Flaw::InDoubt("leaves a share of what was not billed")),
             }
         }
@@ -191,7 +209,7 @@ impl Response {
         let mut items = Vec::from_iter(charges.iter().map(|_| Said::default()));
         for places in bundles(charges.len(), joined.clone()) {
             let lists = Vec::from_iter(places.iter().flat_map(|place| &rulings[*place]).copied());
-            let said = Said::of_item(&lists, places.iter().map(|place| charges[*place]).sum());
+            let said = Said::new(&lists, places.iter().map(|place| charges[*place]).sum(), beside);
             places.iter().for_each(|place| items[*place].benefit = said.benefit.and(Some(0)));
             items[places[0]] = said;
         }
@@ -200,42 +218,21 @@ impl Response {
 
     /// Its figures, as an 837 would give them.
     pub fn report(&self, claim: &Resource, charges: &[i64]) -> Result<Report, Flaw> {
-        let ((mut items, joined), billed) = (self.items(claim, charges)?, charges.iter().sum());
+        let ((items, joined), billed) = (self.items(claim, charges)?, charges.iter().sum());
         let by_item = items.iter().filter_map(|it| it.benefit).reduce(|sum, next| sum + next);
-        // What an item leaves of what is eligible is no share, if the whole Claim may have been denied.
-        let paying = Whole { paid: by_item, ..Whole::default() };
-        let refused: i64 = items.iter().map(|it| it.refused).sum();
-        let of_whole = [&self.adjudication, &self.total].map(|it| Said::new(&[it], billed, paying));
-        let refuses_more = by_item.is_some() && of_whole.iter().any(|it| it.refused > refused);
-        if refuses_more || of_whole.iter().any(|it| it.may_deny) {
-            items.iter_mut().filter(|it| it.is_inferred()).for_each(|it| it.figures.share = None);
-        }
         let of_items: Figures = items.iter().map(|it| it.figures).sum();
-        let mut whole = Whole { has_items: by_item.is_some(), ..Whole::default() };
-        let [mut header, total] =
-            [&self.adjudication, &self.total].map(|it| Said::new(&[it], billed, whole));
+        let whole = Beside { sent: self.sent(), paid: 0, has_items: by_item.is_some() };
+        let of_whole = |paid| {
+            [&self.adjudication, &self.total]
+                .map(|it| Said::new(&[it], billed, Beside { paid, ..whole }))
+        };
+        let stated = of_whole(0).iter().rev().find_map(|it| it.benefit);
         // A payment may have interest in it, or be less an offset.
         let payment = self.payment.as_ref().and_then(|it| signed_cents(&it.amount));
         let has_all = items.iter().all(|it| it.benefit.is_some());
-        let paid = total.benefit.or(header.benefit).or(if has_all {
-            by_item
-        } else {
-            by_item.max(payment)
-        });
+        let paid = stated.or(if has_all { by_item } else { by_item.max(payment) });
         let paid = paid.ok_or(Flaw::Secondary)?;
-        let apart = Some(header.figures.adjusted).filter(|it| *it != of_items.adjusted);
-        (whole.paid, whole.adjusted) = (Some(paid), of_items.adjusted + apart.unwrap_or(0));
-        let mut total = Said::new(&[&self.total], billed, whole);
-        // What the whole leaves of what is eligible is only a guess beside a named share, a denial or an adjusted payment.
-        let is_guessed = total.benefit.or(header.benefit).is_none()
-            && !has_all
-            && self.payment.as_ref().is_some_and(Payment::is_adjusted);
-        let may_deny = refuses_more || items.iter().chain([&header, &total]).any(|it| it.may_deny);
-        if is_guessed || may_deny || items.iter().chain([&header, &total]).any(|it| it.is_named) {
-            for it in [&mut header, &mut total].into_iter().filter(|it| !it.is_named) {
-                it.figures.share = None;
-            }
-        }
+        let [header, total] = of_whole(paid);
 
         let shortfall = by_item.map_or(0, |it| it - payment.map_or(paid, |it| it.min(paid))).max(0);
         let wholes = [header.figures, total.figures];
@@ -247,15 +244,36 @@ impl Response {
             Figures { share, ..Figures::default() },
             Figures { share: None, ..header.figures },
         ];
-        let has_come_off =
-            |it: &Figures| shortfall > 0 && it.share.unwrap_or(0) + it.adjusted == shortfall;
+        // A payment can fall short for other reasons, so it is no ground to count a share twice.
+        let is_plain = whole.sent == 0 && !self.payment.as_ref().is_some_and(Payment::is_adjusted);
+        let is_shown = by_item == Some(paid + shortfall) || (is_plain && share != of_items.share);
+        let has_come_off = |it: &Figures| {
+            shortfall > 0
+                && (is_shown || it.share.is_none())
+                && it.share.unwrap_or(0) + it.adjusted == shortfall
+        };
         let come_off = ways.into_iter().find(has_come_off).unwrap_or_default();
         let mut own = beside(of_items, wholes, come_off);
         let taken_off = (own.share.unwrap_or(0) + own.adjusted).clamp(0, shortfall);
         let paid = by_item.filter(|_| taken_off > 0).map_or(paid, |it| paid.min(it - taken_off));
 
+        // Each kind of cost sharing may be named in another list. They add up, if the Claim then balances.
+        let of_kind = |at: usize| {
+            items
+                .iter()
+                .map(|it| it.kinds[at])
+                .sum::<i64>()
+                .max(header.kinds[at])
+                .max(total.kinds[at])
+        };
+        let all: Figures = [own, of_items].into_iter().sum();
+        let (by_kind, counted) = ((0..3).map(of_kind).sum::<i64>(), all.share.unwrap_or(0));
+        if by_kind > counted && paid + all.adjusted + all.unpriced + by_kind == billed {
+            own.share = Some(own.share.unwrap_or(0) + by_kind - counted);
+        }
+
         // Only a list of the kinds of cost sharing may leave some out.
-        let is_complete = header.is_total || total.is_total || items.iter().any(Said::is_inferred);
+        let is_complete = header.is_total || total.is_total;
         let share = header.figures.share.max(total.figures.share);
         let asked =
             share.filter(|_| is_complete && come_off.share.is_none() && share < of_items.share);
@@ -291,7 +309,8 @@ fn beside(items: Figures, wholes: [Figures; 2], come_off: Figures) -> Figures {
         sent: own(|it| it.sent),
         shares_cost: wholes.iter().any(|it| it.shares_cost),
         added,
-        unpriced: (own(|it| it.unpriced + it.adjusted) - taken).max(0),
+        // A write-off of the whole may be just what is outside the items' prices.
+        unpriced: (own(|it| it.unpriced + it.adjusted) - taken).max(-items.unpriced),
         ..Figures::default()
     }
 }

@@ -416,6 +416,11 @@ fn a_response_whose_figures_conflict_or_are_not_understood_is_refused() {
         json!({ "item": [first(&[("benefit", 60), ("CO", 20), ("memberliability", 40)]), settled] }),
         json!({ "item": [first(&[("benefit", 10), ("PR", 20)]), second(&[("submitted", 100), ("benefit", 0), ("PR", 50)])] }),
         json!({ "item": [detailed, settled] }),
+        json!({ "item": [first(&[("benefit", 60), ("eligible", 0), ("copay", 20)]), settled] }),
+        json!({
+            "item": [first(&[("benefit", 60), ("CO", 20), ("memberliability", 40)])],
+            "total": entries(&[("benefit", 60), ("PR", 20)]),
+        }),
         json!({ "payment": offset }),
         json!({ "total": entries(&[("benefit", 90), ("memberliability", 20), ("memberliability", 20)]) }),
         json!({ "total": entries(&[("benefit", 90), ("contractual", 40), ("patientpay", 20)]) }),
@@ -429,12 +434,14 @@ fn a_response_whose_figures_conflict_or_are_not_understood_is_refused() {
 }
 
 #[test]
-fn a_share_is_inferred_only_from_amounts_that_are_understood_and_agree() {
+fn a_share_is_only_what_a_response_names() {
     let whole = |amounts: &[_]| json!({ "total": entries(amounts) });
     let settled = ruling(json!(4), &[("benefit", 0), ("CO", 50)]);
     let item = |amounts: &[_]| json!({ "item": [ruling(json!(1), amounts), settled] });
     let (eligible, paid, share) = (("eligible", 100), ("benefit", 78), ("coinsurance", 20));
-    let cases: [(&[_], _); 11] = [
+    let cases: [(&[_], _); 13] = [
+        (&[eligible, ("benefit", 90), share], None),
+        (&[eligible, paid], None),
         (&[eligible, paid, share], Some(20)),
         (&[eligible, ("benefit", 90), share, ("CO", 50)], None),
         (&[paid, ("PR", 22), ("memberliability", 20)], None),
@@ -444,9 +451,8 @@ fn a_share_is_inferred_only_from_amounts_that_are_understood_and_agree() {
         (&[("benefit", 10), ("priorpayerpaid", 70)], None),
         (&[eligible, ("benefit", 80), share], Some(20)),
         (&[eligible, paid, ("memberliability", 20), ("withheld", 2)], Some(20)),
-        (&[("eligible", 90), ("noncovered", 10), paid, ("paidtoprovider", 78)], Some(12)),
-        // As in HL7's example, the rate stands for a coinsurance.
-        (&[eligible, ("copay", 10), ("eligpercent", 0), ("benefit", 72)], Some(28)),
+        (&[("eligible", 90), ("noncovered", 10), paid, ("paidtoprovider", 78)], None),
+        (&[eligible, ("copay", 10), ("eligpercent", 0), ("benefit", 72)], Some(10)),
     ];
     let left = |response| left_after(&response).map(|[first, second]| first + second);
     let found = cases.map(|(amounts, _)| [whole(amounts), item(amounts)].map(left));
@@ -457,7 +463,97 @@ fn a_share_is_inferred_only_from_amounts_that_are_understood_and_agree() {
     (apart[0]["total"], apart[1]["total"]) = (entries(&[share]), entries(&[eligible, paid]));
     apart[0]["item"][1] = ruling(json!(4), &[("eligible", 0), ("benefit", 0)]);
     apart[2]["item"][0]["adjudication"][1]["reason"] = json!({ "coding": [{ "code": "100" }] });
-    assert_eq!(apart.map(left), [None, Some(20), None]);
+    assert_eq!(apart.map(left), [Some(20), Some(20), None]);
+}
+
+#[test]
+fn a_percentage_names_the_coinsurance_if_the_benefit_is_just_that() {
+    let left = |(percent, benefit): (u32, u32)| {
+        let mut total = entries(&[("eligible", 100), ("copay", 10), ("benefit", benefit)]);
+        let rate =
+            json!({ "category": response::concept("urn:other", "eligpercent"), "value": percent });
+        total.as_array_mut().unwrap().push(rate);
+        left_after(&json!({ "total": total })).unwrap()[0]
+    };
+    assert_eq!([(80, 72), (80, 62), (80, 0), (0, 0)].map(left), [28, 10, 10, 10]);
+}
+
+#[test]
+fn a_denial_in_words_alone_is_not_paid() {
+    let denied = ruling(json!(1), &[("eligible", 100), ("benefit", 0)]);
+    let left = |second: &[_]| {
+        left_after(
+            &json!({ "disposition": "The exam is a duplicate.", "item": [denied, ruling(json!(4), second)] }),
+        )
+    };
+    assert_eq!(left(&[("eligible", 50), ("benefit", 50)]), None);
+    assert_eq!(left(&[("eligible", 50), ("benefit", 40), ("copay", 10)]), Some([0, 10]));
+}
+
+#[test]
+fn what_was_paid_to_the_patient_is_not_left_wherever_the_response_says_so() {
+    let because = |reason, amounts: &[_]| {
+        let mut total = entries(amounts);
+        total[0]["reason"] = response::concept(response::REASONS, reason);
+        json!({ "total": total })
+    };
+    let (owed, sent) =
+        ([("benefit", 64), ("memberliability", 80)], [("benefit", 64), ("paidtopatient", 64)]);
+    let items = |first: &[_]| {
+        json!([ruling(json!(1), first), ruling(json!(4), &[("benefit", 0), ("CO", 50)])])
+    };
+    let responses = [
+        json!({ "item": items(&owed), "total": entries(&sent) }),
+        json!({ "item": items(&sent), "total": entries(&owed) }),
+        because("100", &[("OA", 64), ("benefit", 0), ("memberliability", 80)]),
+        because("1", &[("PR", 16), ("benefit", 10), ("paidtopatient", 10)]),
+        json!({
+            "total": entries(&owed), "payment": { "amount": { "value": 64 } },
+            "payeeType": { "coding": [{ "code": "subscriber" }] },
+        }),
+    ];
+    assert_eq!(responses.each_ref().map(left_after), [Some([16, 0]); 5]);
+}
+
+#[test]
+fn kinds_of_cost_sharing_in_different_lists_add_up_only_if_the_claim_then_balances() {
+    let left = |(named, total): (&[_], _)| {
+        let first = ruling(
+            json!(1),
+            &[&[("eligible", 100), ("benefit", 72), ("copay", 18)], named].concat(),
+        );
+        let second = ruling(json!(4), &[("eligible", 40), ("benefit", 40)]);
+        left_after(&json!({ "item": [first, second], "total": entries(&[total]) }))
+    };
+    let cases = [(&[][..], ("deductible", 10)), (&[("deductible", 10)], ("copay", 28))];
+    assert_eq!(cases.map(left), [Some([28, 0]); 2]);
+}
+
+#[test]
+fn a_share_of_the_whole_claim_goes_beyond_an_items_price_last() {
+    let response = json!({
+        "item": [
+            ruling(json!(1), &[("eligible", 60), ("benefit", 50), ("copay", 10)]),
+            ruling(json!(4), &[("benefit", 0), ("copay", 0), ("noncovered", 50)]),
+        ],
+        "total": entries(&[("memberliability", 60)]),
+    });
+    assert_eq!(left_after(&response), Some([10, 50]));
+}
+
+#[test]
+fn a_payment_that_falls_short_does_not_make_a_share_count_twice() {
+    let items = json!([
+        ruling(json!(1), &[("benefit", 60), ("PR", 20)]),
+        ruling(json!(4), &[("benefit", 50), ("PR", 0)])
+    ]);
+    let left = |(paid, offset): (u32, u32)| {
+        let payment = json!({ "amount": { "value": paid }, "adjustment": { "value": offset } });
+        left_after(
+            &json!({ "item": items, "adjudication": entries(&[("PR", 20)]), "payment": payment }),
+        )
+    };
+    assert_eq!([(80, 30), (90, 20), (90, 0)].map(left), [Some([20, 0]); 3]);
 }
 
 #[test]
@@ -500,6 +596,8 @@ fn no_share_is_inferred_from_a_denial_or_from_a_payment_that_is_not_the_benefit(
     failed["error"] = json!([{}]);
     let refused = [
         unpaid(&[], Some("18")),
+        unpaid(&[], Some("1")),
+        unpaid(&[("paidtoprovider", 30), ("paidtopatient", 50)], None),
         unpaid(&[("denialreason", 0)], None),
         unpaid(&[("CO", 0)], Some("29")),
         unpaid(&[("noncovered", 100)], None),
@@ -517,10 +615,10 @@ fn no_share_is_inferred_from_a_denial_or_from_a_payment_that_is_not_the_benefit(
             "total": entries(&[("eligible", 110), ("benefit", 50), ("noncovered", 30)]),
         }),
     ];
-    assert_eq!(refused.each_ref().map(left_after), [None; 11]);
+    assert_eq!(refused.each_ref().map(left_after), [None; 13]);
     let priced = [
-        unpaid(&[], Some("1")),
-        unpaid(&[("paidtoprovider", 30), ("paidtopatient", 50)], None),
+        unpaid(&[("unallocdeduct", 100)], None),
+        unpaid(&[("paidtoprovider", 30), ("paidtopatient", 50), ("coinsurance", 20)], None),
         json!({
             "item": [ruling(json!(1), &[("benefit", 60), ("PI", 20), ("coinsurance", 20)]), ruling(json!(4), &[("benefit", 50)])],
             "total": entries(&[("memberliability", 40)]),
@@ -646,6 +744,7 @@ fn a_response_passes_a_claim_on_only_if_it_says_nothing_but_that_the_claim_is_no
         (json!({ "total": away(("noncovered", 150)) }), Some([100, 50])),
         (json!({ "total": away(("priorpayerpaid", 90)) }), None),
         (json!({ "total": away(("paidtopatient", 90)) }), None),
+        (json!({ "total": away(("discount", 40)) }), None),
         (
             json!({ "total": away(nothing).as_array().unwrap()[..2], "item": [above_fee] }),
             Some([60, 50]),
@@ -759,6 +858,21 @@ fn a_response_in_the_bundle_may_be_named_with_its_version_but_serves_only_one_pl
 }
 
 #[test]
+fn a_response_in_the_bundle_keeps_the_patient_that_it_contains() {
+    let is_priced = |number| {
+        let (mut claim, mut response) = (containing(&["1"]), containing(&[number]));
+        response = json!({
+            "resourceType": "ClaimResponse", "id": "r", "total": entries(&[("benefit", 9), ("PR", 1)]),
+            "patient": response["patient"], "contained": response["contained"],
+        });
+        claim["insurance"] =
+            json!([{ "claimResponse": { "reference": "ClaimResponse/r" } }, { "focal": true }]);
+        bundled(&claim, &[(format!("{OWN}ClaimResponse/r"), response)]).unwrap().refusal.is_none()
+    };
+    assert_eq!(["1", "2"].map(is_priced), [true, false]);
+}
+
+#[test]
 fn a_coding_may_lack_its_code() {
     let words = json!({ "display": "An examination" });
     let coded = json!([words, { "system": "urn:codes", "code": "exam" }]);
@@ -793,7 +907,7 @@ fn the_items_shares_are_paid_beside_a_write_off_of_the_whole_claim() {
         (response(&discounted, &[], &[("CO", 30), ("PR", 24)], 86), Some([16, 8])),
         // The rest may be a deductible, but that is not said.
         (response(&discounted, cut, &[("benefit", 74)], 74), Some([16, 8])),
-        (response(&unshared, cut, &[("eligible", 120), ("benefit", 94)], 94), Some([24, 0])),
+        (response(&unshared, cut, &[("eligible", 120), ("benefit", 94)], 94), None),
         (response(&in_full, cut, &[("benefit", 118)], 118), Some([20, 10])),
         (response(&in_full, cut, &[("benefit", 120)], 118), Some([20, 10])),
         (response(&discounted, cut, &[("benefit", 96), ("CO", 32), ("PR", 24)], 94), Some([16, 8])),
@@ -829,18 +943,20 @@ fn a_share_that_only_the_total_gives_is_left_if_it_has_come_off_the_payment() {
     assert_eq!(left(&[("CO", 2)], &[("coinsurance", 24)], 94), Some([16, 8]));
 }
 
-/// $34 of the $120 that are eligible have not been paid, and the items have room for only $24 until the deductible comes off them.
+/// $34 of the $120 that are eligible have not been paid. Beside the deductible, $24 may be a coinsurance or a denial.
 #[test]
 fn a_deductible_of_the_whole_claim_does_not_hide_the_rest_of_what_is_eligible() {
-    let response = json!({
-        "item": [ruling(json!(1), &[("benefit", 64), ("CO", 20)]), ruling(json!(4), &[("benefit", 32), ("CO", 10)])],
-        "adjudication": entries(&[("deductible", 10)]), "total": entries(&[("eligible", 120), ("benefit", 86)]),
-    });
-    let remainder =
-        Resource::parse(after(response).to_string().as_bytes()).unwrap().remainder.unwrap();
-    assert_eq!(remainder.by_line(&[10_000, 5_000]), [1_000, 0]);
-    assert_eq!(
-        remainder.doubts,
-        ["plan 1: $24.00 is neither paid, adjusted nor left to the patient"]
-    );
+    let left = |named: &[_]| {
+        let response = json!({
+            "item": [ruling(json!(1), &[("benefit", 64), ("CO", 20)]), ruling(json!(4), &[("benefit", 32), ("CO", 10)])],
+            "adjudication": entries(&[("deductible", 10)]),
+            "total": entries(&[&[("eligible", 120), ("benefit", 86)], named].concat()),
+        });
+        let remainder =
+            Resource::parse(after(response).to_string().as_bytes()).unwrap().remainder.unwrap();
+        (remainder.cents(), remainder.doubts)
+    };
+    let doubt = "plan 1: $24.00 is neither paid, adjusted nor left to the patient";
+    assert_eq!(left(&[]), (1_000, vec![doubt.into()]));
+    assert_eq!(left(&[("memberliability", 34)]), (3_400, vec![]));
 }

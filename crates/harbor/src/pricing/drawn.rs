@@ -3,6 +3,10 @@
 //! Each plan splits a line's charge into its payment, the patient's share and its adjustments. What is then left
 //! of the line is what was left before less that payment, and at most that share. A document gives only some of
 //! these figures. So the model tries every history that has those, which small amounts make possible.
+//!
+//! A claim is refused exactly if a plan has left a share and does not state it, or leaves nothing and does not balance.
+//! It has a doubt exactly if a plan has not accounted for all of the charges, or if the last one's share is more than was left.
+//! No doubt excuses an amount.
 
 mod balanced;
 mod recoded;
@@ -35,13 +39,25 @@ struct Figures {
     paid: Dollars,
     share: Option<Dollars>,
     adjusted: Option<Dollars>,
+    /// The payment and the share together.
+    eligible: Dollars,
 }
 
 struct Report {
+    /// What it has really done.
+    all: Split,
     whole: Figures,
     lines: Vec<Option<Figures>>,
     /// It is for the whole claim, and the lines' payments are given as they were before it came off.
     deductible: Dollars,
+}
+
+/// What the words that a document has chosen for a report let a reader see.
+struct Told {
+    has_priced: bool,
+    is_accounted_for: bool,
+    /// Whether the claim does not balance, and its own share is just that of its lines, so that it counts only once.
+    may_repeat: bool,
 }
 
 fn sum(lines: &[Split]) -> Split {
@@ -62,6 +78,12 @@ fn left_after(owed: &[Dollars], lines: &[Split], is_last: bool) -> Vec<Dollars> 
     let is_passed_over = !is_last && sum(lines).paid + sum(lines).share == 0;
     let left = |(owed, it): (&Dollars, &Split)| (owed - it.paid).min(it.share);
     if is_passed_over { owed.to_vec() } else { owed.iter().zip(lines).map(left).collect() }
+}
+
+/// Whether a plan has written all off, and no later one is seen to have priced the claim. Each comes with whether it is.
+fn is_settled(plans: &[(Split, bool)]) -> bool {
+    let last_priced = plans.iter().rposition(|(_, has_priced)| *has_priced).unwrap_or(0);
+    plans[last_priced..].iter().any(|(all, _)| all.paid + all.share == 0)
 }
 
 impl Figures {
@@ -88,11 +110,18 @@ impl Report {
                 paid: split.paid + moved,
                 share,
                 adjusted,
+                eligible: split.paid + split.share,
             })
         };
         let (given, all) = (Vec::from_iter(lines.iter().map(&mut figures)), sum(lines));
         let mut report = Report {
-            whole: Figures { paid: all.paid, share: None, adjusted: None },
+            all,
+            whole: Figures {
+                paid: all.paid,
+                share: None,
+                adjusted: None,
+                eligible: all.paid + all.share,
+            },
             lines: given,
             deductible,
         };
@@ -108,6 +137,10 @@ impl Report {
 
     fn of_lines(&self, figure: fn(&Figures) -> Option<Dollars>) -> Option<Dollars> {
         self.lines.iter().flatten().filter_map(figure).reduce(|sum, next| sum + next)
+    }
+
+    fn stated(&self, figure: fn(&Figures) -> Option<Dollars>) -> Dollars {
+        figure(&self.whole).or(self.of_lines(figure)).unwrap_or(0)
     }
 
     /// Whether it leaves in doubt what was paid on each line.
@@ -135,6 +168,7 @@ impl Report {
 fn x12(
     charges: &[Dollars],
     reports: &[Report],
+    told: &mut Vec<Told>,
     random: &mut StdRng,
 ) -> (String, Option<Remainder>) {
     let order = ["P", "S", "T", "A"];
@@ -154,7 +188,26 @@ fn x12(
         };
         text += &format!("SBR*{plan}~AMT*D*{}~", report.whole.paid);
         text += &segment(group, rest(|it| it.adjusted));
-        text += &match random.random() {
+        let is_adjustment = random.random();
+        // An `AMT*EAF` answers for all the rest of its claim or its line.
+        let answered = |(line, charge): (&Option<Figures>, &Dollars)| {
+            let line = line.filter(|it| it.share.is_some() && share == "AMT*EAF")?;
+            Some(charge - line.paid - line.adjusted.unwrap_or(0))
+        };
+        let answered: Dollars = report.lines.iter().zip(charges).filter_map(answered).sum();
+        let of_lines = report.of_lines(|it| it.share).filter(|_| share != "AMT*EAF").unwrap_or(0);
+        let shared = of_lines
+            + if is_adjustment { rest(|it| it.share).unwrap_or(0) } else { report.deductible };
+        let (paid, adjusted) = (report.all.paid, report.stated(|it| it.adjusted));
+        told.push(Told {
+            may_repeat: shared == 2 * of_lines
+                && of_lines > report.deductible
+                && adjusted < report.all.adjusted,
+            has_priced: paid + shared > 0 || (adjusted > 0 && group != "CAS*OA*23"),
+            is_accounted_for: (!is_adjustment && report.whole.share.is_some())
+                || paid + adjusted + shared + answered >= charges.iter().sum(),
+        });
+        text += &match is_adjustment {
             true => segment("CAS*PR*1", rest(|it| it.share)),
             false => {
                 segment("CAS*PR*1", Some(report.deductible).filter(|it| *it > 0))
@@ -191,14 +244,15 @@ fn entry(code: &str, dollars: Dollars) -> Value {
     json!({ "category": { "coding": [{ "system": system, "code": code }] }, "amount": { "value": dollars } })
 }
 
-fn response(id: usize, report: &Report, random: &mut StdRng) -> Value {
+fn response(id: usize, report: &Report, told: &mut Vec<Told>, random: &mut StdRng) -> Value {
     let group = *["CO", "PI", "discount"].choose(random).unwrap();
-    let mut word = || *["PR", "memberliability", "eligible", "copay"].choose(random).unwrap();
+    let has_rates: bool = random.random();
+    let mut word = || *["PR", "memberliability", "copay"].choose(random).unwrap();
     let entries = |it: &Figures, word: &str| {
-        let share =
-            it.share.map(|share| entry(word, share + if word == "eligible" { it.paid } else { 0 }));
+        let (share, rate) =
+            (it.share.map(|it| entry(word, it)), has_rates.then(|| entry("eligible", it.eligible)));
         Value::from_iter(
-            [Some(entry("benefit", it.paid)), share, it.adjusted.map(|it| entry(group, it))]
+            [Some(entry("benefit", it.paid)), share, rate, it.adjusted.map(|it| entry(group, it))]
                 .into_iter()
                 .flatten(),
         )
@@ -208,7 +262,16 @@ fn response(id: usize, report: &Report, random: &mut StdRng) -> Value {
     if report.deductible > 0 && report.lines.iter().flatten().all(|it| it.share.is_some()) {
         whole.share = whole.share.filter(|_| random.random());
     }
-    let total = entries(&whole, if report.deductible > 0 { "PR" } else { of_whole });
+    let of_whole = if report.deductible > 0 { "PR" } else { of_whole };
+    let shares = [(word, report.of_lines(|it| it.share)), (of_whole, whole.share)];
+    let adjusted = report.stated(|it| it.adjusted);
+    told.push(Told {
+        may_repeat: false,
+        has_priced: whole.paid + adjusted > 0
+            || shares.iter().any(|it| it.0 == "copay" && it.1 > Some(0)),
+        is_accounted_for: adjusted == report.all.adjusted || (has_rates && whole.eligible > 0),
+    });
+    let total = entries(&whole, of_whole);
     let item = |(it, at): (&Option<Figures>, u8)| {
         Some(json!({ "itemSequence": at, "adjudication": entries(it.as_ref()?, word) }))
     };
@@ -222,9 +285,10 @@ fn response(id: usize, report: &Report, random: &mut StdRng) -> Value {
 fn fhir(
     charges: &[Dollars],
     reports: &[Report],
+    told: &mut Vec<Told>,
     random: &mut StdRng,
 ) -> (String, Option<Remainder>) {
-    let responses = reports.iter().enumerate().map(|(id, it)| response(id, it, random));
+    let responses = reports.iter().enumerate().map(|(id, it)| response(id, it, told, random));
     secondary_claim(charges, responses.collect())
 }
 
@@ -290,42 +354,51 @@ impl Case {
     }
 
     /// Prices the lines at these `places`, as if the others were denied.
-    fn check(&self, places: &[usize], mut remainder: Remainder, text: &str) {
+    fn check(&self, places: &[usize], mut remainder: Remainder, told: &[Told], text: &str) {
         let Case { charges, possible, most, .. } = self;
         let paid =
             Vec::from_iter(places.iter().map(|it| remainder.take(*it, 100 * charges[*it]) / 100));
         let total: Dollars = paid.iter().sum();
         let left = || possible.iter().map(|left| places.iter().map(|it| left[*it]));
         let was_left = left().any(|left| left.zip(&paid).all(|(left, paid)| *paid <= left));
-        let is_enough = left().any(|left| left.sum::<Dollars>() <= total);
+        let repeats = self.reports.iter().zip(told).filter(|(_, told)| told.may_repeat);
+        let uncounted: Dollars = repeats.map(|(it, _)| it.all.share / 2).sum();
+        let is_enough = left().any(|left| left.sum::<Dollars>() <= total + uncounted);
         // A share of the whole claim names no line, so only its total can be held against the lines.
         let is_in_doubt = self.reports.iter().any(Report::is_in_doubt);
-        let is_told = !remainder.doubts.is_empty();
         assert!(
-            total <= *most && (is_enough || is_told) && (was_left || is_in_doubt),
+            total <= *most && is_enough && (was_left || is_in_doubt),
             "{paid:?} on {places:?} of {possible:?}: {text}"
         );
     }
 }
 
 /// Writes a claim, and reads it as an insurer does.
-type Format = fn(&[Dollars], &[Report], &mut StdRng) -> (String, Option<Remainder>);
+type Format = fn(&[Dollars], &[Report], &mut Vec<Told>, &mut StdRng) -> (String, Option<Remainder>);
 
 fn check(format: Format) {
     for seed in 0..CLAIMS {
         let random = &mut StdRng::seed_from_u64(seed);
-        let case = Case::draw(random);
-        let (text, remainder) = format(&case.charges, &case.reports, random);
-        let Some(remainder) = remainder else {
-            let is_open = |it: &Report| {
-                it.lines.iter().any(|line| line.is_none_or(|line| line.share.is_none()))
-            };
-            assert!(case.most == 0 || case.reports.iter().any(is_open), "refused: {text}");
-            continue;
-        };
+        let (mut case, mut told) = (Case::draw(random), Vec::new());
+        let (text, remainder) = format(&case.charges, &case.reports, &mut told, random);
+        let hides_a_share = case.reports.iter().any(|it| it.stated(|it| it.share) < it.all.share);
+        let is_unexplained =
+            |(it, told): (&Report, &Told)| it.all.share == 0 && !told.is_accounted_for;
+        let is_refused = hides_a_share || case.reports.iter().zip(&told).any(is_unexplained);
+        assert_eq!(remainder.is_none(), is_refused, "{text}");
+        let Some(remainder) = remainder else { continue };
+        let plans = Vec::from_iter(
+            case.reports.iter().zip(&told).map(|(it, told)| (it.all, told.has_priced)),
+        );
+        if is_settled(&plans) {
+            (case.possible, case.most) = ([vec![0; case.charges.len()]].into(), 0);
+        }
+        let is_cut = remainder.cents() < 100 * plans[plans.len() - 1].0.share;
+        let is_in_doubt = is_cut || told.iter().any(|it| !it.is_accounted_for);
+        assert_eq!(!remainder.doubts.is_empty(), is_in_doubt, "{:?}: {text}", remainder.doubts);
         for denied in 0..1 << case.charges.len() {
             let places = (0..case.charges.len()).filter(|place| denied >> place & 1 == 0);
-            case.check(&Vec::from_iter(places), remainder.clone(), &text);
+            case.check(&Vec::from_iter(places), remainder.clone(), &told, &text);
         }
     }
 }

@@ -33,6 +33,7 @@ pub async fn show(member: &Member, id: &ClaimId) -> anyhow::Result<()> {
     add("place", Some(claim.place_in_order()).filter(|it| *it > 1).map(|it| it.to_string()));
     let left = claim.left.as_ref().map(|left| Vec::from_iter(left.iter().map(|it| dollars(*it))));
     add("left", left.map(|left| left.join(", ")));
+    add("left in all", claim.left_in_all.map(dollars));
     claim.doubts().iter().for_each(|doubt| add("in doubt", Some(printable(doubt))));
     for (((line, ruling), reductions), number) in version.lines().zip(version.reductions()).zip(1..)
     {

@@ -1,7 +1,8 @@
 //! Random claims whose earlier plans use every kind of adjustment, of a line or of the whole claim, and balance to the cent.
 //!
 //! No plan leaves more than was owed before it, so the last one's word is what is left. A claim must be paid just that.
-//! It may be refused only for a reason that the guides give.
+//! It is refused exactly if a plan declines a part of it and states no share. It has a doubt exactly if something that is
+//! declined is not left.
 
 use super::*;
 
@@ -75,10 +76,20 @@ impl Plan {
         std::array::from_fn(|kind| if is_own(kind) { self.sum(kind) } else { 0 })
     }
 
-    fn may_be_refused(&self) -> bool {
-        let leaves_nothing = self.left().iter().all(|it| *it == 0);
-        (self.sum(DECLINED) > 0 && leaves_nothing)
-            || (self.has_moved(DECLINED) && self.is_declined_owed.is_none())
+    fn has_priced(&self) -> bool {
+        (PAID..PRIOR).any(|kind| self.sum(kind) > 0)
+    }
+
+    /// Whether something that it has declined is not left. A `later` plan that prices the claim takes that on.
+    fn is_in_doubt(&self, later: &[Plan]) -> bool {
+        let is_taken_on = self.only_passes_it_on() || later.iter().any(Plan::has_priced);
+        self.sum(DECLINED) > 0 && !self.is_declined_owed.unwrap_or(is_taken_on)
+    }
+
+    /// Whether it states no share, beside a doubt or beside lines that are said to be paid what it has declined.
+    fn is_refused(&self, later: &[Plan]) -> bool {
+        let states_a_share = self.sum(SHARE) > 0 || self.is_declined_owed.is_some();
+        !states_a_share && (self.is_in_doubt(later) || self.has_moved(DECLINED))
     }
 }
 
@@ -167,10 +178,13 @@ fn check(is_fhir: bool) {
             plans.push(plan);
         }
         let (text, remainder) = if is_fhir { in_fhir } else { in_x12 }(&charges, &plans);
-        let may_be_refused = plans.iter().any(|it| it.may_be_refused());
+        let any = |is: fn(&Plan, &[Plan]) -> bool| {
+            (0..plans.len()).any(|at| is(&plans[at], &plans[at + 1..]))
+        };
         let last = plans.last().unwrap();
-        if !remainder.as_ref().map_or(may_be_refused, |it| is_right(&charges, last, it)) {
-            wrong.push(format!("{owed:?} is left: {text}"));
+        let found = remainder.map(|it| (is_right(&charges, last, &it), !it.doubts.is_empty()));
+        if found != (!any(Plan::is_refused)).then(|| (true, any(Plan::is_in_doubt))) {
+            wrong.push(format!("{found:?}, where {owed:?} is left: {text}"));
         }
     }
     assert_none(wrong);

@@ -1,7 +1,7 @@
 //! Random claims whose earlier plans have bundled, split or ruled again on their lines, and have given every figure.
 //!
 //! Each has one history, so what is left is known exactly. A copy in which one thing is then spoilt must be refused, or
-//! be paid no more.
+//! be paid no more, and less only with a doubt.
 
 use rand::seq::SliceRandom;
 
@@ -14,6 +14,8 @@ struct Case {
     /// What each plan has done with each bundle.
     plans: Vec<Vec<Split>>,
     left: Vec<Dollars>,
+    /// What each plan's response calls the patient's share.
+    words: Vec<&'static str>,
 }
 
 impl Case {
@@ -32,7 +34,21 @@ impl Case {
             left = left_after(&left, &plan, later == 0);
             plans.push(plan);
         }
-        Case { charges, bundles, plans, left }
+        let word = |_| *["PR", "memberliability", "copay"].choose(random).unwrap();
+        let words = (0..plans.len()).map(word).collect();
+        Case { charges, bundles, plans, left, words }
+    }
+
+    /// As its document tells it, in which a share may not be known for cost sharing.
+    fn told(mut self, is_fhir: bool) -> Case {
+        let told = |(plan, word): (&Vec<Split>, &&str)| {
+            let all = sum(plan);
+            (all, all.paid + all.adjusted > 0 || (all.share > 0 && (!is_fhir || *word == "copay")))
+        };
+        if is_settled(&Vec::from_iter(self.plans.iter().zip(&self.words).map(told))) {
+            self.left.fill(0);
+        }
+        self
     }
 
     /// What is paid on each bundle and what should be, if the lines whose bits are set in `denied` are.
@@ -132,7 +148,7 @@ fn spoilt_x12(text: &str, random: &mut StdRng) -> String {
 }
 
 fn response(id: usize, case: &Case, random: &mut StdRng) -> Value {
-    let word = *["PR", "memberliability", "copay"].choose(random).unwrap();
+    let word = case.words[id];
     let entries = |it: Split| {
         json!([entry("benefit", it.paid), entry(word, it.share), entry("CO", it.adjusted)])
     };
@@ -183,9 +199,7 @@ fn spoil(response: &mut Value, random: &mut StdRng) {
     }
 }
 
-/// Writes a claim, `spoilt` or not, and reads it as an insurer does.
-type Format = fn(&Case, bool, &mut StdRng) -> (String, Option<Remainder>);
-
+/// Writes a claim, spoilt or not, and reads it as an insurer does.
 fn in_x12(case: &Case, is_spoilt: bool, random: &mut StdRng) -> (String, Option<Remainder>) {
     let [start, rest] = x12(case, random);
     let text = start + &if is_spoilt { spoilt_x12(&rest, random) } else { rest };
@@ -201,20 +215,22 @@ fn in_fhir(case: &Case, is_spoilt: bool, random: &mut StdRng) -> (String, Option
     secondary_claim(&case.charges, responses)
 }
 
-fn check(format: Format, is_spoilt: bool) {
+fn check(is_fhir: bool, is_spoilt: bool) {
     let mut wrong = Vec::new();
     for seed in 0..CLAIMS {
         let random = &mut StdRng::seed_from_u64(seed);
-        let case = Case::draw(if is_spoilt { 1 } else { 3 }, random);
-        let (text, remainder) = format(&case, is_spoilt, random);
+        let case = Case::draw(if is_spoilt { 1 } else { 3 }, random).told(is_fhir);
+        let (text, remainder) = if is_fhir { in_fhir } else { in_x12 }(&case, is_spoilt, random);
         let is_right = |remainder: &Remainder, denied| {
             let [paid, owed] = case.priced(remainder.clone(), denied);
-            // A plan that has written all off is passed over only if a later one has priced the claim.
-            let has_settled = |plan: &Vec<Split>| sum(plan).paid + sum(plan).share == 0;
-            let is_told = case.plans.iter().any(has_settled) && !remainder.doubts.is_empty();
-            paid == owed
-                || ((is_spoilt || is_told)
-                    && paid.iter().zip(&owed).all(|(paid, owed)| paid <= owed))
+            let is_cut = case.left.iter().sum::<Dollars>() < sum(case.plans.last().unwrap()).share;
+            match is_spoilt {
+                true => {
+                    paid.iter().zip(&owed).all(|(paid, owed)| paid <= owed)
+                        && (paid == owed || !remainder.doubts.is_empty())
+                }
+                false => paid == owed && remainder.doubts.is_empty() != is_cut,
+            }
         };
         let mut denials = 0..1 << case.charges.len();
         if !remainder.map_or(is_spoilt, |it| denials.all(|denied| is_right(&it, denied))) {
@@ -226,20 +242,20 @@ fn check(format: Format, is_spoilt: bool) {
 
 #[test]
 fn an_837_is_paid_exactly_what_is_left_of_lines_that_were_bundled_or_split() {
-    check(in_x12, false);
+    check(false, false);
 }
 
 #[test]
 fn a_fhir_claim_is_paid_exactly_what_is_left_of_items_that_were_bundled_or_split() {
-    check(in_fhir, false);
+    check(true, false);
 }
 
 #[test]
 fn an_837_with_one_wrong_figure_is_rejected_or_is_paid_no_more() {
-    check(in_x12, true);
+    check(false, true);
 }
 
 #[test]
 fn a_fhir_claim_with_one_wrong_figure_is_refused_or_is_paid_no_more() {
-    check(in_fhir, true);
+    check(true, true);
 }
