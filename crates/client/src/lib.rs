@@ -25,41 +25,39 @@
 //! ```
 //!
 //! Only [`Error::Unknown`] leaves any doubt. After every other error, the call has had no effect.
+//!
+//! Each module uses only those below it, and a test checks the order.
+//!
+//! | module | its one idea |
+//! |---|---|
+//! | `vault` | encrypting records, and keeping names out of their keys |
+//! | `api` | what a member's program calls: transactions, snapshots, feeds and audits |
+//! | `attempt` | running a closure, attempt by attempt, with the cache, the turns and the batches |
+//! | `link` | the way to the replicas: drivers, the chain of charters and the clock |
+//! | `control` | retries, the concurrency limit and the queues, as state machines with no I/O |
+//! | `time`, `error` | the clocks, and every way in which a call can fail |
 
-mod audit;
-mod batch;
-mod callers;
-mod chain;
-mod client;
-mod clock;
-mod concurrency;
-mod credit;
-mod cursor;
-mod driver;
+mod api;
+mod attempt;
+// It is public only for the simulator.
+#[doc(hidden)]
+pub mod control;
 mod error;
-mod feed;
-mod idempotency;
-mod listing;
-mod queues;
-mod read_cache;
-mod read_write_set;
-mod reading;
-mod run;
-mod seals;
-mod sending;
-mod setback;
-mod snapshot;
-mod status;
-mod transact;
-mod transaction;
+mod link;
+mod time;
 mod vault;
 
-pub use audit::{ShardAudit, Verdict};
-pub use callers::on_behalf_of;
-pub use client::{Client, Outcome};
-pub use cursor::Cursor;
+pub use api::audit::{ShardAudit, Verdict};
+pub use api::client::Client;
+pub use api::cursor::Cursor;
+pub use api::feed::{Feed, Start};
+pub use api::listing::{Listed, Listing};
+pub use api::outcome::Outcome;
+pub use api::snapshot::Snapshot;
+pub use api::status::{ClusterStatus, ReplicaStatus, ShardStatus};
+pub use api::transaction::Transaction;
+pub use attempt::{Options, Saved};
 pub use error::{Error, Expiry, Outage};
-pub use feed::{Feed, Start};
 pub use ledgerline_protocol::{
     Change, Charter, ClockOffset, Entry, Epoch, Fields, Header, Health, IDEMPOTENCY_TABLE, Key,
     KeyRange, Kind, MemberId, Proof, ProofKind, Proposal, Reason, Refusal, ReplicaId, SecretKey,
@@ -68,10 +66,5 @@ pub use ledgerline_protocol::{
 };
 pub use ledgerline_secrecy as secrecy;
 pub use ledgerline_transport::{FileError, read_charter, read_key};
-pub use listing::{Listed, Listing};
-pub use reading::RangeRead;
-pub use snapshot::Snapshot;
-pub use status::{ClusterStatus, ReplicaStatus, ShardStatus};
-pub use transact::{Commit, Options, Saved};
-pub use transaction::Transaction;
+pub use link::{Commit, RangeRead, on_behalf_of};
 pub use vault::{SETTLING, Vault, VaultError, secrecy_tables};

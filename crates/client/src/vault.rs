@@ -10,16 +10,13 @@ use futures::try_join;
 use ledgerline_protocol::{Charter, Key, Kind, PublicKey, TableTerms, Value, Violation};
 use ledgerline_secrecy::{CipherKey, Context, Envelope, Locked, Published};
 
-pub(crate) use holding::Holding;
 pub use rotation::SETTLING;
 
+use crate::attempt::holding::{NAME_KEYS, has_table};
 use crate::{Client, Error, Transaction};
 
 /// Where each member lists its public keys.
 const CIPHER_KEYS: &str = "cipherkey";
-
-/// Where a member gives another the key of its pseudonyms.
-const NAME_KEYS: &str = "namekey";
 
 /// For how long a client goes on encrypting to the key that it has last seen published.
 const FRESH_FOR: Duration = Duration::from_secs(600);
@@ -33,10 +30,6 @@ pub fn secrecy_tables(with_pseudonyms: bool) -> Vec<TableTerms> {
         .read_by(&["{owner}", "{holder}"])
         .written_by(&["{owner}"]);
     [cipher].into_iter().chain(with_pseudonyms.then_some(names)).collect()
-}
-
-fn has_table(charter: &Charter, name: &str) -> bool {
-    charter.terms().tables.iter().rev().any(|table| table.name() == name)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -44,6 +44,15 @@ pub enum Done {
     Health(Result<Box<Health>, ReadError>),
 }
 
+/// Why a shard has no work to do for a task that is not done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Idle {
+    /// An honest replica is keeping it until another transaction is decided.
+    WaitsForKey,
+    /// It has given its verdict, and another shard's is overdue.
+    Answered,
+}
+
 /// A check that has passed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Cleared {

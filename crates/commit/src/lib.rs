@@ -26,7 +26,7 @@ mod session;
 mod task;
 mod txn;
 
-pub use done::{Cleared, Done, Doubt, ReadError};
+pub use done::{Cleared, Done, Doubt, Idle, ReadError};
 pub use read::{Breadth, PARKED_FOR};
 pub use session::{Session, Step};
 pub use txn::Goal;

@@ -12,7 +12,7 @@ use ledgerline_protocol::{
 };
 
 use crate::context::Context;
-use crate::done::{Done, Doubt, ReadError};
+use crate::done::{Done, Doubt, Idle, ReadError};
 use crate::health::HealthRecords;
 use crate::lookup::{Follower, Lookup, Question};
 use crate::read::{Breadth, Checker, QuietReads, Read, Share};
@@ -31,9 +31,8 @@ pub struct Step {
     /// To be sent in this order, before `done` is acted on. Any of them may be lost.
     pub requests: Vec<(ReplicaId, Request)>,
     pub done: Vec<(Tag, Done)>,
-    /// Tasks that an honest replica is keeping until another transaction is decided. Each may be
-    /// named in many steps.
-    pub held: Vec<Tag>,
+    /// The shards in which a task is no load any more. Each may be named in many steps.
+    pub idle: Vec<(Tag, ShardId, Idle)>,
 }
 
 /// All that one party has in flight: its commits, its reads, and the transactions that it finishes.
@@ -397,7 +396,7 @@ impl Session {
     pub fn step(&mut self, now: Timestamp, verifier: &mut Verifier) -> Step {
         self.last_step = now;
         let requests = std::mem::take(&mut self.announcements.owed);
-        let mut step = Step { requests, done: std::mem::take(&mut self.rejected), held: vec![] };
+        let mut step = Step { requests, done: std::mem::take(&mut self.rejected), idle: vec![] };
         step.requests.extend(self.follower.ask(now, &self.charter));
         if verifier.charter().version() < self.charter.version() {
             verifier.follow(self.charter.clone());
@@ -429,8 +428,7 @@ impl Session {
             let Some(task) = self.tasks.get_mut(&tag) else { continue };
             match task.advance(tag, &mut self.timers, &mut self.announcements, &mut context) {
                 Some(done) => step.done.push((tag, done)),
-                None if task.machine.is_held() => step.held.push(tag),
-                None => {}
+                None => task.machine.idle(|shard, why| step.idle.push((tag, shard, why))),
             }
         }
         for (replica, tag) in context.health.probe(now) {

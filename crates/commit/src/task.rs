@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use ledgerline_protocol::{ReplicaId, Reply, Tag, Timestamp};
+use ledgerline_protocol::{ReplicaId, Reply, ShardId, Tag, Timestamp};
 
 use crate::context::Context;
-use crate::done::{Done, Doubt};
+use crate::done::{Done, Doubt, Idle};
 use crate::health::OVERDUE_AFTER;
 use crate::lookup::Lookup;
 use crate::read::{Checker, Read};
@@ -41,11 +41,14 @@ impl Machine {
         }
     }
 
-    pub fn is_held(&self) -> bool {
+    /// Names each shard that has no work to do for it.
+    pub fn idle(&self, mut name: impl FnMut(ShardId, Idle)) {
+        let waits = |shard| name(shard, Idle::WaitsForKey);
         match self {
-            Machine::Coordinator(coordinator) => coordinator.is_held(),
-            Machine::Read(read) => read.is_held(),
-            Machine::Check(_) | Machine::Lookup(_) => false,
+            Machine::Read(read) => read.held_in().into_iter().for_each(waits),
+            Machine::Check(checker) => checker.held_in().for_each(waits),
+            Machine::Coordinator(it) => it.idle().for_each(|(shard, why)| name(shard, why)),
+            Machine::Lookup(_) => {}
         }
     }
 

@@ -91,11 +91,12 @@ async fn a_call_with_less_time_than_commits_have_lately_taken_is_not_sent() {
     put(client, "rec/r0/g/first", "so that the distance is known").await;
     // Only a commit that met no other trouble counts, and on a busy machine one may.
     until("a brief call is shed", async || {
-        let mut slow = Box::pin(put(client, "rec/r0/g/slow", "its caller hears of it late"));
-        assert!(futures::poll!(&mut slow).is_pending());
-        tokio::time::sleep(Duration::from_secs(2)).await;
-        slow.await;
-        let brief = Options { timeout: Duration::from_secs(1), ..patient() };
+        cluster.replicas().iter().for_each(|replica| cluster.pause(*replica).unwrap());
+        tokio::join!(put(client, "rec/r0/g/slow", "its replicas are late"), async {
+            tokio::time::sleep(Duration::from_millis(600)).await;
+            cluster.replicas().iter().for_each(|replica| cluster.resume(*replica).unwrap());
+        });
+        let brief = Options { timeout: Duration::from_millis(500), ..patient() };
         let result = write(client, brief, |it| it.put(key(0), "written")).await;
         (result.err() == Some(Outage::Overloaded.into())).then_some(())
     })

@@ -1,42 +1,17 @@
-//! The secrets that a client holds, which follow its keyring's file as that changes.
+//! Following the keyring's file as it changes.
 
-use std::collections::HashMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use foldhash::fast::RandomState;
-use ledgerline_protocol::{Charter, MemberId, PublicKey, SecretKey};
-use ledgerline_secrecy::{
-    CipherKey, Keyring, KeyringError, Keys, Lasting, Locked, Pseudonyms, Secret,
-};
+use ledgerline_secrecy::{Keyring, KeyringError, Keys, Lasting, Locked};
 
-use super::{NAME_KEYS, Vault, has_table};
+use super::Vault;
+use crate::attempt::holding::{Edition, Loaded};
 
 /// A secret that has been destroyed in the file is dropped at the first use after this long.
 const CHECKED_EVERY: Duration = Duration::from_secs(1);
-
-pub(crate) struct Holding {
-    /// What the key file gives.
-    pub(super) identity: Secret,
-    /// Unless that is not the member's first key.
-    lasting: Option<Lasting>,
-    pub(super) hides_names: bool,
-    loaded: Mutex<Loaded>,
-    /// Each member's newest key, with when it was read, and the signing key that it had then.
-    pub(super) current: Mutex<HashMap<String, (Instant, PublicKey, CipherKey), RandomState>>,
-    pub(super) given: Mutex<HashMap<String, Pseudonyms, RandomState>>,
-}
-
-struct Loaded {
-    keys: Arc<Keys>,
-    file: Option<(PathBuf, Edition)>,
-    checked: Instant,
-}
-
-/// Changes whenever the file does.
-type Edition = Option<(u64, i64, i64)>;
 
 fn edition(path: &Path) -> Edition {
     path.metadata().ok().map(|it| (it.ino(), it.ctime(), it.ctime_nsec()))
@@ -44,23 +19,6 @@ fn edition(path: &Path) -> Edition {
 
 pub(super) fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-impl Holding {
-    pub fn new(charter: &Charter, member: MemberId, key: &SecretKey) -> Holding {
-        let identity = Secret::of_signing_seed(key.expose_seed());
-        let joining = charter.chain().take_while(|it| it.has_member(member)).last();
-        let is_first = joining.is_some_and(|it| it.member(member).key == key.public());
-        let keys = Keys::new(&identity, Keyring::new(&charter.member(member).name)).into();
-        Holding {
-            lasting: is_first.then(|| Lasting::of(&identity)),
-            hides_names: charter.chain().last().is_some_and(|first| has_table(first, NAME_KEYS)),
-            loaded: Loaded { keys, file: None, checked: Instant::now() }.into(),
-            current: Mutex::default(),
-            given: Mutex::default(),
-            identity,
-        }
-    }
 }
 
 impl Vault<'_> {

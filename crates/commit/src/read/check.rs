@@ -72,6 +72,11 @@ impl Checker {
         open.map(|it| it.asks_again_at.min(it.gives_up_at)).fold(self.renews_at, Timestamp::min)
     }
 
+    /// The shards in which an honest replica is waiting for a write.
+    pub fn held_in(&self) -> impl Iterator<Item = ShardId> {
+        self.shards.iter().filter(|it| it.count(Finding::Pending) >= VOUCH).map(|it| it.shard)
+    }
+
     pub fn receive(&mut self, from: ReplicaId, reply: Reply) {
         let Some(share) = self.shards.iter_mut().find(|share| share.shard == from.shard) else {
             return;

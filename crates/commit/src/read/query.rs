@@ -141,8 +141,12 @@ impl Read {
         }
     }
 
+    pub fn held_in(&self) -> Option<ShardId> {
+        self.is_held().then_some(self.shard)
+    }
+
     /// Whether an honest replica is waiting for a write. Then the others would too, if asked.
-    pub fn is_held(&self) -> bool {
+    fn is_held(&self) -> bool {
         let is_parked = |exchange: &&Exchange| exchange.pending && exchange.parked;
         self.exchanges.iter().filter(is_parked).count() >= VOUCH
     }

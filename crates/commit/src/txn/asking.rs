@@ -13,7 +13,7 @@ const RESENT_PART_BYTES: usize = 64 << 10;
 
 /// From this retry on, even shards that have given their verdicts are asked again: they may since have
 /// learnt the outcome from someone else, or sealed it.
-const THOROUGH_RETRY: u32 = 2;
+pub(super) const THOROUGH_RETRY: u32 = 2;
 
 impl Coordinator {
     /// When the replicas could first have acted on it.

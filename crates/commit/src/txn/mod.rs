@@ -13,14 +13,15 @@ use std::sync::Arc;
 
 use ledgerline_protocol::quorum::VOUCH;
 use ledgerline_protocol::{
-    Decision, Header, Part, Proof, Refusal, ReplicaId, Reply, Timestamp, Timing, Verified,
+    Decision, Header, Part, Proof, Refusal, ReplicaId, Reply, ShardId, Timestamp, Timing, Verified,
 };
 
 pub(crate) use self::announcements::Announcements;
+use self::asking::THOROUGH_RETRY;
 use self::deciding::Ground;
 use self::participant::Participant;
 use crate::context::{Context, NOT_READY_FOR};
-use crate::done::Done;
+use crate::done::{Done, Idle};
 
 /// How far to take a transaction that turns out to have committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,11 +86,16 @@ impl Coordinator {
         &self.header
     }
 
-    /// Whether an honest replica is keeping its vote until another transaction is decided.
-    pub fn is_held(&self) -> bool {
-        let waiting =
-            |it: &Participant| it.count(|heard| heard.is_blocked && heard.acked_at.is_none());
-        self.participants.iter().any(|it| waiting(it) >= VOUCH)
+    /// The shards that have no work to do for it.
+    pub fn idle(&self) -> impl Iterator<Item = (ShardId, Idle)> {
+        self.participants.iter().filter_map(|it| {
+            if it.count(|heard| heard.is_blocked && heard.acked_at.is_none()) >= VOUCH {
+                return Some((it.shard(), Idle::WaitsForKey));
+            }
+            let has_answered =
+                self.retries >= THOROUGH_RETRY && it.tally.seeming_verdict().is_some();
+            has_answered.then_some((it.shard(), Idle::Answered))
+        })
     }
 
     pub fn receive(&mut self, from: ReplicaId, reply: Reply, context: &mut Context) {

@@ -1,4 +1,4 @@
-//! A load generator: one process, on one thread, with a client for each member of its slice.
+//! A load generator: one process, with a client for each member of its slice. One thread makes all its calls.
 
 mod hostile;
 mod loading;
@@ -21,6 +21,7 @@ use ledgerline_cluster::Cluster;
 use ledgerline_protocol::{Digest, Epoch, MemberId, Stamp, Timestamp, TransactionId};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
+use tokio::runtime::Builder;
 use tokio::sync::mpsc;
 use tokio::task::LocalSet;
 
@@ -37,6 +38,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// More would only queue at the replicas, which bound their handshakes.
 const MEMBERS_DIALLING: usize = 4;
 
+/// The client of a member with more calls a second than this is given all the cores.
+const BUSY_PER_S: u64 = 2_000;
+
 /// About what is kept of a transaction for the audit. Finding room for that is no part of its cost.
 const BYTES_FOR_AN_ARRIVAL: usize = 2 << 10;
 
@@ -48,10 +52,16 @@ pub fn generate(cluster: &Path, files: &Path) -> Result<()> {
         let _ = io::stdin().lines().map_while(Result::ok).try_for_each(|l| sender.blocking_send(l));
         process::exit(0);
     });
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let files = Files(files.into());
+    let job = files.read_job()?;
+    let mut runtime = if has_busy_member(&job) {
+        Builder::new_multi_thread()
+    } else {
+        Builder::new_current_thread()
+    };
+    let runtime = runtime.enable_all().build()?;
     LocalSet::new().block_on(&runtime, async {
-        let generator =
-            Rc::new(Generator::new(&Cluster::open(cluster)?, Files(files.into())).await?);
+        let generator = Rc::new(Generator::new(&Cluster::open(cluster)?, files, job).await?);
         while let Some(line) = lines.recv().await {
             let obeyed = generator.obey(serde_json::from_str(&line)?).await;
             tell(
@@ -61,6 +71,12 @@ pub fn generate(cluster: &Path, files: &Path) -> Result<()> {
         }
         Ok(())
     })
+}
+
+fn has_busy_member(job: &Job) -> bool {
+    let seconds = job.arrivals.last().map_or(0, |last| last.due_us.div_ceil(1_000_000)).max(1);
+    let calls = |member| job.arrivals.iter().filter(|it| it.member == member).count() as u64;
+    job.members().into_iter().any(|member| calls(member) > BUSY_PER_S * seconds)
 }
 
 fn tell(notice: &Notice) {
@@ -86,8 +102,7 @@ struct Generator {
 }
 
 impl Generator {
-    async fn new(cluster: &Cluster, files: Files) -> Result<Generator> {
-        let job = files.read_job()?;
+    async fn new(cluster: &Cluster, files: Files, job: Job) -> Result<Generator> {
         let key = |member| cluster.member_key(MemberId(member));
         // Each member reads the charter for itself, so that they share nothing that hangs on it.
         let charter = || read_charter(cluster.charter_path()).map(Arc::new);

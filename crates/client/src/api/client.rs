@@ -1,0 +1,148 @@
+//! A member's connection to the consortium: who it is, and what it knows of the charter and the time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use futures::stream::{FuturesUnordered, StreamExt};
+use ledgerline_protocol::quorum::OVERLAP;
+use ledgerline_protocol::{
+    Charter, ClockOffset, Header, Health, MemberId, Phase, ReplicaId, SecretKey, ShardId, Timestamp,
+};
+
+use crate::attempt::Member;
+use crate::attempt::holding::Holding;
+use crate::error::{Error, Outage};
+use crate::link::Link;
+use crate::time::{TIMEOUT, now};
+
+/// One member's client. Clones share its connections and caches, and may be used concurrently.
+///
+/// Its first call dials the replicas, to learn the newest charter. It costs nothing while it is idle.
+#[derive(Clone)]
+pub struct Client(pub(super) Arc<Member>);
+
+impl Client {
+    /// Starts a client for the member that holds `key`, on the current Tokio runtime. A busy client spreads
+    /// its work over up to 8 of the runtime's threads, and has a connection to each replica for each.
+    pub async fn connect(charter: Arc<Charter>, key: &SecretKey) -> Result<Client, Error> {
+        Member::new(&charter, key).map(Client)
+    }
+
+    pub(crate) fn holding(&self) -> &Holding {
+        &self.0.holding
+    }
+
+    pub(super) fn link(&self) -> &Arc<Link> {
+        &self.0.link
+    }
+
+    pub fn member(&self) -> MemberId {
+        self.link().member
+    }
+
+    /// The member's name in the charter, as keys spell it.
+    pub fn name(&self) -> &str {
+        self.link().name()
+    }
+
+    /// The chain of charters as far as this client has it. Until its first call, or
+    /// [`learn_charter`](Self::learn_charter), that is what it was given. Then it follows the replicas'.
+    pub fn charter(&self) -> &Arc<Charter> {
+        self.link().charter()
+    }
+
+    /// Makes sure that [`charter`](Self::charter) is the newest, and not merely what the file held.
+    ///
+    /// Every call does this before it believes or denies anything, so it is needed only by a caller
+    /// that consults the charter itself. It asks the replicas only the first time, and after the
+    /// client has been idle for minutes.
+    pub async fn learn_charter(&self, timeout: Duration) -> Result<(), Error> {
+        self.link().learn_charter_by(now() + timeout).await
+    }
+
+    /// The chain of charters, once four replicas of some shard say that theirs is no longer.
+    /// It holds every change that [`amend`](Self::amend) had returned to anyone before this call.
+    pub async fn newest_charter(&self) -> Result<Arc<Charter>, Error> {
+        self.link().newest_charter().await
+    }
+
+    /// The chain of charters by which to judge `header`, brought up to date if need be.
+    ///
+    /// The shard that answers first may lack a link under which another has committed. So a version
+    /// that cannot be had yet makes the outcome [unknown](Error::Unknown), and not the header bad.
+    pub async fn charter_for(&self, header: &Header) -> Result<Arc<Charter>, Error> {
+        let charter = match self.charter() {
+            charter if header.is_ahead_of(charter) => self.newest_charter().await.ok(),
+            charter => Some(charter.clone()),
+        };
+        let unknown = || Error::Unknown { header: header.clone(), submission: None };
+        charter.filter(|charter| !header.is_ahead_of(charter)).ok_or_else(unknown)
+    }
+
+    /// The time by the replicas' clocks, as well as this client knows it. Before its first call that is
+    /// only the machine's, so outside a transaction use [`learn_time`](Self::learn_time).
+    pub fn now(&self) -> Timestamp {
+        self.link().now()
+    }
+
+    /// The same, once replicas have told it. It asks them only if a transaction would.
+    pub async fn learn_time(&self) -> Result<Timestamp, Error> {
+        self.link().learn_time().await
+    }
+
+    /// How far the member's clock was ahead of the replicas' when this client last looked. It
+    /// corrects for that by itself.
+    pub fn clock_offset(&self) -> ClockOffset {
+        self.link().clock.shown()
+    }
+
+    /// Makes [`now`](Self::now) good, by asking `shard` if that is due. It waits only the first time
+    /// and after the member's clock has jumped, and then for a second at most.
+    pub async fn check_clock(&self, shard: ShardId) {
+        self.link().check_clock(shard).await;
+    }
+
+    /// How many signatures this client has verified.
+    pub fn verifications(&self) -> u64 {
+        self.link().lanes.all().iter().map(|driver| driver.verifications()).sum()
+    }
+
+    /// One replica's word on itself, unchecked.
+    pub async fn health(&self, replica: ReplicaId) -> Result<Health, Error> {
+        self.link().driver().health(replica).await
+    }
+
+    /// Dials every replica now, and returns once a quorum of every shard has answered.
+    pub async fn warm_up(&self) -> Result<(), Error> {
+        self.hear_quorums(|_| true).await?;
+        self.learn_charter(TIMEOUT).await?;
+        self.check_clock(ShardId(0)).await;
+        Ok(())
+    }
+
+    /// Returns once a quorum of every shard has said that it is serving. Unlike
+    /// [`status`](Self::status), it never waits for a replica that it can do without.
+    pub async fn check_ready(&self) -> Result<(), Error> {
+        self.hear_quorums(|health| health.phase == Phase::Serving).await
+    }
+
+    async fn hear_quorums(&self, counts: fn(&Health) -> bool) -> Result<(), Error> {
+        let greet = |shard: ShardId| async move {
+            let greetings: FuturesUnordered<_> =
+                shard.replicas().map(|replica| self.health(replica)).collect();
+            let answers =
+                greetings.filter(|health| std::future::ready(health.as_ref().is_ok_and(counts)));
+            let quorum = answers.take(OVERLAP).count().await == OVERLAP;
+            quorum.then_some(()).ok_or(Outage::NoQuorum(shard))
+        };
+        try_join_all(self.charter().shards().map(greet)).await?;
+        Ok(())
+    }
+
+    /// Sends the outcomes that were waiting to share a packet. A process that exits without either
+    /// this or dropping its runtime loses nothing, but leaves replicas to finish its last commits.
+    pub async fn flush(&self) {
+        join_all(self.link().lanes.all().iter().map(|driver| driver.flush())).await;
+    }
+}

@@ -1,0 +1,93 @@
+//! Where a change feed has got to, in a form that can be kept.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::str::FromStr;
+
+use ledgerline_protocol::{Digest, Hasher, Place, ShardId, decode, encode};
+
+use crate::error::Error;
+
+/// Enough to catch a mistake. A cursor is no credential: replicas check every page's asker.
+const CHECK_BYTES: usize = 8;
+
+type Check = [u8; CHECK_BYTES];
+
+fn shorten(digest: Digest) -> Check {
+    digest.0.as_chunks().0[0]
+}
+
+/// A place in one member's feed of one prefix. Keep it as text, and parse it to resume.
+///
+/// It belongs to no process, connection or replica. It can name keys that its member may read, so
+/// keep it as privately as those.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Cursor {
+    /// Stands for the consortium, the member and the prefix.
+    feed: Check,
+    pub(crate) places: BTreeMap<ShardId, Place>,
+}
+
+impl Cursor {
+    pub(crate) fn new(feed: Digest, places: BTreeMap<ShardId, Place>) -> Cursor {
+        Cursor { feed: shorten(feed), places }
+    }
+
+    pub(crate) fn is_of(&self, feed: Digest, shards: &[ShardId]) -> bool {
+        self.feed == shorten(feed) && self.places.keys().eq(shards)
+    }
+}
+
+/// A cursor that was damaged in storage must not pass for another place, and skip changes.
+fn checksum(body: &[u8]) -> Check {
+    shorten(Hasher::new("cursor").with(body).finish())
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let body = encode(&(self.feed, &self.places));
+        write!(formatter, "{}{}", hex::encode(checksum(&body)), hex::encode(&body))
+    }
+}
+
+/// Leaves out the keys, so that it is safe to log.
+impl fmt::Debug for Cursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let epochs = self.places.iter().map(|(shard, place)| (shard.0, place.epoch.0));
+        formatter.debug_map().entries(epochs).finish()
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Cursor, Error> {
+        let bytes = hex::decode(text).map_err(|_| Error::BadCursor)?;
+        let checked = bytes.split_first_chunk().filter(|(check, body)| **check == checksum(body));
+        let (feed, places) =
+            checked.and_then(|(_, body)| decode(body).ok()).ok_or(Error::BadCursor)?;
+        Ok(Cursor { feed, places })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::Epoch;
+
+    use super::*;
+
+    #[test]
+    fn a_cursor_survives_as_text_and_no_damaged_one_parses() {
+        let inside = Place { epoch: Epoch(7), after: Some("claim/r0/p1".into()) };
+        let places = [(ShardId(0), Place::start_of(Epoch(9))), (ShardId(1), inside)];
+        let cursor = Cursor::new(Digest([3; 32]), places.into());
+        let text = cursor.to_string();
+        assert_eq!(text.parse(), Ok(cursor));
+        for place in 0..text.len() {
+            let other = if &text[place..=place] == "0" { "1" } else { "0" };
+            let changed = [&text[..place], other, &text[place + 1..]].concat();
+            assert_eq!(changed.parse::<Cursor>(), Err(Error::BadCursor));
+            assert_eq!(text[..place].parse::<Cursor>(), Err(Error::BadCursor));
+        }
+    }
+}

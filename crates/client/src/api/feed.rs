@@ -1,0 +1,286 @@
+//! Following the changes that a member may read.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use futures::future::{BoxFuture, try_join_all};
+use futures::stream::{FuturesUnordered, StreamExt};
+use ledgerline_protocol::{
+    Answer, Change, Epoch, FeedPage, FeedQuery, Hasher, Key, Place, Refusal, ShardId, Target,
+    Timestamp,
+};
+
+use super::client::Client;
+use super::cursor::Cursor;
+use super::snapshot::Snapshot;
+use crate::error::{Error, Outage};
+use crate::link::Reading;
+use crate::time::{TIMEOUT, now};
+
+/// A seal that is overdue is asked for this many times an epoch.
+const POLLS_PER_EPOCH: u32 = 4;
+
+/// [`Start::Kept`] leaves out this fraction of the retention period, lest it expire at once.
+const RETENTION_MARGIN: u64 = 16;
+
+/// How soon a waiting feed first says that a shard's seals have stopped, and how often after that.
+/// In between it gives the other shards' changes, also to a caller that starts anew on each error.
+const FIRST_WARNING_AFTER: Duration = Duration::from_secs(2);
+const WARN_EVERY: Duration = Duration::from_secs(10);
+
+/// Where a feed begins.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Start {
+    /// With every transaction that begins from now on, and perhaps the three seconds or so before.
+    /// To add a feed to what a snapshot shows, start it [since](Self::Since) [`Snapshot::as_of`].
+    Now,
+    /// With the first change ever. Once any have expired, that ends in [`Error::CursorExpired`].
+    Oldest,
+    /// As far back as replicas are sure to keep: nearly the retention period. It leaves out the rest.
+    Kept,
+    /// With the epoch that this time falls in.
+    Since(Timestamp),
+    /// Exactly where an earlier feed of this member and prefix left off.
+    After(Cursor),
+}
+
+/// Each change to a key that the member may read under a prefix, exactly once, a few seconds after
+/// it was saved. Two replicas have vouched for each, and for there being no others.
+///
+/// One shard's changes come in order of epoch and then of key, so each key's are in order. Shards
+/// go at their own pace, and one that is down holds up no other. A feed holds at most a page for
+/// each shard, and asks for nothing while no one is waiting on it.
+pub struct Feed {
+    client: Client,
+    prefix: Key,
+    cursor: Cursor,
+    /// Every shard is in exactly one of these three.
+    idle: Vec<ShardId>,
+    asking: FuturesUnordered<BoxFuture<'static, (ShardId, Fetched)>>,
+    draining: Option<Draining>,
+    warn_at: Instant,
+    /// Every shard is known to have sealed this, whatever a later search for its seal finds.
+    sealed: Epoch,
+}
+
+type Fetched = Result<News, Error>;
+
+enum News {
+    Page(FeedPage),
+    /// The shard has sealed nothing new, and perhaps its seals have stopped.
+    Nothing(Option<Outage>),
+}
+
+struct Draining {
+    shard: ShardId,
+    changes: VecDeque<Change>,
+    next: Place,
+}
+
+impl Client {
+    /// Follows a table (`claim`), the keys that begin with some whole segments (`claim/r0/`), or
+    /// one key. It yields only what this member may read, however much else is there.
+    pub async fn feed(&self, prefix: &str, start: Start) -> Result<Feed, Error> {
+        let called_at = now();
+        // No change to the charter moves a table. So a feed that needs no clock can be opened in an
+        // outage, and leaves the charter to its first page.
+        if matches!(start, Start::Now | Start::Kept) || self.charter().scope(prefix).is_err() {
+            self.learn_charter(TIMEOUT).await?;
+        }
+        let charter = self.charter();
+        let scope = charter.scope(prefix)?;
+        let feed = (charter.consortium(), self.name(), scope.prefix);
+        let feed = Hasher::new("feed").with(&feed).finish();
+        let from = |epoch: Epoch| {
+            let place = Place::start_of(epoch.max(Epoch(1)));
+            Cursor::new(feed, scope.shards.iter().map(|shard| (*shard, place.clone())).collect())
+        };
+        let retention = u64::from(charter.timing().retention_epochs);
+        if let (Start::Now | Start::Kept, Some(shard)) = (&start, scope.shards.first()) {
+            self.check_clock(*shard).await;
+        }
+        let cursor = match start {
+            Start::Now => {
+                // A transaction may be stamped with any time whose epoch has not closed.
+                let open_for = charter.timing().close_after() + charter.timing().skew();
+                from(charter.epoch_of(self.link().clock.offset().to_theirs(called_at) - open_for))
+            }
+            Start::Oldest => from(Epoch(1)),
+            Start::Kept => {
+                from(charter.epoch_of(self.now()) - (retention - retention / RETENTION_MARGIN))
+            }
+            Start::Since(time) => from(charter.epoch_of(time)),
+            Start::After(cursor) if cursor.is_of(feed, &scope.shards) => cursor,
+            Start::After(_) => return Err(Error::BadCursor),
+        };
+        Ok(Feed {
+            client: self.clone(),
+            prefix: scope.prefix.into(),
+            cursor,
+            idle: scope.shards,
+            asking: FuturesUnordered::new(),
+            draining: None,
+            warn_at: Instant::now() + FIRST_WARNING_AFTER,
+            sealed: Epoch(0),
+        })
+    }
+
+    /// The next page from a place, if there is a seal for it.
+    async fn feed_page(&self, shard: ShardId, prefix: Key, from: Place, sealed: Epoch) -> Fetched {
+        // The answer may lie unread for as long as the feed's caller is busy.
+        let (asked, through) = (now(), self.newest_epoch(shard).await?.max(sealed));
+        if through < from.epoch {
+            return Ok(News::Nothing(self.stoppage(shard, through, asked)));
+        }
+        self.read_changes(FeedQuery { shard, prefix, from, through }).await.map(News::Page)
+    }
+
+    async fn read_changes(&self, query: FeedQuery) -> Result<FeedPage, Error> {
+        let may_be_pruned = self.has_expired(query.from.epoch, query.through);
+        let target = Target::Changes(Box::new(query));
+        match self.link().read(target, &Reading::outside_call(None)).await {
+            Ok(Answer::Changes(page)) => Ok(*page),
+            Ok(_) => Err(Refusal::Invalid.into()),
+            Err(Error::Unavailable(Outage::Refused(Refusal::NotKept))) if may_be_pruned => {
+                Err(Error::CursorExpired)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// How long until `epoch` could be sealed, or if it has not begun, until it is worth a look.
+    fn until_closed(&self, epoch: Epoch) -> Duration {
+        let timing = self.charter().timing();
+        let closed = self.charter().end_of(epoch) + timing.close_after();
+        closed.since(self.now()).min(timing.epoch() + timing.close_after())
+    }
+}
+
+impl Snapshot {
+    /// The part of a [feed](Client::feed) that leads from the snapshot at `epoch` to this one, or `None` if
+    /// that is over `limit` changes. It suits a copy that must always be of one moment.
+    pub async fn changes_after(
+        &self,
+        prefix: &str,
+        epoch: Epoch,
+        limit: usize,
+    ) -> Result<Option<Vec<Change>>, Error> {
+        let (client, through) = (self.client(), self.epoch());
+        client.learn_charter(TIMEOUT).await?;
+        let scope = client.charter().scope(prefix)?;
+        let of_shard = |shard| async move {
+            let (mut changes, mut from) = (Vec::new(), Place::start_of(epoch + 1));
+            while from.epoch <= through && changes.len() <= limit {
+                let query = FeedQuery { shard, prefix: scope.prefix.into(), from, through };
+                let page = client.read_changes(query).await?;
+                changes.extend(page.changes);
+                from = page.next;
+            }
+            Ok::<_, Error>(changes)
+        };
+        let changes = try_join_all(scope.shards.iter().copied().map(of_shard)).await?.concat();
+        Ok((changes.len() <= limit).then_some(changes))
+    }
+}
+
+impl Feed {
+    /// Just after the last change that was returned. It also moves on while nothing changes, so
+    /// keep it now and then even if the feed is quiet, or it will expire.
+    pub fn cursor(&self) -> Cursor {
+        self.cursor.clone()
+    }
+
+    /// Says that its shards have sealed `epoch`, so that [`try_next`](Self::try_next) does not stop
+    /// short of it. Which seal is found newest depends on who answers, and can go back.
+    pub fn reach(&mut self, epoch: Epoch) {
+        self.sealed = self.sealed.max(epoch);
+    }
+
+    /// Waits for the next change. Neither an error nor dropping the future loses any: call again.
+    /// While a shard's seals are stopped, it says so every 10 seconds, with [`Outage::SealsStopped`].
+    pub async fn next(&mut self) -> Result<Change, Error> {
+        let poll = self.client.charter().timing().epoch() / POLLS_PER_EPOCH;
+        loop {
+            if let Some(change) = self.take_change() {
+                return Ok(change);
+            }
+            for shard in std::mem::take(&mut self.idle) {
+                let wait = self.client.until_closed(self.cursor.places[&shard].epoch);
+                self.ask(shard, if wait.is_zero() { wait } else { wait + poll });
+            }
+            if let Some((shard, stoppage)) = self.receive().await? {
+                self.ask(shard, poll);
+                if let Some(stoppage) = stoppage.filter(|_| Instant::now() >= self.warn_at) {
+                    self.warn_at = Instant::now() + WARN_EVERY;
+                    return Err(stoppage.into());
+                }
+            }
+        }
+    }
+
+    /// The next change, or `None` once every shard has said that it has sealed no more. If that is
+    /// because its seals have stopped, the feed has not caught up, and this is an error.
+    pub async fn try_next(&mut self) -> Result<Option<Change>, Error> {
+        // What an earlier call asked may have been answered long ago.
+        let (mut asked, mut exhausted, mut stopped) = (Vec::new(), Vec::new(), None);
+        loop {
+            if let Some(change) = self.take_change() {
+                return Ok(Some(change));
+            }
+            let due: Vec<_> =
+                self.idle.extract_if(.., |shard| !exhausted.contains(shard)).collect();
+            due.iter().for_each(|shard| self.ask(*shard, Duration::ZERO));
+            asked.extend(due);
+            if self.asking.is_empty() {
+                return stopped.map_or(Ok(None), |outage: Outage| Err(outage.into()));
+            }
+            if let Some((shard, stoppage)) = self.receive().await? {
+                self.idle.push(shard);
+                if asked.contains(&shard) {
+                    exhausted.push(shard);
+                    stopped = stopped.or(stoppage);
+                }
+            }
+        }
+    }
+
+    fn ask(&mut self, shard: ShardId, wait: Duration) {
+        let (client, prefix) = (self.client.clone(), self.prefix.clone());
+        let (from, sealed) = (self.cursor.places[&shard].clone(), self.sealed);
+        self.asking.push(Box::pin(async move {
+            if !wait.is_zero() {
+                tokio::time::sleep(wait).await;
+            }
+            (shard, client.feed_page(shard, prefix, from, sealed).await)
+        }));
+    }
+
+    /// Takes one shard's answer. If it has nothing new, it is returned for the caller to place.
+    async fn receive(&mut self) -> Result<Option<(ShardId, Option<Outage>)>, Error> {
+        let Some((shard, fetched)) = self.asking.next().await else { return Ok(None) };
+        match fetched.inspect_err(|_| self.idle.push(shard))? {
+            News::Nothing(stoppage) => Ok(Some((shard, stoppage))),
+            News::Page(FeedPage { changes, next }) => {
+                self.draining = Some(Draining { shard, changes: changes.into(), next });
+                Ok(None)
+            }
+        }
+    }
+
+    /// The only place where the cursor moves.
+    fn take_change(&mut self) -> Option<Change> {
+        let mut draining = self.draining.take()?;
+        let change = draining.changes.pop_front();
+        match &change {
+            Some(change) if !draining.changes.is_empty() => {
+                self.cursor.places.insert(draining.shard, Place::after(change));
+                self.draining = Some(draining);
+            }
+            _ => {
+                self.cursor.places.insert(draining.shard, draining.next);
+                self.idle.push(draining.shard);
+            }
+        }
+        change
+    }
+}

@@ -1,0 +1,14 @@
+//! What a member's program calls.
+
+mod amend;
+pub mod audit;
+pub mod client;
+pub mod cursor;
+pub mod feed;
+pub mod listing;
+pub mod outcome;
+mod seals;
+pub mod snapshot;
+pub mod status;
+mod transact;
+pub mod transaction;

@@ -1,0 +1,93 @@
+//! How far each shard has sealed, and what that explains: a wait that will not end soon, or history
+//! that is gone.
+
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use ledgerline_commit::Goal;
+use ledgerline_protocol::{Epoch, Header, ShardId, Timestamp};
+
+use super::client::Client;
+use super::snapshot::Snapshot;
+use crate::error::{Error, Expiry, Outage};
+use crate::time::now;
+
+/// Seals count as stopped once the next is this much later than it could have been. With the default
+/// timing, the newest is then 10 s old.
+const STOPPED_AFTER: Duration = Duration::from_secs(7);
+
+impl Client {
+    /// The whole database as it was a few seconds ago. It needs every shard to answer, and fails
+    /// with [`Outage::SealsStopped`] if the newest that there is would be much older.
+    pub async fn snapshot(&self) -> Result<Snapshot, Error> {
+        let recent = |shard| async move {
+            let (asked, newest) = (now(), self.newest_epoch(shard).await?);
+            self.stoppage(shard, newest, asked)
+                .map_or(Ok(newest), |outage| Err(Error::from(outage)))
+        };
+        let epochs = try_join_all(self.charter().shards().map(recent));
+        Ok(self.snapshot_at(epochs.await?.into_iter().min().unwrap_or_default()))
+    }
+
+    /// The database as it was at the end of `epoch`. Replicas serve about the last minute's.
+    pub fn snapshot_at(&self, epoch: Epoch) -> Snapshot {
+        Snapshot::new(self.clone(), epoch)
+    }
+
+    /// The newest epoch at which `shard` can serve a snapshot.
+    pub async fn newest_epoch(&self, shard: ShardId) -> Result<Epoch, Error> {
+        let ((), report) = tokio::join!(self.check_clock(shard), self.link().newest_report(shard));
+        Ok(report?.map(|report| report.epoch).unwrap_or_default())
+    }
+
+    /// Fails with [`Outage::SealsStopped`] unless `shard` has sealed `wanted`, which is to be overdue.
+    /// Returns the newest that it has sealed.
+    pub async fn expect_sealed(&self, shard: ShardId, wanted: Epoch) -> Result<Epoch, Error> {
+        let newest = self.newest_epoch(shard).await?;
+        if newest >= wanted { Ok(newest) } else { Err(self.unsealed_since(shard, newest).into()) }
+    }
+
+    /// Whether the seals had stopped, in a shard whose `newest` was this when it was `asked`, by
+    /// the steady clock.
+    pub(crate) fn stoppage(
+        &self,
+        shard: ShardId,
+        newest: Epoch,
+        asked: Timestamp,
+    ) -> Option<Outage> {
+        let next_is_due = self.charter().end_of(newest + 1) + self.charter().timing().close_after();
+        let asked = self.link().clock.offset().to_theirs(asked);
+        (asked > next_is_due + STOPPED_AFTER).then(|| self.unsealed_since(shard, newest))
+    }
+
+    fn unsealed_since(&self, shard: ShardId, newest: Epoch) -> Outage {
+        Outage::SealsStopped { shard, age: self.now().since(self.charter().end_of(newest)) }
+    }
+
+    /// Whether a shard whose newest seal is `newest` may have pruned `epoch`. Within the retention
+    /// period, a liar and a replica that has just refilled could both deny having it.
+    pub(crate) fn has_expired(&self, epoch: Epoch, newest: Epoch) -> bool {
+        epoch + self.charter().timing().retention_epochs.into() <= newest
+    }
+
+    /// Whether a transaction's `goal` may be out of reach for want of a seal, or because of its age.
+    pub(crate) fn may_seals_explain(&self, header: &Header, goal: Goal) -> bool {
+        let epoch_of = |time| self.charter().epoch_of(time);
+        goal == Goal::Receipts || self.has_expired(epoch_of(header.ts()), epoch_of(self.now()))
+    }
+
+    /// Why a transaction was not taken to its `goal`, if the seals of its shards show that.
+    pub(crate) async fn explain_by_seals(&self, header: &Header, goal: Goal) -> Option<Error> {
+        let epoch = self.charter().epoch_of(header.ts());
+        let present = self.charter().epoch_of(self.now());
+        let explain = |shard| async move {
+            let newest = self.newest_epoch(shard).await.ok()?;
+            if self.has_expired(epoch, newest) {
+                return Some(Error::Expired(Expiry::Transaction));
+            }
+            let is_awaited = goal == Goal::Receipts && newest < epoch && epoch <= present;
+            is_awaited.then(|| self.unsealed_since(shard, newest).into())
+        };
+        join_all(header.shards().map(explain)).await.into_iter().flatten().next()
+    }
+}

@@ -1,0 +1,84 @@
+//! Reading the whole database as it was at one seal.
+
+use futures::future::try_join_all;
+use ledgerline_protocol::{Entry, Epoch, Key, KeyRange, Timestamp, Value};
+
+use super::client::Client;
+use crate::error::Error;
+use crate::link::{RangeRead, Reading, record_of, total_of};
+
+/// Exactly the transactions with a timestamp before [`as_of`](Self::as_of), on every shard.
+///
+/// Its reads never conflict and hold up no one, which suits reports and busy counters. It is a few
+/// seconds old, so it guards no write, and it can be read for about a minute.
+#[derive(Clone)]
+pub struct Snapshot {
+    client: Client,
+    epoch: Epoch,
+}
+
+impl Snapshot {
+    pub(crate) fn new(client: Client, epoch: Epoch) -> Snapshot {
+        Snapshot { client, epoch }
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    pub fn as_of(&self) -> Timestamp {
+        self.client.charter().end_of(self.epoch)
+    }
+
+    pub async fn get(&self, key: impl Into<Key>) -> Result<Option<Value>, Error> {
+        self.entry_of_kind(key.into(), false).await.map(record_of)
+    }
+
+    pub async fn get_many(
+        &self,
+        keys: impl IntoIterator<Item = impl Into<Key>>,
+    ) -> Result<Vec<Option<Value>>, Error> {
+        let keys: Vec<Key> = keys.into_iter().map(Into::into).collect();
+        try_join_all(keys.into_iter().map(|key| self.get(key))).await
+    }
+
+    pub async fn counter(&self, key: impl Into<Key>) -> Result<i128, Error> {
+        self.entry_of_kind(key.into(), true).await.map(|entry| total_of(&entry))
+    }
+
+    pub async fn entry(&self, key: impl Into<Key>) -> Result<Entry, Error> {
+        self.client.link().read_entry(key.into(), &self.reading()).await
+    }
+
+    async fn entry_of_kind(&self, key: Key, counter: bool) -> Result<Entry, Error> {
+        let reading = self.reading();
+        self.client.link().learn_charter_by(reading.deadline).await?;
+        self.client.link().expect_counter(&key, counter)?;
+        self.client.link().read_entry(key, &reading).await
+    }
+
+    /// The first `limit` records in `range`, in the order of their keys.
+    pub async fn scan(&self, range: KeyRange, limit: usize) -> Result<Vec<(Key, Value)>, Error> {
+        let (mut records, mut rest, reading) = (Vec::new(), Some(range), self.reading());
+        while let Some(range) = rest.take().filter(|_| records.len() < limit) {
+            let wanted = limit - records.len();
+            let found = self.client.link().fetch_range(range.clone(), wanted, &reading).await?;
+            rest = found.rest_of(range);
+            records.extend(found.rows.into_iter().map(|row| (row.key, row.value)));
+        }
+        Ok(records)
+    }
+
+    /// See [`Transaction::read_range`](crate::Transaction::read_range).
+    pub async fn read_range(&self, range: KeyRange, limit: usize) -> Result<RangeRead, Error> {
+        self.client.link().fetch_range(range, limit, &self.reading()).await
+    }
+
+    fn reading(&self) -> Reading {
+        Reading::outside_call(Some(self.epoch))
+    }
+}

@@ -1,0 +1,155 @@
+//! What a closure can do in one attempt at a transaction.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use ledgerline_protocol::{Entry, Key, KeyRange, Value, Write};
+
+use super::client::Client;
+use crate::attempt::View;
+use crate::error::Error;
+use crate::link::{RangeRead, record_of, total_of};
+
+/// A cheap handle on one attempt at a transaction.
+///
+/// Reads return committed data, overlaid with the transaction's own writes, and reading a key again
+/// gives the same answer. That they all held at one moment is checked only at the end, so an attempt
+/// that is going to be run again may see a state that never was, even within one scan. So return
+/// what you read, and do not act on it here. Writes stay here until the end.
+///
+/// In a [batch](crate::Options::batch_on), reads also show the writes of the calls before this one.
+/// Those have no version yet, and bear a stamp of 0.
+#[derive(Clone)]
+pub struct Transaction {
+    client: Client,
+    view: Arc<View>,
+}
+
+impl Transaction {
+    pub(super) fn new(view: Arc<View>) -> Transaction {
+        Transaction { client: Client(view.member.clone()), view }
+    }
+
+    /// The client that is running this transaction.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Reads a record.
+    pub async fn get(&self, key: impl Into<Key>) -> Result<Option<Value>, Error> {
+        let key = key.into();
+        self.client.link().expect_counter(&key, false)?;
+        match self.view.rw_set().writes.get(&key) {
+            Some(Write::Put(value)) => return Ok(Some(value.clone())),
+            Some(Write::Delete) => return Ok(None),
+            Some(Write::Add(_)) | None => {}
+        }
+        self.view.entry(key).await.map(record_of)
+    }
+
+    /// Reads a record that the transaction is going to write. If other clients are updating it too,
+    /// they take turns, where after [`get`](Self::get) they would race and all but one run again.
+    /// It takes no lock, and changes nothing but speed.
+    pub async fn get_for_update(&self, key: impl Into<Key>) -> Result<Option<Value>, Error> {
+        let key = key.into();
+        self.view.expect_update(&key);
+        self.get(key).await
+    }
+
+    /// Reads several records in one round trip, and returns them in the order of `keys`.
+    pub fn get_many<Keys: IntoIterator<Item: Into<Key>>>(
+        &self,
+        keys: Keys,
+    ) -> impl Future<Output = Result<Vec<Option<Value>>, Error>> + Send + use<'_, Keys> {
+        let keys: Vec<Key> = keys.into_iter().map(Into::into).collect();
+        try_join_all(keys.into_iter().map(|key| self.get(key)))
+    }
+
+    /// Reads a counter. In a transaction that writes, this conflicts with others' adds.
+    ///
+    /// One that only reads a busy counter waits for a short pause in its adds, which is under a
+    /// second away, and is then run again on what the counter held.
+    pub async fn counter(&self, key: impl Into<Key>) -> Result<i128, Error> {
+        let key = key.into();
+        self.client.link().expect_counter(&key, true)?;
+        let committed = total_of(&self.view.entry(key.clone()).await?);
+        Ok(match self.view.rw_set().writes.get(&key) {
+            Some(Write::Add(amount)) => committed.saturating_add((*amount).into()),
+            _ => committed,
+        })
+    }
+
+    /// The first `limit` records in `range`, in the order of their keys.
+    ///
+    /// If anyone adds, changes or removes a record in the range that was read, the transaction
+    /// conflicts. The range must lie within one placement group.
+    pub async fn scan(&self, range: KeyRange, limit: usize) -> Result<Vec<(Key, Value)>, Error> {
+        let mut records = Vec::new();
+        let mut rest = Some(range);
+        while let Some(range) = rest.take().filter(|_| records.len() < limit) {
+            let wanted = (limit - records.len()).saturating_add(self.deletes_in(&range));
+            let found = self.read_range(range.clone(), wanted).await?;
+            rest = found.rest_of(range);
+            records.extend(self.view.rw_set().overlay(found));
+        }
+        records.truncate(limit);
+        Ok(records)
+    }
+
+    /// One round trip's worth of a [`scan`](Self::scan): at most `limit` rows with their stamps, as
+    /// they were before this transaction.
+    pub async fn read_range(&self, range: KeyRange, limit: usize) -> Result<RangeRead, Error> {
+        self.view.read_range(range, limit).await
+    }
+
+    /// Writes a record, whatever the key holds.
+    pub fn put(&self, key: impl Into<Key>, value: impl Into<Value>) {
+        self.view.rw_set().write(key.into(), Write::Put(value.into()));
+    }
+
+    pub fn delete(&self, key: impl Into<Key>) {
+        self.view.rw_set().write(key.into(), Write::Delete);
+    }
+
+    /// Writes a record that must not exist yet, which is the only way to write a write-once table.
+    /// It costs no round trip. If the key is taken, the transaction ends in [`Error::AlreadyExists`].
+    pub fn create(&self, key: impl Into<Key>, value: impl Into<Value>) {
+        self.view.rw_set().create(key.into(), value.into());
+    }
+
+    /// Adds to a counter without reading it. Adds never conflict with each other.
+    pub fn add(&self, key: impl Into<Key>, amount: i64) {
+        self.view.rw_set().write(key.into(), Write::Add(amount));
+    }
+
+    /// The committed state of each key that this attempt has read so far.
+    pub fn reads(&self) -> Vec<(Key, Entry)> {
+        self.view.rw_set().seen.clone().into_iter().collect()
+    }
+
+    /// The keys that it has read as the calls before it in its batch left them, and what they held.
+    pub fn inherited(&self) -> Vec<(Key, Entry)> {
+        self.view.rw_set().inherited.clone().into_iter().collect()
+    }
+
+    /// What this attempt has written so far.
+    pub fn writes(&self) -> Vec<(Key, Write)> {
+        self.view.rw_set().writes.clone().into_iter().collect()
+    }
+
+    /// What `key` held before this transaction, with its version.
+    pub async fn entry(&self, key: Key) -> Result<Entry, Error> {
+        self.view.entry(key).await
+    }
+
+    pub(crate) async fn peek(&self, key: Key) -> Result<Option<Value>, Error> {
+        self.view.peek(key).await.map(record_of)
+    }
+
+    fn deletes_in(&self, range: &KeyRange) -> usize {
+        let is_deleted = |(key, write): &(&Key, &Write)| {
+            **write == Write::Delete && range.contains(key.as_str())
+        };
+        self.view.rw_set().writes.iter().filter(is_deleted).count()
+    }
+}

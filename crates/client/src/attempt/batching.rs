@@ -1,0 +1,170 @@
+//! A call's part in a batch: joining it, having it sent, and going on if it is not saved.
+//!
+//! A call that finds others queued at its key has already run once, beside them, which has fetched
+//! what it reads. So in its turn it runs from memory, adds itself to the open batch, and passes the
+//! turn on. The batch has a ticket too, behind all who were waiting when it opened, and is sent in
+//! that turn, or in the turn of the first call that cannot join it.
+
+use std::sync::Arc;
+
+use ledgerline_protocol::{Entry, Key, Timestamp};
+
+use super::batch::{Batch, Gathering};
+use super::member::Member;
+use super::options::Options;
+use super::read_write_set::ReadWriteSet;
+use super::run::Run;
+use super::tickets::Ticket;
+use crate::control::{Setback, Source};
+use crate::error::{Error, Outage};
+use crate::link::{Commit, for_same_caller};
+use crate::time::now;
+
+impl Run<'_> {
+    /// Whether it holds the turn at its key, and there is anyone to share a transaction with.
+    pub fn has_company(&self) -> bool {
+        self.room > 1
+            && (self.open_batch().is_some() || self.tickets.iter().any(Ticket::has_followers))
+    }
+
+    /// Finds out before its turn all that it can, since the whole batch would wait for it then. A
+    /// repeat, or a create of a key that is taken, would even abort the batch.
+    pub(super) async fn prepare_for_turn(&mut self, rw_set: &ReadWriteSet) -> Result<(), Error> {
+        let absent = rw_set.seen.iter().filter(|(_, entry)| **entry == Entry::Absent);
+        self.found_absent = Some(absent.map(|(key, _)| key.clone()).collect());
+        if let Some(Error::AlreadyExists { key }) = &rw_set.failed_write
+            && let Some(seen) = rw_set.seen.get(key)
+        {
+            // With a version that is known to be old, no batch that it joined would be sent.
+            let cache = &self.member.cache;
+            let newer = cache.last_seen(key).filter(|_| cache.outdates(key, seen));
+            self.taken.insert(key.clone(), newer.unwrap_or_else(|| seen.clone()));
+        }
+        self.check_assumptions(rw_set).await
+    }
+
+    /// Adds an attempt that has company to the batch, and waits for the outcome. `None` if it is to go by itself.
+    pub(super) async fn join(&mut self, call: &ReadWriteSet) -> Option<Result<Commit, Setback>> {
+        // One that breaks a rule goes by itself. In a batch, two such could even mend each other.
+        let bytes = self.weigh(call);
+        self.room = if bytes.is_some() { self.room } else { 1 };
+        let (ticket, opened) = (self.tickets.first_mut()?, self.retry.deadlines.in_batch());
+        let open = ticket.take_gathering();
+        let opens = open.is_none();
+        let mut gathering =
+            open.unwrap_or(Gathering { batch: Batch::new(), deadlines: opened, overtaken: 0 });
+        let seat = bytes.and_then(|bytes| gathering.batch.take(call, bytes, self.room));
+        let Some(seat) = seat else {
+            if opens {
+                return None;
+            }
+            ticket.gather(gathering);
+            let sent =
+                send_ahead(self.member, self.tickets.pop()?, self.retry.deadlines.sending).await;
+            let setback = sent.map(|ticket| self.tickets.push(ticket));
+            return Some(Err(setback.map_or_else(Setback::from, |()| Setback::sibling())));
+        };
+        gathering.deadlines = gathering.deadlines.and(opened);
+        gathering.overtaken = gathering.overtaken.max(self.retry.overtaken);
+        if opens {
+            send_in_turn(self.member, ticket.key(), &gathering.batch);
+        }
+        ticket.gather(gathering);
+        self.tickets.clear();
+        let outcome = seat.outcome(self.retry.deadlines.outcome.since(now())).await;
+        Some(outcome.map_err(|setback| self.own_share_of(setback, call)))
+    }
+
+    /// The bytes that `call` would send by itself, if it keeps the rules.
+    fn weigh(&self, call: &ReadWriteSet) -> Option<usize> {
+        let submission = self.link.build(&call.as_it_ran(), now()).ok()?;
+        submission.check(self.link.charter()).ok()?;
+        Some(submission.parts.iter().map(|(_, part)| part.bytes()).sum())
+    }
+
+    /// What the batch's setback means for one of its calls.
+    fn own_share_of(&mut self, setback: Setback, call: &ReadWriteSet) -> Setback {
+        let charter = self.link.charter();
+        match setback.error {
+            Error::Unknown { .. } if call.writes.is_empty() => Error::from(Outage::TimedOut).into(),
+            // It was not sent, for want of another call's time.
+            Error::Unavailable(Outage::TimedOut | Outage::Overloaded)
+                if setback.source == Source::Other && now() < self.retry.deadlines.sending =>
+            {
+                Setback::sibling()
+            }
+            Error::Unavailable(Outage::NoQuorum(shard)) => {
+                let is_there = |key: &Key| charter.locate(key).is_ok_and(|it| it.shard == shard);
+                if self.batch_on.as_ref().is_some_and(is_there) {
+                    setback
+                } else if call.draft().shards(charter).is_ok_and(|own| own.contains(&shard)) {
+                    self.room = 1;
+                    setback
+                } else {
+                    Setback::sibling()
+                }
+            }
+            _ => setback,
+        }
+    }
+}
+
+/// Puts `batch` in the queue of `key`. It is a task of its own, so that no caller can take it along
+/// by giving up.
+fn send_in_turn(member: &Arc<Member>, key: &Key, batch: &Batch) {
+    let (member, ticket) = (member.clone(), member.queues.join(key));
+    let progress = batch.progress.clone();
+    tokio::spawn(for_same_caller(async move {
+        let ticket = ticket.reach_front().await;
+        if ticket.gathering().is_some_and(|open| open.batch.progress.is(&progress)) {
+            send(member, ticket).await;
+        }
+    }));
+}
+
+/// Clears the way for a call that is to be one of at most `room`, if the open batch cannot take it.
+pub(super) async fn make_room(
+    member: &Arc<Member>,
+    ticket: Ticket,
+    room: usize,
+    until: Timestamp,
+) -> Result<Ticket, Error> {
+    match ticket.gathering() {
+        Some(open) if !open.batch.has_room(room) => send_ahead(member, ticket, until).await,
+        _ => Ok(ticket),
+    }
+}
+
+/// Lends the turn to the open batch, and has it back when that is over.
+async fn send_ahead(
+    member: &Arc<Member>,
+    ticket: Ticket,
+    until: Timestamp,
+) -> Result<Ticket, Error> {
+    let sending = tokio::spawn(for_same_caller(send(member.clone(), ticket)));
+    let sent = tokio::time::timeout(until.since(now()), sending).await;
+    sent.map_err(|_| Error::Conflict)?.map_err(|_| Outage::Stopped.into())
+}
+
+/// Puts the open batch to the vote as any transaction is, and tells its calls the outcome.
+async fn send(member: Arc<Member>, mut ticket: Ticket) -> Ticket {
+    let open = ticket.take_gathering().filter(|open| open.batch.progress.is_open());
+    let Some(Gathering { batch, deadlines, overtaken }) = open else { return ticket };
+    let mut run = Run::new(&member, &Options::default(), Some(batch.progress.clone()));
+    (run.retry.deadlines, run.retry.overtaken, run.tickets) = (deadlines, overtaken, vec![ticket]);
+    let outcome = run.save_alone(&batch.rw_set).await;
+    let mut ticket = run.tickets.pop().expect("it keeps its turn until it has the outcome");
+    let mut blame = |setback: Setback| match (setback.source, &setback.error) {
+        (Source::Votes, Error::Conflict) | (_, Error::Denied(_) | Error::AlreadyExists { .. }) => {
+            let read = batch.rw_set.seen.get(ticket.key()).map(Entry::version);
+            // Replicas do not say whose key was at fault, so the batch is halved until any culprit is alone.
+            // But if another client has changed the key, no call is at fault.
+            let was_raced = read.is_some_and(|read| ticket.lost(read));
+            let room = if was_raced { usize::MAX } else { batch.calls.div_ceil(2) };
+            Setback { source: Source::Batch { room }, ..setback }
+        }
+        _ => setback,
+    };
+    batch.progress.end(outcome.map(|it| Commit { calls: batch.calls, ..it }).map_err(&mut blame));
+    ticket
+}

@@ -1,0 +1,55 @@
+//! The secrets that a client holds, for its [`Vault`](crate::Vault).
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
+
+use foldhash::fast::RandomState;
+use ledgerline_protocol::{Charter, MemberId, PublicKey, SecretKey};
+use ledgerline_secrecy::{CipherKey, Keyring, Keys, Lasting, Pseudonyms, Secret};
+
+/// Where a member gives another the key of its pseudonyms.
+pub(crate) const NAME_KEYS: &str = "namekey";
+
+pub(crate) fn has_table(charter: &Charter, name: &str) -> bool {
+    charter.terms().tables.iter().rev().any(|table| table.name() == name)
+}
+
+pub(crate) struct Holding {
+    /// What the key file gives.
+    pub identity: Secret,
+    /// Unless that is not the member's first key.
+    pub lasting: Option<Lasting>,
+    pub hides_names: bool,
+    pub loaded: Mutex<Loaded>,
+    /// Each member's newest key, with when it was read, and the signing key that it had then.
+    pub current: Mutex<HashMap<String, (Instant, PublicKey, CipherKey), RandomState>>,
+    pub given: Mutex<HashMap<String, Pseudonyms, RandomState>>,
+}
+
+pub(crate) struct Loaded {
+    pub keys: Arc<Keys>,
+    pub file: Option<(PathBuf, Edition)>,
+    pub checked: Instant,
+}
+
+/// Changes whenever the file does.
+pub(crate) type Edition = Option<(u64, i64, i64)>;
+
+impl Holding {
+    pub fn new(charter: &Charter, member: MemberId, key: &SecretKey) -> Holding {
+        let identity = Secret::of_signing_seed(key.expose_seed());
+        let joining = charter.chain().take_while(|it| it.has_member(member)).last();
+        let is_first = joining.is_some_and(|it| it.member(member).key == key.public());
+        let keys = Keys::new(&identity, Keyring::new(&charter.member(member).name)).into();
+        Holding {
+            lasting: is_first.then(|| Lasting::of(&identity)),
+            hides_names: charter.chain().last().is_some_and(|first| has_table(first, NAME_KEYS)),
+            loaded: Loaded { keys, file: None, checked: Instant::now() }.into(),
+            current: Mutex::default(),
+            given: Mutex::default(),
+            identity,
+        }
+    }
+}

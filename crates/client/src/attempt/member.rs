@@ -1,0 +1,29 @@
+//! What all of one client's transactions share.
+
+use std::sync::Arc;
+
+use ledgerline_protocol::{Charter, SecretKey};
+
+use super::holding::Holding;
+use super::read_cache::ReadCache;
+use super::tickets::SharedQueues;
+use crate::error::Error;
+use crate::link::Link;
+
+pub(crate) struct Member {
+    pub link: Arc<Link>,
+    pub holding: Holding,
+    pub(super) cache: ReadCache,
+    pub(super) queues: SharedQueues,
+    /// Its transactions begin credit rounds one at a time, since all but one would conflict.
+    pub(super) round_turn: tokio::sync::Mutex<()>,
+}
+
+impl Member {
+    pub fn new(charter: &Arc<Charter>, key: &SecretKey) -> Result<Arc<Member>, Error> {
+        let link = Link::new(charter.clone(), key)?;
+        let holding = Holding::new(charter, link.member, key);
+        let (cache, queues, round_turn) = Default::default();
+        Ok(Arc::new(Member { link, holding, cache, queues, round_turn }))
+    }
+}

@@ -1,0 +1,23 @@
+//! Running a closure as a transaction, attempt by attempt.
+
+mod batch;
+mod batching;
+mod calling;
+mod checking;
+mod checks;
+mod credit;
+pub mod holding;
+mod idempotency;
+mod member;
+mod options;
+mod read_cache;
+mod read_write_set;
+mod recovering;
+mod run;
+mod tickets;
+mod view;
+
+pub use calling::Saved;
+pub(crate) use member::Member;
+pub use options::Options;
+pub(crate) use view::View;

@@ -1,0 +1,178 @@
+//! The read and write set of one attempt at a transaction.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ledgerline_protocol::{
+    Digest, Draft, Entry, Key, Row, Scan, Stamp, Value, Version, Violation, Write,
+};
+
+use crate::error::Error;
+use crate::link::{RangeRead, total_of};
+
+#[derive(Clone, Default)]
+pub(crate) struct ReadWriteSet {
+    /// What it has read of the committed state.
+    pub seen: BTreeMap<Key, Entry>,
+    /// Which of those were cached, and not read.
+    pub recalled: Vec<Key>,
+    /// The records that it is known to be going to update, and reads in its turn.
+    pub turns: Vec<Key>,
+    pub scans: Vec<Scan>,
+    pub writes: BTreeMap<Key, Write>,
+    /// Keys that were created without a look, on the assumption that they are absent.
+    pub assumed_absent: Vec<Key>,
+    /// Keys that an earlier attempt's assumption was wrong about, with what they held.
+    pub taken: BTreeMap<Key, Entry>,
+    /// What it may take in place of a read, if it comes to read these keys.
+    pub known: BTreeMap<Key, Entry>,
+    /// The calls before it in its batch, for as long as it runs.
+    pub earlier: Option<Arc<ReadWriteSet>>,
+    /// What it has read of their writes.
+    pub inherited: BTreeMap<Key, Entry>,
+    /// Why a write, which has no result of its own, cannot be made.
+    pub failed_write: Option<Error>,
+    /// Why a read failed. The closure may have wrapped that error in one of its own.
+    pub failed_read: Option<Error>,
+}
+
+impl ReadWriteSet {
+    /// The reads alone: a transaction that commits if they are all still true.
+    pub fn reads(&self) -> ReadWriteSet {
+        let (seen, scans) = (self.seen.clone(), self.scans.clone());
+        ReadWriteSet { seen, scans, inherited: self.inherited.clone(), ..ReadWriteSet::default() }
+    }
+
+    pub fn has_read(&self) -> bool {
+        !(self.seen.is_empty() && self.scans.is_empty() && self.inherited.is_empty())
+    }
+
+    /// The versions that it relies on, whether it has read them or assumed them.
+    pub fn versions(&self) -> impl Iterator<Item = (&Key, Version)> {
+        let assumed = self.assumed_absent.iter().map(|key| (key, Version::Absent));
+        self.seen.iter().map(|(key, entry)| (key, entry.version())).chain(assumed)
+    }
+
+    pub fn draft(&self) -> Draft {
+        let mut draft =
+            Draft { writes: self.writes.clone(), scans: self.scans.clone(), ..Draft::default() };
+        self.seen.iter().for_each(|(key, entry)| draft.read(key.clone(), entry));
+        draft.reads.extend(self.assumed_absent.iter().map(|key| (key.clone(), Version::Absent)));
+        draft
+    }
+
+    /// The transaction that it would be if the calls before it in its batch had been saved already.
+    /// It is for applying the rules to, and could never commit.
+    pub fn as_it_ran(&self) -> Draft {
+        let mut draft = self.draft();
+        self.inherited.iter().for_each(|(key, entry)| draft.read(key.clone(), entry));
+        draft
+    }
+
+    /// The keys that it both read and writes, in order.
+    pub fn updates(&self) -> impl Iterator<Item = &Key> {
+        self.writes.keys().filter(|key| self.seen.contains_key(*key))
+    }
+
+    pub fn write(&mut self, key: Key, write: Write) {
+        let write = match (self.writes.get(&key), write) {
+            (Some(Write::Add(sum)), Write::Add(amount)) => {
+                sum.checked_add(amount).map(Write::Add).ok_or(Violation::Amount)
+            }
+            (Some(Write::Add(_)), _) | (Some(_), Write::Add(_)) => Err(Violation::WrongKind),
+            (_, write) => Ok(write),
+        };
+        match write {
+            Ok(write) => drop(self.writes.insert(key, write)),
+            Err(violation) => _ = self.failed_write.get_or_insert(violation.into()),
+        }
+    }
+
+    pub fn create(&mut self, key: Key, value: Value) {
+        if !self.assume_absent(&key) {
+            self.failed_write.get_or_insert(Error::AlreadyExists { key: key.clone() });
+        }
+        self.write(key, Write::Put(value));
+    }
+
+    /// What `key` held when this call began, if that is known without the cache or the replicas.
+    pub fn find(&mut self, key: &Key) -> Option<Entry> {
+        let earlier = self.earlier.as_deref();
+        let inherited = match earlier.and_then(|earlier| earlier.writes.get(key)) {
+            Some(Write::Put(value)) => {
+                Entry::Record { stamp: Stamp::default(), value: value.clone() }
+            }
+            Some(Write::Delete) => Entry::Absent,
+            Some(Write::Add(_)) | None => {
+                let seen = self.seen.get(key).or(earlier.and_then(|earlier| earlier.seen.get(key)));
+                let entry = seen.or(self.known.get(key))?.clone();
+                return Some(self.see(key.clone(), entry));
+            }
+        };
+        self.inherited.insert(key.clone(), inherited.clone());
+        Some(inherited)
+    }
+
+    /// Takes in a read. If two of one key ran together, both callers get the one that is validated.
+    pub fn see(&mut self, key: Key, entry: Entry) -> Entry {
+        let entry = self.seen.entry(key.clone()).or_insert(entry).clone();
+        // A part names one version of a key, so a commit would check the assumption and not this.
+        if entry != Entry::Absent && self.assumed_absent.contains(&key) {
+            self.failed_write.get_or_insert(Error::AlreadyExists { key: key.clone() });
+        }
+        let Some(Write::Add(amount)) = self.earlier.as_ref().and_then(|it| it.writes.get(&key))
+        else {
+            return entry;
+        };
+        let total = total_of(&entry).saturating_add((*amount).into());
+        let inherited = Entry::Counter { total, adds: Digest::default() };
+        self.inherited.insert(key, inherited.clone());
+        inherited
+    }
+
+    /// Whether `key` can be created, as far as is known without asking.
+    pub fn assume_absent(&mut self, key: &Key) -> bool {
+        if let Some(write) = self.writes.get(key) {
+            return *write == Write::Delete;
+        }
+        if let Some(entry) = self.taken.remove(key) {
+            self.seen.entry(key.clone()).or_insert(entry);
+        }
+        if !self.seen.contains_key(key) {
+            self.assumed_absent.push(key.clone());
+        }
+        self.seen.get(key).is_none_or(|entry| *entry == Entry::Absent)
+    }
+
+    /// Lays the writes of the calls before it over at most `limit` rows that were scanned.
+    pub fn inherit(&self, mut found: RangeRead, limit: usize) -> RangeRead {
+        let Some(earlier) = &self.earlier else { return found };
+        let RangeRead { range, rows, more } = &mut found;
+        rows.retain(|row| !earlier.writes.contains_key(&row.key));
+        rows.extend(earlier.writes.iter().filter_map(|(key, write)| match write {
+            Write::Put(value) if range.contains(key.as_str()) => {
+                Some(Row { key: key.clone(), stamp: Stamp::default(), value: value.clone() })
+            }
+            _ => None,
+        }));
+        rows.sort_unstable_by(|a, b| a.key.cmp(&b.key));
+        if rows.len() > limit {
+            rows.truncate(limit);
+            (range.through, *more) = (rows.last().map(|last| last.key.clone()), true);
+        }
+        found
+    }
+
+    /// Lays this transaction's writes over what was scanned.
+    pub fn overlay(&self, RangeRead { range, rows, .. }: RangeRead) -> BTreeMap<Key, Value> {
+        let mut records: BTreeMap<_, _> =
+            rows.into_iter().map(|row| (row.key, row.value)).collect();
+        for (key, write) in self.writes.iter().filter(|(key, _)| range.contains(key.as_str())) {
+            match write {
+                Write::Put(value) => records.insert(key.clone(), value.clone()),
+                Write::Delete | Write::Add(_) => records.remove(key),
+            };
+        }
+        records
+    }
+}

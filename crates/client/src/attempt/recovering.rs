@@ -1,0 +1,146 @@
+//! Getting ready for another attempt, as [`Retry`](crate::control::Retry) directs.
+
+use futures::future::join_all;
+use ledgerline_protocol::{Entry, Key, Reason};
+
+use super::batching::make_room;
+use super::read_write_set::ReadWriteSet;
+use super::run::Run;
+use super::tickets::Ticket;
+use crate::control::{Next, Setback, Source};
+use crate::error::{Error, Outage};
+use crate::link::QUORUM_AWAITED_FOR;
+use crate::time::now;
+
+impl Run<'_> {
+    /// Gets ready for another attempt, or says why there is not to be one.
+    pub async fn recover(&mut self, setback: Setback, rw_set: &ReadWriteSet) -> Result<(), Error> {
+        match self.retry.after(&setback, self.call.take_waited_for_key(), now()) {
+            Next::Fail(error) => Err(error.named(self.link.charter())),
+            Next::Regroup { room } => {
+                self.room = self.room.min(room);
+                Ok(())
+            }
+            Next::Queue => {
+                if self.batch_on.is_some() {
+                    self.prepare_for_turn(rw_set).await?;
+                }
+                self.queue_up(rw_set).await
+            }
+            Next::Contest { yields: true } if self.batch_on.is_none() => {
+                self.tickets.clear();
+                self.back_off().await?;
+                self.contest(&setback, rw_set).await
+            }
+            Next::Contest { .. } => {
+                self.contest(&setback, rw_set).await?;
+                self.back_off().await
+            }
+            Next::WaitOut(outage) => {
+                self.make_way(outage, rw_set);
+                // Having read afresh, it would only read the same again, and thousands that do so
+                // slow down the dials and the restarts that they are waiting for.
+                if let (Outage::NoQuorum(shard), []) = (outage, &rw_set.recalled[..]) {
+                    let until = self.retry.deadlines.sending.min(now() + QUORUM_AWAITED_FOR);
+                    self.call.await_quorum(shard, until).await;
+                }
+                self.back_off().await
+            }
+        }
+    }
+
+    /// Learns what it can from a race lost to another client, and lines up for the next.
+    async fn contest(&mut self, setback: &Setback, rw_set: &ReadWriteSet) -> Result<(), Error> {
+        let Setback { source, reason, .. } = *setback;
+        for ticket in &mut self.tickets {
+            if let Some(read) = rw_set.seen.get(ticket.key()) {
+                ticket.lost(read.version());
+            }
+        }
+        if source == Source::Check || source == Source::Votes && reason != Some(Reason::Overtaken) {
+            self.check_assumptions(rw_set).await?;
+        }
+        // The fault may lie with a key of its own, so it reads afresh outside its turn.
+        if self.batch_on.is_some() {
+            self.tickets.retain(|ticket| !ticket.has_followers());
+            if self.tickets.is_empty() {
+                return Ok(());
+            }
+        }
+        self.queue_up(rw_set).await
+    }
+
+    /// Pauses, or gives up if that would leave no time.
+    async fn back_off(&self) -> Result<(), Error> {
+        let pause = self.retry.pause(rand::random());
+        if now() + pause >= self.reading_deadline()
+            && !self.checks.is_confirmed(self.retry.attempts + 1)
+        {
+            return Err(self.retry.cause());
+        }
+        // With a key found taken, the next attempt is no race, and only settles the answer.
+        if self.taken.is_empty() && !self.checks.is_in_step() {
+            tokio::time::sleep(pause).await;
+        }
+        Ok(())
+    }
+
+    /// Lets those behind it go first, unless they must meet the same outage. Then each would only
+    /// spend an attempt to find that out, and another to queue again, for as long as it lasted.
+    fn make_way(&mut self, outage: Outage, rw_set: &ReadWriteSet) {
+        let shard_of = |key: &Key| self.link.charter().locate(key).ok().map(|it| it.shard);
+        let is_shared = |ticket: &Ticket| match outage {
+            Outage::NoQuorum(shard) => shard_of(ticket.key()) == Some(shard),
+            _ => {
+                let mut keys = rw_set.seen.keys().chain(rw_set.writes.keys());
+                rw_set.scans.is_empty() && keys.all(|key| shard_of(key) == shard_of(ticket.key()))
+            }
+        };
+        if self.open_batch().is_none() && self.tickets.iter().all(is_shared) {
+            self.tickets.iter().for_each(|ticket| ticket.waits_out(Some(outage)));
+        } else {
+            self.tickets.clear();
+        }
+    }
+
+    async fn queue_up(&mut self, rw_set: &ReadWriteSet) -> Result<(), Error> {
+        if self.tickets.is_empty() {
+            for key in self.queues_at(rw_set) {
+                let ticket = self.member.queues.wait(&key, self.retry.deadlines.sending).await?;
+                self.tickets.push(
+                    make_room(self.member, ticket, self.room, self.retry.deadlines.sending).await?,
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Looks whether a conflict came from creating a key that is taken.
+    ///
+    /// That alone does not end the transaction: the key may have been chosen from a stale read, as
+    /// the next of a series is. It ends if the next attempt, with its reads confirmed, wants it too.
+    /// A key that it may not read is left for the voters to name.
+    pub(super) async fn check_assumptions(&mut self, rw_set: &ReadWriteSet) -> Result<(), Error> {
+        let keys = &rw_set.assumed_absent;
+        let reading = self.reading();
+        let reads = keys.iter().map(|key| self.link.read_entry(key.clone(), &reading));
+        for (key, entry) in keys.iter().zip(join_all(reads).await) {
+            match entry {
+                Ok(Entry::Record { stamp, value })
+                    if let Some(idempotency) = &self.idempotency
+                        && idempotency.record == *key =>
+                {
+                    let proof = self.link.find_proof(key, stamp, self.retry.deadlines.outcome);
+                    let proof = proof.await.map(Box::new);
+                    return Err(match idempotency.is_repeat(rw_set, value) {
+                        true => Error::AlreadySaved { proof },
+                        false => Error::KeyReused { proof },
+                    });
+                }
+                Ok(Entry::Absent) | Err(_) => {}
+                Ok(entry) => drop(self.taken.insert(key.clone(), entry)),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,144 @@
+//! One attempt's view of the database: what it has read and written, and how it reads more.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use ledgerline_protocol::{Entry, Key, KeyRange, Scan, Target, Timestamp, scan_version};
+use parking_lot::{Mutex, MutexGuard};
+
+use super::member::Member;
+use super::read_write_set::ReadWriteSet;
+use crate::error::{Error, Outage};
+use crate::link::{RangeRead, Reading};
+use crate::time::{in_time, now};
+
+/// Which of the records that the client remembers will do in place of a read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Recall {
+    Nothing,
+    Trusted,
+    /// For a transaction that has only waited for this client's own updates. It knows the newest
+    /// version before any other client can, and a read would throw that start away.
+    Everything,
+}
+
+pub(crate) struct View {
+    pub member: Arc<Member>,
+    pub(super) reading: Reading,
+    pub(super) recall: Recall,
+    /// When the call began, which is its place in any line for a record.
+    pub(super) called_at: Timestamp,
+    pub(super) rw_set: Mutex<ReadWriteSet>,
+}
+
+impl View {
+    /// One that is no part of a call, and so is never run again.
+    pub fn detached(member: Arc<Member>) -> Arc<View> {
+        let (reading, recall) = (Reading::outside_call(None), Recall::Nothing);
+        Arc::new(View { member, reading, recall, called_at: now(), rw_set: Mutex::default() })
+    }
+
+    pub fn rw_set(&self) -> MutexGuard<'_, ReadWriteSet> {
+        self.rw_set.lock()
+    }
+
+    /// Takes all that the attempt has done.
+    pub fn end(&self) -> ReadWriteSet {
+        std::mem::take(&mut *self.rw_set())
+    }
+
+    /// Has `key` read in its turn at the replicas. This client's own calls take turns here, and only the
+    /// first of them there.
+    pub fn expect_update(&self, key: &Key) {
+        if !self.member.queues.is_busy(key) {
+            self.rw_set().turns.push(key.clone());
+        }
+    }
+
+    pub async fn read_range(&self, range: KeyRange, limit: usize) -> Result<RangeRead, Error> {
+        self.check_time()?;
+        let found = self.note(self.member.link.fetch_range(range, limit, &self.reading).await)?;
+        let scan = Scan { range: found.range.clone(), version: scan_version(&found.rows) };
+        let mut rw_set = self.rw_set();
+        if !rw_set.scans.contains(&scan) {
+            rw_set.scans.push(scan);
+        }
+        Ok(rw_set.inherit(found, limit.max(1)))
+    }
+
+    /// What `key` held before this transaction, with its version.
+    pub async fn entry(&self, key: Key) -> Result<Entry, Error> {
+        if let Some(entry) = self.rw_set().find(&key) {
+            return Ok(entry);
+        }
+        let cache = &self.member.cache;
+        let recalled = match self.recall {
+            Recall::Nothing => None,
+            Recall::Trusted => cache.recall(&key),
+            Recall::Everything => cache.last_seen(&key),
+        };
+        let entry = match recalled {
+            Some(entry) => {
+                self.rw_set().recalled.push(key.clone());
+                entry
+            }
+            None => {
+                let known = cache.stamp(&key);
+                self.check_time()?;
+                let entry =
+                    self.note(self.member.link.read_key(self.target(&key), &self.reading).await)?;
+                // An answer that our own write has overtaken does not show the cache to be stale.
+                if cache.stamp(&key) == known {
+                    cache.confirm(&key, &entry);
+                }
+                entry
+            }
+        };
+        Ok(self.rw_set().see(key, entry))
+    }
+
+    /// Reads a committed version of a record, which does not become part of the transaction.
+    pub async fn peek(&self, key: Key) -> Result<Entry, Error> {
+        self.note(self.member.link.read_entry(key, &self.reading).await)
+    }
+
+    fn target(&self, key: &Key) -> Target {
+        let link = &self.member.link;
+        if self.rw_set().turns.contains(key) && link.expect_counter(key, false).is_ok() {
+            Target::Turn { key: key.clone(), since: link.clock.offset().to_theirs(self.called_at) }
+        } else {
+            link.target(key.clone(), &self.reading)
+        }
+    }
+
+    fn check_time(&self) -> Result<(), Error> {
+        self.note(in_time(self.reading.deadline).or(Err(Outage::Late.into())))
+    }
+
+    /// Adds to an attempt that has ended whatever else the tables' rules need it to have read.
+    pub async fn consult(&self, rw_set: &mut ReadWriteSet) {
+        let (link, mut asked) = (&self.member.link, BTreeSet::new());
+        while rw_set.failed_write.is_none() {
+            let mut unread = rw_set.as_it_ran().unread(link.charter(), link.member, link.now());
+            // An account's round is chosen last, in `credit.rs`.
+            let is_listed = |key: &Key| link.charter().locate(key).is_ok_and(|it| !it.is_derived());
+            unread.retain(|key| is_listed(key) && asked.insert(key.clone()));
+            if unread.is_empty() {
+                return;
+            }
+            std::mem::swap(rw_set, &mut self.rw_set());
+            let read = try_join_all(unread.into_iter().map(|key| self.entry(key))).await;
+            std::mem::swap(rw_set, &mut self.rw_set());
+            match read {
+                // If it may not read that, it most likely may not write this: the better error.
+                Ok(_) | Err(Error::Denied(_)) => {}
+                Err(error) => _ = rw_set.failed_write.get_or_insert(error),
+            }
+        }
+    }
+
+    fn note<T>(&self, read: Result<T, Error>) -> Result<T, Error> {
+        read.inspect_err(|error| self.rw_set().failed_read = Some(error.clone()))
+    }
+}

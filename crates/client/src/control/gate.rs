@@ -1,0 +1,168 @@
+//! One shard's concurrency limit, and how it follows the round trips.
+//!
+//! The limit is on the weight of the requests in flight. It can double in a round trip that spends no time
+//! in queues, stands still at [`QUEUEING`], and halves in a round trip that is much slower.
+
+use std::time::Duration;
+
+use ledgerline_protocol::Timestamp;
+
+/// How long a round trip may spend in queues. It is more than nearly all do at the peak rate, where
+/// holding back would only add to the tail.
+const QUEUEING: Duration = Duration::from_millis(150);
+
+/// A limit starts here, and grows to this much more than twice what is in use.
+pub(super) const HEADROOM: u32 = 32;
+
+/// A shard's distance is its quickest round trip. It is forgotten by one part in so many of the time
+/// that passes, since routes change, but only up to a bound, since an overload may last.
+const DISTANCE_DRIFT: u32 = 200;
+const FARTHEST: Duration = Duration::from_millis(500);
+
+/// For how long an answer, or the shedding of a request, says something about the present.
+pub(super) const RECENT: Duration = Duration::from_secs(1);
+
+/// A kind of request. Each takes its own number of hops among the replicas, and so has its own distance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trip {
+    Read,
+    Check,
+    Commit,
+}
+
+/// The latest round trip of one kind.
+#[derive(Clone, Copy)]
+struct Sample {
+    at: Timestamp,
+    took: Duration,
+    distance: Duration,
+}
+
+impl Sample {
+    /// By what share of itself the limit would change, if a whole round of trips were like this one.
+    fn slack(&self) -> f64 {
+        (1.0 - (self.took - self.distance).div_duration_f64(QUEUEING)).max(-0.5)
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Gate {
+    limit: f64,
+    used: u32,
+    /// Since when it has had requests in flight, and no answer.
+    silent_since: Timestamp,
+    /// By [`Trip`].
+    latest: [Option<Sample>; 3],
+}
+
+impl Default for Gate {
+    fn default() -> Gate {
+        Gate { limit: HEADROOM.into(), used: 0, silent_since: Timestamp::NEVER, latest: [None; 3] }
+    }
+}
+
+impl Gate {
+    fn is_stalled(&self, now: Timestamp) -> bool {
+        self.used > 0 && now.since(self.silent_since) >= RECENT
+    }
+
+    /// It is full from 1 on. A shard that has stalled gets two requests, in case the first alone is stuck.
+    pub fn load(&self, now: Timestamp) -> f64 {
+        f64::from(self.used) / if self.is_stalled(now) { 2.0 } else { self.limit }
+    }
+
+    /// Whether the shard's latest answer took longer than this.
+    pub fn is_slower_than(&self, time: Duration, now: Timestamp) -> bool {
+        self.recent(now).max_by_key(|sample| sample.at).is_some_and(|sample| sample.took > time)
+    }
+
+    fn recent(&self, now: Timestamp) -> impl Iterator<Item = &Sample> {
+        self.latest.iter().flatten().filter(move |sample| now.since(sample.at) < RECENT)
+    }
+
+    /// Returns the weight that is counted. That is never over the limit, so a request that found the gate
+    /// open leaves its load under 2.
+    pub fn take(&mut self, weight: u32, now: Timestamp) -> u32 {
+        if self.used == 0 {
+            self.silent_since = now;
+        }
+        let weight = weight.min(self.limit as u32);
+        self.used += weight;
+        weight
+    }
+
+    pub fn give_back(&mut self, weight: u32, now: Timestamp) {
+        (self.used, self.silent_since) = (self.used - weight, now);
+    }
+
+    /// Notes a round trip, and returns its slack. Quick reads gain nothing while commits are slow.
+    pub fn time(&mut self, trip: Trip, took: Duration, now: Timestamp) -> f64 {
+        let latest = &mut self.latest[trip as usize];
+        let known = latest.map_or(FARTHEST, |it| it.distance + now.since(it.at) / DISTANCE_DRIFT);
+        let sample = Sample { at: now, took, distance: known.min(FARTHEST).min(took) };
+        *latest = Some(sample);
+        self.recent(now).map(|it| it.slack().max(0.0)).fold(sample.slack(), f64::min)
+    }
+
+    /// Notes a request that the shard did not get to in time, and returns its slack.
+    pub fn time_out(&mut self, now: Timestamp) -> f64 {
+        if self.is_stalled(now) {
+            self.limit = 1.0;
+        }
+        -0.5
+    }
+
+    /// Changes the limit `by` so much, while so many requests are `waiting`. It stays near what is asked
+    /// for, since only that much has been put to the test.
+    pub fn adjust(&mut self, by: f64, waiting: usize) {
+        let used = f64::from(self.used);
+        self.limit = match by < 0.0 {
+            true => (self.limit.min(used + waiting as f64) + by).max(1.0),
+            false => (self.limit + by).min(self.limit.max(2.0 * used + f64::from(HEADROOM))),
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: Timestamp = Timestamp(1 << 40);
+
+    /// The limit after many round trips of each kind in turn, with a caller that would use all of it.
+    fn settles_at(gate: &mut Gate, trips: &[Trip], ms: impl Fn(Trip, u32) -> u32) -> u32 {
+        for trip in trips.iter().cycle().take(20_000) {
+            gate.used = (gate.limit as u32).min(2_000);
+            let slack = gate.time(*trip, Duration::from_millis(ms(*trip, gate.used).into()), NOW);
+            gate.adjust(slack, 0);
+        }
+        gate.limit as u32
+    }
+
+    #[test]
+    fn it_settles_where_the_queue_is_short_however_far_the_shard_is() {
+        for distance in [1, 250, 450] {
+            let gate = &mut Gate::default();
+            gate.time(Trip::Commit, Duration::from_millis(distance.into()), NOW);
+            // The shard serves one a millisecond, and then as many as are sent.
+            let limit = settles_at(gate, &[Trip::Commit], |_, used| distance + used);
+            assert!(limit.abs_diff(QUEUEING.subsec_millis()) < 10, "{limit}");
+            assert!(settles_at(gate, &[Trip::Commit], |_, _| distance) > 2_000);
+        }
+    }
+
+    #[test]
+    fn the_hops_of_a_commit_are_no_queue_and_quick_reads_do_not_hide_one() {
+        let (gate, trips) = (&mut Gate::default(), [Trip::Read, Trip::Read, Trip::Commit]);
+        let commits_take = |trip, ms| if trip == Trip::Commit { ms } else { 1 };
+        assert!(settles_at(gate, &trips, |trip, _| commits_take(trip, 400)) > 2_000);
+        assert!(settles_at(gate, &trips, |trip, used| commits_take(trip, 400 + used)) < 200);
+    }
+
+    #[test]
+    fn a_limit_that_is_not_used_does_not_grow() {
+        let gate = &mut Gate::default();
+        (0..1_000).for_each(|_| gate.adjust(1.0, 0));
+        assert_eq!(gate.limit, f64::from(HEADROOM));
+    }
+}

@@ -1,0 +1,234 @@
+//! The concurrency limit, which is the client's whole answer to overload.
+//!
+//! Each read, check and commit of a transaction needs a permit from the [`Gate`] of each of its shards. One
+//! that finds a gate full waits in line, and is shed if it waits too long. So only what was never sent is
+//! shed, and what is sent meets queues that are short enough for it to finish.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
+use std::time::Duration;
+
+use ledgerline_commit::{Done, ReadError};
+use ledgerline_protocol::{Reason, ShardId, Timestamp};
+use smallvec::SmallVec;
+
+use super::gate::{Gate, RECENT, Trip};
+
+/// A request weighs 1, and 1 more for every so many bytes.
+const BYTES_PER_WEIGHT: usize = 16 << 10;
+
+/// For whom work is being done. Unless the program says otherwise, there is only one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Caller(pub u64);
+
+/// What one request needs.
+#[derive(Clone, Debug)]
+pub struct Demand {
+    pub caller: Caller,
+    /// The number of its call. Later calls have higher ones.
+    pub call: u64,
+    /// Whether its call has had a permit. It then goes before new calls, so that little work is wasted.
+    pub has_begun: bool,
+    pub trip: Trip,
+    pub shards: SmallVec<[ShardId; 8]>,
+    pub bytes: usize,
+    pub send_by: Timestamp,
+    /// When its outcome would be called unknown. Only a commit has such a time.
+    pub decide_by: Timestamp,
+}
+
+/// Leave for one request to be in flight. It must be handed back to [`Limit::finish`].
+#[derive(Debug)]
+pub struct Permit {
+    trip: Trip,
+    sent_at: Timestamp,
+    weights: SmallVec<[(ShardId, u32); 3]>,
+}
+
+/// A request is not to be sent, because of this shard.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Shed(pub ShardId);
+
+/// The number of a request's call, and its own.
+type Id = (u64, u64);
+
+const LAST: Id = (u64::MAX, u64::MAX);
+
+/// Requests that wait at one gate. Their callers are served in turn.
+#[derive(Clone, Default)]
+struct Line {
+    ids: BTreeSet<(Caller, Id)>,
+    served: Caller,
+    shed_at: Timestamp,
+}
+
+impl Line {
+    /// A burst or a hiccup is worked off in order. But once the line is so long that requests are shed, it
+    /// would make them all late, so the newest go first.
+    fn next(&mut self, now: Timestamp) -> Option<Id> {
+        let later = self.ids.range((Excluded((self.served, LAST)), Unbounded)).next();
+        let oldest = later.or(self.ids.first())?;
+        self.served = oldest.0;
+        let newest = self.ids.range(..=(self.served, LAST)).next_back()?;
+        Some(if now.since(self.shed_at) < RECENT { newest.1 } else { oldest.1 })
+    }
+}
+
+#[derive(Clone, Default)]
+struct Shard {
+    gate: Gate,
+    begun: Line,
+    new: Line,
+}
+
+struct Waiter<T> {
+    request: T,
+    demand: Demand,
+    shard: ShardId,
+    until: Timestamp,
+}
+
+/// Holds requests of any type `T`, and gives each back exactly once, from [`next`](Self::next).
+pub struct Limit<T> {
+    shards: Vec<Shard>,
+    waiters: BTreeMap<Id, Waiter<T>>,
+    expiries: BTreeSet<(Timestamp, Id)>,
+    ready: VecDeque<(T, Result<Permit, Shed>)>,
+    requests: u64,
+    /// The call that last got a permit.
+    admitted: Option<u64>,
+}
+
+impl<T> Limit<T> {
+    pub fn new(shards: usize) -> Limit<T> {
+        let (waiters, expiries, ready, requests, admitted) = Default::default();
+        let shards = vec![Shard::default(); shards];
+        Limit { shards, waiters, expiries, ready, requests, admitted }
+    }
+
+    fn shard(&mut self, shard: ShardId) -> &mut Shard {
+        &mut self.shards[usize::from(shard.0)]
+    }
+
+    fn line(&mut self, shard: ShardId, demand: &Demand) -> &mut Line {
+        let Shard { begun, new, .. } = self.shard(shard);
+        if demand.has_begun { begun } else { new }
+    }
+
+    pub fn request(&mut self, request: T, mut demand: Demand, now: Timestamp) {
+        demand.has_begun |= self.admitted == Some(demand.call);
+        // A new call keeps a third of its time, for the requests that follow its first.
+        let kept = if demand.has_begun { Duration::ZERO } else { demand.send_by.since(now) / 3 };
+        let until = demand.send_by - kept;
+        self.enter(request, demand, until, 1.0, now);
+    }
+
+    /// Admits a request if none of its gates has `too_much` load, and else puts it in line at the fullest.
+    /// It holds nothing while it waits, or one slow shard would fill the others.
+    fn enter(
+        &mut self,
+        request: T,
+        demand: Demand,
+        until: Timestamp,
+        too_much: f64,
+        now: Timestamp,
+    ) {
+        let loads = demand.shards.iter().map(|it| (self.shard(*it).gate.load(now), *it));
+        let fullest = loads.max_by(|a, b| a.0.total_cmp(&b.0));
+        let Some((_, shard)) = fullest.filter(|(load, _)| *load >= too_much) else {
+            return self.admit(request, demand, now);
+        };
+        self.requests += 1;
+        let id = (demand.call, self.requests);
+        self.line(shard, &demand).ids.insert((demand.caller, id));
+        self.expiries.insert((until, id));
+        self.waiters.insert(id, Waiter { request, demand, shard, until });
+    }
+
+    fn admit(&mut self, request: T, demand: Demand, now: Timestamp) {
+        let (shards, left) = (demand.shards.iter().copied(), demand.decide_by.since(now));
+        if let Some(slow) = shards.clone().find(|it| self.shard(*it).gate.is_slower_than(left, now))
+        {
+            return self.ready.push_back((request, Err(Shed(slow))));
+        }
+        let weight = 1 + (demand.bytes / BYTES_PER_WEIGHT) as u32;
+        let weights = shards.map(|it| (it, self.shard(it).gate.take(weight, now))).collect();
+        self.ready.push_back((request, Ok(Permit { trip: demand.trip, sent_at: now, weights })));
+        if demand.has_begun {
+            return;
+        }
+        // A call may have made several reads at once.
+        self.admitted = Some(demand.call);
+        let others = self.waiters.range((demand.call, 0)..=(demand.call, u64::MAX));
+        for id in Vec::from_iter(others.map(|(id, _)| *id)) {
+            let Waiter { request, demand, .. } = self.remove(id);
+            let until = demand.send_by;
+            self.enter(request, Demand { has_begun: true, ..demand }, until, 1.0, now);
+        }
+    }
+
+    fn remove(&mut self, id: Id) -> Waiter<T> {
+        let waiter = self.waiters.remove(&id).expect("it is in line");
+        self.line(waiter.shard, &waiter.demand).ids.remove(&(waiter.demand.caller, id));
+        self.expiries.remove(&(waiter.until, id));
+        waiter
+    }
+
+    /// The next request that is to be sent, or is shed. Call it until there is none, after any other method.
+    pub fn next(&mut self, now: Timestamp) -> Option<(T, Result<Permit, Shed>)> {
+        while self.ready.is_empty() {
+            let (until, id) = *self.expiries.first()?;
+            if until <= now {
+                let Waiter { request, demand, shard, .. } = self.remove(id);
+                self.line(shard, &demand).shed_at = now;
+                return Some((request, Err(Shed(shard))));
+            }
+            let mut open = self.shards.iter_mut().filter(|it| it.gate.load(now) < 1.0);
+            let id = open.find_map(|it| it.begun.next(now).or_else(|| it.new.next(now)))?;
+            // Its turn takes it past other gates that are merely full, for two may never be open at once.
+            let Waiter { request, demand, until, .. } = self.remove(id);
+            self.enter(request, demand, until, 2.0, now);
+        }
+        self.ready.pop_front()
+    }
+
+    /// When to call [`next`](Self::next) even if nothing else happens.
+    pub fn next_wake(&self) -> Timestamp {
+        self.expiries.first().map_or(Timestamp::NEVER, |(until, _)| *until)
+    }
+
+    /// Stops counting a request in a shard that has no work to do for it.
+    pub fn release(&mut self, permit: &mut Permit, shard: ShardId, now: Timestamp) {
+        if let Some(place) = permit.weights.iter().position(|(it, _)| *it == shard) {
+            self.shard(shard).gate.give_back(permit.weights.swap_remove(place).1, now);
+        }
+    }
+
+    /// Takes back a permit, and learns from how its request ended, if it was sent. The `lag` is how late
+    /// callers are in taking their results. It counts as a queue, since their threads can be overloaded too.
+    pub fn finish(&mut self, permit: Permit, done: Option<&Done>, lag: Duration, now: Timestamp) {
+        use Reason::{Abandoned, Closed, Throttled};
+        for (shard, weight) in permit.weights {
+            let Shard { gate, begun, new } = self.shard(shard);
+            let mut time = |took| gate.time(permit.trip, took + lag, now);
+            let slack = match done {
+                Some(Done::Read(Ok(_)) | Done::Checked(Ok(_))) => time(now.since(permit.sent_at)),
+                Some(Done::Committed { waits, .. }) => {
+                    waits.iter().find(|(it, _)| *it == shard).map_or(0.0, |(_, took)| time(*took))
+                }
+                Some(
+                    Done::Aborted { reason: Some(Throttled | Closed | Abandoned), .. }
+                    | Done::Read(Err(ReadError::Unavailable))
+                    | Done::Unknown { .. },
+                ) => gate.time_out(now),
+                // A conflict says nothing of the load.
+                _ => 0.0,
+            };
+            gate.adjust(slack * f64::from(weight), begun.ids.len() + new.ids.len());
+            gate.give_back(weight, now);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,234 @@
+use ledgerline_protocol::{Answer, Entry};
+
+use super::*;
+use crate::control::gate::HEADROOM;
+
+const FULL: usize = HEADROOM as usize;
+const LARGE: usize = 1 << 20;
+
+fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// A limit on two shards, whose requests are the numbers of their calls.
+struct Bench {
+    limit: Limit<u64>,
+    now: Timestamp,
+    calls: u64,
+    sent: VecDeque<(u64, Permit)>,
+    shed: Vec<u64>,
+}
+
+impl Bench {
+    fn new() -> Bench {
+        let (calls, sent, shed) = Default::default();
+        Bench { limit: Limit::new(2), now: Timestamp(1 << 40), calls, sent, shed }
+    }
+
+    /// Shard 0 has a limit of 1, which a request fills.
+    fn overloaded() -> Bench {
+        let mut bench = Bench::new();
+        bench.limit.shards[0].gate.adjust(-1.0, 0);
+        bench.call(&[0]);
+        bench
+    }
+
+    fn call(&mut self, shards: &[u16]) -> u64 {
+        self.call_with(shards, |_| ())
+    }
+
+    fn call_with(&mut self, shards: &[u16], change: impl FnOnce(&mut Demand)) -> u64 {
+        self.calls += 1;
+        let mut demand = Demand {
+            caller: Caller::default(),
+            call: self.calls,
+            has_begun: false,
+            trip: Trip::Read,
+            shards: shards.iter().copied().map(ShardId).collect(),
+            bytes: 0,
+            send_by: self.now + ms(3_000),
+            decide_by: Timestamp::NEVER,
+        };
+        change(&mut demand);
+        let call = demand.call;
+        self.limit.request(call, demand, self.now);
+        self.pass(0);
+        call
+    }
+
+    fn pass(&mut self, milliseconds: u64) {
+        self.now = self.now + ms(milliseconds);
+        while let Some((call, permit)) = self.limit.next(self.now) {
+            match permit {
+                Ok(permit) => self.sent.push_back((call, permit)),
+                Err(_) => self.shed.push(call),
+            }
+        }
+    }
+
+    /// Ends the oldest request in flight, and returns its call.
+    fn end(&mut self, done: Option<Done>) -> u64 {
+        let (call, permit) = self.sent.pop_front().unwrap();
+        self.limit.finish(permit, done.as_ref(), Duration::ZERO, self.now);
+        self.pass(0);
+        call
+    }
+
+    fn answer(&mut self) {
+        self.end(Some(Done::Read(Ok(Answer::Entry(Entry::Absent)))));
+    }
+
+    fn is_sent(&self, call: u64) -> bool {
+        self.sent.iter().any(|(it, _)| *it == call)
+    }
+}
+
+#[test]
+fn calls_that_have_begun_go_first_and_each_kind_in_the_order_of_their_age() {
+    let mut bench = Bench::overloaded();
+    let new = [(); 2].map(|()| bench.call(&[0]));
+    let begun =
+        [9, 8].map(|call| bench.call_with(&[0], |it| (it.call, it.has_begun) = (call, true)));
+    assert_eq!([(); 5].map(|()| bench.end(None))[1..], [begun[1], begun[0], new[0], new[1]]);
+}
+
+#[test]
+fn a_call_that_has_its_first_permit_has_begun_for_its_other_reads_too() {
+    let mut bench = Bench::overloaded();
+    bench.limit.shards[1].gate.adjust(-1.0, 0);
+    let [_, rival, call] = [1, 1, 0].map(|shard| bench.call(&[shard]));
+    bench.call_with(&[1], |it| it.call = call);
+    assert_eq!([(); 5].map(|()| bench.end(None))[2..], [call, call, rival]);
+}
+
+#[test]
+fn a_caller_does_not_wait_behind_all_the_calls_of_another() {
+    let mut bench = Bench::overloaded();
+    (0..100).for_each(|_| _ = bench.call_with(&[0], |it| it.caller = Caller(1)));
+    let modest = bench.call_with(&[0], |it| it.caller = Caller(2));
+    assert!([(); 3].map(|()| bench.end(None)).contains(&modest));
+}
+
+#[test]
+fn work_that_waits_for_one_shard_leaves_the_others_free() {
+    let mut bench = Bench::overloaded();
+    (0..100).for_each(|_| _ = bench.call(&[0, 1]));
+    (0..100).for_each(|_| _ = bench.call(&[1]));
+    assert_eq!(bench.sent.len(), 1 + FULL);
+}
+
+#[test]
+fn a_request_that_is_released_makes_way_and_is_not_counted_twice() {
+    let mut bench = Bench::overloaded();
+    let [second, third] = [(); 2].map(|()| bench.call(&[0]));
+    for _ in 0..2 {
+        bench.limit.release(&mut bench.sent[0].1, ShardId(0), bench.now);
+        bench.pass(0);
+    }
+    assert!(bench.is_sent(second));
+    bench.answer();
+    assert!(!bench.is_sent(third));
+}
+
+#[test]
+fn retries_that_keep_coming_do_not_keep_a_new_call_in_line() {
+    let mut bench = Bench::overloaded();
+    let new = bench.call(&[0]);
+    let is_admitted = (0..5).any(|_| {
+        bench.call_with(&[0], |it| it.has_begun = true);
+        bench.pass(10);
+        bench.answer();
+        bench.is_sent(new)
+    });
+    assert!(is_admitted);
+}
+
+#[test]
+fn once_a_call_is_shed_the_newest_go_first_and_all_that_are_left_are_served() {
+    let mut bench = Bench::overloaded();
+    bench.call(&[0]);
+    let first = bench.call(&[0]);
+    bench.pass(1_500);
+    let [a, b, c] = [(); 3].map(|()| bench.call(&[0]));
+    assert_eq!(bench.limit.next_wake(), bench.now + ms(500));
+    bench.pass(500);
+    assert_eq!([(); 5].map(|()| bench.end(None))[2..], [c, b, a]);
+    assert_eq!((bench.limit.next_wake(), bench.shed), (Timestamp::NEVER, vec![first]));
+}
+
+#[test]
+fn a_shard_that_answers_nothing_for_a_second_is_sent_no_more_and_then_one_at_a_time() {
+    let mut bench = Bench::new();
+    for _ in 0..20 {
+        bench.call(&[0]);
+        bench.pass(100);
+    }
+    assert_eq!(bench.sent.len(), 10);
+    (0..10).for_each(|_| _ = bench.end(Some(Done::Read(Err(ReadError::Unavailable)))));
+    assert_eq!(bench.sent.len(), 1);
+}
+
+/// Four calls come each millisecond, and a round trip takes 100.
+#[test]
+fn a_distant_shard_that_stands_still_for_a_second_has_nothing_shed() {
+    let mut bench = Bench::new();
+    for time in 0..6_000 {
+        (0..4).for_each(|_| _ = bench.call(&[0]));
+        bench.pass(1);
+        while !(3_000..4_100).contains(&time)
+            && bench.sent.front().is_some_and(|(_, it)| it.sent_at + ms(100) <= bench.now)
+        {
+            bench.answer();
+        }
+    }
+    assert_eq!((bench.shed.len(), bench.limit.waiters.len()), (0, 0));
+}
+
+#[test]
+fn a_commit_is_sent_only_with_as_much_time_as_the_last_answer_took() {
+    let mut bench = Bench::new();
+    bench.call(&[0]);
+    bench.pass(3_000);
+    bench.answer();
+    for (after, left, is_sent) in [(0, 2_900, false), (0, 3_100, true), (1_000, 100, true)] {
+        bench.pass(after);
+        let decide_by = bench.now + ms(left);
+        let call = bench.call_with(&[0], |it| it.decide_by = decide_by);
+        assert_eq!((bench.is_sent(call), bench.shed.contains(&call)), (is_sent, !is_sent));
+    }
+}
+
+#[test]
+fn large_requests_count_by_their_bytes_even_behind_a_long_line_of_small_ones() {
+    let mut bench = Bench::new();
+    (0..100).for_each(|_| _ = bench.call(&[0]));
+    (0..20).for_each(|_| _ = bench.call_with(&[0], |it| it.bytes = LARGE));
+    (0..100).for_each(|_| _ = bench.end(None));
+    assert_eq!(bench.sent.len(), 1);
+    bench.answer();
+    bench.answer();
+    assert_eq!(bench.sent.len(), 2, "each quick round trip doubles the limit");
+}
+
+/// Shard 0 is quick, and nothing that is sent to shard 1 ends.
+#[test]
+fn a_long_line_in_one_shard_is_no_way_round_the_limit_of_another() {
+    let mut bench = Bench::overloaded();
+    (0..20).for_each(|_| _ = bench.call_with(&[0, 1], |it| it.bytes = LARGE));
+    bench.end(None);
+    for _ in 0..20 {
+        bench.limit.release(&mut bench.sent.back_mut().unwrap().1, ShardId(0), bench.now);
+        bench.pass(0);
+    }
+    assert_eq!(bench.sent.len(), 2);
+}
+
+/// Each shard has a steady line of its own, and the two are never free at the same moment.
+#[test]
+fn a_bulky_attempt_in_two_busy_shards_has_its_turn() {
+    let mut bench = Bench::new();
+    let lines: [&[u16]; 7] = [&[0], &[1], &[0, 1], &[0], &[1], &[0], &[1]];
+    let in_both = lines.map(|shards| bench.call_with(shards, |it| it.bytes = LARGE))[2];
+    (0..2).for_each(|_| _ = bench.end(None));
+    assert!(bench.is_sent(in_both));
+}

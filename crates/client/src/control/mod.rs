@@ -1,0 +1,16 @@
+//! The client's decisions on what to send and when. They are state machines with no socket, thread or
+//! clock, so the simulator runs them too. None of them bears on safety.
+
+mod deadlines;
+mod gate;
+mod limit;
+mod queues;
+mod retry;
+mod setback;
+
+pub use deadlines::Deadlines;
+pub use gate::Trip;
+pub use limit::{Caller, Demand, Limit, Permit, Shed};
+pub use queues::Queues;
+pub use retry::{Aim, Next, Retry};
+pub use setback::{Setback, Source};

@@ -1,0 +1,261 @@
+//! Whether an attempt that was not saved is followed by another, how soon, and what the call ends in if not.
+
+use std::time::Duration;
+
+use ledgerline_commit::{Breadth, Session};
+use ledgerline_protocol::{Reason, Refusal, Timestamp};
+
+use super::deadlines::Deadlines;
+use super::setback::{Setback, Source};
+use crate::error::{Error, Outage};
+
+/// The pause before a retry is random, up to a bound that doubles from the first to the last.
+const BACK_OFF_FIRST: Duration = Duration::from_millis(2);
+const BACK_OFF_LAST: Duration = Duration::from_millis(500);
+
+/// An outage does not end as soon as a conflict does.
+const OUTAGE_PAUSE: Duration = Duration::from_millis(50);
+
+/// What a call does after a setback.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Next {
+    Fail(Error),
+    /// It runs again at once, to be one of at most `room` calls in a batch.
+    Regroup {
+        room: usize,
+    },
+    /// It waits for its turn among this client's calls.
+    Queue,
+    /// It has lost to another client, and pauses. If that keeps happening one of its keys may be stuck, so
+    /// it `yields` its turn at the others meanwhile.
+    Contest {
+        yields: bool,
+    },
+    WaitOut(Outage),
+}
+
+/// How an attempt is stamped.
+#[derive(Clone, Copy, Debug)]
+pub enum Aim {
+    /// Further ahead for each earlier attempt that was overtaken.
+    Ahead { overtaken: u32 },
+    /// Before the writes that its reads did not meet.
+    Back { read_at: Timestamp },
+}
+
+impl Aim {
+    pub fn timestamp(self, session: &Session, now: Timestamp) -> Timestamp {
+        match self {
+            Aim::Ahead { overtaken } => session.aim(now, overtaken),
+            Aim::Back { read_at } => session.aim_back(now, read_at),
+        }
+    }
+}
+
+/// What a call has lost its time to. One that runs out of time blames whichever took more.
+#[derive(Clone, Copy, Debug, Default)]
+struct Losses {
+    to_conflicts: Option<Duration>,
+    /// With the latest of them.
+    to_outages: Option<(Duration, Outage)>,
+    /// The cause of the latest setback, unless that was a conflict.
+    latest: Option<Outage>,
+    counted_until: Timestamp,
+}
+
+impl Losses {
+    fn count(&mut self, now: Timestamp) {
+        let lost = now.since(std::mem::replace(&mut self.counted_until, now));
+        let to_outages = self.to_outages.map_or(lost, |(before, _)| before + lost);
+        match self.latest {
+            Some(outage) => self.to_outages = Some((to_outages, outage)),
+            None => *self.to_conflicts.get_or_insert_default() += lost,
+        }
+    }
+}
+
+/// What one call's attempts have shown.
+#[derive(Clone, Debug)]
+pub struct Retry {
+    pub deadlines: Deadlines,
+    pub called_at: Timestamp,
+    pub attempts: u32,
+    /// When the latest attempt began.
+    pub began: Timestamp,
+    /// It is wide once what it read has been found wanting.
+    pub breadth: Breadth,
+    /// Since its last conflict. It then recalls nothing, since a stale record may be what leads it
+    /// to a shard that is down, and only a vote would show that.
+    pub met_outage: bool,
+    /// Conflicts that an earlier arrival might have avoided.
+    pub overtaken: u32,
+    /// Aborts for a debit that the replicas could not see to be within its credit limit.
+    pub uncovered: u32,
+    /// Whether the latest abort was put down to a stale read.
+    was_stale: bool,
+    losses: Losses,
+}
+
+impl Retry {
+    pub fn new(now: Timestamp, timeout: Duration) -> Retry {
+        Retry {
+            deadlines: Deadlines::new(now, timeout),
+            called_at: now,
+            attempts: 0,
+            began: now,
+            breadth: Breadth::Narrow,
+            met_outage: false,
+            overtaken: 0,
+            uncovered: 0,
+            was_stale: false,
+            losses: Losses { counted_until: now, ..Losses::default() },
+        }
+    }
+
+    pub fn begin(&mut self, now: Timestamp) {
+        if self.attempts > 0 {
+            self.losses.count(now);
+        }
+        (self.attempts, self.began) = (self.attempts + 1, now);
+    }
+
+    /// It is stamped early if it only reads a record that others change. An early timestamp is more easily
+    /// overtaken and has less of the grace left, so it is not tried again at once if it has failed.
+    pub fn aim(&self, reads_what_others_change: impl FnOnce() -> bool) -> Aim {
+        let may_be_early = (self.overtaken == 0 || self.was_stale) && !self.met_outage;
+        match may_be_early && reads_what_others_change() {
+            true => Aim::Back { read_at: self.began },
+            false => Aim::Ahead { overtaken: self.overtaken },
+        }
+    }
+
+    /// Takes in how the latest attempt ended, and whether replicas said that it `waited_for_key`.
+    pub fn after(&mut self, setback: &Setback, waited_for_key: bool, now: Timestamp) -> Next {
+        let Setback { ref error, reason, source } = *setback;
+        let was_aborted = source == Source::Votes || setback.is_shared();
+        self.losses.latest = match error {
+            Error::Unavailable(Outage::TimedOut | Outage::Late) if waited_for_key => None,
+            // What used up the time of a later attempt is the attempts before it.
+            Error::Unavailable(Outage::Late) => return Next::Fail(self.cause()),
+            Error::Unavailable(outage) => Some(*outage),
+            // No two replicas saw a conflict. Where only four work, one that is late aborts a part.
+            Error::Conflict if was_aborted && reason.is_none() && !waited_for_key => {
+                Some(Outage::TimedOut)
+            }
+            _ => None,
+        };
+        self.losses.count(now);
+        self.uncovered += u32::from(reason == Some(Reason::Uncovered));
+        if source != Source::Sibling {
+            self.was_stale = source == Source::Votes && reason == Some(Reason::StaleRead);
+        }
+        let was_overtaken = reason == Some(Reason::Overtaken);
+        match (error, source) {
+            (_, Source::Batch { .. }) if now >= self.deadlines.sending => Next::Fail(self.cause()),
+            (_, Source::Batch { room }) => {
+                self.lose_race(was_overtaken, now);
+                Next::Regroup { room }
+            }
+            (Error::Conflict, Source::Sibling) => Next::Queue,
+            (Error::Conflict, _) => {
+                let yields = was_overtaken && self.overtaken > 0;
+                self.lose_race(was_aborted && !self.was_stale, now);
+                Next::Contest { yields }
+            }
+            (Error::Unavailable(Outage::Overloaded | Outage::Late), _) => Next::Fail(self.cause()),
+            (Error::Unavailable(Outage::Stopped | Outage::Rejected(_)), _) => {
+                Next::Fail(error.clone())
+            }
+            (Error::Unavailable(outage), _) => {
+                if matches!(outage, Outage::NoQuorum(_) | Outage::Refused(Refusal::NotReady)) {
+                    self.deadlines.begin_outage();
+                }
+                self.met_outage = true;
+                Next::WaitOut(*outage)
+            }
+            _ => Next::Fail(error.clone()),
+        }
+    }
+
+    fn lose_race(&mut self, was_overtaken: bool, now: Timestamp) {
+        (self.breadth, self.met_outage) = (Breadth::Wide, false);
+        self.overtaken += u32::from(was_overtaken);
+        self.deadlines.end_outage(now);
+    }
+
+    /// How long to pause before the next attempt, given a `lot` that is drawn between 0 and 1.
+    pub fn pause(&self, lot: f64) -> Duration {
+        let most = (BACK_OFF_FIRST * (1 << (self.attempts - 1).min(16))).min(BACK_OFF_LAST);
+        most.mul_f64(lot) + if self.met_outage { OUTAGE_PAUSE } else { Duration::ZERO }
+    }
+
+    /// What the call ends in if it has no time for another attempt.
+    pub fn cause(&self) -> Error {
+        match (self.losses.to_conflicts, self.losses.to_outages) {
+            (to_conflicts, Some((lost, outage))) if Some(lost) > to_conflicts => outage.into(),
+            (Some(_), _) => Error::Conflict,
+            (None, _) => Outage::Late.into(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::ShardId;
+    use ledgerline_samples::payment;
+
+    use super::*;
+
+    fn aborted(reason: Option<Reason>) -> Setback {
+        Setback::aborted(&payment(), reason, None)
+    }
+
+    fn outage(outage: Outage) -> Setback {
+        Error::from(outage).into()
+    }
+
+    /// A call of 5 s, after attempts that each took so many milliseconds.
+    fn after(attempts: &[(u64, Setback)], waited_for_key: bool) -> Retry {
+        let mut now = Timestamp::default();
+        let mut retry = Retry::new(now, Duration::from_secs(5));
+        for (took, setback) in attempts {
+            retry.begin(now);
+            now = now + Duration::from_millis(*took);
+            retry.after(setback, waited_for_key, now);
+        }
+        retry
+    }
+
+    #[test]
+    fn a_call_that_has_spent_its_time_waiting_for_keys_does_not_blame_the_replicas() {
+        let attempts = [(3_000, outage(Outage::TimedOut))];
+        assert_eq!(after(&attempts, false).cause(), Outage::TimedOut.into());
+        assert_eq!(after(&attempts, true).cause(), Error::Conflict);
+    }
+
+    #[test]
+    fn a_call_blames_what_took_most_of_its_time_and_not_what_came_last() {
+        let lost = |took| (took, aborted(Some(Reason::StaleRead)));
+        for last in [Outage::Overloaded, Outage::TimedOut, Outage::Late] {
+            let attempts = [lost(1_400), lost(1_400), (200, outage(last))];
+            assert_eq!(after(&attempts, false).cause(), Error::Conflict);
+        }
+        let attempts = [lost(20), (2_980, outage(Outage::Overloaded))];
+        assert_eq!(after(&attempts, false).cause(), Outage::Overloaded.into());
+        assert_eq!(after(&[(3_000, outage(Outage::Late))], false).cause(), Outage::Late.into());
+    }
+
+    #[test]
+    fn an_abort_for_which_no_two_replicas_gave_a_reason_is_not_called_a_conflict() {
+        assert_eq!(after(&[(3_000, aborted(None))], false).cause(), Outage::TimedOut.into());
+    }
+
+    #[test]
+    fn a_call_that_has_come_through_a_brief_outage_keeps_the_usual_time_for_its_outcome() {
+        for why in [Outage::NoQuorum(ShardId(0)), Outage::Refused(Refusal::NotReady)] {
+            let attempts = [(10, outage(why)), (10, aborted(Some(Reason::StaleRead)))];
+            let sends_until = |made| after(&attempts[..made], false).deadlines.sending.0;
+            assert_eq!([0, 1, 2].map(sends_until), [3_000_000, 4_000_000, 3_000_000]);
+        }
+    }
+}

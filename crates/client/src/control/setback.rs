@@ -1,0 +1,69 @@
+//! Why one attempt at a transaction was not saved.
+
+use ledgerline_protocol::{Key, Reason, Refusal, ShardId, Submission, Violation};
+
+use crate::error::{Error, Outage};
+
+#[derive(Clone)]
+pub struct Setback {
+    pub error: Error,
+    /// What the replicas said, if they agreed.
+    pub reason: Option<Reason>,
+    pub source: Source,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Source {
+    /// The replicas aborted it.
+    Votes,
+    /// It wrote nothing, and the replicas found what it read stale.
+    Check,
+    /// It lost to another of this client's transactions, and was never sent.
+    Sibling,
+    /// Its batch was aborted, and the next that it joins is to have at most `room` calls.
+    Batch {
+        room: usize,
+    },
+    Other,
+}
+
+impl Setback {
+    pub fn sibling() -> Setback {
+        Setback { error: Error::Conflict, reason: None, source: Source::Sibling }
+    }
+
+    /// Whether it befell a whole batch, and so may be the fault of another call.
+    pub fn is_shared(&self) -> bool {
+        matches!(self.source, Source::Batch { .. })
+    }
+
+    pub fn aborted(sent: &Submission, reason: Option<Reason>, refusal: Option<Refusal>) -> Setback {
+        let error = match (reason, refusal) {
+            // The replicas that said so are also telling us of the new charter.
+            (Some(Reason::Denied(Violation::Outdated)), _) => Error::Conflict,
+            (Some(Reason::Denied(violation)), _) => violation.into(),
+            (Some(Reason::Taken { shard, item, .. }), _) => key_of(sent, shard, item)
+                .map_or(Error::Conflict, |key| Error::AlreadyExists { key }),
+            (Some(Reason::StaleRead | Reason::Overtaken | Reason::Uncovered), _) | (None, None) => {
+                Error::Conflict
+            }
+            (Some(Reason::NoRoom), _) => Outage::NoRoom.into(),
+            (Some(Reason::Succession), _) => Outage::Succession.into(),
+            (_, Some(refusal)) => refusal.into(),
+            (Some(Reason::Throttled), None) => Refusal::Throttled.into(),
+            (Some(Reason::Closed | Reason::Abandoned), None) => Outage::TimedOut.into(),
+        };
+        Setback { error, reason, source: Source::Votes }
+    }
+}
+
+fn key_of(sent: &Submission, shard: ShardId, item: u32) -> Option<Key> {
+    let (_, part) = sent.parts.iter().find(|(its_shard, _)| *its_shard == shard)?;
+    part.items.get(item as usize).map(|item| item.key.clone())
+}
+
+impl From<Error> for Setback {
+    fn from(error: Error) -> Setback {
+        Setback { error, reason: None, source: Source::Other }
+    }
+}

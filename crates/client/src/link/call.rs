@@ -1,0 +1,91 @@
+//! What the requests of one call have in common, and for whom they are made.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use ledgerline_protocol::{ShardId, Timestamp};
+
+use super::driver::{Ended, Start};
+use super::handle::Handle;
+use crate::control::{Caller, Demand, Trip};
+
+tokio::task_local! {
+    static CALLER: Caller;
+}
+
+fn caller() -> Caller {
+    CALLER.try_with(|caller| *caller).unwrap_or_default()
+}
+
+/// Does `work` for one of the callers that share a client, as a gateway's do. In an overload they take
+/// turns, so the calls that are shed are those of whoever makes the most.
+pub fn on_behalf_of<C: Hash, F: Future>(
+    caller: &C,
+    work: F,
+) -> impl Future<Output = F::Output> + use<C, F> {
+    let mut hasher = DefaultHasher::new();
+    caller.hash(&mut hasher);
+    CALLER.scope(Caller(hasher.finish()), work)
+}
+
+/// For `work` that is to be a task of its own.
+pub(crate) fn for_same_caller<F: Future>(work: F) -> impl Future<Output = F::Output> {
+    CALLER.scope(caller(), work)
+}
+
+/// One call. All its requests go through one driver, whose session can then count its reads towards its check.
+pub(crate) struct Call {
+    pub driver: Handle,
+    caller: Caller,
+    number: u64,
+    has_begun: AtomicBool,
+    waited_for_key: AtomicBool,
+}
+
+impl Call {
+    /// It `has_begun` if it sends what other calls have read.
+    pub fn new(driver: &Handle, has_begun: bool) -> Arc<Call> {
+        static CALLS: AtomicU64 = AtomicU64::new(0);
+        Arc::new(Call {
+            driver: driver.clone(),
+            caller: caller(),
+            number: CALLS.fetch_add(1, Relaxed),
+            has_begun: has_begun.into(),
+            waited_for_key: false.into(),
+        })
+    }
+
+    /// What a small request needs of the concurrency limit.
+    pub fn demand(
+        &self,
+        trip: Trip,
+        shards: impl IntoIterator<Item = ShardId>,
+        send_by: Timestamp,
+    ) -> Demand {
+        Demand {
+            caller: self.caller,
+            call: self.number,
+            has_begun: self.has_begun.load(Relaxed),
+            trip,
+            shards: shards.into_iter().collect(),
+            bytes: 0,
+            send_by,
+            decide_by: Timestamp::NEVER,
+        }
+    }
+
+    /// See [`Handle::run`].
+    pub fn run(&self, demand: Option<Demand>, start: Start) -> impl Future<Output = Ended> {
+        futures::FutureExt::inspect(self.driver.run(demand, start), |ended| {
+            self.has_begun.store(true, Relaxed);
+            self.waited_for_key.fetch_or(ended.waited_for_key, Relaxed);
+        })
+    }
+
+    /// Whether replicas have kept one of its requests waiting for a key, since this was last asked.
+    pub fn take_waited_for_key(&self) -> bool {
+        self.waited_for_key.swap(false, Relaxed)
+    }
+}

@@ -1,0 +1,63 @@
+//! The client's chain of charters, and whether it may still go by it.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use ledgerline_protocol::{Charter, ClockOffset, Timestamp};
+use tokio::sync::Mutex;
+
+use crate::time::wall_clock;
+
+/// A client that has asked no shard for this long may have lost its connections, and missed a change.
+const TRUSTED_FOR: Duration = Duration::from_secs(300);
+
+/// Whether a client may go by the chain that it has. At first it may not: its file can name keys that
+/// have been retired, and lack tables and members that have been added.
+#[derive(Default)]
+pub(crate) struct Currency {
+    /// When a quorum last had no more of it. That is by the wall clock, which counts a suspension.
+    confirmed_at: AtomicU64,
+    /// Held by the one task that is asking.
+    pub asking: Arc<Mutex<()>>,
+}
+
+impl Currency {
+    pub fn is_current(&self) -> bool {
+        let confirmed_at = Timestamp(self.confirmed_at.load(Ordering::SeqCst));
+        ClockOffset::between(wall_clock(), confirmed_at).size() < TRUSTED_FOR
+    }
+
+    pub fn confirm(&self) {
+        self.confirmed_at.store(wall_clock().0, Ordering::SeqCst);
+    }
+}
+
+/// The longest chain that a client or any of its drivers has. The shorter ones stay, so that reading
+/// it takes no lock.
+pub(crate) struct SharedChain {
+    charter: Arc<Charter>,
+    longer: OnceLock<Box<SharedChain>>,
+}
+
+impl SharedChain {
+    pub fn new(charter: Arc<Charter>) -> SharedChain {
+        SharedChain { charter, longer: OnceLock::new() }
+    }
+
+    fn last(&self) -> &SharedChain {
+        let chains = std::iter::successors(Some(self), |chain| chain.longer.get().map(Box::as_ref));
+        chains.last().expect("there is a first")
+    }
+
+    pub fn newest(&self) -> &Arc<Charter> {
+        &self.last().charter
+    }
+
+    pub fn grow(&self, charter: &Arc<Charter>) {
+        let mut last = self.last();
+        while last.charter.version() < charter.version() {
+            last = last.longer.get_or_init(|| Box::new(SharedChain::new(charter.clone())));
+        }
+    }
+}

@@ -1,0 +1,381 @@
+//! A task that joins a session and its concurrency limit to their connections and the clock.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use ledgerline_commit::{Done, Goal, Idle, ReadError, Session};
+use ledgerline_protocol::quorum::VOUCH;
+use ledgerline_protocol::{
+    Address, Message, ReplicaId, Request, SecretKey, Submission, Tag, Timestamp, Verifier,
+};
+use ledgerline_transport::{Cadence, Endpoint, Event, Rejection};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
+
+use super::chain::SharedChain;
+use super::clock::Clock;
+use crate::control::{Demand, Limit, Permit, Shed};
+use crate::error::{Error, Outage};
+use crate::time::now;
+
+/// The most commands in one step.
+const COMMANDS: usize = 4_096;
+
+/// Beyond this many reads and commits in flight, new ones are shed.
+const TASKS: usize = 32_768;
+
+/// For how long after its timestamp a transaction is pursued although its caller has given up.
+/// Until it is decided it holds its keys, and a slot in its member's window at each replica.
+const PURSUED_FOR: Duration = Duration::from_secs(3);
+
+/// How far apart steps get when the machine is short of processors.
+const LONGEST_ROUND: Duration = Duration::from_millis(8);
+
+/// No one is waiting for most outcomes, so they wait this many steps for another message to ride with.
+const OUTCOME_PATIENCE: u32 = 3;
+
+/// Tokio cannot time a shorter one.
+const SHORTEST_REST: Duration = Duration::from_millis(1);
+
+/// Gives a session one task. If that sends a transaction, it returns that too.
+pub(crate) type Start =
+    Box<dyn FnOnce(&mut Session, Timestamp) -> Result<(Tag, Option<Submission>), Error> + Send>;
+
+pub(super) struct Job {
+    pub start: Start,
+    pub reply: oneshot::Sender<Ended>,
+}
+
+pub(super) enum Command {
+    /// With a demand, it waits for the concurrency limit.
+    Run(Job, Option<Demand>),
+    Order(Box<dyn FnOnce(&mut Driver) + Send>),
+}
+
+/// How a job ended.
+pub(crate) struct Ended {
+    pub done: Result<Done, Error>,
+    /// The transaction that it sent, which may commit unless it is known to have aborted.
+    pub sent: Option<Submission>,
+    pub waited_for_key: bool,
+    pub at: Timestamp,
+}
+
+impl Ended {
+    pub fn unsent(error: Error) -> Ended {
+        Ended { done: Err(error), sent: None, waited_for_key: false, at: now() }
+    }
+}
+
+/// A job that the session has.
+struct Running {
+    reply: oneshot::Sender<Ended>,
+    permit: Option<Permit>,
+    sent: Option<Submission>,
+    waited_for_key: bool,
+}
+
+impl Running {
+    fn end(self, done: Result<Done, Error>, at: Timestamp) {
+        drop(self.reply.send(Ended {
+            done,
+            sent: self.sent,
+            waited_for_key: self.waited_for_key,
+            at,
+        }));
+    }
+}
+
+/// What a driver and its callers tell each other without a message.
+#[derive(Default)]
+pub(super) struct Gauges {
+    pub verifications: AtomicU64,
+    pub last_tag: AtomicU64,
+    /// The least time that a result has waited for its caller, since the driver last looked.
+    pub lag_us: AtomicU64,
+}
+
+pub(super) struct Driver {
+    chain: Arc<SharedChain>,
+    clock: Arc<Clock>,
+    endpoint: AsyncFd<Endpoint>,
+    session: Session,
+    verifier: Verifier,
+    cadence: Cadence,
+    limit: Limit<Job>,
+    running: HashMap<Tag, Running>,
+    /// How late callers have lately been in taking their results.
+    lag: Duration,
+    /// Why each replica that is not connected turned us away, if it did.
+    rejections: BTreeMap<ReplicaId, Rejection>,
+    events: Vec<Event>,
+    gauges: Arc<Gauges>,
+}
+
+impl Driver {
+    pub fn new(
+        chain: &Arc<SharedChain>,
+        clock: &Arc<Clock>,
+        gauges: &Arc<Gauges>,
+        key: &SecretKey,
+    ) -> Result<Driver, Error> {
+        let charter = chain.newest();
+        let endpoint =
+            Endpoint::new(charter.clone(), key).map_err(|error| Error::Setup(error.to_string()))?;
+        // Its successor is `unsafe` only to insist that the descriptor stays open and the same.
+        #[expect(deprecated, reason = "an endpoint owns one descriptor for life")]
+        let endpoint = AsyncFd::with_interest(endpoint, Interest::READABLE)
+            .map_err(|error| Error::Setup(error.to_string()))?;
+        Ok(Driver {
+            chain: chain.clone(),
+            clock: clock.clone(),
+            endpoint,
+            session: Session::new(charter.clone(), rand::random()),
+            verifier: Verifier::new(charter.clone(), rand::random()),
+            cadence: Cadence::new(LONGEST_ROUND),
+            limit: Limit::new(charter.shards().len()),
+            running: HashMap::default(),
+            lag: Duration::ZERO,
+            rejections: BTreeMap::new(),
+            events: Vec::new(),
+            gauges: gauges.clone(),
+        })
+    }
+
+    pub async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Command>) -> io::Result<()> {
+        let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
+        let mut commands = Vec::new();
+        let (mut is_open, mut is_behind) = (true, false);
+        while is_open || !self.running.is_empty() {
+            let wake = self.next_wake();
+            let is_due = wake.is_some_and(|wake| wake <= Instant::now());
+            if let Some(wake) = wake.filter(|_| !is_due) {
+                timer.as_mut().reset(wake);
+            }
+            // A busy driver must still let the tasks that it has woken run.
+            tokio::task::coop::consume_budget().await;
+            let may_have_input = tokio::select! {
+                biased;
+                () = tokio::task::yield_now(), if is_due => true,
+                readable = self.endpoint.readable(), if !is_due => {
+                    readable?.clear_ready();
+                    true
+                }
+                () = &mut timer, if wake.is_some() && !is_due => true,
+                count = queue.recv_many(&mut commands, COMMANDS), if is_open && !is_due => {
+                    is_open = count > 0;
+                    false
+                }
+            };
+            self.keep_to_charter()?;
+            let began = std::time::Instant::now();
+            let messages = if may_have_input { self.take_input()? } else { 0 };
+            let next_round = self.cadence.next_round(began, messages);
+            let rests = next_round >= began + SHORTEST_REST;
+            let has_results = self.step(&mut queue, &mut commands);
+            // What the callers do next would otherwise wait out the whole rest. But a thread that is
+            // behind would keep our requests unsent for long, and then time them out unheard.
+            if rests && has_results {
+                if !is_behind {
+                    tokio::task::yield_now().await;
+                }
+                self.step(&mut queue, &mut commands);
+            }
+            self.endpoint.get_mut().flush();
+            if rests {
+                timer.as_mut().reset(next_round.into());
+                let due = next_round.max(std::time::Instant::now());
+                timer.as_mut().await;
+                is_behind = due.elapsed() > 2 * LONGEST_ROUND;
+            }
+        }
+        Ok(())
+    }
+
+    fn next_wake(&self) -> Option<Instant> {
+        let session = self.session.next_wake().min(self.limit.next_wake());
+        let session = Some(session).filter(|wake| *wake != Timestamp::NEVER);
+        let session = session.map(|wake| Instant::now() + wake.since(now()));
+        let endpoint = self.endpoint.get_ref().next_wake().map(Instant::from_std);
+        session.into_iter().chain(endpoint).min()
+    }
+
+    fn keep_to_charter(&mut self) -> io::Result<()> {
+        self.session.follow(self.chain.newest());
+        let (chain, now) = (self.session.charter(), self.clock.offset().to_theirs(now()));
+        let governed =
+            self.endpoint.get_mut().govern(chain, now, chain.shared_at(now), &mut self.events);
+        governed.map_err(io::Error::other)
+    }
+
+    /// Says how many things had arrived.
+    fn take_input(&mut self) -> io::Result<usize> {
+        self.endpoint.get_mut().poll(Some(Duration::ZERO), &mut self.events)?;
+        let count = self.events.len();
+        for event in self.events.drain(..) {
+            match event {
+                Event::Message(Address::Replica(from), Message::Reply(reply)) => {
+                    self.session.receive(from, reply);
+                }
+                Event::Message(..) => {}
+                Event::Up(replica) => {
+                    self.rejections.remove(&replica);
+                    self.session.connected(replica, true);
+                }
+                Event::Down(replica) => self.session.connected(replica, false),
+                Event::Rejected(replica, why) => drop(self.rejections.insert(replica, why)),
+            }
+        }
+        self.chain.grow(self.session.charter());
+        Ok(count)
+    }
+
+    /// Runs the commands that are waiting, steps the session, and queues what it has to send. Says whether
+    /// any task has ended.
+    fn step(
+        &mut self,
+        queue: &mut mpsc::UnboundedReceiver<Command>,
+        commands: &mut Vec<Command>,
+    ) -> bool {
+        let room = COMMANDS - commands.len();
+        commands.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(room));
+        self.session.correct_clock(self.clock.offset());
+        let began = now();
+        for command in commands.drain(..) {
+            match command {
+                Command::Run(job, Some(demand)) => self.limit.request(job, demand, began),
+                Command::Run(job, None) => self.start(job, None),
+                Command::Order(order) => order(self),
+            }
+        }
+        self.admit(began);
+        let now = now();
+        let step = self.session.step(now, &mut self.verifier);
+        self.gauges.last_tag.store(self.session.last_tag(), Ordering::SeqCst);
+        self.gauges.verifications.store(self.verifier.verifications(), Ordering::Relaxed);
+        self.send(step.requests);
+        for (tag, shard, why) in step.idle {
+            let Some(running) = self.running.get_mut(&tag) else { continue };
+            running.waited_for_key |= why == Idle::WaitsForKey;
+            running.permit.iter_mut().for_each(|permit| self.limit.release(permit, shard, now));
+        }
+        let lag_us = self.gauges.lag_us.swap(u64::MAX, Ordering::Relaxed);
+        if lag_us != u64::MAX {
+            self.lag = Duration::from_micros(lag_us);
+        }
+        let has_results = !step.done.is_empty();
+        step.done.into_iter().for_each(|(tag, done)| self.report(tag, done, now));
+        self.admit(now);
+        has_results
+    }
+
+    /// Starts the jobs that the limit has room for, and ends those that it sheds.
+    fn admit(&mut self, now: Timestamp) {
+        while let Some((job, permit)) = self.limit.next(now) {
+            match permit {
+                Ok(permit) => self.start(job, Some(permit)),
+                Err(Shed(shard)) => {
+                    let has_quorum = self.session.reachable(shard, now);
+                    let why = if has_quorum { Outage::Overloaded } else { Outage::NoQuorum(shard) };
+                    drop(job.reply.send(Ended::unsent(self.explain(why.into()))));
+                }
+            }
+        }
+    }
+
+    fn start(&mut self, Job { start, reply }: Job, permit: Option<Permit>) {
+        let started = match reply.is_closed() || self.session.in_flight() >= TASKS {
+            true => Err(Outage::Overloaded.into()),
+            false => start(&mut self.session, now()),
+        };
+        match started {
+            Ok((tag, sent)) => {
+                self.running.insert(tag, Running { reply, permit, sent, waited_for_key: false });
+            }
+            Err(error) => {
+                self.give_back(permit, None, now());
+                drop(reply.send(Ended::unsent(self.explain(error))));
+            }
+        }
+    }
+
+    fn give_back(&mut self, permit: Option<Permit>, done: Option<&Done>, now: Timestamp) {
+        permit.into_iter().for_each(|permit| self.limit.finish(permit, done, self.lag, now));
+    }
+
+    fn send(&mut self, requests: Vec<(ReplicaId, Request)>) {
+        let patience =
+            Some(self.cadence.patience() * OUTCOME_PATIENCE).filter(|it| *it > LONGEST_ROUND);
+        let sent_at = std::time::Instant::now();
+        let endpoint = self.endpoint.get_mut();
+        for (replica, request) in requests {
+            let is_outcome = matches!(request, Request::DecideRelayed { .. });
+            let deadline = patience.filter(|_| is_outcome).map(|patience| sent_at + patience);
+            endpoint.send_by(Address::Replica(replica), &Message::Request(request), deadline);
+        }
+    }
+
+    fn report(&mut self, tag: Tag, done: Done, now: Timestamp) {
+        let Some(mut running) = self.running.remove(&tag) else { return };
+        self.give_back(running.permit.take(), Some(&done), now);
+        if let Done::Unknown { header } = &done {
+            let until = self.clock.offset().to_ours(header.ts()).min(now) + PURSUED_FOR;
+            if now < until {
+                self.session.finish(header.clone(), Goal::Outcome, until);
+            }
+        }
+        let done = match done {
+            Done::Read(Err(error @ ReadError::Unavailable)) => Err(self.explain(error.into())),
+            done => Ok(done),
+        };
+        running.end(done, now);
+    }
+
+    pub fn session(&self) -> &Session {
+        &self.session
+    }
+
+    pub fn hurry(&mut self) {
+        self.endpoint.get_mut().flush();
+        self.endpoint.get_mut().flush_deferred(None);
+    }
+
+    pub fn cancel(&mut self, tag: Tag) {
+        self.session.cancel(tag);
+        let permit = self.running.remove(&tag).and_then(|running| running.permit);
+        self.give_back(permit, None, now());
+    }
+
+    /// Why replicas turn us away, if enough of one shard's have given the same reason.
+    pub fn rejection(&self) -> Option<Rejection> {
+        let is_vouched = |(replica, why): &(&ReplicaId, &Rejection)| {
+            let agree = |other: &ReplicaId| self.rejections.get(other) == Some(why);
+            replica.shard.replicas().filter(agree).count() >= VOUCH
+        };
+        self.rejections.iter().find(is_vouched).map(|(_, why)| *why)
+    }
+
+    /// Puts a silence down to a rejection, if there is one.
+    fn explain(&self, error: Error) -> Error {
+        match (error, self.rejection()) {
+            (Error::Unavailable(Outage::TimedOut | Outage::NoQuorum(_)), Some(why)) => {
+                Outage::Rejected(why).into()
+            }
+            (error, _) => error,
+        }
+    }
+}
+
+/// A transaction that was sent may still commit, so its caller must hear more than a closed channel.
+impl Drop for Driver {
+    fn drop(&mut self) {
+        self.hurry();
+        self.running.drain().for_each(|(_, it)| it.end(Err(Outage::Stopped.into()), now()));
+    }
+}

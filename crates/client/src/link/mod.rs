@@ -1,0 +1,21 @@
+//! The way to the replicas: the drivers that own the connections, the chain of charters, and the clock.
+
+mod call;
+mod chain;
+mod clock;
+mod driver;
+mod handle;
+mod lanes;
+mod reading;
+mod sending;
+mod shared;
+mod survey;
+
+pub use call::on_behalf_of;
+pub(crate) use call::{Call, for_same_caller};
+pub use reading::RangeRead;
+pub(crate) use reading::{Reading, record_of, total_of};
+pub use sending::Commit;
+pub(crate) use sending::QUORUM_AWAITED_FOR;
+pub(crate) use shared::Link;
+pub(crate) use survey::{LOOK_EVERY, from_a_quorum};

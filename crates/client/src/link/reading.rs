@@ -1,0 +1,215 @@
+//! Reading from replicas, for a transaction, a snapshot or a feed.
+
+use std::sync::{Arc, OnceLock};
+
+use ledgerline_commit::{Breadth, Cleared, Done, Doubt, Goal, ReadError, Session};
+use ledgerline_protocol::{
+    Answer, Check, Entry, Epoch, Header, Key, KeyRange, Proof, Query, Refusal, Report, Row,
+    ShardId, Stamp, Tag, Target, Timestamp, Value, Verified, Violation, limits,
+};
+
+use super::call::Call;
+use super::shared::Link;
+use crate::control::{Demand, Trip};
+use crate::error::{Error, Expiry};
+use crate::time::{TIMEOUT, in_time, now};
+
+/// How to read.
+#[derive(Clone)]
+pub(crate) struct Reading {
+    pub breadth: Breadth,
+    pub at: Option<Epoch>,
+    /// Leaves out the adds that are stamped later, so that replicas can agree on a busy counter.
+    pub counters_as_of: Option<Timestamp>,
+    pub deadline: Timestamp,
+    /// If it is a transaction's. Only those count towards the concurrency limit.
+    pub call: Option<Arc<Call>>,
+}
+
+impl Reading {
+    /// For a snapshot `at` a seal, a page of the feed, or a draft.
+    pub fn outside_call(at: Option<Epoch>) -> Reading {
+        Reading {
+            breadth: Breadth::Narrow,
+            at,
+            counters_as_of: None,
+            deadline: now() + TIMEOUT,
+            call: None,
+        }
+    }
+}
+
+/// The start of a scanned range.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RangeRead {
+    /// The range of which `rows` are all the records.
+    pub range: KeyRange,
+    pub rows: Vec<Row>,
+    /// Whether the range that was asked for goes on past this one.
+    pub more: bool,
+}
+
+impl RangeRead {
+    /// What is still to be read of the range that was `asked` for.
+    pub(crate) fn rest_of(&self, asked: KeyRange) -> Option<KeyRange> {
+        self.more.then(|| KeyRange { after: self.range.through.clone(), ..asked })
+    }
+}
+
+pub(crate) fn record_of(entry: Entry) -> Option<Value> {
+    match entry {
+        Entry::Record { value, .. } => Some(value),
+        Entry::Absent | Entry::Counter { .. } => None,
+    }
+}
+
+pub(crate) fn total_of(entry: &Entry) -> i128 {
+    match entry {
+        Entry::Counter { total, .. } => *total,
+        Entry::Absent | Entry::Record { .. } => 0,
+    }
+}
+
+impl Link {
+    pub fn expect_counter(&self, key: &Key, counter: bool) -> Result<(), Error> {
+        let fits = self.charter().locate(key)?.kind().is_counter() == counter;
+        fits.then_some(()).ok_or(Violation::WrongKind.into())
+    }
+
+    pub async fn read(
+        self: &Arc<Self>,
+        target: Target,
+        reading: &Reading,
+    ) -> Result<Answer, Error> {
+        let Reading { breadth, at, deadline, .. } = *reading;
+        self.learn_charter_by(deadline).await?;
+        in_time(deadline)?;
+        let (shard, query) = (target.shard(self.charter())?, Query { target, at });
+        let start = Box::new(move |session: &mut Session, _| {
+            Ok((session.read(query, breadth, deadline), None))
+        });
+        let ended = match &reading.call {
+            Some(call) => call.run(Some(call.demand(Trip::Read, [shard], deadline)), start).await,
+            None => self.lanes.choose().run(None, start).await,
+        };
+        match ended.done? {
+            Done::Read(Err(ReadError::Refused(Refusal::NotKept))) if at.is_some() => {
+                Err(Error::Expired(Expiry::Snapshot))
+            }
+            Done::Read(answer) => Ok(answer?),
+            _ => unreachable!("a read ends with an answer"),
+        }
+    }
+
+    pub fn target(&self, key: Key, reading: &Reading) -> Target {
+        match reading.counters_as_of {
+            Some(at) if self.expect_counter(&key, true).is_ok() => Target::Counter { key, at },
+            _ => Target::Key(key),
+        }
+    }
+
+    pub async fn read_entry(self: &Arc<Self>, key: Key, reading: &Reading) -> Result<Entry, Error> {
+        self.read_key(self.target(key, reading), reading).await
+    }
+
+    pub async fn read_key(
+        self: &Arc<Self>,
+        target: Target,
+        reading: &Reading,
+    ) -> Result<Entry, Error> {
+        match self.read(target, reading).await? {
+            Answer::Entry(entry) => Ok(entry),
+            _ => Err(Refusal::Invalid.into()),
+        }
+    }
+
+    pub async fn fetch_range(
+        self: &Arc<Self>,
+        mut range: KeyRange,
+        limit: usize,
+        reading: &Reading,
+    ) -> Result<RangeRead, Error> {
+        let limit = limit.clamp(1, limits::SCAN_ROWS) as u32;
+        let target = Target::Range { range: range.clone().into(), limit };
+        let Answer::Rows { rows, more } = self.read(target, reading).await? else {
+            return Err(Refusal::Invalid.into());
+        };
+        let stopped_at = rows.last().filter(|_| more).map(|last| last.key.clone());
+        let more = stopped_at.is_some();
+        range.through = stopped_at.or(range.through);
+        Ok(RangeRead { range, rows, more })
+    }
+
+    /// The header of a transaction that committed in `shard`.
+    pub async fn find_header(
+        &self,
+        shard: ShardId,
+        stamp: Stamp,
+        deadline: Timestamp,
+    ) -> Result<Header, Error> {
+        match self.driver().ask(move |session| session.find_header(shard, stamp, deadline)).await? {
+            Done::Header(header) => Ok(header?),
+            _ => unreachable!("a search for a header ends with one"),
+        }
+    }
+
+    /// The proof of the transaction that wrote `key` with this `stamp`, if it can be had in time.
+    pub async fn find_proof(
+        &self,
+        key: &Key,
+        stamp: Stamp,
+        deadline: Timestamp,
+    ) -> Option<Verified<Proof>> {
+        let (shard, deadline) =
+            (self.charter().locate(key).ok()?.shard, deadline.min(now() + TIMEOUT));
+        let header = self.find_header(shard, stamp, deadline).await.ok()?;
+        match self.driver().ask(move |session| session.finish(header, Goal::Proof, deadline)).await
+        {
+            Ok(Done::Committed { proof, .. }) => proof,
+            _ => None,
+        }
+    }
+
+    pub async fn newest_report(self: &Arc<Self>, shard: ShardId) -> Result<Option<Report>, Error> {
+        let deadline = now() + TIMEOUT;
+        self.learn_charter_by(deadline).await?;
+        match self.driver().ask(move |session| session.newest_seal(shard, deadline)).await? {
+            Done::Seal(seal) => Ok(seal?.map(|seal| seal.report)),
+            _ => unreachable!("a search for a seal ends with one"),
+        }
+    }
+}
+
+impl Call {
+    /// See [`Session::check`]. A check keeps others waiting, so it ends if this future is dropped.
+    pub async fn check(
+        &self,
+        demand: Option<Demand>,
+        check: Check,
+        after: Tag,
+        deadline: Timestamp,
+    ) -> Result<Result<Cleared, Doubt>, Error> {
+        let tag = Arc::new(OnceLock::new());
+        let mut unwanted = Unwanted(self, Some(tag.clone()));
+        let start = move |session: &mut Session, _| {
+            Ok((*tag.get_or_init(|| session.check(check, after, deadline)), None))
+        };
+        let ended = self.run(demand, Box::new(start)).await;
+        unwanted.1 = None;
+        let Done::Checked(result) = ended.done? else {
+            unreachable!("a check ends with its result")
+        };
+        Ok(result)
+    }
+}
+
+/// Cancels a task of a call when it is dropped.
+struct Unwanted<'a>(&'a Call, Option<Arc<OnceLock<Tag>>>);
+
+impl Drop for Unwanted<'_> {
+    fn drop(&mut self) {
+        if let Some(tag) = self.1.take() {
+            self.0.driver.cancel(move || tag.get().copied());
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Giving one attempt its timestamp, and taking it to its outcome.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_commit::{Done, Session};
+use ledgerline_protocol::{
+    Draft, Header, Proof, Reason, Refusal, ShardId, Submission, Timestamp, Verified, Version,
+};
+
+use super::call::Call;
+use super::driver::Ended;
+use super::shared::Link;
+use crate::control::{Demand, Setback};
+use crate::error::{Error, Outage};
+use crate::time::in_time;
+
+/// Long enough to dial a shard that is back. Much later, what led a transaction to it may be stale.
+pub(crate) const QUORUM_AWAITED_FOR: Duration = Duration::from_secs(1);
+
+/// A transaction that the replicas have voted on and committed.
+#[derive(Clone, Debug)]
+pub struct Commit {
+    pub proof: Verified<Proof>,
+    /// The header and the parts, which show beside the proof what was read and written.
+    pub submission: Submission,
+    /// How many calls share it: 1, unless it is a [batch](Options::batch_on). A call that failed in
+    /// the batch counts, for its reads are part of it.
+    pub calls: usize,
+    /// Whether every shard said yes in its first round: one request, and one answer.
+    pub fast: bool,
+}
+
+/// One of the touched shards, drawn by the id.
+fn any_shard_of(header: &Header) -> ShardId {
+    let place = usize::from(header.id().0.0[0]) % header.shards().len();
+    header.shards().nth(place).expect("a well-formed header touches a shard")
+}
+
+impl Call {
+    /// Says whether `shard` came to seem to have its quorum in time.
+    pub async fn await_quorum(&self, shard: ShardId, until: Timestamp) -> bool {
+        let done = self.driver.ask(move |session| session.await_quorum(shard, until));
+        in_time(until).is_ok() && matches!(done.await, Ok(Done::Quorum(true)))
+    }
+}
+
+impl Link {
+    pub fn build(&self, draft: &Draft, aim: Timestamp) -> Result<Submission, Error> {
+        // A writer's clock may be ahead of ours, and a transaction must come after what it read.
+        let just_after = |version: &Version| match version {
+            Version::Written(stamp) => Some(stamp.ts + Duration::from_micros(1)),
+            Version::Absent | Version::Adds(_) => None,
+        };
+        let ts = draft.reads.values().filter_map(just_after).fold(aim, Timestamp::max);
+        Ok(draft.build(self.charter(), self.member, ts, rand::random())?)
+    }
+
+    /// Has the driver `build` a transaction at the last moment, so that its timestamp is fresh.
+    /// It does not once the time for sending is over, however long the way to it has taken.
+    pub async fn send(
+        self: &Arc<Self>,
+        call: &Call,
+        demand: Demand,
+        build: impl FnOnce(&Session, Timestamp) -> Result<Submission, Error> + Send + 'static,
+    ) -> Result<Commit, Setback> {
+        let Demand { send_by, decide_by, .. } = demand;
+        in_time(send_by)?;
+        let start = move |session: &mut Session, now| {
+            in_time(send_by).map_err(|_| Outage::Overloaded)?;
+            let submission = build(session, now)?;
+            // A clock that is before the founding makes a header that no one could be asked about.
+            submission.header.check_form(session.charter()).or(Err(Refusal::Invalid))?;
+            let lost = submission.header.shards().find(|shard| !session.reachable(*shard, now));
+            match lost {
+                Some(shard) => Err(Outage::NoQuorum(shard).into()),
+                None => Ok((session.commit(submission.clone(), decide_by), Some(submission))),
+            }
+        };
+        let (done, submission) = match call.run(Some(demand), Box::new(start)).await {
+            Ended { done, sent: Some(submission), .. } => (done, submission),
+            Ended { done, .. } => return Err(done.expect_err("it was not sent").into()),
+        };
+        if !matches!(
+            done,
+            Ok(Done::Committed { .. } | Done::Aborted { reason: Some(Reason::StaleRead), .. })
+        ) {
+            self.doubt_clock(any_shard_of(&submission.header));
+        }
+        match done {
+            Ok(Done::Committed { proof: Some(proof), fast, .. }) => {
+                Ok(Commit { proof, submission, calls: 1, fast })
+            }
+            Ok(Done::Aborted { reason, refusal }) => {
+                Err(Setback::aborted(&submission, reason, refusal))
+            }
+            _ => Err(Error::unknown(submission).into()),
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! What all of one client's ways to the replicas share.
+
+use std::sync::Arc;
+
+use ledgerline_protocol::{Charter, MemberId, Party, SecretKey, Timestamp};
+
+use super::chain::{Currency, SharedChain};
+use super::clock::Clock;
+use super::handle::Handle;
+use super::lanes::Lanes;
+use crate::error::Error;
+use crate::time::now;
+
+pub(crate) struct Link {
+    pub member: MemberId,
+    pub chain: Arc<SharedChain>,
+    pub currency: Currency,
+    pub clock: Arc<Clock>,
+    pub lanes: Lanes,
+}
+
+impl Link {
+    pub fn new(charter: Arc<Charter>, key: &SecretKey) -> Result<Arc<Link>, Error> {
+        let Some(Party::Member(member)) = charter.holder(&key.public()) else {
+            return Err(Error::Stranger);
+        };
+        let (chain, clock) = (Arc::new(SharedChain::new(charter)), Arc::default());
+        let lanes = Lanes::spawn(&chain, &clock, key)?;
+        Ok(Arc::new(Link { member, chain, currency: Currency::default(), clock, lanes }))
+    }
+
+    pub fn charter(&self) -> &Arc<Charter> {
+        self.chain.newest()
+    }
+
+    pub fn name(&self) -> &str {
+        &self.charter().member(self.member).name
+    }
+
+    /// The time by the replicas' clocks.
+    pub fn now(&self) -> Timestamp {
+        self.clock.offset().to_theirs(now())
+    }
+
+    pub fn governing_version(&self) -> u32 {
+        self.charter().at(self.now()).version()
+    }
+
+    /// The driver for the few questions that are not about data.
+    pub fn driver(&self) -> &Handle {
+        &self.lanes.all()[0]
+    }
+}
