@@ -65,7 +65,7 @@ And 38fd25d4's best p99, 307 ms, is above all three of 3b9d4557's. The two were 
 
 ## The spike
 
-Every earlier run has a spike at second 17 to 19, and **its cause is not known.** So have the first two of 38fd25d4. Its third was slow nearly throughout.
+Every earlier run has a spike at second 17 to 19, and its cause was not known then. So have the first two of 38fd25d4. Its third was slow nearly throughout.
 
 | p99 in ms, in second | 15 | 16 | 17 | 18 | 19 | 20 | 21 |
 |---|---|---|---|---|---|---|---|
@@ -78,6 +78,15 @@ In the first of those, every other second had 237 ms or less. So with the host i
 - **Tried:** spreading the stores' flushes over a whole interval (6093fe48). It did not remove the spike.
 - **A guess, not shown,** at why a spike sometimes loses calls: the largest insurer's one client thread is near its limit at this rate, so a spike tips it into shedding for seconds.
   It rests on 1% of calls having begun over 230 ms late. In 38fd25d4's runs that figure was 31 and 43 ms in the two that shed nothing, and 122 in the one that did.
+
+**The cause was [the warming of the heap](first-touch.md).** A replica that has run before puts it off for 30 s, and one was taken to have run if it had a log. Founding now writes a log. So 30 s after they started, which is
+18 s into the load, all 96 touched another 144 MB, though their work had already warmed what they needed. We had seen the memory jump, and blamed flushes and the log's segments. A profile by thread name showed it at once.
+Now a founder warms at its start, and what work has touched counts towards the whole (a4ffe11a). These took turns on an EPYC without AVX-512, with waits under 5 s:
+
+| *attack* | saved | p99, ms | worst second, ms | largest replica, MB | holds |
+|---|---|---|---|---|---|
+| e3deabbb | 94.2, 99.99, 100% | none, 296, 351 | none, 612, 657 | 383 to 393 | 0 of 3 |
+| 9544387a | 100% | 194, 246, 275 | 235, 347, 461 | 284 to 297 | 2 of 3 |
 
 ## Not measured
 
