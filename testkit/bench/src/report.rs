@@ -43,7 +43,7 @@ pub struct Report {
     /// What `service` leaves out.
     #[serde(flatten)]
     pub apart: BTreeMap<Apart, Service>,
-    /// Honest transactions that ended as unknown, though every shard had five working replicas.
+    /// Honest transactions that ended as unknown, though every shard had four working replicas.
     pub unknown_with_quorum: usize,
     /// Whether this rate meets the benchmark's conditions.
     pub holds: bool,
@@ -105,9 +105,8 @@ fn violations(charter: &Charter, findings: &Findings) -> Vec<String> {
 fn unknown_with_quorum<'a>(
     endings: impl Iterator<Item = &'a Ending>,
     faults: &[Injected],
-    has_liars: bool,
 ) -> usize {
-    let outages = Vec::from_iter(faults.iter().filter_map(|fault| fault.without_quorum(has_liars)));
+    let outages = Vec::from_iter(faults.iter().filter_map(Injected::without_quorum));
     let met_outage = |ending: &Ending| {
         let [start_s, end_s] = [ending.start_us, ending.end_us].map(|us| us as f64 / 1e6);
         outages.iter().any(|outage| outage.start <= end_s && start_s <= outage.end)
@@ -125,8 +124,7 @@ impl Report {
         let hostile = &setting.hostile;
         let endings = facts.iter().flat_map(|facts| &facts.endings);
         let honest = endings.filter(|ending| !hostile.contains(&ending.member));
-        let unknown_with_quorum =
-            unknown_with_quorum(honest.clone(), &faults, !setting.liars.is_empty());
+        let unknown_with_quorum = unknown_with_quorum(honest.clone(), &faults);
         let service_of = |apart: Option<&Apart>| {
             let endings = honest.clone().filter(|ending| setting.apart.get(&ending.id) == apart);
             Service::new(endings.collect(), setting.duration_us)

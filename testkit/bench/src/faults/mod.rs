@@ -51,10 +51,10 @@ pub struct Injected {
 }
 
 impl Injected {
-    /// The time, in seconds of the run, in which some shard may not have had five working replicas.
-    pub(crate) fn without_quorum(&self, beside_a_liar: bool) -> Option<Range<f64>> {
+    /// The time, in seconds of the run, in which some shard may not have had a quorum. A liar and one fault leave it one.
+    pub(crate) fn without_quorum(&self) -> Option<Range<f64>> {
         let serving_at_s = self.ended_s + self.serving_after_ms.unwrap_or(f64::INFINITY) / 1e3;
-        (beside_a_liar || self.kind.costs_a_quorum()).then_some(self.at_s..serving_at_s)
+        self.kind.costs_a_quorum().then_some(self.at_s..serving_at_s)
     }
 }
 
