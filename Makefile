@@ -47,15 +47,8 @@ test: lint build
 	target/release/ledgerline-promises
 
 # The tests that take minutes, or that time real replicas against a control. They run one at a time, and want an idle machine.
-SLOW_TESTS := unasked_lists:: long_paths:: padded_health:: long_chain:: a_member_pays_for_a_long_list_that_fails_to_decode
-SLOW_TESTS += a_member_cannot_stop_a_shard_ a_crowd_that_takes_turns a_crowd_and_a_liar_that_mix a_crowd_that_deserts_the_largest an_honest_scan_gets_past
-SLOW_TESTS += a_quorum_of_retired_keys a_client_does_not_go_on_shedding a_debit_that_seems_to_overdraw_keeps_to_its_timeout an_outcome_that_has_expired_is_called_so_within_the_timeout
-SLOW_TESTS += no_document_takes_its_insurer volume_a_remittance a_step_that_outlasts_its_snapshot
-SLOW_TESTS += distant_clients_do_not_take_the_slow_path an_export_that_has_found_nothing
-SLOW_TESTS += starving::
-SLOW_TESTS += verdicts::at_length_ ordering::so_they_are_
 slow-tests: build
-	scripts/cargo-tool.sh nextest run $(CARGO_FLAGS) --run-ignored only --test-threads 1 $(SLOW_TESTS)
+	scripts/cargo-tool.sh nextest run $(CARGO_FLAGS) --profile slow --run-ignored only
 
 # A tarball, a Debian package and a wheel, in dist/.
 dist: build
