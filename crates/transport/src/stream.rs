@@ -127,10 +127,14 @@ struct WithoutSignal<'a>(&'a TcpStream);
 
 impl Write for WithoutSignal<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.write_vectored(&[IoSlice::new(bytes)])
+        Ok(rustix::net::send(self.0, bytes, SendFlags::NOSIGNAL)?)
     }
 
     fn write_vectored(&mut self, records: &[IoSlice<'_>]) -> io::Result<usize> {
+        // The kernel takes one buffer sooner than a list of one.
+        if let [only] = records {
+            return self.write(only);
+        }
         let mut no_control = SendAncillaryBuffer::default();
         Ok(rustix::net::sendmsg(self.0, records, &mut no_control, SendFlags::NOSIGNAL)?)
     }
