@@ -7,9 +7,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::at_most;
 use crate::lists::{BATCH_LEAVES, BATCH_STATEMENTS};
+use crate::merkle::Tree;
 use crate::{
-    Charter, Digest, Invalid, Party, Position, Reason, ReplicaId, Round, Seat, SignedTree, Signer,
-    Stamp, Statement, Tag, Timestamp, Verified, Verifier, Viewpoint,
+    Charter, ConsortiumId, Digest, Invalid, Party, Position, PublicKey, Reason, ReplicaId, Round,
+    Seat, SignedTree, Signer, Stamp, Statement, Tag, Timestamp, Verified, Verifier, Viewpoint,
 };
 
 /// The two things that a replica can say in a round.
@@ -69,9 +70,12 @@ impl Batch {
     }
 
     fn leaves(&self) -> Vec<Digest> {
-        let said = self.said.iter().map(Said::statement);
-        let statements = said.chain([Statement::Position(self.position)]);
-        statements.map(|it| it.digest()).chain(self.other_leaves.iter().copied()).collect()
+        let count = self.said.len() + 1 + self.other_leaves.len();
+        let mut leaves = Vec::with_capacity(Tree::nodes_for(count));
+        leaves.extend(self.said.iter().map(|said| said.statement().digest()));
+        leaves.push(Statement::Position(self.position).digest());
+        leaves.extend(&self.other_leaves);
+        leaves
     }
 }
 
@@ -79,6 +83,8 @@ impl Batch {
 pub struct SignedBatch {
     batch: Arc<Batch>,
     tree: SignedTree,
+    /// Who signed it, if that was done here.
+    made_by: Option<(ConsortiumId, ReplicaId, PublicKey)>,
 }
 
 impl Deref for SignedBatch {
@@ -93,7 +99,7 @@ impl SignedBatch {
     /// Hashes a batch that claims to be from `seat`.
     pub fn new(seat: Seat, batch: Arc<Batch>) -> SignedBatch {
         let tree = SignedTree::new(seat, batch.viewpoint, batch.leaves(), batch.ed25519);
-        SignedBatch { batch, tree }
+        SignedBatch { batch, tree, made_by: None }
     }
 
     pub fn seat(&self) -> Seat {
@@ -109,10 +115,20 @@ impl SignedBatch {
         charter.beginning_of(self.batch.viewpoint.start_of(self.seat()).seated())
     }
 
+    /// Whether we have ourselves signed it, with the key that it would be verified against.
+    fn is_made_by(&self, signer: ReplicaId, charter: &Charter) -> bool {
+        let key = || charter.at(self.seated_at(charter)).replica(signer).key;
+        self.made_by.is_some_and(|made_by| {
+            charter.has_shard(signer.shard) && made_by == (charter.consortium(), signer, key())
+        })
+    }
+
     /// Queues its root with the `verifier`, so that one batch verification covers a tick.
     pub fn expect(&self, signer: ReplicaId, verifier: &mut Verifier) {
-        let about = self.seated_at(verifier.charter());
-        verifier.expect_root(Party::Replica(signer), signer, about, &self.tree.root);
+        if !self.is_made_by(signer, verifier.charter()) {
+            let about = self.seated_at(verifier.charter());
+            verifier.expect_root(Party::Replica(signer), signer, about, &self.tree.root);
+        }
     }
 
     /// Checks that a key which has had the seat of `signer` signed it. Each of its statements counts
@@ -126,7 +142,11 @@ impl SignedBatch {
         if signer.seat != self.seat() || self.batch.position.start.seated() != own.seated() {
             return Err(Invalid::Mismatch);
         }
-        verifier.check_root(signer, self.seated_at(verifier.charter()), &self.tree.root)?;
+        let about = self.seated_at(verifier.charter());
+        match self.is_made_by(signer, verifier.charter()) {
+            true => _ = verifier.root(signer, about, &self.tree.root)?,
+            false => verifier.check_root(signer, about, &self.tree.root)?,
+        }
         Ok(Verified(self))
     }
 }
@@ -143,6 +163,6 @@ impl Signer {
     pub fn sign_batch(&self, mut batch: Batch) -> SignedBatch {
         let tree = self.sign_digests(batch.viewpoint, batch.leaves());
         batch.ed25519 = tree.root.ed25519;
-        SignedBatch { batch: Arc::new(batch), tree }
+        SignedBatch { batch: Arc::new(batch), tree, made_by: Some(self.identity()) }
     }
 }

@@ -68,6 +68,7 @@ impl Hasher {
         self
     }
 
+    #[inline]
     pub fn add(&mut self, value: &(impl BorshSerialize + ?Sized)) {
         value.serialize(self).expect("hashing cannot fail");
     }

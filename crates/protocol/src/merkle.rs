@@ -3,6 +3,8 @@
 //! A node without a sibling moves up unchanged. The number of leaves is always signed beside the
 //! root, so an index and a count determine the shape of a path, and no path has two readings.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::at_most;
@@ -11,7 +13,8 @@ use crate::{Digest, Hasher};
 
 pub struct Tree {
     /// The leaves, then each level above them, up to the root.
-    levels: Vec<Vec<Digest>>,
+    nodes: Vec<Digest>,
+    count: usize,
 }
 
 /// The way from one leaf to the root.
@@ -26,36 +29,50 @@ fn parent(left: &Digest, right: &Digest) -> Digest {
     Hasher::new("node").with(left).with(right).finish()
 }
 
+/// Where each level below the root lies among the nodes of a tree of `count` leaves.
+fn levels(count: usize) -> impl Iterator<Item = Range<usize>> {
+    let above = |level: &Range<usize>| Some(level.end..level.end + level.len().div_ceil(2));
+    std::iter::successors(Some(0..count), above).take_while(|level| level.len() > 1)
+}
+
 impl Tree {
     pub fn new(leaves: Vec<Digest>) -> Tree {
-        let mut levels = vec![leaves];
-        while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            let above = level.chunks(2).map(|pair| match pair {
-                [left, right] => parent(left, right),
-                _ => pair[0],
-            });
-            levels.push(above.collect());
+        let (count, mut nodes) = (leaves.len(), leaves);
+        nodes.reserve_exact(Tree::nodes_for(count) - count);
+        for level in levels(count) {
+            for left in level.clone().step_by(2) {
+                nodes.push(match left + 1 < level.end {
+                    true => parent(&nodes[left], &nodes[left + 1]),
+                    false => nodes[left],
+                });
+            }
         }
-        Tree { levels }
+        Tree { nodes, count }
+    }
+
+    /// Leaves that come with room for so many digests are not copied.
+    pub(crate) fn nodes_for(leaves: usize) -> usize {
+        levels(leaves).last().map_or(leaves, |level| level.end + 1)
     }
 
     pub fn leaves(&self) -> &[Digest] {
-        &self.levels[0]
+        &self.nodes[..self.count]
     }
 
     pub fn count(&self) -> u32 {
-        self.leaves().len() as u32
+        self.count as u32
     }
 
     /// All zeros if there are no leaves.
     pub fn root(&self) -> Digest {
-        self.levels.last().and_then(|top| top.first()).copied().unwrap_or_default()
+        self.nodes.last().copied().unwrap_or_default()
     }
 
     pub fn path(&self, index: usize) -> Path {
-        let levels = self.levels.iter().enumerate();
-        let mut siblings = Vec::with_capacity(self.levels.len() - 1);
-        siblings.extend(levels.filter_map(|(height, level)| level.get((index >> height) ^ 1)));
+        let mut siblings = Vec::with_capacity(self.count.next_power_of_two().ilog2() as usize);
+        let sibling =
+            |(height, level): (usize, Range<usize>)| self.nodes[level].get((index >> height) ^ 1);
+        siblings.extend(levels(self.count).enumerate().filter_map(sibling));
         Path { index: index as u32, siblings }
     }
 }

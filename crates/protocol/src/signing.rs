@@ -8,7 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::merkle::{Path, Tree};
 use crate::{
-    ConsortiumId, Digest, Hasher, ReplicaId, Seat, SecretKey, Signed, Statement, Viewpoint, format6,
+    ConsortiumId, Digest, Hasher, PublicKey, ReplicaId, Seat, SecretKey, Signed, Statement,
+    Viewpoint, format6,
 };
 
 /// A replica's signature on the Merkle root of one tick's statements.
@@ -119,16 +120,21 @@ impl SignedTree {
 pub struct Signer {
     consortium: ConsortiumId,
     replica: ReplicaId,
+    public: PublicKey,
     pair: Ed25519KeyPair,
 }
 
 impl Signer {
     pub fn new(consortium: ConsortiumId, replica: ReplicaId, key: &SecretKey) -> Signer {
-        Signer { consortium, replica, pair: key.signing_pair() }
+        Signer { consortium, replica, public: key.public(), pair: key.signing_pair() }
     }
 
     pub fn replica(&self) -> ReplicaId {
         self.replica
+    }
+
+    pub(crate) fn identity(&self) -> (ConsortiumId, ReplicaId, PublicKey) {
+        (self.consortium, self.replica, self.public)
     }
 
     /// Signs the statements with these `digests` at the price of one.

@@ -19,32 +19,32 @@ use crate::{Seat, Tally, Timestamp};
 #[derive(
     Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
-pub struct StartNumber {
-    seated: [u8; 4],
-    time: [u8; 8],
-    random: [u8; 8],
-}
+pub struct StartNumber([u8; 20]);
 
 impl StartNumber {
     pub fn new(seated: u32, time: Timestamp, random: u64) -> StartNumber {
-        let (time, random) = (time.0.to_be_bytes(), random.to_be_bytes());
-        StartNumber { seated: seated.to_be_bytes(), time, random }
+        let mut bytes = [0; 20];
+        bytes[..4].copy_from_slice(&seated.to_be_bytes());
+        bytes[4..12].copy_from_slice(&time.0.to_be_bytes());
+        bytes[12..].copy_from_slice(&random.to_be_bytes());
+        StartNumber(bytes)
     }
 
     /// The version of the charter that gave the replica's key its seat.
+    #[inline]
     pub fn seated(self) -> u32 {
-        u32::from_be_bytes(self.seated)
+        u32::from_be_bytes(self.0.as_chunks().0[0])
     }
 
     pub fn time(self) -> Timestamp {
-        Timestamp(u64::from_be_bytes(self.time))
+        Timestamp(u64::from_be_bytes(self.0[4..].as_chunks().0[0]))
     }
 }
 
 impl fmt::Debug for StartNumber {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (seated, time) = (self.seated(), self.time().0);
-        write!(formatter, "{seated}/{time}/{}", hex::encode(&self.random[..2]))
+        write!(formatter, "{seated}/{time}/{}", hex::encode(&self.0[12..14]))
     }
 }
 
@@ -58,6 +58,7 @@ pub struct Viewpoint {
 }
 
 impl Viewpoint {
+    #[inline]
     pub fn start_of(&self, seat: Seat) -> StartNumber {
         self.starts[seat.index()]
     }
@@ -79,6 +80,11 @@ impl Quorum {
     fn among(spoke: &Tally<&Viewpoint>) -> Option<Quorum> {
         if spoke.len() < OVERLAP {
             return None;
+        }
+        // Unless a replica has just started, they all know the same.
+        let lowest = spoke.iter().take(OVERLAP);
+        if lowest.clone().is_sorted_by(|a, b| a.1 == b.1) {
+            return Some(Quorum(lowest.map(|(seat, _)| bit(seat)).sum()));
         }
         // For each seat that spoke, the seats whose words it does not know to be outdated.
         let accepted = Tally::from_iter(spoke.iter().map(|(seat, viewpoint)| {

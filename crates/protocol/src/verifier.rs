@@ -160,7 +160,7 @@ impl Verifier {
 
     /// Fails if no signature could make it count. A signer's own start number must bear the version
     /// that seated its key, or an old key could pass for a later start than its successor's.
-    fn root(
+    pub(crate) fn root(
         &self,
         signer: ReplicaId,
         about: Timestamp,

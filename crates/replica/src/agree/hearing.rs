@@ -84,7 +84,8 @@ impl Agreement {
         let mut hashed = Vec::with_capacity(batches.len());
         for (peer, batch) in batches {
             if self.budgets.pay_for_batch(peer.seat, &batch, cx.now) {
-                let batch = SignedBatch::new(peer.seat, batch);
+                let batch =
+                    self.own.take(&batch).unwrap_or_else(|| SignedBatch::new(peer.seat, batch));
                 batch.expect(peer, &mut cx.verifier);
                 hashed.push((peer, batch));
             } else {

@@ -17,7 +17,7 @@ use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{Reason, Round, Stamp, Tally, Timestamp};
 
 use crate::context::Context;
-use crate::io::Event;
+use crate::io::{Event, OwnBatches};
 use crate::safety::rounds::FIRST_LED_ROUND;
 use crate::table::{Entry, Handle, Stage, Table};
 
@@ -40,6 +40,7 @@ pub(crate) struct Agreement {
     /// Those without a verdict that we may not speak of yet.
     muted: BTreeSet<Stamp>,
     pace: budgets::Bucket,
+    own: OwnBatches,
 }
 
 fn leads(cx: &Context, stamp: Stamp, round: Round) -> bool {
@@ -140,7 +141,7 @@ impl Agreement {
 
     /// Ends a tick: sends what we have said, and asks for the next when it is needed.
     pub fn flush(&mut self, cx: &mut Context, table: &mut Table) {
-        telling::send_batch(cx, table, &mut self.pace);
+        telling::send_batch(cx, table, &mut self.pace, &self.own);
         cx.wake_by(self.alarms.next(table));
         if let Some(first) = self.muted.first() {
             if first.ts > cx.clock {

@@ -9,12 +9,13 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 use foldhash::HashSet;
 use ledgerline_protocol::lists::BATCH_LEAVES;
+use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
     Ack, Address, Batch, Digest, Epoch, Header, MacKeys, Message, Peer, Reasons, ReplicaId, Reply,
     Round, Signed, SignedTree, Signer, Statement, Step, Viewpoint,
 };
 
-use super::{Log, WalRecord};
+use super::{Log, OwnBatches, WalRecord};
 
 /// The most messages that a tick makes room for beforehand.
 const EXPECTED_MESSAGES: usize = 1_024;
@@ -52,7 +53,7 @@ pub struct Effects {
 pub struct Durable {
     unsigned: Messages,
     statements: Vec<(Statement, Envelope)>,
-    batch: Option<Batch>,
+    batch: Option<(Batch, OwnBatches)>,
     /// What we knew at the end of the tick, and the keys for the MACs of our acks.
     speaker: Option<(Viewpoint, Arc<MacKeys>)>,
 }
@@ -159,8 +160,8 @@ impl Effects {
     }
 
     /// Sends the tick's one batch to every replica of the shard, ourselves included.
-    pub(crate) fn send_batch(&mut self, batch: Batch) {
-        assert!(self.after_sync.batch.replace(batch).is_none(), "a tick has one batch");
+    pub(crate) fn send_batch(&mut self, batch: Batch, own: OwnBatches) {
+        assert!(self.after_sync.batch.replace((batch, own)).is_none(), "a tick has one batch");
     }
 
     /// All of the tick's statements bear this `viewpoint`.
@@ -187,8 +188,8 @@ impl Effects {
         let before = self.after_sync.count();
         let Durable { statements, batch, .. } = &mut self.after_sync;
         statements.retain(|(statement, _)| allowed(statement));
-        batch.take_if(|batch| !allowed(&Statement::Position(batch.position)));
-        if let Some(batch) = batch {
+        batch.take_if(|(batch, _)| !allowed(&Statement::Position(batch.position)));
+        if let Some((batch, _)) = batch {
             batch.said.retain(|said| allowed(&said.statement()));
         }
         self.after_sync.count() < before
@@ -198,7 +199,7 @@ impl Effects {
 impl Durable {
     /// The statements to sign. A batch has its position too.
     fn count(&self) -> usize {
-        self.statements.len() + self.batch.as_ref().map_or(0, |batch| 1 + batch.said.len())
+        self.statements.len() + self.batch.as_ref().map_or(0, |(batch, _)| 1 + batch.said.len())
     }
 
     fn is_empty(&self) -> bool {
@@ -209,8 +210,8 @@ impl Durable {
     pub fn sign(self, signer: &Signer) -> Vec<(Address, Message)> {
         let Durable { unsigned: mut messages, mut statements, batch, speaker } = self;
         let Some((viewpoint, mac_keys)) = speaker else { return messages };
-        messages.reserve(statements.len());
-        if let Some(batch) = batch {
+        messages.reserve(statements.len() + REPLICAS);
+        if let Some((batch, own)) = batch {
             let rest = statements.split_off(statements.len().min(BATCH_LEAVES));
             let other_leaves = leaves_beside(&batch, &statements);
             let signed = signer.sign_batch(Batch { viewpoint, other_leaves, ..batch });
@@ -218,6 +219,7 @@ impl Durable {
             messages
                 .extend(signer.replica().shard.replicas().map(|it| (it.into(), message.clone())));
             deliver(statements, &signed, (&viewpoint, &mac_keys), &mut messages);
+            own.keep(signed);
             statements = rest;
         }
         if !statements.is_empty() {

@@ -3,6 +3,7 @@
 mod disk;
 mod effects;
 mod events;
+mod own_batches;
 mod peers;
 mod rows;
 mod timers;
@@ -14,6 +15,7 @@ pub use disk::{
 };
 pub use effects::{Durable, Effects};
 pub use events::{Event, Events};
+pub(crate) use own_batches::OwnBatches;
 pub(crate) use peers::{BySeat, Peers};
 pub use rows::{RowChange, Rows};
 pub(crate) use timers::{Timer, Timers};
