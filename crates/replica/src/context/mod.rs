@@ -71,7 +71,7 @@ impl<S: Store> Context<S> {
             Some(_) => Arc::new(mac_keys.following(charter.clone())),
             None => mac_keys,
         };
-        let ledger = Ledger::open(store, seed);
+        let ledger = Ledger::open(store);
         let Watermarks { oldest, in_memory, next } = ledger.metadata().watermarks;
         Context {
             me: mac_keys.owner(),

@@ -6,10 +6,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use ledgerline_protocol::{Epoch, Key, Part, Seal, Stamp, Version, Write};
+use ledgerline_protocol::{Epoch, Part, Seal, Stamp, Version, Write};
 
 use super::Epochs;
-use super::slices::{self, CutSlice, PlacedWrite, SLICE_TRANSACTIONS};
+use super::slices::{self, CutSlice, PlacedWrite, SLICE_TRANSACTIONS, WARMED_AT_ONCE};
 use crate::context::Context;
 use crate::io::{Change, Event, Rows};
 use crate::safety::seal_rules::RUN_EPOCHS;
@@ -81,25 +81,32 @@ pub(crate) fn check_chain(cx: &mut Context, seal: &Seal) -> bool {
 }
 
 fn apply_slice(cx: &mut Context, table: &mut Table, slice: &CutSlice, place: &[u8]) {
-    let transactions = Vec::from_iter(slice.stamps.iter().map(|stamp| table.evict(cx, *stamp)));
+    let mut transactions = Vec::with_capacity(slice.stamps.len());
+    for stamps in slice.stamps.chunks(WARMED_AT_ONCE) {
+        table.warm_commits(cx, stamps);
+        transactions.extend(stamps.iter().map(|stamp| table.evict(cx, *stamp)));
+    }
     let parts = transactions.iter().map(|it| it.committed_part().expect("it has committed"));
     let parts = Vec::from_iter(parts);
-    let writes = slices::sorted_writes(&parts);
+    let writes = &slice.writes;
     let bytes = parts.iter().map(|part| part.bytes()).sum::<usize>();
     let mut rows = Rows::with_capacity(writes.len() + 2, bytes + writes.len() * ROW_GROWTH_BYTES);
-    for writes in slices::by_key(&writes) {
-        schema::push_data(&mut rows, writes[0].0, stored_after(cx, &slice.stamps, writes).as_ref());
+    for writes in slices::by_key(writes) {
+        let stored = stored_after(cx, &slice.stamps, &parts, writes);
+        schema::push_data(&mut rows, &writes[0].item(&parts).key, stored.as_ref());
     }
     let epoch = cx.ledger.applied_or_applying();
-    cx.ledger.note_written(slices::by_key(&writes).map(|writes| {
-        (writes[0].0.clone(), LastWrite::new(epoch, &slice.stamps, &slices::net_effect(writes)))
+    cx.ledger.note_written(slices::by_key(writes).map(|writes| {
+        let last = writes[writes.len() - 1];
+        (
+            &last.item(&parts).key,
+            LastWrite::of(epoch, &slice.stamps, last.by.into(), last.write(&parts)),
+        )
     }));
     rows.push((place, Some(&slice.history_row)));
-    let firsts = slices::by_key(&writes).map(|writes| writes[0]);
-    let keys = firsts.filter(|(key, by, _)| {
-        !cx.charter.is_index_row(key) && !creates(parts[usize::from(*by)], key)
-    });
-    let replaced = cx.ledger.keep_replaced(keys.map(|(key, ..)| key));
+    let firsts = slices::by_key(writes).map(|writes| writes[0]);
+    let keys = firsts.filter(|first| !creates(&parts, *first)).map(|first| &first.item(&parts).key);
+    let replaced = cx.ledger.keep_replaced(keys.filter(|key| !cx.charter.is_index_row(key)));
     let items = parts.iter().flat_map(|part| &part.items);
     let unindexed =
         cx.ledger.keep_index_rows(items.flat_map(|it| cx.charter.replaced_index_rows(it)));
@@ -107,19 +114,23 @@ fn apply_slice(cx: &mut Context, table: &mut Table, slice: &CutSlice, place: &[u
 }
 
 /// Most writes do, and have no row to replace. But a copy of a change to the charter may have come first.
-fn creates(part: &Part, key: &Key) -> bool {
-    let place = part.items.binary_search_by(|item| item.key.cmp(key));
-    place.is_ok_and(|place| part.items[place].read == Some(Version::Absent))
-        && part.charter_record().is_none()
+fn creates(parts: &[&Part], write: PlacedWrite) -> bool {
+    write.item(parts).read == Some(Version::Absent)
+        && parts[usize::from(write.by)].charter_record().is_none()
 }
 
 /// What one key holds after its writes. Only an add depends on what it held before.
-fn stored_after(cx: &Context, stamps: &[Stamp], writes: &[PlacedWrite]) -> Option<Stored> {
-    let (key, _, first) = writes[0];
+fn stored_after(
+    cx: &Context,
+    stamps: &[Stamp],
+    parts: &[&Part],
+    writes: &[PlacedWrite],
+) -> Option<Stored> {
+    let (key, first) = (&writes[0].item(parts).key, writes[0].write(parts));
     let mut stored =
         if matches!(first, Write::Add(_)) { cx.ledger.counter_to_add_to(key) } else { None };
-    for (_, by, write) in writes {
-        stored = Stored::after(stored, stamps[usize::from(*by)], write);
+    for placed in writes {
+        stored = Stored::after(stored, stamps[usize::from(placed.by)], placed.write(parts));
     }
     stored
 }

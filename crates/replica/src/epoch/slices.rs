@@ -5,11 +5,11 @@
 
 use std::ops::Range;
 
-use ledgerline_protocol::{Digest, Hasher, Header, Key, Part, Report, Stamp, Write, encode};
+use ledgerline_protocol::{Digest, Hasher, Header, Item, Part, Report, Stamp, Write, encode};
 
 use crate::context::Context;
 use crate::state::schema::{self, Slice, Written};
-use crate::table::Table;
+use crate::table::{Table, warm_headers, warm_parts};
 
 /// A slice ends once it has reached any of these. They shape the history, which every replica must
 /// write alike.
@@ -17,11 +17,32 @@ pub(super) const SLICE_TRANSACTIONS: usize = 256;
 const SLICE_WRITES: usize = 1_024;
 const SLICE_BYTES: usize = 2 << 20;
 
-/// A write, with its transaction's place in the slice.
-pub(super) type PlacedWrite<'a> = (&'a Key, u16, &'a Write);
+/// So many transactions fit in a processor's cache, with room to spare.
+pub(super) const WARMED_AT_ONCE: usize = 64;
+
+/// Names a write by its transaction's place in the slice, and its item's place in that one's part.
+#[derive(Clone, Copy)]
+pub(super) struct PlacedWrite {
+    pub by: u16,
+    item: u16,
+    /// Whether the write before it has the same key.
+    is_further: bool,
+}
+
+impl PlacedWrite {
+    pub fn item<'a>(self, parts: &[&'a Part]) -> &'a Item {
+        &parts[usize::from(self.by)].items[usize::from(self.item)]
+    }
+
+    pub fn write<'a>(self, parts: &[&'a Part]) -> &'a Write {
+        self.item(parts).write.as_ref().expect("it names a write")
+    }
+}
 
 pub(super) struct CutSlice {
     pub stamps: Vec<Stamp>,
+    /// In the order of their keys, and each key's in serial order.
+    pub writes: Vec<PlacedWrite>,
     /// Rows take far longer to apply than the bytes of documents.
     pub has_many_rows: bool,
     pub history_row: Vec<u8>,
@@ -45,8 +66,13 @@ impl Sliced {
 }
 
 fn cut(table: &Table, stamps: Range<Stamp>) -> Vec<CutSlice> {
+    let entries = Vec::from_iter(table.range(stamps));
+    let warmed = entries.chunks(WARMED_AT_ONCE).inspect(|entries| {
+        warm_headers(entries);
+        warm_parts(entries);
+    });
     let commits =
-        table.range(stamps).filter_map(|it| it.committed_part().map(|part| (it.header(), part)));
+        warmed.flatten().filter_map(|it| it.committed_part().map(|part| (it.header(), part)));
     let (mut slices, mut slice, mut writes, mut bytes) = (Vec::new(), Vec::new(), 0, 0);
     for (header, part) in commits {
         slice.push((header, part));
@@ -65,42 +91,45 @@ fn cut(table: &Table, stamps: Range<Stamp>) -> Vec<CutSlice> {
 fn describe(commits: &[(&Header, &Part)], has_many_rows: bool) -> CutSlice {
     let (headers, parts): (Vec<&Header>, Vec<&Part>) = commits.iter().copied().unzip();
     let writes = sorted_writes(&parts);
-    let (keys, written): (Vec<&str>, Vec<Written>) =
-        by_key(&writes).map(|writes| (writes[0].0.as_str(), net_effect(writes))).unzip();
+    let (keys, written): (Vec<&str>, Vec<Written>) = by_key(&writes)
+        .map(|writes| (writes[0].item(&parts).key.as_str(), net_effect(&parts, writes)))
+        .unzip();
     let salt = parts.iter().fold(Hasher::new("salts"), |all, part| all.with(&part.salt)).finish();
     let slice =
         Slice { keys: &keys, headers: &headers, written: &written, salt, next: Digest::default() };
     let stamps = headers.iter().map(|header| header.stamp()).collect();
-    CutSlice { stamps, has_many_rows, history_row: encode(&slice) }
+    CutSlice { stamps, writes, has_many_rows, history_row: encode(&slice) }
 }
 
-/// In the order of their keys, and each key's in serial order.
-pub(super) fn sorted_writes<'a>(parts: &[&'a Part]) -> Vec<PlacedWrite<'a>> {
-    let mut writes = Vec::with_capacity(SLICE_WRITES);
+fn sorted_writes(parts: &[&Part]) -> Vec<PlacedWrite> {
+    let mut writes = Vec::with_capacity(2 * SLICE_WRITES);
     for (by, part) in (0..).zip(parts) {
-        writes.extend(part.writes().map(|(key, write)| (key, by, write)));
+        let written = part.items.iter().zip(0..).filter(|(item, _)| item.write.is_some());
+        writes.extend(written.map(|(Item { key, .. }, item)| (key.as_str(), by, item)));
     }
     writes.sort_by_key(|(key, ..)| *key);
-    writes
+    let mut last = None;
+    let place =
+        |&(key, by, item)| PlacedWrite { by, item, is_further: last.replace(key) == Some(key) };
+    writes.iter().map(place).collect()
 }
 
-pub(super) fn by_key<'a>(
-    writes: &'a [PlacedWrite<'a>],
-) -> impl Iterator<Item = &'a [PlacedWrite<'a>]> {
-    writes.chunk_by(|(one, ..), (other, ..)| one == other)
+pub(super) fn by_key(writes: &[PlacedWrite]) -> impl Iterator<Item = &[PlacedWrite]> {
+    writes.chunk_by(|_, next| next.is_further)
 }
 
 /// Of one key's writes. It owes nothing to the store, so an altered row changes no report.
-pub(super) fn net_effect(writes: &[PlacedWrite]) -> Written {
-    let add = |(_, by, write): &PlacedWrite| match write {
-        Write::Add(amount) => Some((*by, *amount)),
+fn net_effect(parts: &[&Part], writes: &[PlacedWrite]) -> Written {
+    let add = |placed: &PlacedWrite| match placed.write(parts) {
+        Write::Add(amount) => Some((placed.by, *amount)),
         _ => None,
     };
-    match writes[writes.len() - 1] {
-        (_, by, Write::Put(value)) => {
-            Written::Put { by, digest: (!value.is_empty()).then(|| value.digest()) }
+    let last = writes[writes.len() - 1];
+    match last.write(parts) {
+        Write::Put(value) => {
+            Written::Put { by: last.by, digest: (!value.is_empty()).then(|| value.digest()) }
         }
-        (_, _, Write::Delete) => Written::Deleted,
-        (_, _, Write::Add(_)) => Written::Added(writes.iter().filter_map(add).collect()),
+        Write::Delete => Written::Deleted,
+        Write::Add(_) => Written::Added(writes.iter().filter_map(add).collect()),
     }
 }

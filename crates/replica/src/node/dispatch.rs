@@ -27,6 +27,7 @@ impl<S: Store> Replica<S> {
             inbox.retain(|(from, _)| *from != old_key.into());
         }
         let batches = self.take_batches(&mut inbox);
+        self.table.warm_for(&self.cx, inbox.iter().map(|(_, message)| message));
         self.prefetcher.exchange(&mut self.cx, &mut inbox);
         self.cx.effects.expect(inbox.len());
         if !self.messages.is_empty() {
@@ -50,6 +51,8 @@ impl<S: Store> Replica<S> {
         self.cx.end_shift(&self.messages);
         self.inbox = inbox;
         // After the parts, so that a peer seldom has to pay for naming one.
+        let said = batches.iter().flat_map(|(_, batch)| &batch.batch().said);
+        self.table.warm_entries(said.map(|said| said.stamp));
         for (peer, batch) in batches {
             self.agreement.hear(&mut self.cx, &mut self.table, peer, batch);
         }

@@ -16,7 +16,7 @@ use crate::io::{Event, Fetch};
 use crate::state::KEY_WORK_BYTES;
 use crate::state::schema::{self, Need};
 
-/// What one step fetches at most: a quarter of the row cache. It is also about the most by which a
+/// What one step fetches at most: well within either ring of the row cache. It is also about the most by which a
 /// party can overdraw its quota. A row that is left out is read when it is needed.
 const FETCH_BYTES: usize = 8 << 20;
 
@@ -117,7 +117,7 @@ impl Prefetcher {
         let Some(wait) = self.fetch.take() else { return };
         for (place, row) in wait() {
             let (payer, key, need) = &self.keys[place];
-            cx.ledger.keep_fetched(key, row.as_deref().map(|row| need.of(row)));
+            cx.ledger.keep_fetched(key, row.as_deref(), *need);
             cx.spend_work(*payer, row.map_or(0, |row| row.len().saturating_sub(DISK_WORK_BYTES)));
         }
         cx.ledger.end_fetch();

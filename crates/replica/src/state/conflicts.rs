@@ -1,13 +1,9 @@
 //! Who has a lock on which keys, for voting rules 4 and 5, and what the committed ones wrote there.
 
-use std::cell::Cell;
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use ledgerline_protocol::{Access, Key, Part, Scan, Stamp, Write};
 
-use ledgerline_protocol::{Access, Key, KeyRange, Part, Scan, Stamp, Write};
-
-use super::holders::{Handle, Holders, OnKey};
-use super::key_map::KeyMap;
+use super::holders::OnKey;
+use super::key_table::KeyTable;
 use super::ranges::Reach;
 use super::unsealed::Unsealed;
 use crate::io::ROW_WORK_BYTES;
@@ -18,52 +14,10 @@ const LOCK_WORK_BYTES: usize = 16;
 
 /// A committed lock may be given up once its epoch is closed, because rule 2 then refuses
 /// everything that it would have.
-#[derive(Default)]
-pub(crate) struct Locks {
-    holders: Holders,
-    keys: KeyMap<Holders>,
-    /// By their prefix.
-    ranges: BTreeMap<Key, Vec<(KeyRange, Stamp, Lock)>>,
-    work_bytes: Cell<usize>,
-}
-
-impl Locks {
-    /// Changes a part's lock to a different one.
-    pub fn change(
-        &mut self,
-        stamp: Stamp,
-        part: &Arc<Part>,
-        handle: &mut Handle,
-        before: Lock,
-        after: Lock,
-    ) {
-        match before {
-            Lock::None => *handle = self.holders.enter(&mut self.keys, (stamp, part), after),
-            _ => self.holders.change(&mut self.keys, handle, after),
-        }
-        for scan in &part.scans {
-            let locks = self.ranges.entry(scan.range.prefix.clone()).or_default();
-            locks.retain(|(range, other, _)| (range, *other) != (&scan.range, stamp));
-            if after != Lock::None {
-                locks.push((scan.range.clone(), stamp, after));
-            } else if locks.is_empty() {
-                self.ranges.remove(&scan.range.prefix);
-            }
-        }
-    }
-
-    fn on(&self, key: &Key) -> Option<OnKey<'_>> {
-        self.keys.get(&self.holders, key).map(|place| self.holders.at(place))
-    }
-
+impl KeyTable {
     /// The committed writes to `key` that are in memory, newest first.
     pub fn writes(&self, key: &Key) -> impl Iterator<Item = (Stamp, &Write)> {
         self.on(key).into_iter().flat_map(OnKey::writes)
-    }
-
-    /// The keys in a range that anyone has locked for a write, in order, and perhaps a few others.
-    pub fn written_in<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a Key> {
-        self.keys.written_in(&self.holders, range)
     }
 
     /// Whether the ranges of one request hold too many locks to go through. It stops at that many.
@@ -156,22 +110,19 @@ impl Locks {
     pub fn last_writer(&self, key: &Key) -> Option<Stamp> {
         self.on(key)?.undecided(Access::Write).map(|(stamp, _)| stamp).max()
     }
-
-    /// See [`KeyMap::rest`].
-    pub fn rest(&mut self) {
-        self.keys.rest();
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use std::hash::BuildHasher;
+    use std::sync::Arc;
 
     use foldhash::quality::FixedState;
-    use ledgerline_protocol::{Contents, Item, Timestamp, Version};
+    use ledgerline_protocol::{Contents, Item, KeyRange, Timestamp, Version};
 
     use super::*;
     use crate::safety::vote_rules::obstacle;
+    use crate::state::Handle;
 
     const KEYS: [&str; 8] = ["a/0", "a/1", "a/2", "a/3", "a/4", "a/5", "a/6", "a/7"];
 
@@ -193,7 +144,7 @@ mod tests {
             let range = KeyRange { after, ..KeyRange::prefix("a/") };
             bounds().map(move |through| KeyRange { through, ..range.clone() })
         }));
-        let mut locks = Locks::default();
+        let mut locks = KeyTable::default();
         for (range, number) in ranges.iter().cloned().zip(0..) {
             let scans = vec![Scan { range, version: Default::default() }];
             let scanner = Arc::new(Part::new(Contents { scans, ..Contents::default() }));
@@ -213,7 +164,7 @@ mod tests {
     /// Few parts are held at once, so keys keep passing between no user, one and several.
     #[test]
     fn every_answer_is_what_a_look_at_each_part_would_give() {
-        let (mut locks, mut held) = (Locks::default(), Vec::<(_, _, Handle, _)>::new());
+        let (mut locks, mut held) = (KeyTable::default(), Vec::<(_, _, Handle, _)>::new());
         for step in 0..50_000_u64 {
             let draw = |what: u8| FixedState::default().hash_one((step, what));
             let place = (draw(0) as usize % 6).min(held.len());

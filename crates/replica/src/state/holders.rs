@@ -10,8 +10,8 @@ use ledgerline_protocol::{Access, Item, Key, Part, Stamp, Write};
 use slab::Slab;
 use smallvec::SmallVec;
 
-use super::key_map::{KeyMap, Keys};
 use super::unsealed::Unsealed;
+use super::warm::warm;
 use crate::safety::vote_rules::Lock;
 
 const ACCESSES: [Access; 3] = [Access::Read, Access::Add, Access::Write];
@@ -39,7 +39,7 @@ pub(super) struct Holder {
 #[derive(Default)]
 struct OfOneKind {
     newest_committed: Option<Stamp>,
-    undecided: Vec<(Stamp, Lock)>,
+    undecided: SmallVec<[(Stamp, Lock); 1]>,
 }
 
 /// A key that has had two users at once. It stays one until its last user leaves.
@@ -140,24 +140,6 @@ pub(super) struct Holders {
     shared: Slab<SharedKey>,
 }
 
-impl Keys for Holders {
-    type Place = Place;
-
-    fn key_at(&self, place: Place) -> &Key {
-        match self.at(place) {
-            OnKey::Alone(_, item) => &item.key,
-            OnKey::Shared(shared) => &shared.key,
-        }
-    }
-
-    fn is_written(&self, place: Place) -> bool {
-        match self.at(place) {
-            OnKey::Alone(_, item) => item.write.is_some(),
-            on @ OnKey::Shared(_) => on.count(Access::Read) > 0 || on.writes().next().is_some(),
-        }
-    }
-}
-
 fn small(number: usize) -> u32 {
     u32::try_from(number).expect("quotas bound the parts and their keys")
 }
@@ -173,23 +155,53 @@ impl Holders {
         }
     }
 
-    /// Gives a part that has no lock this one.
-    pub fn enter(
-        &mut self,
-        keys: &mut KeyMap<Holders>,
-        (stamp, part): (Stamp, &Arc<Part>),
-        lock: Lock,
-    ) -> Handle {
-        let new = Holder { stamp, lock, part: part.clone(), shares: SmallVec::new() };
-        let holder = small(self.holders.insert(new));
-        for (Item { key, .. }, item) in part.items.iter().zip(0..) {
-            if let Some(place) = keys.insert(self, key, Place::Alone { holder, item }) {
-                let number = self.share(*place);
-                *place = Place::Shared(number);
-                self.join(number, holder, item);
+    pub fn key_at(&self, place: Place) -> &Key {
+        match self.at(place) {
+            OnKey::Alone(_, item) => &item.key,
+            OnKey::Shared(shared) => &shared.key,
+        }
+    }
+
+    pub fn parts(&self) -> impl Iterator<Item = &Part> {
+        self.holders.iter().map(|(_, holder)| &*holder.part)
+    }
+
+    pub fn touch(&self, place: Place) -> usize {
+        match place {
+            Place::Alone { holder, .. } => self.holders[holder as usize].lock as usize,
+            Place::Shared(number) => {
+                let SharedKey { key, users, locks, writes } = &self.shared[number as usize];
+                let kind = |it: &OfOneKind| it.undecided.len() + it.newest_committed.iter().len();
+                let ends =
+                    key.as_str().len() + *users as usize + writes.newest_first().take(1).count();
+                locks.iter().map(kind).sum::<usize>() + ends
             }
         }
-        Handle(holder)
+    }
+
+    /// See [`warm`].
+    pub fn warm<'a>(&self, handles: impl Iterator<Item = &'a Handle> + Clone) {
+        let holders = handles.filter_map(|handle| self.holders.get(handle.0 as usize));
+        warm(holders.clone().map(|it| it.shares.len() ^ it.lock as usize ^ it.stamp.ts.0 as usize));
+        warm(holders.flat_map(|Holder { part, shares, .. }| {
+            shares.iter().map(|&(item, number)| {
+                part.items[usize::from(item)].access() as usize ^ self.touch(Place::Shared(number))
+            })
+        }));
+    }
+
+    /// Takes in a part that has no lock. Each of its items must then be [locked](Self::lock).
+    pub fn add(&mut self, stamp: Stamp, part: &Arc<Part>, lock: Lock) -> Handle {
+        let new = Holder { stamp, lock, part: part.clone(), shares: SmallVec::new() };
+        Handle(small(self.holders.insert(new)))
+    }
+
+    /// Adds an item's lock to the `others` on its key, and says where they all are now.
+    pub fn lock(&mut self, &Handle(holder): &Handle, item: u16, others: Option<Place>) -> Place {
+        let Some(others) = others else { return Place::Alone { holder, item } };
+        let number = self.share(others);
+        self.join(number, holder, item);
+        Place::Shared(number)
     }
 
     /// The number of the shared key at `place`, which becomes one if it was not.
@@ -213,22 +225,27 @@ impl Holders {
         self.shared[number as usize].change(*stamp, item, Lock::None, *lock);
     }
 
-    /// Changes a part's lock to a different one. If that is none, its handle becomes void.
-    pub fn change(&mut self, keys: &mut KeyMap<Holders>, &Handle(holder): &Handle, after: Lock) {
+    /// Changes a part's lock to a different one. If that is none, it must then be [removed](Self::remove).
+    pub fn change(&mut self, &Handle(holder): &Handle, after: Lock) {
         let Holder { stamp, lock, part, shares } = &mut self.holders[holder as usize];
         let before = std::mem::replace(lock, after);
         for &(item, number) in shares.iter() {
-            let shared = &mut self.shared[number as usize];
-            shared.change(*stamp, &part.items[usize::from(item)], before, after);
-            if shared.users == 0 {
-                keys.remove(&self.shared.remove(number as usize).key, Place::Shared(number));
+            let item = &part.items[usize::from(item)];
+            self.shared[number as usize].change(*stamp, item, before, after);
+        }
+    }
+
+    /// Names each place that has become `void`, with the key whose locks may have been there.
+    pub fn remove(&mut self, &Handle(holder): &Handle, mut void: impl FnMut(&Self, &Key, Place)) {
+        let Holder { part, shares, .. } = self.holders.remove(holder as usize);
+        for (item, number) in shares {
+            if self.shared.get(number as usize).is_some_and(|shared| shared.users == 0) {
+                self.shared.remove(number as usize);
+                void(self, &part.items[usize::from(item)].key, Place::Shared(number));
             }
         }
-        if after == Lock::None {
-            let Holder { part, .. } = self.holders.remove(holder as usize);
-            for (Item { key, .. }, item) in part.items.iter().zip(0..) {
-                keys.remove(key, Place::Alone { holder, item });
-            }
+        for (Item { key, .. }, item) in part.items.iter().zip(0..) {
+            void(self, key, Place::Alone { holder, item });
         }
     }
 }

@@ -12,13 +12,12 @@ use ledgerline_protocol::{
     decode_stored,
 };
 
+use super::KeyTable;
 use super::bloom::Bloom;
-use super::conflicts::Locks;
 use super::debits::Debits;
 use super::older_adds::OlderAdds;
 use super::ranges::{CutShort, Reach};
-use super::recent::{Recent, Watermarks};
-use super::row_cache::RowCache;
+use super::recent::Watermarks;
 use super::schema::{self, History, Metadata, Need, RecordRow, Stored};
 use super::scratch::{Scratch, ScratchRows};
 use super::subtotals::Subtotals;
@@ -47,15 +46,13 @@ pub(crate) struct Ledger<S: ?Sized> {
     applying: Option<Epoch>,
     /// An epoch that the log cannot rebuild if the store should lose it.
     not_yet_durable: Option<Epoch>,
-    /// With them are the committed writes that are not in the store's data yet, nor spilled.
-    locks: Locks,
+    /// It has the committed writes that are not in the store's data yet, nor spilled.
+    pub(super) keys: KeyTable,
     debits: Debits,
-    pub(super) recent: Recent,
+    /// How many last writes have gone to scratch rows. It keeps their names apart, though a copy may repeat a write.
+    pub(super) moved_writes: u64,
     pub(super) older_adds: OlderAdds,
     pub(super) scratch: Scratch,
-    /// Exactly what the store's data holds now, for some keys. Of a long row it has only the outline,
-    /// until someone reads the rest: six replicas vote on a read, and only two answer it.
-    pub(super) cache: RefCell<RowCache>,
     /// The keys that are being fetched for the cache. A write takes its key out.
     fetching: HashSet<Key>,
     /// No transaction after this epoch is spilled. `None` if none is.
@@ -85,17 +82,16 @@ pub(super) fn first_after(time: Timestamp) -> Stamp {
 }
 
 impl<S: Store> Ledger<S> {
-    pub fn open(store: S, seed: u64) -> Ledger<S> {
+    pub fn open(store: S) -> Ledger<S> {
         let mut ledger = Ledger {
             metadata: Metadata::default(),
             applying: None,
             not_yet_durable: None,
-            locks: Locks::default(),
+            keys: KeyTable::default(),
             debits: Debits::default(),
-            recent: Recent::default(),
+            moved_writes: 0,
             older_adds: OlderAdds::default(),
             scratch: Scratch::default(),
-            cache: RowCache::new(seed).into(),
             fetching: HashSet::default(),
             spilled_through: None,
             spilled_bytes: 0,
@@ -134,12 +130,12 @@ impl<S: Store + ?Sized> Ledger<S> {
         &self.metadata
     }
 
-    pub fn locks(&self) -> &Locks {
-        &self.locks
+    pub fn locks(&self) -> &KeyTable {
+        &self.keys
     }
 
-    pub fn locks_mut(&mut self) -> &mut Locks {
-        &mut self.locks
+    pub fn locks_mut(&mut self) -> &mut KeyTable {
+        &mut self.keys
     }
 
     pub fn debits_mut(&mut self) -> &mut Debits {
@@ -313,17 +309,16 @@ impl<S: Store + ?Sized> Ledger<S> {
 
     /// Writes the batch together with the metadata, and keeps its data at hand.
     pub fn write(&mut self, mut batch: Vec<Change>) {
-        let cache = self.cache.get_mut();
         for change in &batch {
             if schema::clears_data(change) {
-                cache.clear();
+                self.keys.forget_rows();
                 self.fetching.clear();
             }
             for (row, value) in change.rows().filter(|(row, _)| schema::is_data(row)) {
                 // Over half of all rows are those of indexes, which are blank and only ever scanned.
                 match value.filter(|value| !schema::is_blank(value)) {
-                    Some(value) => cache.put(&row[1..], Some(Need::Outline.of(value))),
-                    None => cache.forget(&row[1..]),
+                    Some(value) => self.keys.keep_row(&row[1..], Some(value), Need::Outline),
+                    None => self.keys.forget_row(&row[1..]),
                 }
                 if !self.fetching.is_empty()
                     && let Ok(key) = str::from_utf8(&row[1..])
@@ -432,29 +427,21 @@ impl<S: Store + ?Sized> Ledger<S> {
         })
     }
 
-    fn with_row<T>(
-        &self,
-        key: &Key,
-        need: Need,
-        look: impl FnOnce(&[u8]) -> Option<T>,
-    ) -> Option<T> {
-        if let Some(cached) = self.cache.borrow().get(key.as_str().as_bytes())
-            && cached.is_none_or(|row| need.is_met_by(row))
-        {
-            return look(cached?);
+    fn with_row<T>(&self, key: &Key, need: Need, look: impl Fn(&[u8]) -> Option<T>) -> Option<T> {
+        if let Some(seen) = self.keys.with_row(key, need, |row| look(row?)) {
+            return seen;
         }
         // An absent key is not worth keeping: most are about to be created.
         let row = self.store.get(None, &schema::keyed(schema::DATA, key.as_str()))?;
         self.note_load(row.len());
-        self.cache.borrow_mut().put(key.as_str().as_bytes(), Some(need.of(&row)));
+        self.keys.keep_row(key.as_str().as_bytes(), Some(&row), need);
         look(&row)
     }
 
     /// Whether a key can be looked at without asking the store, now or once the fetch has ended.
     pub fn is_at_hand(&self, key: &Key, need: Need) -> bool {
-        let is_enough = |row: Option<&[u8]>| row.is_none_or(|row| need.is_met_by(row));
-        self.cache.borrow().get(key.as_str().as_bytes()).is_some_and(is_enough)
-            || self.locks.writes(key).next().is_some()
+        self.keys.with_row(key, need, |_| ()).is_some()
+            || self.keys.writes(key).next().is_some()
             || self.fetching.contains(key)
     }
 
@@ -464,9 +451,9 @@ impl<S: Store + ?Sized> Ledger<S> {
     }
 
     /// Keeps a row that a fetch has brought, unless its key has been written since it was listed.
-    pub fn keep_fetched(&mut self, key: &Key, row: Option<&[u8]>) {
+    pub fn keep_fetched(&mut self, key: &Key, row: Option<&[u8]>, need: Need) {
         if self.fetching.remove(key) {
-            self.cache.get_mut().put(key.as_str().as_bytes(), row);
+            self.keys.keep_row(key.as_str().as_bytes(), row, need);
         }
     }
 
@@ -504,7 +491,7 @@ impl<S: Store + ?Sized> Ledger<S> {
 
     fn replay(&self, key: &Key, time: Timestamp) -> (Option<Stored>, usize) {
         let stored = self.under_memory(key, first_after(time));
-        match self.locks.unsealed(key) {
+        match self.keys.unsealed(key) {
             Some(unsealed) if !self.spilled_keys.may_hold(key) => {
                 unsealed.replay(stored, self.copies, time)
             }
@@ -531,7 +518,7 @@ impl<S: Store + ?Sized> Ledger<S> {
         let judge = |stored: Stored| {
             (stored.version(), matches!(&stored, Stored::Record { value, .. } if differ(value)))
         };
-        let found = if self.locks.writes(key).next().is_some() || self.spilled_keys.may_hold(key) {
+        let found = if self.keys.writes(key).next().is_some() || self.spilled_keys.may_hold(key) {
             self.look_at(None, key).map(judge)
         } else {
             self.work_bytes.update(|work| work + KEY_WORK_BYTES);
@@ -595,7 +582,7 @@ impl<S: Store + ?Sized> Ledger<S> {
     /// The store is asked even where a recent write seems to settle the matter, if a catch-up may
     /// have put something newer there.
     fn newest(&self, key: &Key) -> (Option<Stored>, usize) {
-        if let Some((_, Write::Add(_))) = self.locks.writes(key).next() {
+        if let Some((_, Write::Add(_))) = self.keys.writes(key).next() {
             return self.replay(key, Timestamp::NEVER);
         }
         let writes = self.unsealed_writes(key);
@@ -617,7 +604,7 @@ impl<S: Store + ?Sized> Ledger<S> {
             writes.push((stamp, write));
             if earlier_ones_count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         };
-        let _ = self.locks.writes(key).try_for_each(|(stamp, write)| take(stamp, write.clone()));
+        let _ = self.keys.writes(key).try_for_each(|(stamp, write)| take(stamp, write.clone()));
         if self.spilled_keys.may_hold(key) {
             let rows =
                 schema::stamped_after(schema::SPILLED_WRITES, key.as_str(), self.unsealed_from());

@@ -4,7 +4,7 @@ mod bloom;
 mod conflicts;
 mod debits;
 mod holders;
-mod key_map;
+mod key_table;
 mod last_writes;
 mod ledger;
 #[cfg(test)]
@@ -16,12 +16,16 @@ mod recent;
 mod row_cache;
 pub(crate) mod schema;
 mod scratch;
+mod slots;
 mod subtotals;
 mod undo;
 mod unsealed;
+mod warm;
 
 pub(crate) use holders::Handle;
+pub(crate) use key_table::KeyTable;
 pub(crate) use ledger::{KEY_WORK_BYTES, Ledger};
 pub(crate) use ranges::{CutShort, Found, Reach};
 pub(crate) use recent::{LastWrite, Watermarks};
 pub(crate) use scratch::ScratchRows;
+pub(crate) use warm::{touch, warm};

@@ -3,10 +3,11 @@
 //! Memory has the last few seconds of it. While held-up seals resume, an add is held against all that was written since
 //! the hold-up began, so what is older goes to scratch rows.
 
+use std::borrow::Borrow;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::{Digest, Epoch, Header, Key, Stamp, Watermark, Write, encode};
 
-use super::last_writes::LastWrites;
 use super::ledger::{KEY_WORK_BYTES, Ledger, SEEK_WORK_BYTES};
 use super::older_adds::OlderAdds;
 use super::ranges::{CutShort, Found, Reach};
@@ -57,6 +58,20 @@ impl LastWrite {
         LastWrite { epoch, stamp: stamps[by.map_or(stamps.len() - 1, |by| (*by).into())], effect }
     }
 
+    /// The same, from a slice's last `write` to the key.
+    pub fn of(epoch: Epoch, stamps: &[Stamp], by: usize, write: &Write) -> LastWrite {
+        let (by, effect) = match write {
+            Write::Put(_) => (by, Effect::Put),
+            Write::Delete => (stamps.len() - 1, Effect::Deleted),
+            Write::Add(_) => (by, Effect::Added),
+        };
+        LastWrite { epoch, stamp: stamps[by], effect }
+    }
+
+    pub(super) fn touch(&self) -> usize {
+        self.stamp.ts.0 as usize ^ self.effect as usize
+    }
+
     pub(super) fn epoch(&self) -> Epoch {
         self.epoch
     }
@@ -84,13 +99,6 @@ impl LastWrite {
     }
 }
 
-#[derive(Default)]
-pub(super) struct Recent {
-    writes: LastWrites,
-    /// How many have gone to scratch rows. It keeps their names apart, though a copy may repeat a write.
-    moved: u64,
-}
-
 fn writes_in(epoch: Epoch, slice: History) -> Vec<(Key, LastWrite)> {
     let History::Slice { keys, headers, written, .. } = slice else { return Vec::new() };
     let stamps = Vec::from_iter(headers.iter().map(Header::stamp));
@@ -99,18 +107,22 @@ fn writes_in(epoch: Epoch, slice: History) -> Vec<(Key, LastWrite)> {
 
 impl<S: Store + ?Sized> Ledger<S> {
     /// Notes writes that are going into the history.
-    pub fn note_written(&mut self, writes: impl IntoIterator<Item = (Key, LastWrite)>) {
+    pub fn note_written(
+        &mut self,
+        writes: impl IntoIterator<Item = (impl Borrow<Key>, LastWrite)>,
+    ) {
         let [oldest, in_memory] = self.metadata().watermarks.both();
         let (mut rows, mut adds) = (ScratchRows::new(), Vec::new());
         for (key, write) in writes.into_iter().filter(|(_, write)| write.epoch > oldest.epoch) {
+            let key: &Key = key.borrow();
             if write.epoch > in_memory.epoch {
-                self.recent.writes.insert(key, write);
+                self.keys.note_write(key, write);
             } else if write.effect == Effect::Added {
-                adds.push((key, write));
+                adds.push((key.clone(), write));
             } else {
                 let name = schema::stamped(schema::OLDER_WRITES, key.as_str(), write.stamp);
-                self.recent.moved += 1;
-                rows.insert([name, encode(&self.recent.moved)].concat(), encode(&write));
+                self.moved_writes += 1;
+                rows.insert([name, encode(&self.moved_writes)].concat(), encode(&write));
             }
         }
         if !rows.is_empty() {
@@ -130,7 +142,7 @@ impl<S: Store + ?Sized> Ledger<S> {
     }
 
     pub(super) fn forget_recent(&mut self) {
-        self.recent = Recent::default();
+        self.keys.forget_writes_of(..);
         self.forget_older();
     }
 
@@ -156,7 +168,8 @@ impl<S: Store + ?Sized> Ledger<S> {
             self.forget_older();
         }
         if in_memory > before.in_memory.epoch {
-            let leaving = self.recent.writes.take_through(in_memory);
+            let leaving = self.keys.last_writes_of(oldest + 1..=in_memory);
+            self.keys.forget_writes_of(..=in_memory);
             self.note_written(leaving);
         }
     }
@@ -176,7 +189,7 @@ impl<S: Store + ?Sized> Ledger<S> {
     }
 
     fn last_add(&self, key: &Key) -> Option<LastWrite> {
-        let last = self.recent.writes.get(key).copied().or_else(|| self.older_add(key));
+        let last = self.keys.last_write(key).copied().or_else(|| self.older_add(key));
         last.filter(|last| last.effect == Effect::Added)
     }
 
@@ -197,7 +210,7 @@ impl<S: Store + ?Sized> Ledger<S> {
         ranges: &[Found],
         reach: Reach,
     ) -> Result<bool, CutShort> {
-        let mut written = keys.clone().filter_map(|key| Some((key, self.recent.writes.get(key)?)));
+        let mut written = keys.clone().filter_map(|key| Some((key, self.keys.last_write(key)?)));
         // Only a transaction that has long been undecided has a watermark from before what is in memory.
         let is_in_memory = watermark >= self.metadata().watermarks.in_memory.epoch;
         Ok(written.all(|(key, last)| self.shows(key, self.stored_stamp(key), last))
@@ -216,9 +229,11 @@ impl<S: Store + ?Sized> Ledger<S> {
     /// It passes no more keys than the scan itself did.
     fn shows_range(&self, found: &Found) -> bool {
         let shows = |key: &Key, last: &LastWrite| self.shows(key, found.writer_of(key), last);
-        let writes = &self.recent.writes;
-        writes.all_records_in(found.range, shows)
-            && found.records.iter().all(|(key, _)| writes.get(key).is_none_or(|it| shows(key, it)))
+        self.keys.all_records_in(found.range, shows)
+            && found
+                .records
+                .iter()
+                .all(|(key, _)| self.keys.last_write(key).is_none_or(|it| shows(key, it)))
     }
 
     fn shows_older_writes<'a>(
@@ -235,9 +250,8 @@ impl<S: Store + ?Sized> Ledger<S> {
             self.note_work(KEY_WORK_BYTES + work_bytes);
             walk.bytes_left().map(|_| last)
         };
-        let is_last = |key: &Key, it: &LastWrite| {
-            it.epoch > watermark && self.recent.writes.get(key).is_none()
-        };
+        let is_last =
+            |key: &Key, it: &LastWrite| it.epoch > watermark && self.keys.last_write(key).is_none();
         for key in keys {
             self.note_work(SEEK_WORK_BYTES);
             let last = last_of(key)?.or_else(|| self.older_add(key)).filter(|it| is_last(key, it));

@@ -1,204 +1,154 @@
 //! The rows of the store's data that were last written or fetched.
 //!
 //! Most records are read soon after they are written, or all the time. Rows are copied end to end
-//! into a ring, over the oldest, so nothing is allocated, freed or evicted. The index has a cache
-//! line for each bucket, and forgets the oldest of a bucket that is full.
+//! into a ring, over the oldest, so nothing is allocated, freed or evicted. Six replicas vote on a read, and
+//! only two answer it. So that ring has only the outline of a document, and the whole lies in another.
 
-use std::hash::BuildHasher;
+use std::collections::VecDeque;
 
-use foldhash::quality::FixedState;
+use super::schema::Need;
+use super::slots::Position;
+use super::warm::touch;
 
-/// The ring is allocated an arc at a time, so that it can use what the heap has free.
+/// A ring is allocated an arc at a time, so that it can use what the heap has free.
 const ARC_BYTES: usize = 4 << 20;
-const ARCS: usize = 8;
-const RING_BYTES: usize = ARCS * ARC_BYTES;
+const OUTLINE_ARCS: usize = 8;
+const DOCUMENT_ARCS: usize = 5;
 
-/// Room for as many rows as the ring holds if they take 128 bytes each.
-const BUCKETS: usize = 1 << 15;
-const WAYS: usize = 8;
+/// A longer document is kept only once someone reads it. It costs more to copy at six replicas than to find at two.
+const UNASKED_BYTES: usize = 4 << 10;
 
-/// A row in the ring is two lengths, its key and its value. This length marks a key that is absent.
-const LENGTH_BYTES: usize = size_of::<u32>();
-const ABSENT: u32 = u32::MAX;
+#[derive(Default)]
+struct Ring<const ARCS: usize> {
+    arcs: VecDeque<Vec<u8>>,
+    /// How many arcs have been written over.
+    gone: u32,
+}
 
-/// Where a row begins, counted over all turns of the ring, and below that some bits of its key's
-/// hash. A bucket has at most one with the same bits, so a key's newest row hides its others.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Pointer(u64);
-
-impl Pointer {
-    fn new(position: usize, tag: u8) -> Pointer {
-        Pointer((position as u64) << u8::BITS | u64::from(tag))
+impl<const ARCS: usize> Ring<ARCS> {
+    /// The rest of its arc.
+    fn from(&self, Position { buffer, offset }: Position) -> Option<&[u8]> {
+        Some(&self.arcs.get(buffer.checked_sub(self.gone + 1)? as usize)?[offset as usize..])
     }
 
-    fn position(self) -> usize {
-        (self.0 >> u8::BITS) as usize
+    /// What is longer than an arc gets a void position.
+    fn push(&mut self, pieces: &[&[u8]]) -> Position {
+        let bytes = pieces.iter().map(|piece| piece.len()).sum::<usize>();
+        if bytes > ARC_BYTES {
+            return Position::default();
+        }
+        if self.arcs.back().is_none_or(|arc| arc.len() + bytes > ARC_BYTES) {
+            let is_full = self.arcs.len() == ARCS;
+            let mut arc = self.arcs.pop_front_if(|_| is_full).unwrap_or_default();
+            self.gone += u32::from(is_full);
+            arc.clear();
+            arc.reserve_exact(ARC_BYTES);
+            self.arcs.push_back(arc);
+        }
+        let buffer = self.gone + self.arcs.len() as u32;
+        let arc = self.arcs.back_mut().expect("one has room");
+        let position = Position { buffer, offset: arc.len() as u32 };
+        pieces.iter().for_each(|piece| arc.extend_from_slice(piece));
+        position
     }
 
-    fn tag(self) -> u8 {
-        self.0 as u8
+    fn clear(&mut self) {
+        self.gone += self.arcs.drain(..).len() as u32;
     }
 }
 
-#[derive(Clone, Copy, Default)]
-#[repr(align(64))]
-struct Bucket([Pointer; WAYS]);
-
-/// The arc that a position is in, and where in it.
-fn place(position: usize) -> (usize, usize) {
-    (position / ARC_BYTES % ARCS, position % ARC_BYTES)
+/// A row in the cache.
+pub(super) struct Cached<'a> {
+    pub key: &'a [u8],
+    /// Empty for a key that is absent.
+    outline: &'a [u8],
+    whole_bytes: usize,
+    document: Position,
 }
 
-pub(crate) struct RowCache {
-    /// They grow during the first turn.
-    arcs: [Vec<u8>; ARCS],
-    /// The positions of the rows that count, unless the ring has come round to them again.
-    first: usize,
-    next: usize,
-    /// Empty until the first row.
-    index: Vec<Bucket>,
-    hasher: FixedState,
+#[derive(Default)]
+pub(super) struct RowCache {
+    /// Each is three lengths, the position of its document, its key and its outline.
+    outlines: Ring<OUTLINE_ARCS>,
+    documents: Ring<DOCUMENT_ARCS>,
 }
 
 impl RowCache {
-    /// The `seed` says which keys share a bucket, so that a simulated run can be repeated.
-    pub fn new(seed: u64) -> RowCache {
-        // A pointer that was never set is to position 0.
-        let (first, next) = (RING_BYTES, RING_BYTES);
-        let hasher = FixedState::with_seed(seed);
-        RowCache { arcs: Default::default(), first, next, index: Vec::new(), hasher }
-    }
-
     pub fn clear(&mut self) {
-        self.first = self.next;
+        self.outlines.clear();
     }
 
-    fn bucket_and_tag(&self, key: &[u8]) -> (usize, u8) {
-        let hash = self.hasher.hash_one(key);
-        ((hash >> u8::BITS) as usize % BUCKETS, hash as u8)
+    pub fn holds(&self, position: Position) -> bool {
+        position.buffer > self.outlines.gone
     }
 
-    fn holds(&self, pointer: Pointer) -> bool {
-        pointer.position() >= self.first.max(self.next - RING_BYTES)
+    pub fn touch(&self, position: Position) -> usize {
+        self.outlines.from(position).map_or(0, touch)
+    }
+
+    #[inline]
+    pub fn at(&self, position: Position) -> Option<Cached<'_>> {
+        let (numbers, rest) = self.outlines.from(position)?.split_first_chunk::<20>()?;
+        let number = |place: usize| u32::from_le_bytes(numbers.as_chunks().0[place]);
+        let (key, rest) = rest.split_at(number(0) as usize);
+        let (outline, whole_bytes) = (&rest[..number(1) as usize], number(2) as usize);
+        let document = Position { buffer: number(3), offset: number(4) };
+        Some(Cached { key, outline, whole_bytes, document })
     }
 
     /// `Some(None)` for a key that is known to be absent.
-    pub fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
-        let (bucket, tag) = self.bucket_and_tag(key);
-        let mut pointers = self.index.get(bucket)?.0.into_iter();
-        let pointer = pointers.find(|it| it.tag() == tag && self.holds(*it))?;
-        let (arc, offset) = place(pointer.position());
-        let (key_bytes, rest) = self.arcs[arc][offset..].split_first_chunk()?;
-        let (value_bytes, rest) = rest.split_first_chunk()?;
-        let (theirs, rest) = rest.split_at(u32::from_le_bytes(*key_bytes) as usize);
-        let value_bytes = Some(u32::from_le_bytes(*value_bytes)).filter(|it| *it != ABSENT);
-        (theirs == key).then(|| value_bytes.map(|bytes| &rest[..bytes as usize]))
-    }
-
-    pub fn put(&mut self, key: &[u8], value: Option<&[u8]>) {
-        let bytes = 2 * LENGTH_BYTES + key.len() + value.map_or(0, <[u8]>::len);
-        if bytes > ARC_BYTES {
-            return self.clear();
+    pub fn get(&self, position: Position, need: Need) -> Option<Option<&[u8]>> {
+        let Cached { outline, whole_bytes, document, .. } = self.at(position)?;
+        if need == Need::Outline || outline.len() == whole_bytes {
+            return Some(Some(outline).filter(|row| !row.is_empty()));
         }
-        let position = self.take_room(bytes);
-        let lengths = [key.len() as u32, value.map_or(ABSENT, |value| value.len() as u32)];
-        let lengths = lengths.map(u32::to_le_bytes);
-        let (arc, offset) = place(position);
-        let mut room = &mut self.arcs[arc][offset..];
-        for piece in [lengths.as_flattened(), key, value.unwrap_or_default()] {
-            room.split_off_mut(..piece.len()).expect("room was taken").copy_from_slice(piece);
-        }
-
-        self.index.resize(BUCKETS, Bucket::default());
-        let (bucket, tag) = self.bucket_and_tag(key);
-        let pointers = self.index[bucket].0.iter_mut();
-        let way = pointers.min_by_key(|it| (it.position() == 0 || it.tag() != tag, **it));
-        *way.expect("a bucket has ways") = Pointer::new(position, tag);
+        Some(Some(&self.documents.from(document)?[..whole_bytes]))
     }
 
-    /// Costs no room, unlike putting that the key is absent.
-    pub fn forget(&mut self, key: &[u8]) {
-        let (bucket, tag) = self.bucket_and_tag(key);
-        let pointers = self.index.get_mut(bucket).into_iter().flat_map(|bucket| &mut bucket.0);
-        pointers.filter(|it| it.tag() == tag).for_each(|it| *it = Pointer::default());
-    }
-
-    /// No row goes past the end of an arc.
-    fn take_room(&mut self, bytes: usize) -> usize {
-        let fits = self.next % ARC_BYTES + bytes <= ARC_BYTES;
-        let position = if fits { self.next } else { self.next.next_multiple_of(ARC_BYTES) };
-        self.next = position + bytes;
-        let (arc, offset) = place(position);
-        let arc = &mut self.arcs[arc];
-        arc.reserve_exact(ARC_BYTES - arc.len());
-        arc.resize(arc.len().max(offset + bytes), 0);
-        position
+    /// Takes a whole row, and keeps what there is a `need` for, or may soon be.
+    pub fn push(&mut self, key: &[u8], row: Option<&[u8]>, need: Need) -> Position {
+        let row = row.unwrap_or_default();
+        let (outline, is_wanted) =
+            (Need::Outline.of(row), need == Need::Whole || row.len() <= UNASKED_BYTES);
+        let document =
+            (is_wanted && outline.len() < row.len()).then(|| self.documents.push(&[row]));
+        let Position { buffer, offset } = document.unwrap_or_default();
+        let numbers = [key.len() as u32, outline.len() as u32, row.len() as u32, buffer, offset];
+        self.outlines.push(&[numbers.map(u32::to_le_bytes).as_flattened(), key, outline])
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::HashMap;
+    use ledgerline_protocol::{Stamp, encode};
 
     use super::*;
+    use crate::state::schema::Stored;
 
     #[test]
-    fn the_oldest_rows_make_way_when_others_come_or_grow() {
-        let mut cache = RowCache::new(1);
-        let mut check = |key: &str, sizes: &[Option<usize>], expected: &str| {
-            for bytes in sizes {
-                cache.put(key.as_bytes(), bytes.map(|bytes| vec![1; bytes]).as_deref());
-            }
-            let is_held = |key: &&str| cache.get(key.as_bytes()).is_some();
-            assert_eq!(
-                String::from_iter(["a", "b", "c", "d"].into_iter().filter(is_held)),
-                expected
-            );
-        };
-        let most_of_an_arc = Some(ARC_BYTES * 2 / 3);
-        check("a", &[most_of_an_arc], "a");
-        check("b", &[most_of_an_arc], "ab");
-        check("c", &[Some(1)], "abc");
-        check("c", &[most_of_an_arc; ARCS - 2], "abc");
-        check("c", &[most_of_an_arc], "bc");
-        check("c", &[None], "bc");
-        check("d", &[most_of_an_arc], "cd");
-        // A row is held when the ring has come round to its very first byte, and no longer.
-        let rest_of_the_arc = ARC_BYTES - ARC_BYTES * 2 / 3 - 2 * (2 * LENGTH_BYTES + 1);
-        check("a", &[most_of_an_arc; ARCS - 2], "acd");
-        check("b", &[most_of_an_arc, Some(rest_of_the_arc)], "abd");
-        check("b", &[None], "ab");
-        check("d", &[Some(ARC_BYTES)], "");
+    fn the_oldest_rows_make_way_when_others_come() {
+        let mut cache = RowCache::default();
+        let row = |number: usize| vec![1 + number as u8; ARC_BYTES * 2 / 5];
+        let positions =
+            Vec::from_iter((0..40).map(|it| cache.push(b"a", Some(&row(it)), Need::Whole)));
+        for (number, position) in positions.into_iter().enumerate() {
+            let expected = (number >= 40 - 2 * OUTLINE_ARCS).then(|| row(number));
+            assert_eq!(cache.holds(position), expected.is_some());
+            assert!(cache.get(position, Need::Whole) == expected.as_deref().map(Some));
+        }
+        let too_long = cache.push(b"a", Some(&vec![1; ARC_BYTES]), Need::Whole);
+        assert!(!cache.holds(too_long) && cache.at(too_long).is_none());
     }
 
-    /// There are more keys than pointers, so buckets overflow and tags clash, over several turns.
     #[test]
-    fn it_answers_with_the_last_row_that_was_put_or_not_at_all() {
-        const KEYS: u64 = 400_000;
-        let (mut cache, mut model, mut hits) = (RowCache::new(1), HashMap::new(), 0);
-        let draw = |step: u64, what: u8| FixedState::default().hash_one((step, what));
-        for step in 0..2_000_000 {
-            let key = (draw(step, 0) % KEYS).to_le_bytes();
-            let value = Some(step.to_le_bytes().repeat((draw(step, 1) % 16) as usize));
-            let value = value.filter(|_| draw(step, 2) % 8 > 0);
-            cache.put(&key, value.as_deref());
-            assert_eq!(cache.get(&key), Some(value.as_deref()));
-            model.insert(key, value);
-
-            let other = (draw(step, 3) % KEYS).to_le_bytes();
-            if let Some(found) = cache.get(&other) {
-                assert_eq!(Some(found), model.get(&other).map(Option::as_deref));
-                hits += 1;
-            }
-            if step % 16 == 0 {
-                cache.forget(&other);
-                model.remove(&other);
-            }
-            if step == 800_000 {
-                cache.clear();
-                model.clear();
-            }
-        }
-        assert!(hits > 800_000, "{hits}");
+    fn documents_make_way_and_their_outlines_stay() {
+        let mut cache = RowCache::default();
+        let row = encode(&Stored::Record { stamp: Stamp::default(), value: [b'\n'; 1_500].into() });
+        let first = cache.push(b"a", Some(&row), Need::Outline);
+        assert_eq!(cache.get(first, Need::Whole), Some(Some(&row[..])));
+        (0..OUTLINE_ARCS * ARC_BYTES / row.len())
+            .for_each(|_| _ = cache.push(b"b", Some(&row), Need::Outline));
+        assert_eq!(cache.get(first, Need::Whole), None);
+        assert_eq!(cache.get(first, Need::Outline), Some(Some(Need::Outline.of(&row))));
     }
 }

@@ -194,8 +194,8 @@ fn decode_value(reader: &mut impl Read) -> io::Result<Value> {
     Ok(Value::with_digest(digest.unwrap_or_else(|| Value::digest_of(&bytes)), bytes))
 }
 
-/// A longer row is outlined. One that is read again within seconds costs less to keep than to find.
-const OUTLINED_FROM_BYTES: usize = 2 << 10;
+/// A longer row is outlined.
+const OUTLINED_FROM_BYTES: usize = 512;
 
 /// An encoded [`Stored::Record`] or its [outline](Need::of), where it lies.
 pub(crate) struct RecordRow<'a> {
@@ -246,11 +246,6 @@ impl Need {
         let longest = &rest[..rest.len().min(limits::FIELD_BYTES + 1)];
         let line = longest.split_inclusive(|byte| *byte == b'\n').next().unwrap_or_default();
         &row[..row.len() - rest.len() + line.len()]
-    }
-
-    /// Whether a row or an outline is enough.
-    pub fn is_met_by(self, row: &[u8]) -> bool {
-        self == Need::Outline || RecordRow::of(row).is_none_or(|record| record.is_whole())
     }
 }
 
@@ -486,7 +481,7 @@ mod tests {
             assert_eq!((record.stamp, record.length), (stamp, value.len()));
             assert_eq!(Fields::of(record.beginning()), Fields::of(&value));
             assert!(record.beginning().len() <= line.min(limits::FIELD_BYTES) + 1);
-            assert_eq!(Need::Whole.is_met_by(outline), outline == row);
+            assert_eq!(record.is_whole(), outline == row);
         }
     }
 }

@@ -8,7 +8,6 @@
 //! every seal but those in between.
 
 use std::borrow::Borrow;
-use std::cell::RefCell;
 use std::ops::{ControlFlow, Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -114,10 +113,8 @@ impl<S: Store + ?Sized> Ledger<S> {
         };
         // The vote on a write has usually read its row.
         for key in keys {
-            let cache = RefCell::borrow(&self.cache);
-            let cached = cache.get(key.borrow().as_str().as_bytes());
-            match cached.filter(|row| row.is_none_or(|row| Need::Whole.is_met_by(row))) {
-                Some(row) => loaded_bytes += keep(key.borrow(), row),
+            match self.keys.with_row(key.borrow(), Need::Whole, |row| keep(key.borrow(), row)) {
+                Some(bytes) => loaded_bytes += bytes,
                 None => missing.push(key),
             }
         }

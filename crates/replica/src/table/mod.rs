@@ -12,13 +12,16 @@ mod proofs;
 mod rounds;
 mod spill;
 mod talk;
+mod warming;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::hash::BuildHasher;
 use std::ops::{Index, IndexMut, Range, RangeBounds};
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
 use ledgerline_protocol::{
     Address, Epoch, Header, MemberId, Part, Said, SealedIds, Stamp, Timestamp,
 };
@@ -32,6 +35,7 @@ pub(crate) use entry::Entry;
 pub(crate) use pending::Pending;
 pub(crate) use proofs::{KeptBatch, PATH_BYTES, Proof, Proofs, batch_bytes};
 pub(crate) use talk::{Heard, Talk};
+pub(crate) use warming::{warm_headers, warm_parts};
 
 /// Names an entry until that is applied or spilled, which no lookup brings about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,9 +54,12 @@ pub(crate) enum Stage {
 
 #[derive(Default)]
 pub(crate) struct Table {
-    slab: Slab<(u32, Entry)>,
+    /// They are boxed, so that growing copies little.
+    slab: Slab<(u32, Box<Entry>)>,
     serial: u32,
-    by_stamp: HashMap<Stamp, Handle>,
+    /// Each with the hash of its stamp.
+    by_stamp: HashTable<(u64, Handle)>,
+    hasher: RandomState,
     order: BTreeMap<Stamp, Handle>,
     /// Those that hold up a report: held and undecided, or committed with no part here.
     unsettled: BTreeSet<Stamp>,
@@ -110,7 +117,14 @@ impl Table {
 
     /// One that is in memory.
     pub fn find(&self, stamp: Stamp) -> Option<Handle> {
-        self.by_stamp.get(&stamp).copied()
+        let hash = self.hasher.hash_one(stamp);
+        self.by_stamp.find(hash, |it| it.0 == hash && self[it.1].stamp == stamp).map(|it| it.1)
+    }
+
+    /// Nearly always the entry of this stamp, which it does not read.
+    fn guess(&self, stamp: Stamp) -> Option<&Entry> {
+        let hash = self.hasher.hash_one(stamp);
+        self.by_stamp.find(hash, |it| it.0 == hash).map(|it| &self[it.1])
     }
 
     /// The same, for a look at it.
@@ -193,9 +207,10 @@ impl Table {
     fn insert(&mut self, entry: Entry) -> Handle {
         self.serial = self.serial.wrapping_add(1);
         let (stamp, serial) = (entry.stamp, self.serial);
-        let handle = Handle { slot: self.slab.insert((serial, entry)) as u32, serial };
-        assert!(self.by_stamp.insert(stamp, handle).is_none(), "a stamp has one entry");
-        self.order.insert(stamp, handle);
+        let handle = Handle { slot: self.slab.insert((serial, entry.into())) as u32, serial };
+        assert!(self.order.insert(stamp, handle).is_none(), "a stamp has one entry");
+        let hash = self.hasher.hash_one(stamp);
+        self.by_stamp.insert_unique(hash, (hash, handle), |it| it.0);
         handle
     }
 
@@ -272,10 +287,11 @@ impl Table {
     }
 
     /// Takes a transaction, and all that hangs on it, out of memory.
-    pub fn evict(&mut self, cx: &mut Context, stamp: Stamp) -> Entry {
-        let handle = self.by_stamp.remove(&stamp).expect("only a known one is evicted");
+    pub fn evict(&mut self, cx: &mut Context, stamp: Stamp) -> Box<Entry> {
+        let handle = self.order.remove(&stamp).expect("only a known one is evicted");
+        let found = self.by_stamp.find_entry(self.hasher.hash_one(stamp), |it| it.1 == handle);
+        found.expect("every entry can be found").remove();
         self.set_lock(cx, handle, Lock::None);
-        self.order.remove(&stamp);
         self.unsettled.remove(&stamp);
         let (_, mut entry) = self.slab.remove(handle.slot as usize);
         if let Some(header) = &entry.header {

@@ -26,7 +26,7 @@ fn advance(ledger: &mut Ledger<Map>, oldest: u64, in_memory: u64) {
 
 /// Every add is to a new counter. The older watermark stays where the hold-up began.
 fn after_a_hold_up(is_restart: bool) -> Ledger<Map> {
-    let mut ledger = Ledger::open(Map::default(), 0);
+    let mut ledger = Ledger::open(Map::default());
     for epoch in 1..=EPOCHS {
         advance(&mut ledger, 0, if is_restart { EPOCHS } else { epoch } - 1);
         let numbers = (epoch - 1) * ADDS_IN_AN_EPOCH..epoch * ADDS_IN_AN_EPOCH;
@@ -38,9 +38,9 @@ fn after_a_hold_up(is_restart: bool) -> Ledger<Map> {
 #[test]
 fn the_counters_of_a_long_hold_up_do_not_fill_the_memory() {
     for is_restart in [false, true] {
-        let Ledger { recent, .. } = after_a_hold_up(is_restart);
-        assert_eq!(recent.writes.len(), ADDS_IN_AN_EPOCH as usize);
-        assert!(recent.writes.get(&counter(EPOCHS * ADDS_IN_AN_EPOCH - 1)).is_some());
+        let Ledger { keys, .. } = after_a_hold_up(is_restart);
+        assert_eq!(keys.last_writes_of(..).len(), ADDS_IN_AN_EPOCH as usize);
+        assert!(keys.last_write(&counter(EPOCHS * ADDS_IN_AN_EPOCH - 1)).is_some());
     }
 }
 
@@ -54,7 +54,7 @@ fn yet_each_can_be_held_against_its_last_add() {
 #[test]
 fn a_last_add_is_not_lost_or_set_back_unseen() {
     for is_set_back in [false, true] {
-        let mut ledger = Ledger::open(Map::default(), 0);
+        let mut ledger = Ledger::open(Map::default());
         advance(&mut ledger, 0, 2);
         ledger.note_written([(counter(0), write(1, Effect::Added))]);
         let earlier = ledger.store.0.clone();
@@ -75,7 +75,7 @@ fn a_key_or_a_range_is_held_against_the_last_write_wherever_that_lies() {
     let (key, range) = (Key::from("rec/r0/g/x"), KeyRange::prefix("rec/r0/g/"));
     for effects in [[Effect::Put, Effect::Deleted], [Effect::Deleted, Effect::Put]] {
         for (in_memory, watermark) in (0..4).flat_map(|it| (0..=it).map(move |other| (it, other))) {
-            let mut ledger = Ledger::open(Map::default(), 0);
+            let mut ledger = Ledger::open(Map::default());
             // A copy that begins again repeats its writes.
             for (epoch, effect) in [1, 2].into_iter().zip(effects).cycle().take(4) {
                 advance(&mut ledger, 0, in_memory);

@@ -46,7 +46,7 @@ struct Model {
 
 impl Model {
     fn after(steps: u64, most_memory_bytes: usize, mut look: impl FnMut(&Model, u64)) -> Model {
-        let mut model = Model { ledger: Ledger::open(Map::default(), 0), rows: ScratchRows::new() };
+        let mut model = Model { ledger: Ledger::open(Map::default()), rows: ScratchRows::new() };
         model.ledger.scratch.most_memory_bytes = most_memory_bytes;
         for step in 0..steps {
             let draws = (0..draw(step, 0) as u8 % 16).map(|it| draw(step, 1 + it));
@@ -101,7 +101,7 @@ fn no_row_is_lost_or_brought_back_or_exchanged_unseen() {
 /// Or the new sums would vouch for what is left.
 #[test]
 fn a_loss_is_not_forgotten_when_its_span_is_cut() {
-    let mut ledger = Ledger::open(Map::default(), 0);
+    let mut ledger = Ledger::open(Map::default());
     let row = |number: u8| ScratchRows::from([(vec![SPACE, number], vec![0; 100])]);
     ledger.put_scratch(&row(0));
     ledger.store.0.remove(&[SPACE, 0][..]);

@@ -1,0 +1,225 @@
+//! All that memory has about keys, under one hash table.
+//!
+//! ```text
+//!                 +--> holders       who has a lock on it, and its committed writes that are not sealed
+//!   key --> slot -+--> last_writes   the last thing that the sealed history did to it
+//!                 +--> row_cache     its row in the store
+//! ```
+//!
+//! `conflicts` has the questions that are asked of the locks.
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Bound, RangeBounds};
+use std::sync::Arc;
+
+use ledgerline_protocol::{Epoch, Item, Key, KeyRange, Part, Stamp};
+
+use super::holders::{Handle, Holders, OnKey};
+use super::last_writes::LastWrites;
+use super::recent::LastWrite;
+use super::row_cache::RowCache;
+use super::schema::Need;
+use super::slots::{Position, Slot, Slots, Targets};
+use super::warm::warm;
+use crate::safety::vote_rules::Lock;
+
+/// Beside so many locks on keys, those keys are always kept in order. To sort them all at once would make a tick long.
+const SORTED_AT_ONCE: usize = 1 << 17;
+
+#[derive(Default)]
+pub(crate) struct KeyTable {
+    slots: RefCell<Slots>,
+    holders: Holders,
+    last_writes: LastWrites,
+    /// Exactly what the store's data holds now, for some keys.
+    rows: RefCell<RowCache>,
+    /// The locks on ranges, by their prefix.
+    pub(super) ranges: BTreeMap<Key, Vec<(KeyRange, Stamp, Lock)>>,
+    /// How many locks there are on keys.
+    locks: usize,
+    /// The locked keys that are or were written, from the first scan until a [`rest`](Self::rest) finds it unused.
+    order: OnceCell<BTreeSet<Key>>,
+    scanned: Cell<bool>,
+    pub(super) work_bytes: Cell<usize>,
+}
+
+fn bytes(key: &Key) -> &[u8] {
+    key.as_str().as_bytes()
+}
+
+impl KeyTable {
+    fn slot(&self, key: &[u8]) -> Slot {
+        self.slots.borrow().get(key, Targets(&self.holders, &self.last_writes, &self.rows.borrow()))
+    }
+
+    /// See [`warm`].
+    pub fn warm<'a>(&self, keys: impl IntoIterator<Item = &'a Key>) {
+        let (slots, rows) = (self.slots.borrow(), self.rows.borrow());
+        let hashes = Vec::from_iter(keys.into_iter().map(|key| slots.hash(bytes(key))));
+        let mut found = Vec::with_capacity(hashes.len());
+        found.extend(hashes.into_iter().filter_map(|hash| slots.guess(hash)));
+        warm(found.iter().map(|slot| {
+            let last_write = self.last_writes.write_at(slot.last_write).map_or(0, LastWrite::touch);
+            last_write ^ rows.touch(slot.row) ^ slot.locks.map_or(0, |it| self.holders.touch(it))
+        }));
+    }
+
+    /// The same, for a change to the locks of some parts.
+    pub fn warm_locks<'a>(&self, handles: impl Iterator<Item = &'a Handle> + Clone) {
+        self.holders.warm(handles);
+    }
+
+    pub(super) fn on(&self, key: &Key) -> Option<OnKey<'_>> {
+        self.slot(bytes(key)).locks.map(|place| self.holders.at(place))
+    }
+
+    /// Changes a part's lock to a different one.
+    pub fn change(
+        &mut self,
+        stamp: Stamp,
+        part: &Arc<Part>,
+        handle: &mut Handle,
+        before: Lock,
+        after: Lock,
+    ) {
+        match before {
+            Lock::None => *handle = self.enter(stamp, part, after),
+            _ => self.holders.change(handle, after),
+        }
+        if after == Lock::None {
+            self.leave(part, handle);
+        }
+        for scan in &part.scans {
+            let locks = self.ranges.entry(scan.range.prefix.clone()).or_default();
+            locks.retain(|(range, other, _)| (range, *other) != (&scan.range, stamp));
+            if after != Lock::None {
+                locks.push((scan.range.clone(), stamp, after));
+            } else if locks.is_empty() {
+                self.ranges.remove(&scan.range.prefix);
+            }
+        }
+    }
+
+    fn enter(&mut self, stamp: Stamp, part: &Arc<Part>, lock: Lock) -> Handle {
+        self.locks += part.items.len();
+        if self.locks >= SORTED_AT_ONCE {
+            self.order();
+        }
+        let KeyTable { slots, holders, last_writes, rows, order, .. } = self;
+        if let Some(order) = order.get_mut() {
+            order.extend(part.writes().map(|(key, _)| key.clone()));
+        }
+        let handle = holders.add(stamp, part, lock);
+        for (Item { key, .. }, item) in part.items.iter().zip(0..) {
+            let slot =
+                slots.get_mut().entry(bytes(key), Targets(holders, last_writes, rows.get_mut()));
+            slot.locks = Some(holders.lock(&handle, item, slot.locks));
+        }
+        handle
+    }
+
+    fn leave(&mut self, part: &Part, handle: &Handle) {
+        self.locks -= part.items.len();
+        let KeyTable { slots, holders, last_writes, rows, order, .. } = self;
+        holders.remove(handle, |holders, key, place| {
+            if slots.get_mut().unlock(
+                bytes(key),
+                place,
+                Targets(holders, last_writes, rows.get_mut()),
+            ) {
+                order.get_mut().map(|order| order.remove(key));
+            }
+        });
+    }
+
+    fn order(&self) -> &BTreeSet<Key> {
+        self.scanned.set(true);
+        let writes = || self.holders.parts().flat_map(Part::writes);
+        self.order.get_or_init(|| writes().map(|(key, _)| key.clone()).collect())
+    }
+
+    /// The keys in a range that anyone has locked for a write, in order. One that was may stay while others read it.
+    pub fn written_in<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a Key> {
+        let from = self.order().range::<str, _>((range.start(), Bound::Unbounded));
+        from.take_while(|key| range.contains(key.as_str()))
+    }
+
+    /// Stops keeping order unless there was a scan since the last call. Call it once an epoch: then
+    /// no pattern of scans costs much more than keeping order all the time would.
+    pub fn rest(&mut self) {
+        if !self.scanned.take() && self.locks < SORTED_AT_ONCE {
+            self.order.take();
+        }
+    }
+
+    /// Has a `look` at as much of a key's row as there is a `need` for, if that is cached, or at its absence.
+    pub(super) fn with_row<T>(
+        &self,
+        key: &Key,
+        need: Need,
+        look: impl FnOnce(Option<&[u8]>) -> T,
+    ) -> Option<T> {
+        self.rows.borrow().get(self.slot(bytes(key)).row, need).map(look)
+    }
+
+    /// Caches the whole `row` that the store has for a key, or that it has none.
+    pub(super) fn keep_row(&self, key: &[u8], row: Option<&[u8]>, need: Need) {
+        let (mut slots, mut rows) = (self.slots.borrow_mut(), self.rows.borrow_mut());
+        let slot = slots.entry(key, Targets(&self.holders, &self.last_writes, &rows));
+        slot.row = rows.push(key, row, need);
+    }
+
+    /// Costs no room, unlike keeping that the key is absent.
+    pub(super) fn forget_row(&mut self, key: &[u8]) {
+        if self.slot(key).row != Position::default() {
+            let targets = Targets(&self.holders, &self.last_writes, self.rows.get_mut());
+            self.slots.get_mut().entry(key, targets).row = Position::default();
+        }
+    }
+
+    pub(super) fn forget_rows(&mut self) {
+        self.rows.get_mut().clear();
+    }
+
+    pub(super) fn last_write(&self, key: &Key) -> Option<&LastWrite> {
+        self.last_writes.write_at(self.slot(bytes(key)).last_write)
+    }
+
+    /// Keeps a sealed write unless the key has a later one. A copy that begins again repeats earlier writes.
+    pub(super) fn note_write(&mut self, key: &Key, write: LastWrite) {
+        let targets = Targets(&self.holders, &self.last_writes, self.rows.get_mut());
+        let slot = self.slots.get_mut().entry(bytes(key), targets);
+        if self.last_writes.write_at(slot.last_write).is_none_or(|kept| kept.is_before(&write)) {
+            slot.last_write = self.last_writes.push(key.as_str(), write);
+        }
+    }
+
+    fn is_last_write(&self, key: &str, position: Position) -> bool {
+        self.slot(key.as_bytes()).last_write == position
+    }
+
+    /// Whether something `holds` of each record that sealed writes have put in a range, and not deleted since.
+    pub(super) fn all_records_in(
+        &self,
+        range: &KeyRange,
+        mut holds: impl FnMut(&Key, &LastWrite) -> bool,
+    ) -> bool {
+        let is_last = |key: &str, position| self.is_last_write(key, position);
+        self.last_writes.all_puts_in(range, is_last, |key, write| holds(&key.into(), write))
+    }
+
+    /// The keys that were last written in some epochs.
+    pub(super) fn last_writes_of(&self, epochs: impl RangeBounds<Epoch>) -> Vec<(Key, LastWrite)> {
+        let lasts =
+            self.last_writes.of(epochs).filter(|((key, _), at)| self.is_last_write(key, *at));
+        lasts.map(|((key, write), _)| (key.into(), *write)).collect()
+    }
+
+    pub(super) fn forget_writes_of(&mut self, epochs: impl RangeBounds<Epoch>) {
+        self.last_writes.forget(epochs);
+    }
+}
+
+#[cfg(test)]
+mod tests;

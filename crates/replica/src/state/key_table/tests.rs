@@ -1,0 +1,124 @@
+use std::collections::HashMap;
+use std::hash::BuildHasher;
+
+use foldhash::quality::FixedState;
+use ledgerline_protocol::{Contents, Timestamp, Write};
+
+use super::*;
+use crate::state::schema::Written;
+
+fn deleter(key: &Key) -> Arc<Part> {
+    let items = vec![Item::new(key, None, Some(Write::Delete))];
+    Arc::new(Part::new(Contents { items, ..Contents::default() }))
+}
+
+fn lock(table: &mut KeyTable, key: &Key) -> Handle {
+    let mut handle = Handle::default();
+    table.change(Stamp::default(), &deleter(key), &mut handle, Lock::None, Lock::Prepared);
+    handle
+}
+
+fn unlock(table: &mut KeyTable, key: &Key, mut handle: Handle) {
+    table.change(Stamp::default(), &deleter(key), &mut handle, Lock::Prepared, Lock::None);
+}
+
+#[test]
+fn a_scan_sees_every_change_whether_or_not_order_was_being_kept() {
+    let (keys, range) = (["c/1", "b/3", "a/1", "b/1"].map(Key::from), KeyRange::prefix("b/"));
+    let scan = |table: &KeyTable| Vec::from_iter(table.written_in(&range).map(Key::to_string));
+    for rests in 0..3 {
+        let mut table = KeyTable::default();
+        let [_, second, ..] = keys.each_ref().map(|key| lock(&mut table, key));
+        assert_eq!(scan(&table), ["b/1", "b/3"]);
+        (0..rests).for_each(|_| table.rest());
+        assert_eq!(table.order.get().is_some(), rests < 2);
+        lock(&mut table, &"b/2".into());
+        unlock(&mut table, &keys[1], second);
+        assert_eq!(scan(&table), ["b/1", "b/2"]);
+    }
+}
+
+/// The keys in use drift, the ring turns several times, and each slot's three targets come and go apart.
+#[test]
+fn a_key_has_its_lock_its_last_write_and_its_last_row_or_none_and_void_slots_do_not_pile_up() {
+    let (mut table, mut hits) = (KeyTable::default(), 0);
+    let (mut rows, mut locks, mut writes) = (HashMap::new(), HashMap::new(), HashMap::new());
+    for step in 0..2_000_000_u64 {
+        let draw = |what: u8, below: u64| FixedState::default().hash_one((step, what)) % below;
+        let key = |what| Key::from(format!("a/{}", step + draw(what, 20_000)));
+        let row =
+            Some(step.to_le_bytes().repeat(1 + draw(1, 16) as usize)).filter(|_| draw(2, 8) > 0);
+        table.keep_row(bytes(&key(0)), row.as_deref(), Need::Whole);
+        assert_eq!(table.with_row(&key(0), Need::Whole, |it| it == row.as_deref()), Some(true));
+        rows.insert(key(0), row);
+
+        let (other, epoch) = (key(3), Epoch(2 + step / 4_000));
+        let check = |found: Option<&[u8]>| assert_eq!(found, rows[&other].as_deref());
+        hits += usize::from(table.with_row(&other, Need::Whole, check).is_some());
+        assert_eq!(table.on(&other).is_some(), locks.contains_key(&other));
+        assert_eq!(table.last_write(&other), writes.get(&other));
+        match draw(4, 16) {
+            0 => {
+                table.forget_row(bytes(&other));
+                rows.remove(&other);
+            }
+            1..4 => _ = locks.entry(other).or_insert_with_key(|key| lock(&mut table, key)),
+            4..8 => {
+                let stamp = Stamp { ts: Timestamp(step), ..Stamp::default() };
+                let write = LastWrite::new(epoch, &[stamp], &Written::Deleted);
+                table.note_write(&other, write);
+                writes.insert(other, write);
+            }
+            _ => {}
+        }
+        if step % 5_000 == 0 {
+            locks.drain().for_each(|(key, handle)| unlock(&mut table, &key, handle));
+            table.forget_writes_of(..epoch - 1);
+            writes.retain(|_, write| write.epoch() >= epoch - 1);
+        }
+        if step == 802_000 {
+            table.forget_rows();
+            rows.clear();
+        }
+    }
+    assert!(hits > 600_000, "{hits}");
+    assert!(table.slots.borrow().capacity() < 500_000);
+}
+
+/// Writes come late and twice, as a copy's do, and scans come between them.
+#[test]
+fn last_writes_answer_as_a_sorted_map_would() {
+    let (mut writes, mut model) = (KeyTable::default(), BTreeMap::<Key, LastWrite>::new());
+    for step in 100..40_000_u64 {
+        let draw = |what: u8, below: u64| FixedState::default().hash_one((step, what)) % below;
+        let key = |what| Key::from(format!("t/{}/{}", draw(what, 3), draw(what + 1, 60)));
+        let ts = step - draw(0, 100) * u64::from(draw(1, 4) == 0);
+        let (stamp, epoch) = (Stamp { ts: Timestamp(ts), ..Stamp::default() }, Epoch(ts / 64));
+        let written = match draw(2, 3) {
+            0 => Written::Deleted,
+            _ => Written::Put { by: 0, digest: None },
+        };
+        let write = LastWrite::new(epoch, &[stamp], &written);
+        writes.note_write(&key(3), write);
+        model.entry(key(3)).or_insert(write).follow(write);
+        assert_eq!(writes.last_write(&key(5)), model.get(&key(5)));
+
+        let prefix = KeyRange::prefix(format!("t/{}/", draw(7, 3)));
+        let range = KeyRange { after: (draw(9, 2) == 0).then(|| key(7)), ..prefix };
+        let mut found = BTreeMap::new();
+        if step % 7 == 0 {
+            assert!(
+                writes.all_records_in(&range, |key, it| found.insert(key.clone(), *it).is_none())
+            );
+            let expected =
+                model.iter().filter(|(key, it)| it.is_put() && range.contains(key.as_str()));
+            assert!(found.iter().eq(expected), "at step {step}");
+        }
+        if step % 200 == 0 {
+            let taken = BTreeMap::from_iter(writes.last_writes_of(..=epoch - 3));
+            writes.forget_writes_of(..=epoch - 3);
+            assert!(taken.into_iter().eq(model.extract_if(.., |_, it| it.epoch() <= epoch - 3)));
+            assert_eq!(writes.last_writes_of(..).len(), model.len());
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! The hash table of the [`KeyTable`](super::KeyTable). It holds no key, since whatever a slot points to does.
+
+use std::hash::BuildHasher;
+
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
+
+use super::holders::{Holders, Place};
+use super::last_writes::LastWrites;
+use super::row_cache::RowCache;
+
+/// The table is in so many pieces, and one is rebuilt at a time, so that no tick is long.
+const PIECES: usize = 32;
+
+/// A place in a queue of buffers, which are numbered from 1. It is void once its buffer has left the queue.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Position {
+    pub buffer: u32,
+    pub offset: u32,
+}
+
+/// Where to find all that memory has about one key.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Slot {
+    hash: u64,
+    pub locks: Option<Place>,
+    pub last_write: Position,
+    pub row: Position,
+}
+
+/// What slots point into.
+#[derive(Clone, Copy)]
+pub(super) struct Targets<'a>(pub &'a Holders, pub &'a LastWrites, pub &'a RowCache);
+
+impl Targets<'_> {
+    fn is_live(self, slot: &Slot) -> bool {
+        let Targets(_, last_writes, rows) = self;
+        slot.locks.is_some()
+            || rows.holds(slot.row)
+            || last_writes.write_at(slot.last_write).is_some()
+    }
+
+    fn is_for(self, slot: &Slot, key: &[u8]) -> bool {
+        let Targets(holders, last_writes, rows) = self;
+        let cached = rows.at(slot.row).map(|row| row.key);
+        let locked = || Some(holders.key_at(slot.locks?).as_str().as_bytes());
+        let written = || last_writes.key_at(slot.last_write).map(str::as_bytes);
+        cached.or_else(locked).or_else(written) == Some(key)
+    }
+}
+
+/// Rows and last writes expire unknown to their slots. Those that are left void go when their piece is full.
+#[derive(Default)]
+pub(super) struct Slots {
+    pieces: [HashTable<Slot>; PIECES],
+    hasher: RandomState,
+}
+
+/// A piece itself draws on both ends of a hash.
+fn piece_of(hash: u64) -> usize {
+    (hash >> u32::BITS) as usize % PIECES
+}
+
+impl Slots {
+    pub fn hash(&self, key: &[u8]) -> u64 {
+        self.hasher.hash_one(key)
+    }
+
+    /// Nearly always the slot of the key that has this `hash`.
+    pub fn guess(&self, hash: u64) -> Option<Slot> {
+        self.pieces[piece_of(hash)].find(hash, |slot| slot.hash == hash).copied()
+    }
+
+    /// A key that is not here has a slot that points nowhere.
+    pub fn get(&self, key: &[u8], targets: Targets) -> Slot {
+        let hash = self.hash(key);
+        let is_it = |slot: &Slot| slot.hash == hash && targets.is_for(slot, key);
+        self.pieces[piece_of(hash)].find(hash, is_it).copied().unwrap_or_default()
+    }
+
+    /// A new slot is void until it points to something that has its key.
+    pub fn entry(&mut self, key: &[u8], targets: Targets) -> &mut Slot {
+        let hash = self.hash(key);
+        let piece = &mut self.pieces[piece_of(hash)];
+        if piece.len() == piece.capacity() {
+            piece.retain(|slot| targets.is_live(slot));
+            let roomy = HashTable::with_capacity(piece.len() * 3 / 2 + 1);
+            for slot in std::mem::replace(piece, roomy) {
+                piece.insert_unique(slot.hash, slot, |slot| slot.hash);
+            }
+        }
+        let is_it = |slot: &Slot| slot.hash == hash && targets.is_for(slot, key);
+        let entry = piece.entry(hash, is_it, |slot| slot.hash);
+        entry.or_insert(Slot { hash, ..Slot::default() }).into_mut()
+    }
+
+    /// Forgets a key's locks if they are at `place`, and says whether they were.
+    pub fn unlock(&mut self, key: &[u8], place: Place, targets: Targets) -> bool {
+        let hash = self.hash(key);
+        let found = self.pieces[piece_of(hash)].find_entry(hash, |slot| slot.locks == Some(place));
+        let Ok(mut entry) = found else { return false };
+        entry.get_mut().locks = None;
+        if !targets.is_live(entry.get()) {
+            entry.remove();
+        }
+        true
+    }
+
+    #[cfg(test)]
+    pub fn capacity(&self) -> usize {
+        self.pieces.iter().map(HashTable::capacity).sum()
+    }
+}

@@ -1,0 +1,99 @@
+//! [Warming](warm) the entries and the keys that a batch is about to use.
+
+use ledgerline_protocol::{Key, Message, Query, Request, Stamp, Target, Write};
+
+use super::{Entry, Table};
+use crate::context::Context;
+use crate::state::{touch, warm};
+
+/// No quota has paid for warming, so it takes only so many of a part's keys.
+const WARMED_ITEMS: usize = 16;
+
+/// Of fields that lie all over it.
+fn touch_entry(entry: &Entry) -> usize {
+    let Entry { stamp, talk, pending, askers, proofs, lock, charge, .. } = entry;
+    let heard =
+        talk.votes.len() + talk.acks.len() + talk.reasons.len() + talk.wakes_at.iter().len();
+    let kept = pending.validity.iter().len()
+        + pending.awaited_writer.iter().len()
+        + pending.answered.len();
+    let rest = proofs.iter().len() + askers.iter().count() + *lock as usize + charge.bytes;
+    (heard + kept + rest) ^ (stamp.ts.0 ^ talk.sent_at.0) as usize
+}
+
+fn keys_of(message: &Message) -> impl Iterator<Item = &Key> {
+    let (read, items) = match message {
+        Message::Request(Request::Read {
+            query: Query { target: Target::Key(key) | Target::Turn { key, .. }, .. },
+            ..
+        }) => (Some(key), &[][..]),
+        Message::Request(Request::Prepare { part, .. }) => (None, &part.items[..]),
+        _ => (None, &[][..]),
+    };
+    read.into_iter().chain(items.iter().take(WARMED_ITEMS).map(|item| &item.key))
+}
+
+fn decided_by(message: &Message) -> Option<Stamp> {
+    match message {
+        Message::Request(Request::DecideRelayed { header, .. }) => Some(header.stamp()),
+        _ => None,
+    }
+}
+
+impl Table {
+    /// For reads, votes and outcomes.
+    pub fn warm_for<'a>(&self, cx: &Context, messages: impl Iterator<Item = &'a Message> + Clone) {
+        cx.ledger.locks().warm(messages.clone().flat_map(keys_of));
+        self.warm_with_locks(cx, messages.filter_map(decided_by));
+    }
+
+    /// Returns those that are in memory.
+    pub fn warm_entries(&self, stamps: impl Iterator<Item = Stamp>) -> Vec<&Entry> {
+        let mut entries = Vec::with_capacity(stamps.size_hint().1.unwrap_or_default());
+        entries.extend(stamps.filter_map(|stamp| self.guess(stamp)));
+        warm(entries.iter().map(|entry| touch_entry(entry)));
+        entries
+    }
+
+    fn warm_with_locks(&self, cx: &Context, stamps: impl Iterator<Item = Stamp>) -> Vec<&Entry> {
+        let entries = self.warm_entries(stamps);
+        warm_headers(&entries);
+        cx.ledger.locks().warm_locks(entries.iter().map(|entry| &entry.locks));
+        entries
+    }
+
+    /// For applying them.
+    pub fn warm_commits(&self, cx: &Context, stamps: &[Stamp]) {
+        let entries = self.warm_with_locks(cx, stamps.iter().copied());
+        warm_parts(&entries);
+        let items = || entries.iter().flat_map(|entry| &entry.part).flat_map(|part| &part.items);
+        cx.ledger.locks().warm(items().map(|item| &item.key));
+        warm(items().map(|item| match &item.write {
+            Some(Write::Put(value)) => touch(value),
+            _ => 0,
+        }));
+    }
+}
+
+/// With the beginning of each part.
+pub(crate) fn warm_headers(entries: &[&Entry]) {
+    let headers = entries.iter().flat_map(|entry| &entry.header);
+    warm(headers.map(|it| {
+        it.ts().0 as usize ^ it.shards().len() ^ usize::from(it.id().0.0[0] ^ it.shared().0[0])
+    }));
+    let parts = entries.iter().flat_map(|entry| &entry.part);
+    warm(parts.map(|it| it.bytes() + it.items.len() + it.scans.len() + usize::from(it.salt[0])));
+}
+
+/// Their items, and their values' digests.
+pub(crate) fn warm_parts(entries: &[&Entry]) {
+    let items = || entries.iter().flat_map(|entry| &entry.part).flat_map(|part| &part.items);
+    warm(
+        items()
+            .map(|it| it.key.as_str().bytes().last().map_or(0, usize::from) + it.access() as usize),
+    );
+    warm(items().map(|item| {
+        let value = if let Some(Write::Put(value)) = &item.write { value.len() } else { 0 };
+        value + item.quote.as_ref().and_then(|it| it.bytes().next()).map_or(0, usize::from)
+    }));
+}
