@@ -95,7 +95,7 @@ categories have no coinsurance, so `eligpercent` names one, if the benefit is ju
 Two more inferences went. An `AMT*EAF` that did not fit was cut down to what was unpaid, and now counts for nothing. An earlier plan that stated no share was taken to leave
 all that it had not paid, if a later one had priced the claim. That paid the first plan's write-off whenever the second put the bill to its deductible.
 
-The reader is not much shorter for it, since what follows added to it. What remains decides where a stated share belongs, or whether two statements are one.
+The reader is no shorter for it, at about 1,310 lines in five files, since the mends below added as much as went. What remains decides where a stated share belongs, or whether two statements are one.
 
 ### The tests now say when a refusal or a doubt is right
 
@@ -125,3 +125,5 @@ comment misled: the other $24 may be a denial. It now also has the response that
 | a raw claim whose line has a date that is no day | not priced | paid, as of today |
 
 Reading found two more, which have tests too: a `paidtopatient` in another list than the `memberliability`, and a share that counted twice if the payment fell short by just that much.
+
+One mend let in a fault again: a deductible that made the payment negative lost that part ($1,500 of $1,676). A check from outside caught it. The random tests draw no negative payment.

@@ -184,13 +184,16 @@ impl<'a> Ruling<'a> {
         // A share that is above its line's charge is owed all the same, and goes to the other lines.
         let own = |line: &Line| line.share.unwrap_or(0).min(line.charge);
         let above = self.of_lines() - self.lines.iter().map(own).sum::<i64>();
+        // So is one that is above the lines' payments, and has made the claim's negative.
+        let unpaid =
+            (moved - self.lines.iter().map(|it| it.figures.paid.max(0)).sum::<i64>()).max(0);
         let line_at = vec![0; self.report.lines.len()];
         let mut budget = Budget { lines: Vec::new(), line_at, pool: pool + above };
         for (number, line) in self.lines.iter().enumerate() {
             let unshared =
                 rest(line).min(priced(line) + beyond).min(open(line) + spare).min(unmoved);
             let room = unshared + moved.min(line.figures.paid.max(0));
-            budget.lines.push(Allowance { own: own(line), room: room + above });
+            budget.lines.push(Allowance { own: own(line), room: room + above + unpaid });
             line.places.iter().for_each(|place| budget.line_at[*place] = number);
         }
         budget

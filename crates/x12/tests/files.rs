@@ -636,3 +636,12 @@ fn no_day_of_service_is_passed_over() {
     ];
     assert_eq!(found.map(Option::unwrap), ["2026-12-31 2027-01-01"; 3]);
 }
+
+#[test]
+fn a_deductible_that_makes_the_payment_negative_is_left_whole_even_on_one_line() {
+    let by_line = ["SVD*7*60~CAS*CO*45*40~", "SVD*7*0~CAS*CO*45*50~"];
+    for (own, lines) in [("CAS*CO*45*90~", ["", ""]), ("", by_line)] {
+        let plan = format!("SBR*P~{own}CAS*PR*1*70~AMT*D*-10~");
+        assert_eq!(left("S", &plan, lines), Some((70, vec![70, 0])));
+    }
+}
