@@ -28,6 +28,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Rounds, batches and timers under shard verdicts](verdicts-rounds.md), and [what became of the tests of deciding](verdicts-tests-rounds.md)
 - [An independent check of starting, keys, sealing and the upgrade](verdicts-attack.md)
 - [Upgrading a released consortium to shard verdicts](verdicts-upgrade.md)
+- [Levels, and a retention period that can change](levels.md)
 - [Replicas keep outcomes, not evidence](outcomes-not-evidence.md)
 - [The store holds only what is sealed](sealed-store.md)
 - [What Harbor's tables must enforce](harbor-rules.md)

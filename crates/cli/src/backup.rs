@@ -61,7 +61,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     match arguments {
         Arguments::Take { data, to, max_age } => take(&data, &to, max_age)?,
         Arguments::Check { backup, charter, against } => {
-            let backup = Backup::open(&backup)?;
+            let backup = open(&backup)?;
             check_rows(&backup, against.as_deref(), &Arc::new(read_charter(charter)?))?;
             // Last, since a backup that fails only this can still be exported.
             let name = backup.path().display();
@@ -70,7 +70,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         Arguments::Export { backup } => export::export(&backup)?,
         Arguments::Salvage(salvaging) => export::salvage(salvaging)?,
         Arguments::Restore { backup, data } => {
-            let backup = Backup::open(&backup)?;
+            let backup = open(&backup)?;
             let owner = backup.restore(&data)?;
             say(format!(
                 "Restored {} to {}, for {owner}.",
@@ -85,6 +85,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 /// A replica that is down, or whose seals have stopped, would give the same backup day after day.
 fn take(data: &Path, series: &Path, max_age: Duration) -> anyhow::Result<()> {
     let began = Timestamp::from(SystemTime::now());
+    require_level(data)?;
     let (backup, Transfer { copied_bytes, shared_bytes }) = Backup::take(data, series)?;
     let copy = backup.contents()?;
     let (Report { shard, epoch, .. }, path) = (copy.report(), backup.path().display());
@@ -111,7 +112,7 @@ fn check_rows(
     let Some(other) = against else {
         return Ok(say("Values were not checked. To check them, use --against.")?);
     };
-    let other = check(&Backup::open(other)?, charter)?;
+    let other = check(&open(other)?, charter)?;
     let Compared { same, changed } = copy.compare(&other, charter)?;
     Ok(say(format!("The two agree on {same} keys, and {changed} have changed between them."))?)
 }
@@ -130,4 +131,14 @@ fn check(backup: &Backup, charter: &Arc<Charter>) -> anyhow::Result<SealedCopy<R
         "  Of {keys} keys, {keys_under_seals} were last written under them, and {keys_after_seals} since."
     ))?;
     Ok(copy)
+}
+
+/// The rows of a level that we do not speak would pass for damage.
+fn require_level(folder: &Path) -> anyhow::Result<()> {
+    Ok(crate::levels::spoken().require(ledgerline_storage::DataFolder::level_in(folder)?)?)
+}
+
+fn open(path: &Path) -> anyhow::Result<Backup> {
+    let backup = Backup::open(path)?;
+    require_level(backup.path()).map(|()| backup)
 }

@@ -12,11 +12,12 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, bail, ensure};
 use ledgerline_client::{Client, Error, Outage};
 use ledgerline_protocol::{
-    Charter, CharterError, MemberId, Party, Proposal, Terms, Timestamp, Violation, limits,
+    Charter, CharterError, Level, MemberId, Party, Proposal, Terms, Timestamp, Violation, limits,
 };
 use ledgerline_transport::{read_charter, read_key};
 
 pub use self::clauses::time;
+use crate::levels;
 use crate::sealed::snapshot_after;
 use crate::shell::output::{say, write_file};
 use crate::shell::{Exit, Failure, patiently};
@@ -34,6 +35,20 @@ pub enum Arguments {
         #[command(flatten)]
         current: Current,
         /// How long from now it is to take effect. A change must be signed and submitted before then.
+        #[arg(long = "in", value_name = "TIME", value_parser = humantime::parse_duration)]
+        delay: Duration,
+        /// The proposal to write.
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Make a proposal that raises the level, once everyone has upgraded, and changes nothing else.
+    Raise {
+        /// The new level. `status` shows which the replicas speak.
+        level: u16,
+        /// The charter in force.
+        #[arg(long, value_name = "FILE")]
+        charter: PathBuf,
+        /// How long from now it is to take effect. It must be signed and submitted before then.
         #[arg(long = "in", value_name = "TIME", value_parser = humantime::parse_duration)]
         delay: Duration,
         /// The proposal to write.
@@ -112,6 +127,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         Arguments::Propose { outline, current, delay, out } => {
             propose(&outline, &current, delay, &out)
         }
+        Arguments::Raise { level, charter, delay, out } => {
+            raise(Level(level), charter, delay, &out)
+        }
         Arguments::Diff { proposal, current } => diff(&read(&proposal)?, &current),
         Arguments::Sign { proposal, current, key, fingerprint, force } => {
             sign(&proposal, &current, &key, fingerprint, force).await
@@ -131,12 +149,14 @@ impl Current {
 
     /// The charter whose members are to sign `terms`, provided that the terms could be adopted.
     fn judge(&self, terms: &Terms) -> anyhow::Result<Arc<Charter>> {
+        levels::spoken().require(terms.level)?;
         let Some(charter) = self.read()? else {
             ensure!(terms.succeeds.is_none(), "this changes a charter. Name that with --charter");
             terms.require_effect(None)?;
             return Ok(Arc::new(Charter::new(terms.clone())?));
         };
         charter.admits(terms)?;
+        safety::check_change(&charter, terms)?;
         terms.require_effect(Some(&charter))?;
         Ok(Arc::new(charter))
     }
@@ -146,7 +166,7 @@ impl Member {
     /// A client that has the newest chain.
     async fn connect(&self) -> anyhow::Result<Client> {
         let (charter, key) = (Arc::new(read_charter(&self.charter)?), read_key(&self.key)?);
-        let client = Client::connect(charter, &key).await?;
+        let client = Client::connect_speaking(levels::spoken(), charter, &key).await?;
         patiently(self.timeout, async || client.newest_charter().await).await?;
         Ok(client)
     }
@@ -161,19 +181,39 @@ fn propose(outline: &Path, current: &Current, delay: Duration, out: &Path) -> an
     let begins = Timestamp::from(SystemTime::now()) + delay;
     let mut terms = outline::read(outline, begins)?;
     if let Some(charter) = current.read()? {
-        let days = limits::CHARTER_NOTICE_DAYS;
-        ensure!(delay <= Duration::from_hours(24 * days), "--in may be {days} days at most");
-        let Terms { consortium, version, succeeds, founded, .. } =
-            charter.successor(charter.epoch_of(begins));
-        terms = Terms { consortium, version, succeeds, founded, ..terms };
+        let Terms { consortium, version, succeeds, level, founded, .. } =
+            successor(&charter, delay)?;
+        ensure!(
+            terms.level <= level,
+            "the charter is at {level}, and only `charter raise` changes that"
+        );
+        terms = Terms { consortium, version, succeeds, level, founded, ..terms };
     }
     let charter = current.judge(&terms).map_err(|error| match error.downcast() {
         Ok(error) => with_line(error, outline),
         Err(other) => other,
     })?;
+    write_proposal(&charter, terms, out)
+}
+
+fn raise(level: Level, charter: PathBuf, delay: Duration, out: &Path) -> anyhow::Result<()> {
+    let unchanged = successor(&read_charter(&charter)?, delay)?;
+    ensure!(level > unchanged.level, "the charter is at {} already", unchanged.level);
+    let terms = Terms { level, ..unchanged };
+    let charter = Current { charter: Some(charter) }.judge(&terms)?;
+    write_proposal(&charter, terms, out)
+}
+
+fn successor(charter: &Charter, delay: Duration) -> anyhow::Result<Terms> {
+    let days = limits::CHARTER_NOTICE_DAYS;
+    ensure!(delay <= Duration::from_hours(24 * days), "--in may be {days} days at most");
+    Ok(charter.successor(charter.epoch_of(Timestamp::from(SystemTime::now()) + delay)))
+}
+
+fn write_proposal(charter: &Charter, terms: Terms, out: &Path) -> anyhow::Result<()> {
     safety::check(&terms)?;
     say(title(&terms))?;
-    safety::warnings(&charter, &terms).try_for_each(say)?;
+    safety::warnings(charter, &terms).try_for_each(say)?;
     write_file(out, Proposal::new(terms).to_toml())
 }
 
@@ -209,8 +249,8 @@ async fn sign(
     safety::check(&proposal.terms)?;
     let is_member = matches!(charter.party(&key.public()), Some(Party::Member(_)));
     ensure!(is_member, "the key is not that of a member who may sign this");
-    if quorum::changes_a_seat(&charter, &proposal.terms) {
-        let client = Client::connect(charter.clone(), &key).await?;
+    if quorum::is_at_stake(&charter, &proposal.terms) {
+        let client = Client::connect_speaking(levels::spoken(), charter.clone(), &key).await?;
         guard_quorums(&client, &charter, &proposal.terms, force).await?;
     }
     proposal.sign(&key);
@@ -220,6 +260,7 @@ async fn sign(
 
 /// A founder's signature is also its proof that it holds its key, so only the expelled are left out.
 fn found(proposal: Proposal, out: &Path) -> anyhow::Result<()> {
+    levels::spoken().require(proposal.terms.level)?;
     let charter = Charter::new(proposal.terms.clone())?;
     let signers = proposal.signers(&charter)?;
     let missing: Vec<_> = founders(&charter).filter(|member| !signers.contains(member)).collect();
@@ -235,6 +276,7 @@ fn founders(charter: &Charter) -> impl Iterator<Item = MemberId> {
 }
 
 async fn submit(proposal: &Proposal, member: &Member, force: bool) -> anyhow::Result<()> {
+    levels::spoken().require(proposal.terms.level)?;
     let client = member.connect().await?;
     let charter = client.charter();
     if charter.chain().all(|version| *version.terms() != proposal.terms) {
@@ -244,16 +286,34 @@ async fn submit(proposal: &Proposal, member: &Member, force: bool) -> anyhow::Re
             Failure::new(Exit::Unknown, detail)
         })?;
     }
-    let attempt = async || amend(&client, proposal, member.timeout).await;
-    let chain = match patiently(member.timeout, attempt).await {
-        Ok(chain) => chain,
-        Err(error @ Error::Denied(_)) => return Err(error.into()),
-        Err(error) => {
-            let detail = format!("it may have been saved, so submit it again: {error}");
-            return Err(Failure::new(Exit::Unknown, detail).into());
+    let mut obstacle = None;
+    let attempt = async || {
+        let result = amend(&client, proposal, member.timeout).await;
+        if let Err(Error::Unavailable(outage @ (Outage::Succession | Outage::Level))) = result {
+            obstacle = Some(outage);
         }
+        result
     };
+    let chain =
+        patiently(member.timeout, attempt).await.map_err(|error| explain(error, obstacle))?;
     member.keep(&chain).map_err(|error| Failure::after_saving(&error, None).into())
+}
+
+/// The notice may have run out only because replicas had an `obstacle` for as long as it lasted.
+fn explain(error: Error, obstacle: Option<Outage>) -> anyhow::Error {
+    match (error, obstacle) {
+        (Error::Denied(Violation::Notice), Some(obstacle)) => {
+            let detail =
+                format!("not saved: {obstacle}. Mend that, and propose it again for a later time");
+            Failure::new(Exit::Denied, detail).into()
+        }
+        (error @ Error::Denied(_), _) => error.into(),
+        (error, obstacle) => {
+            let cause = obstacle.map_or(error, Error::from);
+            let detail = format!("it may have been saved, so submit it again: {cause}");
+            Failure::new(Exit::Unknown, detail).into()
+        }
+    }
 }
 
 /// When it is too late to submit a change, an earlier attempt may still be undecided. No replica that
@@ -282,7 +342,7 @@ async fn guard_quorums(
     terms: &Terms,
     force: bool,
 ) -> anyhow::Result<()> {
-    if !quorum::changes_a_seat(charter, terms) {
+    if !quorum::is_at_stake(charter, terms) {
         return Ok(());
     }
     let mut warnings = Vec::new();

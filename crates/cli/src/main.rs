@@ -8,6 +8,7 @@ mod dev;
 mod gateway;
 mod help;
 mod keygen;
+mod levels;
 mod liar;
 mod money;
 mod playground;
@@ -39,6 +40,10 @@ struct Arguments {
     /// The id of the parent process, which this one must not outlive.
     #[arg(long, global = true, hide = true)]
     die_with: Option<u32>,
+
+    /// Speak the level that exists only for tests. Replicas without this vote against it.
+    #[arg(long, global = true, hide = true)]
+    test_as_next_build: bool,
 }
 
 #[derive(Subcommand)]
@@ -99,6 +104,9 @@ fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if let Some(parent) = arguments.die_with {
         ledgerline_cluster::die_with(parent)?;
     }
+    if arguments.test_as_next_build {
+        levels::play_the_next_build();
+    }
     let result = match arguments.command {
         Command::Shell(command) => return Ok(shell::run(command)),
         Command::Completions(arguments) => help::completions(arguments, Arguments::command()),
@@ -106,7 +114,7 @@ fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Command::Dev(arguments) => dev::run(arguments),
         Command::Verify(arguments) => verify::run(arguments),
         Command::Gateway(arguments) => gateway::run(arguments),
-        Command::Replica(arguments) => arguments.run(),
+        Command::Replica(arguments) => arguments.speaking(levels::spoken()).run(),
         Command::Keygen(arguments) => keygen::run(arguments),
         Command::Charter(arguments) => charter::run(arguments),
         Command::Backup(arguments) => backup::run(arguments),

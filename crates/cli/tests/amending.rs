@@ -372,3 +372,23 @@ async fn an_outcome_under_a_later_charter_can_be_asked_for_with_the_founding_one
         printed_by(&curl.output().unwrap()).contains(r#""author":"newcomer""#)
     });
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn submit_names_the_pending_replacement_that_outlasted_its_notice() {
+    let cluster = TestCluster::start(&Plan::default());
+    // Its successor never starts.
+    let chain = amend(&cluster, |terms| terms.shards[0].replicas[0].rekey(&new_key(1))).await;
+    until_in_force(&chain).await;
+    let mut terms = chain.successor(chain.epoch_of(now()) + 30);
+    terms.shards[0].replicas[1].rekey(&new_key(2));
+    let (mut proposal, file) = (Proposal::new(terms), cluster.dir().join("v3.toml"));
+    (0..8).for_each(|it| proposal.sign(cluster.member_key(MemberId(it))));
+    std::fs::write(&file, proposal.to_toml()).unwrap();
+    let mut submit = Command::new(common::BINARY);
+    submit.args(["charter", "submit", "--force", "--timeout", "2m"]).arg(file);
+    submit.arg("--charter").arg(cluster.charter_path());
+    let output = submit.arg("--key").arg(cluster.member_key_path(MemberId(0))).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(said.contains(&format!("not saved: {}", Outage::Succession)), "{said}");
+    assert_eq!(output.status.code(), Some(5));
+}

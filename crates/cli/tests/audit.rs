@@ -143,6 +143,7 @@ fn run_here<I: Intercept + Send + 'static>(
     let data_dir = cluster.data_dir(cheat);
     let (charter, key) = (cluster.charter().clone(), cluster.replica_key(cheat).clone());
     let config = Config {
+        levels: ledgerline_protocol::Levels::BUILT,
         charter,
         key,
         data_dir,

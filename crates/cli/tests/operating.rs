@@ -189,6 +189,22 @@ fn a_diff_shows_every_change_to_a_rule() {
 }
 
 #[test]
+fn a_shorter_retention_period_comes_with_a_warning_and_has_a_floor() {
+    let cluster = TestCluster::create(&Plan::default());
+    let (charter, file) = (cluster.charter_path(), cluster.dir().join("new.toml"));
+    let diff = |epochs| {
+        let mut terms = cluster.charter().successor(Epoch(1_000));
+        terms.timing.retention_epochs = epochs;
+        fs::write(&file, Proposal::new(terms).to_toml()).unwrap();
+        let [charter, file] = [&charter, &file].map(|path| path.to_str().unwrap());
+        ledgerline(["charter", "diff", file, "--charter", charter])
+    };
+    assert!(!printed_by(&diff(86_400)).contains("Warning"));
+    assert!(printed_by(&diff(3_600)).contains("Warning: the retention period falls from 6h to 1h"));
+    assert_fails_with(&diff(59), "less than 60 s");
+}
+
+#[test]
 fn no_error_lets_a_proposal_write_on_the_terminal() {
     let cluster = TestCluster::create(&Plan::default());
     let file = cluster.dir().join("proposal.toml");

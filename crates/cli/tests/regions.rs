@@ -115,6 +115,7 @@ struct Tapped {
 impl Tapped {
     fn start(cluster: &TestCluster, replica: ReplicaId) -> Tapped {
         let config = Config {
+            levels: ledgerline_protocol::Levels::BUILT,
             charter: cluster.charter().clone(),
             key: cluster.replica_key(replica).clone(),
             data_dir: cluster.data_dir(replica),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledgerline_commit::ReadError;
 use ledgerline_protocol::{
-    Charter, Header, Key, Proof, Refusal, ShardId, Submission, Verified, Violation,
+    Charter, Header, Key, Proof, Refusal, ShardId, Submission, UnknownLevel, Verified, Violation,
 };
 use ledgerline_transport::Rejection;
 
@@ -100,11 +100,17 @@ pub enum Outage {
     /// Only [`Client::amend`](crate::Client::amend) says this.
     #[error("a replica that was replaced before is still handing over, or its successor is not up")]
     Succession,
+    /// Only [`Client::amend`](crate::Client::amend) says this.
+    #[error("too many replicas run a build that does not speak the new level")]
+    Level,
     #[error("{0}")]
     Refused(Refusal),
     /// Most likely, the replicas have another charter than this client.
     #[error("the replicas turn this client away: {0}")]
     Rejected(Rejection),
+    /// Trying again will not help.
+    #[error("the charter's level has been raised: {0}")]
+    TooOld(UnknownLevel),
     /// It was shed without being sent. Try again later, and more slowly.
     #[error("more is being asked than can be served")]
     Overloaded,

@@ -30,6 +30,8 @@ pub struct Status {
     role: String,
     /// How far this machine's clock is ahead of the replicas'. The client corrects for it.
     clock_ahead_ms: i64,
+    /// The newest level in the chain of charters.
+    level: u16,
     shards: Vec<Shard>,
 }
 
@@ -66,6 +68,8 @@ struct Replica {
     commit_votes: Option<u64>,
     /// Its clock when it answered, in milliseconds since 1970.
     clock_ms: Option<u64>,
+    /// The oldest and the newest level that its build speaks.
+    levels: Option<[u16; 2]>,
     evidence: Option<Lie>,
 }
 
@@ -103,6 +107,7 @@ impl Status {
             member: client.name().to_owned(),
             role: charter.member(client.member()).role.clone(),
             clock_ahead_ms: client.clock_offset().0 / 1_000,
+            level: charter.level().0,
             shards: status.shards.iter().map(|status| shard(charter, status)).collect(),
         }
     }
@@ -148,6 +153,7 @@ fn replica(charter: &Charter, status: &ReplicaStatus) -> Replica {
         }),
         commit_votes: events.find(|(name, _)| name == "voted_commit").map(|(_, count)| *count),
         clock_ms: health.map(|health| health.clock.0 / 1_000),
+        levels: health.map(|health| [health.levels.oldest.0, health.levels.newest.0]),
         evidence: status.evidence.as_ref().map(Lie::new),
     }
 }

@@ -2,7 +2,9 @@
 
 mod chain;
 mod checking;
+mod level;
 mod placing;
+mod retention;
 mod terms;
 
 use std::sync::Arc;
@@ -11,6 +13,7 @@ use foldhash::HashMap;
 
 pub use self::checking::CharterError;
 pub(crate) use self::checking::is_name;
+pub use self::level::{Level, Levels, UnknownLevel};
 pub use self::terms::{MemberTerms, ReplicaTerms, ShardTerms, Succession, Terms, Timing};
 use crate::table::Table;
 use crate::{

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits;
 
-/// Changes whenever frames, messages or proofs change incompatibly. Two ends talk only if theirs match.
+/// Two ends talk only if theirs match. It no longer rises: messages grow by [`Level`](crate::Level).
 pub const WIRE_VERSION: u32 = 7;
 
 #[derive(Debug, thiserror::Error)]

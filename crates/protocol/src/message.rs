@@ -10,8 +10,9 @@ use crate::lists::{ALL_REPLICAS, EVENTS};
 use crate::quorum::REPLICAS;
 use crate::{
     Amendment, Answer, AuditAnswer, AuditQuery, Check, Contradiction, Digest, Entry, Epoch,
-    Evidence, Finding, Garbled, Header, Macs, Part, Peer, Query, Receipt, Relayed, ReplicaId, Seal,
-    Seat, ShardId, Signed, Stamp, Timestamp, TransactionId, Verdict, Viewpoint, Violation,
+    Evidence, Finding, Garbled, Header, Levels, Macs, Part, Peer, Query, Receipt, Relayed,
+    ReplicaId, Seal, Seat, ShardId, Signed, Stamp, Timestamp, TransactionId, Verdict, Viewpoint,
+    Violation,
 };
 
 /// Chosen by whoever asks, to recognize the reply.
@@ -284,6 +285,8 @@ pub enum Reason {
     NoRoom,
     #[error("it replaces a replica before the last replacement is complete")]
     Succession,
+    #[error("it raises the charter to a level that the replica does not speak")]
+    Level,
 }
 
 /// Why a replica did not take a request.
@@ -330,6 +333,8 @@ pub struct Health {
     pub clock: Timestamp,
     /// The newest version of the charter that it has, which may not govern yet.
     pub charter: u32,
+    /// Those that its build speaks.
+    pub levels: Levels,
     pub closed: Epoch,
     /// The newest sealed epoch that is in its store.
     pub applied: Epoch,

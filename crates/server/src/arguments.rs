@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use ledgerline_protocol::Levels;
 use ledgerline_storage::DEFAULT_CACHE_BYTES;
 use ledgerline_transport::{read_charter, read_key};
 
@@ -43,9 +44,18 @@ pub struct Arguments {
     /// The most that the store's cache grows to. It wants 64 MiB, and 2 bytes for each key.
     #[arg(long, value_name = "MIB", default_value_t = (DEFAULT_CACHE_BYTES >> 20) as u32)]
     cache_mib: u32,
+
+    /// No flag sets it.
+    #[arg(skip = Levels::BUILT)]
+    levels: Levels,
 }
 
 impl Arguments {
+    /// For tests, in which it plays a build that speaks other levels.
+    pub fn speaking(self, levels: Levels) -> Arguments {
+        Arguments { levels, ..self }
+    }
+
     pub fn config(self) -> anyhow::Result<Config> {
         Ok(Config {
             charter: Arc::new(read_charter(&self.charter)?),
@@ -55,6 +65,7 @@ impl Arguments {
             monitor: self.monitor,
             read_log: self.read_log,
             cache_bytes: (self.cache_mib as usize) << 20,
+            levels: self.levels,
         })
     }
 

@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use ledgerline_protocol::{Charter, Party, ReplicaId, ReplicaTerms, SecretKey};
+use ledgerline_protocol::{Charter, Levels, Party, ReplicaId, ReplicaTerms, SecretKey};
 
 pub struct Config {
     /// The data folder keeps the chain of charters as it grows, and the longer of the two is used.
@@ -19,6 +19,8 @@ pub struct Config {
     pub read_log: Option<PathBuf>,
     /// The most that the store's cache grows to.
     pub cache_bytes: usize,
+    /// [`Levels::BUILT`], unless a test has it play another build.
+    pub levels: Levels,
 }
 
 impl Config {

@@ -110,6 +110,7 @@ impl Disk {
     /// A replica that has voted under an amendment must never start again without it. All replicas
     /// write one within a tick, at about the same time, so this adds only to the links that are `kept`.
     pub fn keep_charter(&self, charter: &Charter, kept: usize) -> Result<(), ServerError> {
+        self.0.keep_level(charter.level())?;
         let new = Vec::from_iter(charter.chain().take(links_of(charter) - kept));
         if kept == 0 && !new.is_empty() {
             return Ok(self.0.keep_charter(&charter.to_toml())?);

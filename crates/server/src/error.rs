@@ -1,7 +1,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use ledgerline_protocol::ReplicaId;
+use ledgerline_protocol::{ReplicaId, UnknownLevel};
 use ledgerline_replica::StoreError;
 use ledgerline_storage::FolderError;
 use ledgerline_transport::{FileError, TransportError};
@@ -19,6 +19,8 @@ pub enum ServerError {
     OtherExchangeKey(ReplicaId),
     #[error("this key has been retired: version {0} of the charter gives its seat to another")]
     Retired(u32),
+    #[error("the charter's level has been raised: {0}. The log and the store are left as they are")]
+    Level(UnknownLevel),
     #[error("the charter that is kept in the data folder cannot be used: {0}")]
     KeptCharter(FileError),
     #[error("{0} holds a charter that neither follows nor precedes the one that was given")]

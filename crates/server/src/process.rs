@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
 use std::sync::LazyLock;
 
-use ledgerline_protocol::WIRE_VERSION;
+use ledgerline_protocol::{Levels, WIRE_VERSION};
 use ledgerline_replica::DISK_FORMAT;
 use ledgerline_transport::without_keys;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -12,8 +12,8 @@ use tracing_subscriber::EnvFilter;
 
 use crate::ServerError;
 
-/// The exit code of a replica whose key has been retired. The service unit does not restart it.
-const RETIRED: u8 = 78;
+/// The exit code of a replica whose key has been retired, or whose build is too old. The service unit does not restart it.
+const FOR_GOOD: u8 = 78;
 
 /// Freed memory is kept for good. By default it goes back to the kernel after a second, and the next
 /// epoch or the next burst has to wait while it is cleared again, a huge page at a time.
@@ -22,7 +22,7 @@ const NEVER_PURGE: std::ffi::c_long = -1;
 /// What `--version` prints.
 pub static VERSION: LazyLock<String> = LazyLock::new(|| {
     let release = env!("CARGO_PKG_VERSION");
-    format!("{release} (wire version {WIRE_VERSION}, disk format {DISK_FORMAT})")
+    format!("{release} (wire version {WIRE_VERSION}, disk format {DISK_FORMAT}, {})", Levels::BUILT)
 });
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -49,7 +49,7 @@ pub fn fail(format: LogFormat, error: &anyhow::Error) -> ExitCode {
         LogFormat::Text => _ = writeln!(io::stderr(), "error: {words}"),
     }
     match error.downcast_ref() {
-        Some(ServerError::Retired(_)) => ExitCode::from(RETIRED),
+        Some(ServerError::Retired(_) | ServerError::Level(_)) => ExitCode::from(FOR_GOOD),
         _ => ExitCode::FAILURE,
     }
 }

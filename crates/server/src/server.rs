@@ -57,8 +57,11 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
         // Or the complaint would be about the charter in the folder, or about a port.
         DataFolder::check(&config.data_dir, Owner { consortium, replica })?;
     }
+    // Before the chain is read, of which a later level's links would pass for damage.
+    config.levels.require(DataFolder::level_in(&config.data_dir)?).map_err(ServerError::Level)?;
     let kept_links;
     (config.charter, kept_links) = longest_chain(&config.data_dir, config.charter)?;
+    config.levels.require(config.charter.level()).map_err(ServerError::Level)?;
     let me = config.replica().ok_or(ServerError::NotAReplica)?;
     if config.own_terms(me).exchange_key != config.key.exchange_key() {
         return Err(ServerError::OtherExchangeKey(me));
@@ -166,6 +169,10 @@ impl Server {
                 Err(ServerError::Store(fork @ StoreError::Forked(_))) => {
                     return Err(ServerError::Forked(fork));
                 }
+                Err(ServerError::Store(StoreError::Level(unknown))) => {
+                    self.keep_charter(life.replica.charter())?;
+                    return Err(ServerError::Level(unknown));
+                }
                 Err(error) => return Err(error),
             }
         };
@@ -177,6 +184,7 @@ impl Server {
         let verifier = Verifier::new(self.config.charter.clone(), rand::random());
         let store = self.disk.open_store(&self.config, self.mark)?;
         let mut recovery = Recovery::new(self.mac_keys.clone(), verifier, store, rand::random());
+        recovery.speak(self.config.levels);
         let started = Instant::now();
         recovery.time_with(Box::new(move || started.elapsed()));
         let log = self.disk.replay_log(&mut recovery, self.mark)?;

@@ -101,6 +101,7 @@ impl Backup {
             remove(&unfinished)?;
             let earlier = newest_in(series)?.and_then(|path| DataFolder::open_either(&path).ok());
             let folder = DataFolder::lock(&unfinished, data.owner()?)?;
+            folder.keep_level(DataFolder::level_in(data.path())?)?;
             transfer = copy_store(frozen, &folder.store(), earlier.as_ref().map(|it| it.store()))?;
             folder.take_inventory(data, frozen, earlier.as_ref())?;
             fs::rename(&unfinished, &path).map_err(at(&path))?;
@@ -166,6 +167,7 @@ impl Backup {
         if folder.holds_data() {
             return Err(BackupError::Occupied(data.to_owned()));
         }
+        folder.keep_level(self.0.level)?;
         copy_file(&inventory, &listed, &folder.inventory())
             .and_then(|_| directory::sync(data))
             .map_err(at(data))?;

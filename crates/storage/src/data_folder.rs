@@ -2,6 +2,7 @@
 //!
 //! - `format-<number>`: an empty file. The number is in its name so that damage cannot change it.
 //!   It has two while it is being upgraded.
+//! - `level-<number>`: another, for each level after the first that its chain of charters has reached.
 //! - `owner-<replica>-of-<consortium>`: another, which says whose the folder is.
 //! - `log`, `store`: the vote log, which a backup lacks, and the store. See `marks.rs`.
 //! - `charter.toml`: the chain of charters, once it has been amended.
@@ -13,12 +14,13 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use ledgerline_protocol::{ConsortiumId, FolderMark, ReplicaId, SecretKey};
+use ledgerline_protocol::{ConsortiumId, FolderMark, Level, ReplicaId, SecretKey};
 use ledgerline_replica::{DISK_FORMAT, Log, PREVIOUS_DISK_FORMAT, founding_record};
 
 use crate::{VoteLog, directory};
 
 const FORMAT_PREFIX: &str = "format-";
+const LEVEL_PREFIX: &str = "level-";
 const OWNER_PREFIX: &str = "owner-";
 const CHARTER_FILE: &str = "charter.toml";
 const LINK_PREFIX: &str = "charter-link-";
@@ -103,6 +105,8 @@ pub struct DataFolder {
     path: PathBuf,
     /// More than one only if someone has copied one folder over another.
     owners: Vec<Owner>,
+    /// As it was when the folder was opened.
+    pub(crate) level: Level,
     _lock: Option<File>,
 }
 
@@ -120,7 +124,12 @@ impl DataFolder {
             File::create(path.join(marker)).map_err(unusable)?;
         }
         directory::sync(path).map_err(unusable)?;
-        Ok(DataFolder { path: path.to_owned(), owners: vec![owner], _lock: Some(lock) })
+        Ok(DataFolder {
+            path: path.to_owned(),
+            owners: vec![owner],
+            level: DataFolder::level_in(path)?,
+            _lock: Some(lock),
+        })
     }
 
     /// Makes the folder of a founder that has never run. Any other empty folder counts as a lost disk.
@@ -181,7 +190,7 @@ impl DataFolder {
     pub(crate) fn open_either(path: &Path) -> Result<DataFolder, FolderError> {
         let is_known = |format: &u32| [PREVIOUS_DISK_FORMAT, DISK_FORMAT].contains(format);
         let unusable = |error| FolderError::Unusable(path.to_owned(), error);
-        let mut owners = Vec::new();
+        let (mut owners, mut level) = (Vec::new(), Level::FIRST);
         for entry in fs::read_dir(path).map_err(unusable)? {
             let name = entry.map_err(unusable)?.file_name();
             let name = name.to_string_lossy();
@@ -189,9 +198,11 @@ impl DataFolder {
             if let Some(other) = format.filter(|format| !is_known(format)) {
                 return Err(FolderError::Format(path.to_owned(), other));
             }
+            let marked = name.strip_prefix(LEVEL_PREFIX).and_then(|number| number.parse().ok());
+            level = marked.map_or(level, |number| level.max(Level(number)));
             owners.extend(Owner::from_file_name(&name));
         }
-        Ok(DataFolder { path: path.to_owned(), owners, _lock: None })
+        Ok(DataFolder { path: path.to_owned(), owners, level, _lock: None })
     }
 
     pub fn owner(&self) -> Result<Owner, FolderError> {
@@ -207,6 +218,21 @@ impl DataFolder {
 
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// The highest level whose formats the folder at `path` may hold, even if its chain is damaged.
+    pub fn level_in(path: &Path) -> Result<Level, FolderError> {
+        if path.exists() { Ok(DataFolder::open_either(path)?.level) } else { Ok(Level::FIRST) }
+    }
+
+    /// Comes before anything of that level is written.
+    pub fn keep_level(&self, level: Level) -> Result<(), FolderError> {
+        let name = format!("{LEVEL_PREFIX}{}", level.0);
+        if level.is_first() || self.path.join(&name).exists() {
+            Ok(())
+        } else {
+            self.keep(&name, "")
+        }
     }
 
     /// Where the chain of charters is kept in the folder at `path`.

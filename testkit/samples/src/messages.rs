@@ -6,10 +6,10 @@ use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
     Answer, AuditAnswer, AuditQuery, Batch, Beacon, Change, Check, Contents, Digest, Entries,
     Entry, Epoch, Evidence, FeedPage, FeedQuery, Finding, Footing, Garbled, HandOver, Handed,
-    Header, Heading, Health, Holding, Item, KeyRange, Lack, Listed, Message, Page, PageQuery, Part,
-    Peer, Phase, Place, Position, Query, Quiet, Reached, Reason, Reasons, Refusal, Reply, Request,
-    Rest, Row, Said, Scan, Seal, Seat, Selection, ShardId, Show, Signed, Statement, Step, Stranded,
-    Subject, Tallies, Target, Version, Violation, Walk, Watermark, Welcome,
+    Header, Heading, Health, Holding, Item, KeyRange, Lack, Level, Levels, Listed, Message, Page,
+    PageQuery, Part, Peer, Phase, Place, Position, Query, Quiet, Reached, Reason, Reasons, Refusal,
+    Reply, Request, Rest, Row, Said, Scan, Seal, Seat, Selection, ShardId, Show, Signed, Statement,
+    Step, Stranded, Subject, Tallies, Target, Version, Violation, Walk, Watermark, Welcome,
 };
 
 use crate::{
@@ -117,6 +117,7 @@ fn replies() -> Named<Reply> {
         ready: true,
         clock: TS,
         charter: 1,
+        levels: Levels { oldest: Level(1), newest: Level(2) },
         closed: Epoch(2),
         applied: Epoch(1),
         transactions: 5,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledgerline_adversary::Liar;
 use ledgerline_protocol::{
-    Address, Charter, MacKeys, Message, Party, ReplicaId, Signer, Timestamp, Verifier,
+    Address, Charter, Levels, MacKeys, Message, Party, ReplicaId, Signer, Timestamp, Verifier,
 };
 use ledgerline_replica::{Effects, Event, Log, Recovery, Replica, StoreError, founding_record};
 
@@ -70,6 +70,8 @@ pub struct Node {
     /// The chain of charters on its disk, and the one that it was installed with.
     pub charter: Arc<Charter>,
     pub installed: Arc<Charter>,
+    /// Those of the build that its next start runs.
+    pub levels: Levels,
     pub log: MemoryLog,
     pub store: MemoryStore,
     /// Changes whenever its log is lost, damaged or put back. It answers only for what it said under this number.
@@ -100,6 +102,7 @@ impl Node {
             id,
             charter: charter.clone(),
             installed: charter.clone(),
+            levels: Levels::BUILT,
             log: MemoryLog::new(hardware),
             store: MemoryStore::default(),
             disk: 0,
@@ -139,6 +142,7 @@ impl Node {
     pub fn start(&mut self, now: Timestamp, verifier: Verifier, seed: u64) {
         assert!(self.process.is_none(), "{} is running already", self.id);
         let mut recovery = Recovery::new(self.mac_keys.clone(), verifier, self.store.clone(), seed);
+        recovery.speak(self.levels);
         // No simulation is large enough to spill for want of memory.
         recovery.spill_beyond(0);
         let (job, mut readings) = (self.job, 0..);

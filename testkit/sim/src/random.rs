@@ -150,6 +150,7 @@ impl Run {
             self.coverage.add(traitor.path());
         }
         self.world.charter().clone().shards().for_each(|shard| self.back_up(shard));
+        self.mix_builds();
         self.start_mutating();
     }
 
@@ -257,7 +258,10 @@ impl Run {
             Action::Lodge => self.lodge(),
             Action::Interrupt(replica) => self.interrupt(replica),
             Action::MoveClock(replica) => self.move_clock(replica),
-            Action::Start(replica) => self.start_and_question(replica),
+            Action::Start(replica) => {
+                self.draw_build(replica);
+                self.start_and_question(replica);
+            }
             Action::Resume(replica) => self.world.resume(replica),
             Action::Lift(rule) => self.world.lift(rule),
             Action::BackUp(shard) => self.back_up(shard),
@@ -289,6 +293,9 @@ impl Run {
         self.finish_operations();
         self.straddle_replacement();
         self.world.settle();
+        if !self.world.charter().level().is_first() {
+            self.coverage.add(paths::Path::LevelRaised);
+        }
         self.resolve_unknowns();
         self.commit_afresh();
         if self.plan.setup.seed % PAID_AHEAD_ONE_IN == 5 {

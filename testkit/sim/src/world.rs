@@ -63,6 +63,8 @@ pub struct World {
     pub(crate) keeps_inboxes: bool,
     /// Whether clients are told when a replica goes down or comes up.
     pub(crate) hints: bool,
+    /// Whether the operator of a replica that has stopped as too old starts the next build at once.
+    pub(crate) upgrades_late: bool,
     pub(crate) tracing: bool,
     fingerprint: u64,
 }
@@ -106,6 +108,7 @@ impl World {
             disks_changed: 0,
             keeps_inboxes: true,
             hints: false,
+            upgrades_late: false,
             tracing: std::env::var_os("LEDGERLINE_TRACE").is_some(),
             fingerprint: 0,
             charter,
@@ -231,6 +234,9 @@ impl World {
     /// What the server does about a damaged store.
     fn replace_store(&mut self, index: usize, error: &StoreError) {
         let id = self.nodes[index].id;
+        if let StoreError::Level(_) = error {
+            return self.stop_as_too_old(index);
+        }
         if matches!(error, StoreError::Forked(_)) && self.auditor.is_faulty(id) {
             return self.nodes[index].crash(|unsynced| unsynced);
         }

@@ -39,6 +39,7 @@ fn clauses(terms: &Terms) -> Vec<String> {
         consortium,
         version: _,
         succeeds: _,
+        level,
         threshold,
         expelled,
         running_off,
@@ -57,6 +58,7 @@ fn clauses(terms: &Terms) -> Vec<String> {
              grace {grace_ms} ms, skew {skew_ms} ms"
         ),
     ];
+    clauses.extend((!level.is_first()).then(|| format!("everyone speaks {level}")));
     for MemberTerms { name, role, key } in members {
         clauses.push(format!("member {name}, {role}, with key {}", hex::encode(key.0)));
     }

@@ -7,7 +7,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use ledgerline_harbor::origin::LOADER;
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    CharterError, ConsortiumId, MemberTerms, ReplicaTerms, ShardTerms, TableTerms, Terms,
+    CharterError, ConsortiumId, Level, MemberTerms, ReplicaTerms, ShardTerms, TableTerms, Terms,
     Timestamp, Timing,
 };
 use serde::Deserialize;
@@ -27,6 +27,8 @@ struct Outline {
     expelled: Vec<String>,
     #[serde(default)]
     running_off: Vec<String>,
+    #[serde(default)]
+    level: Level,
     #[serde(default)]
     timing: Timing,
     /// Whether Harbor's tables come before `tables`.
@@ -179,6 +181,7 @@ impl Outline {
             expelled: self.expelled,
             running_off: if self.loading { Vec::new() } else { self.running_off },
             succeeds: None,
+            level: self.level,
             founded,
             timing: self.timing,
             tables,

@@ -3,12 +3,24 @@
 use ledgerline_client::{Charter, ClusterStatus, ReplicaStatus};
 use ledgerline_protocol::Terms;
 
-pub fn changes_a_seat(charter: &Charter, terms: &Terms) -> bool {
-    charter.terms().shards != terms.shards
+pub fn is_at_stake(charter: &Charter, terms: &Terms) -> bool {
+    charter.terms().shards != terms.shards || charter.level() != terms.level
+}
+
+pub fn warnings(charter: &Charter, terms: &Terms, status: &ClusterStatus) -> Vec<String> {
+    if charter.level() == terms.level {
+        return of_replacing(charter, terms, status);
+    }
+    let unready = |it: &ReplicaStatus| match &it.health {
+        Some(health) if health.levels.contains(terms.level) => None,
+        Some(health) => Some(format!("{} speaks only {}", it.replica, health.levels)),
+        None => Some(format!("{} is silent, and may not speak {}", it.replica, terms.level)),
+    };
+    status.replicas().filter_map(unready).collect()
 }
 
 /// A new replica starts as a stale disk, which is its shard's one fault until it has caught up.
-pub fn warnings(charter: &Charter, terms: &Terms, status: &ClusterStatus) -> Vec<String> {
+fn of_replacing(charter: &Charter, terms: &Terms, status: &ClusterStatus) -> Vec<String> {
     let mut warnings = Vec::new();
     for (shard, new) in status.shards.iter().zip(&terms.shards) {
         let is_replaced = |status: &&ReplicaStatus| {

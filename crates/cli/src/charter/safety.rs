@@ -3,17 +3,49 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use ledgerline_protocol::{Charter, Kind, ShardId, Terms};
+
+/// A shorter period would prune what snapshots, and the checks for lost rows, still need.
+const LEAST_RETENTION: Duration = Duration::from_secs(60);
 
 pub fn check(terms: &Terms) -> anyhow::Result<()> {
     check_threshold(terms)?;
     check_addresses(terms)
 }
 
-/// Only its owner can read a balance or take from it, so this cannot say how much is at stake.
+fn retention(terms: &Terms) -> Duration {
+    terms.timing.epoch() * terms.timing.retention_epochs
+}
+
+pub fn check_change(charter: &Charter, terms: &Terms) -> anyhow::Result<()> {
+    ensure!(
+        retention(terms) >= LEAST_RETENTION.min(retention(charter.terms())),
+        "the retention period may not be cut to less than {} s",
+        LEAST_RETENTION.as_secs()
+    );
+    Ok(())
+}
+
 pub fn warnings(charter: &Charter, terms: &Terms) -> impl Iterator<Item = String> {
+    let raised = (terms.level > charter.level()).then(|| {
+        format!("Warning: this cannot be undone. Every replica and client that does not speak {} will stop.", terms.level)
+    });
+    let [old, new] = [charter.terms(), terms].map(retention);
+    let cut = (new < old).then(|| {
+        let [old, new] = [old, new].map(humantime::format_duration);
+        format!(
+            "Warning: the retention period falls from {old} to {new}. Older receipts, outcomes and \
+             feeds' cursors expire as soon as this takes effect."
+        )
+    });
+    raised.into_iter().chain(cut).chain(frozen_balances(charter, terms))
+}
+
+/// Only its owner can read a balance or take from it, so this cannot say how much is at stake.
+fn frozen_balances(charter: &Charter, terms: &Terms) -> impl Iterator<Item = String> {
     let accounts = charter.terms().tables.iter().filter(|table| table.kind == Kind::ZeroSum);
     let accounts = Vec::from_iter(accounts.map(|table| table.name())).join(" and ");
     let has_accounts = !accounts.is_empty();

@@ -110,6 +110,9 @@ impl Failure {
                 advised(Exit::Denied, "")
             }
             Error::Stranger => advised(Exit::Denied, "Check that --key and --charter go together."),
+            Error::Unavailable(Outage::TooOld(_)) => {
+                advised(Exit::Unavailable, "See docs/rolling-upgrades.md.")
+            }
             Error::Unavailable(Outage::Rejected(_)) => {
                 advised(Exit::Unavailable, "Check that the charter is the one that they run with.")
             }

@@ -56,7 +56,7 @@ impl Membership {
         let key = read_key(self.key_file.as_ref().unwrap_or(&beside)).map_err(|error| {
             advised(error, "Name a member's key with --key, or a development member with --as.")
         })?;
-        let client = Client::connect(charter, &key).await?;
+        let client = Client::connect_speaking(crate::levels::spoken(), charter, &key).await?;
         if self.member.is_some() && client.name() != name {
             let failure = Failure::other(format!("the key is {}'s, not {name}'s", client.name()));
             return Err(failure.advise("Leave out --as, or --key and LEDGERLINE_KEY.").into());
@@ -210,7 +210,7 @@ pub async fn patiently<T>(
 
 pub fn may_pass(error: &Error) -> bool {
     match error {
-        Error::Unavailable(Outage::Stopped | Outage::Rejected(_)) => false,
+        Error::Unavailable(Outage::Stopped | Outage::Rejected(_) | Outage::TooOld(_)) => false,
         Error::Unavailable(outage) => *outage != Outage::Refused(Refusal::NotKept),
         _ => matches!(error, Error::Conflict | Error::Unknown { .. }),
     }

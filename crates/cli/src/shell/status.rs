@@ -31,6 +31,7 @@ pub struct Arguments {
 
 pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
     let status = member.client.status(arguments.patience).await;
+    member.client.check_level()?;
     let charter = member.charter();
     let mut accusations = Vec::new();
     for ReplicaStatus { replica, evidence, .. } in status.replicas() {
@@ -56,6 +57,7 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
     } else {
         let rows = status.shards.iter().map(|shard| row(charter, shard));
         say_table(&[HEADINGS.map(String::from)].into_iter().chain(rows).collect::<Vec<_>>())?;
+        levels(charter, &status).iter().try_for_each(say)?;
         accusations.iter().try_for_each(say)?;
         let stranded = status.shards.iter().flat_map(|shard| &shard.stranded);
         let stranded = BTreeMap::from_iter(stranded.map(|it| (it.header.stamp(), it)));
@@ -63,6 +65,24 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
     }
 
     Ok(verdict(&status)?)
+}
+
+/// Who speaks what, from the first replica's upgrade until the level has risen.
+fn levels(charter: &Charter, status: &ClusterStatus) -> Vec<String> {
+    let mut speakers = BTreeMap::<_, Vec<_>>::new();
+    for ReplicaStatus { replica, health, .. } in status.replicas() {
+        let Some(health) = health else { continue };
+        speakers.entry(health.levels).or_default().push(replica.to_string());
+    }
+    if speakers.keys().all(|levels| levels.newest == charter.level()) {
+        return Vec::new();
+    }
+    let lines =
+        speakers.iter().map(|(levels, names)| match names.len() == status.replicas().count() {
+            true => format!("Every replica speaks {levels}."),
+            false => format!("Speaking {levels}: {}.", names.join(", ")),
+        });
+    [format!("The charter is at {}.", charter.level())].into_iter().chain(lines).collect()
 }
 
 /// Fails if any shard has lost its quorum, or has stopped sealing.

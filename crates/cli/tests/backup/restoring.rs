@@ -155,6 +155,7 @@ fn lie(cluster: &mut TestCluster, liar: ReplicaId) {
         cluster.replica_key(liar),
     );
     let config = Config {
+        levels: ledgerline_protocol::Levels::BUILT,
         charter: cluster.charter().clone(),
         key: read_key(cluster.replica_key_path(liar)).unwrap(),
         data_dir: cluster.data_dir(liar),

@@ -30,6 +30,7 @@ pub struct Load {
 struct Shared {
     value_bytes: usize,
     saved: AtomicU64,
+    failed: AtomicU64,
     stop: AtomicBool,
 }
 
@@ -56,7 +57,8 @@ pub struct Audited {
 
 impl Load {
     pub async fn start(cluster: &TestCluster, value_bytes: usize) -> Load {
-        let shared = Arc::new(Shared { value_bytes, saved: 0.into(), stop: false.into() });
+        let shared =
+            Arc::new(Shared { value_bytes, saved: 0.into(), failed: 0.into(), stop: false.into() });
         let mut writers = Vec::new();
         for member in 0..WRITERS {
             let client = cluster.client(member).await;
@@ -68,6 +70,11 @@ impl Load {
 
     pub fn saved(&self) -> u64 {
         self.shared.saved.load(Ordering::Relaxed)
+    }
+
+    /// How many calls have ended in any error so far.
+    pub fn failed(&self) -> u64 {
+        self.shared.failed.load(Ordering::Relaxed)
     }
 
     #[track_caller]
@@ -140,6 +147,7 @@ impl Writer {
                 Err(error) => panic!("no fault excuses this: {error}"),
             };
             self.shared.saved.fetch_add((told == Told::Saved).into(), Ordering::Relaxed);
+            self.shared.failed.fetch_add((told != Told::Saved).into(), Ordering::Relaxed);
             self.told.push(told);
             tokio::time::sleep(PAUSE).await;
         }

@@ -19,7 +19,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use ledgerline_client::{Client, Error};
 use ledgerline_cluster::{Cluster, Plan};
-use ledgerline_protocol::{MemberId, Phase, ReplicaId, Seat, ShardId};
+use ledgerline_protocol::{Levels, MemberId, Phase, ReplicaId, Seat, ShardId};
 use tempfile::TempDir;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_ledgerline");
@@ -30,6 +30,8 @@ pub const PATIENCE: Duration = Duration::from_secs(120);
 /// A cluster in a temporary folder. If the test fails, the end of each replica's log is printed.
 pub struct TestCluster {
     cluster: Cluster,
+    /// What its new clients speak.
+    pub client_levels: Levels,
     /// Last, so that it is removed after the replicas have stopped.
     _dir: TempDir,
 }
@@ -38,7 +40,11 @@ impl TestCluster {
     /// With nothing running yet.
     pub fn create(plan: &Plan) -> TestCluster {
         let dir = tempfile::tempdir().unwrap();
-        TestCluster { cluster: Cluster::create(&dir, plan).unwrap(), _dir: dir }
+        TestCluster {
+            cluster: Cluster::create(&dir, plan).unwrap(),
+            client_levels: Levels::BUILT,
+            _dir: dir,
+        }
     }
 
     /// With every honest replica serving.
@@ -51,7 +57,8 @@ impl TestCluster {
 
     /// A new client for the member with this number.
     pub async fn client(&self, member: u16) -> Client {
-        Client::connect(self.charter().clone(), self.member_key(MemberId(member))).await.unwrap()
+        let (charter, key) = (self.charter().clone(), self.member_key(MemberId(member)));
+        Client::connect_speaking(self.client_levels, charter, key).await.unwrap()
     }
 
     /// Waits until every running replica serves, with all that has been sent so far in its store.

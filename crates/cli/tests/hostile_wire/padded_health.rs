@@ -72,6 +72,7 @@ fn cluster_with_liar() -> (TestCluster, Arc<AtomicBool>) {
     let stranded = Stranded { header, awaited };
     let wordy = Wordy { stranded, is_lying: is_lying.clone() };
     let config = Config {
+        levels: ledgerline_protocol::Levels::BUILT,
         charter: cluster.charter().clone(),
         key: read_key(cluster.replica_key_path(liar())).unwrap(),
         data_dir: cluster.data_dir(liar()),

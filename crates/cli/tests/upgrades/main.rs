@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod format6;
+mod levels;
 
 use std::fs;
 use std::io::Write;
@@ -13,7 +14,7 @@ use common::{
     TestCluster, assert_fails_with, contents_of, eventually, ledgerline, printed_by, replica,
 };
 use ledgerline_cluster::Plan;
-use ledgerline_protocol::{MemberId, Phase, WIRE_VERSION};
+use ledgerline_protocol::{Levels, MemberId, Phase, WIRE_VERSION};
 use ledgerline_replica::DISK_FORMAT;
 use ledgerline_transport::Credentials;
 
@@ -74,6 +75,7 @@ fn a_peer_of_another_wire_version_is_turned_away_with_the_reason() {
 
 #[test]
 fn a_build_says_which_formats_it_has() {
-    let formats = format!("(wire version {WIRE_VERSION}, disk format {DISK_FORMAT})");
+    let formats =
+        format!("(wire version {WIRE_VERSION}, disk format {DISK_FORMAT}, {})", Levels::BUILT);
     assert!(printed_by(&ledgerline(["--version"])).contains(&formats));
 }

@@ -46,6 +46,7 @@ impl Client {
     async fn commit_change(&self, proposal: &Proposal) -> Result<Arc<Charter>, Error> {
         let deadline = now() + TIMEOUT;
         self.check_clock(ShardId(0)).await;
+        let mut obstacle = None;
         loop {
             let charter = self.newest_charter().await?;
             if charter.chain().any(|version| *version.terms() == proposal.terms) {
@@ -63,8 +64,11 @@ impl Client {
             let ts =
                 self.link().driver().inspect(|session, now| session.aim(now, u32::MAX)).await?;
             let submission = proposal.submission(self.member(), ts);
-            submission.check(&charter)?;
-            match self.submit(submission).await {
+            let sent = async {
+                submission.check(&charter)?;
+                self.submit(submission).await
+            };
+            match sent.await {
                 Ok(saved) => {
                     let link =
                         Amendment { proposal: proposal.clone(), proof: saved.proof.into_inner() };
@@ -72,7 +76,14 @@ impl Client {
                     self.link().chain.grow(&longer);
                     return Ok(longer);
                 }
-                Err(Error::Conflict | Error::Unavailable(_)) if now() < deadline => {
+                // The notice ran out while something else was in the way.
+                Err(late @ Error::Denied(Violation::Notice)) => {
+                    return Err(obstacle.unwrap_or(late));
+                }
+                Err(error @ (Error::Conflict | Error::Unavailable(_))) if now() < deadline => {
+                    if let Error::Unavailable(Outage::Succession | Outage::Level) = error {
+                        obstacle = Some(error);
+                    }
                     tokio::time::sleep(RESUBMIT_AFTER.mul_f64(1.0 + rand::random::<f64>())).await;
                 }
                 Err(error) => return Err(error),

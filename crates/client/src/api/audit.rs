@@ -92,8 +92,7 @@ impl Client {
             replicas: shard.replicas().map(|replica| (replica, Verdict::Unchecked)).collect(),
         };
         let Some(newest) = self.link().newest_report(shard).await? else { return Ok(audit) };
-        let retention = u64::from(self.charter().timing().retention_epochs);
-        let oldest = newest.epoch - (retention - retention / EXPIRING_SHARE) + 1;
+        let oldest = self.charter().kept_from(newest.epoch, EXPIRING_SHARE);
         (audit.oldest, audit.newest) = (oldest, newest.epoch);
 
         let pace = &mut Pace::new(GRACE);

@@ -7,7 +7,8 @@ use futures::future::{join_all, try_join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use ledgerline_protocol::quorum::OVERLAP;
 use ledgerline_protocol::{
-    Charter, ClockOffset, Header, Health, MemberId, Phase, ReplicaId, SecretKey, ShardId, Timestamp,
+    Charter, ClockOffset, Header, Health, Levels, MemberId, Phase, ReplicaId, SecretKey, ShardId,
+    Timestamp,
 };
 
 use crate::attempt::Member;
@@ -26,7 +27,22 @@ impl Client {
     /// Starts a client for the member that holds `key`, on the current Tokio runtime. A busy client spreads
     /// its work over up to 8 of the runtime's threads, and has a connection to each replica for each.
     pub async fn connect(charter: Arc<Charter>, key: &SecretKey) -> Result<Client, Error> {
-        Member::new(&charter, key).map(Client)
+        Client::connect_speaking(Levels::BUILT, charter, key).await
+    }
+
+    /// For tests, in which it plays a build that speaks other levels.
+    #[doc(hidden)]
+    pub async fn connect_speaking(
+        levels: Levels,
+        charter: Arc<Charter>,
+        key: &SecretKey,
+    ) -> Result<Client, Error> {
+        Member::new(levels, &charter, key).map(Client)
+    }
+
+    /// Fails, as every call then does, if the chain that it has is at a level that this build does not speak.
+    pub fn check_level(&self) -> Result<(), Error> {
+        self.link().check_level()
     }
 
     pub(crate) fn holding(&self) -> &Holding {

@@ -95,7 +95,6 @@ impl Client {
             let place = Place::start_of(epoch.max(Epoch(1)));
             Cursor::new(feed, scope.shards.iter().map(|shard| (*shard, place.clone())).collect())
         };
-        let retention = u64::from(charter.timing().retention_epochs);
         if let (Start::Now | Start::Kept, Some(shard)) = (&start, scope.shards.first()) {
             self.check_clock(*shard).await;
         }
@@ -106,9 +105,7 @@ impl Client {
                 from(charter.epoch_of(self.link().clock.offset().to_theirs(called_at) - open_for))
             }
             Start::Oldest => from(Epoch(1)),
-            Start::Kept => {
-                from(charter.epoch_of(self.now()) - (retention - retention / RETENTION_MARGIN))
-            }
+            Start::Kept => from(charter.kept_from(charter.epoch_of(self.now()), RETENTION_MARGIN)),
             Start::Since(time) => from(charter.epoch_of(time)),
             Start::After(cursor) if cursor.is_of(feed, &scope.shards) => cursor,
             Start::After(_) => return Err(Error::BadCursor),

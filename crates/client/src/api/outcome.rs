@@ -59,7 +59,10 @@ impl Client {
         deadline: Timestamp,
     ) -> Result<Outcome, Error> {
         let unknown = || Error::Unknown { header: header.clone(), submission: None };
-        self.link().learn_charter_by(deadline).await.map_err(|_| unknown())?;
+        self.link()
+            .learn_charter_by(deadline)
+            .await
+            .or_else(|_| self.check_level().and(Err(unknown())))?;
         // If this fails, the shards that the header names may still supply the link.
         _ = timeout(deadline.since(now()) / 2, self.charter_for(header)).await;
         let is_explicable = self.may_seals_explain(header, goal);

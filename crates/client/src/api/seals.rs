@@ -67,7 +67,7 @@ impl Client {
     /// Whether a shard whose newest seal is `newest` may have pruned `epoch`. Within the retention
     /// period, a liar and a replica that has just refilled could both deny having it.
     pub(crate) fn has_expired(&self, epoch: Epoch, newest: Epoch) -> bool {
-        epoch + self.charter().timing().retention_epochs.into() <= newest
+        epoch <= self.charter().expired_through(newest)
     }
 
     /// Whether a transaction's `goal` may be out of reach for want of a seal, or because of its age.

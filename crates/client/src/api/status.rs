@@ -191,6 +191,7 @@ mod tests {
     fn health(applied: u64, contradictions: Vec<Contradiction>) -> Health {
         Health {
             charter: 1,
+            levels: ledgerline_protocol::Levels::BUILT,
             phase: Phase::Serving,
             ready: true,
             clock: Timestamp::default(),

@@ -153,7 +153,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_reader_that_a_stalled_add_has_delayed_tries_pauses_until_its_call_ends() {
-        let member = Member::new(charter(), &key("m0")).unwrap();
+        let member =
+            Member::new(ledgerline_protocol::Levels::BUILT, charter(), &key("m0")).unwrap();
         let mut run = Run::new(
             &member,
             &Options { timeout: Duration::from_secs(600), ..Options::default() },

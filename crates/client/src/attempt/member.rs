@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_protocol::{Charter, SecretKey};
+use ledgerline_protocol::{Charter, Levels, SecretKey};
 
 use super::holding::Holding;
 use super::read_cache::ReadCache;
@@ -20,8 +20,12 @@ pub(crate) struct Member {
 }
 
 impl Member {
-    pub fn new(charter: &Arc<Charter>, key: &SecretKey) -> Result<Arc<Member>, Error> {
-        let link = Link::new(charter.clone(), key)?;
+    pub fn new(
+        levels: Levels,
+        charter: &Arc<Charter>,
+        key: &SecretKey,
+    ) -> Result<Arc<Member>, Error> {
+        let link = Link::new(levels, charter.clone(), key)?;
         let holding = Holding::new(charter, link.member, key);
         let (cache, queues, round_turn) = Default::default();
         Ok(Arc::new(Member { link, holding, cache, queues, round_turn }))

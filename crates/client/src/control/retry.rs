@@ -163,7 +163,7 @@ impl Retry {
                 Next::Contest { yields }
             }
             (Error::Unavailable(Outage::Overloaded | Outage::Late), _) => Next::Fail(self.cause()),
-            (Error::Unavailable(Outage::Stopped | Outage::Rejected(_)), _) => {
+            (Error::Unavailable(Outage::Stopped | Outage::Rejected(_) | Outage::TooOld(_)), _) => {
                 Next::Fail(error.clone())
             }
             (Error::Unavailable(outage), _) => {

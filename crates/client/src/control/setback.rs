@@ -48,6 +48,7 @@ impl Setback {
                 Error::Conflict
             }
             (Some(Reason::NoRoom), _) => Outage::NoRoom.into(),
+            (Some(Reason::Level), _) => Outage::Level.into(),
             (Some(Reason::Succession), _) => Outage::Succession.into(),
             (_, Some(refusal)) => refusal.into(),
             (Some(Reason::Throttled), None) => Refusal::Throttled.into(),

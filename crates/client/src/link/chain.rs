@@ -4,9 +4,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use ledgerline_protocol::{Charter, ClockOffset, Timestamp};
+use ledgerline_protocol::{Charter, ClockOffset, Levels, Timestamp};
 use tokio::sync::Mutex;
 
+use crate::error::{Error, Outage};
 use crate::time::wall_clock;
 
 /// A client that has asked no shard for this long may have lost its connections, and missed a change.
@@ -38,11 +39,31 @@ impl Currency {
 pub(crate) struct SharedChain {
     charter: Arc<Charter>,
     longer: OnceLock<Box<SharedChain>>,
+    /// Those that the client speaks.
+    levels: Levels,
 }
 
 impl SharedChain {
     pub fn new(charter: Arc<Charter>) -> SharedChain {
-        SharedChain { charter, longer: OnceLock::new() }
+        SharedChain { charter, longer: OnceLock::new(), levels: Levels::BUILT }
+    }
+
+    pub fn speaking(self, levels: Levels) -> SharedChain {
+        if let Err(unknown) = levels.require(self.charter.level()) {
+            let left_s = self.charter.begins().since(wall_clock()).as_secs();
+            tracing::warn!(left_s, "the charter's level has been raised: {unknown}");
+        }
+        SharedChain { levels, ..self }
+    }
+
+    /// Fails once anything that is begun `now`, by the replicas' clocks, could be of a level that we lack.
+    pub fn require_level(&self, now: impl FnOnce() -> Timestamp) -> Result<(), Error> {
+        let chain = self.newest();
+        if self.levels.contains(chain.level()) {
+            return Ok(());
+        }
+        let level = chain.level_at(now() + chain.timing().horizon());
+        Ok(self.levels.require(level).map_err(Outage::TooOld)?)
     }
 
     fn last(&self) -> &SharedChain {
@@ -57,7 +78,9 @@ impl SharedChain {
     pub fn grow(&self, charter: &Arc<Charter>) {
         let mut last = self.last();
         while last.charter.version() < charter.version() {
-            last = last.longer.get_or_init(|| Box::new(SharedChain::new(charter.clone())));
+            last = last
+                .longer
+                .get_or_init(|| Box::new(SharedChain::new(charter.clone()).speaking(self.levels)));
         }
     }
 }

@@ -292,7 +292,10 @@ impl Driver {
     fn start(&mut self, Job { start, reply }: Job, permit: Option<Permit>) {
         let started = match reply.is_closed() || self.session.in_flight() >= TASKS {
             true => Err(Outage::Overloaded.into()),
-            false => start(&mut self.session, now()),
+            false => self
+                .chain
+                .require_level(|| self.clock.offset().to_theirs(now()))
+                .and_then(|()| start(&mut self.session, now())),
         };
         match started {
             Ok((tag, sent)) => {

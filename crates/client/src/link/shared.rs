@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_protocol::{Charter, MemberId, Party, SecretKey, Timestamp};
+use ledgerline_protocol::{Charter, Levels, MemberId, Party, SecretKey, Timestamp};
 
 use super::chain::{Currency, SharedChain};
 use super::clock::Clock;
@@ -20,11 +20,11 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub fn new(charter: Arc<Charter>, key: &SecretKey) -> Result<Arc<Link>, Error> {
+    pub fn new(levels: Levels, charter: Arc<Charter>, key: &SecretKey) -> Result<Arc<Link>, Error> {
         let Some(Party::Member(member)) = charter.holder(&key.public()) else {
             return Err(Error::Stranger);
         };
-        let (chain, clock) = (Arc::new(SharedChain::new(charter)), Arc::default());
+        let (chain, clock) = (Arc::new(SharedChain::new(charter).speaking(levels)), Arc::default());
         let lanes = Lanes::spawn(&chain, &clock, key)?;
         Ok(Arc::new(Link { member, chain, currency: Currency::default(), clock, lanes }))
     }

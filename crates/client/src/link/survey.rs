@@ -60,7 +60,11 @@ impl Link {
             // Boxed, since it is rare and would make the future of every call large.
             Box::pin(self.ask_for_charter(deadline)).await?;
         }
-        Ok(())
+        self.check_level()
+    }
+
+    pub fn check_level(&self) -> Result<(), Error> {
+        self.chain.require_level(|| self.now())
     }
 
     async fn ask_for_charter(self: &Arc<Self>, deadline: Timestamp) -> Result<(), Error> {
@@ -71,6 +75,7 @@ impl Link {
             tokio::spawn(async move { drop((link.newest_charter().await, turn)) });
         }
         drop(timeout(deadline.since(now()), self.currency.asking.lock()).await);
+        self.check_level()?;
         if self.currency.is_current() { Ok(()) } else { self.driver().check_welcome().await }
     }
 
@@ -80,7 +85,8 @@ impl Link {
         let mut may_ask_again = true;
         loop {
             let (known, governing) = versions();
-            let surveys = self.survey_two_shards().await?;
+            let surveys = self.survey_two_shards().await;
+            let surveys = self.check_level().and(surveys)?;
             // A link proves itself, so even one replica's claim is worth a short wait.
             if surveys.iter().any(|it| it.vouched > known) {
                 timeout(TIMEOUT, self.until_past(known)).await.or(Err(Outage::TimedOut))?;

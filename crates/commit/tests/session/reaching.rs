@@ -23,6 +23,7 @@ fn answer_probes(script: &mut Script, seats: &[u64], phase: Phase) {
     let (closed, applied, transactions, undecided, verifications, events, contradictions) =
         Default::default();
     let health = Box::new(Health {
+        levels: ledgerline_protocol::Levels::BUILT,
         ready: phase == Phase::Serving,
         fence: Default::default(),
         charter: 1,

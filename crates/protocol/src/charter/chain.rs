@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Charter, CharterError, ReplicaTerms, Seated, Succession, Terms};
+use super::{Charter, CharterError, Levels, ReplicaTerms, Seated, Succession, Terms, Timing};
 use crate::quorum::REPLICAS;
 use crate::{
     Amendment, ConsortiumId, Epoch, Party, Proposal, PublicKey, ReplicaId, TableTerms, Timestamp,
@@ -50,8 +50,12 @@ impl Charter {
             return Charter::new(toml::from_str(text).map_err(in_text)?);
         };
         let mut charter = Charter::new(file.try_into().map_err(syntax)?)?;
-        for written in amendments.try_into::<Vec<Written>>().map_err(syntax)? {
-            charter = Arc::new(charter).amended(written.into_amendment()?)?;
+        for link in amendments.try_into::<Vec<toml::Value>>().map_err(syntax)? {
+            // What follows a level that we do not speak may be sound, and yet not pass here.
+            let unknown = Levels::BUILT.require(charter.level()).err();
+            let link = link.try_into().map_err(syntax).and_then(Written::into_amendment);
+            let longer = link.and_then(|link| Arc::new(charter).amended(link));
+            charter = longer.map_err(|error| unknown.map_or(error, CharterError::Level))?;
         }
         Ok(charter)
     }
@@ -228,9 +232,17 @@ impl Charter {
 
     pub(crate) fn checked_successor(&self, terms: &Terms) -> Result<Charter, CharterError> {
         let (old, new) = (&self.terms, terms);
+        require(new.level >= old.level, "not lower the level")?;
+        // So a build that lacks the new level can still verify the link that tells it so.
+        let Terms { version, succeeds, level, .. } = *old;
         require(
-            (old.consortium, old.founded, old.timing) == (new.consortium, new.founded, new.timing),
-            "keep the consortium, its founding time and its timing",
+            new.level == level || *old == Terms { version, succeeds, level, ..new.clone() },
+            "change nothing else when it raises the level",
+        )?;
+        let timing = Timing { retention_epochs: old.timing.retention_epochs, ..new.timing };
+        require(
+            (old.consortium, old.founded, old.timing) == (new.consortium, new.founded, timing),
+            "keep the consortium, its founding time and its timing, but for the retention period",
         )?;
         let names = |terms: &Terms| Vec::from_iter(terms.members.iter().map(|it| it.name.clone()));
         require(names(new).starts_with(&names(old)), "list every earlier member, in order")?;

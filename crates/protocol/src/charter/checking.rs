@@ -2,7 +2,9 @@
 
 use std::collections::HashSet;
 
-use super::{Charter, MemberTerms, ReplicaTerms, Seated, ShardTerms, Terms, Timing};
+use super::{
+    Charter, Level, MemberTerms, ReplicaTerms, Seated, ShardTerms, Terms, Timing, UnknownLevel,
+};
 use crate::quorum::REPLICAS;
 use crate::{MemberId, Mistake, Party, PublicKey, ReplicaId, ShardId, TableId, limits, table};
 
@@ -30,6 +32,10 @@ pub enum CharterError {
     Table(String, Mistake),
     #[error("the charter's timing needs every entry above 0, and the grace below close_after_ms")]
     Timing,
+    #[error("levels begin at 1")]
+    LevelZero,
+    #[error(transparent)]
+    Level(#[from] UnknownLevel),
     #[error("the threshold must be at least 1, and no more than the members that are not expelled")]
     Threshold,
     #[error("\"{0}\" is expelled, but is not listed as a member")]
@@ -99,6 +105,9 @@ impl Charter {
             || grace_ms >= close_after_ms
         {
             return Err(CharterError::Timing);
+        }
+        if terms.level < Level::FIRST {
+            return Err(CharterError::LevelZero);
         }
         let (tables, table_ids, shards, regions, members, parties) = Default::default();
         let seated = Seated { version: terms.version, begins: terms.begins() };

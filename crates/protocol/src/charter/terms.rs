@@ -6,6 +6,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use super::Level;
 use crate::encoding::at_most;
 use crate::limits::SHARDS;
 use crate::lists::CHARTER_ENTRIES;
@@ -30,6 +31,9 @@ pub struct Terms {
     pub running_off: Vec<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub succeeds: Option<Succession>,
+    /// Which formats everyone uses.
+    #[serde(default, skip_serializing_if = "Level::is_first")]
+    pub level: Level,
     /// When epoch 1 begins.
     pub founded: Timestamp,
     pub timing: Timing,
@@ -42,6 +46,7 @@ pub struct Terms {
 /// room, so adding one here changes the bytes and the digest of no charter that has been signed.
 const HAS_SUCCESSION: u8 = 1;
 const HAS_RUNNING_OFF: u8 = 2;
+const HAS_LEVEL: u8 = 4;
 
 impl BorshSerialize for Terms {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -52,6 +57,7 @@ impl BorshSerialize for Terms {
             expelled,
             running_off,
             succeeds,
+            level,
             founded,
             timing,
             tables,
@@ -59,11 +65,14 @@ impl BorshSerialize for Terms {
             members,
         } = self;
         let running_off = Some(running_off).filter(|names| !names.is_empty());
-        let present =
-            succeeds.map_or(0, |_| HAS_SUCCESSION) | running_off.map_or(0, |_| HAS_RUNNING_OFF);
+        let level = Some(level).filter(|level| !level.is_first());
+        let present = succeeds.map_or(0, |_| HAS_SUCCESSION)
+            | running_off.map_or(0, |_| HAS_RUNNING_OFF)
+            | level.map_or(0, |_| HAS_LEVEL);
         borsh::to_writer(&mut *writer, &(consortium, version, threshold, expelled, present))?;
         succeeds.iter().try_for_each(|it| borsh::to_writer(&mut *writer, it))?;
         running_off.iter().try_for_each(|it| borsh::to_writer(&mut *writer, it))?;
+        level.iter().try_for_each(|it| borsh::to_writer(&mut *writer, it))?;
         borsh::to_writer(writer, &(founded, timing, tables, shards, members))
     }
 }
@@ -76,7 +85,7 @@ impl BorshDeserialize for Terms {
         let succeeds =
             (present & HAS_SUCCESSION != 0).then(|| Succession::deserialize_reader(reader));
         let succeeds = succeeds.transpose()?;
-        let running_off = match present & !HAS_SUCCESSION {
+        let running_off = match present & !(HAS_SUCCESSION | HAS_LEVEL) {
             0 => Some(Vec::new()),
             HAS_RUNNING_OFF => {
                 Some(at_most::<CHARTER_ENTRIES, _>(reader)?).filter(|it| !it.is_empty())
@@ -84,6 +93,11 @@ impl BorshDeserialize for Terms {
             _ => None,
         };
         let running_off = running_off.ok_or(io::ErrorKind::InvalidData)?;
+        let level = match present & HAS_LEVEL {
+            0 => Some(Level::FIRST),
+            _ => Some(Level::deserialize_reader(reader)?).filter(|it| !it.is_first()),
+        };
+        let level = level.ok_or(io::ErrorKind::InvalidData)?;
         let (founded, timing) = BorshDeserialize::deserialize_reader(reader)?;
         Ok(Terms {
             consortium,
@@ -92,6 +106,7 @@ impl BorshDeserialize for Terms {
             expelled,
             running_off,
             succeeds,
+            level,
             founded,
             timing,
             tables: at_most::<CHARTER_ENTRIES, _>(reader)?,
@@ -128,6 +143,7 @@ impl Terms {
             expelled: Vec::new(),
             running_off: Vec::new(),
             succeeds: None,
+            level: Level::FIRST,
             founded: Timestamp(0),
             timing: Timing::default(),
             tables: Vec::new(),

@@ -9,6 +9,7 @@ mod evidence;
 mod forgery;
 mod format6;
 mod idle;
+mod levels;
 mod limits;
 mod lists;
 mod long_chain;

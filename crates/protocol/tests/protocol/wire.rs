@@ -27,7 +27,7 @@ fn the_format_is_the_one_in_the_fixtures() {
     for (actual, expected) in actual.lines().zip(expected.lines()) {
         assert_eq!(
             actual, expected,
-            "see \"Formats\" in docs/operating.md, then UPDATE_FIXTURES=1"
+            "see \"Changing a format\" in CONTRIBUTING.md, then UPDATE_FIXTURES=1"
         );
     }
     assert_eq!(actual.lines().count(), expected.lines().count());

@@ -1,6 +1,6 @@
 //! The version of what a replica writes to its disk.
 
-/// Changes whenever a record of the vote log or a row of the store does. A replica takes what it
+/// It no longer rises: records and rows grow by the charter's level. A replica takes what it
 /// cannot decode for damage and throws it away, so its driver must check this before opening either.
 pub const DISK_FORMAT: u32 = 7;
 
@@ -126,7 +126,7 @@ mod tests {
         let expected = fs::read_to_string(FIXTURES).unwrap();
         assert_eq!(
             actual, expected,
-            "see \"Formats\" in docs/operating.md, then UPDATE_FIXTURES=1"
+            "see \"Changing a format\" in CONTRIBUTING.md, then UPDATE_FIXTURES=1"
         );
     }
 }

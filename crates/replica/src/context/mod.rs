@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    Address, Charter, Digest, Epoch, Hasher, MacKeys, MemberId, Party, Refusal, ReplicaId, Stamp,
-    Tag, Timestamp, Verifier, Viewpoint,
+    Address, Charter, Digest, Epoch, Hasher, Levels, MacKeys, MemberId, Party, Refusal, ReplicaId,
+    Stamp, Tag, Timestamp, Verifier, Viewpoint,
 };
 
 use crate::admit::{Policy, Rota, Stopwatch, Work};
@@ -35,6 +35,8 @@ const STORE_POLL: Duration = Duration::from_millis(20);
 pub(crate) struct Context<S: ?Sized = dyn Store> {
     pub me: ReplicaId,
     pub charter: Arc<Charter>,
+    /// Those that this build speaks.
+    pub levels: Levels,
     pub verifier: Verifier,
     pub mac_keys: Arc<MacKeys>,
     /// Our own clock, for timers.
@@ -79,6 +81,7 @@ impl<S: Store> Context<S> {
             gate: Gate::new(&charter, mac_keys.owner().seat, &mac_keys.public()),
             policy: Policy::new(mac_keys.owner().shard, charter.timing()),
             charter,
+            levels: Levels::BUILT,
             verifier,
             mac_keys,
             now: Timestamp::default(),

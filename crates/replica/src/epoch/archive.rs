@@ -163,11 +163,11 @@ impl Epochs {
     /// Prunes what is past the retention period. Another shard may need our receipts to decide its
     /// own transactions, so we first make sure that every shard has sealed those epochs.
     pub fn prune_history(&mut self, cx: &mut Context) {
-        let retention = u64::from(cx.charter.timing().retention_epochs);
+        let retention = cx.charter.retention_at(cx.ledger.applied());
         // A peer that lacks a seal which we have pruned must copy all data. That takes 3 honest sources,
         // and one may be down.
         let shared = cx.peers.applied_by(OVERLAP).unwrap_or_default();
-        let expired = cx.prunable(shared.min(cx.ledger.applied() - retention));
+        let expired = cx.prunable(shared.min(cx.charter.expired_through(cx.ledger.applied())));
         let oldest = cx.ledger.metadata().oldest;
         if self.archive.awaited < oldest.max(Epoch(1)) {
             let is_due = expired >= oldest + retention / PRUNING_STEPS && expired > Epoch(0);

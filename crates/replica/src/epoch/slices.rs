@@ -5,7 +5,9 @@
 
 use std::ops::Range;
 
-use ledgerline_protocol::{Digest, Hasher, Header, Item, Part, Report, Stamp, Write, encode};
+use ledgerline_protocol::{
+    Digest, Hasher, Header, Item, Level, Part, Report, Stamp, Write, encode,
+};
 
 use crate::context::Context;
 use crate::state::schema::{self, Slice, Written};
@@ -57,7 +59,8 @@ pub(super) struct Sliced {
 impl Sliced {
     /// Completes a report on ids. We must have the part of each.
     pub fn new(cx: &Context, table: &Table, mut report: Report) -> Sliced {
-        let mut slices = cut(table, cx.stamps(report.epoch, report.epoch));
+        let stamps = cx.stamps(report.epoch, report.epoch);
+        let mut slices = cut(table, cx.charter.level_at(stamps.start.ts), stamps);
         for slice in slices.iter_mut().rev() {
             report.history = schema::chain_slice(&mut slice.history_row, report.history);
         }
@@ -65,7 +68,8 @@ impl Sliced {
     }
 }
 
-fn cut(table: &Table, stamps: Range<Stamp>) -> Vec<CutSlice> {
+fn cut(table: &Table, level: Level, stamps: Range<Stamp>) -> Vec<CutSlice> {
+    let most = if level >= Level::TRIAL { 2 } else { SLICE_TRANSACTIONS };
     let entries = Vec::from_iter(table.range(stamps));
     let warmed = entries.chunks(WARMED_AT_ONCE).inspect(|entries| {
         warm_headers(entries);
@@ -78,7 +82,7 @@ fn cut(table: &Table, stamps: Range<Stamp>) -> Vec<CutSlice> {
         slice.push((header, part));
         writes += part.writes().count();
         bytes += part.bytes();
-        let has_many_rows = slice.len() >= SLICE_TRANSACTIONS || writes >= SLICE_WRITES;
+        let has_many_rows = slice.len() >= most || writes >= SLICE_WRITES;
         if has_many_rows || bytes >= SLICE_BYTES {
             slices.push(describe(&std::mem::take(&mut slice), has_many_rows));
             (writes, bytes) = (0, 0);

@@ -158,6 +158,9 @@ pub enum StoreError {
     /// The shard has two histories, and ours may be the last copy of the true one. The replica must stop.
     #[error("its peers have a history that does not follow from its own epoch {0}")]
     Forked(Epoch),
+    /// The chain has reached a level whose formats this build would take for damage. Keep the chain, and stop.
+    #[error(transparent)]
+    Level(#[from] ledgerline_protocol::UnknownLevel),
     /// The disk is full or failing. The replica must stop.
     #[error("the store has failed: {0}")]
     Failed(String),

@@ -93,7 +93,7 @@ impl<S: Store> Replica<S> {
         self.handle_inbox();
         self.cx.screened = Screened::default();
         self.beat();
-        self.work(messages);
+        self.work(messages)?;
         self.collect_findings();
         // Last, when the writes that these reads waited for are fully applied, and those that came
         // with these checks have their votes.
@@ -113,12 +113,14 @@ impl<S: Store> Replica<S> {
     }
 
     /// The order matters. Each group acts on all that the groups before it have brought about.
-    fn work(&mut self, messages: usize) {
+    fn work(&mut self, messages: usize) -> Result<(), StoreError> {
         // Verdicts and outcomes, which release locks.
         self.agreement.step(&mut self.cx, &mut self.table);
         self.resolver.step(&mut self.cx, &mut self.table);
         self.fire_timers();
         self.step_finishers();
+        // Links arrive just above. Nothing that is signed under a longer chain than ours has counted so far.
+        self.cx.levels.require(self.cx.charter.level())?;
 
         // What may be voted on: which epochs are open, what the store holds, which charter governs.
         let Replica { cx, table, resolver, epochs, syncer, lifecycle, .. } = self;
@@ -143,6 +145,7 @@ impl<S: Store> Replica<S> {
         if !cx.is_starting() {
             syncer.scrub(cx);
         }
+        Ok(())
     }
 
     /// Votes, agrees and resolves. An outcome lets the next part in its keys' queues have its vote, so this
@@ -224,6 +227,7 @@ impl<S: Store> Replica<S> {
             ready: cx.is_ready(),
             clock: cx.now,
             charter: cx.charter.version(),
+            levels: cx.levels,
             closed: cx.closed(),
             applied: cx.ledger.applied(),
             fence: cx.gate.hard_state().fence,

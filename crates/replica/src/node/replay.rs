@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_protocol::{MacKeys, Timestamp, Verifier, decode_stored};
+use ledgerline_protocol::{Levels, MacKeys, Timestamp, Verifier, decode_stored};
 
 use super::Replica;
 use crate::admit::Stopwatch;
@@ -25,6 +25,11 @@ impl<S: Store> Recovery<S> {
     /// Has it measure what each party's work takes, and end a tick that runs long.
     pub fn time_with(&mut self, stopwatch: Stopwatch) {
         self.0.cx.stopwatch = stopwatch;
+    }
+
+    /// Has it play a build that speaks these levels. The driver must not start one that lacks its chain's.
+    pub fn speak(&mut self, levels: Levels) {
+        self.0.cx.levels = levels;
     }
 
     /// Sets how much its transactions may take in memory before old ones are moved to the store.

@@ -265,13 +265,13 @@ fn next_selection(cx: &mut Context, replay: &mut Replay, at: Epoch) -> Option<Se
 
 /// Whether a full copy must bring what it has up to the snapshot `at`, before it takes more data.
 fn is_history_due(cx: &Context, at: Epoch) -> bool {
-    at > cx.ledger.metadata().base + u64::from(cx.charter.timing().retention_epochs / 2)
+    cx.ledger.metadata().base + 1 < cx.charter.kept_from(at, 2)
 }
 
 /// The history before this may be left out if it cannot be had. Peers prune at their own pace, so of
 /// two honest sources one may lack it. That takes one peer's word, so it goes only for what we could prune.
 fn dispensable_before(cx: &Context, at: Epoch) -> Epoch {
-    let expired = at - u64::from(cx.charter.timing().retention_epochs);
+    let expired = cx.charter.expired_through(at);
     cx.peers.oldest_kept_by_all(at).min(cx.prunable(expired) + 1)
 }
 

@@ -46,6 +46,10 @@ pub(super) fn validity(
 pub(super) fn admit(cx: &mut Context, table: &mut Table, case: Case) -> Result<(), Objection> {
     let Case { handle, header, part } = case;
     let change = part.charter_record().and_then(Proposal::from_record);
+    // So whatever members sign, the level rises only if 4 replicas of every shard can go on.
+    if change.as_ref().is_some_and(|(_, change)| !cx.levels.contains(change.terms.level)) {
+        return Err(Objection::Abort(Reason::Level));
+    }
     if change.is_some_and(|(_, change)| cx.is_premature(header, &change.terms)) {
         return Err(Objection::Abort(Reason::Succession));
     }

@@ -10,6 +10,10 @@ use rustix::process::{Resource, getrlimit};
 
 use super::upkeep::LEAST_CACHE_BYTES;
 
+/// The format of tables. Left alone it would follow the library, and an operator could not go back to
+/// the build before. It may rise only with the charter's level.
+const TABLE_FORMAT: i32 = 7;
+
 /// Few shards, because a table's filter is one entry of up to a megabyte or two.
 const CACHE_SHARD_BITS: i32 = 2;
 
@@ -108,6 +112,7 @@ pub fn write_options() -> WriteOptions {
 /// cache grows to hold them all. The indexes are far larger, and are cut into blocks that compete for it.
 fn table_options(cache: &Cache) -> BlockBasedOptions {
     let mut table = BlockBasedOptions::default();
+    table.set_format_version(TABLE_FORMAT);
     table.set_block_cache(cache);
     table.set_bloom_filter(10.0, false);
     table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);

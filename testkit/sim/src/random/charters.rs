@@ -2,8 +2,8 @@
 
 use ledgerline_adversary::Misbehaviour;
 use ledgerline_protocol::{
-    Draft, Kind, MemberId, MemberTerms, Party, ReplicaId, ShardId, TableTerms, Terms, Timestamp,
-    Write,
+    Draft, Kind, Level, Levels, MemberId, MemberTerms, Party, ReplicaId, ShardId, TableTerms,
+    Terms, Timestamp, Write,
 };
 
 use super::paths::Path;
@@ -15,11 +15,42 @@ use crate::{World, later_key, ms, replica};
 /// Runs no replica, and so can be expelled. It writes just before and just after each change.
 const LODGER: MemberId = MemberId(7);
 
+/// One run in so many has replicas of two builds, and proposals to raise the level.
+const MIXED_ONE_IN: u64 = 9;
+
+/// One in so many has changes to the retention period.
+const RETAINING_ONE_IN: u64 = 13;
+
 impl Run {
+    /// Two replicas that stop as too old are more faults than a fair run has.
+    fn has_mixed_builds(&self) -> bool {
+        self.plan.setup.seed % MIXED_ONE_IN == 4 && !self.plan.is_fair && self.plan.out.is_empty()
+    }
+
+    fn changes_retention(&self) -> bool {
+        self.plan.setup.seed % RETAINING_ONE_IN == 6
+    }
+
+    pub(super) fn mix_builds(&mut self) {
+        for replica in self.world.charter().clone().replicas() {
+            self.draw_build(replica);
+        }
+    }
+
+    /// Any start may be of either build, even when it is too late to go back.
+    pub(super) fn draw_build(&mut self, replica: ReplicaId) {
+        if self.has_mixed_builds() {
+            let levels = self.dice.weighted(&[(1, Levels::BUILT), (4, Levels::WITH_TRIAL)]);
+            self.world.install_for_next_start(replica, levels);
+            self.world.upgrades_late = true;
+        }
+    }
+
     /// They have dice of their own, so that a run without any is the same as if there were none.
     pub(super) fn schedule_changes(&mut self) {
         let mut dice = Dice::new(!self.plan.setup.seed);
-        for _ in 0..dice.weighted(&[(80, 0), (12, 1), (8, 3)]) {
+        let least = if self.has_mixed_builds() || self.changes_retention() { 3 } else { 0 };
+        for _ in 0..dice.weighted(&[(80, 0), (12, 1), (8, 3)]).max(least) {
             self.schedule(dice.up_to(self.plan.storm), Action::Amend);
         }
     }
@@ -31,8 +62,12 @@ impl Run {
             (0..self.plan.setup.shards).filter_map(|shard| self.seat_to_replace(shard)).collect();
         for _ in 0..self.dice.weighted(&[(7, 1), (3, 2)]) {
             let mut terms = self.world.next_terms(soon);
-            seats.iter().for_each(|seat| World::replace_in(&mut terms, *seat));
-            self.edit(&mut terms);
+            if self.has_mixed_builds() && terms.level.is_first() && self.dice.chance(0.8) {
+                terms.level = Level::TRIAL;
+            } else {
+                seats.iter().for_each(|seat| World::replace_in(&mut terms, *seat));
+                self.edit(&mut terms);
+            }
             let until_then = terms.begins().since(self.world.now());
             for _ in 0..4 {
                 let delay = until_then - ms(20) + self.dice.up_to(ms(150));
@@ -87,6 +122,9 @@ impl Run {
     }
 
     fn edit(&mut self, terms: &mut Terms) {
+        if self.changes_retention() {
+            terms.timing.retention_epochs = self.dice.pick(&[2, 6, 10_000]);
+        }
         let newcomer = MemberId(terms.members.len() as u16);
         let key = |member| later_key(Party::Member(member), terms.version).public();
         match self.dice.within(1..=5) {

@@ -449,7 +449,7 @@ impl Run {
     /// Whoever was told "unknown" can get the outcome later, for as long as it is retained.
     pub(super) fn resolve_unknowns(&mut self) {
         HONEST_MEMBERS.into_iter().for_each(|member| self.world.set_deadline(member, PROMISED));
-        if self.plan.setup.timing.retention_epochs < 1_000 {
+        if self.world.charter().chain().any(|it| it.timing().retention_epochs < 1_000) {
             return;
         }
         for header in self.operations.iter().filter_map(|operation| operation.unknown.as_ref()) {

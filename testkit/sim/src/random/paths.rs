@@ -33,6 +33,7 @@ paths! {
     SnapshotRead "client: snapshot read",
     FeedRead "client: page of a feed",
     CharterProposed "client: change to the charter",
+    LevelRaised "client: the level was raised",
     HostileTransaction "attack: hostile transaction",
     Cheat "attack: transaction that breaks the rules",
     Scheme "attack: attacker's move",

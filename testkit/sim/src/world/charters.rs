@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::RELEASING;
 use ledgerline_protocol::{
-    Charter, MemberId, Party, Proposal, ReplicaId, SecretKey, Terms, Timestamp,
+    Charter, Levels, MemberId, Party, Proposal, ReplicaId, SecretKey, Terms, Timestamp,
 };
 
 use crate::setup::key_in;
@@ -41,6 +41,31 @@ impl World {
         let key = key_in(self.charter.earlier().expect("it is amended"), Party::Replica(replica));
         assert_ne!(key.public(), self.charter.replica(replica).key, "{replica} has kept its key");
         key
+    }
+
+    /// Restarts `replica` on a build that speaks `levels`.
+    pub fn switch_build(&mut self, replica: ReplicaId, levels: Levels) {
+        self.kill(replica);
+        self.install_for_next_start(replica, levels);
+        self.start(replica);
+    }
+
+    pub(crate) fn install_for_next_start(&mut self, replica: ReplicaId, levels: Levels) {
+        self.node_mut(replica).levels = levels;
+    }
+
+    /// As in the server, it keeps the link and nothing else of that tick.
+    pub(super) fn stop_as_too_old(&mut self, index: usize) {
+        self.note(|| format!("{} stops, since its build is too old", self.nodes[index].id));
+        let node = &mut self.nodes[index];
+        let chain = node.process.as_ref().expect("it has just stepped").replica.charter().clone();
+        node.charter = chain.clone();
+        node.crash(|unsynced| unsynced);
+        self.see_chain(&chain);
+        if self.upgrades_late {
+            self.nodes[index].levels = Levels::WITH_TRIAL;
+            self.start_node(index);
+        }
     }
 
     /// Checks that no two parties ever hold different chains.
