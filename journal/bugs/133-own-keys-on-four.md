@@ -1,6 +1,6 @@
 # 133. Four slow replicas refuse calls on a member's own keys
 
-**Open.** Under shard verdicts it takes greater distances than those below (see the end). Nothing is lost or wrong: the call fails with no effect. But D2 promises that it is saved.
+**Fixed** by [one large quota](../one-quota.md). Nothing is lost or wrong: the call fails with no effect. But D2 promises that it is saved.
 
 **How it showed.** An independent check ran 8 clusters on 32 cores. Among 270,741 calls, 26 on keys of their own failed
 beside a quorum, most of them while only four replicas worked: one lied, and one was out or rejoining. Fifteen were told
@@ -69,4 +69,6 @@ where a commit on *k* shards takes over 1/*k* s, the budget and the cliff past i
 | 4 | 260 ms | 25 | 21 | 10 |
 | 4 | 180 ms | 100 | 29 | 50 |
 
-Their last attempts were told that their epoch had closed, or no reason, and none that it was throttled. `so_are_calls_on_four_shards_at_a_round_trip_of_260_ms` is expected to fail.
+Their last attempts were told that their epoch had closed, or no reason, and none that it was throttled. `so_are_calls_on_four_shards_at_a_round_trip_of_260_ms` was expected to fail.
+
+**Fix.** Windows, and the wait for a slot, are gone. That test passes, and so does `one_member_can_send_2000_a_second_to_four_replicas_at_a_round_trip_of_70_ms`.

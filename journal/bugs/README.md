@@ -156,7 +156,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [130. A snapshot that too few replicas hold ends early](130-snapshot-held-by-too-few.md) (**open**)
 - [131. A crowd could have an honest member pay for its reading](131-charged-for-others.md)
 - [132. Three members could keep another from the outcome of an old transaction](132-crowded-recalls.md)
-- [133. Four slow replicas refuse calls on a member's own keys](133-own-keys-on-four.md) (**open**)
+- [133. Four slow replicas refuse calls on a member's own keys](133-own-keys-on-four.md)
 - [134. An old key could be let go before all of its time had seals](134-gap-in-an-old-keys-time.md)
 - [135. An old key could leave with one of the last two copies of its time](135-one-copy-after-an-old-key.md)
 - [136. `/healthz` was not served while a restored store was checked](136-no-probe-after-a-restore.md)

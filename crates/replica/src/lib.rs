@@ -50,7 +50,7 @@ mod table;
 mod upgrade;
 mod vote;
 
-pub use admit::Stopwatch;
+pub use admit::{Stopwatch, most_undecided};
 pub use context::{DISK_FORMAT, PREVIOUS_DISK_FORMAT, Screen, Screened};
 pub use io::{
     BackgroundRead, Change, Durable, Effects, Event, Events, Fetch, Lane, Log, ROW_WORK_BYTES,

@@ -31,11 +31,14 @@ impl Participant {
         heard.refusal.filter(|_| !heard.is_holding)
     }
 
-    /// Those that two voters gave. A replica that throttled the part may have had no vote to give.
+    /// Those that two voters gave. A replica that refused the part has no vote to give, or says that it lacks it.
     fn vouched_reasons(&self) -> impl Iterator<Item = Reason> {
         vouched(by_seat(|seat| {
             let is_throttling = self.refusal_of(seat) == Some(Refusal::Throttled);
-            self.reason_of(seat).or(is_throttling.then_some(Reason::Throttled))
+            match self.reason_of(seat) {
+                None | Some(Reason::Abandoned) if is_throttling => Some(Reason::Throttled),
+                reason => reason,
+            }
         }))
     }
 

@@ -2,25 +2,21 @@
 
 use std::time::Duration;
 
-// Windows.
+// The quota.
 
-/// The slots that every member has, whatever its past: for our own shard, and for each other one.
-pub(super) const HOME_FLOOR: i64 = 8;
-pub(super) const FOREIGN_FLOOR: i64 = 4;
+/// A part counts for at least this much of a quota, since it takes time to finish however small it is. One that
+/// may never be needed is kept only if it weighs no more.
+pub(crate) const SMALL_PART_BYTES: usize = 16 << 10;
 
-/// What a member has earned or lost of a window fades over this time.
-pub(super) const CREDIT_LIFE: Duration = Duration::from_secs(1);
+/// The undecided weight that is each member's own, and the weight that all share.
+pub(super) const OWN_QUOTA_BYTES: usize = 256 << 10;
+pub(super) const SHARED_QUOTA_BYTES: usize = 64 << 20;
 
-/// For each slot of its window, so many of a member's parts may be waiting for a vote. A large part
-/// counts once more for each [`BACKLOG_UNIT_BYTES`].
-pub(super) const BACKLOG_PER_SLOT: i64 = 64;
-pub(super) const BACKLOG_UNIT_BYTES: usize = 64 << 10;
+/// What a commit adds to its author's own quota. It stays in memory for about 4 s, so whatever a crowd holds, a
+/// member may have as many small parts undecided as it commits in a second.
+pub(super) const EARNED_QUOTA_BYTES: usize = SMALL_PART_BYTES / 4;
 
-/// A part that weighs more than this is large. It is let in if its author's undecided ones weigh less than
-/// its own share, or if there is room in what all share. Half of that holds a whole backlog of the floor.
-pub(super) const LARGE_PART_BYTES: usize = 16 << 10;
-pub(super) const OWN_LARGE_BYTES: usize = 256 << 10;
-pub(super) const SHARED_LARGE_BYTES: usize = 64 << 20;
+// Lock time.
 
 /// For how long a member's stalls may keep others waiting before it is overdrawn.
 pub(super) const LOCK_TIME: Duration = Duration::from_millis(100);
@@ -45,8 +41,8 @@ pub(super) const RETRY_ROUND_TRIPS: u32 = 6;
 pub(super) const UNDER_WAY_ROUND_TRIPS: f64 = 1.5;
 pub(super) const UNDER_WAY_GRACES: f64 = 0.75;
 
-/// After how long a prepared transaction is finished if it is in no one's way. That is also how long
-/// a part may wait for a slot, which outlasts a holder that waits for a key.
+/// After how long a prepared transaction is finished if it is in no one's way. An abandoned one keeps its
+/// permit for as long again.
 pub(super) const IDLE_GRACES: f64 = 2.5;
 
 /// The same if it is in someone's way, in round trips to our peers, which only load can stretch. But
@@ -107,18 +103,14 @@ pub(crate) const TRANSACTION_BYTES: usize = 2 << 10;
 /// What each of a part's keys and ranges takes, with its lock, however short it is on the wire.
 pub(super) const ITEM_BYTES: usize = 400;
 
-/// The room that is each member's own, and the room that all share. What has not committed may take
-/// only a third of that, since anyone can make up any amount of it.
+/// The room that is each member's own, and the room that all share.
 pub(super) const OWN_ROOM_BYTES: usize = 4 << 20;
 pub(super) const SHARED_ROOM_BYTES: usize = 480 << 20;
 
-/// The most that so many members can make a replica hold, of what has not committed.
+/// The most that so many members can make a replica hold.
 pub(crate) fn whole_room_bytes(members: usize) -> usize {
     SHARED_ROOM_BYTES + members * OWN_ROOM_BYTES
 }
-
-/// A part that may never be needed is kept only if it weighs this little. Others are fetched again.
-pub(crate) const SPARE_PART_BYTES: usize = 16 << 10;
 
 // Time, by the stopwatch.
 
@@ -168,9 +160,9 @@ pub(super) const PEER_SIGNATURES: Rate = rate(500, 1_000);
 pub(super) const PARKING: Rate = rate(100, 1_000);
 
 /// Replicas get more, because they finish transactions for everyone: at once, more than all the
-/// windows at one replica hold.
+/// quotas at one replica hold.
 pub(super) const MEMBER_UNKNOWNS: Rate = rate(200, 5_000);
-pub(super) const REPLICA_UNKNOWNS: Rate = rate(2_000, 5_000);
+pub(super) const REPLICA_UNKNOWNS: Rate = rate(5_000, 2_000);
 
 /// Once a tick has read so much for members, it begins on no more ranges, and each member's burst
 /// shrinks to this.

@@ -5,12 +5,12 @@
 
 use std::time::Duration;
 
-use foldhash::HashMap;
 use ledgerline_protocol::{MemberId, Timestamp};
 
+use super::by_member::ByMember;
 use super::limits::{LOCK_TIME, LOCK_TIME_PER_COMMIT, LOCK_TIME_REFILL};
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Spent {
     time: Duration,
     as_of: Timestamp,
@@ -24,13 +24,13 @@ impl Spent {
     }
 }
 
-/// Only members that have spent some have an entry.
 #[derive(Default)]
-pub(super) struct LockTime(HashMap<MemberId, Spent>);
+pub(super) struct LockTime(ByMember<Spent>);
 
 impl LockTime {
     pub fn is_overdrawn(&self, member: MemberId, now: Timestamp) -> bool {
-        self.0.get(&member).is_some_and(|spent| spent.at(now) > LOCK_TIME)
+        let spent = self.0.get(member);
+        spent.at(now) > LOCK_TIME
     }
 
     /// Charges for the time `since` then. No one owes more than `overdraft` beyond its allowance,
@@ -42,14 +42,13 @@ impl LockTime {
         overdraft: Duration,
         now: Timestamp,
     ) {
-        let spent = self.0.entry(member).or_default();
+        let spent = self.0.get_mut(member);
         let time = spent.at(now) + now.since(since.max(spent.charged_through));
         *spent = Spent { time: time.min(LOCK_TIME + overdraft), as_of: now, charged_through: now };
     }
 
     pub fn reward(&mut self, member: MemberId) {
-        if let Some(spent) = self.0.get_mut(&member) {
-            spent.time = spent.time.saturating_sub(LOCK_TIME_PER_COMMIT);
-        }
+        let spent = self.0.get_mut(member);
+        spent.time = spent.time.saturating_sub(LOCK_TIME_PER_COMMIT);
     }
 }

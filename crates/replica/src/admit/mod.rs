@@ -5,8 +5,7 @@
 //!
 //! | | limits, for each party |
 //! |---|---|
-//! | `window` | its transactions that hold keys and are undecided |
-//! | `large` | the weight of its large parts that are undecided |
+//! | `quota` | the weight of its parts that are undecided |
 //! | `lock_time` | the time for which its stalls keep others waiting |
 //! | `reservations` | its readers, while a write that they turned away tries again |
 //! | `pauses` | the time for which its readers of a counter keep adds waiting |
@@ -17,40 +16,40 @@
 //! Behind them all stands `rota`, which goes by the time that a party's work has really taken.
 
 mod buckets;
+mod by_member;
 mod dear;
-mod large;
 mod limits;
 mod lock_time;
 mod pauses;
+mod quota;
 mod reservations;
 mod room;
 mod rota;
-mod window;
 
 use std::time::Duration;
 
 use foldhash::HashMap;
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS};
 use ledgerline_protocol::{
-    Check, Decision, Endorsement, Header, MemberId, Part, Party, Pause, Reason, ReplicaId, ShardId,
-    Stamp, Terms, Timestamp, Timing, Value, encode,
+    Charter, Check, Decision, Endorsement, Header, MemberId, Part, Party, Pause, Reason, ReplicaId,
+    ShardId, Stamp, Terms, Timestamp, Value, encode,
 };
 
 use crate::safety::lease::LEASE;
 use crate::safety::vote_rules::Validity;
 pub(crate) use buckets::Work;
 use limits::{
-    BACKLOG_UNIT_BYTES, CHANGE_WORK_BYTES, DEAR_BYTES, FEW_KEYS, FEW_LOCKS, FINISHER_GRACES,
-    FINISHING_ROUND_TRIPS, IDLE_GRACES, IDLE_STAGGER, KEY_ROUND_TRIPS, LATE_ADD_GRACES, LOCKS_MET,
-    LONGEST_WAIT_GRACES, NEW_TERMS_BYTES, PATIENT_ROUND_TRIPS, PAUSE_NOTICE_GRACES,
-    READERS_WAIT_GRACES, RETRY_ROUND_TRIPS, SHARED_ROOM_BYTES, UNDER_WAY_GRACES,
-    UNDER_WAY_ROUND_TRIPS, URGENT_GRACES, URGENT_ROUND_TRIPS, URGENT_STAGGER, WAIT_GRACES,
-    WRITE_GRACES,
+    CHANGE_WORK_BYTES, DEAR_BYTES, FEW_KEYS, FEW_LOCKS, FINISHER_GRACES, FINISHING_ROUND_TRIPS,
+    IDLE_GRACES, IDLE_STAGGER, KEY_ROUND_TRIPS, LATE_ADD_GRACES, LOCKS_MET, LONGEST_WAIT_GRACES,
+    NEW_TERMS_BYTES, PATIENT_ROUND_TRIPS, PAUSE_NOTICE_GRACES, READERS_WAIT_GRACES,
+    RETRY_ROUND_TRIPS, UNDER_WAY_GRACES, UNDER_WAY_ROUND_TRIPS, URGENT_GRACES, URGENT_ROUND_TRIPS,
+    URGENT_STAGGER, WAIT_GRACES, WRITE_GRACES,
 };
 pub(crate) use limits::{
-    FEW_STEPS, FINISHERS_IN_VAIN, PASSING_WORK_BYTES, SHIFTS_WAITED, SPARE_PART_BYTES,
+    FEW_STEPS, FINISHERS_IN_VAIN, PASSING_WORK_BYTES, SHIFTS_WAITED, SMALL_PART_BYTES,
     STEP_WORK_BYTES, TRANSACTION_BYTES, whole_room_bytes,
 };
+pub use quota::most_undecided;
 pub(crate) use room::weight;
 pub(crate) use rota::Rota;
 pub use rota::Stopwatch;
@@ -90,11 +89,8 @@ pub(crate) struct Charge {
 
 /// What the policy keeps about one transaction until it is decided.
 #[derive(Default)]
-pub(crate) struct Tab {
-    slots: window::Slots,
-    load: large::Load,
-    /// When a pause last held it back, by the shard's clock. All that one has held need their slots at once.
-    paused_at: Timestamp,
+pub(crate) struct Usage {
+    permit: quota::Permit,
     queued_at: Option<Timestamp>,
     /// The locks that it met when it last joined a queue, for as long as it waits there.
     locks_met: usize,
@@ -106,7 +102,7 @@ pub(crate) struct Tab {
     is_stuck: bool,
 }
 
-impl Tab {
+impl Usage {
     pub fn prepared(&mut self, now: Timestamp) {
         self.prepared_at = Some(now);
     }
@@ -136,33 +132,29 @@ pub(crate) struct Policy {
     grace: Duration,
     /// To 3 peers and their disks, smoothed.
     round_trip: Duration,
-    windows: window::Windows,
+    quota: quota::Quota,
     /// What each member's queued parts have met, and will meet again whenever they are judged.
     locks_met: HashMap<MemberId, usize>,
     lock_time: lock_time::LockTime,
     reservations: reservations::Reservations,
     pauses: pauses::Pauses,
-    room: room::Room<SHARED_ROOM_BYTES>,
-    room_before_commit: room::Room<{ SHARED_ROOM_BYTES / 3 }>,
-    large_parts: large::LargeParts,
+    room: room::Room,
     buckets: buckets::Buckets,
     dear: dear::DearJobs,
 }
 
 impl Policy {
-    pub fn new(home: ShardId, timing: &Timing) -> Policy {
+    pub fn new(home: ShardId, charter: &Charter) -> Policy {
         let (round_trip, lock_time, reservations, room, buckets) = Default::default();
         Policy {
-            grace: timing.grace(),
-            windows: window::Windows::new(home),
+            grace: charter.timing().grace(),
+            quota: quota::Quota::new(home, charter.terms().shards.len()),
             round_trip,
             locks_met: HashMap::default(),
             lock_time,
             reservations,
             pauses: pauses::Pauses::default(),
             room,
-            room_before_commit: Default::default(),
-            large_parts: Default::default(),
             buckets,
             dear: dear::DearJobs::default(),
         }
@@ -170,13 +162,11 @@ impl Policy {
 
     // A transaction, from its arrival to its outcome.
 
-    /// Opens a tab for a part of this [`weight`] from its author, unless it is to be refused.
-    pub fn take_in(&mut self, header: &Header, weight: usize, now: Timestamp) -> Option<Tab> {
-        let size = 1 + (weight / BACKLOG_UNIT_BYTES) as i64;
-        let author = header.author();
-        let has_room = self.has_room(author, weight) && self.large_parts.admit(author, weight);
-        let slots = has_room.then(|| self.windows.enter(header, size, now))??;
-        Some(Tab { slots, load: self.large_parts.enter(author, weight), ..Tab::default() })
+    /// Admits a part of this [`weight`] from its author, unless it is to be refused.
+    pub fn take_in(&mut self, header: &Header, weight: usize, now: Timestamp) -> Option<Usage> {
+        let has_room = self.has_room(header.author(), weight);
+        let permit = has_room.then(|| self.quota.acquire(header, weight, now))??;
+        Some(Usage { permit, ..Usage::default() })
     }
 
     /// Objects if the author's parts have lately been too dear to check, or this one may be.
@@ -202,49 +192,23 @@ impl Policy {
     }
 
     /// Whether a part, which meets so many `locks`, is to be turned away.
-    pub fn is_swamped(&self, author: MemberId, tab: &Tab, locks: usize) -> bool {
-        let by_others = || self.locks_met.get(&author).map_or(0, |all| all - tab.locks_met);
+    pub fn is_swamped(&self, author: MemberId, usage: &Usage, locks: usize) -> bool {
+        let by_others = || self.locks_met.get(&author).map_or(0, |all| all - usage.locks_met);
         locks > FEW_LOCKS && by_others() + locks > LOCKS_MET
     }
 
     /// A part waits for a key, and has met so many `locks`.
-    pub fn queue(&mut self, author: MemberId, tab: &mut Tab, locks: usize, now: Timestamp) {
-        self.leave_queue(author, tab);
-        tab.queued_at.get_or_insert(now);
-        tab.locks_met = locks;
+    pub fn queue(&mut self, author: MemberId, usage: &mut Usage, locks: usize, now: Timestamp) {
+        self.leave_queue(author, usage);
+        usage.queued_at.get_or_insert(now);
+        usage.locks_met = locks;
         *self.locks_met.entry(author).or_default() += locks;
     }
 
-    fn leave_queue(&mut self, author: MemberId, tab: &mut Tab) {
-        if tab.locks_met > 0 {
-            *self.locks_met.entry(author).or_default() -= std::mem::take(&mut tab.locks_met);
+    fn leave_queue(&mut self, author: MemberId, usage: &mut Usage) {
+        if usage.locks_met > 0 {
+            *self.locks_met.entry(author).or_default() -= std::mem::take(&mut usage.locks_met);
         }
-    }
-
-    /// A part may hold no key, nor queue for one, until it has a slot in its author's windows. It waits for as
-    /// long as a holder can take, unless a replica `has_asked` for the vote, and so may hold its keys meanwhile.
-    pub fn take_slots(
-        &mut self,
-        header: &Header,
-        tab: &mut Tab,
-        has_asked: bool,
-        now: Timestamp,
-        clock: Timestamp,
-    ) -> Result<(), Objection> {
-        let wait = match has_asked {
-            true => self.round_trip * FINISHING_ROUND_TRIPS,
-            false => self.longest_stall(),
-        };
-        match header.ts().max(tab.paused_at) + wait.max(self.grace.mul_f64(IDLE_GRACES)) {
-            _ if self.windows.take(header, &mut tab.slots, now) => Ok(()),
-            until if clock < until => Err(Objection::HoldBack(until)),
-            _ => Err(Objection::Abort(Reason::Throttled)),
-        }
-    }
-
-    /// The parts that were held back for a slot, and may now get one.
-    pub fn take_turns(&mut self, now: Timestamp) -> Vec<Stamp> {
-        self.windows.take_turns(now)
     }
 
     /// When a part stops waiting for a key, by the shard's clock. What it waits for takes round trips.
@@ -304,17 +268,11 @@ impl Policy {
         &mut self.reservations
     }
 
-    /// We have voted, no if there is a `reason`. Only a yes keeps the slots. A part that was throttled stays in the backlog
-    /// until it is decided or sealed, so that the rest of a flood is refused, which costs us less.
-    pub fn voted(&mut self, header: &Header, tab: &mut Tab, reason: Option<Reason>) {
-        self.leave_queue(header.author(), tab);
+    /// We have voted, no if there is a `reason`. Only a yes keeps the permit.
+    pub fn voted(&mut self, header: &Header, usage: &mut Usage, reason: Option<Reason>) {
         match reason {
-            None => self.windows.leave_backlog(header, &mut tab.slots),
-            Some(Reason::Throttled) => {
-                self.large_parts.leave(header.author(), &mut tab.load);
-                self.windows.give_back(header, &mut tab.slots, |_| true)
-            }
-            Some(_) => self.close_tab(header, tab),
+            None => self.leave_queue(header.author(), usage),
+            Some(_) => self.release(header, usage),
         }
     }
 
@@ -322,16 +280,16 @@ impl Policy {
     /// has this `turn` is to finish it.
     pub fn hasten(
         &self,
-        tab: &mut Tab,
+        usage: &mut Usage,
         is_waiting: bool,
         turn: u32,
         now: Timestamp,
     ) -> Option<Timestamp> {
-        let prepared_at = tab.prepared_at.filter(|_| !tab.is_stuck)?;
-        tab.is_in_the_way |= is_waiting;
+        let prepared_at = usage.prepared_at.filter(|_| !usage.is_stuck)?;
+        usage.is_in_the_way |= is_waiting;
         let urgent = self.urgent();
         // Its time in the queue counts, or a row of stalls would each be waited for in turn.
-        let first = prepared_at.max(tab.queued_at.unwrap_or(prepared_at) + urgent);
+        let first = prepared_at.max(usage.queued_at.unwrap_or(prepared_at) + urgent);
         // An epoch closes at all replicas together, so their turns must count from then.
         let first = if is_waiting { first } else { first.max(now) };
         Some(first + urgent.mul_f64(URGENT_STAGGER * f64::from(turn)))
@@ -376,7 +334,7 @@ impl Policy {
     }
 
     /// No wait that is shorter than this counts as a stall.
-    fn stall(&self) -> Duration {
+    pub fn stall(&self) -> Duration {
         self.grace / 2
     }
 
@@ -390,8 +348,8 @@ impl Policy {
     }
 
     /// When a finisher that begins now gives up. The first counts from when the part was held.
-    pub fn finisher_deadline(&self, tab: &Tab, now: Timestamp) -> Timestamp {
-        let since = tab.prepared_at.filter(|_| !tab.is_stuck).unwrap_or(now);
+    pub fn finisher_deadline(&self, usage: &Usage, now: Timestamp) -> Timestamp {
+        let since = usage.prepared_at.filter(|_| !usage.is_stuck).unwrap_or(now);
         (since + self.finisher_life()).max(now + self.paced(self.grace))
     }
 
@@ -400,73 +358,62 @@ impl Policy {
         self.urgent().mul_f64(0.5 + URGENT_STAGGER * f64::from(turn))
     }
 
-    /// Finishing has failed, which is not its author's doing. It keeps its slots only for the shards
-    /// that are down, so that no more pile up for those.
-    ///
-    /// It makes room for another large part only if it `may_await_an_outage`. Otherwise a shard that is
-    /// behind would take in ever more.
-    pub fn give_up(
-        &mut self,
-        header: &Header,
-        tab: &mut Tab,
-        may_await_an_outage: bool,
-        is_up: impl FnMut(ShardId) -> bool,
-    ) {
-        tab.is_stuck = true;
-        if may_await_an_outage {
-            self.large_parts.leave(header.author(), &mut tab.load);
+    /// Finishing has failed. If other shards are `short` of replicas, the part now counts only in their pools.
+    /// If none is, it goes on counting in all, or a shard that is behind would take in ever more.
+    pub fn give_up(&mut self, header: &Header, usage: &mut Usage, short: &[ShardId]) {
+        usage.is_stuck = true;
+        if !short.is_empty() {
+            self.quota.release(header.author(), &mut usage.permit, |it| !short.contains(&it));
         }
-        self.windows.give_back(header, &mut tab.slots, is_up);
     }
 
-    /// Settles the tab of a transaction that has been decided. Says whether it had stalled others.
+    /// A transaction has been decided. Says whether it had stalled others.
     pub fn decided(
         &mut self,
         header: &Header,
-        tab: &mut Tab,
+        usage: &mut Usage,
         decision: Decision,
         ending: Ending,
         now: Timestamp,
     ) -> bool {
         let author = header.author();
         // Headers are unsigned, so only a part that came from its author is certainly its doing.
-        let is_at_fault = tab.was_withheld() || ending == Ending::Abandoned;
+        let is_at_fault = usage.was_withheld() || ending == Ending::Abandoned;
         let has_stalled =
-            tab.slots.are_taken() && tab.is_in_the_way && is_at_fault && !tab.is_stuck;
-        let stalled_since = tab.holds_keys_since().filter(|_| has_stalled);
+            usage.permit.is_held() && usage.is_in_the_way && is_at_fault && !usage.is_stuck;
+        let stalled_since = usage.holds_keys_since().filter(|_| has_stalled);
         if let Some(since) = stalled_since {
             self.lock_time.charge(author, since, self.grace, now);
         }
-        if ending == Ending::Abandoned && !tab.is_stuck {
-            self.windows.penalize(author, &tab.slots, now);
+        if ending == Ending::Abandoned && !usage.is_stuck {
+            // Every peer has to vote on what was shown to one replica, so this must not recur at once.
+            self.quota.release_at(author, &mut usage.permit, now + self.grace.mul_f64(IDLE_GRACES));
         } else if (ending, decision) == (Ending::ByItself, Decision::Commit) {
-            self.windows.reward(header, now);
             self.lock_time.reward(author);
         }
-        self.close_tab(header, tab);
+        self.release(header, usage);
         stalled_since.is_some()
     }
 
     /// A replica has told our finisher that it lacks a part. Any part may be a little late, so that
     /// counts only once the transaction has held its keys for a stall.
-    pub fn note_lack(&self, tab: &mut Tab, witness: ReplicaId, now: Timestamp) {
-        let is_overdue = tab.holds_keys_since().is_some_and(|it| now.since(it) > self.stall());
-        if is_overdue && !tab.lacked_by.contains(&witness) {
-            tab.lacked_by.push(witness);
+    pub fn note_lack(&self, usage: &mut Usage, witness: ReplicaId, now: Timestamp) {
+        let is_overdue = usage.holds_keys_since().is_some_and(|it| now.since(it) > self.stall());
+        if is_overdue && !usage.lacked_by.contains(&witness) {
+            usage.lacked_by.push(witness);
         }
     }
 
     /// Whether it has queued here, or been prepared for so long that it may be queued elsewhere.
-    pub fn may_have_waited(&self, tab: &Tab, now: Timestamp) -> bool {
-        tab.queued_at.is_some() || tab.prepared_at.is_some_and(|it| now.since(it) > self.stall())
+    pub fn may_have_waited(&self, usage: &Usage, now: Timestamp) -> bool {
+        usage.queued_at.is_some()
+            || usage.prepared_at.is_some_and(|it| now.since(it) > self.stall())
     }
 
-    /// Gives back all that is on a tab.
-    pub fn close_tab(&mut self, header: &Header, tab: &mut Tab) {
-        self.leave_queue(header.author(), tab);
-        self.large_parts.leave(header.author(), &mut tab.load);
-        self.windows.leave_backlog(header, &mut tab.slots);
-        self.windows.give_back(header, &mut tab.slots, |_| true);
+    /// Gives back all that a transaction has taken, but for its room.
+    pub fn release(&mut self, header: &Header, usage: &mut Usage) {
+        self.leave_queue(header.author(), usage);
+        self.quota.release(header.author(), &mut usage.permit, |_| true);
     }
 
     // Readers of busy counters.
@@ -501,7 +448,6 @@ impl Policy {
         &mut self,
         stamp: Stamp,
         part: &Part,
-        tab: &mut Tab,
         clock: Timestamp,
     ) -> Result<(), Objection> {
         if self.pauses.is_backdated(
@@ -512,9 +458,7 @@ impl Policy {
         ) {
             return Err(Objection::Abort(Reason::Overtaken));
         }
-        let Some(until) = self.pauses.hold(stamp, part, clock) else { return Ok(()) };
-        tab.paused_at = clock;
-        Err(Objection::HoldBack(until))
+        self.pauses.hold(stamp, part, clock).map_or(Ok(()), |until| Err(Objection::HoldBack(until)))
     }
 
     /// Whether the marks of `check` would refuse an add that came in time, and waits for a pause to end.
@@ -529,14 +473,15 @@ impl Policy {
     // Memory.
 
     pub fn has_room(&self, member: MemberId, weight: usize) -> bool {
-        self.room.fits(member, weight) && self.room_before_commit.fits(member, weight)
+        self.room.fits(member, weight)
     }
 
-    /// One of a member's transactions has changed its [`weight`], or has committed.
-    pub fn reweigh(&mut self, member: MemberId, from: Charge, to: Charge) {
-        let uncommitted = |it: Charge| if it.is_committed { 0 } else { it.bytes };
-        self.room.reweigh(member, from.bytes, to.bytes);
-        self.room_before_commit.reweigh(member, uncommitted(from), uncommitted(to));
+    /// A transaction has changed its [`weight`], has committed, or has left memory.
+    pub fn reweigh(&mut self, header: &Header, from: Charge, to: Charge) {
+        self.room.reweigh(header.author(), from.bytes, to.bytes);
+        if from.is_committed != to.is_committed {
+            self.quota.note_commit(header, to.is_committed);
+        }
     }
 
     pub fn held_bytes(&self) -> usize {

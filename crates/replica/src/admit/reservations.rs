@@ -54,7 +54,7 @@ pub(crate) struct Reservations {
     kept: BTreeMap<Key, Kept>,
     /// The same, oldest first.
     made: VecDeque<(Timestamp, MemberId, Key)>,
-    /// How many of those are each member's. A part that is turned away takes no slot and no room.
+    /// How many of those are each member's. A part that is turned away takes no quota and no room.
     counts: BTreeMap<MemberId, usize>,
     waste: BTreeMap<MemberId, Waste>,
     /// During a rest, the members that it applies to.

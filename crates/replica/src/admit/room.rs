@@ -1,9 +1,9 @@
 //! The memory that transactions take, from their arrival until their epoch is applied.
 
-use foldhash::HashMap;
 use ledgerline_protocol::{MemberId, Part, Shared, lists};
 
-use super::limits::{ITEM_BYTES, OWN_ROOM_BYTES, TRANSACTION_BYTES};
+use super::by_member::ByMember;
+use super::limits::{ITEM_BYTES, OWN_ROOM_BYTES, SHARED_ROOM_BYTES, TRANSACTION_BYTES};
 use crate::state::page_format::PAGE_BYTES;
 
 // A page of a hand-over is cut by weight, and must not be too long a list.
@@ -22,30 +22,26 @@ pub(crate) fn weight(part: Option<&Part>) -> usize {
 /// Each member has some room of its own, which no one can take from it. Beyond that it may hold as
 /// much of the shared room as it leaves free.
 #[derive(Default)]
-pub(super) struct Room<const SHARED_BYTES: usize, const OWN_BYTES: usize = OWN_ROOM_BYTES> {
-    by_member: HashMap<MemberId, usize>,
+pub(super) struct Room {
+    by_member: ByMember<usize>,
     total: usize,
     shared: usize,
 }
 
-impl<const SHARED_BYTES: usize, const OWN_BYTES: usize> Room<SHARED_BYTES, OWN_BYTES> {
+impl Room {
     fn beyond_own(bytes: usize) -> usize {
-        bytes.saturating_sub(OWN_BYTES)
-    }
-
-    pub fn held_by(&self, member: MemberId) -> usize {
-        self.by_member.get(&member).copied().unwrap_or(0)
+        bytes.saturating_sub(OWN_ROOM_BYTES)
     }
 
     pub fn fits(&self, member: MemberId, bytes: usize) -> bool {
-        let held = self.held_by(member);
+        let held = self.by_member.get(member);
         let (before, after) = (Self::beyond_own(held), Self::beyond_own(held + bytes));
-        after <= SHARED_BYTES.saturating_sub(self.shared - before + after)
+        after <= SHARED_ROOM_BYTES.saturating_sub(self.shared - before + after)
     }
 
     /// One of the member's transactions has changed its weight.
     pub fn reweigh(&mut self, member: MemberId, from: usize, to: usize) {
-        let held = self.by_member.entry(member).or_default();
+        let held = self.by_member.get_mut(member);
         self.shared = self.shared - Self::beyond_own(*held) + Self::beyond_own(*held - from + to);
         *held = *held - from + to;
         self.total = self.total - from + to;
@@ -62,16 +58,15 @@ mod tests {
     use ledgerline_protocol::{Contents, Key};
 
     use super::*;
-    use crate::admit::limits::SHARED_ROOM_BYTES;
 
     /// Takes all that it can, and says how much that was.
-    fn grab(room: &mut Room<SHARED_ROOM_BYTES>, member: MemberId) -> usize {
+    fn grab(room: &mut Room, member: MemberId) -> usize {
         for bytes in (10..30).rev().map(|power| 1 << power) {
             while room.fits(member, bytes) {
                 room.reweigh(member, 0, bytes);
             }
         }
-        room.by_member[&member]
+        room.by_member.get(member)
     }
 
     #[test]

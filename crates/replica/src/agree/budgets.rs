@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ledgerline_protocol::{Batch, Seat, Timestamp};
 
+use crate::admit::most_undecided;
 use crate::context::Context;
 use crate::io::BySeat;
 use crate::table::{Entry, batch_bytes};
@@ -24,8 +25,9 @@ const BATCHES: Rate = Rate { per_s: 500, burst: 500 };
 const BYTES: Rate = Rate { per_s: 8 << 20, burst: 16 << 20 };
 
 /// The stamps that a peer is the first to name, and that no one else has vouched for since. Of parts that it
-/// holds, it may name more at once than all the windows at one replica hold.
-const HELD_STAMPS: Rate = Rate { per_s: 2_000, burst: 10_000 };
+/// holds, it may name in each second as many as a crowd can have undecided there.
+const HELD_STAMPS: Rate = Rate { per_s: 10_000, burst: 10_000 };
+const _: () = assert!(most_undecided(102, 4 * 3_300) as u64 <= HELD_STAMPS.per_s);
 const OTHER_STAMPS: Rate = Rate { per_s: 200, burst: 1_000 };
 
 impl Rate {
@@ -88,7 +90,7 @@ impl Budgets {
     }
 
     /// A peer's vote often overtakes the part. It gets back what it paid once the part, or a second yes
-    /// vote, shows that a member's window has paid.
+    /// vote, shows that a member's quota has paid.
     pub fn refund_if_real(&mut self, cx: &Context, entry: &mut Entry) {
         let is_real = entry.part.is_some() || entry.talk.vouched_at.is_some();
         if let Some((peer, is_held)) = entry.talk.paid_by.take_if(|_| is_real) {

@@ -79,7 +79,7 @@ impl<S: Store> Context<S> {
             me: mac_keys.owner(),
             peers: Peers::new(mac_keys.owner().seat),
             gate: Gate::new(&charter, mac_keys.owner().seat, &mac_keys.public()),
-            policy: Policy::new(mac_keys.owner().shard, charter.timing()),
+            policy: Policy::new(mac_keys.owner().shard, &charter),
             charter,
             levels: Levels::BUILT,
             verifier,

@@ -45,11 +45,11 @@ events! {
     ReadDoubted "read_doubted",
     /// Voted abort on a transaction whose part never came.
     Abandoned "abandoned",
-    /// Put off a vote, because the author's window was full or it was overdrawn.
+    /// Put off a vote, for a pause or because its author was overdrawn.
     HeldBack "held_back",
-    /// Voted abort on a member whose window stayed full, or whose parts have been too dear to check.
+    /// Voted abort on a part that cost too much to check.
     Throttled "throttled",
-    /// Refused a part, because its author had too many waiting, or no room.
+    /// Refused a part, because its author's quota or room was full.
     PartRefused "part_refused",
     /// Charged a member for the time that its transaction kept others waiting.
     Stalled "stalled",

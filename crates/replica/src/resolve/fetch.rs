@@ -9,7 +9,7 @@ use ledgerline_protocol::{
 };
 
 use super::Resolver;
-use crate::admit::{SPARE_PART_BYTES, Work, weight};
+use crate::admit::{SMALL_PART_BYTES, Work, weight};
 use crate::context::Context;
 use crate::io::{Event, Timer};
 use crate::safety::finality::Decided;
@@ -185,7 +185,7 @@ impl Resolver {
             }
         } else {
             // Nothing shows that its author sent it, so it must never be voted on.
-            fetch.part = Some(part).filter(|part| weight(Some(part)) <= SPARE_PART_BYTES);
+            fetch.part = Some(part).filter(|part| weight(Some(part)) <= SMALL_PART_BYTES);
         }
     }
 }
@@ -204,7 +204,7 @@ fn source(cx: &Context, stamp: Stamp, entry: Option<&Entry>, attempt: u32) -> Re
 /// Sends a small part that is in someone's way to the peers that we have not heard on it. They would fetch it
 /// after a wait, but an author that leaves out three could hold a key for that long again and again.
 pub(super) fn offer(cx: &mut Context, entry: &Entry) {
-    let Some(part) = entry.part.as_ref().filter(|_| entry.charge.bytes <= SPARE_PART_BYTES) else {
+    let Some(part) = entry.part.as_ref().filter(|_| entry.charge.bytes <= SMALL_PART_BYTES) else {
         return;
     };
     let Talk { votes, acks, vouched_at, .. } = &entry.talk;

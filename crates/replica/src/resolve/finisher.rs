@@ -1,7 +1,7 @@
 //! Finishing transactions that their authors left undecided.
 //!
 //! A finisher inquires of every touched shard, and passes the answers on. It runs the author's own state
-//! machine. A replica has one only for what it holds, so members' windows bound their number.
+//! machine. A replica has one only for what it holds, so members' quotas bound their number.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -44,8 +44,8 @@ impl Finishers {
     /// Starts the clock on a transaction that has just become held, or has just got its shard's yes.
     pub fn watch(&mut self, cx: &mut Context, table: &mut Table, handle: Handle) {
         let Entry { stamp, ref mut pending, .. } = table[handle];
-        if pending.tab.prepared_at().is_none() {
-            pending.tab.prepared(cx.now);
+        if pending.usage.prepared_at().is_none() {
+            pending.usage.prepared(cx.now);
             self.fresh.push_back((cx.now, stamp));
             let is_queued = |waiter| table.get(waiter).is_some_and(|it| it.lock == Lock::Queued);
             if table.waiters_of(stamp).any(is_queued) {
@@ -104,10 +104,12 @@ impl Finishers {
             cx.events.note(Event::Stuck);
         }
         let (session, now) = (&mut self.session, cx.now);
-        // One of the last four may be a liar that only answers probes. Without them, our own shard needs no room.
-        let is_short = header.shards().any(|it| it != cx.me.shard && !session.has_spare(it));
-        let is_up = |it| session.reachable(it, now);
-        cx.policy.give_up(&header, &mut entry.pending.tab, is_short, is_up);
+        // One of the last four may be a liar that only answers probes.
+        let is_short = |it: &ShardId| {
+            *it != cx.me.shard && !(session.reachable(*it, now) && session.has_spare(*it))
+        };
+        let short = Vec::from_iter(header.shards().filter(is_short));
+        cx.policy.give_up(&header, &mut entry.pending.usage, &short);
         table.wake_waiters(stamp);
         table.unlocked.push(stamp);
         let rest = cx.charter.timing().grace() * (1 + cx.turn(stamp));
@@ -137,7 +139,7 @@ impl Resolver {
         {
             let pending = &mut table[handle].pending;
             match reply {
-                Reply::Lacks { .. } => cx.policy.note_lack(&mut pending.tab, from, cx.now),
+                Reply::Lacks { .. } => cx.policy.note_lack(&mut pending.usage, from, cx.now),
                 Reply::Ack(_) | Reply::Verdict { .. } => _ = pending.answered.insert(from),
                 _ => {}
             }
@@ -177,7 +179,7 @@ impl Resolver {
             return cx.timers.set(stamp, Timer::Finish, stalls_at);
         }
         let header = entry.header().clone();
-        let deadline = cx.policy.finisher_deadline(&entry.pending.tab, cx.now);
+        let deadline = cx.policy.finisher_deadline(&entry.pending.usage, cx.now);
         if header.shards().all(|shard| finishers.session.reachable(shard, cx.now)) {
             finishers.start(cx, &header, deadline);
             return;

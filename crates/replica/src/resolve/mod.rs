@@ -183,8 +183,8 @@ impl Resolver {
                 entry.pending.note_ending(Ending::Abandoned);
             }
         }
-        let Pending { mut tab, ending, .. } = std::mem::take(&mut entry.pending);
-        if cx.policy.decided(entry.header(), &mut tab, decision, ending, cx.now) {
+        let Pending { mut usage, ending, .. } = std::mem::take(&mut entry.pending);
+        if cx.policy.decided(entry.header(), &mut usage, decision, ending, cx.now) {
             cx.events.note(Event::Stalled);
         }
         self.finishers.stop(cx, stamp);
@@ -244,7 +244,7 @@ fn lacks_part(entry: &Entry) -> bool {
 fn keep_place_if_cut_short(cx: &mut Context, entry: &Entry) {
     let (Entry { pending, part: Some(part), .. }, header) = (entry, entry.header()) else { return };
     let had_place = matches!(entry.lock, Lock::Queued | Lock::Prepared) || pending.was_dequeued;
-    let has_waited = cx.policy.may_have_waited(&pending.tab, cx.now) && cx.is_past_grace(header);
+    let has_waited = cx.policy.may_have_waited(&pending.usage, cx.now) && cx.is_past_grace(header);
     let was_outvoted = entry.verdict_says() == Some(Decision::Abort);
     if had_place && (was_outvoted || has_waited) {
         vote::keep_place(cx, header, part);

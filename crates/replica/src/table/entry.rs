@@ -127,7 +127,7 @@ impl Entry {
 
     /// Whether it holds its keys, and cannot be finished for now.
     pub fn is_stuck(&self) -> bool {
-        self.pending.tab.is_stuck()
+        self.pending.usage.is_stuck()
     }
 
     /// Charges its author for what it now takes in memory.
@@ -135,7 +135,7 @@ impl Entry {
         let charge =
             Charge { bytes: weight(self.part.as_deref()), is_committed: self.is_committed() };
         let before = std::mem::replace(&mut self.charge, charge);
-        cx.policy.reweigh(self.header().author(), before, charge);
+        cx.policy.reweigh(self.header(), before, charge);
     }
 
     /// Frees the room of a part that holds no key. Should it commit after all, peers have it.

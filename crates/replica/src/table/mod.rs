@@ -295,8 +295,8 @@ impl Table {
         self.unsettled.remove(&stamp);
         let (_, mut entry) = self.slab.remove(handle.slot as usize);
         if let Some(header) = &entry.header {
-            cx.policy.close_tab(header, &mut entry.pending.tab);
-            cx.policy.reweigh(header.author(), entry.charge, Charge::default());
+            cx.policy.release(header, &mut entry.pending.usage);
+            cx.policy.reweigh(header, entry.charge, Charge::default());
         }
         entry
     }

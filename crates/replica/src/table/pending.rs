@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ledgerline_protocol::{Approvals, Part, Reason, ReplicaId, Stamp, Timestamp};
 
 use super::{Handle, Table};
-use crate::admit::{Ending, Tab};
+use crate::admit::{Ending, Usage};
 use crate::context::Context;
 use crate::io::Timer;
 use crate::safety::finality::Decided;
@@ -15,16 +15,18 @@ use crate::safety::vote_rules::Validity;
 
 #[derive(Default)]
 pub(crate) struct Pending {
-    pub tab: Tab,
+    pub usage: Usage,
     /// Kept, since a part that has to wait is judged again and again.
     pub validity: Option<Validity>,
     /// Whether its part has come in time for a vote, and whether it is still waiting for that.
     pub was_taken_in: bool,
     pub is_unvoted: bool,
-    /// Whether it is waiting here for a pause or a slot.
+    /// Whether it is waiting here for a pause, or because its author is overdrawn.
     pub is_held_back: bool,
-    /// The limit of its present wait for a key, a pause or a slot, by the shard's clock.
+    /// The limit of its present wait for a key or a pause, by the shard's clock.
     pub waits_until: Option<Timestamp>,
+    /// Whether it has had its keys reserved while it waited.
+    pub has_reserved: bool,
     /// Why we abstain on it, if we do.
     pub abstains: Option<Reason>,
     /// Whether it was waiting for a key when round 0 ended here.
@@ -72,8 +74,8 @@ impl Table {
 
     fn hasten_from(&mut self, cx: &mut Context, stamp: Stamp, is_waiting: bool, from: Timestamp) {
         let Some(handle) = self.find(stamp) else { return };
-        let tab = &mut self[handle].pending.tab;
-        if let Some(at) = cx.policy.hasten(tab, is_waiting, cx.turn(stamp), cx.now) {
+        let usage = &mut self[handle].pending.usage;
+        if let Some(at) = cx.policy.hasten(usage, is_waiting, cx.turn(stamp), cx.now) {
             cx.timers.set(stamp, Timer::Finish, at.max(from));
         }
     }

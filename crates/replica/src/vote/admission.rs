@@ -1,6 +1,6 @@
 //! What a part must pass before the voting rules look at its keys: its author's limits, and the pauses.
 
-use ledgerline_protocol::{Address, Header, Part, Party, Proposal, Reason};
+use ledgerline_protocol::{Header, Part, Party, Proposal, Reason};
 
 use super::{Case, waiting};
 use crate::admit::{FEW_STEPS, Objection, STEP_WORK_BYTES, validity_work_bytes};
@@ -42,7 +42,7 @@ pub(super) fn validity(
     Ok(*pending.validity.insert(validity))
 }
 
-/// Whether a part may be ruled on now. If so, it has a slot in its author's windows.
+/// Whether a part may be ruled on now.
 pub(super) fn admit(cx: &mut Context, table: &mut Table, case: Case) -> Result<(), Objection> {
     let Case { handle, header, part } = case;
     let change = part.charter_record().and_then(Proposal::from_record);
@@ -62,10 +62,7 @@ pub(super) fn admit(cx: &mut Context, table: &mut Table, case: Case) -> Result<(
     let locks = cx.ledger.locks().count(part);
     waiting::require_unswamped(cx, table, case, locks)?;
 
-    let entry = &mut table[handle];
     cx.policy
-        .let_add(header.stamp(), part, &mut entry.pending.tab, cx.clock)
-        .inspect_err(|_| waiting::say_blocked(cx, entry, None))?;
-    let has_asked = entry.askers.iter().any(|it| matches!(it, Address::Replica(_)));
-    cx.policy.take_slots(header, &mut entry.pending.tab, has_asked, cx.now, cx.clock)
+        .let_add(header.stamp(), part, cx.clock)
+        .inspect_err(|_| waiting::say_blocked(cx, &table[handle], None))
 }

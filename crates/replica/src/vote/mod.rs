@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use ledgerline_protocol::{Address, Decision, Header, Part, Party, Reason, Refusal, Stamp};
 
-use crate::admit::{Objection, Rota, SPARE_PART_BYTES, TRANSACTION_BYTES, Work, weight};
+use crate::admit::{Objection, Rota, SMALL_PART_BYTES, TRANSACTION_BYTES, Work, weight};
 use crate::context::Context;
 use crate::io::Event;
 use crate::safety::vote_rules::{self, Ballot, Lock, Ruling};
@@ -72,7 +72,7 @@ pub(crate) fn take_part(
         let is_wanted = match entry.verdict_says() {
             _ if entry.outcome().is_some() => false,
             Some(decision) => decision == Decision::Commit,
-            None => weight <= SPARE_PART_BYTES && cx.policy.has_room(header.author(), weight),
+            None => weight <= SMALL_PART_BYTES && cx.policy.has_room(header.author(), weight),
         };
         table.keep_header(handle, header);
         match is_wanted {
@@ -81,14 +81,14 @@ pub(crate) fn take_part(
         }
         return Ok(handle);
     }
-    let Some(tab) = cx.policy.take_in(header, weight, cx.now) else {
+    let Some(usage) = cx.policy.take_in(header, weight, cx.now) else {
         cx.events.note(Event::PartRefused);
         return Err(Refusal::Throttled);
     };
     let handle = table.load_or_add(cx, header);
     table.keep_part(cx, handle, part);
     let pending = &mut table[handle].pending;
-    (pending.tab, pending.validity) = (tab, cx.screened.validity(header));
+    (pending.usage, pending.validity) = (usage, cx.screened.validity(header));
     (pending.was_taken_in, pending.is_unvoted) = (true, true);
     table.to_vote.insert(header.stamp());
     Ok(handle)
@@ -151,7 +151,6 @@ impl Voter {
         while self.abstained.last().is_some_and(|it| !cx.abstains(it.ts)) {
             table.to_vote.extend(self.abstained.pop_last());
         }
-        table.to_vote.extend(cx.policy.take_turns(cx.now));
         while let Some(stamp) = self.rota.next(cx.lap(), iter::from_fn(|| next_due(cx, table))) {
             self.consider(cx, table, stamp);
         }
@@ -194,10 +193,6 @@ impl Voter {
 fn next_due(cx: &mut Context, table: &mut Table) -> Option<(Party, Stamp)> {
     let is_due = |stamp: &Stamp| stamp.ts <= cx.clock;
     loop {
-        if !table.to_vote.first().is_some_and(is_due) {
-            // No votes have given slots back.
-            table.to_vote.extend(cx.policy.take_turns(cx.now));
-        }
         let stamp =
             table.to_vote.first().is_some_and(is_due).then(|| table.to_vote.pop_first())??;
         if let Some(header) = table.get(stamp).and_then(|entry| entry.header.as_ref()) {
@@ -284,7 +279,7 @@ fn vote(cx: &mut Context, table: &mut Table, handle: Handle, vote: Result<Ballot
     let entry = &mut table[handle];
     entry.pending.is_unvoted = false;
     let header = entry.header.as_ref().expect("it was judged by its header");
-    cx.policy.voted(header, &mut entry.pending.tab, reason);
+    cx.policy.voted(header, &mut entry.pending.usage, reason);
     table.cast(cx, handle, vote);
     let Some(reason) = reason else { return };
     table.set_lock(cx, handle, Lock::None);
@@ -293,7 +288,7 @@ fn vote(cx: &mut Context, table: &mut Table, handle: Handle, vote: Result<Ballot
     }
     // One that has only lost a race here often commits all the same.
     let lost_race = matches!(reason, Reason::Overtaken | Reason::StaleRead | Reason::Taken { .. });
-    if !lost_race || table[handle].charge.bytes > SPARE_PART_BYTES {
+    if !lost_race || table[handle].charge.bytes > SMALL_PART_BYTES {
         table[handle].drop_part(cx);
     }
 }
@@ -306,7 +301,7 @@ fn dismiss(cx: &mut Context, table: &mut Table, handle: Handle) {
         return;
     };
     (pending.is_held_back, pending.waits_until) = (false, None);
-    cx.policy.close_tab(header, &mut pending.tab);
+    cx.policy.release(header, &mut pending.usage);
     if entry.lock == Lock::Queued {
         pending.was_dequeued = true;
         table.set_lock(cx, handle, Lock::None);

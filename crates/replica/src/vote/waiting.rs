@@ -1,6 +1,8 @@
 //! Parts that cannot be voted on yet: held back by the policy, or queued for a key. Every such wait
 //! has an end, and whoever is waited for gets finished.
 
+use std::mem::replace;
+
 use ledgerline_protocol::{
     Access, Address, Header, Key, Part, Party, Reason, Reply, Stamp, Timestamp,
 };
@@ -52,7 +54,7 @@ pub(super) fn review(
         table[handle].lock == Lock::None && is_shut_out || cx.policy.reservations(cx.now).bar(part);
     if would_pass || awaited.is_some_and(|it| it.is_stuck()) {
         Err(Objection::Abort(Reason::Overtaken))
-    } else if awaited.is_some() && cx.clock >= cx.policy.waits_until(header.ts()) {
+    } else if awaited.is_some_and(|it| cx.clock >= deadline(cx, &table[handle], Some(it))) {
         keep_place(cx, header, part);
         wake_queued_readers(cx, table, part);
         Err(Objection::Abort(Reason::Overtaken))
@@ -61,13 +63,36 @@ pub(super) fn review(
         let queued = cx.policy.let_queue(header.author(), cx.now);
         queued.inspect_err(|_| keep_place(cx, header, part))?;
         require_unswamped(cx, table, case, rivals.undecided)?;
-        let tab = &mut table[handle].pending.tab;
-        cx.policy.queue(header.author(), tab, rivals.undecided, cx.now);
+        if cx.clock >= reserves_at(cx, header)
+            && !replace(&mut table[handle].pending.has_reserved, true)
+        {
+            keep_place(cx, header, part);
+            wake_queued_readers(cx, table, part);
+        }
+        let usage = &mut table[handle].pending.usage;
+        cx.policy.queue(header.author(), usage, rivals.undecided, cx.now);
         Ok(())
     } else if rivals.exist {
         cx.policy.share_key(header, table[handle].askers.has_honest_replica(), cx.now, cx.clock)
     } else {
         Ok(())
+    }
+}
+
+/// When a write that is still waiting has its keys reserved. The readers that this turns away then have the rest of
+/// its wait in which to be decided.
+fn reserves_at(cx: &Context, header: &Header) -> Timestamp {
+    header.ts() + cx.charter.timing().grace()
+}
+
+/// When a part stops waiting for the `awaited` one. If finishers are asking for it, it holds keys that others want,
+/// and its author must not prolong that by queueing behind itself.
+fn deadline(cx: &Context, waiter: &Entry, awaited: Option<&Entry>) -> Timestamp {
+    let is_behind_its_own =
+        awaited.is_some_and(|it| it.header().author() == waiter.header().author());
+    match is_behind_its_own && waiter.askers.has_honest_replica() {
+        true => waiter.stamp.ts + cx.policy.stall(),
+        false => cx.policy.waits_until(waiter.stamp.ts),
     }
 }
 
@@ -85,7 +110,7 @@ pub(super) fn require_unswamped(
     Case { handle, header, part }: Case,
     locks: usize,
 ) -> Result<(), Objection> {
-    if cx.policy.is_swamped(header.author(), &table[handle].pending.tab, locks) {
+    if cx.policy.is_swamped(header.author(), &table[handle].pending.usage, locks) {
         cx.events.note(Event::Swamped);
         keep_place(cx, header, part);
         return Err(Objection::Abort(Reason::Overtaken));
@@ -111,7 +136,9 @@ pub(super) fn queue(cx: &mut Context, table: &mut Table, case: Case, earlier: St
     cx.events.note(Event::Waited);
     table.set_lock(cx, handle, Lock::Queued);
     table.wait_for(earlier, header.stamp());
-    let until = cx.policy.waits_until(header.ts());
+    let until = deadline(cx, &table[handle], table.get(earlier));
+    let until =
+        Some(reserves_at(cx, header)).filter(|it| cx.clock < *it).map_or(until, |it| it.min(until));
     wait_until(cx, &mut table[handle], until);
     note_blocked(cx, table, handle, earlier);
     hasten_all_before(cx, table, case);

@@ -23,16 +23,10 @@ const PROMISED: Duration = Duration::from_secs(5);
 /// Takes no part in the storm.
 pub(super) const NEWCOMER: MemberId = MemberId(6);
 
-/// How long it takes a window that is shut to open again, and more.
-const WINDOW_REOPENS: Duration = Duration::from_secs(2);
+/// Longer than abandoned parts keep their permits.
+const QUOTA_RETURNS: Duration = Duration::from_secs(2);
 
 const ATTEMPTS: u32 = 3;
-
-/// Twice the least window. A part waits for one holder of its slot, and behind so many it may meet two.
-const OWN_QUEUE: usize = 8;
-
-/// For how long after its `ts` a part waits for a slot, at least.
-const SLOT_WAIT_GRACES: f64 = 2.5;
 
 /// Two of either fill a page or a slice of the replica's.
 const LARGE_VALUE_BYTES: usize = 600 << 10;
@@ -56,8 +50,6 @@ pub struct Operation {
     draft: Draft,
     reading: Vec<(Ticket, Target)>,
     attempt: u32,
-    /// While it is being committed: when it was sent, and how many others of its member's then were.
-    sent: Option<(Timestamp, usize)>,
     /// Its latest transaction, if the outcome of that is not known.
     unknown: Option<Header>,
     beginning: Beginning,
@@ -72,7 +64,7 @@ pub struct Operation {
 impl Operation {
     fn new(member: MemberId, kind: Kind) -> Operation {
         let (to_read, draft, reading, attempt, unknown) = Default::default();
-        let (beginning, at, pauses, bill, sent) = Default::default();
+        let (beginning, at, pauses, bill) = Default::default();
         Operation {
             member,
             kind,
@@ -80,7 +72,6 @@ impl Operation {
             draft,
             reading,
             attempt,
-            sent,
             unknown,
             beginning,
             at,
@@ -337,9 +328,6 @@ impl Run {
     }
 
     fn submit(&mut self, index: usize) {
-        let member = self.operations[index].member;
-        let awaited = self.tickets.values().map(|other| &self.operations[*other]);
-        let under_way = awaited.filter(|it| it.member == member && it.sent.is_some()).count();
         let operation = &mut self.operations[index];
         if let Some(bill) = &operation.bill {
             operation.draft = bill.draft(operation.attempt);
@@ -365,7 +353,6 @@ impl Run {
                 let submission =
                     operation.draft.build(&chain, operation.member, ts, self.dice.bytes());
                 let submission = submission.expect("every key has a shard");
-                operation.sent = Some((self.world.now(), under_way));
                 self.tickets.insert(self.world.start_commit(&submission), index);
             }
             Kind::Hostile(misbehaviour) => {
@@ -386,10 +373,6 @@ impl Run {
     pub(super) fn continue_operation(&mut self, ticket: Ticket) {
         let Some(index) = self.tickets.remove(&ticket) else { return };
         let operation = &mut self.operations[index];
-        let slot_wait = self.plan.setup.timing.grace().mul_f64(SLOT_WAIT_GRACES);
-        let has_queued_behind_itself = operation.sent.take().is_some_and(|(at, behind)| {
-            behind >= OWN_QUEUE && self.world.now().since(at) + ms(self.plan.skew_ms) >= slot_wait
-        });
         match self.world.done(ticket).expect("it has finished").clone() {
             Done::Read(answer) => {
                 let Some(place) = operation.reading.iter().position(|(own, _)| *own == ticket)
@@ -428,8 +411,7 @@ impl Run {
             Done::Committed { .. } => self.coverage.add(Path::SlowCommit),
             Done::Aborted { reason, refusal, .. } => {
                 let framed = self.plan.is_fair
-                    && (reason == Some(Reason::Throttled) && !has_queued_behind_itself
-                        || refusal == Some(Refusal::Throttled));
+                    && (reason == Some(Reason::Throttled) || refusal == Some(Refusal::Throttled));
                 assert!(!framed, "attackers have got honest {:?} throttled", operation.member);
                 self.coverage.add(Path::Abort);
                 operation.attempt += 1;
@@ -462,7 +444,7 @@ impl Run {
         }
     }
 
-    /// No key is left locked, and no honest member is left barred for longer than a window stays shut.
+    /// No key is left locked, and no honest member is left barred for longer than abandoned parts keep their permits.
     pub(super) fn commit_afresh(&mut self) {
         self.update_every_shard(NEWCOMER).expect("nothing commits after the storm");
         let first = self.dice.pick(&HONEST_MEMBERS);
@@ -493,7 +475,7 @@ impl Run {
         let mut result = self.update_every_shard(veteran);
         // To replicas, a member on a bad network looks just like one that stalls.
         if result == Err(Some(Reason::Throttled)) {
-            self.world.run_for(WINDOW_REOPENS);
+            self.world.run_for(QUOTA_RETURNS);
             result = self.update_every_shard(veteran);
         }
         result.expect("an honest member cannot commit after the storm");

@@ -174,7 +174,7 @@ fn a_backlog_for_a_dead_shard_leaves_a_members_other_parts_room() {
     }
     let local = world.put(HONEST, X, "needs only shard 0");
     assert_eq!(refusal(&world.ask(raw(HONEST), seats(0)[0], prepare(&local))), None);
-    // Several dead shards do fill its window here, until the finishers have given up.
+    // Several dead shards do fill its quota here, until the finishers have given up.
     world.run_for(ms(3_000));
     world.run(HONEST, draft([], [(Y, put("needs only shard 0"))]));
     world.settle();

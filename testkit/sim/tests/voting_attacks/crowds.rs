@@ -12,7 +12,7 @@ use ledgerline_protocol::{
     Contents, Decision, Draft, Header, Item, MemberId, Part, Peer, Query, Relayed, ReplicaId,
     Reply, Request, ShardId, Show, Submission, Target, Timestamp, Write, limits,
 };
-use ledgerline_replica::Event;
+use ledgerline_replica::{Event, most_undecided};
 use ledgerline_sim::{Setup, Ticket, Weather, World, ms, raw};
 
 use crate::script::*;
@@ -72,7 +72,7 @@ fn assert_promise_4(
     seconds: u32,
     mut attack: impl FnMut(&mut World, u32),
 ) -> u64 {
-    let (mut victim, mut most_undecided) = (Victim::of(X, world), 0);
+    let (mut victim, mut most) = (Victim::of(X, world), 0);
     for tick in 0..seconds * 100 {
         attack(world, tick);
         world.run_for(ms(10));
@@ -81,14 +81,11 @@ fn assert_promise_4(
         for health in seats(0).map(|replica| world.health(replica)) {
             let age = world.now().since(world.charter().end_of(health.applied));
             assert!(age < SEAL_AGE, "the newest seal is {age:?} old at tick {tick}");
-            most_undecided = most_undecided.max(health.undecided);
+            most = most.max(health.undecided);
         }
     }
-    println!(
-        "{} writes, the slowest in {:?}; {most_undecided} undecided",
-        victim.saved, victim.slowest
-    );
-    most_undecided
+    println!("{} writes, the slowest in {:?}; {most} undecided", victim.saved, victim.slowest);
+    most
 }
 
 /// The last moment of the oldest epoch that is still open.
@@ -116,33 +113,53 @@ fn flood(world: &mut World, replicas: &[ReplicaId], reads: &Draft, count: u32, t
     }
 }
 
+/// The parts that the first replica has held.
+fn admitted(world: &World) -> usize {
+    world.count(seats(0)[0], Event::VotedCommit) as usize
+}
+
 #[test]
 fn attack_41_a_crowd_deserts_a_different_read_at_each_replica() {
-    let mut world = with_a_crowd(1);
+    let (mut world, most) = (with_a_crowd(1), most_undecided(CROWD.len(), 0));
     let undecided = assert_promise_4(&mut world, 8, |world, tick| {
         let count = if tick < 20 { 50 } else { u32::from(tick % 10 == 0) };
         flood(world, &seats(0)[..3], &draft([(X, Absent)], []), count, world.now() - ms(250));
+        // The victim has made at most one attempt in each tick.
+        assert!(
+            tick != 50 || (3_900..=most + 50).contains(&admitted(world)),
+            "{}",
+            admitted(world)
+        );
     });
-    assert!(undecided <= 8 * CROWD.len() as u64 + 1);
+    assert!(undecided as usize <= most + 1);
     world.settle();
 }
 
 #[test]
-fn attack_41_a_crowd_earns_large_windows_and_deserts_them_as_an_epoch_closes() {
-    const EARNED: u32 = 100;
+fn attack_41_a_crowd_earns_large_quotas_and_deserts_them_as_an_epoch_closes() {
+    const EARNED: u32 = 300;
     let mut world = with_a_crowd(1);
-    let undecided = assert_promise_4(&mut world, 6, |world, tick| {
+    let commits = EARNED as usize * CROWD.len();
+    let [unearned, earned] = [0, commits].map(|it| most_undecided(CROWD.len(), it));
+    let undecided = assert_promise_4(&mut world, 7, |world, tick| {
+        if tick == EARNED + 20 {
+            let deserted = admitted(world) - commits;
+            // Some are the victim's.
+            assert!((unearned + 400..=earned + 400).contains(&deserted), "{deserted}");
+        }
         for member in CROWD.map(MemberId).filter(|_| tick < EARNED) {
             let prompt = world.build(member, &draft([(Y, Absent)], []));
             world.start_commit(&prompt);
         }
-        for _ in (0..10).filter(|_| tick == EARNED) {
-            flood(world, &seats(0), &draft([(Y, Absent)], []), 20, oldest_open(world));
-            world.run_for(ms(1));
+        // One after another, so that the first take all that is shared, and the rest what they have earned.
+        for member in CROWD.filter(|_| tick == EARNED) {
+            for to in (0..(2_048 >> (member - CROWD.start)).max(150)).flat_map(|_| seats(0)) {
+                desert_at(world, to, member, &draft([(Y, Absent)], []), oldest_open(world));
+            }
+            world.run_for(ms(3));
         }
     });
-    let floors = 8 * CROWD.len() as u64;
-    assert!((2 * floors..floors + u64::from(EARNED) * CROWD.len() as u64).contains(&undecided));
+    assert!(undecided as usize <= earned + 1);
     world.settle();
 }
 
@@ -170,7 +187,7 @@ fn seal_age_over_slow_links(deserted: u32) -> Duration {
 }
 
 #[test]
-fn a_crowd_that_deserts_its_windows_over_slow_links_keeps_no_seal_beyond_the_sum() {
+fn a_crowd_that_deserts_its_quotas_over_slow_links_keeps_no_seal_beyond_the_sum() {
     const SUM: Duration = ms(4_500);
     assert!(seal_age_over_slow_links(0) <= SUM, "the links alone hold the seals back");
     let age = seal_age_over_slow_links(6);
@@ -184,9 +201,9 @@ fn attack_41_a_crowd_names_one_shard_in_the_headers_that_it_deserts_in_all_the_o
     assert_promise_4(&mut world, 7, |world, tick| {
         for shard in (1..SHARDS).filter(|_| tick < 5 || tick % 50 == 0) {
             let reads = draft([(X, Absent), (&format!("rec/r{shard}/g/x"), Absent)], []);
-            flood(world, &seats(shard), &reads, 4, oldest_open(world));
+            flood(world, &seats(shard), &reads, if tick < 5 { 20 } else { 4 }, oldest_open(world));
             let undecided = world.health(seats(shard)[0]).undecided;
-            assert!(undecided <= 4 * CROWD.len() as u64, "{undecided} in shard {shard}");
+            assert!(undecided <= 2_048 + 5 * CROWD.len() as u64, "{undecided} in shard {shard}");
         }
     });
     world.settle();
@@ -248,16 +265,16 @@ fn nor_do_those_that_wait_for_a_shard_with_two_down_and_a_liar_that_only_answers
     assert_large_parts_are_saved_beside_stranded_ones(&mut world);
 }
 
-/// Those that name shard 1 take all that one member may have of large parts, until they are found to be stuck.
+/// Those that name shard 1 leave the member too little quota for the rest, until they are found to be stuck.
 #[track_caller]
 fn assert_large_parts_are_saved_beside_stranded_ones(world: &mut World) {
     let largest = Write::Put(vec![0; limits::VALUE_BYTES].into());
-    let large = |group: usize| {
+    let large = |group: usize, values| {
         let write = |it| (format!("rec/r0/g{group}/{it}").into(), largest.clone());
-        Draft { writes: (0..7).map(write).collect(), ..Draft::default() }
+        Draft { writes: (0..values).map(write).collect(), ..Draft::default() }
     };
     for group in 0..4 {
-        let mut both = large(group);
+        let mut both = large(group, 3);
         both.writes.insert(format!("rec/r1/g/{group}").into(), put(""));
         let ts = world.now();
         let Submission { header, parts } = world.build_at(HONEST, &both, ts);
@@ -269,7 +286,10 @@ fn assert_large_parts_are_saved_beside_stranded_ones(world: &mut World) {
     }
     world.run_for(ms(10_000));
     assert_eq!(world.health(seats(0)[0]).undecided, 4);
-    world.run(HONEST, large(4));
+    let at_once = [4, 5, 6, 7].map(|group| world.build(HONEST, &large(group, 7)));
+    for ticket in at_once.map(|it| world.start_commit(&it)) {
+        assert!(matches!(world.wait(ticket), Done::Committed { .. }));
+    }
     assert_eq!(world.count(seats(0)[0], Event::PartRefused), 0);
 }
 
@@ -576,7 +596,7 @@ fn attack_44_a_crowd_stalls_on_one_transaction_in_three() {
 #[test]
 fn attack_45_a_stuck_key_spreads_to_the_keys_of_those_who_wait_for_it() {
     let mut world = World::new(Setup { shards: 2, ..Setup::default() });
-    // More than its author's window holds, and no one can finish them.
+    // No one can finish these.
     let mut stranded = Vec::new();
     let keys = Vec::from_iter((0..20).map(|number| format!("rec/r0/g/{number}")));
     stranded.extend(keys.iter().map(|key| world.put(HONEST, key, "stranded")));
@@ -598,7 +618,7 @@ fn attack_45_a_stuck_key_spreads_to_the_keys_of_those_who_wait_for_it() {
 }
 
 /// Keeps all the finishers of three replicas busy. Each decoy is shown to those three, with an earlier
-/// rival that makes it urgent, and to the rest just inside the grace. It commits, so no window shrinks.
+/// rival that makes it urgent, and to the rest just inside the grace. It commits, so it keeps no permit.
 fn decoys() -> impl FnMut(&mut World, u32) {
     let (mut members, mut withheld) = ((100..150).map(MemberId).cycle(), VecDeque::new());
     move |world, tick| {

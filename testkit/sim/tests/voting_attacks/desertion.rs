@@ -1,7 +1,5 @@
 //! What becomes of a member that leaves transactions to the replicas, or only seems to.
 
-use std::time::Duration;
-
 use ledgerline_adversary::Misbehaviour;
 use ledgerline_commit::Done;
 use ledgerline_protocol::{Address, MemberId, Reply, Request, Submission};
@@ -29,15 +27,17 @@ fn two_shards() -> World {
 }
 
 #[test]
-fn a_member_that_keeps_deserting_has_only_the_floor_and_comes_back() {
+fn a_member_that_keeps_deserting_is_held_to_its_quota_and_comes_back() {
     for how in [Misbehaviour::StallEarly, Misbehaviour::StallLate, Misbehaviour::Equivocate] {
         let (mut world, all) = (two_shards(), seats(0));
-        for number in 0..1_000 {
+        for number in 0..2_500 {
             let stall = fresh_in_two_shards(&mut world, ATTACKER, number);
             world.misbehave(&stall, how);
-            world.run_for(ms(4));
-            // A commit whose part is being fetched counts too.
-            assert!(all.iter().all(|replica| world.health(*replica).undecided <= 8 + 8), "{how}");
+            if number % 25 == 0 {
+                world.run_for(ms(4));
+                // A commit whose part is being fetched counts too.
+                assert!(all.iter().all(|it| world.health(*it).undecided <= 1_025 + 25), "{how}");
+            }
         }
         world.run(HONEST, draft([], [(X, put("unaffected"))]));
         world.run_for(ms(2_000));
@@ -46,18 +46,23 @@ fn a_member_that_keeps_deserting_has_only_the_floor_and_comes_back() {
     }
 }
 
+/// Each is past its grace, and so is aborted within one wait. All six replicas have to vote on it.
 #[test]
 fn a_member_that_keeps_abandoning_is_refused_without_state_and_comes_back() {
     let (mut world, [only, ..]) = one_shard();
-    let mut held = Duration::ZERO;
-    for number in 0..1_500 {
-        let (abandoned, asked_at) = (fresh(&mut world, ATTACKER, number), world.now());
-        world.ask(raw(ATTACKER), only, prepare(&abandoned));
-        held += world.now().since(asked_at) * world.health(only).undecided as u32;
+    world.run_for(ms(500));
+    for number in 0..20_000 {
+        let write = draft([], [(&format!("rec/r0/g/{number}"), put(""))]);
+        let abandoned = world.build_at(ATTACKER, &write, world.now() - ms(250));
+        world.send(raw(ATTACKER), only, prepare(&abandoned));
+        if number % 200 == 199 {
+            world.run_for(ms(10));
+        }
     }
-    // With its floor of 8 slots it would hold keys for 240 s in all.
-    assert!(held < ms(75_000), "it has held keys for {held:?}");
-    assert!(world.count(only, Event::PartRefused) > 300);
+    // That is its quota, once in every half second.
+    let admitted = world.count(only, Event::VotedCommit);
+    assert!(admitted <= 2 * 2_049, "{admitted}");
+    assert_eq!(world.health(only).transactions, admitted);
     world.run_for(ms(2_000));
     world.run(ATTACKER, draft([], [(X, put("reformed"))]));
     world.settle();
@@ -80,21 +85,21 @@ fn a_member_that_keeps_withholding_its_part_is_charged_although_it_announces() {
 }
 
 #[test]
-fn a_burst_from_a_member_with_no_past_is_held_back_and_saved() {
+fn a_burst_from_a_member_with_no_past_is_saved_at_once() {
     let (mut world, _) = one_shard();
-    let burst = Vec::from_iter((0..500).map(|number| fresh(&mut world, HONEST, number)));
+    let burst = Vec::from_iter((0..2_000).map(|number| fresh(&mut world, HONEST, number)));
     for ticket in Vec::from_iter(burst.iter().map(|it| world.start_commit(it))) {
         let done = world.wait(ticket);
         assert!(matches!(done, Done::Committed { .. }), "{done:?}");
     }
-    assert!(total(&world, Event::HeldBack) > 0 && total(&world, Event::FinisherStarted) == 0);
+    assert!(total(&world, Event::PartRefused) == 0 && total(&world, Event::FinisherStarted) == 0);
     world.settle();
 }
 
 #[test]
 fn an_author_can_end_all_that_was_refused_it() {
     let (mut world, [only, ..]) = one_shard();
-    let burst = Vec::from_iter((0..3_000).map(|number| fresh(&mut world, HONEST, number)));
+    let burst = Vec::from_iter((0..5_000).map(|number| fresh(&mut world, HONEST, number)));
     for some in burst.chunks(1_000) {
         some.iter().for_each(|it| world.send(raw(HONEST), only, prepare(it)));
         world.run_for(ms(2));
@@ -106,7 +111,7 @@ fn an_author_can_end_all_that_was_refused_it() {
         world.run_for(ms(2));
     }
     world.run_for(ms(20));
-    assert_eq!(world.count(only, Event::VotedCommit) + world.count(only, Event::VotedAbort), 3_000);
+    assert_eq!(world.count(only, Event::VotedCommit) + world.count(only, Event::VotedAbort), 5_000);
     world.settle();
 }
 
@@ -122,11 +127,11 @@ fn a_crash_with_much_in_flight_is_forgiven() {
         world.run_for(ms(400));
         world.run(HONEST, draft([], [(X, put("restarted"))]));
     }
-    // Its window let in only some, and each of those was left to a finisher.
+    // Each was left to a finisher.
     let admitted = world.count(seats(0)[0], Event::VotedCommit) - 10;
     let finishers =
         [0, 1].into_iter().flat_map(seats).map(|it| world.count(it, Event::FinisherStarted));
-    assert!(admitted >= 8 && finishers.sum::<u64>() >= admitted);
+    assert!(admitted == 200 && finishers.sum::<u64>() >= admitted);
     assert_eq!(total(&world, Event::Stalled), 0);
     world.settle();
 }

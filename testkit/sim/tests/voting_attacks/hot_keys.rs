@@ -1,10 +1,8 @@
 //! Keys that many want at once, and not all of them honestly.
 
 use ledgerline_commit::{Breadth, Done, PARKED_FOR};
-use ledgerline_protocol::{
-    Answer, Decision, MemberId, Query, Reason, Request, Submission, Target, Version,
-};
-use ledgerline_sim::{Rule, Ticket, Weather, World, ms, raw};
+use ledgerline_protocol::{Answer, MemberId, Query, Reason, Request, Submission, Target, Version};
+use ledgerline_sim::{Rule, Ticket, World, ms, raw};
 
 use crate::script::*;
 
@@ -27,75 +25,24 @@ fn an_author_that_is_kept_waiting_gets_an_abort_before_its_deadline() {
     world.settle();
 }
 
-#[test]
-fn an_author_whose_window_is_full_gets_an_abort_before_its_deadline() {
-    let (mut world, all) = one_shard();
-    let held = hold_finishers(&mut world);
-    for number in 0..8 {
-        let undecided = world.put(HONEST, &format!("rec/r0/g/{number}"), "takes a slot");
-        world.prepare(&undecided, all);
-    }
-    world.set_deadline(HONEST, ms(400));
-    let held_back = world.put(HONEST, X, "in a hurry");
-    assert_eq!(world.abort_reason(&held_back), Reason::Overtaken);
-    world.lift(held);
-    world.settle();
-}
-
-/// At a round trip of 50 ms, a holder may wait for a key for 800 ms, and then take as long to be finished.
-fn with_a_full_window_far_apart() -> (World, Rule) {
-    let (mut world, all) = one_shard();
-    world.set_weather(Weather { latency: ms(25), ..Weather::default() });
-    world.run_for(ms(5_000));
-    let held = hold_finishers(&mut world);
-    for number in 0..8 {
-        let undecided = world.put(HONEST, &format!("rec/r0/g/{number}"), "takes a slot");
-        all.into_iter().for_each(|to| world.send(raw(HONEST), to, prepare(&undecided)));
-    }
-    world.run_for(ms(1));
-    (world, held)
-}
-
-#[test]
-fn a_wait_for_a_slot_outlasts_its_slowest_holder() {
-    let (mut world, held) = with_a_full_window_far_apart();
-    let held_back = world.put(HONEST, X, "patient");
-    let ticket = world.start_commit(&held_back);
-    world.run_for(ms(1_000));
-    world.lift(held);
-    let done = world.wait(ticket);
-    assert!(matches!(done, Done::Committed { .. }), "{done:?}");
-    world.settle();
-}
-
-#[test]
-fn but_it_ends_sooner_if_even_one_replica_asks_for_the_vote() {
-    let (mut world, _) = with_a_full_window_far_apart();
-    let [holder, others @ ..] = seats(0);
-    let held_back = world.put(HONEST, X, "is in the way at one replica");
-    world.corrupt(holder);
-    for to in others {
-        world.send(raw(HONEST), to, prepare(&held_back));
-        world.send(holder, to, Request::Inquire { header: held_back.header.clone() });
-    }
-    world.run_for(ms(1_200));
-    assert_eq!(world.votes(&held_back.header)[1..], [Some(Decision::Abort); 5]);
-}
-
 /// It has no rival, and its author must hear that it is sending too much.
 #[test]
-fn and_is_not_then_called_a_conflict() {
-    let (mut world, _) = with_a_full_window_far_apart();
-    let [asker, others @ ..] = seats(0);
-    let held_back = world.put(HONEST, X, "has no rival");
-    world.corrupt(asker);
-    let ticket = world.start_commit(&held_back);
-    world.run_for(ms(100));
-    for to in others {
-        world.send(asker, to, Request::Inquire { header: held_back.header.clone() });
+fn an_author_whose_quota_is_full_is_told_so_before_its_deadline() {
+    let (mut world, all) = one_shard();
+    let held = hold_finishers(&mut world);
+    for number in 0..2_049 {
+        let undecided = world.put(HONEST, &format!("rec/r0/g/{number}"), "takes a permit");
+        all.into_iter().for_each(|to| world.send(raw(HONEST), to, prepare(&undecided)));
+        if number % 1_000 == 999 {
+            world.run_for(ms(2));
+        }
     }
-    let done = world.wait(ticket);
-    assert!(matches!(done, Done::Aborted { reason: Some(Reason::Throttled), .. }), "{done:?}");
+    world.run_for(ms(10));
+    world.set_deadline(HONEST, ms(400));
+    let refused = world.put(HONEST, X, "in a hurry");
+    assert_eq!(world.abort_reason(&refused), Reason::Throttled);
+    world.lift(held);
+    world.settle();
 }
 
 #[test]

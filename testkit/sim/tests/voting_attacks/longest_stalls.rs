@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use ledgerline_commit::Doubt;
 use ledgerline_protocol::{
-    Address, Decision, Header, Request, ShardId, Statement, Submission, Timestamp, Version, Write,
+    Address, Decision, Header, MemberId, Request, ShardId, Statement, Submission, Timestamp,
+    Version, Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, Setup, World, ms, raw};
@@ -16,6 +17,9 @@ use crate::busy_counters::{balance, longest_pause, run_to, start_reading, totals
 use crate::script::*;
 
 const AWAITED: &str = "rec/r1/g/awaited";
+
+/// A part may not wait for long behind one of its own author's.
+const ACCOMPLICE: MemberId = MemberId(6);
 
 /// Two shards with liars that send only heartbeats, whose replicas are so far apart. The attacker is next to all of them.
 /// The replicas hear only votes on a transaction of the time that is put in the cell.
@@ -28,7 +32,7 @@ fn apart_by(round_trips: [Duration; 2], stalled: Rc<Cell<Timestamp>>) -> World {
         !matches!(it, Statement::Vote { .. }) && it.stamp().is_some_and(|of| of.ts == stalled.get())
     });
     world.rule(move |it| match it.from {
-        Address::Member { member: ATTACKER, .. } => Fate::Pass,
+        Address::Member { member: ATTACKER | ACCOMPLICE, .. } => Fate::Pass,
         _ if seats(1).into_iter().any(|far| it.involves(far)) => Fate::Delay(round_trips[1] / 2),
         _ => Fate::Delay(round_trips[0] / 2),
     });
@@ -42,8 +46,8 @@ fn apart_by(round_trips: [Duration; 2], stalled: Rc<Cell<Timestamp>>) -> World {
 /// Has an add at `ts` wait in shard 1, behind a row of stalls that ends after `wait` at three replicas.
 /// The other two wait in vain.
 fn add_behind_stalls(world: &mut World, ts: Timestamp, wait: Duration) -> Header {
-    let stall = world.build_at(ATTACKER, &draft([], [(AWAITED, put(""))]), ts - ms(1));
-    seats(1).into_iter().for_each(|to| world.send(raw(ATTACKER), to, prepare(&stall)));
+    let stall = world.build_at(ACCOMPLICE, &draft([], [(AWAITED, put(""))]), ts - ms(1));
+    seats(1).into_iter().for_each(|to| world.send(raw(ACCOMPLICE), to, prepare(&stall)));
 
     let ([a, b, c, .., liar], payee) = (seats(1), balance(world, 0));
     let payer = world.account(ATTACKER, ShardId(1));

@@ -375,7 +375,7 @@ fn nor_can_a_member_that_the_liar_helps() {
 }
 
 /// Or members could have honest replicas use up the budgets that every other replica gives their finishers,
-/// with no window to hold them back.
+/// with no quota to hold them back.
 #[test]
 fn a_no_to_a_made_up_header_sets_no_finisher_to_work() {
     let mut world = World::new(Setup { shards: 2, ..Setup::default() });

@@ -5,6 +5,7 @@ use std::time::Duration;
 use ledgerline_adversary::LiarKind;
 use ledgerline_commit::Done;
 use ledgerline_protocol::{Draft, Reason, ReplicaId};
+use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, Weather, World, ms};
 
 use crate::script::*;
@@ -73,9 +74,52 @@ fn calls_on_a_members_own_keys_are_saved_by_four_slow_replicas_as_by_five() {
 }
 
 #[test]
-#[should_panic(expected = "bug 133:")]
 fn so_are_calls_on_four_shards_at_a_round_trip_of_260_ms() {
-    let unsaved = |call_every| unsaved_calls(4, ms(100), call_every, &[seats(0)[4]]).len();
-    assert_eq!(unsaved(ms(100)), 0, "calls failed that were within the member's budget");
-    assert_eq!(unsaved(CALL_EVERY), 0, "bug 133: of {CALLS} calls, some were not saved");
+    assert_eq!(unsaved_calls(4, ms(100), CALL_EVERY, &[seats(0)[4]]), []);
+}
+
+/// A member with no past makes so many calls a second, evenly. Each writes 1 KB in each of two shards, and must be
+/// saved at its first attempt. In every shard one replica is down, and one is a silent liar.
+#[track_caller]
+fn assert_none_is_refused(shards: u16, round_trip: Duration, per_s: usize, seconds: usize) {
+    let mut world = World::new(Setup { shards, ..Setup::default() });
+    world.set_weather(Weather {
+        latency: round_trip * 2 / 5,
+        jitter: round_trip / 5,
+        ..Weather::default()
+    });
+    for [.., down, liar] in (0..shards).map(seats) {
+        world.crash(down);
+        world.lie(liar, LiarKind::Silent);
+    }
+    world.run_for(ms(2_000));
+    let (document, count, mut tickets) = (put(&"x".repeat(1_000)), usize::from(shards), Vec::new());
+    for call in 0..per_s * seconds {
+        let own = |shard| format!("rec/r{}/own/{call}", shard % count);
+        let [near, far] = [call, call + 1 + call / count % (count - 1)].map(own);
+        let write =
+            world.build(HONEST, &draft([], [(&near, document.clone()), (&far, document.clone())]));
+        tickets.push(world.start_commit(&write));
+        if tickets.len() % (per_s / 100) == 0 {
+            world.run_for(ms(10));
+        }
+    }
+    for ticket in tickets {
+        let done = world.wait(ticket);
+        assert!(matches!(done, Done::Committed { .. }), "{done:?}");
+    }
+    for replica in (0..shards).flat_map(seats) {
+        let limits = [Event::PartRefused, Event::Throttled, Event::HeldBack, Event::PeerThrottled];
+        assert_eq!(limits.map(|it| world.count(replica, it)), [0; 4]);
+    }
+}
+
+#[test]
+fn one_member_can_send_2000_a_second_to_four_replicas_at_a_round_trip_of_70_ms() {
+    assert_none_is_refused(2, ms(70), 2_000, 5);
+}
+
+#[test]
+fn one_member_can_send_40000_a_second_to_8_shards() {
+    assert_none_is_refused(8, ms(70), 40_000, 1);
 }

@@ -89,22 +89,11 @@ fn is_throttled(response: &Response) -> bool {
     )
 }
 
-fn earn_a_window(world: &mut World) {
-    for round in 0..8 {
-        let tickets = Vec::from_iter((0..200).map(|number| {
-            let earner = world.put(ATTACKER, &format!("rec/r0/own/{round}-{number}"), "");
-            world.start_commit(&earner)
-        }));
-        tickets.into_iter().for_each(|ticket| _ = world.wait(ticket));
-    }
-}
-
 #[test]
 fn a_members_parts_that_wait_for_each_other_do_not_cost_their_product() {
     const EACH: usize = 400;
     for keys in [1, 16] {
         let (mut world, [victim, ..]) = one_shard();
-        earn_a_window(&mut world);
         let mut requests = Vec::new();
         for draft in [reading((0..keys).map(key)), writing((0..keys).map(key), &put(""))] {
             let ts = world.now() + ms(1 + requests.len().min(1) as u64);
