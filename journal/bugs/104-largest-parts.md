@@ -9,7 +9,7 @@ An honest member that wrote keys of its own saved nothing for 13 s.
 to lock, finish, commit and apply, and once it has its votes none of that can be refused. So epochs closed with thousands undecided, the seals fell
 behind, and replicas lost their leases. Spilling then gave the crowd its room back.
 
-**Fix.** [Large parts](../../docs/protocol/stalls.md#large-parts) are also bounded by weight, on arrival, until they are decided. A member is sure of one,
+**Fix.** [Large parts](../../docs/protocol/stalls.md#the-quota) are also bounded by weight, on arrival, until they are decided. A member is sure of one,
 or of 256 KiB, and all share 64 MiB for more. A shard that is slow to decide them thus takes in fewer.
 
 **Tests.** `attack_41_a_crowd_deserts_parts_of_the_most_keys` and `attack_41_a_crowd_deserts_the_largest_values` count what is undecided.

@@ -8,7 +8,7 @@ that the member had "used up its budget", and most of the rest that more was bei
 was stored, and each ended within 3.2 s. When each cluster had 8 cores, none failed; with other seeds, one of 275,049 did.
 With 7 cores each, 14 of 295,299 were told the same. Eight of those were in a run with no fault and no liar, whose replicas waited for a core 3.2 times as long as they ran.
 
-**Cause.** The member's [window](../../docs/protocol/stalls.md#windows) for the *other* shard is full. All 15 named two
+**Cause.** The member's [window](../../docs/protocol/stalls.md#the-quota) for the *other* shard is full. All 15 named two
 shards. Replicas that logged each throttled vote showed the same for every one: 1,189 in the simulator, and 2,829 of the
 busiest member's on real processes, where the check's run was repeated on 3 cores. No other budget cast one.
 

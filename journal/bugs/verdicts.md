@@ -96,7 +96,7 @@ From [its earlier runs](../promise-runs.md#what-it-had-found).
 | Lost disks end a snapshot early | **Open:** [130](130-snapshot-held-by-too-few.md) |
 | Service came back 11 s after all connections had died silently | **Fixed:** [112](112-silent-connections.md) |
 | A call of 5.1 s with a quorum, on busy cores | **No promise:** through the gateway the check timed a transaction's reads and its commit as one call, and each of those requests has 5 s. That seed was run again with each one timed. The longest of 600 took 4.5 s, and no call through the library took over 2.8 s of its 3. The check now times each request of a contended transaction |
-| Calls on keys of their own are refused beside a liar, where replicas wait for a core twice as long as they run | **Open:** [133](133-own-keys-on-four.md). A tenth to a fifth of them were, with no effect and within 5 s. Those that were looked at named two shards, and replicas had cast over a thousand votes for a full [window](../../docs/protocol/stalls.md#windows). At half the load on the same cores none was. That many were called conflicts was **fixed:** [109](109-short-wait-for-a-slot.md) |
+| Calls on keys of their own are refused beside a liar, where replicas wait for a core twice as long as they run | **Open:** [133](133-own-keys-on-four.md). A tenth to a fifth of them were, with no effect and within 5 s. Those that were looked at named two shards, and replicas had cast over a thousand votes for a full [window](../../docs/protocol/stalls.md#the-quota). At half the load on the same cores none was. That many were called conflicts was **fixed:** [109](109-short-wait-for-a-slot.md) |
 
 ## What the journal left open
 

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use super::Rate;
+
 // The quota.
 
 /// A part counts for at least this much of a quota, since it takes time to finish however small it is. One that
@@ -112,73 +114,54 @@ pub(crate) fn whole_room_bytes(members: usize) -> usize {
     SHARED_ROOM_BYTES + members * OWN_ROOM_BYTES
 }
 
-// Time, by the stopwatch.
+// The scheduler.
 
-/// The longest that a tick goes on with messages, with votes, or with checks. For the first part of
-/// that it takes them as they came.
+/// The longest that a tick goes on with one kind of job. For the first half of that it takes them as they came.
 pub(super) const SHIFT: Duration = Duration::from_millis(50);
-pub(super) const IN_ORDER: Duration = Duration::from_millis(25);
 
-/// What a slow driver can stretch the shift for messages to. It is a heartbeat.
+/// What a slow driver can stretch the shift for messages to, which is a heartbeat. No one is charged more for one job.
 pub(super) const LONGEST_SHIFT: Duration = Duration::from_millis(200);
 
 /// A party that has had nothing waiting goes before all others for so long.
 pub(super) const HEAD_START: Duration = Duration::from_millis(5);
 
-/// No one is charged more for one job. The process may have been paused in the middle of it.
-pub(super) const LONGEST_JOB: Duration = Duration::from_millis(250);
-
 /// A request that has been put off in so many ticks is dropped, as the network might have done.
 pub(crate) const SHIFTS_WAITED: u64 = 20;
 
-/// A job that reads more than this is dear. Members' dear jobs may take half of the time, and be so
-/// far ahead of that. Beyond it, a request is cut short where it would become one.
-pub(super) const DEAR_BYTES: usize = 2 << 20;
-pub(super) const DEAR_BURST: Duration = Duration::from_millis(100);
+/// While jobs are this quick, so many share one reading of the stopwatch.
+pub(super) const QUICK_JOB: Duration = Duration::from_micros(50);
+pub(super) const JOBS_PER_READING: u32 = 16;
 
-// Work.
+/// A job that reads more than this is large. Large jobs may take half of the time, and one member's a quarter,
+/// in microseconds. Beyond that, a job is cut short where it would become large.
+pub(super) const SMALL_JOB_BYTES: usize = 2 << 20;
+pub(super) const ALL_LARGE_JOBS: Rate = Rate { per_s: 500_000, burst: 64_000 };
+pub(super) const OWN_LARGE_JOBS: Rate = Rate { per_s: 250_000, burst: 32_000 };
 
-/// What a party may have in a second, and how much of it at once.
-#[derive(Clone, Copy)]
-pub(super) struct Rate {
-    pub per_s: u64,
-    pub burst: Duration,
-}
+// Rate limits, for each party.
 
-const fn rate(per_s: u64, burst_ms: u64) -> Rate {
-    Rate { per_s, burst: Duration::from_millis(burst_ms) }
-}
-
-pub(super) const READING: Rate = rate(160 << 20, 200);
-pub(super) const FORGERIES: Rate = rate(50, 1_000);
-pub(super) const BATCHED: Rate = rate(2_000, 1_000);
+pub(super) const READING: Rate = Rate { per_s: 160 << 20, burst: 32 << 20 };
+pub(super) const FORGERIES: Rate = Rate { per_s: 50, burst: 50 };
+pub(super) const BATCHED: Rate = Rate { per_s: 2_000, burst: 2_000 };
 
 /// An honest peer signs once in a tick, and repeats whatever matters.
-pub(super) const PEER_SIGNATURES: Rate = rate(500, 1_000);
+pub(super) const PEER_SIGNATURES: Rate = Rate { per_s: 500, burst: 500 };
 
 /// No read waits for over a second, so a member has at most twice as many waiting.
-pub(super) const PARKING: Rate = rate(100, 1_000);
+pub(super) const PARKING: Rate = Rate { per_s: 100, burst: 100 };
 
-/// Replicas get more, because they finish transactions for everyone: at once, more than all the
-/// quotas at one replica hold.
-pub(super) const MEMBER_UNKNOWNS: Rate = rate(200, 5_000);
-pub(super) const REPLICA_UNKNOWNS: Rate = rate(5_000, 2_000);
+/// Replicas get more, because they finish transactions for everyone.
+pub(super) const MEMBER_UNKNOWNS: Rate = Rate { per_s: 200, burst: 1_000 };
+pub(super) const REPLICA_UNKNOWNS: Rate = Rate { per_s: 5_000, burst: 10_000 };
 
-/// Once a tick has read so much for members, it begins on no more ranges, and each member's burst
-/// shrinks to this.
-pub(super) const LONG_TICK_BYTES: u64 = 64 << 20;
-pub(super) const BURST_IN_LONG_TICK: Duration = Duration::from_millis(2);
+// Costs.
 
-/// A check of so few keys, or a part that meets so few locks, costs no more than any other message.
-pub(super) const FEW_KEYS: usize = 16;
+/// A part that meets so few locks costs no more than any other message.
 pub(super) const FEW_LOCKS: usize = 16;
 
 /// The undecided locks that a part may meet, together with all its author's parts that are queued.
 /// Otherwise readers and writers would cost their product.
 pub(super) const LOCKS_MET: usize = 16_384;
-
-/// Checking a part is free up to this much, which costs no more than the rest of a vote.
-pub(super) const FREE_CHECKING_BYTES: u64 = 32 << 10;
 
 /// What it costs to check a change to the charter, in bytes of reading.
 pub(super) const CHANGE_WORK_BYTES: usize = 4 << 20;
@@ -186,10 +169,7 @@ pub(super) const CHANGE_WORK_BYTES: usize = 4 << 20;
 /// The same, for one step of a table's rules. The most that a part may take is about a whole burst.
 pub(crate) const STEP_WORK_BYTES: usize = 8;
 
-/// The steps that any part may take, however pressed the replica is.
-pub(crate) const FEW_STEPS: usize = DEAR_BYTES / STEP_WORK_BYTES;
-
-/// What a change may add to the charter's terms, however pressed the replica is.
+/// What a change may add to the charter's terms, and still be checked under the cap.
 pub(super) const NEW_TERMS_BYTES: usize = 16 << 10;
 
 /// What it costs, in bytes of reading, to pass one transaction on the way to those that a peer has asked

@@ -10,21 +10,19 @@
 //! | `reservations` | its readers, while a write that they turned away tries again |
 //! | `pauses` | the time for which its readers of a counter keep adds waiting |
 //! | `room` | the memory that its transactions take |
-//! | `buckets` | the reading and verifying that it asks for |
-//! | `dear` | the time that its largest requests take, together with all other members' |
-//!
-//! Behind them all stands `rota`, which goes by the time that a party's work has really taken.
+//! | `rates` | the reading and verifying that it asks for |
+//! | `scheduler`, `meter` | its share of a tick's time, and the cost of any one of its jobs |
 
-mod buckets;
 mod by_member;
-mod dear;
 mod limits;
 mod lock_time;
+mod meter;
 mod pauses;
 mod quota;
+mod rates;
 mod reservations;
 mod room;
-mod rota;
+mod scheduler;
 
 use std::time::Duration;
 
@@ -37,26 +35,34 @@ use ledgerline_protocol::{
 
 use crate::safety::lease::LEASE;
 use crate::safety::vote_rules::Validity;
-pub(crate) use buckets::Work;
 use limits::{
-    CHANGE_WORK_BYTES, DEAR_BYTES, FEW_KEYS, FEW_LOCKS, FINISHER_GRACES, FINISHING_ROUND_TRIPS,
-    IDLE_GRACES, IDLE_STAGGER, KEY_ROUND_TRIPS, LATE_ADD_GRACES, LOCKS_MET, LONGEST_WAIT_GRACES,
+    CHANGE_WORK_BYTES, FEW_LOCKS, FINISHER_GRACES, FINISHING_ROUND_TRIPS, IDLE_GRACES,
+    IDLE_STAGGER, KEY_ROUND_TRIPS, LATE_ADD_GRACES, LOCKS_MET, LONGEST_WAIT_GRACES,
     NEW_TERMS_BYTES, PATIENT_ROUND_TRIPS, PAUSE_NOTICE_GRACES, READERS_WAIT_GRACES,
     RETRY_ROUND_TRIPS, UNDER_WAY_GRACES, UNDER_WAY_ROUND_TRIPS, URGENT_GRACES, URGENT_ROUND_TRIPS,
     URGENT_STAGGER, WAIT_GRACES, WRITE_GRACES,
 };
 pub(crate) use limits::{
-    FEW_STEPS, FINISHERS_IN_VAIN, PASSING_WORK_BYTES, SHIFTS_WAITED, SMALL_PART_BYTES,
-    STEP_WORK_BYTES, TRANSACTION_BYTES, whole_room_bytes,
+    FINISHERS_IN_VAIN, PASSING_WORK_BYTES, SHIFTS_WAITED, SMALL_PART_BYTES, STEP_WORK_BYTES,
+    TRANSACTION_BYTES, whole_room_bytes,
 };
+pub(crate) use meter::Meter;
+pub use meter::Stopwatch;
 pub use quota::most_undecided;
+pub(crate) use rates::{Bucket, Rate, Work};
 pub(crate) use room::weight;
-pub(crate) use rota::Rota;
-pub use rota::Stopwatch;
+pub(crate) use scheduler::Scheduler;
 
 /// What rule 1 has cost, in bytes of reading.
 pub(crate) fn validity_work_bytes(validity: &Validity, part: &Part) -> usize {
     part.charter_record().map_or(validity.steps() * STEP_WORK_BYTES, |_| CHANGE_WORK_BYTES)
+}
+
+/// Whether a change to the charter holds only the present `terms`, a signature of each member, and some new clauses.
+/// Such a change is checked even under the cap, or a crowd could prevent its own expulsion.
+pub(crate) fn is_usual_change(record: &Value, terms: &Terms) -> bool {
+    let signatures = terms.members.len() * size_of::<Endorsement>();
+    record.len() <= encode(terms).len() + signatures + NEW_TERMS_BYTES
 }
 
 /// All that the policy can do to a vote. There is no way to ask for a yes.
@@ -139,24 +145,23 @@ pub(crate) struct Policy {
     reservations: reservations::Reservations,
     pauses: pauses::Pauses,
     room: room::Room,
-    buckets: buckets::Buckets,
-    dear: dear::DearJobs,
+    rates: rates::Rates,
 }
 
 impl Policy {
     pub fn new(home: ShardId, charter: &Charter) -> Policy {
-        let (round_trip, lock_time, reservations, room, buckets) = Default::default();
+        let (round_trip, lock_time, reservations, room) = Default::default();
+        let shards = charter.terms().shards.len();
         Policy {
             grace: charter.timing().grace(),
-            quota: quota::Quota::new(home, charter.terms().shards.len()),
+            quota: quota::Quota::new(home, shards),
             round_trip,
             locks_met: HashMap::default(),
             lock_time,
             reservations,
             pauses: pauses::Pauses::default(),
             room,
-            buckets,
-            dear: dear::DearJobs::default(),
+            rates: rates::Rates::new(shards),
         }
     }
 
@@ -167,28 +172,6 @@ impl Policy {
         let has_room = self.has_room(header.author(), weight);
         let permit = has_room.then(|| self.quota.acquire(header, weight, now))??;
         Some(Usage { permit, ..Usage::default() })
-    }
-
-    /// Objects if the author's parts have lately been too dear to check, or this one may be.
-    pub fn check(&self, author: Party, part: &Part, now: Timestamp) -> Result<(), Objection> {
-        (self.may(author, Work::Checking, now) && (part.scans.is_empty() || self.may_scan(now)))
-            .then_some(())
-            .ok_or(Objection::Abort(Reason::Throttled))
-    }
-
-    /// A change of the usual size is checked however pressed we are, or a crowd could prevent its own
-    /// expulsion. That is the present `terms`, a signature of each member, and some new clauses.
-    pub fn check_change(
-        &self,
-        record: &Value,
-        terms: &Terms,
-        now: Timestamp,
-    ) -> Result<(), Objection> {
-        let signatures = terms.members.len() * size_of::<Endorsement>();
-        let is_usual = || record.len() <= encode(terms).len() + signatures + NEW_TERMS_BYTES;
-        (!self.is_pressed(now) || is_usual())
-            .then_some(())
-            .ok_or(Objection::Abort(Reason::Throttled))
     }
 
     /// Whether a part, which meets so many `locks`, is to be turned away.
@@ -491,39 +474,11 @@ impl Policy {
     // Work.
 
     pub fn may(&self, party: Party, work: Work, now: Timestamp) -> bool {
-        self.buckets.is_open(party, work, now)
-    }
-
-    /// What a range costs shows only afterwards, and may be a member's whole burst.
-    pub fn may_scan(&self, now: Timestamp) -> bool {
-        !self.buckets.is_tick_long(now)
-    }
-
-    /// So may a check of many keys, which passes every undecided write of each.
-    pub fn may_examine(&self, check: &Check, now: Timestamp) -> bool {
-        check.scans.is_empty() && check.key_count() <= FEW_KEYS || self.may_scan(now)
+        self.rates.is_open(party, work, now)
     }
 
     pub fn spend(&mut self, party: Party, work: Work, amount: usize, now: Timestamp) {
-        self.buckets.spend(party, work, amount as u64, now);
-        if work.is_of_the_crowd(party) {
-            self.dear.note(amount);
-        }
-    }
-
-    /// One job has ended at this `time` by the stopwatch, and the next begins.
-    pub fn end_job(&mut self, time: Duration, now: Timestamp) {
-        self.dear.end_job(time, now);
-    }
-
-    /// The most that a member's request may read, if dear jobs have had their share of the time.
-    pub fn ration_bytes(&self, now: Timestamp) -> Option<usize> {
-        self.dear.have_had_their_share(now).then_some(DEAR_BYTES)
-    }
-
-    /// Whether that is so, or this tick is long.
-    pub fn is_pressed(&self, now: Timestamp) -> bool {
-        self.dear.have_had_their_share(now) || self.buckets.is_tick_long(now)
+        self.rates.charge(party, work, amount as u64, now);
     }
 
     /// Spends one unit if the party may, and says whether it did.
@@ -533,6 +488,6 @@ impl Policy {
 
     /// Whether a party has yet to make up for all of this work that it has had.
     pub fn owes(&self, party: Party, work: Work, now: Timestamp) -> bool {
-        self.buckets.owes(party, work, now)
+        self.rates.owes(party, work, now)
     }
 }

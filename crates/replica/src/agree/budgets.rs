@@ -1,20 +1,12 @@
 //! What one peer's batches can make a replica verify, hash and remember.
 
-use std::time::Duration;
-
 use ledgerline_protocol::{Batch, Seat, Timestamp};
 
-use crate::admit::most_undecided;
+pub(super) use crate::admit::Bucket;
+use crate::admit::{Rate, most_undecided};
 use crate::context::Context;
 use crate::io::BySeat;
 use crate::table::{Entry, batch_bytes};
-
-/// So much in a second, and so much at once.
-#[derive(Clone, Copy)]
-pub(super) struct Rate {
-    pub per_s: u64,
-    pub burst: u64,
-}
 
 /// What a replica sends. Four at once let the steps of one transaction follow each other.
 pub(super) const SENT_BATCHES: Rate = Rate { per_s: 400, burst: 4 };
@@ -29,31 +21,6 @@ const BYTES: Rate = Rate { per_s: 8 << 20, burst: 16 << 20 };
 const HELD_STAMPS: Rate = Rate { per_s: 10_000, burst: 10_000 };
 const _: () = assert!(most_undecided(102, 4 * 3_300) as u64 <= HELD_STAMPS.per_s);
 const OTHER_STAMPS: Rate = Rate { per_s: 200, burst: 1_000 };
-
-impl Rate {
-    fn time_for(self, amount: u64) -> Duration {
-        Duration::from_micros(amount * 1_000_000 / self.per_s)
-    }
-}
-
-/// The time by which all that was spent will have been earned.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Bucket(Timestamp);
-
-impl Bucket {
-    pub fn opens_at(self, rate: Rate) -> Timestamp {
-        self.0 - rate.time_for(rate.burst - 1)
-    }
-
-    /// Spends `amount` unless the bucket is empty, and says whether it did.
-    pub fn spend(&mut self, rate: Rate, amount: u64, now: Timestamp) -> bool {
-        let is_open = self.opens_at(rate) <= now;
-        if is_open {
-            self.0 = self.0.max(now) + rate.time_for(amount);
-        }
-        is_open
-    }
-}
 
 #[derive(Default)]
 struct Budget {
@@ -95,13 +62,15 @@ impl Budgets {
         let is_real = entry.part.is_some() || entry.talk.vouched_at.is_some();
         if let Some((peer, is_held)) = entry.talk.paid_by.take_if(|_| is_real) {
             let (bucket, rate) = self.0[peer].for_stamps(is_held);
-            bucket.0 = (bucket.0 - rate.time_for(1)).max(cx.now.min(bucket.0));
+            bucket.refund(rate, 1, cx.now);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use ledgerline_samples::TS;
 
     use super::*;

@@ -13,11 +13,11 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    Address, Charter, Digest, Epoch, Hasher, Levels, MacKeys, MemberId, Party, Refusal, ReplicaId,
-    Stamp, Tag, Timestamp, Verifier, Viewpoint,
+    Address, Charter, Digest, Epoch, Hasher, Levels, MacKeys, Party, Refusal, ReplicaId, Stamp,
+    Tag, Timestamp, Verifier, Viewpoint,
 };
 
-use crate::admit::{Policy, Rota, Stopwatch, Work};
+use crate::admit::{Meter, Policy, Scheduler, Work};
 use crate::io::{Effects, Event, Events, Peers, Store, Timers};
 use crate::safety::read_rules::Marks;
 use crate::safety::sign_gate::Gate;
@@ -43,8 +43,7 @@ pub(crate) struct Context<S: ?Sized = dyn Store> {
     pub now: Timestamp,
     /// The shard's clock, for judging timestamps.
     pub clock: Timestamp,
-    /// Unless the driver has lent one, no work takes any time.
-    pub stopwatch: Stopwatch,
+    pub meter: Meter,
     pub peers: Peers,
     /// What the driver has already checked of the tick's messages.
     pub screened: Screened,
@@ -86,7 +85,7 @@ impl<S: Store> Context<S> {
             mac_keys,
             now: Timestamp::default(),
             clock: Timestamp::default(),
-            stopwatch: Box::new(Duration::default),
+            meter: Meter::default(),
             screened: Screened::default(),
             effects: Effects::default(),
             events: Events::default(),
@@ -136,24 +135,28 @@ impl<S: Store + ?Sized> Context<S> {
         self.wake = self.wake.min(time);
     }
 
-    /// Reads the stopwatch between two jobs of a [`Rota`].
-    pub fn lap(&mut self) -> Duration {
-        let time = (self.stopwatch)();
-        self.policy.end_job(time, self.now);
-        time
+    /// Ends the job in hand, and begins the next. Call it until there is none. If that leaves work for the next
+    /// tick, it comes at once.
+    pub fn next_job<T>(
+        &mut self,
+        scheduler: &mut Scheduler<T>,
+        arrived: impl Iterator<Item = (Party, T)>,
+    ) -> Option<T> {
+        let time = self.meter.end_job(!scheduler.is_in_order(), self.now);
+        if let Some((party, job)) = scheduler.next(time, arrived) {
+            self.meter.begin_job(party, self.now);
+            return Some(job);
+        }
+        if !scheduler.is_empty() {
+            self.events.note(Event::PutOff);
+            self.wake_by(self.now);
+        }
+        None
     }
 
     /// How much a member's request with so many `ranges` may pass at this moment.
     pub fn reach(&self, ranges: usize) -> Reach {
-        self.policy.ration_bytes(self.now).map_or(Reach::USUAL, |it| Reach::within(it, ranges))
-    }
-
-    /// Has the next tick come at once, if a shift has left work for it.
-    pub fn end_shift<T>(&mut self, rota: &Rota<T>) {
-        if !rota.is_empty() {
-            self.events.note(Event::PutOff);
-            self.wake_by(self.now);
-        }
+        self.meter.cap_bytes().map_or(Reach::USUAL, |it| Reach::within(it, ranges))
     }
 
     pub fn wake(&self) -> Timestamp {
@@ -210,13 +213,13 @@ impl<S: Store + ?Sized> Context<S> {
         self.may_ask_for_work(from.party()).then_some(()).ok_or(Refusal::Throttled)
     }
 
-    /// Charges an author for all that the ledger has read since the last charge.
-    pub fn charge_for_checking(&mut self, author: MemberId) {
-        let work_bytes = self.ledger.locks().take_work_bytes() + self.ledger.take_work_bytes();
-        self.policy.spend(Party::Member(author), Work::Checking, work_bytes, self.now);
+    /// Charges the job in hand for all that the ledger has read since the last charge.
+    pub fn charge_for_checking(&mut self) {
+        self.meter.note_read(self.ledger.locks().take_work_bytes() + self.ledger.take_work_bytes());
     }
 
     pub fn spend_work(&mut self, party: Party, bytes: usize) {
+        self.meter.note_read(bytes);
         self.policy.spend(party, Work::Reading, bytes, self.now);
     }
 }

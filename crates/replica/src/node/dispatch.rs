@@ -44,11 +44,10 @@ impl<S: Store> Replica<S> {
         self.cx.verifier.verify_expected();
         self.drop_outdated();
         let mut arrived = inbox.drain(..).map(|(from, message)| (from.party(), (from, message)));
-        while let Some((from, message)) = self.messages.next(self.cx.lap(), &mut arrived) {
+        while let Some((from, message)) = self.cx.next_job(&mut self.messages, &mut arrived) {
             self.meter_forgeries(from, message);
         }
         drop(arrived);
-        self.cx.end_shift(&self.messages);
         self.inbox = inbox;
         // After the parts, so that a peer seldom has to pay for naming one.
         let said = batches.iter().flat_map(|(_, batch)| &batch.batch().said);
@@ -107,7 +106,7 @@ impl<S: Store> Replica<S> {
         messages.retain(SHIFTS_WAITED, |_| are_admitted);
     }
 
-    /// A bad signature is free to make and dear to find out, and no honest party sends one.
+    /// A bad signature is free to make and costly to find out, and no honest party sends one.
     fn meter_forgeries(&mut self, from: Address, message: Message) {
         if self.cx.policy.may(from.party(), Work::Forgery, self.cx.now) {
             let failures = self.cx.verifier.failures();

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use ledgerline_protocol::{Address, Charter, Health, Message, Phase, Timestamp};
 
-use crate::admit::Rota;
+use crate::admit::Scheduler;
 use crate::agree::{Agreement, equivocation};
 use crate::context::{Context, Finding, Screen, Screened};
 use crate::epoch::{self, Epochs};
@@ -26,7 +26,7 @@ pub use replay::Recovery;
 pub struct Replica<S> {
     inbox: Vec<(Address, Message)>,
     prefetcher: Prefetcher,
-    messages: Rota<(Address, Message)>,
+    messages: Scheduler<(Address, Message)>,
     /// The versions of the charter that admitted the members, and the replicas, whose messages wait there.
     admitted_by: [u32; 2],
     /// By the stopwatch.
@@ -53,7 +53,7 @@ impl<S: Store> Replica<S> {
         Replica {
             inbox: Vec::new(),
             prefetcher: Prefetcher::default(),
-            messages: Rota::default(),
+            messages: Scheduler::default(),
             admitted_by: [0; 2],
             last_tick_ended: Duration::ZERO,
             next_beat: Timestamp::default(),
@@ -89,7 +89,8 @@ impl<S: Store> Replica<S> {
         let seats = self.seats().version();
         self.cx.begin_tick(now);
         let messages = self.inbox.len();
-        self.messages.make_up_for((self.cx.stopwatch)().saturating_sub(self.last_tick_ended));
+        self.messages
+            .make_up_for(self.cx.meter.read_stopwatch().saturating_sub(self.last_tick_ended));
         self.handle_inbox();
         self.cx.screened = Screened::default();
         self.beat();
@@ -108,7 +109,7 @@ impl<S: Store> Replica<S> {
         if self.seats().version() != seats {
             self.cx.effects.sync_log();
         }
-        self.last_tick_ended = (self.cx.stopwatch)();
+        self.last_tick_ended = self.cx.meter.read_stopwatch();
         self.end_tick()
     }
 

@@ -24,7 +24,7 @@ impl<S: Store> Recovery<S> {
 
     /// Has it measure what each party's work takes, and end a tick that runs long.
     pub fn time_with(&mut self, stopwatch: Stopwatch) {
-        self.0.cx.stopwatch = stopwatch;
+        self.0.cx.meter.time_with(stopwatch);
     }
 
     /// Has it play a build that speaks these levels. The driver must not start one that lacks its chain's.

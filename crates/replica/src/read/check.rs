@@ -10,7 +10,7 @@ use ledgerline_protocol::{
 };
 
 use super::serve::{ANSWER_WORK_BYTES, Disclosure, Disclosures, check_right, refuse_scan};
-use crate::admit::{Rota, SHIFTS_WAITED};
+use crate::admit::{SHIFTS_WAITED, Scheduler};
 use crate::context::Context;
 use crate::io::Event;
 use crate::safety::read_rules::{self, Sight};
@@ -33,13 +33,24 @@ struct Waiting {
     is_cleared: bool,
     /// Or until then, unless its reader asks again.
     until: Timestamp,
+    is_scheduled: bool,
+}
+
+type Name = (Pause, Address, Tag);
+
+enum Job {
+    New(CheckRequest),
+    /// One that is waiting for adds is examined in every tick.
+    Again(Name),
+    /// Its pause ended at this time.
+    Last(CheckRequest, Timestamp),
 }
 
 #[derive(Default)]
 pub(super) struct Checks {
     arrived: Vec<CheckRequest>,
-    rota: Rota<CheckRequest>,
-    waiting: BTreeMap<(Pause, Address, Tag), Waiting>,
+    scheduler: Scheduler<Job>,
+    waiting: BTreeMap<Name, Waiting>,
 }
 
 impl Checks {
@@ -48,22 +59,35 @@ impl Checks {
     }
 
     pub fn answer(&mut self, cx: &mut Context, table: &mut Table, told: &mut Disclosures) {
-        self.rota.retain(SHIFTS_WAITED, |_| true);
-        let mut arrived =
-            std::mem::take(&mut self.arrived).into_iter().map(|it| (it.from.party(), it));
-        while let Some(request) = self.rota.next(cx.lap(), &mut arrived) {
-            self.examine(cx, table, told, request, None);
+        self.scheduler.retain(SHIFTS_WAITED, |_| true);
+        let mut jobs =
+            Vec::from_iter(self.arrived.drain(..).map(|it| (it.from.party(), Job::New(it))));
+        let over = self.waiting.iter().filter(|(_, waiting)| waiting.until <= cx.clock);
+        for name in Vec::from_iter(over.map(|(name, _)| *name)) {
+            let pending = self.take(cx, name).filter(|it| !it.is_cleared);
+            jobs.extend(
+                pending.map(|it| (it.request.from.party(), Job::Last(it.request, it.until))),
+            );
         }
-        cx.end_shift(&self.rota);
-        let begun = self.waiting.iter().take_while(|((pause, ..), _)| pause.begins <= cx.clock);
-        for name in Vec::from_iter(begun.map(|(name, _)| *name)) {
-            if self.waiting[&name].until <= cx.clock || !self.waiting[&name].is_cleared {
-                match self.take(cx, name).expect("it is waiting") {
-                    Waiting { is_cleared: true, .. } => {}
-                    Waiting { request, until, .. } => {
-                        self.examine(cx, table, told, request, Some(until));
-                    }
+        for (name @ (pause, from, _), waiting) in &mut self.waiting {
+            if pause.begins <= cx.clock
+                && !waiting.is_cleared
+                && !std::mem::replace(&mut waiting.is_scheduled, true)
+            {
+                jobs.push((from.party(), Job::Again(*name)));
+            }
+        }
+        let mut jobs = jobs.into_iter();
+        while let Some(job) = cx.next_job(&mut self.scheduler, &mut jobs) {
+            match job {
+                Job::New(request) => self.examine(cx, table, told, request, None),
+                Job::Last(request, until) => self.examine(cx, table, told, request, Some(until)),
+                Job::Again(name) if self.waiting.get(&name).is_some_and(|it| it.is_scheduled) => {
+                    let Waiting { request, until, .. } =
+                        self.take(cx, name).expect("it is waiting");
+                    self.examine(cx, table, told, request, Some(until));
                 }
+                Job::Again(_) => {}
             }
         }
         let changes = self.waiting.iter().map(|((pause, ..), waiting)| {
@@ -74,7 +98,7 @@ impl Checks {
         }
     }
 
-    fn take(&mut self, cx: &mut Context, name: (Pause, Address, Tag)) -> Option<Waiting> {
+    fn take(&mut self, cx: &mut Context, name: Name) -> Option<Waiting> {
         let waiting = self.waiting.remove(&name)?;
         cx.policy.resume(waiting.member, name.0, &waiting.request.check);
         Some(waiting)
@@ -131,7 +155,7 @@ impl Checks {
                 awaited.sort_unstable();
                 awaited.dedup();
                 awaited.into_iter().for_each(|add| table.hasten(cx, add, true));
-                let waiting = Waiting { request, member, is_cleared, until };
+                let waiting = Waiting { request, member, is_cleared, until, is_scheduled: false };
                 self.waiting.insert((pause, from, tag), waiting);
             } else if !is_cleared {
                 finding = Finding::Stale;
@@ -181,9 +205,6 @@ fn admit(cx: &mut Context, from: Address, check: &Check) -> Result<MemberId, Ref
         return Err(Refusal::Invalid);
     }
     cx.require_work_budget(from)?;
-    if !cx.policy.may_examine(check, cx.now) {
-        return Err(Refusal::Throttled);
-    }
     cx.spend_work(from.party(), ANSWER_WORK_BYTES * (1 + check.key_count()));
     let is_counter = |key| cx.charter.locate(key).is_ok_and(|it| it.kind().is_counter());
     if !check.counters.iter().all(|key| !check.is_sealed && is_counter(key)) {

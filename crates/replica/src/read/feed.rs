@@ -74,7 +74,7 @@ pub(super) fn feed_page(
         return Err(Refusal::NotKept);
     }
     let member = charter.member(member);
-    let most_bytes = cx.policy.ration_bytes(cx.now).unwrap_or(usize::MAX);
+    let most_bytes = cx.meter.cap_bytes().unwrap_or(usize::MAX);
     let span = span(cx, query, most_bytes, |key| scope.shows(key, member));
     let kind = scope.kind();
     cx.spend_work(from.party(), span.bytes_read);

@@ -11,7 +11,7 @@ use ledgerline_protocol::{
 use super::check::{CheckRequest, Checks};
 use super::feed::feed_page;
 use super::line::{Calls, Line};
-use crate::admit::Work;
+use crate::admit::{SHIFTS_WAITED, Scheduler, Work};
 use crate::context::Context;
 use crate::io::{Event, Timer};
 use crate::safety::vote_rules::Lock;
@@ -85,6 +85,8 @@ pub(crate) struct Reads {
     calls: Calls,
     /// How many reads are in them, at most.
     in_line: usize,
+    /// One outcome can release any number of reads.
+    scheduler: Scheduler<Parked>,
     checks: Checks,
     disclosures: Disclosures,
 }
@@ -314,9 +316,8 @@ impl Reads {
                 self.park(cx, table, Parked { follows, ..parked }, writer);
                 continue;
             }
-            if let Some(parked) = self.line_up(cx, parked) {
-                self.answer_late(cx, &parked);
-            }
+            let leaving = self.line_up(cx, parked);
+            self.calls.leaving.extend(leaving);
         }
         self.advance_lines(cx, table);
     }
@@ -329,7 +330,12 @@ impl Reads {
         });
         self.in_line = self.lines.values().map(Line::len).sum();
         calls.turns.iter().for_each(|_| cx.events.note(Event::TurnGiven));
-        calls.turns.iter().chain(&calls.leaving).for_each(|parked| self.answer_late(cx, parked));
+        self.scheduler.retain(SHIFTS_WAITED, |_| true);
+        let mut due =
+            calls.turns.into_iter().chain(calls.leaving).map(|it| (it.read.from.party(), it));
+        while let Some(parked) = cx.next_job(&mut self.scheduler, &mut due) {
+            self.answer_late(cx, &parked);
+        }
     }
 
     fn answer_late(&mut self, cx: &mut Context, parked: &Parked) {
@@ -355,11 +361,6 @@ impl Reads {
             });
         }
         cx.require_work_budget(read.from)?;
-        if matches!(target, Target::Range { .. } | Target::Changes(_))
-            && !cx.policy.may_scan(cx.now)
-        {
-            return Err(Refusal::Throttled);
-        }
         let unsealed = match target {
             Target::Counter { key, at: time } => Some((key, *time)),
             Target::Key(key) | Target::Turn { key, .. } => Some((key, Timestamp::NEVER)),

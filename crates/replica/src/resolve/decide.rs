@@ -61,7 +61,7 @@ impl Resolver {
         }
         match evidence.verify(header, &mut cx.verifier) {
             Ok(shown) => self.on_shown(cx, table, from, header, shown),
-            // It is as dear as a forgery, even if each signature in it is good.
+            // It costs as much as a forgery, even if each signature in it is good.
             Err(_) => cx.policy.spend(from.party(), Work::Forgery, 1, cx.now),
         }
     }

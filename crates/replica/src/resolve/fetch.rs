@@ -9,7 +9,7 @@ use ledgerline_protocol::{
 };
 
 use super::Resolver;
-use crate::admit::{SMALL_PART_BYTES, Work, weight};
+use crate::admit::{SMALL_PART_BYTES, weight};
 use crate::context::Context;
 use crate::io::{Event, Timer};
 use crate::safety::finality::Decided;
@@ -72,10 +72,13 @@ impl Resolver {
         writer: Stamp,
         author: MemberId,
     ) {
+        if table.may_be_spilled(cx, writer) && !cx.may_ask_for_work(Party::Member(author)) {
+            return;
+        }
         let before = table.restored_bytes();
         self.fetch_outcome(cx, table, writer, Interest::Cited);
         let restored_bytes = table.restored_bytes() - before;
-        cx.policy.spend(Party::Member(author), Work::Checking, restored_bytes, cx.now);
+        cx.spend_work(Party::Member(author), restored_bytes);
         if restored_bytes > 0 && !self.fetches.contains_key(&writer) {
             table.wake_waiters(writer);
         }

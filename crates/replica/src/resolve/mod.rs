@@ -248,6 +248,6 @@ fn keep_place_if_cut_short(cx: &mut Context, entry: &Entry) {
     let was_outvoted = entry.verdict_says() == Some(Decision::Abort);
     if had_place && (was_outvoted || has_waited) {
         vote::keep_place(cx, header, part);
-        cx.charge_for_checking(header.author());
+        cx.charge_for_checking();
     }
 }

@@ -1,16 +1,16 @@
 //! What a part must pass before the voting rules look at its keys: its author's limits, and the pauses.
 
-use ledgerline_protocol::{Header, Part, Party, Proposal, Reason};
+use ledgerline_protocol::{Header, Part, Proposal, Reason};
 
 use super::{Case, waiting};
-use crate::admit::{FEW_STEPS, Objection, STEP_WORK_BYTES, validity_work_bytes};
+use crate::admit::{Objection, STEP_WORK_BYTES, is_usual_change, validity_work_bytes};
 use crate::context::Context;
 use crate::io::Event;
 use crate::safety::vote_rules::Validity;
 use crate::table::{Pending, Table};
 
 /// What rule 1 says of a part. It is applied once under each chain of charters, however often the
-/// part is judged. Its cost shows only afterwards, so a replica that is pressed does only what is cheap.
+/// part is judged. Its cost shows only afterwards, so a job that is capped does only what is cheap.
 pub(super) fn validity(
     cx: &mut Context,
     pending: &mut Pending,
@@ -21,14 +21,12 @@ pub(super) fn validity(
     if let Some(kept) = pending.validity.filter(|it| it.holds_for(&cx.charter, shard, header)) {
         return Ok(kept);
     }
-    cx.policy.check(Party::Member(header.author()), part, cx.now)?;
-    let change = part.charter_record();
-    if let Some(record) = change {
-        cx.policy.check_change(record, cx.charter.terms(), cx.now)?;
+    let (change, cap_bytes) = (part.charter_record(), cx.meter.cap_bytes());
+    if cap_bytes.is_some() && change.is_some_and(|it| !is_usual_change(it, cx.charter.terms())) {
+        return Err(Objection::Abort(Reason::Throttled));
     }
-    // The work is charged after the vote, or in a long tick the charge itself would have it throttled.
-    let validity = if change.is_none() && cx.policy.is_pressed(cx.now) {
-        let most = part.bytes().max(FEW_STEPS);
+    let validity = if let (None, Some(cap_bytes)) = (change, cap_bytes) {
+        let most = part.bytes().max(cap_bytes / STEP_WORK_BYTES);
         let validity = Validity::within(most, &cx.charter, shard, header, part);
         let steps = validity.map_or(most, |validity| validity.steps());
         // Its bytes have paid for as many steps.
@@ -53,7 +51,6 @@ pub(super) fn admit(cx: &mut Context, table: &mut Table, case: Case) -> Result<(
     if change.is_some_and(|(_, change)| cx.is_premature(header, &change.terms)) {
         return Err(Objection::Abort(Reason::Succession));
     }
-    cx.policy.check(Party::Member(header.author()), part, cx.now)?;
     if !part.scans.is_empty() && cx.ledger.locks().crowd(&part.scans, cx.reach(part.scans.len())) {
         cx.events.note(Event::ScanCutShort);
         return Err(Objection::Abort(Reason::Throttled));

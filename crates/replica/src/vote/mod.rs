@@ -11,9 +11,11 @@ use std::collections::BTreeSet;
 use std::iter;
 use std::sync::Arc;
 
-use ledgerline_protocol::{Address, Decision, Header, Part, Party, Reason, Refusal, Stamp};
+use ledgerline_protocol::{
+    Address, Decision, Header, Part, Party, Reason, Refusal, Stamp, Timestamp,
+};
 
-use crate::admit::{Objection, Rota, SMALL_PART_BYTES, TRANSACTION_BYTES, Work, weight};
+use crate::admit::{Objection, SMALL_PART_BYTES, Scheduler, TRANSACTION_BYTES, Work, weight};
 use crate::context::Context;
 use crate::io::Event;
 use crate::safety::vote_rules::{self, Ballot, Lock, Ruling};
@@ -32,7 +34,7 @@ struct Case<'a> {
 #[derive(Default)]
 pub(crate) struct Voter {
     /// The parts that a long tick has left for the next.
-    rota: Rota<Stamp>,
+    scheduler: Scheduler<Stamp>,
     /// Those that came while we abstained from all yes votes.
     abstained: BTreeSet<Stamp>,
 }
@@ -151,10 +153,12 @@ impl Voter {
         while self.abstained.last().is_some_and(|it| !cx.abstains(it.ts)) {
             table.to_vote.extend(self.abstained.pop_last());
         }
-        while let Some(stamp) = self.rota.next(cx.lap(), iter::from_fn(|| next_due(cx, table))) {
+        let clock = cx.clock;
+        while let Some(stamp) =
+            cx.next_job(&mut self.scheduler, iter::from_fn(|| next_due(clock, table)))
+        {
             self.consider(cx, table, stamp);
         }
-        cx.end_shift(&self.rota);
         if let Some(stamp) = table.to_vote.first() {
             cx.wake_by(cx.now + stamp.ts.since(cx.clock));
         }
@@ -190,8 +194,8 @@ impl Voter {
 }
 
 /// With its author, whose time it takes.
-fn next_due(cx: &mut Context, table: &mut Table) -> Option<(Party, Stamp)> {
-    let is_due = |stamp: &Stamp| stamp.ts <= cx.clock;
+fn next_due(clock: Timestamp, table: &mut Table) -> Option<(Party, Stamp)> {
+    let is_due = |stamp: &Stamp| stamp.ts <= clock;
     loop {
         let stamp =
             table.to_vote.first().is_some_and(is_due).then(|| table.to_vote.pop_first())??;
@@ -204,7 +208,7 @@ fn next_due(cx: &mut Context, table: &mut Table) -> Option<(Party, Stamp)> {
 fn judge(cx: &mut Context, table: &mut Table, case: Case) {
     let Case { handle, header, .. } = case;
     let ruling = admit_and_rule(cx, table, case);
-    cx.charge_for_checking(header.author());
+    cx.charge_for_checking();
     match ruling {
         Ok(Ruling::Yes(ballot)) => vote(cx, table, handle, Ok(ballot)),
         Ok(Ruling::No(reason)) | Err(Objection::Abort(reason)) => {

@@ -3,9 +3,7 @@
 
 use std::mem::replace;
 
-use ledgerline_protocol::{
-    Access, Address, Header, Key, Part, Party, Reason, Reply, Stamp, Timestamp,
-};
+use ledgerline_protocol::{Access, Address, Header, Key, Part, Reason, Reply, Stamp, Timestamp};
 
 use super::Case;
 use super::lookup::{Rivals, freshness};
@@ -17,10 +15,7 @@ use crate::table::{Entry, Handle, Table};
 
 /// Keeps new readers from what a part writes until its author tries again, if it could have committed.
 pub(crate) fn keep_place(cx: &mut Context, header: &Header, part: &Part) {
-    let may_check = cx.policy.check(Party::Member(header.author()), part, cx.now).is_ok();
-    if may_check
-        && freshness(cx, header.stamp(), part, cx.reach(part.scans.len())) == Freshness::Current
-    {
+    if freshness(cx, header.stamp(), part, cx.reach(part.scans.len())) == Freshness::Current {
         // A later write of a key may be this one's next attempt.
         let locks = cx.ledger.locks();
         let is_last = |key: &Key| locks.writes(key).next().is_none_or(|it| it.0 < header.stamp());
@@ -146,12 +141,12 @@ pub(super) fn queue(cx: &mut Context, table: &mut Table, case: Case, earlier: St
 
 /// Those before a part may be many, and must not be finished one after another. Most of them are
 /// honest and about to be decided, so each is left alone until it has stalled.
-fn hasten_all_before(cx: &mut Context, table: &mut Table, Case { header, part, .. }: Case) {
+fn hasten_all_before(cx: &mut Context, table: &mut Table, Case { part, .. }: Case) {
     let mut holders = Vec::new();
     cx.ledger.locks().conflicts(part, |other, _, lock| {
         holders.extend((lock == Lock::Prepared).then_some(other));
     });
-    cx.charge_for_checking(header.author());
+    cx.charge_for_checking();
     holders.sort_unstable();
     holders.dedup();
     holders.into_iter().for_each(|holder| table.hasten_once_stalled(cx, holder, true));

@@ -278,11 +278,9 @@ fn two_updates_a_second_of_a_much_read_record_are_saved_at_a_distance() {
 }
 
 #[test]
-#[should_panic(expected = "bug 64:")]
 fn a_much_read_record_is_read_and_updated_at_a_distance_while_other_readers_desert() {
     let saved = much_read(12);
-    assert!(saved[0] >= 0.75 && saved[1] >= 0.4, "{saved:?} is worse than the known bug");
-    assert!(saved.iter().all(|share| *share >= 0.995), "bug 64: {saved:?} were saved");
+    assert!(saved.iter().all(|share| *share >= 0.995), "{saved:?} were saved");
 }
 
 /// Each call updates two records, by Zipf's law, and the hottest has 100 updates a second. Hostile members make
@@ -318,4 +316,44 @@ fn nor_do_they_where_a_part_can_be_withheld_from_a_whole_shard() {
     let [control, saved] = [skewed(2, |_| None), skewed(2, |_| Some(Misbehaviour::InsideGrace))];
     assert!(control >= 0.995, "{control} were saved with no staller");
     assert!(saved >= 0.995, "bug 65: {saved} were saved");
+}
+
+/// Each call updates two of 24 records in two shards, so that each changes 5 times a second, at a round trip of 30 ms
+/// and beside liars. None exists at first, and the calls move to new ones after each `stay_ms`. Hostile members add so
+/// many `stalls` a second.
+fn warm(stay_ms: u64, stalls: u16) -> f64 {
+    let mut world = world_in(2, Weather { latency: ms(12), jitter: ms(6), ..Weather::default() });
+    (0..2).for_each(|shard| world.lie(seats(shard)[5], LiarKind::Silent));
+    let [_, saved] = run_calls(world, 20, |time| {
+        let number = |purpose| time / stay_ms * 24 + u64::from(scatter(time, purpose, 24));
+        let key = |number| Key::from(format!("rec/r{}/g/{number}", number % 2));
+        let mut updates = Vec::from([3, 4].map(number).map(key));
+        updates.dedup();
+        match scatter(time, 0, 1_000) {
+            0..60 => Some(Call { updates, ..honest(time) }),
+            lot if lot < 60 + stalls => {
+                Some(Call { updates, ..hostile(time, Some(any_way(time))) })
+            }
+            _ => None,
+        }
+    });
+    saved
+}
+
+#[test]
+fn records_that_each_change_five_times_a_second_are_saved_at_a_round_trip_of_30_ms() {
+    let saved = warm(u64::MAX, 0);
+    assert!(saved >= 0.999, "{saved} were saved");
+}
+
+#[test]
+fn so_they_are_when_the_busy_keys_move_to_new_ones() {
+    let saved = warm(2_000, 0);
+    assert!(saved >= 0.999, "{saved} were saved");
+}
+
+#[test]
+fn and_when_they_have_stallers_on_them() {
+    let saved = warm(u64::MAX, 4);
+    assert!(saved >= 0.999, "{saved} were saved");
 }

@@ -1,4 +1,4 @@
-//! Requests that are cheap to send, and dear to act on. `crates/cli/tests/hostile_work.rs` times the
+//! Requests that are cheap to send, and costly to act on. `crates/cli/tests/hostile_work.rs` times the
 //! same attacks on real replicas.
 
 use std::cell::RefCell;
@@ -393,9 +393,9 @@ fn work_that_takes_longer_than_its_price_is_put_off_and_others_go_before_it() {
     }
 }
 
-/// No member is over its quota, and together they are short of a long tick.
+/// They read little, but the stopwatch says that each takes 50 ms.
 #[test]
-fn once_dear_requests_have_had_half_of_the_time_only_small_ones_are_served() {
+fn once_large_requests_have_had_half_of_the_time_only_small_ones_are_served() {
     let hardware = Hardware { job: ms(50), ..Hardware::default() };
     let mut world = World::new(Setup { hardware, members: 20, ..Setup::default() });
     let large = Write::Put(Value::from(vec![0; limits::VALUE_BYTES]));
@@ -407,9 +407,30 @@ fn once_dear_requests_have_had_half_of_the_time_only_small_ones_are_served() {
     let crowd = (8..18).map(|member| (MemberId(member), first_row()));
     let replies = flood(&mut world, crowd.chain([(MemberId(19), small)]).collect());
     let served = Vec::from_iter(replies.iter().map(|reply| !is_throttled(reply)));
-    assert_eq!(served, [&[true; 5][..], &[false; 5], &[true]].concat());
+    assert_eq!(served, [&[true; 2][..], &[false; 8], &[true]].concat());
     world.run_for(ms(200));
     assert!(!is_throttled(&flood(&mut world, vec![(RIVAL, first_row())])[0]));
+}
+
+#[test]
+fn one_member_cannot_have_the_jobs_of_others_capped() {
+    let (mut world, _) = one_shard();
+    let large = Write::Put(Value::from(vec![0; limits::VALUE_BYTES]));
+    (0..2).for_each(|it| _ = world.run(ATTACKER, writing([key(it)].into_iter(), &large)));
+    world.run_until_sealed(world.now());
+    let replies = flood(&mut world, vec![(ATTACKER, first_row()); 200]);
+    assert!(is_throttled(&replies[199]));
+    let scan = Scan { range: KeyRange::prefix(PREFIX), version: scan_version(&[]) };
+    let scans = Draft { scans: vec![scan], ..Draft::default() };
+    let parts = (0..200).map(|_| (ATTACKER, prepare(&world.build(ATTACKER, &scans))));
+    let mut requests = Vec::from_iter(parts);
+    requests.push((RIVAL, prepare(&world.build_at(RIVAL, &scans, world.now() + ms(5)))));
+    let replies = flood(&mut world, requests);
+    assert!(
+        matches!(&replies[199..], [last, No(Some(Reason::StaleRead))] if is_throttled(last)),
+        "{:?}",
+        &replies[199..]
+    );
 }
 
 /// A restart has emptied the cache, and the version of each record lies beside its document.

@@ -1,6 +1,6 @@
 //! Sharing a tick's time among those who ask for it, whatever their work was thought to cost.
 //!
-//! Each kind of work has a [`Rota`], and a *shift* in every tick. Nearly always all is done at once, in
+//! Each kind of work has a [`Scheduler`], and a *shift* in every tick. Nearly always all is done at once, in
 //! the order in which it came. If that takes long, the rest is queued by party, and whoever has had the
 //! least time goes next (start-time fair queueing). What is left when the shift ends waits for the next.
 
@@ -10,16 +10,13 @@ use std::time::Duration;
 
 use ledgerline_protocol::Party;
 
-use super::limits::{HEAD_START, IN_ORDER, LONGEST_JOB, LONGEST_SHIFT, SHIFT};
-
-/// Says how much time has really passed, since any moment. It decides only what is put off.
-pub type Stopwatch = Box<dyn FnMut() -> Duration + Send>;
+use super::limits::{HEAD_START, LONGEST_SHIFT, SHIFT};
 
 /// The jobs of all members, or of all replicas.
 struct Queue<T> {
     /// Each with the number of the shift in which it came.
     jobs: BTreeMap<Party, VecDeque<(u64, T)>>,
-    /// The time that each party has had since the rota was last empty, in microseconds.
+    /// The time that each party has had since the scheduler was last empty, in microseconds.
     had: BTreeMap<Party, i64>,
     /// Those that have jobs, by that. Of equals, the last to come goes first: it is no part of a burst.
     turns: BTreeSet<(i64, Reverse<u64>, Party)>,
@@ -59,7 +56,7 @@ impl<T> Queue<T> {
     fn charge(&mut self, party: Party, took: Duration) {
         self.share += took;
         let had = self.had.entry(party).or_default();
-        *had += took.min(LONGEST_JOB).as_micros() as i64;
+        *had += took.min(LONGEST_SHIFT).as_micros() as i64;
         if let Some((came, _)) = self.jobs[&party].front() {
             self.turns.insert((*had, Reverse(*came), party));
         } else {
@@ -74,7 +71,7 @@ impl<T> Queue<T> {
     }
 }
 
-pub(crate) struct Rota<T> {
+pub(crate) struct Scheduler<T> {
     /// Replicas are sure of half of each shift, so that no crowd of members can cost us our lease.
     replicas: Queue<T>,
     members: Queue<T>,
@@ -86,17 +83,22 @@ pub(crate) struct Rota<T> {
     overtime: Duration,
 }
 
-impl<T> Default for Rota<T> {
+impl<T> Default for Scheduler<T> {
     fn default() -> Self {
         let (replicas, members, shifts, began, serving, overtime) = Default::default();
-        Rota { replicas, members, shifts, began, serving, overtime }
+        Scheduler { replicas, members, shifts, began, serving, overtime }
     }
 }
 
-impl<T> Rota<T> {
+impl<T> Scheduler<T> {
     /// Whether nothing has been put off.
     pub fn is_empty(&self) -> bool {
         self.replicas.jobs.is_empty() && self.members.jobs.is_empty()
+    }
+
+    /// Whether it is in a shift, and takes jobs as they came. It then needs no exact time.
+    pub fn is_in_order(&self) -> bool {
+        self.began.is_some() && self.serving.is_none()
     }
 
     /// Has the coming shift last as long as the driver was `away`, if jobs were waiting meanwhile.
@@ -114,19 +116,19 @@ impl<T> Rota<T> {
         }
     }
 
-    /// The next job to do at this `time` by the stopwatch, of those that were put off and those that
+    /// The next job to do at this `time` by the meter, of those that were put off and those that
     /// have `arrived`. Call it until there is none, which ends the shift, and leaves none in `arrived`.
     pub fn next(
         &mut self,
         time: Duration,
         mut arrived: impl Iterator<Item = (Party, T)>,
-    ) -> Option<T> {
+    ) -> Option<(Party, T)> {
         if let Some((party, since)) = self.serving.take() {
             self.queue_of(party).charge(party, time.saturating_sub(since));
         }
         let run = time.saturating_sub(*self.began.get_or_insert(time));
-        let next = if self.is_empty() && run < IN_ORDER {
-            arrived.next().map(|(_, job)| job)
+        let next = if self.is_empty() && run < SHIFT / 2 {
+            arrived.next()
         } else {
             let shift = self.shifts;
             arrived.for_each(|(party, job)| self.queue_of(party).push(party, (shift, job)));
@@ -139,14 +141,14 @@ impl<T> Rota<T> {
     }
 
     /// Each queue gets its half even if one long job of the other has used up the shift.
-    fn take_turn(&mut self, time: Duration, run: Duration) -> Option<T> {
+    fn take_turn(&mut self, time: Duration, run: Duration) -> Option<(Party, T)> {
         let mut queues = [&mut self.replicas, &mut self.members];
         queues.sort_by_key(|queue| queue.share);
         let shift = SHIFT + self.overtime;
         let mut open = queues.into_iter().filter(|queue| run < shift || queue.share < shift / 2);
         let (party, job) = open.find_map(Queue::pop)?;
         self.serving = Some((party, time));
-        Some(job)
+        Some((party, job))
     }
 
     fn end_shift(&mut self) {
@@ -181,10 +183,10 @@ mod tests {
         Party::Member(MemberId(number))
     }
 
-    fn shift(rota: &mut Rota<Job>, arrived: Vec<Job>) -> Vec<Job> {
+    fn shift(scheduler: &mut Scheduler<Job>, arrived: Vec<Job>) -> Vec<Job> {
         let (mut time, mut done) = (Duration::ZERO, Vec::new());
         let mut arrived = arrived.into_iter().map(|job| (job.0, job));
-        while let Some(job) = rota.next(time, &mut arrived) {
+        while let Some((_, job)) = scheduler.next(time, &mut arrived) {
             time += Duration::from_millis(job.1);
             done.push(job);
         }
@@ -193,25 +195,26 @@ mod tests {
 
     #[test]
     fn work_that_is_quick_is_done_at_once_and_in_order() {
-        let (mut rota, jobs) = (Rota::default(), [3, 1, 3, 2].map(|number| (member(number), 1)));
-        assert_eq!(shift(&mut rota, jobs.into()), jobs);
-        assert!(rota.is_empty());
+        let (mut scheduler, jobs) =
+            (Scheduler::default(), [3, 1, 3, 2].map(|number| (member(number), 1)));
+        assert_eq!(shift(&mut scheduler, jobs.into()), jobs);
+        assert!(scheduler.is_empty());
     }
 
     #[test]
     fn a_crowd_with_slow_jobs_makes_no_shift_long_and_keeps_no_one_else_waiting() {
-        let mut rota = Rota::default();
+        let mut scheduler = Scheduler::default();
         let crowd = || (0..100).flat_map(|number| [(member(number), 20); 5]);
-        shift(&mut rota, crowd().collect());
+        shift(&mut scheduler, crowd().collect());
         let (honest, peer) = ((member(500), 0), (Party::Replica(replica(0, 1)), 2));
         for _ in 0..100 {
-            let done = shift(&mut rota, crowd().chain([honest, peer, peer, peer]).collect());
+            let done = shift(&mut scheduler, crowd().chain([honest, peer, peer, peer]).collect());
             assert!(done.iter().map(|job| job.1).sum::<u64>() <= 70, "{done:?}");
             assert!(done.contains(&honest), "{done:?}");
             assert_eq!(done.iter().filter(|job| **job == peer).count(), 3);
-            rota.retain(20, |_| true);
+            scheduler.retain(20, |_| true);
         }
-        let waiting: usize = rota.members.jobs.values().map(VecDeque::len).sum();
+        let waiting: usize = scheduler.members.jobs.values().map(VecDeque::len).sum();
         assert!(waiting <= 20 * crowd().count());
     }
 
@@ -219,19 +222,19 @@ mod tests {
     fn one_long_job_takes_nothing_from_the_other_half_of_a_shift() {
         let replica = Party::Replica(replica(0, 1));
         for (slow, quick) in [(member(0), replica), (replica, member(0))] {
-            let mut rota = Rota::default();
-            shift(&mut rota, vec![(slow, 100); 5]);
-            let done = shift(&mut rota, vec![(quick, 1); 30]);
+            let mut scheduler = Scheduler::default();
+            shift(&mut scheduler, vec![(slow, 100); 5]);
+            let done = shift(&mut scheduler, vec![(quick, 1); 30]);
             assert_eq!(done.iter().filter(|job| job.0 == quick).count(), 25);
         }
     }
 
     #[test]
     fn a_backlog_gets_as_much_time_as_the_driver_took_up_to_a_heartbeat() {
-        let mut rota = Rota::default();
+        let mut scheduler = Scheduler::default();
         let mut done_after = |away_ms, arrived| {
-            rota.make_up_for(Duration::from_millis(away_ms));
-            shift(&mut rota, vec![(member(0), 1); arrived]).len()
+            scheduler.make_up_for(Duration::from_millis(away_ms));
+            shift(&mut scheduler, vec![(member(0), 1); arrived]).len()
         };
         assert_eq!(done_after(100, 1_000), 50, "it had only been idle");
         assert_eq!([150, 5, 9_000].map(|away_ms| done_after(away_ms, 0)), [150, 50, 200]);
@@ -239,12 +242,12 @@ mod tests {
 
     #[test]
     fn a_newcomer_has_no_longer_a_head_start_for_coming_after_many_others() {
-        let (mut rota, honest) = (Rota::default(), (member(500), 1));
-        shift(&mut rota, vec![(member(0), 10); 100]);
-        let mut done = shift(&mut rota, vec![honest, honest, (member(1), 50)]);
+        let (mut scheduler, honest) = (Scheduler::default(), (member(500), 1));
+        shift(&mut scheduler, vec![(member(0), 10); 100]);
+        let mut done = shift(&mut scheduler, vec![honest, honest, (member(1), 50)]);
         for number in 2..200 {
             let newcomer = (number < 30).then_some([(member(number), 50); 9]);
-            done.extend(shift(&mut rota, newcomer.into_iter().flatten().collect()));
+            done.extend(shift(&mut scheduler, newcomer.into_iter().flatten().collect()));
         }
         let place = done.iter().rposition(|job| *job == honest).unwrap();
         assert!(place < 35, "{place} jobs went first");
@@ -252,10 +255,10 @@ mod tests {
 
     #[test]
     fn parties_that_both_have_too_much_get_equal_time_and_each_keeps_its_order() {
-        let mut rota = Rota::default();
+        let mut scheduler = Scheduler::default();
         let jobs = [(member(0), 10); 100].into_iter().chain((0..999).map(|it| (member(1), it % 3)));
-        let mut done = shift(&mut rota, jobs.clone().collect());
-        (0..19).for_each(|_| done.extend(shift(&mut rota, Vec::new())));
+        let mut done = shift(&mut scheduler, jobs.clone().collect());
+        (0..19).for_each(|_| done.extend(shift(&mut scheduler, Vec::new())));
         let of = |number| done.iter().copied().filter(move |job| job.0 == member(number));
         let [slow, quick] = [0, 1].map(|number| of(number).map(|job| job.1).sum::<u64>());
         assert!(slow.abs_diff(quick) <= 50, "{slow} and {quick} ms");
