@@ -12,7 +12,7 @@
 
 use super::fields::{Field, FieldType};
 use super::{Fields, Kind, Location, Table, TableTerms, braced};
-use crate::{Charter, Item, Key, ShardId, Stamp, Timestamp, Version, Violation, limits};
+use crate::{Charter, Key, ShardId, Timestamp, Violation, limits};
 
 /// The table of an index's rows. It has the same grants to read as the table that it serves.
 pub(super) fn table_terms(
@@ -133,19 +133,17 @@ impl Index {
 }
 
 impl Charter {
-    /// The rows of indexes that a committed `item` deletes or writes anew, each with its last writer. Every write of a
-    /// record writes all its rows, so they follow from the version that the item read and the fields that it quotes.
-    pub fn replaced_index_rows<'a>(&'a self, item: &'a Item) -> impl Iterator<Item = (Key, Stamp)> {
-        let replaced = || {
-            let (Some(Version::Written(stamp)), Some(_)) = (item.read, &item.write) else {
-                return None;
-            };
-            let location = self.locate(&item.key).ok()?;
-            let (_, fields) = item.found(&location).ok()??;
-            let indexes = location.table.declared.indexes.iter();
-            Some(indexes.map(move |index| (index.row(&location, stamp.ts, fields), stamp)))
-        };
-        replaced().into_iter().flatten()
+    /// The rows that a record has in its table's indexes. Every write of a record writes them all.
+    pub fn index_rows(
+        &self,
+        key: &Key,
+        written: Timestamp,
+        value: &[u8],
+    ) -> Result<Vec<Key>, Violation> {
+        let location = self.locate(key)?;
+        let fields = location.fields_of_line(Fields::quote(value).as_str());
+        let indexes = location.table.declared.indexes.iter();
+        Ok(indexes.map(|index| index.row(&location, written, fields)).collect())
     }
 
     /// An index by its full name, such as `status.by_provider`.

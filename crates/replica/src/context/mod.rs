@@ -72,7 +72,8 @@ impl<S: Store> Context<S> {
             Some(_) => Arc::new(mac_keys.following(charter.clone())),
             None => mac_keys,
         };
-        let ledger = Ledger::open(store);
+        let mut ledger = Ledger::open(store);
+        ledger.resume(&charter);
         let Watermarks { oldest, in_memory, next } = ledger.metadata().watermarks;
         Context {
             me: mac_keys.owner(),

@@ -107,10 +107,7 @@ fn apply_slice(cx: &mut Context, table: &mut Table, slice: &CutSlice, place: &[u
     let firsts = slices::by_key(writes).map(|writes| writes[0]);
     let keys = firsts.filter(|first| !creates(&parts, *first)).map(|first| &first.item(&parts).key);
     let replaced = cx.ledger.keep_replaced(keys.filter(|key| !cx.charter.is_index_row(key)));
-    let items = parts.iter().flat_map(|part| &part.items);
-    let unindexed =
-        cx.ledger.keep_index_rows(items.flat_map(|it| cx.charter.replaced_index_rows(it)));
-    cx.ledger.write([rows, replaced, unindexed].map(Change::Rows).into());
+    cx.ledger.write([rows, replaced].map(Change::Rows).into());
 }
 
 /// Most writes do, and have no row to replace. But a copy of a change to the charter may have come first.
@@ -237,7 +234,7 @@ impl Epochs {
     pub fn reach(&mut self, cx: &mut Context, table: &mut Table, seal: Seal) {
         let epoch = seal.report.epoch;
         table.drop_through(cx, epoch, |cx, left| self.archive.send_receipts(cx, left));
-        cx.ledger.reach(seal.clone(), cx.charter.end_of(epoch));
+        cx.ledger.reach(seal.clone(), &cx.charter);
         cx.gate.tenure.note_new_data();
         self.keep_seal(cx, table, seal);
     }

@@ -8,8 +8,8 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use foldhash::HashSet;
 use ledgerline_protocol::{
-    Cover, Entry, Epoch, Item, Key, Part, Seal, Selection, Stamp, Timestamp, Version, Write,
-    decode_stored,
+    Charter, Cover, Entry, Epoch, Item, Key, Part, Seal, Selection, Stamp, Timestamp, Version,
+    Write, decode_stored,
 };
 
 use super::KeyTable;
@@ -110,9 +110,6 @@ impl<S: Store> Ledger<S> {
         // The log has all that was spilled, and replaying it will spill again.
         ledger.clear_spill();
         ledger.recall_recent();
-        if ledger.metadata.frontier == ledger.applied() && ledger.metadata.copying.is_none() {
-            ledger.pin();
-        }
         ledger
     }
 
@@ -174,8 +171,20 @@ impl<S: Store + ?Sized> Ledger<S> {
         self.write(vec![schema::put(schema::history(epoch, 0), &History::Seal(seal.clone()))]);
     }
 
-    /// The store now holds exactly the state at `seal`, whose epoch `ended` then.
-    pub fn reach(&mut self, seal: Seal, ended: Timestamp) {
+    /// Takes the first snapshot of a store that was left at a seal.
+    pub fn resume(&mut self, charter: &Charter) {
+        if self.metadata.frontier == self.applied() && self.metadata.copying.is_none() {
+            self.keep_index_rows(charter);
+            self.pin();
+        }
+    }
+
+    /// The store now holds exactly the state at `seal`.
+    pub fn reach(&mut self, seal: Seal, charter: &Charter) {
+        if self.inherited.is_none() {
+            self.keep_index_rows(charter);
+        }
+        let ended = charter.end_of(seal.report.epoch);
         (self.metadata.applied_until, self.logged_bytes) = (ended, 0);
         self.debits.forget_through(seal.report.epoch);
         let (epoch, metadata) = (seal.report.epoch, &mut self.metadata);

@@ -11,14 +11,18 @@ use std::borrow::Borrow;
 use std::ops::{ControlFlow, Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_protocol::{Entry, Epoch, Key, Stamp, Timestamp, Value};
+use ledgerline_protocol::{Charter, Entry, Epoch, Key, Stamp, Timestamp, Value};
 
 use super::ledger::{KEY_WORK_BYTES, Ledger, SEEK_WORK_BYTES, SNAPSHOT_LIFE};
-use super::schema::{self, Need, REPLACED, Stored};
+use super::schema::{self, Need, REPLACED, RecordRow, Stored};
 use crate::io::{Change, Rows, Store};
 
 /// The most that is kept of one epoch. A few bytes can delete a document, and must not hold up the seals.
 const REPLACED_BYTES: usize = 32 << 20;
+
+/// A start goes through what is kept in strides, and gives up the earlier snapshots sooner than take more.
+const STRIDE_BYTES: usize = 64 << 10;
+const STRIDES: usize = 16_384;
 
 /// The most copies that are remembered. Each write to the store repeats them.
 const SKIPS: usize = 16;
@@ -132,18 +136,6 @@ impl<S: Store + ?Sized> Ledger<S> {
         kept
     }
 
-    /// The same for the rows of indexes, each with its last writer. They are over half of all rows, and blank.
-    pub fn keep_index_rows(&mut self, replaced: impl Iterator<Item = (Key, Stamp)>) -> Rows {
-        let (epoch, began) = (self.applied() + 1, self.metadata().applied_until);
-        let (undo, mut kept) = (self.undo_mut(), Rows::default());
-        for (key, stamp) in replaced.filter(|(_, stamp)| stamp.ts < began && undo.oldest < epoch) {
-            let row = Stored::Record { stamp, value: Value::empty() };
-            kept.encode(&[&schema::replaced(undo.space(), &key, epoch)], Some(&row));
-        }
-        undo.note_kept(&kept, undo.loaded_bytes + kept.bytes());
-        kept
-    }
-
     /// The same for `changes` that were copied from a seal whose epoch `ended` then. A long copy keeps
     /// nothing, since the snapshots from before it are too old already.
     pub(super) fn keep_copied_over(&mut self, changes: &[Change], ended: Timestamp) -> Rows {
@@ -153,6 +145,43 @@ impl<S: Store + ?Sized> Ledger<S> {
         }
         let rows = changes.iter().flat_map(Change::rows).filter(|(row, _)| schema::is_data(row));
         self.keep_replaced(rows.filter_map(|(row, _)| schema::key_of(row)))
+    }
+
+    /// Adds the rows that the kept records had in their indexes, before this process takes its first snapshot.
+    /// They would be over half of all that is kept, so an epoch leaves them out.
+    pub(super) fn keep_index_rows(&mut self, charter: &Charter) {
+        let (mut rest, mut strides) = (Some(schema::start(REPLACED[0])), 0..STRIDES);
+        while let Some(from) = rest {
+            let stride = strides.next().and_then(|_| self.derive_index_rows(charter, &from));
+            let Some((rows, next)) = stride else {
+                let frontier = self.metadata().frontier;
+                return self.undo_mut().lose_through(frontier);
+            };
+            if rows.iter().len() > 0 {
+                self.write(vec![Change::Rows(rows)]);
+            }
+            rest = next;
+        }
+    }
+
+    /// For one stride of kept records, and where the next begins. It fails if the charter is older than they are.
+    fn derive_index_rows(&self, charter: &Charter, from: &[u8]) -> Option<(Rows, Option<Vec<u8>>)> {
+        let (mut rows, mut bytes, mut next, mut is_known) = (Rows::default(), 0, None, true);
+        let derive = |rows: &mut Rows, name: &[u8], record: RecordRow| {
+            let (key, by) = (schema::key_of(name)?, Epoch(u64::from_be_bytes(*name.last_chunk()?)));
+            let blank = Stored::Record { stamp: record.stamp, value: Value::empty() };
+            for row in charter.index_rows(&key, record.stamp.ts, record.beginning()).ok()? {
+                rows.encode(&[&schema::replaced(name[0], &row, by)], Some(&blank));
+            }
+            Some(())
+        };
+        self.store().scan(None, from, &schema::end(REPLACED[1]), &mut |name, row| {
+            is_known &= RecordRow::of(row).is_none_or(|it| derive(&mut rows, name, it).is_some());
+            bytes += name.len() + row.len();
+            next = (bytes + rows.bytes() >= STRIDE_BYTES).then(|| schema::just_after(name));
+            if next.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        });
+        is_known.then_some((rows, next))
     }
 
     /// A row was there at a seal if it was written before, and not replaced until after.

@@ -38,6 +38,8 @@ struct Queue {
     batches: VecDeque<Arc<Batch>>,
     bytes: usize,
     keys: KeyFilter,
+    /// Whether any of them clears a range.
+    clears: bool,
     /// How many batches have left.
     written: u64,
     /// Each with the value of `written` at which it is due.
@@ -80,6 +82,7 @@ impl Queue {
         self.batches.drain(..run.len());
         self.bytes -= run.iter().map(|batch| batch.bytes()).sum::<usize>();
         self.written += run.len() as u64;
+        self.clears = self.batches.iter().any(|batch| batch.clears());
         self.keys.clear();
         self.batches.iter().for_each(|batch| self.keys.add(batch.fingerprints()));
         let due = self.callbacks.partition_point(|(due, _)| *due <= self.written);
@@ -107,6 +110,7 @@ impl Backlog {
     pub fn push(&self, batch: Batch) {
         let mut queue = self.once_shrunk(|queue| !queue.holds_runs(FULL_RUNS));
         queue.bytes += batch.bytes();
+        queue.clears |= batch.clears();
         queue.keys.add(batch.fingerprints());
         queue.batches.push_back(Arc::new(batch));
         if queue.is_ripe() {
@@ -139,6 +143,9 @@ impl Backlog {
     pub fn get(&self, key: &[u8]) -> Option<Option<Vec<u8>>> {
         let queue = self.lock();
         let may_have_row = queue.keys.may_hold(key);
+        if !may_have_row && !queue.clears {
+            return None;
+        }
         get_through(queue.batches.iter().filter(|batch| may_have_row || batch.clears()), key)
     }
 

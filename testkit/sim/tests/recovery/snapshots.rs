@@ -163,6 +163,37 @@ fn the_rows_of_an_index_read_the_same_at_each_snapshot_after_a_power_cut() {
     }
 }
 
+#[test]
+fn an_index_of_many_replaced_records_reads_the_same_after_a_power_cut() {
+    let tables = TableTerms::from_toml(INDEXED).unwrap();
+    let (mut world, r) = (World::new(Setup { tables, ..Setup::default() }), cast()[1]);
+    let [opened, _] = ["open", "done"].map(|state| {
+        let mut draft = Draft::default();
+        for key in (0..20).map(|number| Key::from(format!("job/{number}"))) {
+            draft.read(key.clone(), &world.get(AUTHOR, key.clone()));
+            let value = format!("state={state}\n{}", "x".repeat(10_000));
+            draft.writes.insert(key, Write::Put(value.into_bytes().into()));
+        }
+        let submission = world.build(AUTHOR, &draft);
+        assert_saved(&world.commit(&submission));
+        let now = world.now();
+        world.run_until_sealed(now);
+        world.charter().epoch_of(now)
+    });
+    world.run_for(ms(15_000));
+    world.crash(r);
+    start_and_await(&mut world, r);
+    let target =
+        Target::Range { range: KeyRange::prefix("job.by_state/0/open/").into(), limit: 50 };
+    let read = Request::Read { tag: 1, query: Query { target, at: Some(opened) }, full: true };
+    match world.ask(raw(OTHER), r, read).pop() {
+        Some(Reply::Answer { answer: Some(Answer::Rows { rows, .. }), .. }) => {
+            assert_eq!(rows.len(), 20)
+        }
+        other => panic!("{other:?}"),
+    }
+}
+
 /// It runs for long enough to turn from each space of replaced rows to the other.
 #[test]
 fn every_snapshot_of_the_last_minute_reads_the_same_after_a_power_cut() {
