@@ -31,7 +31,7 @@ use ledgerline_protocol::{Epoch, RowKey};
 use ledgerline_replica::{
     BackgroundRead, Change, Fetch, Lane, Scanned, Snapshot, Store, StoreError, Visit,
 };
-use rocksdb::{DB, ErrorKind, ReadOptions, properties};
+use rocksdb::{DB, ErrorKind, ReadOptions};
 
 use crate::directory;
 use backlog::Backlog;
@@ -85,24 +85,6 @@ impl Database {
             return None;
         }
         action(&self.rocks).map_err(|error| self.failure.get_or_init(|| classify(error))).ok()
-    }
-
-    /// Says whether it worked. The writer goes on as soon as it has a new memtable.
-    fn flush(&self, patience: Duration) -> bool {
-        let has_rows = || {
-            self.rocks.property_int_value(properties::NUM_ENTRIES_ACTIVE_MEM_TABLE) != Ok(Some(0))
-        };
-        thread::scope(|scope| {
-            let flushing = self.pause.at_next_seal(patience, || {
-                let had_rows = has_rows();
-                let flushing = scope.spawn(|| self.attempt(DB::flush));
-                while !flushing.is_finished() && has_rows() == had_rows {
-                    thread::sleep(Duration::from_millis(1));
-                }
-                flushing
-            });
-            flushing.join().is_ok_and(|flushed| flushed.is_some())
-        })
     }
 
     /// `waiting` is what the batches that RocksDB may lack say of the key.
@@ -295,7 +277,8 @@ impl RocksStore {
                 Occasion::Regular => SEAL_PATIENCE,
                 Occasion::Requested => Duration::ZERO,
             };
-            shared.attempt(|rocks| upkeep.tend(rocks)).is_some() && shared.flush(patience)
+            shared.attempt(|rocks| upkeep.tend(rocks)).is_some()
+                && shared.pause.at_next_seal(patience, || shared.attempt(DB::flush)).is_some()
         };
         Ok(RocksStore {
             database,

@@ -36,15 +36,6 @@ const RUNS_THAT_STOP_WRITES: i32 = 48;
 /// One flush and two merges, so that small runs do not pile up while the largest is rewritten.
 pub const BACKGROUND_JOBS: i32 = 3;
 
-/// Files go out a piece at a time, since a sync of the vote log waits behind all that the disk has been given.
-/// RocksDB begins at a twentieth of the fastest pace, and quickens by 5% in every 100 periods that were not enough.
-const PIECE_BYTES: u64 = 256 << 10;
-const FASTEST_BYTES_PER_S: i64 = 1_280 << 20;
-const PACING_US: i64 = 2_000;
-
-/// How many turns flushes get for each that merges do.
-const FLUSH_TURNS: i32 = 10;
-
 /// Two options that have no setter.
 ///
 /// Rows come sorted, so with a hint each one's search can begin where the last one's ended. RocksDB
@@ -96,9 +87,10 @@ pub fn options(removal: Duration) -> (Options, Cache) {
     options.set_max_file_opening_threads(1);
     options.set_max_open_files(open_files());
     options.set_table_cache_num_shard_bits(2);
+    // Deleting files is left to the background, and a big file goes out a little at a time, so that
+    // neither holds up the tick or the vote log's syncs.
     options.set_avoid_unnecessary_blocking_io(true);
-    options.set_bytes_per_sync(PIECE_BYTES);
-    options.set_auto_tuned_ratelimiter(FASTEST_BYTES_PER_S, PACING_US, FLUSH_TURNS);
+    options.set_bytes_per_sync(1 << 20);
 
     options.set_manifest_preallocation_size(64 << 10);
     options.set_max_manifest_file_size(16 << 20);

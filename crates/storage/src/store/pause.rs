@@ -1,4 +1,4 @@
-//! Stopping the writer at a seal while a flush begins.
+//! Stopping the writer at a seal for as long as a flush takes.
 //!
 //! A backup is whatever was last flushed. So that it can be exactly the state at a seal, the regular
 //! flushes are made while RocksDB holds nothing of the next epoch.
