@@ -7,6 +7,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
+use crate::limits::PART_STEPS;
 use crate::table::{Consequences, Records, Writer};
 use crate::{
     Charter, Contents, Entry, Fields, Hasher, Header, Item, Key, Kind, Location, MemberId, Net,
@@ -106,17 +107,26 @@ impl Draft {
     ) -> Result<Rehearsal<'a>, Violation> {
         let charter = newest.at(ts);
         let (uses, (unread, consequences)) = (self.uses(charter, newest)?, Default::default());
-        let mut rehearsal = Rehearsal { draft: self, charter, uses, unread, consequences };
+        let mut rehearsal =
+            Rehearsal { draft: self, charter, uses, unread, consequences, is_clean: false };
         let Some(author) = charter.in_good_standing(author) else { return Ok(rehearsal) };
         let steps = &Steps::up_to(usize::MAX);
-        let (writer, mut consequences) = (Writer { charter, author, ts, steps }, BTreeMap::new());
+        let writer = Writer { charter, author, ts, steps };
+        let (mut consequences, mut is_clean) = (ByShard::with_capacity(2), true);
         for Use { key, location, write, .. } in &rehearsal.uses {
             let Some(write) = write.filter(|_| location.has_rules()) else { continue };
             for shard in charter.shards().filter(|shard| location.is_in(*shard)) {
-                let here = consequences.entry(shard).or_default();
-                _ = writer.apply((key, write), location, &(&rehearsal, shard), here);
+                let place =
+                    consequences.binary_search_by_key(&shard, |it| it.0).unwrap_or_else(|place| {
+                        consequences.insert(place, (shard, Consequences::default()));
+                        place
+                    });
+                let here = &mut consequences[place].1;
+                is_clean &=
+                    writer.apply((key, write), location, &(&rehearsal, shard), here).is_ok();
             }
         }
+        rehearsal.is_clean = is_clean && steps.taken() <= PART_STEPS;
         rehearsal.consequences = consequences;
         Ok(rehearsal)
     }
@@ -133,6 +143,17 @@ impl Draft {
         ts: Timestamp,
         entropy: [u8; 32],
     ) -> Result<Submission, Violation> {
+        self.assemble(charter, author, ts, entropy).map(|built| built.submission)
+    }
+
+    /// [`build`](Self::build), for an author that will [check](Built::check) what it has built.
+    pub fn assemble<'a>(
+        &self,
+        charter: &'a Charter,
+        author: MemberId,
+        ts: Timestamp,
+        entropy: [u8; 32],
+    ) -> Result<Built<'a>, Violation> {
         if self.is_empty() {
             return Err(Violation::Malformed);
         }
@@ -153,9 +174,40 @@ impl Draft {
         };
         let parts: Vec<_> = shards.iter().map(part).collect();
         let digests = parts.iter().map(|(shard, part)| (*shard, part.digest())).collect();
-        let header = Header::new(charter.name_at(ts), author, ts, digests, shared.digest());
-        Ok(Submission { header, parts })
+        let header =
+            Header::new(charter.name_at(ts), author, ts, digests, parts[0].1.shared_digest());
+        let rehearsed = if rehearsal.is_clean { rehearsal.consequences } else { Vec::new() };
+        Ok(Built { submission: Submission { header, parts }, charter, rehearsed })
     }
+}
+
+/// A submission, and what its author learnt of the tables' rules in building it.
+pub struct Built<'a> {
+    submission: Submission,
+    charter: &'a Charter,
+    rehearsed: ByShard,
+}
+
+impl Built<'_> {
+    /// [`Submission::check`], which does not apply again the rules that have just held.
+    pub fn check(&self) -> Result<(), Violation> {
+        let Submission { header, parts } = &self.submission;
+        parts.iter().try_for_each(|(shard, part)| {
+            let (steps, rehearsed) = (Steps::up_to(PART_STEPS), of_shard(&self.rehearsed, *shard));
+            part.check_given(self.charter, header, *shard, &steps, rehearsed)
+        })
+    }
+
+    pub fn into_submission(self) -> Submission {
+        self.submission
+    }
+}
+
+/// In the order of the shards.
+type ByShard = Vec<(ShardId, Consequences)>;
+
+fn of_shard(all: &ByShard, shard: ShardId) -> Option<&Consequences> {
+    all.binary_search_by_key(&shard, |it| it.0).ok().map(|place| &all[place].1)
 }
 
 /// All that a draft does with one key.
@@ -183,7 +235,9 @@ struct Rehearsal<'a> {
     charter: &'a Charter,
     uses: Vec<Use<'a>>,
     unread: RefCell<BTreeSet<Key>>,
-    consequences: BTreeMap<ShardId, Consequences>,
+    consequences: ByShard,
+    /// Whether every rule held, and all together within the steps that one part may take.
+    is_clean: bool,
 }
 
 /// The records as the rules of one shard see them.
@@ -282,7 +336,7 @@ impl<'a> Rehearsal<'a> {
             let quote = found.map(|_| Fields::quote(&self.draft.held[used.key]).as_str().into());
             Item { quote, ..Item::new(used.key, used.read.copied(), used.write.cloned()) }
         };
-        let derived = self.consequences.get(&shard).map_or(&[][..], |it| &it.writes);
+        let derived = of_shard(&self.consequences, shard).map_or(&[][..], |it| &it.writes);
         let mut items =
             Vec::with_capacity(self.uses.iter().filter(is_here).count() + derived.len());
         items.extend(self.uses.iter().filter(is_here).map(item));

@@ -56,7 +56,7 @@ pub use charter::{
 };
 pub use check::{Check, Finding, Pause};
 pub use contradiction::Contradiction;
-pub use draft::{Draft, Submission};
+pub use draft::{Built, Draft, Submission};
 pub use ed25519::Ed25519;
 pub use encoding::{DecodeError, WIRE_VERSION, decode, decode_counting, decode_stored, encode};
 pub use evidence::{Approvals, Evidence, Final, Shown};

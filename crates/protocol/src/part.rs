@@ -77,7 +77,15 @@ impl Part {
 
     /// Only for a part whose items are in order.
     pub fn item(&self, key: &Key) -> Option<&Item> {
-        self.items.binary_search_by(|item| item.key.cmp(key)).ok().map(|place| &self.items[place])
+        self.place_of(key.as_str()).map(|place| &self.items[place])
+    }
+
+    /// Among a few, their lengths rule out nearly all.
+    pub(crate) fn place_of(&self, key: &str) -> Option<usize> {
+        match self.items.len() {
+            ..=16 => self.items.iter().position(|item| item.key.as_str() == key),
+            _ => self.items.binary_search_by(|item| item.key.as_str().cmp(key)).ok(),
+        }
     }
 
     pub fn writes(&self) -> impl Iterator<Item = (&Key, &Write)> + Clone {

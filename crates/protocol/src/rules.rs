@@ -17,6 +17,9 @@ use crate::{
     Timestamp, Version, Write, limits,
 };
 
+/// Most parts have no more, and are checked without allocating.
+const FEW_ITEMS: usize = 16;
+
 /// A broken rule. It names no key, because it travels between regions.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error, BorshSerialize, BorshDeserialize,
@@ -109,6 +112,18 @@ impl Part {
         shard: ShardId,
         steps: &Steps,
     ) -> Result<(), Violation> {
+        self.check_given(charter, header, shard, steps, None)
+    }
+
+    /// An author that has just applied the tables' rules, and broken none, passes what it has `rehearsed`.
+    pub(crate) fn check_given(
+        &self,
+        charter: &Charter,
+        header: &Header,
+        shard: ShardId,
+        steps: &Steps,
+        rehearsed: Option<&Consequences>,
+    ) -> Result<(), Violation> {
         let small = self.has_short_lists()
             && self.quotes().all(|quote| quote.len() <= limits::FIELD_BYTES)
             && self.bytes() <= limits::PART_BYTES;
@@ -129,22 +144,24 @@ impl Part {
             require(location.shard == shard, Violation::WrongShard)?;
             require(location.may_read(author), Violation::MayNotRead)?;
         }
-        let (mut locations, mut neighbour) = (SmallVec::<[_; 8]>::new(), None);
-        for item in &self.items {
-            let location = charter.locate_near(item.key.as_str(), neighbour.as_ref())?;
-            neighbour = if location.is_derived() { neighbour } else { Some(location) };
-            locations.push(location);
+        let (mut locations, mut hashed) = (SmallVec::<[Location; FEW_ITEMS]>::new(), 0);
+        for (place, item) in self.items.iter().enumerate() {
+            locations.push(charter.locate_near(item.key.as_str(), locations.get(hashed))?);
+            if locations[place].table.origin != Origin::Index {
+                hashed = place;
+            }
         }
         let writer = Writer { charter, author, ts: header.ts(), steps };
-        View { writer, header, shard, part: self, locations: &locations }.check()
+        View { writer, header, shard, part: self, locations: &locations }.check(rehearsed)
     }
 }
 
 impl View<'_> {
-    fn check(&self) -> Result<(), Violation> {
+    fn check(&self, rehearsed: Option<&Consequences>) -> Result<(), Violation> {
         let Writer { charter, author, .. } = self.writer;
         let mut consequences = Consequences::default();
-        let (mut listed, mut derived) = (SmallVec::<[_; 8]>::new(), SmallVec::<[_; 8]>::new());
+        let mut listed = SmallVec::<[_; FEW_ITEMS]>::new();
+        let mut derived = SmallVec::<[_; FEW_ITEMS]>::new();
         for (item, location) in self.part.items.iter().zip(self.locations) {
             require(location.is_in(self.shard), Violation::WrongShard)?;
             let may_quote = location.has_fields() && matches!(item.read, Some(Version::Written(_)));
@@ -165,7 +182,7 @@ impl View<'_> {
         let (mut sums, mut copies) = (BTreeMap::<TableId, i128>::new(), Vec::new());
         for (Item { key, write, .. }, location) in &listed {
             let Some(write) = write else { continue };
-            if location.has_rules() {
+            if location.has_rules() && rehearsed.is_none() {
                 self.writer.apply((key, write), location, self, &mut consequences)?;
             }
             if let (Write::Add(amount), Kind::ZeroSum) = (write, location.kind()) {
@@ -175,9 +192,11 @@ impl View<'_> {
                 copies.push((key.clone(), write.as_copy()));
             }
         }
-        consequences.writes.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+        let consequences = rehearsed.unwrap_or(&consequences);
         let due = consequences.writes.iter().map(|(key, write)| (key, write));
-        require(due.eq(derived), Violation::Derived)?;
+        let mut due = SmallVec::<[_; FEW_ITEMS]>::from_iter(due);
+        due.sort_unstable_by_key(|(key, _)| *key);
+        require(due == derived, Violation::Derived)?;
         require(self.part.shared.balances(self.header, self.shard, sums), Violation::Unbalanced)?;
         self.check_transfers(&consequences.transfers)?;
         self.check_quotes()?;
@@ -187,7 +206,7 @@ impl View<'_> {
 
 impl View<'_> {
     fn item(&self, key: &str) -> Option<(&Item, &Location<'_>)> {
-        let place = self.part.items.binary_search_by(|item| item.key.as_str().cmp(key)).ok()?;
+        let place = self.part.place_of(key)?;
         Some((&self.part.items[place], &self.locations[place]))
     }
 }

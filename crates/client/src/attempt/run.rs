@@ -236,11 +236,12 @@ impl<'a> Run<'a> {
             (self.link.clone(), self.checks_rules, draft.writes.is_empty());
         let (batch, began_under) = (self.sends.clone(), self.began_under);
         let build = move |session: &Session, now| {
-            let submission = link.build(&draft, aim.timestamp(session, now))?;
-            if checks {
+            let built = link.assemble(&draft, aim.timestamp(session, now))?;
+            let (checked, submission) = (checks.then(|| built.check()), built.into_submission());
+            if let Some(checked) = checked {
                 // What it read for the rules, and the rounds of its debits, may suit another charter.
                 let versions = [submission.header.charter(), link.governing_version()];
-                submission.check(link.charter()).map_err(|violation| {
+                checked.map_err(|violation| {
                     if versions == [began_under; 2] { violation.into() } else { Error::Conflict }
                 })?;
             } else {

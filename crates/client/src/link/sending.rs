@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ledgerline_commit::{Done, Session};
 use ledgerline_protocol::{
-    Draft, Header, Proof, Reason, Refusal, ShardId, Submission, Timestamp, Verified, Version,
+    Built, Draft, Header, Proof, Reason, Refusal, ShardId, Submission, Timestamp, Verified, Version,
 };
 
 use super::call::Call;
@@ -47,13 +47,17 @@ impl Call {
 
 impl Link {
     pub fn build(&self, draft: &Draft, aim: Timestamp) -> Result<Submission, Error> {
+        self.assemble(draft, aim).map(Built::into_submission)
+    }
+
+    pub fn assemble(&self, draft: &Draft, aim: Timestamp) -> Result<Built<'_>, Error> {
         // A writer's clock may be ahead of ours, and a transaction must come after what it read.
         let just_after = |version: &Version| match version {
             Version::Written(stamp) => Some(stamp.ts + Duration::from_micros(1)),
             Version::Absent | Version::Adds(_) => None,
         };
         let ts = draft.reads.values().filter_map(just_after).fold(aim, Timestamp::max);
-        Ok(draft.build(self.charter(), self.member, ts, rand::random())?)
+        Ok(draft.assemble(self.charter(), self.member, ts, rand::random())?)
     }
 
     /// Has the driver `build` a transaction at the last moment, so that its timestamp is fresh.

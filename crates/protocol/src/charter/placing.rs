@@ -72,12 +72,14 @@ impl Charter {
             .is_some_and(|id| self.tables[usize::from(id.0)].origin == Origin::Index)
     }
 
+    #[inline]
     fn table_of(&self, segments: &Segments) -> Result<(TableId, &Table), Violation> {
         let id = *self.table_ids.get(segments.get(0)).ok_or(Violation::UnknownTable)?;
         Ok((id, &self.tables[usize::from(id.0)]))
     }
 
     /// Places the leading segments of a key.
+    #[inline(always)]
     fn locate_prefix<'a>(
         &'a self,
         text: &'a str,

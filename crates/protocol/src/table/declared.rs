@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 use super::credit::Credit;
 use super::expression::{Expression, Operator, Records, Subject, Template, Term};
 use super::fields::{FieldType, Texts};
+use super::index::Written;
 use super::mistake::at;
 use super::parse::Names;
 use super::{
@@ -273,7 +274,7 @@ pub(crate) struct Consequences {
     /// The amounts to be moved, from one account to another.
     pub transfers: BTreeMap<(Key, Key), i128>,
     /// The writes to indexes and the like, in that same shard.
-    pub writes: SmallVec<[(Key, Write); 4]>,
+    pub writes: SmallVec<[(Key, Write); 6]>,
 }
 
 impl Writer<'_> {
@@ -320,12 +321,14 @@ impl Writer<'_> {
             transfer.oblige(&subject, consequences)?;
         }
         let old = if declared.indexes.is_empty() { None } else { records.before(key.as_str())? };
+        let (old, now) = (old.map(|(ts, old)| (Written::at(ts), old)), Written::at(self.ts));
+        let old = old.as_ref();
         for index in &declared.indexes {
             // The old line is only a quote, which can have any number of fields.
             old.inspect(|(_, old)| _ = self.steps.parse(old.as_str()));
             self.steps.check()?;
-            let removed = old.map(|(written, old)| index.row(location, written, old));
-            let added = new.map(|new| index.row(location, self.ts, new));
+            let removed = old.map(|(written, old)| index.row(location, written, *old));
+            let added = new.map(|new| index.row(location, &now, new));
             if let Some(row) = removed.filter(|row| Some(row) != added.as_ref()) {
                 consequences.writes.push((row, Write::Delete));
             }

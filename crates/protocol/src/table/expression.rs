@@ -231,6 +231,7 @@ impl<'a> Subject<'a> {
     }
 
     /// After one has failed, no other is looked up: it may not bear on the rule at all.
+    #[inline(never)]
     fn look_up(&self, source: Source) -> Option<Fields<'a>> {
         let found = match source {
             _ if self.failure.get().is_some() || !self.steps.take(FINDING_STEPS) => return None,
@@ -244,6 +245,7 @@ impl<'a> Subject<'a> {
     }
 
     /// A record whose key is unknown was never looked up, so it may well exist.
+    #[inline(never)]
     fn exists(&self, source: Source) -> Term<'a> {
         match (self.record(source), source) {
             (None, Source::Consulted(number)) if self.key(&self.consults[number]).is_none() => {
@@ -256,27 +258,46 @@ impl<'a> Subject<'a> {
     /// The key that `template` names, unless one of its segments is unknown.
     fn key(&self, template: &'a Template) -> Option<Key> {
         let mut key = Key::from(template.table.as_str());
-        for segment in &template.segments {
+        let follows = |a: &Expression, b: &Expression| matches!((a, b), (Expression::Segment(a), Expression::Segment(b)) if a + 1 == *b);
+        for run in template.segments.chunk_by(follows) {
+            let segment = &run[0];
+            // Most keys are the written one's, under another table's name.
+            if let Expression::Segment(first) = *segment {
+                let span = self.segments.span(first, first + run.len() - 1);
+                self.steps.pass(span).then(|| key.push(span))?;
+                continue;
+            }
             key.push("/");
             match self.term(segment) {
                 Term::Text(text) if self.steps.pass(text) => key.push(text),
-                Term::Number(number) => key.push_display(number),
+                Term::Number(number) => key.push(itoa::Buffer::new().format(number)),
                 _ => return None,
             }
         }
         Some(key)
     }
 
+    /// Half of all terms are leaves, which take less than a call would.
+    #[inline(always)]
     fn term(&self, expression: &'a Expression) -> Term<'a> {
         match expression {
             _ if !self.steps.take(1) => Term::Unknown,
             Expression::Number(number) => Term::Number(*number),
             Expression::Word(word) => Term::Text(word),
-            Expression::Segment(place) => Term::Text(self.segments.get(*place)),
-            Expression::Author => Term::Text(&self.author.name),
             Expression::Own(place) => {
                 self.new.get(*place).copied().flatten().map_or(Term::Unknown, Term::Text)
             }
+            _ => self.inner_term(expression),
+        }
+    }
+
+    fn inner_term(&self, expression: &'a Expression) -> Term<'a> {
+        match expression {
+            Expression::Number(_) | Expression::Word(_) | Expression::Own(_) => {
+                unreachable!("they are leaves")
+            }
+            Expression::Segment(place) => Term::Text(self.segments.get(*place)),
+            Expression::Author => Term::Text(&self.author.name),
             Expression::Field(source, name) => {
                 let text = self.record(*source).and_then(|it| it.text_within(name, self.steps));
                 text.map_or(Term::Unknown, Term::Text)
@@ -397,6 +418,7 @@ impl Operator {
         }
     }
 
+    #[inline(always)]
     fn apply<'a>(self, left: Term<'a>, right: Term<'a>, steps: &Steps) -> Term<'a> {
         use {Operator::*, Term::*};
         match (self, left, right) {
@@ -406,8 +428,9 @@ impl Operator {
             (And, _, Truth(false)) | (Or, _, Truth(true)) => right,
             (And | Or, Truth(_), _) | (Otherwise, ..) => right,
             (Compare(holds), Number(left), Number(right)) => Truth(holds(left.cmp(&right))),
+            // Words have no order, so the parser lets only `=` and `!=` through.
             (Compare(holds), Text(left), Text(right)) if steps.pass(left) => {
-                Truth(holds(left.cmp(right)))
+                Truth(holds(Ordering::Equal) == (left == right))
             }
             (Arithmetic(apply), Number(left), Number(right)) => {
                 apply(left, right).map_or(Unknown, Number)

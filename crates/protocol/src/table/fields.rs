@@ -92,11 +92,22 @@ fn named<'a>(field: &'a str, name: &str) -> Option<&'a str> {
     is_named.then(|| &field[name.len() + 1..])
 }
 
-/// As [`str::split`], but with the processor's vector instructions.
+/// Most fields and entries are shorter, and a call to the processor's vector instructions would cost more.
+const SHORT_BYTES: usize = 24;
+
+/// As [`str::split`], but quick on long pieces too.
 pub(crate) fn pieces(text: &str, separator: u8) -> impl Iterator<Item = &str> {
-    let mut start = 0;
-    let ends = memchr::memchr_iter(separator, text.as_bytes()).chain([text.len()]);
-    ends.map(move |end| &text[std::mem::replace(&mut start, end + 1)..end])
+    let mut rest = Some(text);
+    std::iter::from_fn(move || {
+        let text = rest?;
+        let (near, far) = text.as_bytes().split_at(text.len().min(SHORT_BYTES));
+        let in_far = || {
+            Some(near.len() + memchr::memchr(separator, Some(far).filter(|it| !it.is_empty())?)?)
+        };
+        let end = near.iter().position(|byte| *byte == separator).or_else(in_far);
+        rest = end.map(|end| &text[end + 1..]);
+        Some(end.map_or(text, |end| &text[..end]))
+    })
 }
 
 /// So many digits hold any counter's total, and the sum of any two fits in 128 bits.

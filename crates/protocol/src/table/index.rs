@@ -10,6 +10,8 @@
 //! The author of a write includes the rows that it adds and removes, and every replica derives them
 //! again. So rows are locked, sealed, copied and scanned like any other record.
 
+use std::cell::OnceCell;
+
 use super::fields::{Field, FieldType};
 use super::{Fields, Kind, Location, Table, TableTerms, braced};
 use crate::{Charter, Key, ShardId, Timestamp, Violation, limits};
@@ -71,6 +73,24 @@ impl Column {
     }
 }
 
+/// When a record was written. It is spelt out once for all its rows.
+pub(super) struct Written(Timestamp, OnceCell<Key>);
+
+impl Written {
+    pub fn at(ts: Timestamp) -> Written {
+        Written(ts, OnceCell::new())
+    }
+
+    fn text(&self) -> &str {
+        let spell = || {
+            let mut text = Key::from("");
+            text.push_display(humantime::format_rfc3339_seconds(self.0.date()));
+            text
+        };
+        self.1.get_or_init(spell).as_str()
+    }
+}
+
 /// One index of one table.
 #[derive(Debug)]
 pub struct Index {
@@ -87,7 +107,7 @@ impl Index {
         Index { name: rows.name.clone(), table: table.name.clone(), columns }
     }
 
-    pub(super) fn row(&self, record: &Location, written: Timestamp, fields: Fields) -> Key {
+    pub(super) fn row(&self, record: &Location, written: &Written, fields: Fields) -> Key {
         let mut row = self.start(record.shard);
         for column in &self.columns {
             row.push("/");
@@ -96,7 +116,7 @@ impl Index {
                 Column::Word(name) | Column::Number(name) => {
                     column.write(fields.text(name).unwrap_or_default(), &mut row);
                 }
-                Column::Time => row.push_display(humantime::format_rfc3339_seconds(written.date())),
+                Column::Time => row.push(written.text()),
             }
         }
         row
@@ -105,7 +125,7 @@ impl Index {
     fn start(&self, shard: ShardId) -> Key {
         let mut start = Key::from(self.name.as_str());
         start.push("/");
-        start.push_display(shard.0);
+        start.push(itoa::Buffer::new().format(shard.0));
         start
     }
 
@@ -143,7 +163,8 @@ impl Charter {
         let location = self.locate(key)?;
         let fields = location.fields_of_line(Fields::quote(value).as_str());
         let indexes = location.table.declared.indexes.iter();
-        Ok(indexes.map(|index| index.row(&location, written, fields)).collect())
+        let written = Written::at(written);
+        Ok(indexes.map(|index| index.row(&location, &written, fields)).collect())
     }
 
     /// An index by its full name, such as `status.by_provider`.

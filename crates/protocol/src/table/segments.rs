@@ -7,24 +7,52 @@ use crate::{Violation, limits};
 pub(crate) struct Segments<'a> {
     text: &'a str,
     count: u16,
-    /// Where each ends. The last place takes whatever does not fit.
-    ends: [u16; limits::KEY_SEGMENTS + 1],
+    /// Where each ends.
+    ends: [u16; limits::KEY_SEGMENTS],
+}
+
+/// Eight bytes at a time, the first lowest. The last word is filled up with letters.
+#[inline]
+fn words(bytes: &[u8]) -> impl Iterator<Item = u64> {
+    (0..bytes.len().div_ceil(8)).map(|number| {
+        let rest = &bytes[8 * number..];
+        match (rest.first_chunk(), bytes.last_chunk()) {
+            (Some(whole), _) => u64::from_le_bytes(*whole),
+            (_, Some(last)) => {
+                u64::from_le_bytes(*last) >> (64 - 8 * rest.len()) | each(b'a') << (8 * rest.len())
+            }
+            _ => rest.iter().rfold(each(b'a'), |word, byte| word << 8 | u64::from(*byte)),
+        }
+    })
+}
+
+const fn each(byte: u8) -> u64 {
+    u64::from_le_bytes([byte; 8])
+}
+
+/// The top bit of each byte that is 0.
+const fn zeros(word: u64) -> u64 {
+    !(((word & each(0x7f)) + each(0x7f)) | word | each(0x7f))
 }
 
 impl<'a> Segments<'a> {
     /// Fails on what is no key in any table.
+    #[inline]
     pub fn of(text: &'a str) -> Result<Segments<'a>, Violation> {
         if text.len() > limits::KEY_BYTES {
             return Err(Violation::TooLarge);
         }
-        // Neither pass branches on the bytes, since no processor could predict that.
-        let (mut ends, mut slashes) = ([0; limits::KEY_SEGMENTS + 1], 0_usize);
-        for (byte, place) in text.bytes().zip(0..u16::MAX) {
-            ends[slashes.min(limits::KEY_SEGMENTS)] = place;
-            slashes = slashes.wrapping_add((byte == b'/').into());
+        let (mut ends, mut slashes, mut controls) = ([0; limits::KEY_SEGMENTS], 0, 0);
+        for (word, start) in words(text.as_bytes()).zip((0_u16..).step_by(8)) {
+            controls |= zeros(word & each(0xe0)) | zeros(word ^ each(0x7f));
+            let mut found = zeros(word ^ each(b'/'));
+            while found != 0 {
+                *ends.get_mut(slashes).ok_or(Violation::BadKey)? =
+                    start | (found.trailing_zeros() / 8) as u16;
+                (slashes, found) = (slashes + 1, found & (found - 1));
+            }
         }
-        let has_control = text.bytes().fold(false, |found, byte| found | byte.is_ascii_control());
-        if has_control || slashes >= limits::KEY_SEGMENTS {
+        if controls != 0 || slashes >= limits::KEY_SEGMENTS {
             return Err(Violation::BadKey);
         }
         ends[slashes] = text.len() as u16;
@@ -46,6 +74,11 @@ impl<'a> Segments<'a> {
         }
     }
 
+    /// Those from `first` through `last`, each after its slash. All must exist, and the name is not among them.
+    pub fn span(&self, first: usize, last: usize) -> &'a str {
+        &self.text[self.ends[first - 1].into()..self.ends[last].into()]
+    }
+
     /// All that follows the table's name, from the slash on.
     pub fn rest(&self) -> &'a str {
         &self.text[self.ends[0].into()..]
@@ -57,6 +90,23 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn each_character_is_judged_alike_in_every_place() {
+        for (character, before) in
+            ('\0'..='ÿ').flat_map(|it| (1..18).map(move |before| (it, before)))
+        {
+            for after in 1..10 {
+                let text = format!("{}{character}{}", "k".repeat(before), "k".repeat(after));
+                let expected =
+                    (!character.is_ascii_control()).then(|| Vec::from_iter(text.split('/')));
+                let found = Segments::of(&text)
+                    .ok()
+                    .map(|it| (0..it.count()).map(|place| it.get(place)).collect());
+                assert_eq!(found, expected);
+            }
+        }
+    }
 
     proptest! {
         #[test]

@@ -10,6 +10,8 @@ use ledgerline_protocol::{
 };
 use ledgerline_samples::{TS, terms};
 
+use crate::building::built;
+
 const TABLES: &str = r#"
 [[tables]]
 pattern = "order/{region}/{buyer}/{seller}/{id}"
@@ -135,7 +137,7 @@ fn build(author: MemberId, writes: &[(&str, Write)]) -> Submission {
         let record = ledger.get(&key).map(|value| Entry::Record { stamp, value: (*value).into() });
         draft.read(key, &record.unwrap_or(Entry::Absent));
     }
-    draft.build(&CHARTER, author, TS, [3; 32]).unwrap()
+    built(&draft, &CHARTER, author)
 }
 
 fn paying(ids: &[u8], amount: i64, moved: i64) -> Submission {

@@ -7,6 +7,8 @@ use ledgerline_protocol::{
 };
 use ledgerline_samples::{TS, terms};
 
+use crate::building::built;
+
 fn founded_on(tables: &str) -> Option<Charter> {
     Charter::new(Terms { tables: TableTerms::from_toml(tables).unwrap(), ..terms() }).ok()
 }
@@ -21,7 +23,7 @@ fn build(charter: &Charter, ledger: &[(&str, &str)], writes: &[(&str, Write)]) -
         let record = ledger.get(&key).map(|value| Entry::Record { stamp, value: (*value).into() });
         draft.read(key, &record.unwrap_or(Entry::Absent));
     }
-    draft.build(charter, MemberId(0), TS, [3; 32]).unwrap()
+    built(&draft, charter, MemberId(0))
 }
 
 fn put(value: &str) -> Write {

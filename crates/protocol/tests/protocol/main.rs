@@ -2,6 +2,7 @@
 
 mod audit;
 mod batches;
+mod building;
 mod chain;
 mod charter;
 mod declared;

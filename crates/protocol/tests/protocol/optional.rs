@@ -8,6 +8,8 @@ use ledgerline_protocol::{
 };
 use ledgerline_samples::{TS, next_terms, terms};
 
+use crate::building::built;
+
 const TABLES: &str = r#"
 [[tables]]
 pattern = "bill/{payer}/{id}"
@@ -59,7 +61,7 @@ fn verdict(terms: Terms, key: &str, value: &str) -> Result<(), String> {
         let record = ledger.get(&key).map(|value| Entry::Record { stamp, value: (*value).into() });
         draft.read(key, &record.unwrap_or(Entry::Absent));
     }
-    draft.build(&charter, author, TS, [3; 32]).unwrap().check(&charter).map_err(|it| match it {
+    built(&draft, &charter, author).check(&charter).map_err(|it| match it {
         Violation::Rule(id) => charter.rule(id).unwrap().1.to_owned(),
         other => format!("{other:?}"),
     })
@@ -151,12 +153,12 @@ fn a_record_from_before_its_table_had_fields_is_all_body_and_a_later_one_cannot_
     ] {
         let mut draft = Draft::default();
         draft.writes.insert("blob/1".into(), Write::Put(value.into()));
-        assert_eq!(draft.build(&charter, author, TS, [3; 32]).unwrap().check(&charter), Ok(()));
+        assert_eq!(built(&draft, &charter, author).check(&charter), Ok(()));
 
         draft.writes = [("ruling/m1/1".into(), Write::Put("".into()))].into();
         let stamp = Stamp { ts: TS, ..Stamp::default() };
         draft.read("blob/1".into(), &Entry::Record { stamp, value: value.into() });
-        let built = draft.build(&charter, author, TS, [3; 32]).unwrap();
+        let built = built(&draft, &charter, author);
         assert_eq!(built.check(&charter).is_ok(), is_first, "{value:?}");
 
         let mut items = built.parts.iter().flat_map(|(_, part)| &part.items);
