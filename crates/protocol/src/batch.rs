@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::at_most;
 use crate::lists::{BATCH_LEAVES, BATCH_STATEMENTS};
-use crate::merkle::Tree;
+use crate::merkle::Arity;
 use crate::{
     Charter, ConsortiumId, Digest, Invalid, Party, Position, PublicKey, Reason, ReplicaId, Round,
     Seat, SignedTree, Signer, Stamp, Statement, Tag, Timestamp, Verified, Verifier, Viewpoint,
@@ -71,7 +71,7 @@ impl Batch {
 
     fn leaves(&self) -> Vec<Digest> {
         let count = self.said.len() + 1 + self.other_leaves.len();
-        let mut leaves = Vec::with_capacity(Tree::nodes_for(count));
+        let mut leaves = Vec::with_capacity(Arity::Three.nodes_for(count));
         leaves.extend(self.said.iter().map(|said| said.statement().digest()));
         leaves.push(Statement::Position(self.position).digest());
         leaves.extend(&self.other_leaves);

@@ -60,7 +60,8 @@ pub struct FeedPage {
 
 impl FeedPage {
     pub(crate) fn digest(&self) -> Digest {
-        let mut hasher = Hasher::new("changes").with(&self.next);
+        let mut hasher = Hasher::new("changes");
+        hasher.add(&self.next);
         for Change { key, epoch, record } in &self.changes {
             let record = record.as_ref().map(|(stamp, value)| (stamp, value.digest()));
             hasher.add(&(key, epoch, record));

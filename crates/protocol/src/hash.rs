@@ -57,13 +57,17 @@ pub struct Hasher(Sha256);
 
 impl Hasher {
     /// Starts a hash that cannot collide with one of any other `domain`.
-    #[inline]
+    #[inline(always)]
     pub fn new(domain: &'static str) -> Self {
-        Hasher(Sha256::new()).with(domain)
+        let mut state = Sha256::new();
+        state.update((domain.len() as u32).to_le_bytes());
+        state.update(domain);
+        Hasher(state)
     }
 
+    /// By reference, because to move a hasher that has just been written to takes longer than a block does.
     #[inline]
-    pub fn with(mut self, value: &(impl BorshSerialize + ?Sized)) -> Self {
+    pub fn with(&mut self, value: &(impl BorshSerialize + ?Sized)) -> &mut Self {
         self.add(value);
         self
     }
@@ -73,9 +77,10 @@ impl Hasher {
         value.serialize(self).expect("hashing cannot fail");
     }
 
+    /// The hasher must not be used again.
     #[inline]
-    pub fn finish(self) -> Digest {
-        Digest(self.0.finalize().into())
+    pub fn finish(&mut self) -> Digest {
+        Digest(self.0.finalize_reset().into())
     }
 }
 

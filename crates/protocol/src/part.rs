@@ -45,7 +45,8 @@ impl Part {
     /// Values and the shared facts enter its digest by theirs, so no byte is hashed twice.
     pub fn new(contents: Contents) -> Part {
         let Contents { salt, items, scans, shared } = &contents;
-        let mut hasher = Hasher::new("part").with(salt).with(&(items.len() as u64));
+        let mut hasher = Hasher::new("part");
+        hasher.with(salt).with(&(items.len() as u64));
         for item in items {
             hasher.add(&(&item.key, &item.read, &item.quote));
             match &item.write {

@@ -127,7 +127,8 @@ impl Answer {
             }
             Answer::Entry(entry) => Hasher::new("entry").with(entry).finish(),
             Answer::Rows { rows, more } => {
-                let mut hasher = Hasher::new("rows").with(more);
+                let mut hasher = Hasher::new("rows");
+                hasher.add(more);
                 rows.iter().for_each(|row| hasher.add(&(&row.key, row.stamp, row.value.digest())));
                 hasher.finish()
             }

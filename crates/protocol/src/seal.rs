@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::merkle::{Path, Tree};
+use crate::merkle::{Arity, Path, Tree};
 use crate::quorum::OVERLAP;
 use crate::{
     Decision, Digest, Epoch, Final, Hasher, Header, Invalid, ShardId, Signatures, Statement,
@@ -59,7 +59,7 @@ impl SealedIds {
     pub fn new(ids: impl IntoIterator<Item = TransactionId>) -> SealedIds {
         let mut leaves: Vec<Digest> = ids.into_iter().map(|id| id.0).collect();
         leaves.sort_unstable();
-        SealedIds(Tree::new(leaves))
+        SealedIds(Tree::new(Arity::Two, leaves))
     }
 
     /// Ids do not show what was written, so its [`history`](Report::history) is an empty epoch's. It is
@@ -137,8 +137,9 @@ impl Receipt {
 
 impl Membership {
     fn read(&self, id: TransactionId, report: &Report) -> Option<Decision> {
-        let holds =
-            |leaf: TransactionId, path: &Path| path.leads(leaf.0, report.root, report.count);
+        let holds = |leaf: TransactionId, path: &Path| {
+            path.leads(Arity::Two, leaf.0, report.root, report.count)
+        };
         match self {
             Membership::In(path) => holds(id, path).then_some(Decision::Commit),
             Membership::Out { below, above } => {

@@ -6,7 +6,7 @@ use std::io::{self, Read, Write};
 use aws_lc_rs::signature::Ed25519KeyPair;
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::merkle::{Path, Tree};
+use crate::merkle::{Arity, Path, Tree};
 use crate::{
     ConsortiumId, Digest, Hasher, PublicKey, ReplicaId, Seat, SecretKey, Signed, Statement,
     Viewpoint, format6,
@@ -23,14 +23,18 @@ pub struct SignedRoot {
 }
 
 impl SignedRoot {
+    /// Of the tree under it.
+    pub fn arity(&self) -> Arity {
+        if self.viewpoint.is_some() { Arity::Three } else { Arity::Two }
+    }
+
     /// What Ed25519 signs.
     pub fn message(&self, consortium: ConsortiumId, signer: ReplicaId) -> Digest {
         let signed = (consortium, signer, self.root, self.count);
         match &self.viewpoint {
-            Some(viewpoint) => Hasher::new("ledgerline root").with(&signed).with(viewpoint),
-            None => Hasher::new(format6::ROOT_DOMAIN).with(&signed),
+            Some(viewpoint) => Hasher::new("ledgerline root").with(&(signed, viewpoint)).finish(),
+            None => Hasher::new(format6::ROOT_DOMAIN).with(&signed).finish(),
         }
-        .finish()
     }
 }
 
@@ -99,7 +103,7 @@ impl SignedTree {
         // Equal leaves would give one statement two paths, and a proof a byte that can change.
         digests.sort_unstable();
         digests.dedup();
-        let tree = Tree::new(digests);
+        let tree = Tree::new(Arity::Three, digests);
         let viewpoint = Some(viewpoint);
         let root = SignedRoot { root: tree.root(), count: tree.count(), ed25519, viewpoint };
         SignedTree { seat, root, tree }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 
-use crate::merkle::Path;
+use crate::merkle::{Arity, Path};
 use crate::{
     Charter, Digest, Ed25519, Party, PublicKey, ReplicaId, ShardId, Signature, Signed, SignedRoot,
     Timestamp,
@@ -84,8 +84,8 @@ pub struct Verifier {
     young: HashSet<Root>,
     old: HashSet<Root>,
     expected: HashMap<Root, Party>,
-    /// Statements, each with a root, its count, and a path that was found to lead there.
-    followed: VecDeque<(Digest, Digest, u32, Path)>,
+    /// Statements, each with a root, its shape, and a path that was found to lead there.
+    followed: VecDeque<(Digest, Digest, (Arity, u32), Path)>,
     /// Who passed on a bad signature, and until which batch they are kept out of batches. It is the
     /// sender and not the signer, because anyone can put garbage under another's name.
     quarantined: HashMap<Party, u64>,
@@ -249,14 +249,15 @@ impl Verifier {
 
     fn is_under_root(&mut self, statement: Digest, signature: &Signature) -> bool {
         let Signature { batch: SignedRoot { root, count, .. }, path, .. } = signature;
-        let claim = (&statement, root, count, path);
+        let shape = (signature.batch.arity(), *count);
+        let claim = (&statement, root, &shape, path);
         if self.followed.iter().any(|known| (&known.0, &known.1, &known.2, &known.3) == claim) {
             return true;
         }
-        let leads = path.leads(statement, *root, *count);
+        let leads = path.leads(shape.0, statement, *root, *count);
         if leads {
             self.followed.truncate(RECENT_PATHS - 1);
-            self.followed.push_front((statement, *root, *count, path.clone()));
+            self.followed.push_front((statement, *root, shape, path.clone()));
         }
         leads
     }

@@ -178,14 +178,14 @@ fn attack_29_a_root_for_every_vote_cannot_swell_the_cache() {
 #[test]
 fn a_path_that_was_just_followed_vouches_for_nothing_else() {
     let (mut verifier, signer) = (verifier(), signer(replica(0, 0)));
-    let signed = signer.sign(viewpoint(), (0..4).map(position).collect()).remove(0);
-    let other_batch = signer.sign(viewpoint(), (4..8).map(position).collect())[0].signature.batch;
+    let signed = signer.sign(viewpoint(), (0..9).map(position).collect()).remove(0);
+    let other_batch = signer.sign(viewpoint(), (9..18).map(position).collect())[0].signature.batch;
     assert_eq!(verifier.check_signed(SHARD, &signed), Ok(()));
 
     let mut changed = [(); 4].map(|()| signed.clone());
-    changed[0].statement = position(9);
+    changed[0].statement = position(19);
     changed[1].signature.path.index ^= 1;
-    changed[2].signature.path.siblings[1].0[0] ^= 1;
+    changed[2].signature.path.siblings[3].0[0] ^= 1;
     changed[3].signature.batch = other_batch;
     for changed in changed.iter().chain(&changed) {
         assert_eq!(verifier.check_signed(SHARD, changed), Err(Invalid::Signature));

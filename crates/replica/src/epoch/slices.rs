@@ -98,7 +98,8 @@ fn describe(commits: &[(&Header, &Part)], has_many_rows: bool) -> CutSlice {
     let (keys, written): (Vec<&str>, Vec<Written>) = by_key(&writes)
         .map(|writes| (writes[0].item(&parts).key.as_str(), net_effect(&parts, writes)))
         .unzip();
-    let salt = parts.iter().fold(Hasher::new("salts"), |all, part| all.with(&part.salt)).finish();
+    let salt =
+        parts.iter().fold(&mut Hasher::new("salts"), |all, part| all.with(&part.salt)).finish();
     let slice =
         Slice { keys: &keys, headers: &headers, written: &written, salt, next: Digest::default() };
     let stamps = headers.iter().map(|header| header.stamp()).collect();
