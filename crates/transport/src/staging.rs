@@ -48,7 +48,7 @@ impl Staging {
 
     /// Gives `write` all the frames of each connection at once, in the order in which they came.
     pub fn drain(&mut self, mut write: impl FnMut(ConnectionId, &[u8])) {
-        self.frames.sort_unstable_by_key(|(id, place)| (*id, place.start));
+        self.frames.sort_by_key(|(id, _)| *id);
         for frames in self.frames.chunk_by(|(one, _), (other, _)| one == other) {
             if let [(id, only)] = frames {
                 write(*id, &self.bytes[only.clone()]);
