@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Batch, Invalid, Position, Said, SignedBatch, Signer, StartNumber, Statement, Verified,
-    Verifier, Viewpoint,
+    Batch, ConsortiumId, Invalid, Position, Said, SignedBatch, Signer, StartNumber, Statement,
+    Verified, Verifier, Viewpoint,
 };
 use ledgerline_samples::{
     TS, amendment, batch, charter, key, next_terms, proposal, replica, signer, verifier, viewpoint,
@@ -68,4 +68,21 @@ fn a_replica_counts_no_root_of_a_longer_chain() {
     assert!(signed().verify(sender, &mut verifier).is_ok());
     verifier.refuse_longer_chains();
     assert_eq!(signed().verify(sender, &mut verifier).err(), Some(Invalid::LongerChain));
+}
+
+#[test]
+fn a_batch_that_was_signed_here_is_spared_verification_only_under_the_charters_key() {
+    let (me, ours) = (replica(0, 1), charter().consortium());
+    let take = |consortium, signs_as, name| {
+        let signed =
+            Signer::new(consortium, signs_as, &key(name)).sign_batch(Batch::clone(&batch()));
+        let mut verifier = verifier();
+        signed.expect(me, &mut verifier);
+        verifier.verify_expected();
+        signed.verify(me, &mut verifier).map(|_| verifier.verifications())
+    };
+    assert_eq!(take(ours, me, "s0-1"), Ok(0));
+    assert_eq!(take(ours, me, "s0-2"), Err(Invalid::Signature));
+    assert_eq!(take(ours, replica(1, 1), "s0-1"), Err(Invalid::Signature));
+    assert_eq!(take(ConsortiumId([9; 16]), me, "s0-1"), Err(Invalid::Signature));
 }
