@@ -22,13 +22,6 @@ impl Context<'_> {
     pub fn send(&mut self, to: ReplicaId, request: Request) {
         self.requests.push((to, request));
     }
-
-    /// Has `retry` ask again, but not those replicas that have yet to get to what it asked before.
-    pub fn repeat(&mut self, retry: impl FnOnce(&mut Context)) {
-        let before = self.requests.len();
-        retry(self);
-        self.requests.extract_if(before.., |(to, _)| self.health.is_behind(*to)).for_each(drop);
-    }
 }
 
 /// The things that enough of one shard's replicas said to include an honest one.

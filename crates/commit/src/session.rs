@@ -13,7 +13,7 @@ use ledgerline_protocol::{
 
 use crate::context::Context;
 use crate::done::{Done, Doubt, Idle, ReadError};
-use crate::health::HealthRecords;
+use crate::health::{HealthRecords, PROBE};
 use crate::lookup::{Follower, Lookup, Question};
 use crate::read::{Breadth, Checker, QuietReads, Read, Share};
 use crate::task::{Machine, Task};
@@ -339,7 +339,7 @@ impl Session {
     /// A hint from the transport, which saves waiting to find out.
     pub fn connected(&mut self, replica: ReplicaId, up: bool) {
         if self.charter.has_shard(replica.shard) {
-            self.health.connected(replica, up, self.last_step);
+            self.health.connected(replica, up);
         }
     }
 
@@ -354,12 +354,6 @@ impl Session {
     /// Whether `shard` seems to have a replica beyond those 4, and so a quorum without its liar.
     pub fn has_spare(&self, shard: ShardId) -> bool {
         self.charter.has_shard(shard) && self.health.has_spare(shard)
-    }
-
-    /// The shards that are *behind*: they have their quorum, but have left a request of ours unanswered
-    /// for a second, and have answered no probe promptly since. New work would only wait there too.
-    pub fn behind(&self) -> impl Iterator<Item = ShardId> {
-        self.health.behind()
     }
 
     /// The timestamp for a new transaction, of which `attempt` earlier ones were overtaken.
@@ -431,8 +425,8 @@ impl Session {
                 None => task.machine.idle(|shard, why| step.idle.push((tag, shard, why))),
             }
         }
-        for (replica, tag) in context.health.probe(now) {
-            context.send(replica, Request::Health { tag });
+        for replica in context.health.probe(now) {
+            context.send(replica, Request::Health { tag: PROBE });
         }
         step.done.iter().for_each(|(tag, _)| self.remove(*tag));
         step

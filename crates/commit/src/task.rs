@@ -6,7 +6,6 @@ use ledgerline_protocol::{ReplicaId, Reply, ShardId, Tag, Timestamp};
 
 use crate::context::Context;
 use crate::done::{Done, Doubt, Idle};
-use crate::health::OVERDUE_AFTER;
 use crate::lookup::Lookup;
 use crate::read::{Checker, Read};
 use crate::txn::{Announcements, Coordinator};
@@ -52,23 +51,6 @@ impl Machine {
         }
     }
 
-    /// When it first asked, if a long silence would show that replicas are behind.
-    fn asked_at(&self) -> Option<Timestamp> {
-        match self {
-            Machine::Coordinator(coordinator) => coordinator.asked_at(),
-            Machine::Read(read) => read.asked_at(),
-            Machine::Check(_) | Machine::Lookup(_) => None,
-        }
-    }
-
-    fn silent(&self) -> Vec<ReplicaId> {
-        match self {
-            Machine::Coordinator(coordinator) => coordinator.silent(),
-            Machine::Read(read) => read.silent(),
-            Machine::Check(_) | Machine::Lookup(_) => Vec::new(),
-        }
-    }
-
     fn expire(&self) -> Done {
         match self {
             Machine::Coordinator(coordinator) => {
@@ -95,22 +77,16 @@ pub(crate) struct Task {
     deadline: Timestamp,
     /// Its entry in the session's timers.
     pub wake: Timestamp,
-    /// Whether the health records have been told who had not answered it in time.
-    was_overdue: bool,
 }
 
 impl Task {
     pub fn new(machine: Machine, deadline: Timestamp) -> Task {
-        Task { machine, deadline, wake: Timestamp::NEVER, was_overdue: false }
+        Task { machine, deadline, wake: Timestamp::NEVER }
     }
 
     /// A transaction's replies name its id, and any that bear its task's tag are not about it.
     pub fn goes_by_tag(&self) -> bool {
         !matches!(self.machine, Machine::Coordinator(_))
-    }
-
-    fn overdue_at(&self) -> Option<Timestamp> {
-        self.machine.asked_at().filter(|_| !self.was_overdue).map(|at| at + OVERDUE_AFTER)
     }
 
     pub fn advance(
@@ -120,17 +96,11 @@ impl Task {
         announcements: &mut Announcements,
         context: &mut Context,
     ) -> Option<Done> {
-        let overdue = self.overdue_at().filter(|at| context.now >= *at);
-        if let Some(at) = overdue {
-            self.was_overdue = true;
-            context.health.ignored(self.machine.silent(), at - OVERDUE_AFTER, context.now);
-        }
         let done = self.machine.advance(announcements, context);
         if done.is_some() || context.now >= self.deadline {
             return done.or_else(|| Some(self.machine.expire()));
         }
         let wake = self.machine.next_wake().min(self.deadline);
-        let wake = self.overdue_at().map_or(wake, |at| at.min(wake));
         if wake != self.wake {
             timers.remove(&(self.wake, tag));
             timers.insert((wake, tag));

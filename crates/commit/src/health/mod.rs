@@ -4,27 +4,22 @@
 //! to a quorum's reply or to the first, so that one replica cannot stretch them.
 
 mod round_trip;
-mod sounding;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, RESPONSIVE};
 use ledgerline_protocol::{
-    Charter, Phase, Refusal, ReplicaId, Reply, Seat, ShardId, Subject, Tag, Timestamp,
-    TransactionId,
+    Charter, Phase, Refusal, ReplicaId, Reply, Seat, ShardId, Tag, Timestamp,
 };
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
 use self::round_trip::RoundTrip;
-pub(crate) use self::sounding::OVERDUE_AFTER;
-use self::sounding::Sounding;
 
-/// The tag of a probe of which only the fact of a reply matters. No task has it, nor one of those that
-/// soundings count up from here.
-const PROBE: Tag = 0;
+/// The tag of a probe, of which only the fact of a reply matters. No task has it.
+pub(crate) const PROBE: Tag = 0;
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 
@@ -39,16 +34,6 @@ const PATIENCE_MOST: Duration = Duration::from_millis(100);
 const HEDGE_LEAST: Duration = Duration::from_millis(4);
 const HEDGE_MOST: Duration = Duration::from_millis(250);
 
-/// An ack that was late, or never came, adds this much to a replica's lapses, and a good one takes
-/// 1 off. So it stays at [`UNRELIABLE_FROM`] or more if it lapses more than once in 5 times. No one
-/// waits for such a replica.
-const LAPSE: u8 = 4;
-const UNRELIABLE_FROM: u8 = 2 * LAPSE;
-const LAPSES_MOST: u8 = 6 * LAPSE;
-
-/// Acks closer together than this count as one, since one hiccup holds up all that are in flight.
-const ACKS_JUDGED_APART: Duration = Duration::from_millis(50);
-
 /// A replica that fails a read sits out this many, doubled for each earlier strike.
 const BENCHED_READS: u64 = 8;
 const STRIKES_MOST: u8 = 6;
@@ -61,33 +46,26 @@ const PROBES_IGNORED: u8 = 5;
 /// A shard is probed only for this long after someone needed it, so that idleness costs nothing.
 const INTEREST: Duration = Duration::from_secs(2);
 
-/// How soon a shard that keeps falling behind must answer a probe, beyond the network's round trip.
-/// One that takes longer over a tick is close to losing its lease, and would do so under new work.
-const PROMPT: Duration = Duration::from_millis(200);
-
 /// For how long a replica's word is put last after it was shown to have made a bad MAC.
 const GARBLER_SUSPECTED: Duration = Duration::from_secs(60);
 
+/// All that is known of one replica.
 #[derive(Clone, Copy, Default)]
 struct Record {
     /// Its connection is down, or it says that it is not serving.
     out: bool,
-    /// When its connection was made, if it is up. What was sent before then may never have reached it.
-    connected_at: Timestamp,
     /// Since it let a request time out: how many probes it has been sent.
     probes: Option<u8>,
     heard_at: Timestamp,
-    lapses: u8,
-    judged_at: Timestamp,
-    /// An ack that had not come when its transaction was decided, and the time after which it is late.
-    owed: Option<(TransactionId, Timestamp)>,
+    /// When a transaction was first decided without its ack, if it has said nothing since.
+    missed_at: Option<Timestamp>,
+    /// That has happened again, when the first ack was long due.
+    is_silent: bool,
     strikes: u8,
     /// The number of the shard's read from which it is asked again.
     benched_until: u64,
     accused_at: Option<Timestamp>,
     suspected_until: Timestamp,
-    /// The least that it has taken to ack. It may be further away than its shard's nearest four.
-    quickest_ack: Option<Duration>,
 }
 
 impl Record {
@@ -98,17 +76,6 @@ impl Record {
     fn is_in_doubt(&self) -> bool {
         self.out || self.probes.is_some()
     }
-
-    fn is_unreliable(&self) -> bool {
-        self.lapses >= UNRELIABLE_FROM
-    }
-
-    fn judge(&mut self, was_prompt: bool) {
-        self.lapses = match was_prompt {
-            true => self.lapses.saturating_sub(1),
-            false => (self.lapses + LAPSE).min(LAPSES_MOST),
-        };
-    }
 }
 
 #[derive(Clone)]
@@ -116,16 +83,11 @@ struct Shard {
     seats: [Record; REPLICAS],
     verdicts: RoundTrip,
     answers: RoundTrip,
-    /// The least that four have taken to ack, and two to vouch for an answer. Those may be nearer than the rest.
-    quickest_verdict: Option<Duration>,
-    quickest_vouching: Option<Duration>,
     reads: u64,
     shuffled: [Seat; REPLICAS],
     shuffled_for: Option<Timestamp>,
     needed_at: Timestamp,
     unreachable_at: Option<Timestamp>,
-    /// When it was last taken to be behind.
-    caught_up_at: Timestamp,
 }
 
 impl Shard {
@@ -146,8 +108,6 @@ pub(crate) struct HealthRecords {
     shards: Vec<Shard>,
     /// When each shard that is in doubt is next probed.
     probes: BTreeMap<ShardId, Timestamp>,
-    behind: BTreeMap<ShardId, Sounding>,
-    last_probe: Tag,
     /// The network's own round trip: the least of the recent ones, without the queueing.
     floor: Option<Duration>,
     /// For a replica and a shard, the last of that shard's replicas to say that its MAC was bad.
@@ -167,20 +127,15 @@ impl HealthRecords {
                     seats,
                     verdicts,
                     answers,
-                    quickest_verdict: None,
-                    quickest_vouching: None,
                     reads,
                     shuffled,
                     shuffled_for,
                     needed_at,
                     unreachable_at,
-                    caught_up_at: Timestamp::default(),
                 };
                 charter.shards().len()
             ],
             probes: BTreeMap::new(),
-            behind: BTreeMap::new(),
-            last_probe: PROBE,
             floor: None,
             complaints: BTreeMap::new(),
             random: ChaCha8Rng::seed_from_u64(seed),
@@ -199,25 +154,14 @@ impl HealthRecords {
         &mut self.shard_mut(replica.shard).seats[replica.seat.index()]
     }
 
-    pub fn connected(&mut self, replica: ReplicaId, up: bool, now: Timestamp) {
-        let record = self.record(replica);
-        (record.out, record.connected_at) = (!up, if up { now } else { Timestamp::NEVER });
+    pub fn connected(&mut self, replica: ReplicaId, up: bool) {
+        self.record(replica).out = !up;
     }
 
     pub fn heard(&mut self, replica: ReplicaId, reply: &Reply, now: Timestamp) {
-        if let Some(sounding) = self.behind.get_mut(&replica.shard)
-            && let Some(Subject::Tag(tag)) = reply.subject()
-        {
-            sounding.heard(replica.seat, tag);
-        }
         let record = self.record(replica);
-        (record.probes, record.heard_at) = (None, now);
-        let is_owed = |(id, due): &mut (TransactionId, Timestamp)| {
-            now <= *due && reply.subject() == Some(Subject::Transaction(*id))
-        };
-        if record.owed.take_if(is_owed).is_some() {
-            record.judge(true);
-        }
+        (record.probes, record.missed_at, record.is_silent, record.heard_at) =
+            (None, None, false, now);
         record.out = match reply {
             Reply::Refused { refusal, .. } => *refusal == Refusal::NotReady,
             Reply::Health { health, .. } => health.phase != Phase::Serving,
@@ -232,37 +176,6 @@ impl HealthRecords {
             self.record(replica).probes.get_or_insert(0);
         }
         self.need(replica.shard, now);
-    }
-
-    /// Notes the replicas, in order, that are `silent` about a request which is overdue. A shard is
-    /// behind if the rest of it are no quorum, which one liar cannot bring about.
-    pub fn ignored(&mut self, mut silent: Vec<ReplicaId>, asked_at: Timestamp, now: Timestamp) {
-        silent.retain(|replica| self.record(*replica).connected_at < asked_at);
-        let shards = silent.chunk_by(|one, other| one.shard == other.shard);
-        for silent in shards.filter(|silent| REPLICAS - silent.len() < OVERLAP) {
-            // The first time, it may only have been an outage, after which nothing should be held up.
-            let Shard { seats, caught_up_at, quickest_verdict, quickest_vouching, .. } =
-                *self.shard(silent[0].shard);
-            let is_relapse = now.since(caught_up_at) < sounding::LONGEST;
-            let distance = quickest_verdict.or(quickest_vouching).max(self.floor);
-            let prompt = seats.map(|seat| {
-                let prompt = PROMPT + distance.max(seat.quickest_ack).unwrap_or_default();
-                if is_relapse { prompt.min(OVERDUE_AFTER) } else { OVERDUE_AFTER }
-            });
-            self.behind
-                .entry(silent[0].shard)
-                .or_insert_with(|| Sounding::new(silent, prompt, now));
-        }
-    }
-
-    /// But for those that seem to have lost their quorum, which is an outage and no overload.
-    pub fn behind(&self) -> impl Iterator<Item = ShardId> {
-        self.behind.keys().copied().filter(|shard| self.shard(*shard).has_quorum())
-    }
-
-    /// Whether what we have asked of `replica` may still be waiting there, in a shard that is behind.
-    pub fn is_behind(&self, replica: ReplicaId) -> bool {
-        self.behind.get(&replica.shard).is_some_and(|sounding| sounding.awaits(replica.seat))
     }
 
     /// Whether `shard` seems to have the quorum that progress needs.
@@ -299,26 +212,12 @@ impl HealthRecords {
     }
 
     pub fn next_probe(&self) -> Timestamp {
-        let soundings = self.behind.values().map(Sounding::next_probe_at);
-        self.probes.values().copied().chain(soundings).min().unwrap_or(Timestamp::NEVER)
+        self.probes.values().copied().min().unwrap_or(Timestamp::NEVER)
     }
 
-    fn sound(&mut self, now: Timestamp) -> Vec<(ReplicaId, Tag)> {
+    /// The replicas to ask for a sign of life now.
+    pub fn probe(&mut self, now: Timestamp) -> Vec<ReplicaId> {
         let mut probed = Vec::new();
-        for (shard, _) in self.behind.extract_if(.., |_, sounding| sounding.is_over(now)) {
-            self.shards[usize::from(shard.0)].caught_up_at = now;
-        }
-        for (shard, sounding) in self.behind.iter_mut().filter(|it| now >= it.1.next_probe_at()) {
-            self.last_probe += 1;
-            sounding.probed(self.last_probe, now);
-            probed.extend(shard.replicas().map(|replica| (replica, self.last_probe)));
-        }
-        probed
-    }
-
-    /// The replicas to ask for a sign of life now, each with the tag to use.
-    pub fn probe(&mut self, now: Timestamp) -> Vec<(ReplicaId, Tag)> {
-        let mut probed = self.sound(now);
         self.probes.retain(|id, due| {
             let shard = &mut self.shards[usize::from(id.0)];
             if now < *due {
@@ -330,8 +229,7 @@ impl HealthRecords {
             for (replica, record) in id.replicas().zip(&mut shard.seats) {
                 if record.is_in_doubt() {
                     record.probes = Some(record.probes.unwrap_or(0).saturating_add(1));
-                    // The probe of a sounding stands for all of these.
-                    probed.extend((!self.behind.contains_key(id)).then_some((replica, PROBE)));
+                    probed.push(replica);
                 }
             }
             *due = now + PROBE_INTERVAL;
@@ -366,46 +264,18 @@ impl HealthRecords {
 
     pub fn is_prompt(&self, replica: ReplicaId) -> bool {
         let record = &self.shard(replica.shard).seats[replica.seat.index()];
-        !record.is_gone() && !record.is_unreliable()
+        !record.is_gone() && !record.is_silent
     }
 
-    /// Notes whether `replica` had acked a transaction by the time that it was decided. Two never have
-    /// to, so one that had not is judged by whether its ack follows soon.
-    pub fn served(
-        &mut self,
-        replica: ReplicaId,
-        id: TransactionId,
-        has_acked: bool,
-        now: Timestamp,
-    ) {
-        let due = now + self.patience(replica.shard).max(ACKS_JUDGED_APART);
-        let record = self.record(replica);
-        if record.owed.take_if(|(_, due)| now > *due).is_some() {
-            record.judge(false);
-        }
-        if record.owed.is_none() && now.since(record.judged_at) >= ACKS_JUDGED_APART {
-            record.judged_at = now;
-            match has_acked {
-                true => record.judge(true),
-                false => record.owed = Some((id, due)),
-            }
-        }
-    }
-
-    pub fn ack_took(&mut self, replica: ReplicaId, took: Duration) {
-        let least = &mut self.record(replica).quickest_ack;
-        *least = Some(least.map_or(took, |least| least.min(took)));
+    /// Notes that a transaction was decided without the ack of `replica`. Two are never needed, so that is
+    /// held against it only if it goes on to say nothing.
+    pub fn did_without(&mut self, replica: ReplicaId, now: Timestamp) {
+        let (patience, record) = (self.patience(replica.shard), self.record(replica));
+        record.is_silent = now.since(*record.missed_at.get_or_insert(now)) > patience;
     }
 
     pub fn verdict_took(&mut self, shard: ShardId, took: Duration) {
-        let Shard { verdicts, quickest_verdict: least, .. } = self.shard_mut(shard);
-        verdicts.sample(took);
-        *least = Some(least.map_or(took, |least| least.min(took)));
-    }
-
-    pub fn vouching_took(&mut self, shard: ShardId, took: Duration) {
-        let least = &mut self.shard_mut(shard).quickest_vouching;
-        *least = Some(least.map_or(took, |least| least.min(took)));
+        self.shard_mut(shard).verdicts.sample(took);
     }
 
     /// How long a fifth ack from `shard` is worth waiting for.
@@ -450,7 +320,7 @@ impl HealthRecords {
         seats.sort_by_key(|seat| {
             let record = &shard.seats[seat.index()];
             let benched = record.benched_until.saturating_sub(shard.reads);
-            (record.is_gone(), record.is_unreliable(), benched)
+            (record.is_gone(), record.is_silent, benched)
         });
         seats
     }

@@ -89,21 +89,6 @@ impl Read {
         self.timeout_at
     }
 
-    /// When it was first sent. One of a seal may wait for a disk, and so says nothing of the load.
-    pub fn asked_at(&self) -> Option<Timestamp> {
-        Some(self.started).filter(|at| *at != Timestamp::NEVER && !self.is_of_a_seal())
-    }
-
-    /// The replicas that were asked, and have yet to say anything about it. Once two have, the others
-    /// do not count: they may have been asked only just now.
-    pub fn silent(&self) -> Vec<ReplicaId> {
-        let has_replied = |it: &&Exchange| it.parked || it.digest.is_some() || it.refusal.is_some();
-        let is_heard = self.exchanges.iter().filter(has_replied).count() >= VOUCH;
-        let exchanges = self.shard.replicas().zip(&self.exchanges);
-        let silent = exchanges.filter(|(_, it)| !is_heard && it.asked && !has_replied(it));
-        silent.map(|(replica, _)| replica).collect()
-    }
-
     pub fn receive(&mut self, from: ReplicaId, reply: Reply, context: &mut Context) {
         let is_first = self.replies() == 0 && !self.is_of_feed();
         let was_held = self.is_held();
@@ -176,7 +161,7 @@ impl Read {
         }
         let all_answered = self.exchanges.iter().all(|exchange| !exchange.pending);
         if timed_out {
-            context.repeat(|context| self.time_out(context));
+            self.time_out(context);
         } else if all_answered {
             self.widen(context);
         }
@@ -363,7 +348,6 @@ impl Read {
 
     /// Tells the health records who helped and who hindered.
     fn judge(&self, accepted: Digest, context: &mut Context) {
-        context.health.vouching_took(self.shard, context.now.since(self.started));
         for (replica, exchange) in self.shard.replicas().zip(&self.exchanges) {
             let differs = exchange.digest.is_some_and(|digest| digest != accepted);
             if exchange.failed || differs || exchange.refusal.is_some() {

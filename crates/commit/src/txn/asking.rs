@@ -1,6 +1,5 @@
 //! What to ask of whom, at first and whenever the answers are overdue.
 
-use ledgerline_protocol::quorum::VOUCH;
 use ledgerline_protocol::{ReplicaId, Request, Timestamp};
 
 use super::Coordinator;
@@ -16,19 +15,6 @@ const RESENT_PART_BYTES: usize = 64 << 10;
 pub(super) const THOROUGH_RETRY: u32 = 2;
 
 impl Coordinator {
-    /// When the replicas could first have acted on it.
-    pub fn asked_at(&self) -> Option<Timestamp> {
-        self.started
-    }
-
-    /// The replicas that have yet to say anything about it. Where an honest one waits for a key, the
-    /// others do not count: they may have voted, and an author does not hear that.
-    pub fn silent(&self) -> Vec<ReplicaId> {
-        let unblocked = self.participants.iter().filter(|it| it.count(|it| it.is_blocked) < VOUCH);
-        let seats = unblocked.flat_map(|it| it.shard().replicas().zip(&it.seats));
-        seats.filter(|(_, heard)| !heard.has_replied).map(|(replica, _)| replica).collect()
-    }
-
     pub(super) fn start(&mut self, context: &mut Context) {
         self.started = Some(context.now.max(self.due));
         for participant in &self.participants {
@@ -71,13 +57,9 @@ impl Coordinator {
     pub(super) fn retry(&mut self, context: &mut Context) {
         self.retries = self.retries.saturating_add(1);
         if self.outcome.is_none() && context.now >= self.withdraws_at() {
-            // The first is no repeat. A shard may seem behind only for holding the part back in silence.
-            match std::mem::replace(&mut self.has_withdrawn, true) {
-                false => self.withdraw(context),
-                true => context.repeat(|context| self.withdraw(context)),
-            }
+            self.withdraw(context);
         }
-        context.repeat(|context| self.ask_again(context));
+        self.ask_again(context);
         self.retry_later(context);
     }
 

@@ -45,7 +45,6 @@ pub(crate) struct Coordinator {
     deadline: Timestamp,
     retries: u32,
     retry_at: Timestamp,
-    has_withdrawn: bool,
     /// Its signatures are verified.
     outcome: Option<Ground>,
     /// Until when the acks that would settle the reason for an abort are waited for.
@@ -75,7 +74,6 @@ impl Coordinator {
             deadline,
             retries: 0,
             retry_at: Timestamp::NEVER,
-            has_withdrawn: false,
             outcome: None,
             reasons_due: Timestamp::NEVER,
             header,
@@ -188,11 +186,9 @@ impl Coordinator {
     /// The proof is checked as a stranger would check it. Made of verified pieces, it can fail only
     /// if shards contradict each other, which takes more faults than are tolerated.
     fn report(&self, proof: Proof, context: &mut Context) -> Done {
-        for participant in self.participants.iter().filter(|_| self.is_author) {
-            for replica in participant.shard().replicas() {
-                let has_acked = participant.tally.has_acked(replica.seat);
-                context.health.served(replica, self.header.id(), has_acked, context.now);
-            }
+        for Participant { tally, .. } in self.participants.iter().filter(|_| self.is_author) {
+            let unheard = tally.shard.replicas().filter(|it| !tally.has_acked(it.seat));
+            unheard.for_each(|replica| context.health.did_without(replica, context.now));
         }
         match proof.verify(context.verifier) {
             Ok(proof) => self.committed(Some(proof), context),

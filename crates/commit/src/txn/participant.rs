@@ -110,12 +110,9 @@ impl Participant {
         heard.acked_at.get_or_insert(context.now);
         heard.reasons = reasons;
         heard.is_holding = is_held;
-        if let Some(started) = started.filter(|_| is_first && !self.is_obstructed()) {
-            let took = context.now.since(started);
-            context.health.ack_took(from, took);
-            if self.count(|heard| heard.acked_at.is_some()) == OVERLAP {
-                context.health.verdict_took(from.shard, took);
-            }
+        let is_fourth = is_first && self.count(|heard| heard.acked_at.is_some()) == OVERLAP;
+        if let Some(started) = started.filter(|_| is_fourth && !self.is_obstructed()) {
+            context.health.verdict_took(from.shard, context.now.since(started));
         }
     }
 
