@@ -1,7 +1,7 @@
 //! Finding the outcome in what replicas seem to have said, verifying just enough to be sure of it,
 //! and announcing it.
 
-use ledgerline_protocol::{Decision, Evidence, Request, ShardId, Verifier};
+use ledgerline_protocol::{Decision, Evidence, Request, ShardId, Verdict, Verifier};
 
 use super::participant::Participant;
 use super::{Announcements, Coordinator};
@@ -108,7 +108,7 @@ impl Coordinator {
                 let others =
                     self.deciders(ground).iter().filter(|it| Some(it.shard()) != for_shard);
                 let verdict =
-                    |it: &Participant| it.tally.verdict().expect("it is verified").clone();
+                    |it: &Participant| Verdict::clone(it.tally.verdict().expect("it is verified"));
                 Evidence::Verdicts(others.map(|it| (it.shard(), verdict(it))).collect())
             }
             Ground::Vouched(place, _) => {
@@ -146,7 +146,9 @@ impl Coordinator {
             }
         }
         if has_relayed {
-            announcements.keep(self.header.clone(), self.evidence(ground, None), context.now);
+            let verdicts =
+                deciders.iter().filter_map(|it| Some((it.shard(), it.tally.verdict()?.clone())));
+            announcements.keep(self.header.clone(), verdicts.collect(), context.now);
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, VOUCH};
 use ledgerline_protocol::{
     Ack, Decision, Header, Part, Party, Reasons, Refusal, ReplicaId, Reply, Request, ShardId,
-    ShardProof, Signed, Statement, Timestamp, Verifier,
+    ShardProof, Signed, Statement, Timestamp, Verdict, Verifier,
 };
 
 use super::tally::{ShardTally, Signing};
@@ -206,7 +206,7 @@ impl Participant {
             Some(ShardProof::Receipt(Box::new(receipt.clone())))
         } else if self.seems_to_say_yes() {
             self.tally.verify_verdict(verifier);
-            self.tally.verdict().cloned().map(ShardProof::Verdict)
+            self.tally.verdict().map(|it| ShardProof::Verdict(Verdict::clone(it)))
         } else {
             let quorum = self.tally.quorum_of_commits()?;
             self.tally.verify_commits(quorum, verifier).map(ShardProof::Outcomes)

@@ -3,6 +3,8 @@
 //! Signatures are kept unverified until something rests on them. Each seat has room for its newest
 //! ack, an outcome, a verdict and a receipt, so a liar displaces only its own words.
 
+use std::sync::Arc;
+
 use ledgerline_protocol::quorum::{OVERLAP, VOUCH};
 use ledgerline_protocol::{
     Contradiction, Decision, Header, Macs, Party, Quorum, Receipt, Relayed, RelayedAck, ReplicaId,
@@ -29,8 +31,8 @@ pub(super) struct ShardTally {
     pub shard: ShardId,
     header: Header,
     /// Those that are out of step are kept too, since later ones may fit them.
-    acks: Tally<Signing<(Round, Macs)>>,
-    outcomes: Tally<Signing<Decision>>,
+    acks: Tally<Box<Signing<(Round, Macs)>>>,
+    outcomes: Tally<Box<Signing<Decision>>>,
     offered_verdicts: Tally<Verdict>,
     offered_receipts: Tally<Box<Receipt>>,
     /// Seats that sent something bad, and are not heard until they are asked again.
@@ -40,7 +42,7 @@ pub(super) struct ShardTally {
     is_lenient: bool,
     candidate: Option<(Round, Source)>,
     /// These three are verified.
-    verdict: Option<Verdict>,
+    verdict: Option<Arc<Verdict>>,
     vouched: Option<(Decision, Signatures)>,
     receipt: Option<(Decision, Box<Receipt>)>,
 }
@@ -77,7 +79,7 @@ impl ShardTally {
     pub fn add_ack(&mut self, ack: Signing<(Round, Macs)>) {
         let seat = ack.signature.seat;
         if self.hears(seat) && self.acks.get(seat).is_none_or(|old| old.word.0 < ack.word.0) {
-            self.acks.insert(seat, ack);
+            self.acks.insert(seat, Box::new(ack));
         }
     }
 
@@ -86,14 +88,14 @@ impl ShardTally {
         let (seat, stamp) = (outcome.signature.seat, self.header.stamp());
         match self.outcomes.get(seat) {
             Some(old) if old.word != outcome.word => {
-                let [first, second] = [old, &outcome].map(|it| Signed {
+                let [first, second] = [&**old, &outcome].map(|it| Signed {
                     statement: Statement::Outcome { stamp, decision: it.word },
                     signature: it.signature.clone(),
                 });
                 return Contradiction::between(self.shard, &first, &second);
             }
             // It may have started again, and only its later word can then be in step.
-            _ if self.hears(seat) => drop(self.outcomes.insert(seat, outcome)),
+            _ if self.hears(seat) => drop(self.outcomes.insert(seat, Box::new(outcome))),
             _ => {}
         }
         None
@@ -170,7 +172,7 @@ impl ShardTally {
 
     /// Looks for a verdict in what has been said. Says whether only leniency would find one.
     pub fn review(&mut self, verifier: &Verifier) -> bool {
-        if self.verdict.is_some() {
+        if self.verdict.is_some() || self.acks.len() < OVERLAP && self.offered_verdicts.is_empty() {
             return false;
         }
         self.candidate = self.find(false, verifier);
@@ -209,7 +211,7 @@ impl ShardTally {
     }
 
     /// It is verified.
-    pub fn verdict(&self) -> Option<&Verdict> {
+    pub fn verdict(&self) -> Option<&Arc<Verdict>> {
         self.verdict.as_ref()
     }
 
@@ -251,7 +253,7 @@ impl ShardTally {
             }
             None => return self.verdict.is_some(),
         };
-        self.verdict = checked.map_err(|seat| self.spoil(seat)).ok();
+        self.verdict = checked.map_err(|seat| self.spoil(seat)).ok().map(Arc::new);
         self.verdict.is_some()
     }
 
@@ -259,18 +261,18 @@ impl ShardTally {
     fn check<'a, T: 'a>(
         &self,
         statement: Statement,
-        signings: impl Iterator<Item = &'a Signing<T>>,
+        signings: impl Iterator<Item = &'a Box<Signing<T>>>,
         verifier: &mut Verifier,
     ) -> Result<Signatures, Seat> {
         let digest = statement.digest();
-        let checked = signings.map(|Signing { signature, .. }| {
+        let checked = signings.map(|it| &it.signature).map(|signature| {
             let result = verifier.check(self.shard, self.header.ts(), digest, signature);
             result.map(|()| signature.clone()).or(Err(signature.seat))
         });
         checked.collect()
     }
 
-    fn outcomes_for(&self, decision: Decision) -> impl Iterator<Item = &Signing<Decision>> {
+    fn outcomes_for(&self, decision: Decision) -> impl Iterator<Item = &Box<Signing<Decision>>> {
         self.outcomes.words().filter(move |it| self.counts_for(it, decision))
     }
 
