@@ -1,5 +1,7 @@
 //! Getting ready for another attempt, as [`Retry`](crate::control::Retry) directs.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use ledgerline_protocol::{Entry, Key, Reason};
 
@@ -29,12 +31,14 @@ impl Run<'_> {
             }
             Next::Contest { yields: true } if self.batch_on.is_none() => {
                 self.tickets.clear();
-                self.back_off().await?;
+                self.back_off(true).await?;
                 self.contest(&setback, rw_set).await
             }
             Next::Contest { .. } => {
                 self.contest(&setback, rw_set).await?;
-                self.back_off().await
+                // One that has a ticket reads in its turn at the replicas, which is pause enough.
+                let has_turn = !self.tickets.is_empty() && setback.is_race();
+                self.back_off(!has_turn).await
             }
             Next::WaitOut(outage) => {
                 self.make_way(outage, rw_set);
@@ -44,7 +48,7 @@ impl Run<'_> {
                     let until = self.retry.deadlines.sending.min(now() + QUORUM_AWAITED_FOR);
                     self.call.await_quorum(shard, until).await;
                 }
-                self.back_off().await
+                self.back_off(true).await
             }
         }
     }
@@ -70,16 +74,16 @@ impl Run<'_> {
         self.queue_up(rw_set).await
     }
 
-    /// Pauses, or gives up if that would leave no time.
-    async fn back_off(&self) -> Result<(), Error> {
-        let pause = self.retry.pause(rand::random());
+    /// Gives up if there is no time for another attempt, after any pause.
+    async fn back_off(&self, pauses: bool) -> Result<(), Error> {
+        let pause = if pauses { self.retry.pause(rand::random()) } else { Duration::ZERO };
         if now() + pause >= self.reading_deadline()
             && !self.checks.is_confirmed(self.retry.attempts + 1)
         {
             return Err(self.retry.cause());
         }
         // With a key found taken, the next attempt is no race, and only settles the answer.
-        if self.taken.is_empty() && !self.checks.is_in_step() {
+        if pauses && self.taken.is_empty() && !self.checks.is_in_step() {
             tokio::time::sleep(pause).await;
         }
         Ok(())

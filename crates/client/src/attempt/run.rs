@@ -141,7 +141,8 @@ impl<'a> Run<'a> {
         self.began_under = self.link.governing_version();
         let (reading, recall) = (self.reading(), self.recall());
         let known = self.checks.take_known().into_iter().chain(self.known()).collect();
-        let beaten = self.tickets.iter().filter(|ticket| ticket.is_beaten());
+        let has_lost = self.retry.breadth == Breadth::Wide;
+        let beaten = self.tickets.iter().filter(|ticket| has_lost || ticket.is_beaten());
         let mut rw_set = ReadWriteSet {
             taken: std::mem::take(&mut self.taken),
             known,

@@ -26,8 +26,8 @@ pub enum Next {
     },
     /// It waits for its turn among this client's calls.
     Queue,
-    /// It has lost to another client, and pauses. If that keeps happening one of its keys may be stuck, so
-    /// it `yields` its turn at the others meanwhile.
+    /// It has lost to another client. If that keeps happening one of its keys may be stuck, so it
+    /// `yields` its turn at the others, and pauses.
     Contest {
         yields: bool,
     },

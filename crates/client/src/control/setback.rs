@@ -37,6 +37,11 @@ impl Setback {
         matches!(self.source, Source::Batch { .. })
     }
 
+    /// Whether the replicas have said that another transaction got there first.
+    pub fn is_race(&self) -> bool {
+        matches!(self.reason, Some(Reason::StaleRead | Reason::Overtaken))
+    }
+
     pub fn aborted(sent: &Submission, reason: Option<Reason>, refusal: Option<Refusal>) -> Setback {
         let error = match (reason, refusal) {
             // The replicas that said so are also telling us of the new charter.

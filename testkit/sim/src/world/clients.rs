@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_adversary::{Hostile, Misbehaviour};
-use ledgerline_commit::{Breadth, Cleared, Done, Doubt, Goal, Session};
+use ledgerline_commit::{Breadth, Cleared, Done, Doubt, Goal, Idle, Session};
 use ledgerline_protocol::{
     Address, Answer, Charter, Check, Decision, Draft, Entry, Header, Key, MemberId, Message, Query,
-    ReplicaId, Reply, Stamp, Submission, Tag, Target, Timestamp, Verifier, Write,
+    ReplicaId, Reply, ShardId, Stamp, Submission, Tag, Target, Timestamp, Verifier, Write,
 };
 
 use crate::node::{Clock, TICK};
@@ -35,6 +35,7 @@ enum Asked {
 struct Task {
     asked: Asked,
     done: Option<Done>,
+    idle: BTreeMap<ShardId, Idle>,
 }
 
 pub(super) struct Client {
@@ -136,7 +137,7 @@ impl World {
         let now = self.now;
         let client = self.client_mut(member);
         let tag = start(&mut client.session, client.clock.read(now) + client.deadline);
-        client.tasks.insert(tag, Task { asked, done: None });
+        client.tasks.insert(tag, Task { asked, done: None, idle: BTreeMap::new() });
         client.wake = now;
         Ticket { member, tag }
     }
@@ -197,9 +198,17 @@ impl World {
         client.wake = now;
     }
 
+    fn task(&self, ticket: Ticket) -> Option<&Task> {
+        self.clients.iter().find(|client| client.member == ticket.member)?.tasks.get(&ticket.tag)
+    }
+
     pub fn done(&self, ticket: Ticket) -> Option<&Done> {
-        let client = self.clients.iter().find(|client| client.member == ticket.member)?;
-        client.tasks.get(&ticket.tag)?.done.as_ref()
+        self.task(ticket)?.done.as_ref()
+    }
+
+    /// The shards that its session has said have no work to do for a task, each with the first reason.
+    pub fn idle(&self, ticket: Ticket) -> impl Iterator<Item = (ShardId, Idle)> {
+        self.task(ticket).into_iter().flat_map(|task| &task.idle).map(|(shard, why)| (*shard, *why))
     }
 
     #[track_caller]
@@ -307,6 +316,10 @@ impl World {
                 let packet = Packet { from, to: to.into(), message: request.into() };
                 self.transmit(packet, from == client(member));
             }
+        }
+        for (tag, shard, why) in step.idle {
+            let task = self.clients[place].tasks.get_mut(&tag).expect("it was begun");
+            task.idle.entry(shard).or_insert(why);
         }
         for (tag, done) in step.done {
             self.end_task(place, tag, done);
