@@ -14,9 +14,10 @@ const QUEUEING: Duration = Duration::from_millis(150);
 /// A limit starts here, and grows to this much more than twice what is in use.
 pub(super) const HEADROOM: u32 = 32;
 
-/// A shard's distance is its quickest round trip. It is forgotten by one part in so many of the time
-/// that passes, since routes change, but only up to a bound, since an overload may last.
-const DISTANCE_DRIFT: u32 = 200;
+/// A shard's distance is its quickest round trip. Routes change, so it grows by one part in so many of the time
+/// that passes, divided by the limit: the more we send, the likelier that a delay is our own queue. It is
+/// bounded, since an overload may last.
+const DISTANCE_DRIFT: f64 = 200.0;
 const FARTHEST: Duration = Duration::from_millis(500);
 
 /// For how long an answer, or the shedding of a request, says something about the present.
@@ -98,7 +99,8 @@ impl Gate {
     /// Notes a round trip, and returns its slack. Quick reads gain nothing while commits are slow.
     pub fn time(&mut self, trip: Trip, took: Duration, now: Timestamp) -> f64 {
         let latest = &mut self.latest[trip as usize];
-        let known = latest.map_or(FARTHEST, |it| it.distance + now.since(it.at) / DISTANCE_DRIFT);
+        let drift = |it: Sample| now.since(it.at).div_f64(DISTANCE_DRIFT * self.limit);
+        let known = latest.map_or(FARTHEST, |it| it.distance + drift(it));
         let sample = Sample { at: now, took, distance: known.min(FARTHEST).min(took) };
         *latest = Some(sample);
         self.recent(now).map(|it| it.slack().max(0.0)).fold(sample.slack(), f64::min)
@@ -157,6 +159,20 @@ mod tests {
         let commits_take = |trip, ms| if trip == Trip::Commit { ms } else { 1 };
         assert!(settles_at(gate, &trips, |trip, _| commits_take(trip, 400)) > 2_000);
         assert!(settles_at(gate, &trips, |trip, used| commits_take(trip, 400 + used)) < 200);
+    }
+
+    #[test]
+    fn a_route_that_has_grown_much_longer_is_not_taken_for_a_queue_for_ever() {
+        let (mut gate, took) = (Gate::default(), Duration::from_millis(200));
+        gate.time(Trip::Commit, Duration::ZERO, NOW);
+        for now in (0..150).map(|round| NOW + took * round) {
+            gate.used = (gate.limit as u32).min(2_000);
+            for _ in 0..gate.used {
+                let slack = gate.time(Trip::Commit, took, now);
+                gate.adjust(slack, 1_000);
+            }
+        }
+        assert!(gate.limit > 2_000.0, "{} after 30 s", gate.limit);
     }
 
     #[test]
