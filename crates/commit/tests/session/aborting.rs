@@ -154,7 +154,7 @@ fn a_refused_author_reaches_a_certain_abort_just_after_the_grace() {
 
     script.aborts(0, &ALL, Reason::Abandoned);
     script.step();
-    let (reason, refusal) = (Some(Reason::Abandoned), Some(Refusal::Throttled));
+    let (reason, refusal) = (Some(Reason::Throttled), Some(Refusal::Throttled));
     assert_eq!(script.done, [Done::Aborted { reason, refusal }]);
 }
 
