@@ -74,7 +74,8 @@ async def run_hospital(hospital: aio.Client) -> None:
             waiting.add(claim)
 
     while waiting:
-        changed = ClaimId.from_key((await anext(statuses)).key)
+        stored = ClaimId.from_key((await anext(statuses)).key)
+        changed = (await hospital.save(harbor.revealed(stored))).value
         for claim in [claim for claim in waiting if claim.patient == changed.patient]:
             response = (await hospital.save(fhir.inquire(claim))).value
             if "payment" in response or is_owed_nothing(response):

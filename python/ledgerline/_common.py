@@ -38,10 +38,13 @@ def _as_bytes(value: bytes | str) -> bytes:
 
 
 class BaseClient:
-    def __init__(self, charter: Charter | Path, key: Path) -> None:
-        """Reads the charter and the member's key. It dials no one until its first call."""
+    def __init__(self, charter: Charter | Path, key: Path, keyring: Path | None = None) -> None:
+        """Reads the charter and the member's key. It dials no one until its first call.
+
+        The member's keyring, if it has one, is by default beside the key, as `.keyring`.
+        """
         given = charter if isinstance(charter, Charter) else Charter(charter)
-        self._native = _native.Client(given, key)
+        self._native = _native.Client(given, key, keyring)
         weakref.finalize(self, self._native.flush)
 
     @property

@@ -288,7 +288,19 @@ def pay(claim: ClaimId) -> Operation[int]:
     """The insurer pays the hospital what its ruling says, and learns how much that is."""
 
 def coordinate(claim: ClaimId, *, region: str, patient: str, payer: str) -> Operation[int]:
-    """The insurer passes the patient's share to the patient's other plan, and learns the amount."""
+    """The insurer passes the patient's share to the patient's other plan, and learns the amount.
+
+    `patient` is the `reference` that a hospital has made.
+    """
+
+def reference(*, payer: str, patient: str) -> Operation[str]:
+    """What the ledger calls an insurer's patient. Only it and its hospitals can tell."""
+
+def revealed(claim: ClaimId) -> Operation[ClaimId]:
+    """A claim whose key came from `scan` or `feed`, with its patient's id for the pseudonym."""
+
+def stored_key(key: str) -> Operation[str]:
+    """A key or a prefix with its patient's pseudonym, as `get`, `scan` and `feed` take it."""
 
 def read_bills(text: str, directory: str) -> tuple[list[Bill], list[str]]: ...
 def receive(text: str) -> Operation[None]: ...
@@ -320,7 +332,9 @@ class Feed(Generic[_T]):
 
 @final
 class Client:
-    def __new__(cls, charter: Charter, key: str | os.PathLike[str]) -> Self: ...
+    def __new__(
+        cls, charter: Charter, key: str | os.PathLike[str], keyring: str | os.PathLike[str] | None
+    ) -> Self: ...
     def name(self) -> str: ...
     def charter(self) -> Charter: ...
     def clock_ahead(self) -> float: ...

@@ -27,9 +27,11 @@ pub struct Client {
 impl Client {
     /// It dials no one yet, so it does not hold up an event loop.
     #[new]
-    fn new(charter: &Charter, key: PathBuf) -> Result<Client, Failure> {
+    fn new(charter: &Charter, key: PathBuf, keyring: Option<PathBuf>) -> Result<Client, Failure> {
+        let keyring = keyring.unwrap_or_else(|| rust::secrecy::Keyring::beside(&key));
         let (runtime, key) = (Runtime::of_this_process()?, rust::read_key(key)?);
         let client = runtime.tokio()?.block_on(rust::Client::connect(charter.0.clone(), &key))?;
+        client.vault().use_keyring(keyring).map_err(invalid)?;
         Ok(Client { runtime, client })
     }
 
@@ -63,7 +65,7 @@ impl Client {
         batch_on: Option<String>,
         prove: bool,
     ) -> PyResult<Call> {
-        let batch_on = batch_on.map(Key::from);
+        let batch_on = batch_on.map(|key| ledgerline_harbor::queue_key(&self.client, key.into()));
         let mut options =
             Options { idempotency_key, request, batch_on, prove, ..Options::default() };
         if let Some(seconds) = timeout {

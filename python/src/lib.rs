@@ -21,8 +21,8 @@ mod _native {
         feed::{Change, Feed},
         harbor::{
             Arrival, Bill, ClaimId, Line, Operation, Ruling, accept, account_key, adjudicate,
-            coordinate, correct, deny, enrol, offer, pay, read_bills, receive, refund, reverse,
-            settle, story, submit, void,
+            coordinate, correct, deny, enrol, offer, pay, read_bills, receive, reference, refund,
+            revealed, reverse, settle, stored_key, story, submit, void,
         },
         proof::{Charter, Proof, verify},
         transaction::Transaction,

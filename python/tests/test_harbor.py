@@ -1,4 +1,5 @@
 import json
+import os
 from dataclasses import dataclass
 from decimal import Decimal
 from typing import Any
@@ -89,8 +90,27 @@ def test_a_plain_claim_is_settled_and_passed_on(
     with pytest.raises(KeyReused):
         parties.insurer.save(harbor.adjudicate(claim), idempotency_key=name)
     cluster.client("m6").save(harbor.enrol(region="r1", patient=name, payer="m6"))
-    passed = parties.insurer.save(harbor.coordinate(claim, region="r1", patient=name, payer="m6"))
+    with pytest.raises(HarborError, match="cannot name another's patient"):
+        parties.insurer.save(harbor.coordinate(claim, region="r1", patient=name, payer="m6"))
+    cluster.client("m6").save(harbor.offer(payer="m6", provider="m60", fees={"73721": 1}))
+    other = parties.hospital.save(harbor.reference(payer="m6", patient=name)).value
+    passed = parties.insurer.save(harbor.coordinate(claim, region="r1", patient=other, payer="m6"))
     assert passed.value == 400_00
+
+
+def test_no_replica_has_a_patients_id_or_document(
+    cluster: Cluster, parties: Parties, name: str
+) -> None:
+    claim = ClaimId(region="r0", patient=name, provider="m60", payer="m5", id=1)
+    document, control = os.urandom(16), os.urandom(16)
+    parties.hospital.save(harbor.submit(claim, [Line("73721", 100)], document=document))
+    parties.hospital.transact(lambda it: it.put("rec/r0/control/1", control))
+    stored = parties.hospital.save(harbor.stored_key(claim.key)).value
+    assert parties.insurer.get(stored) is not None
+    assert parties.insurer.save(harbor.revealed(ClaimId.from_key(stored))).value == claim
+    logs = (path.read_bytes() for path in cluster.folder.glob("data/s0-*/log/*.segment"))
+    found = {it for log in logs for it in (name.encode(), document, control) if it in log}
+    assert found == {control}
 
 
 def test_a_fhir_claim_is_billed_once_and_paid_once(

@@ -179,8 +179,9 @@ impl Member {
 
 fn propose(outline: &Path, current: &Current, delay: Duration, out: &Path) -> anyhow::Result<()> {
     let begins = Timestamp::from(SystemTime::now()) + delay;
-    let mut terms = outline::read(outline, begins)?;
-    if let Some(charter) = current.read()? {
+    let earlier = current.read()?;
+    let mut terms = outline::read(outline, begins, earlier.as_ref())?;
+    if let Some(charter) = earlier {
         let Terms { consortium, version, succeeds, level, founded, .. } =
             successor(&charter, delay)?;
         ensure!(

@@ -37,6 +37,9 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE", env = "LEDGERLINE_KEY", hide_env_values = true)]
     key: PathBuf,
 
+    #[command(flatten)]
+    keyring: crate::keyring::KeyringFile,
+
     /// Any address but loopback needs --tls-certificate or --behind-proxy.
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7600")]
     listen: SocketAddr,
@@ -136,12 +139,22 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 async fn serve(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { charter, key, listen, directory, access_log, transport, tokens } = arguments;
+    let Arguments {
+        charter,
+        key: key_file,
+        keyring,
+        listen,
+        directory,
+        access_log,
+        transport,
+        tokens,
+    } = arguments;
     let tls = transport.tls(listen)?;
     let directory = directory.map(|path| crate::shell::read_file(&path, Directory::from_json));
     let directory = directory.transpose()?.unwrap_or_default();
-    let key = read_key(key)?;
+    let key = read_key(&key_file)?;
     let client = Client::connect(Arc::new(read_charter(charter)?), &key).await?;
+    keyring.give(&client, &key_file)?;
     // Harbor's tables may have come with a later charter. In an outage it must start all the same.
     if !runs_harbor(&client) {
         _ = client.learn_charter(CHARTER_AWAITED_FOR).await;
@@ -166,7 +179,7 @@ async fn serve(arguments: Arguments) -> anyhow::Result<()> {
 fn runs_harbor(client: &Client) -> bool {
     let tables = &client.charter().terms().tables;
     let is_there = |pattern: &String| tables.iter().any(|table| table.pattern == *pattern);
-    ledgerline_harbor::tables().iter().all(|ours| is_there(&ours.pattern))
+    ledgerline_harbor::claims_tables().iter().all(|ours| is_there(&ours.pattern))
 }
 
 /// With routes for claims, and claims in its console, if the consortium has any.
@@ -177,7 +190,8 @@ pub fn gateway(client: Client, key: &SecretKey, access: Access, directory: Direc
     }
     let routes = harbor::routes(client.clone()).merge(fhir::routes(client.clone(), directory));
     let open = harbor::open_routes(&routes).merge(fhir::open_routes());
-    let application = Application { routes, open, wrap: fhir::with_outcomes };
+    let application =
+        Application { stored_key: harbor::stored_key, routes, open, wrap: fhir::with_outcomes };
     gateway.with_application(application).with_panel(claims::panel(client))
 }
 

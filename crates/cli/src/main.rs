@@ -8,6 +8,7 @@ mod dev;
 mod gateway;
 mod help;
 mod keygen;
+mod keyring;
 mod levels;
 mod liar;
 mod money;

@@ -9,6 +9,7 @@ mod failure;
 mod fhir;
 mod filing;
 mod import;
+mod keys;
 mod list;
 mod member;
 mod mirror;
@@ -58,6 +59,8 @@ pub enum Command {
     X12(Invocation<x12::Arguments>),
     /// Keep your claims, lines, rulings and payments in SQLite or PostgreSQL.
     Mirror(Invocation<mirror::Arguments>),
+    /// Rotate and recover the keys that encrypt your claims, and erase claims by destroying keys.
+    Keys(Invocation<keys::Arguments>),
     /// Learn whether a transaction was saved, and get its proof.
     Outcome(Invocation<outcome::Arguments>),
     /// Get a transaction's receipt: its place under every touched shard's seal. Keep it for disputes.
@@ -92,6 +95,7 @@ pub fn run(command: Command) -> ExitCode {
         Command::Fhir(invocation) => invocation.run(fhir::run),
         Command::X12(invocation) => invocation.run(x12::run),
         Command::Mirror(invocation) => invocation.run_at_once(mirror::run),
+        Command::Keys(invocation) => invocation.run(keys::run),
         Command::Outcome(invocation) => invocation.run_at_once(outcome::outcome),
         Command::Receipt(invocation) => invocation.run_at_once(outcome::receipt),
         Command::Audit(invocation) => invocation.run(audit::run),

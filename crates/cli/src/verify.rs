@@ -9,13 +9,17 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use borsh::BorshDeserialize;
+use ledgerline_client::secrecy::Secret;
 use ledgerline_gateway::json::{Base64, Lie, Verdict};
+use ledgerline_harbor::Split;
 use ledgerline_protocol::{
-    Charter, Contradiction, Header, Proof, ProofKind, Submission, Verifier, decode, limits,
+    Charter, Contradiction, Header, Key, Proof, ProofKind, Submission, Verifier, Write, decode,
+    limits,
 };
 use ledgerline_transport::{read_charter, read_key};
 use serde_json::json;
 
+use crate::keyring::parse_secret;
 use crate::shell::DEVELOPMENT_CHARTER;
 use crate::shell::output::{ascii_json, say, say_json};
 
@@ -37,6 +41,10 @@ pub struct Arguments {
     /// The key with which a gateway encrypted the parts. With --json, they are printed decrypted.
     #[arg(long, value_name = "FILE", requires = "parts")]
     decrypt_with: Option<PathBuf>,
+
+    /// Show the one body in the parts that this opens. `claim disclose` prints it.
+    #[arg(long, value_name = "SECRET", requires = "parts", value_parser = parse_secret)]
+    open: Option<Secret>,
 
     /// Accept only a receipt, as you should in a dispute. Two leaked keys can forge any other proof.
     #[arg(long, conflicts_with = "contradiction")]
@@ -107,15 +115,30 @@ fn check_proof(
         ensure!(parts.header == proof.header, "the parts are of another transaction");
         ensure!(parts.is_whole(), "the parts are not the ones that were committed");
     }
+    let opened = arguments.open.as_ref().zip(parts.as_ref());
+    let opened = opened.map(|(secret, parts)| open(parts, secret)).transpose()?;
     if arguments.json {
         let decrypted = arguments.decrypt_with.as_ref().and(parts.as_ref()).map(Base64::of);
-        return Ok(ascii_json(
-            &Verdict::valid(charter, &proof, parts.as_ref()).with_parts(decrypted),
-        ));
+        let verdict = Verdict::valid(charter, &proof, parts.as_ref()).with_parts(decrypted);
+        let Some((key, body)) = opened else { return Ok(ascii_json(&verdict)) };
+        let mut verdict = json!(verdict);
+        verdict["opened"] = json!({ "key": key.as_str(), "base64": Base64(body) });
+        return Ok(ascii_json(&verdict));
     }
     let mut lines = words::proof(charter, &proof);
     lines.extend(parts.iter().flat_map(|parts| words::parts(charter, parts, arguments.full)));
+    lines.extend(opened.map(|(key, body)| {
+        format!("The secret opens {}: \"{}\"", key.as_str().escape_debug(), body.escape_ascii())
+    }));
     Ok(lines.join("\n"))
+}
+
+fn open(parts: &Submission, secret: &Secret) -> anyhow::Result<(Key, Vec<u8>)> {
+    let opened = parts.parts.iter().flat_map(|(_, part)| part.writes()).find_map(|(key, write)| {
+        let Write::Put(value) = write else { return None };
+        Some((key.clone(), Split::of(key, value).open_with(secret)?))
+    });
+    opened.context("that secret opens nothing in the parts")
 }
 
 fn decrypt(parts: &[u8], header: &Header, key: &Path) -> anyhow::Result<Submission> {

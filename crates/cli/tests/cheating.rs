@@ -30,7 +30,7 @@ fn plan() -> Plan {
 async fn start(plan: &Plan) -> (TestCluster, Exchange, ClaimId) {
     let cluster = TestCluster::start(plan);
     let exchange = Exchange::open(&cluster).await;
-    let claim = exchange.claim("r0", "ada", 1);
+    let claim = exchange.stored_claim("r0", "ada", 1);
     exchange.cover(&claim.coverage(), true, 0).await;
     save(&exchange.hospital, submit(&claim)).await.unwrap();
     (cluster, exchange, claim)
@@ -170,7 +170,7 @@ async fn check_contracts(plan: &Plan) -> usize {
 
     let mut most_shards = 0;
     for region in ["r0", "r1", "r2"] {
-        let claim = exchange.claim(region, "bob", 1);
+        let claim = exchange.stored_claim(region, "bob", 1);
         exchange.cover(&claim.coverage(), true, 0).await;
         let submitted = save(hospital, submit(&claim)).await.unwrap();
         let adjudicated = save(insurer, adjudicate(&claim)).await.unwrap();
@@ -242,7 +242,7 @@ fn rulings_under_a_long_offer(exchange: &Exchange, codes: usize) -> Submission {
     let bill = Claim { lines: vec![Line::new("free", 1); 9], offer: 1, ..Claim::default() };
     let ruling =
         Response { lines: vec![LineRuling::default(); 9], left: None, document: Vec::new() };
-    for claim in (1..=300).map(|id| exchange.claim("r0", "bob", id)) {
+    for claim in (1..=300).map(|id| exchange.stored_claim("r0", "bob", id)) {
         draft.read(claim.contract().offer_key(1), &made_up(fees(1).to_value()));
         draft.read(claim.claim_key(), &made_up(bill.to_value()));
         draft.read(claim.status_key(), &made_up("stage=approved".into()));
@@ -329,7 +329,10 @@ async fn coverage_can_be_looked_up_but_not_listed() {
     let mut direct = Direct::connect(&cluster, snoop.member().0);
     let shard = cluster.charter().locate(&key).unwrap().shard;
     for replica in shard.replicas().filter(|replica| replica.seat.index() != usize::from(shard.0)) {
-        let range = Target::Range { range: KeyRange::prefix("coverage/r0/ada/").into(), limit: 10 };
+        let range = Target::Range {
+            range: KeyRange::prefix(format!("coverage/r0/{}/", claim.patient)).into(),
+            limit: 10,
+        };
         assert_eq!(direct.read(replica, range), Err(Refusal::Denied(Violation::MayNotRead)));
     }
     let mut own = patiently(|| exchange.insurer.feed("coverage", Start::Oldest)).await.unwrap();
@@ -344,7 +347,7 @@ async fn each_party_lists_its_own_claims_by_stage_and_date_in_pages() {
     let Exchange { insurer, hospital, other_hospital, .. } = &exchange;
     let mut paid = Vec::new();
     for (id, region) in (1..=7).zip(["r0", "r1", "r2"].iter().cycle()) {
-        let claim = exchange.claim(region, "bob", id);
+        let claim = exchange.stored_claim(region, "bob", id);
         exchange.cover(&claim.coverage(), true, 0).await;
         save(hospital, submit_for(&claim, 100)).await.unwrap();
         save(insurer, adjudicate(&claim)).await.unwrap();

@@ -36,5 +36,5 @@ fn the_demo_runs_to_its_end_and_the_command_that_it_prints_works() {
 
     let verify = ledgerline(story.lines().last().unwrap().split_whitespace().skip(1));
     assert!(verify.status.success(), "{}", String::from_utf8_lossy(&verify.stderr));
-    assert!(String::from_utf8_lossy(&verify.stdout).contains("payment/r0/ada/"));
+    assert!(String::from_utf8_lossy(&verify.stdout).contains("payment/r0/~"));
 }

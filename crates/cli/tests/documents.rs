@@ -32,6 +32,16 @@ fn the_page_on_secondary_claims() {
 }
 
 #[test]
+fn the_privacy_page() {
+    check("docs/privacy.md");
+}
+
+#[test]
+fn the_page_on_keyrings() {
+    check("docs/keyrings.md");
+}
+
+#[test]
 fn the_x12_page() {
     check("docs/x12.md");
 }

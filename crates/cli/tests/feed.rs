@@ -80,8 +80,13 @@ async fn an_insurer_learns_of_each_of_its_claims_once_and_of_no_one_elses() {
         expected.push((claim, saved.expect_commit().proof.header.stamp()));
     }
     let malformed = exchange.claim("r1", "bo", 6);
-    let rivals = ClaimId { payer: exchange.other_insurer.name().into(), ..malformed.clone() };
-    let keys = [malformed.claim_key(), rivals.claim_key(), "claim/r0/bo/m2/m0/07".into()];
+    let stored = exchange.stored_claim("r1", "bo", 6);
+    let rivals = ClaimId { payer: exchange.other_insurer.name().into(), ..stored.clone() };
+    let keys = [
+        stored.claim_key(),
+        rivals.claim_key(),
+        format!("claim/r0/{}/m2/m0/07", stored.patient).into(),
+    ];
     let (contract, schedule) = (rivals.contract(), FeeSchedule::default());
     save(
         &exchange.other_insurer,

@@ -10,8 +10,8 @@ use common::{TestCluster, patiently};
 use ledgerline_client::{Client, Error as LedgerError, Saved, Transaction};
 use ledgerline_cluster::Plan;
 use ledgerline_harbor::{
-    Claim, ClaimId, Coordinate, CoverageId, Error, Line, Link, Operation, Record, Referral, Ruling,
-    Stage, Status, Submit, account_key,
+    Claim, ClaimId, Coordinate, Error, Line, Link, Operation, Record, Referral, Ruling, Stage,
+    Status, Submit, account_key,
 };
 use ledgerline_protocol::{Key, KeyRange, Refusal, Target, Value, Version, Violation};
 
@@ -19,7 +19,7 @@ use ledgerline_protocol::{Key, KeyRange, Refusal, Target, Value, Version, Violat
 async fn start() -> (TestCluster, Exchange, ClaimId) {
     let cluster = TestCluster::start(&Plan::new(2, 8));
     let exchange = Exchange::open(&cluster).await;
-    let claim = exchange.claim("r0", "ada", 1);
+    let claim = exchange.stored_claim("r0", "ada", 1);
     exchange.cover(&claim.coverage(), true, 5_000).await;
     (cluster, exchange, claim)
 }
@@ -33,6 +33,7 @@ async fn start_adjudicated() -> (TestCluster, Exchange, ClaimId) {
 
 async fn read<R: Record>(client: &Client, key: Key) -> Option<R> {
     let value = patiently(|| client.get(&key)).await.unwrap()?;
+    let (value, _) = ledgerline_harbor::opened(client.vault(), &key, value).await.unwrap();
     Some(R::from_value(&value).unwrap())
 }
 
@@ -112,10 +113,9 @@ async fn a_claim_is_submitted_adjudicated_paid_and_passed_to_another_region() {
     assert_eq!(stage(&exchange, &claim).await, Some(Stage::Paid));
     assert_eq!(exchange.balances().await, [-4_000, 0, 4_000]);
 
-    let payer = other_insurer.name().to_owned();
-    let secondary = CoverageId { region: "r1".into(), payer, ..claim.coverage() };
+    let secondary = exchange.other_plan("r1", "ada").await;
     exchange.cover(&secondary, true, 0).await;
-    let referral = Some(Referral { plan: secondary.digest(), first: claim.id });
+    let referral = Some(Referral { plan: secondary.coverage_key().to_string(), first: claim.id });
     let coordinate = Coordinate { claim: claim.clone(), secondary, note: Vec::new() };
     let coordinated = save(insurer, coordinate.clone()).await.unwrap();
     assert_touches(&coordinated, "claim coverage response", "account account link");
@@ -142,7 +142,7 @@ async fn claims_that_earn_nothing_move_no_money() {
 
     let unlisted = save(hospital, Submit::new(claim.clone(), vec![Line::new("8", 1)])).await;
     assert!(matches!(unlisted, Err(Error::NoFee(_))), "{unlisted:?}");
-    let lapsed = exchange.claim("r1", "bob", 1);
+    let lapsed = exchange.stored_claim("r1", "bob", 1);
     exchange.cover(&lapsed.coverage(), false, 0).await;
     assert!(matches!(save(hospital, submit(&lapsed)).await, Err(Error::NotCovered)));
 
@@ -153,7 +153,7 @@ async fn claims_that_earn_nothing_move_no_money() {
     assert_eq!(save(insurer, pay(&claim)).await.unwrap().value, 0);
 
     // A hospital that skips the eligibility check, for someone who was never enrolled.
-    let invented = exchange.claim("r1", "nobody", 1);
+    let invented = exchange.stored_claim("r1", "nobody", 1);
     let bill = Claim { lines: vec![Line::new(PROCEDURE, 9_000)], offer: 1, ..Claim::default() };
     let file = |transaction: &Transaction| {
         transaction.create(invented.claim_key(), bill.to_value());
@@ -244,7 +244,7 @@ async fn every_replica_keeps_a_claim_from_all_but_its_two_parties() {
                 assert!(party.read(replica, Target::Key(key.clone())).is_ok());
                 assert_eq!(snoop.read(replica, Target::Key(key.clone())), refused, "{key}");
             }
-            let range = KeyRange::prefix("claim/r0/ada/");
+            let range = KeyRange::prefix(format!("claim/r0/{}/", claim.patient));
             assert_eq!(
                 snoop.read(replica, Target::Range { range: range.into(), limit: 10 }),
                 refused

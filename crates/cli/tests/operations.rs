@@ -107,12 +107,12 @@ async fn only_the_read_log_names_a_patient_and_it_says_who_read_what() {
     let address = start_watched(&mut cluster, watched);
     start_peers(&mut cluster, watched);
     let exchange = Exchange::open(&cluster).await;
-    let claim = exchange.claim("r0", PATIENT, 1);
+    let claim = exchange.stored_claim("r0", PATIENT, 1);
     exchange.cover(&claim.coverage(), true, 0).await;
     save(&exchange.hospital, submit(&claim)).await.unwrap();
     cluster.wait_until_sealed();
 
-    let (key, scanned) = (claim.claim_key(), format!("claim/r0/{PATIENT}/m2/m0/"));
+    let (key, scanned) = (claim.claim_key(), format!("claim/r0/{}/m2/m0/", claim.patient));
     Direct::connect(&cluster, 1).read(watched, Target::Key(key.clone())).unwrap_err();
     let through = cluster.health(watched).unwrap().applied;
     let from = Place::start_of(Epoch(1));
@@ -150,6 +150,11 @@ async fn only_the_read_log_names_a_patient_and_it_says_who_read_what() {
     ];
     moving.iter().for_each(|name| eventually(name, || metric(&address, name) > Some(0.0)));
     for said in [get(&address, "/metrics").1, cluster.log(watched)] {
-        assert!(!said.contains(PATIENT) && !said.contains("the bill"), "{said}");
+        assert!(
+            !said.contains(&claim.patient)
+                && !said.contains("procedures=")
+                && !said.contains("the bill"),
+            "{said}"
+        );
     }
 }

@@ -56,6 +56,7 @@ pub use api::outcome::Outcome;
 pub use api::snapshot::Snapshot;
 pub use api::status::{ClusterStatus, ReplicaStatus, ShardStatus};
 pub use api::transaction::Transaction;
+pub use attempt::holding::hides_names;
 pub use attempt::{Options, Saved};
 pub use error::{Error, Expiry, Outage};
 pub use ledgerline_protocol::{

@@ -60,7 +60,16 @@ impl Transaction {
     }
 }
 
-impl Vault<'_> {
+impl<'a> Vault<'a> {
+    pub fn client(self) -> &'a Client {
+        self.client
+    }
+
+    /// Whose it is.
+    pub fn member(self) -> &'a str {
+        self.client.name()
+    }
+
     /// Whether the charter that is in force has the table for encryption.
     pub fn encrypts(self) -> bool {
         has_table(self.client.charter().at(self.client.now()), CIPHER_KEYS)

@@ -141,7 +141,7 @@ pub async fn commit(
     shared: State,
     Extension(caller): Extension<Caller>,
     headers: HeaderMap,
-    Body(commit): Body<Commit>,
+    Body(mut commit): Body<Commit>,
 ) -> Result<Json<Saved>, Problem> {
     at_most(limits::PART_KEYS, "reads", &commit.reads)?;
     at_most(limits::PART_SCANS, "scans", &commit.scans)?;
@@ -150,6 +150,15 @@ pub async fn commit(
     if !commit.scans.is_empty() {
         caller.may(Scope::Read)?;
     }
+    let written = commit.writes.iter_mut().map(|write| {
+        let (Write::Put { key, .. }
+        | Write::Create { key, .. }
+        | Write::Delete { key }
+        | Write::Add { key, .. }) = write;
+        key
+    });
+    let keys = written.chain(commit.reads.iter_mut().map(|read| &mut read.key)).collect();
+    shared.as_stored(keys).await?;
     let options = idempotency_key(&headers)?.map_or_else(Options::default, |key| {
         Options::idempotent(key).with_request(shared.client.request_to(|it| commit.write(it)))
     });

@@ -95,7 +95,7 @@ pub async fn feed(
     Extension(peer): Extension<Peer>,
     Extension(caller): Extension<Caller>,
     headers: HeaderMap,
-    Parameters(subscription): Parameters<Subscription>,
+    Parameters(mut subscription): Parameters<Subscription>,
 ) -> Result<Sse<impl Stream<Item = Result<Event, axum::Error>>>, Problem> {
     let _permit = shared.feeds.take(&caller.subject, 1)?;
     let start = match (single(&headers, "Last-Event-ID")?, subscription.start) {
@@ -104,6 +104,7 @@ pub async fn feed(
         (None, Beginning::Oldest) => Start::Oldest,
         (None, Beginning::Kept) => Start::Kept,
     };
+    shared.as_stored(vec![&mut subscription.prefix]).await?;
     let subscriber = Subscriber {
         feed: shared.client.feed(&subscription.prefix, start).await?,
         client: shared.client.clone(),

@@ -137,8 +137,9 @@ pub struct Record {
     responses((status = OK, description = "The writer, with its proof", body = Committed)))]
 pub async fn provenance(
     shared: State,
-    Parameters(record): Parameters<Record>,
+    Parameters(mut record): Parameters<Record>,
 ) -> Result<Json<Committed>, Problem> {
+    shared.as_stored(vec![&mut record.key]).await?;
     let (client, key) = (&shared.client, Key::from(record.key));
     let Entry::Record { stamp, .. } = client.entry(&key).await? else {
         return Err(Problem::new(ProblemType::NotFound, "the key holds no record").about(&key));

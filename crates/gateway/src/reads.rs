@@ -59,12 +59,14 @@ pub struct Get {
 #[utoipa::path(get, path = "/v1/get", tag = "Reading", params(Get),
     responses((status = OK, description = "What the key holds", body = Item)))]
 pub async fn get(shared: State, Parameters(get): Parameters<Get>) -> Result<Json<Item>, Problem> {
-    let (client, key) = (&shared.client, Key::from(get.key));
+    let mut key = get.key.clone();
+    shared.as_stored(vec![&mut key]).await?;
+    let (client, key) = (&shared.client, Key::from(key));
     let entry = match snapshot_at(client, get.epoch).await? {
         Some(snapshot) => snapshot.entry(&key).await?,
         None => client.entry(&key).await?,
     };
-    Ok(Json(Item::new(client, &key, &entry)))
+    Ok(Json(Item::new(client, &get.key.into(), &entry)))
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -90,9 +92,11 @@ pub struct Items {
 /// come to 8 MiB.
 #[utoipa::path(post, path = "/v1/get-many", tag = "Reading", request_body = GetMany,
     responses((status = OK, description = "What the keys hold", body = Items)))]
-pub async fn get_many(shared: State, Body(get): Body<GetMany>) -> Result<Json<Items>, Problem> {
+pub async fn get_many(shared: State, Body(mut get): Body<GetMany>) -> Result<Json<Items>, Problem> {
     at_most(limits::PART_KEYS, "keys", &get.keys)?;
     let client = &shared.client;
+    let given = Vec::from_iter(get.keys.iter().map(|key| Key::from(key.as_str())));
+    shared.as_stored(get.keys.iter_mut().collect()).await?;
     let keys: &[Key] = &get.keys.into_iter().map(Key::from).collect::<Vec<_>>();
     let read = |transaction: Transaction| async move {
         within_limit(keys.iter().map(|key| transaction.entry(key.clone()))).await
@@ -102,7 +106,7 @@ pub async fn get_many(shared: State, Body(get): Body<GetMany>) -> Result<Json<It
         None if keys.is_empty() => Vec::new(),
         None => client.transact(read).await?.value,
     };
-    let items = keys.iter().zip(&entries).map(|(key, entry)| Item::new(client, key, entry));
+    let items = given.iter().zip(&entries).map(|(key, entry)| Item::new(client, key, entry));
     Ok(Json(Items { items: items.collect() }))
 }
 
@@ -152,8 +156,17 @@ pub struct Page {
 /// Read a page of the records under a prefix
 #[utoipa::path(post, path = "/v1/scan", tag = "Reading", request_body = Scan,
     responses((status = OK, description = "The first records in the range", body = Page)))]
-pub async fn scan(shared: State, Body(scan): Body<Scan>) -> Result<Json<Page>, Problem> {
+pub async fn scan(shared: State, Body(mut scan): Body<Scan>) -> Result<Json<Page>, Problem> {
     let limit = page_limit(scan.limit)?;
+    shared
+        .as_stored(
+            [&mut scan.prefix]
+                .into_iter()
+                .chain(&mut scan.after)
+                .chain(&mut scan.through)
+                .collect(),
+        )
+        .await?;
     let (client, range) = (&shared.client, &forms::range(&scan.prefix, &scan.after, &scan.through));
     let read = |transaction: Transaction| async move {
         transaction.read_range(range.clone(), limit).await

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::middleware::from_fn_with_state;
-use ledgerline_client::{Client, ClusterStatus, Error};
+use futures::future::BoxFuture;
+use ledgerline_client::{Client, ClusterStatus, Error, Key};
 use ledgerline_protocol::{PartsKey, SecretKey};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
@@ -61,11 +62,16 @@ pub struct Application {
     pub open: Router,
     /// Goes around the whole gateway, so that it can give errors in a form of its own.
     pub wrap: fn(Router) -> Router,
+    pub stored_key: StoredKey,
 }
+
+/// Turns a key or a prefix that a caller has given into the one that the ledger has.
+pub type StoredKey = for<'a> fn(&'a Client, &'a str) -> BoxFuture<'a, Result<Key, Problem>>;
 
 /// What every handler can reach.
 pub(crate) struct Shared {
     pub client: Client,
+    stored_key: Option<StoredKey>,
     pub parts_key: Arc<PartsKey>,
     pub access: Access,
     pub access_log: Option<AccessLog>,
@@ -82,12 +88,24 @@ pub(crate) struct Shared {
 
 pub(crate) type State = axum::extract::State<Arc<Shared>>;
 
+impl Shared {
+    /// Puts each of a caller's keys as the ledger has it.
+    pub async fn as_stored(&self, keys: Vec<&mut String>) -> Result<(), Problem> {
+        let Some(stored_key) = self.stored_key else { return Ok(()) };
+        for key in keys {
+            *key = stored_key(&self.client, key).await?.to_string();
+        }
+        Ok(())
+    }
+}
+
 impl Gateway {
     /// Whoever `access` lets in acts as the member of `client`, within the token's scopes. The `key` is
     /// that member's.
     pub fn new(client: Client, key: &SecretKey, access: impl Into<Access>) -> Gateway {
         let shared = Shared {
             client,
+            stored_key: None,
             parts_key: Arc::new(key.parts_key()),
             access: access.into(),
             access_log: None,
@@ -113,7 +131,8 @@ impl Gateway {
         self
     }
 
-    pub fn with_application(self, application: Application) -> Gateway {
+    pub fn with_application(mut self, application: Application) -> Gateway {
+        self.shared.stored_key = Some(application.stored_key);
         Gateway { application: Some(application), ..self }
     }
 

@@ -13,10 +13,10 @@ use crate::days::MIDNIGHT;
 use crate::document::Shown;
 use crate::operations::{expect, require};
 use crate::plan::{Plan, Uncovered};
-use crate::story::lineage;
+use crate::story::{opened_claim, opened_lineage};
 use crate::{
     Cents, Claim, ClaimId, Dated, Day, Denial, Error, FeeSchedule, Group, LineRuling, Operation,
-    Reason, Record, Response, Ruling, Stage, Status, origin, pricing,
+    Reason, Record, Response, Ruling, Stage, Status, bodies, origin, pricing,
 };
 
 /// X12's reason codes.
@@ -154,10 +154,11 @@ impl Operation for Adjudicate {
     }
 
     async fn run(&self, transaction: &Transaction) -> Result<Ruling, Error> {
-        let (id, coverage) = (&self.claim, self.claim.coverage());
+        let id = &self.claim.stored(transaction.vault()).await?;
+        let coverage = id.coverage();
         let ((lineage, offer), status, mut plan) = try_join!(
             async {
-                let lineage = lineage(transaction, id).await?;
+                let lineage = opened_lineage(transaction, id).await?;
                 let key = id.contract().offer_key(lineage[0].record.offer);
                 Ok((lineage, require::<Offered>(transaction, key).await?))
             },
@@ -171,7 +172,7 @@ impl Operation for Adjudicate {
         let is_denied = (1..=claim.lines.len()).all(|line| self.denial_of(line).is_some());
         let shown = if is_denied { Shown::or_bare(claim) } else { Shown::checked(&lineage)? };
         if !is_denied {
-            shown.check_patient(claim, id)?;
+            shown.check_patient(transaction.vault(), claim, id).await?;
         }
         let mut case =
             Case { lineage: &lineage, shown, offer, billed: lineage[lineage.len() - 1].at };
@@ -216,8 +217,13 @@ impl Operation for Adjudicate {
         let response = Response { lines, left: found, document: self.document.clone() };
         let ruling = response.ruling();
         let stage = if ruling == Ruling::Denied { Stage::Denied } else { Stage::Approved };
-        transaction.create(id.response_key(), response.to_value());
-        transaction.put(id.status_key(), Status { stage, note: self.note.clone() }.to_value());
+        bodies::create(transaction, id.response_key(), response.to_value()).await?;
+        bodies::put(
+            transaction,
+            id.status_key(),
+            Status { stage, note: self.note.clone() }.to_value(),
+        )
+        .await?;
         Ok(ruling)
     }
 }
@@ -235,7 +241,9 @@ pub(crate) async fn first_billed(
 
 /// A claim, and the fees that price it.
 pub async fn price(transaction: &Transaction, id: &ClaimId) -> Result<(Claim, FeeSchedule), Error> {
-    let claim: Claim = require(transaction, id.claim_key()).await?;
+    let id = &id.stored(transaction.vault()).await?;
+    let claim = opened_claim(transaction, id).await?.record;
+    claim.require_opened()?;
     let schedule = require(transaction, id.contract().offer_key(claim.offer)).await?;
     Ok((claim, schedule))
 }

@@ -12,10 +12,10 @@ use ledgerline_client::{Key, Transaction};
 use crate::adjudicating::first_billed;
 use crate::operations::{expect, find, require, transfer};
 use crate::plan::Plan;
-use crate::story::lineage;
+use crate::story::{lineage, opened_lineage};
 use crate::{
     Cents, Claim, ClaimId, Error, Operation, Payment, REVISIONS, Record, Refunded, Response, Stage,
-    Status, Submit, Voided,
+    Status, Submit, Voided, bodies,
 };
 
 /// The hospital withdraws a claim for good. It gives back what it still holds of any payment, and
@@ -32,7 +32,8 @@ impl Operation for Void {
     type Output = Cents;
 
     async fn run(&self, transaction: &Transaction) -> Result<Cents, Error> {
-        withdraw(transaction, &self.claim, None, &self.note).await
+        withdraw(transaction, &self.claim.stored(transaction.vault()).await?, None, &self.note)
+            .await
     }
 }
 
@@ -59,13 +60,14 @@ impl Operation for Correct {
 
     async fn run(&self, transaction: &Transaction) -> Result<Corrected, Error> {
         let Correct { replaces, with } = self;
-        let id = with.claim.numbered(*replaces);
-        let earlier = lineage(transaction, &id).await?;
+        let id = with.claim.numbered(*replaces).stored(transaction.vault()).await?;
+        let earlier = opened_lineage(transaction, &id).await?;
         let revision = earlier[0].record.revision;
         if revision >= REVISIONS {
             return Err(Error::Revisions);
         }
-        let returned = withdraw(transaction, &id, Some(with.claim.id), &with.note).await?;
+        let successor = with.claim.stored(transaction.vault()).await?.id;
+        let returned = withdraw(transaction, &id, Some(successor), &with.note).await?;
         let claim = Claim { replaces: Some(id.id), revision: revision + 1, ..with.draft() };
         Ok(Corrected { returned, allowed: with.file(transaction, claim, &earlier).await? })
     }
@@ -89,7 +91,7 @@ async fn withdraw(
     let refunded = refunded.map_or(0, |it| it.total);
     let returned = payment.map_or(0, |it| it.amount).saturating_sub(refunded);
     let (void, stage) = (Voided { returned, replaced_by, note: note.to_vec() }, Stage::Voided);
-    transaction.create(id.void_key(), void.to_value());
+    bodies::create(transaction, id.void_key(), void.to_value()).await?;
     transaction.put(id.status_key(), Status { stage, note: Vec::new() }.to_value());
     transfer(transaction, &id.provider, &id.payer, returned);
     Ok(returned)
@@ -114,7 +116,8 @@ impl Operation for Reverse {
     }
 
     async fn run(&self, transaction: &Transaction) -> Result<Cents, Error> {
-        let (id, coverage) = (&self.claim, self.claim.coverage());
+        let id = &self.claim.stored(transaction.vault()).await?;
+        let coverage = id.coverage();
         let (status, mut plan, lineage) = try_join!(
             require::<Status>(transaction, id.status_key()),
             Plan::read(transaction, &coverage),

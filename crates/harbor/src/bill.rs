@@ -126,6 +126,8 @@ impl Bill {
             return Ok(None);
         }
         let story = Story::read(transaction, id).await?;
+        // Their marks tell whether this entry is older than what stands.
+        story.versions.iter().try_for_each(|it| it.claim.record.require_opened())?;
         Ok((!matches!(by, Earlier::Namesake(_)) || self.has_named(&story)).then_some(story))
     }
 
@@ -167,9 +169,9 @@ impl Bill {
         }
         self.entry.delivery.note(transaction.client(), Options::default()).await?;
         self.as_original().run(transaction).await?;
-        Note::Claim(self.name).write(transaction, &Pointer::to(self.id()));
+        Note::Claim(self.name).write(transaction, &Pointer::to(self.id()))?;
         Note::Entry(self.entry.known.name)
-            .write(transaction, &(Pointer::to(self.id()), self.edition));
+            .write(transaction, &(Pointer::to(self.id()), self.edition))?;
         Ok(Billed { claim: self.id().clone(), effect: Effect::Submitted })
     }
 
@@ -313,7 +315,8 @@ impl Bill {
     async fn is_lost(&self, transaction: &Transaction, noted: Pointer) -> Result<bool, Error> {
         let claim = self.id().numbered(noted.id);
         let is_void = matches!(self.purpose, Purpose::Void(_));
-        let made = if is_void { claim.void_key() } else { claim.claim_key() };
+        let stored = claim.stored(transaction.vault()).await?;
+        let made = if is_void { stored.void_key() } else { stored.claim_key() };
         Ok(noted.is_to(&claim) && transaction.get(made).await?.is_none())
     }
 
@@ -396,6 +399,7 @@ async fn may_mean_a_late_charge(
 }
 
 async fn exists(transaction: &Transaction, id: &ClaimId) -> Result<bool, Error> {
+    let id = id.stored(transaction.vault()).await?;
     Ok(transaction.get(id.claim_key()).await?.is_some())
 }
 

@@ -10,8 +10,8 @@ use crate::days::{MIDNIGHT, Span};
 use crate::operations::{find, require};
 use crate::tables::declares;
 use crate::{
-    Calendar, Contract, ContractId, Dated, Day, Days, Error, FeeSchedule, OfferNumber, Operation,
-    Record, is_code, story,
+    Calendar, Contract, ContractId, Dated, Day, Days, Error, FeeSchedule, HOSPITAL, OfferNumber,
+    Operation, Record, is_code, story,
 };
 
 /// The insurer proposes all the fees for some days, in place of any offer that is still open.
@@ -96,6 +96,12 @@ impl Operation for Offer {
         if !self.schedule.fees.keys().all(|procedure| is_code(procedure)) {
             return Err(Error::BadProcedure);
         }
+        // It gives away the key of the insurer's pseudonyms.
+        let charter = transaction.client().charter();
+        let provider = charter.member_named(&self.contract.provider);
+        if provider.is_none_or(|it| charter.member(it).role != HOSPITAL) {
+            return Err(Error::Missing(HOSPITAL));
+        }
         let mut contract: Contract =
             find(transaction, self.contract.key()).await?.unwrap_or_default();
         contract.offered += 1;
@@ -106,6 +112,9 @@ impl Operation for Offer {
             false => return Err(Error::OldCharter("an offer's days")),
         };
         let offered = Offered { schedule: self.schedule.clone(), from: self.days.from, calendar };
+        if transaction.vault().hides_names() && self.contract.payer == client.name() {
+            transaction.give_pseudonyms(&self.contract.provider).await?;
+        }
         transaction.create(self.contract.offer_key(contract.offered), offered.to_value());
         transaction.put(self.contract.key(), contract.to_value());
         Ok(contract.offered)

@@ -121,12 +121,10 @@ async fn note_arrivals(
     let noted = parts.iter().map(|(name, _)| Note::Arrival(*name).read(transaction));
     let (noted, mut arrivals) = (try_join_all(noted).await?, BTreeMap::new());
     for (&(name, now), before) in parts.iter().zip(noted) {
-        arrivals.entry(name).or_insert_with(|| {
-            before.unwrap_or_else(|| {
-                Note::Arrival(name).write(transaction, &now);
-                now
-            })
-        });
+        if before.is_none() && !arrivals.contains_key(&name) {
+            Note::Arrival(name).write(transaction, &now)?;
+        }
+        arrivals.entry(name).or_insert(before.unwrap_or(now));
     }
     Ok(arrivals)
 }

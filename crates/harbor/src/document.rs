@@ -3,6 +3,8 @@
 //! A hospital can write a claim without our mapping. So a document that passes for an 837 or a FHIR
 //! Claim must be one that the mapping accepts, and must show what the claim bills. Any other is not read.
 
+use ledgerline_client::Vault;
+use ledgerline_client::secrecy::Locked;
 use ledgerline_x12::Remainder;
 
 use crate::{Cents, Claim, ClaimId, Dated, Day, Error, Line, Units, fhir, x12};
@@ -33,6 +35,7 @@ impl Shown {
     }
 
     pub fn read(claim: &Claim) -> Result<Shown, Error> {
+        claim.require_opened()?;
         let mut shown = Shown::bare(&claim.lines);
         if fhir::passes_for_claim(&claim.document) {
             let resource = fhir::shown_by(claim).map_err(Error::Document)?;
@@ -85,8 +88,16 @@ impl Shown {
     }
 
     /// Checks that the earlier plans' rulings are for the patient of the claim with this `id`.
-    pub fn check_patient(&self, claim: &Claim, id: &ClaimId) -> Result<(), Error> {
-        self.remainder.as_ref().map_or(Ok(()), |_| fhir::check_patient(&claim.document, id))
+    pub async fn check_patient(
+        &self,
+        vault: Vault<'_>,
+        claim: &Claim,
+        id: &ClaimId,
+    ) -> Result<(), Error> {
+        match self.remainder {
+            Some(_) => fhir::check_patient(&claim.document, &id.clone().revealed(vault).await?),
+            None => Ok(()),
+        }
     }
 
     /// What is left of each line once so much is `allowed` of it, unless the claim's own `left` settles that.
@@ -104,6 +115,9 @@ impl Shown {
     pub fn checked(lineage: &[Dated<Claim>]) -> Result<Shown, Error> {
         let (claim, earlier) = (&lineage[0].record, &lineage[1..]);
         let shown = Shown::read(claim)?;
+        // Only its document can tell the place of a version that states none.
+        let mut unplaced = earlier.iter().filter(|it| it.record.place.is_none());
+        unplaced.try_for_each(|it| it.record.require_opened())?;
         let place = claim.place.or(shown.place);
         let why = if shown.place.is_some_and(|it| Some(it) != place) {
             "it gives the plan another place than the claim states"
@@ -148,6 +162,13 @@ pub(crate) fn shows_other_plan(document: &[u8]) -> bool {
 }
 
 impl Claim {
+    pub(crate) fn require_opened(&self) -> Result<(), Error> {
+        self.unopened.map_or(Ok(()), |why| match why {
+            Locked::Garbled => Err(Error::Document(why.to_string())),
+            _ => Err(Error::Locked(why)),
+        })
+    }
+
     /// Its plan's place among the patient's, by its record or else by its document. The first is 1.
     pub fn place_in_order(&self) -> u8 {
         self.place.or_else(|| Shown::or_bare(self).place).unwrap_or(1)

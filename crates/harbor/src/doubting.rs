@@ -3,10 +3,10 @@
 use borsh::BorshSerialize;
 use ledgerline_client::{Key, Transaction};
 
-use crate::operations::require;
-use crate::{Adjudicate, Claim, Error, Operation, Ruling};
+use crate::story::opened_claim;
+use crate::{Adjudicate, Error, Operation, Ruling};
 
-/// The same request as its [`Adjudicate`], which also gives the claim's [doubts](Claim::doubts).
+/// The same request as its [`Adjudicate`], which also gives the claim's [doubts](crate::Claim::doubts).
 #[derive(Clone, Debug, BorshSerialize)]
 pub struct WithDoubts(pub Adjudicate);
 
@@ -21,7 +21,7 @@ impl Operation for WithDoubts {
 
     async fn run(&self, transaction: &Transaction) -> Result<Self::Output, Error> {
         let ruling = self.0.run(transaction).await?;
-        let claim: Claim = require(transaction, self.0.claim.claim_key()).await?;
-        Ok((ruling, claim.doubts()))
+        let id = self.0.claim.stored(transaction.vault()).await?;
+        Ok((ruling, opened_claim(transaction, &id).await?.record.doubts()))
     }
 }

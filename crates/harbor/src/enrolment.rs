@@ -3,11 +3,14 @@
 use std::time::SystemTime;
 
 use borsh::BorshSerialize;
-use ledgerline_client::{Fields, Transaction, Value};
+use ledgerline_client::{Fields, Key, Transaction, Value, Vault};
 use ledgerline_x12::PLACES;
 
 use crate::plan::{Period, Plan, Terms, micros};
-use crate::{Calendar, Coverage, CoverageId, Day, Days, Deductible, Error, Operation, Record};
+use crate::{
+    Calendar, Coverage, CoverageId, Day, Days, Deductible, Error, Operation, Record, Split,
+    encrypted_details,
+};
 
 /// The insurer starts, renews or ends a patient's plan. Both records go to the same shard.
 #[derive(Clone, Debug, BorshSerialize)]
@@ -69,11 +72,11 @@ impl Cover {
 }
 
 impl Enrol {
-    fn begin(&self, plan: &mut Plan, now: SystemTime) -> Result<(), Error> {
+    fn begin(&self, plan: &mut Plan, details: Vec<u8>, now: SystemTime) -> Result<(), Error> {
         let (today, earlier) = (Day::of(now), plan.periods.len());
         let (_, last) = self.days.or_from(if earlier == 0 { Day::FIRST } else { today })?;
         let terms = Terms { days: self.days, place: self.place, ends_after: None };
-        let deductible = self.deductible.clone();
+        let deductible = Deductible { details, ..self.deductible };
         plan.periods.push(Period { since: micros(now), active: true, deductible, terms });
         // One with no end lasts until another takes over, and does not come back.
         for number in (0..earlier).filter(|_| last >= today) {
@@ -83,6 +86,21 @@ impl Enrol {
             }
         }
         Ok(())
+    }
+
+    /// The coverage's details as they are to be stored: as they were `before`, if those say the same.
+    async fn details(
+        &self,
+        vault: Vault<'_>,
+        key: &Key,
+        before: Option<&Value>,
+    ) -> Result<Vec<u8>, Error> {
+        if let Some(before) = before.map(|value| Split::of(key, value))
+            && before.open(vault).await.is_ok_and(|it| it == self.coverage.details)
+        {
+            return Ok(before.body.into());
+        }
+        encrypted_details(vault, key, &self.coverage.details).await
     }
 
     /// Says whether that changes anything.
@@ -115,7 +133,7 @@ impl Operation for Enrol {
     type Output = ();
 
     async fn run(&self, transaction: &Transaction) -> Result<(), Error> {
-        let (id, now) = (&self.plan, transaction.client().now().date());
+        let (vault, now) = (transaction.vault(), transaction.client().now().date());
         if self.place.is_some_and(|place| !(1..=PLACES).contains(&place)) {
             return Err(Error::BadPlace);
         }
@@ -125,6 +143,7 @@ impl Operation for Enrol {
         if !self.coverage.active && (self.days.from.is_some() || self.place.is_some()) {
             return Err(Error::Ending);
         }
+        let id = &self.plan.stored(vault).await?;
         let mut plan = match Plan::read(transaction, id).await {
             Ok(Some(plan)) => plan,
             // Enrolling anew is how an insurer mends a record that its own software has spoilt.
@@ -132,13 +151,22 @@ impl Operation for Enrol {
             Err(error) => return Err(error),
         };
         let is_changed = match self.coverage.active {
-            true => self.begin(&mut plan, now).map(|()| true)?,
+            true => {
+                let details =
+                    encrypted_details(vault, &id.deductible_key(), &self.deductible.details)
+                        .await?;
+                self.begin(&mut plan, details, now).map(|()| true)?
+            }
             false => self.end(&mut plan, now),
         };
         let calendar = if plan.has_terms() { plan.calendar() } else { Calendar::default() };
-        let value = Cover { coverage: self.coverage.clone(), calendar }.to_value();
+        let before = transaction.get(id.coverage_key()).await?;
+        let details = self
+            .details(vault, &id.coverage_key(), before.as_ref().filter(|_| !is_changed))
+            .await?;
+        let value = Cover { coverage: Coverage { details, ..self.coverage }, calendar }.to_value();
         // Otherwise its coverage keeps the timestamp of the first ending.
-        if is_changed || transaction.get(id.coverage_key()).await?.as_ref() != Some(&value) {
+        if is_changed || before.as_ref() != Some(&value) {
             if !is_changed && let [.., last] = &plan.periods[..] {
                 let (deductible, terms) = (last.deductible.clone(), last.terms);
                 plan.periods.push(Period { since: micros(now), active: false, deductible, terms });

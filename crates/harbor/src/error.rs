@@ -1,5 +1,7 @@
 //! Why an operation was not saved.
 
+use ledgerline_client::VaultError;
+use ledgerline_client::secrecy::Locked;
 use ledgerline_x12::PLACES;
 
 use crate::{Cents, Day, LINES, OfferNumber, Procedure, REVISIONS, Stage};
@@ -10,6 +12,19 @@ use crate::{Cents, Day, LINES, OfferNumber, Procedure, REVISIONS, Stage};
 pub enum Error {
     #[error(transparent)]
     Ledger(#[from] ledgerline_client::Error),
+    #[error("a record is locked, since {0}")]
+    Locked(Locked),
+    #[error(
+        "one insurer cannot name another's patient: give the reference that a hospital has made with \
+         `ledgerline claim reference`"
+    )]
+    NoReference,
+    #[error(
+        "each insurer has its own pseudonym for a patient, so a prefix that names one must go on to the insurer"
+    )]
+    NoInsurer,
+    #[error("its key has no pseudonym in the place of its patient")]
+    NotStored,
     #[error("there is no such {0}")]
     Missing(&'static str),
     #[error("whoever wrote the {0} did not follow its format")]
@@ -95,4 +110,13 @@ pub enum Error {
         "it has been saved before, but for another patient or insurer than the directory now gives"
     )]
     Remapped,
+}
+
+impl From<VaultError> for Error {
+    fn from(error: VaultError) -> Error {
+        match error {
+            VaultError::Ledger(error) => Error::Ledger(error),
+            VaultError::Locked(why) => Error::Locked(why),
+        }
+    }
 }

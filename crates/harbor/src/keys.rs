@@ -6,6 +6,9 @@ use sha2::{Digest, Sha256};
 
 use crate::OfferNumber;
 
+/// Those that have one key for each claim.
+const TABLES: [&str; 6] = ["claim", "status", "response", "payment", "refund", "void"];
+
 /// A patient's plan with one insurer.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize)]
 pub struct CoverageId {
@@ -70,7 +73,7 @@ impl ClaimId {
         let [region, patient, provider, payer] =
             [region, patient, provider, payer].map(str::to_owned);
         let claim = ClaimId { region, patient, provider, payer, id: id.parse().ok()? };
-        let is_ours = ["claim", "status", "response", "payment", "refund", "void"].contains(&table);
+        let is_ours = TABLES.contains(&table);
         // "07" parses too, and would pass for claim 7.
         (is_ours && claim.key(table) == *key).then_some(claim)
     }
@@ -83,6 +86,11 @@ impl ClaimId {
         };
         let claim = format!("claim/{region}/{patient}/{provider}/{payer}/{id}");
         Some((ClaimId::from_key(&claim.into())?, secondary))
+    }
+
+    /// Those of all its records but links, its own first.
+    pub(crate) fn keys(&self) -> [Key; 6] {
+        TABLES.map(|table| self.key(table))
     }
 
     pub fn claim_key(&self) -> Key {

@@ -9,6 +9,7 @@
 mod adjudicating;
 mod amending;
 mod bill;
+mod bodies;
 mod contracts;
 mod days;
 mod delivery;
@@ -16,6 +17,7 @@ mod directory;
 mod document;
 mod doubting;
 mod enrolment;
+mod erasure;
 mod error;
 pub mod fhir;
 mod filing;
@@ -29,6 +31,7 @@ mod operations;
 pub mod origin;
 mod plan;
 mod pricing;
+mod pseudonyms;
 mod records;
 mod story;
 mod submitting;
@@ -38,12 +41,14 @@ pub mod x12;
 pub use adjudicating::{Adjudicate, price};
 pub use amending::{Correct, Corrected, Reverse, Void};
 pub use bill::{Bill, Billed, Bills, Effect};
+pub use bodies::{Split, encrypted, encrypted_details, opened};
 pub use contracts::{Accept, Offer};
 pub use days::{Calendar, Day, Days};
 pub use delivery::Delivery;
 pub use directory::{Directory, Organization, Patient};
 pub use doubting::WithDoubts;
 pub use enrolment::Enrol;
+pub use erasure::{Enrollee, Erase, Erasure, Hold, NotErased};
 pub use error::Error;
 pub use filing::Filing;
 pub use inbox::{Arrival, Inbox};
@@ -55,10 +60,13 @@ pub use listing::{claims_at, links, refunds};
 pub use obstacles::Obstacles;
 pub use operations::{Coordinate, Operation, Pay, Refund};
 pub use pricing::CROSSOVER_FEE;
+pub use pseudonyms::{queue_key, reference, stored_key};
 pub use records::{
     Cents, Claim, Contract, Coverage, Deductible, FeeSchedule, Link, OfferNumber, Payment,
     REVISIONS, Record, Referral, Refunded, Response, Ruling, Stage, Status, Voided,
 };
 pub use story::{Dated, Inquire, Source, Story, StoryForm, Version};
 pub use submitting::Submit;
-pub use tables::{HOSPITAL, INSURER, keep_contracts_everywhere, tables};
+pub use tables::{
+    AUDITOR, HOSPITAL, INSURER, admit_auditors, claims_tables, keep_contracts_everywhere, tables,
+};

@@ -36,6 +36,6 @@ pub(crate) fn contracts(client: &Client) -> Vec<ContractId> {
     charter.terms().members.iter().map(|member| with(&member.name)).collect()
 }
 
-fn is_insurer(client: &Client) -> bool {
+pub(crate) fn is_insurer(client: &Client) -> bool {
     client.charter().member(client.member()).role == INSURER
 }

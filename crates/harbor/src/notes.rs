@@ -1,11 +1,13 @@
 //! What a hospital remembers of what its billing systems have sent, in its own `request` table.
 //!
-//! That table is in no region, so a note holds only digests, numbers and times.
+//! That table is in no region, so a note holds only digests, numbers and times. Where there are pseudonyms its key
+//! is keyed and its value encrypted, or an operator could test guesses at a claim against those digests.
 //!
 //! Each note has a shard of its own. So once a lost shard has been loaded from a backup, any note may
 //! have outlived its claim, or be missing beside it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_client::secrecy::PrivateKey;
 use ledgerline_client::{IDEMPOTENCY_TABLE, Key, Transaction};
 use sha2::{Digest, Sha256};
 
@@ -71,21 +73,37 @@ pub(crate) enum Note<'a> {
 }
 
 impl Note<'_> {
-    fn key(self, transaction: &Transaction) -> Key {
-        let (hospital, name) = (transaction.client().name(), hex::encode(Name::of_all(&self).0));
-        format!("{IDEMPOTENCY_TABLE}/{hospital}/claim-{name}").into()
+    fn place(self, transaction: &Transaction) -> Result<(Key, Option<PrivateKey>), Error> {
+        let private = transaction.vault().private_key().map_err(Error::Locked)?;
+        let Name(name) = Name::of_all(&self);
+        let name = hex::encode(private.as_ref().map_or(name, |key| key.digest(&name)));
+        let hospital = transaction.client().name();
+        Ok((format!("{IDEMPOTENCY_TABLE}/{hospital}/claim-{name}").into(), private))
     }
 
     pub async fn read<T: BorshDeserialize>(
         self,
         transaction: &Transaction,
     ) -> Result<Option<T>, Error> {
-        let value = transaction.get(self.key(transaction)).await?;
-        value.map(|it| borsh::from_slice(&it).map_err(|_| Error::Malformed("note"))).transpose()
+        let (key, private) = self.place(transaction)?;
+        let Some(value) = transaction.get(&key).await? else { return Ok(None) };
+        let bytes =
+            private.map_or_else(|| Some(value.to_vec()), |it| it.open(key.as_str(), &value));
+        bytes.and_then(|it| borsh::from_slice(&it).ok()).map(Some).ok_or(Error::Malformed("note"))
     }
 
-    pub fn write(self, transaction: &Transaction, value: &impl BorshSerialize) {
-        transaction.create(self.key(transaction), encode(value));
+    pub fn write(
+        self,
+        transaction: &Transaction,
+        value: &impl BorshSerialize,
+    ) -> Result<(), Error> {
+        match self.place(transaction)? {
+            (key, Some(private)) => {
+                transaction.create(&key, private.encrypt(key.as_str(), encode(value)))
+            }
+            (key, None) => transaction.create(key, encode(value)),
+        }
+        Ok(())
     }
 
     /// Writes it unless it is there.
@@ -94,9 +112,9 @@ impl Note<'_> {
         transaction: &Transaction,
         value: impl BorshSerialize,
     ) -> Result<(), Error> {
-        if transaction.get(self.key(transaction)).await?.is_none() {
-            self.write(transaction, &value);
+        match transaction.get(self.place(transaction)?.0).await? {
+            Some(_) => Ok(()),
+            None => self.write(transaction, &value),
         }
-        Ok(())
     }
 }

@@ -3,14 +3,16 @@
 
 use borsh::BorshSerialize;
 use futures::try_join;
+use ledgerline_client::secrecy::is_pseudonym;
 use ledgerline_client::{Client, Key, Options, Saved, Transaction};
 
 use crate::enrolment::Cover;
+use crate::pseudonyms::require_stored;
 use crate::story::first_version;
 use crate::submitting::require_member;
 use crate::{
     CROSSOVER_FEE, Cents, ClaimId, CoverageId, Day, Error, Link, Payment, Record, Referral,
-    Refunded, Response, Ruling, Stage, Status, Voided, account_key,
+    Refunded, Response, Ruling, Stage, Status, Voided, account_key, bodies,
 };
 
 pub trait Operation: Sync + BorshSerialize {
@@ -34,12 +36,17 @@ pub trait Operation: Sync + BorshSerialize {
         None
     }
 
+    /// The same as the ledger has it, with which a batch takes fewer attempts.
+    fn batch_key(&self, client: &Client) -> Option<Key> {
+        self.batch_on().map(|key| crate::queue_key(client, key))
+    }
+
     /// Runs it, again after each conflict, until there is a proof.
     fn save(
         &self,
         client: &Client,
     ) -> impl Future<Output = Result<Saved<Self::Output>, Error>> + Send {
-        let options = Options { batch_on: self.batch_on(), ..Options::default() };
+        let options = Options { batch_on: self.batch_key(client), ..Options::default() };
         client
             .transact_with(options, move |transaction| async move { self.run(&transaction).await })
     }
@@ -67,7 +74,7 @@ impl Operation for Pay {
     type Output = Cents;
 
     async fn run(&self, transaction: &Transaction) -> Result<Cents, Error> {
-        let Pay { claim: id, note } = self;
+        let (id, note) = (self.claim.stored(transaction.vault()).await?, &self.note);
         let (response, status) = try_join!(
             require::<Response>(transaction, id.response_key()),
             require::<Status>(transaction, id.status_key()),
@@ -78,8 +85,13 @@ impl Operation for Pay {
         expect(&status, Stage::Approved)?;
 
         let paid = Status { stage: Stage::Paid, note: note.clone() };
-        transaction.create(id.payment_key(), Payment { amount, note: note.clone() }.to_value());
-        transaction.put(id.status_key(), paid.to_value());
+        bodies::create(
+            transaction,
+            id.payment_key(),
+            Payment { amount, note: note.clone() }.to_value(),
+        )
+        .await?;
+        bodies::put(transaction, id.status_key(), paid.to_value()).await?;
         transfer(transaction, &id.payer, &id.provider, amount);
         Ok(amount)
     }
@@ -99,7 +111,8 @@ impl Operation for Refund {
     type Output = Cents;
 
     async fn run(&self, transaction: &Transaction) -> Result<Cents, Error> {
-        let Refund { claim: id, amount, note } = self;
+        let Refund { claim, amount, note } = self;
+        let id = claim.stored(transaction.vault()).await?;
         let (payment, before, status) = try_join!(
             require::<Payment>(transaction, id.payment_key()),
             find::<Refunded>(transaction, id.refund_key()),
@@ -111,7 +124,7 @@ impl Operation for Refund {
             return Err(Error::Refundable(payment.amount.saturating_sub(before)));
         }
         let refunded = Refunded { total: before + amount, note: note.clone() };
-        transaction.put(id.refund_key(), refunded.to_value());
+        bodies::put(transaction, id.refund_key(), refunded.to_value()).await?;
         transfer(transaction, &id.provider, &id.payer, *amount);
         Ok(refunded.total)
     }
@@ -125,6 +138,7 @@ impl Operation for Refund {
 #[derive(Clone, Debug, BorshSerialize)]
 pub struct Coordinate {
     pub claim: ClaimId,
+    /// Where there are pseudonyms, its patient is a [reference](crate::reference).
     pub secondary: CoverageId,
     pub note: Vec<u8>,
 }
@@ -140,6 +154,11 @@ impl Operation for Coordinate {
             return Err(Error::SameInsurer);
         }
         require_member(transaction.client(), &secondary.payer, true)?;
+        let hides_names = transaction.vault().hides_names();
+        if hides_names && !is_pseudonym(&secondary.patient) {
+            return Err(Error::NoReference);
+        }
+        let id = &id.stored(transaction.vault()).await?;
         // Not the status, which a payment would change under it.
         let (response, void, coverage, (first, _)) = try_join!(
             require::<Response>(transaction, id.response_key()),
@@ -157,9 +176,11 @@ impl Operation for Coordinate {
             return Err(Error::NotCovered);
         }
 
-        let referral = Some(Referral { plan: secondary.digest(), first });
+        let plan =
+            if hides_names { secondary.coverage_key().to_string() } else { secondary.digest() };
+        let referral = Some(Referral { plan, first });
         let link = Link { balance, fee: CROSSOVER_FEE, referral, note: note.clone() };
-        transaction.create(id.link_key(&secondary.payer), link.to_value());
+        bodies::create(transaction, id.link_key(&secondary.payer), link.to_value()).await?;
         transfer(transaction, &id.payer, &secondary.payer, link.fee);
         Ok(link)
     }
@@ -169,6 +190,7 @@ pub(crate) async fn find<R: Record>(
     transaction: &Transaction,
     key: Key,
 ) -> Result<Option<R>, Error> {
+    require_stored(transaction.vault(), &key)?;
     let value = transaction.get(key).await?;
     value.map(|value| R::from_value(&value).ok_or(Error::Malformed(R::NAME))).transpose()
 }

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::fmt::{Display, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_client::secrecy::{Envelope, Locked};
 use ledgerline_client::{Fields, Value};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -171,6 +172,8 @@ pub struct Claim {
     /// Places it among the entries of the hospital's files, if it came in one. It means nothing to the insurer.
     pub mark: Option<String>,
     pub document: Vec<u8>,
+    /// Why its body is not known, if it is not. It then has no reference, document, modifiers or dates of lines.
+    pub unopened: Option<Locked>,
 }
 
 /// What no rule needs of a claim. It is the first line of the body, as JSON, or is left empty.
@@ -230,6 +233,8 @@ impl Record for Claim {
     /// No rule checks the details, so a claim is still a claim without them.
     fn from_value(bytes: &[u8]) -> Option<Self> {
         let (fields, body) = Fields::split(bytes)?;
+        let unopened = Envelope::is_marked(body).then_some(Locked::Garbled);
+        let body = if unopened.is_some() { &[] } else { body };
         let mut parts = body.splitn(2, |byte| *byte == b'\n');
         let (details, document) = match (parts.next()?, parts.next()) {
             ([], Some(document)) => (Details::default(), document),
@@ -262,6 +267,7 @@ impl Record for Claim {
             revision: fields.number("revision")?,
             reference: details.reference,
             mark: details.mark,
+            unopened,
             document: document.to_vec(),
         })
     }
@@ -414,7 +420,8 @@ pub struct Link {
 /// secondary one may be someone else's. This is the first line of the link's body, as JSON.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Referral {
-    /// The [digest](crate::CoverageId::digest) of the patient's plan with the secondary insurer.
+    /// The [digest](crate::CoverageId::digest) of the patient's plan with the secondary insurer. Where there are
+    /// pseudonyms it is that plan's stored key, until it is [revealed](Self::revealed).
     pub plan: String,
     /// The id of the claim's first version. Of the links that share it, only the last stands.
     pub first: u64,

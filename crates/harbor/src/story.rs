@@ -5,13 +5,15 @@ use std::time::SystemTime;
 
 use borsh::BorshSerialize;
 use futures::try_join;
-use ledgerline_client::{Charter, Entry, Key, Snapshot, Transaction};
+use ledgerline_client::secrecy::Locked;
+use ledgerline_client::{Charter, Entry, Key, Snapshot, Transaction, Vault};
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use crate::pseudonyms::require_stored;
 use crate::{
     Cents, Claim, ClaimId, Error, Line, LineRuling, Operation, Payment, Reason, Record, Refunded,
-    Response, Ruling, Stage, Status, Voided, origin,
+    Response, Ruling, Stage, Status, Voided, opened, origin,
 };
 
 /// A record, and the timestamp of the transaction that wrote it.
@@ -25,6 +27,8 @@ pub struct Dated<R> {
 pub trait Source: Sync {
     fn charter(&self) -> &Charter;
 
+    fn vault(&self) -> Vault<'_>;
+
     fn dated(
         &self,
         key: Key,
@@ -32,23 +36,33 @@ pub trait Source: Sync {
 }
 
 impl Source for Snapshot {
+    fn vault(&self) -> Vault<'_> {
+        self.client().vault()
+    }
+
     fn charter(&self) -> &Charter {
         self.client().charter()
     }
 
     async fn dated(&self, key: Key) -> Result<Option<Dated<ledgerline_client::Value>>, Error> {
+        require_stored(self.vault(), &key)?;
         let Entry::Record { stamp, value } = self.entry(key).await? else { return Ok(None) };
         Ok(Some(Dated { at: stamp.ts.date(), record: value }))
     }
 }
 
 impl Source for Transaction {
+    fn vault(&self) -> Vault<'_> {
+        Transaction::vault(self)
+    }
+
     fn charter(&self) -> &Charter {
         self.client().charter()
     }
 
     /// What the transaction or its batch has written has no timestamp yet, and is dated now.
     async fn dated(&self, key: Key) -> Result<Option<Dated<ledgerline_client::Value>>, Error> {
+        require_stored(self.vault(), &key)?;
         let Some(record) = self.get(key.clone()).await? else { return Ok(None) };
         let at = match self.entry(key).await? {
             Entry::Record { stamp, value } if value == record && stamp.ts.0 > 0 => stamp.ts,
@@ -58,12 +72,45 @@ impl Source for Transaction {
     }
 }
 
+/// It does not open the body.
 pub(crate) async fn find<R: Record>(
     source: &impl Source,
     key: Key,
 ) -> Result<Option<Dated<R>>, Error> {
     let Some(Dated { at, record }) = source.dated(key).await? else { return Ok(None) };
     Ok(Some(Dated { at, record: R::from_value(&record).ok_or(Error::Malformed(R::NAME))? }))
+}
+
+/// With its body, or else with why that cannot be had.
+async fn find_opened<R: Record>(
+    source: &impl Source,
+    key: Key,
+) -> Result<Option<(Dated<R>, Option<Locked>)>, Error> {
+    let Some(Dated { at, record }) = source.dated(key.clone()).await? else { return Ok(None) };
+    let (value, why) = opened(source.vault(), &key, record).await?;
+    Ok(Some((Dated { at, record: R::from_value(&value).ok_or(Error::Malformed(R::NAME))? }, why)))
+}
+
+pub(crate) async fn opened_claim(
+    source: &impl Source,
+    id: &ClaimId,
+) -> Result<Dated<Claim>, Error> {
+    let found = find_opened::<Claim>(source, id.claim_key()).await?;
+    let (mut claim, why) = found.ok_or(Error::Missing(Claim::NAME))?;
+    claim.record.unopened = why.or(claim.record.unopened);
+    Ok(claim)
+}
+
+/// The [`lineage`] of a claim, with their bodies.
+pub(crate) async fn opened_lineage(
+    source: &impl Source,
+    id: &ClaimId,
+) -> Result<Vec<Dated<Claim>>, Error> {
+    let mut claims = vec![opened_claim(source, id).await?];
+    while let Some(number) = claims[claims.len() - 1].record.replaces {
+        claims.push(opened_claim(source, &id.numbered(number)).await?);
+    }
+    Ok(claims)
 }
 
 /// The claim that `id` was before any correction, with its number.
@@ -104,17 +151,37 @@ pub struct Version {
 }
 
 impl Version {
+    /// Its ids are [revealed](ClaimId::revealed), in whichever form `id` is.
     pub async fn read(source: &impl Source, id: ClaimId) -> Result<Version, Error> {
-        let (claim, status, response, payment, refund, void) = try_join!(
-            find(source, id.claim_key()),
-            find(source, id.status_key()),
-            find(source, id.response_key()),
-            find(source, id.payment_key()),
-            find(source, id.refund_key()),
-            find(source, id.void_key()),
+        async fn other<R: Record>(
+            source: &impl Source,
+            key: Key,
+        ) -> Result<Option<Dated<R>>, Error> {
+            Ok(find_opened(source, key).await?.map(|(record, _)| record))
+        }
+        let (vault, id) = (source.vault(), id.stored(source.vault()).await?);
+        let (mut claim, status, response, payment, refund, mut void) = try_join!(
+            opened_claim(source, &id),
+            other(source, id.status_key()),
+            other(source, id.response_key()),
+            other(source, id.payment_key()),
+            other(source, id.refund_key()),
+            other::<Voided>(source, id.void_key()),
         )?;
-        let (claim, status) = claim.zip(status).ok_or(Error::Missing(Claim::NAME))?;
-        Ok(Version { id, claim, status, response, payment, refund, void })
+        let status = status.ok_or(Error::Missing(Claim::NAME))?;
+        let later = void.as_mut().and_then(|void| void.record.replaced_by.as_mut());
+        for number in claim.record.replaces.iter_mut().chain(later) {
+            *number = id.numbered(*number).revealed(vault).await?.id;
+        }
+        Ok(Version {
+            id: id.revealed(vault).await?,
+            claim,
+            status,
+            response,
+            payment,
+            refund,
+            void,
+        })
     }
 
     pub fn stage(&self) -> Stage {
@@ -219,6 +286,9 @@ struct VersionForm {
     stage: &'static str,
     /// The hospital's own name for the claim.
     reference: Option<String>,
+    /// Why its reference, document, modifiers and dates are not known, if they are not.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    unopened: Option<String>,
     /// The key of the offer whose fees price it.
     priced_by: String,
     /// Its plan's place among the patient's. The first is 1.
@@ -297,6 +367,7 @@ fn version_form(story: &Story, version: &Version) -> VersionForm {
         claim: key(version.id.clone()),
         stage: version.stage().word(),
         reference: claim.reference.clone(),
+        unopened: claim.unopened.map(|why| why.to_string()),
         priced_by: version.id.contract().offer_key(claim.offer).to_string(),
         place: claim.place_in_order(),
         left_in_all_cents: claim.left_in_all,

@@ -12,7 +12,7 @@ use crate::operations::require;
 use crate::tables::declares;
 use crate::{
     Cents, Claim, ClaimId, Contract, Dated, Day, Error, FeeSchedule, Line, OfferNumber, Operation,
-    Record, Stage, Status, story,
+    Record, Stage, Status, bodies, story,
 };
 
 /// The hospital bills the insurer, and learns how much the contract allows.
@@ -58,16 +58,17 @@ impl Submit {
         mut claim: Claim,
         earlier: &[Dated<Claim>],
     ) -> Result<Cents, Error> {
-        let (id, client) = (&self.claim, transaction.client());
-        require_parties(client, id, earlier.is_empty())?;
+        let client = transaction.client();
+        require_parties(client, &self.claim, earlier.is_empty())?;
         Line::check_all(&claim.lines)?;
+        let id = &self.claim.stored(transaction.vault()).await?;
         let (cover, contract) = try_join!(
             story::find::<Cover>(transaction, id.coverage().coverage_key()),
             require::<Contract>(transaction, id.contract().key()),
         )?;
         let (shown, is_sound) = Shown::read(&claim)
             .map_or_else(|_| (Shown::bare(&claim.lines), false), |it| (it, true));
-        shown.check_patient(&claim, id)?;
+        shown.check_patient(transaction.vault(), &claim, id).await?;
         let billed = earlier.last().map_or_else(|| Day::of(client.now().date()), day_billed);
         let days = days(&shown, billed);
         if earlier.is_empty() {
@@ -114,8 +115,8 @@ impl Submit {
             return Err(Error::OldCharter("what is left of a claim that has no 837 or FHIR Claim"));
         }
         let status = Status { stage: Stage::Submitted, note: self.note.clone() };
-        transaction.create(id.claim_key(), claim.to_value());
-        transaction.create(id.status_key(), status.to_value());
+        bodies::create(transaction, id.claim_key(), claim.to_value()).await?;
+        bodies::create(transaction, id.status_key(), status.to_value()).await?;
         Ok(allowed)
     }
 

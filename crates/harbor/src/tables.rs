@@ -1,12 +1,20 @@
 //! Harbor's tables, which `tables.toml` states as a charter does.
 
-use ledgerline_client::{Client, TableTerms};
+use ledgerline_client::{Client, TableTerms, secrecy_tables};
 
 pub const INSURER: &str = "insurer";
 pub const HOSPITAL: &str = "hospital";
 
-/// The tables that a charter needs for Harbor to run on it.
+/// The role of a member that settles disputes, in a consortium that [admits](admit_auditors) any.
+pub const AUDITOR: &str = "auditor";
+
+/// The tables of a new consortium: Harbor's own, and those for encryption and pseudonyms.
 pub fn tables() -> Vec<TableTerms> {
+    [claims_tables(), secrecy_tables(true)].concat()
+}
+
+/// The tables that a charter needs for Harbor to run on it.
+pub fn claims_tables() -> Vec<TableTerms> {
     TableTerms::from_toml(include_str!("../tables.toml")).expect("Harbor's tables are well-formed")
 }
 
@@ -16,10 +24,18 @@ pub(crate) fn declares(client: &Client, table: &str, field: &str) -> bool {
     charter.terms().tables.iter().any(|it| it.name() == table && it.fields.contains_key(field))
 }
 
-/// Has every shard keep a copy of the contracts among `tables`. Billing and ruling then need only the
+/// Has every shard keep a copy of the contracts and the keys among `tables`. Billing and ruling then need only the
 /// patient's shard, but a contract can change only while every shard is up.
 pub fn keep_contracts_everywhere(tables: &mut [TableTerms]) {
-    for table in tables.iter_mut().filter(|table| ["contract", "offer"].contains(&table.name())) {
+    let names = ["contract", "offer", "cipherkey", "namekey"];
+    for table in tables.iter_mut().filter(|table| names.contains(&table.name())) {
         table.everywhere = true;
+    }
+}
+
+/// Lets an auditor read any claim or ruling whose key it is told. It can list none, and open only what is disclosed to it.
+pub fn admit_auditors(tables: &mut [TableTerms]) {
+    for table in tables.iter_mut().filter(|table| ["claim", "response"].contains(&table.name())) {
+        table.look_up.push(AUDITOR.into());
     }
 }

@@ -43,6 +43,8 @@ pub enum Error {
     #[error(transparent)]
     Ledger(#[from] ledgerline_client::Error),
     #[error("{0}")]
+    Locked(ledgerline_client::secrecy::Locked),
+    #[error("{0}")]
     Database(sqlx::Error),
     #[error(
         "a database is the path of a SQLite file, or a URL that begins with postgres:// and has \
@@ -206,10 +208,12 @@ impl Mirror {
     }
 }
 
-async fn read(snapshot: &Snapshot, subject: &Key) -> Result<Rows, ledgerline_client::Error> {
+async fn read(snapshot: &Snapshot, subject: &Key) -> Result<Rows, Error> {
     for pause in READ_PAUSES {
         match Rows::read(snapshot, subject).await {
-            Err(ledgerline_client::Error::Unavailable(_)) => tokio::time::sleep(pause).await,
+            Err(Error::Ledger(ledgerline_client::Error::Unavailable(_))) => {
+                tokio::time::sleep(pause).await
+            }
             result => return result,
         }
     }

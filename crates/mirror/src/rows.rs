@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use ledgerline_client::{Charter, Fields, Key, Snapshot};
 use ledgerline_harbor::{
     Cents, ClaimId, Dated, Error, Line, LineRuling, Link, Record, Referral, Ruling, Source,
-    Version, is_date, origin,
+    Version, is_date, opened, origin,
 };
 use serde_json::{Value, json};
 
@@ -48,22 +48,24 @@ struct Movement<'a> {
 }
 
 impl Rows {
-    pub async fn read(
-        snapshot: &Snapshot,
-        subject: &Key,
-    ) -> Result<Rows, ledgerline_client::Error> {
+    pub async fn read(snapshot: &Snapshot, subject: &Key) -> Result<Rows, crate::Error> {
         let mut rows = Rows::default();
         match rows.add_subject(snapshot, subject).await {
             Ok(()) => {}
-            Err(Error::Ledger(error)) => return Err(error),
-            Err(flaw) => {
-                rows.add(
-                    UNREADABLE,
-                    json!({ "record": subject.as_str(), "why": flaw.to_string() }),
-                );
+            Err(Error::Ledger(error)) => return Err(error.into()),
+            // It would never be read again, so the mirror waits for the key.
+            Err(Error::Locked(why)) if why.is_ours_to_mend() => {
+                return Err(crate::Error::Locked(why));
             }
+            Err(flaw) => rows.add_unreadable(subject, Some(flaw)),
         }
         Ok(rows)
+    }
+
+    fn add_unreadable(&mut self, record: &Key, why: Option<impl ToString>) {
+        if let Some(why) = why {
+            self.add(UNREADABLE, json!({ "record": record.as_str(), "why": why.to_string() }));
+        }
     }
 
     pub fn merge(mut self, other: Rows) -> Rows {
@@ -78,16 +80,25 @@ impl Rows {
     }
 
     async fn add_subject(&mut self, snapshot: &Snapshot, subject: &Key) -> Result<(), Error> {
-        let member = snapshot.client().name();
+        let (member, vault) = (snapshot.client().name(), snapshot.vault());
         if let Some((id, secondary)) = ClaimId::from_link_key(subject) {
             let link = snapshot.dated(subject.clone()).await?.ok_or(Error::Missing(Link::NAME))?;
+            let (record, unopened) = opened(vault, subject, link.record).await?;
+            let referral =
+                match Fields::split(&record).and_then(|(_, body)| Referral::split(body).0) {
+                    Some(referral) => Some(referral.revealed(vault, &id).await?),
+                    None => None,
+                };
+            let id = id.revealed(vault).await?;
+            self.add_unreadable(&id.link_key(secondary), unopened);
             return self
-                .add_link(member, &id, secondary, &link)
+                .add_link(member, &id, secondary, &Dated { at: link.at, record }, referral)
                 .ok_or(Error::Malformed(Link::NAME));
         }
-        let id = ClaimId::from_key(subject).ok_or(Error::Malformed("key"))?;
+        let id = ClaimId::from_stored(vault, subject).await?.ok_or(Error::Malformed("key"))?;
         let mut version = Version::read(snapshot, id).await?;
         date_loaded_records(&mut version, snapshot.client().charter());
+        self.add_unreadable(&version.id.claim_key(), version.claim.record.unopened);
         self.add_claim(&version);
         movements(&version).for_each(|movement| self.add_movement(member, &version.id, movement));
         Ok(())
@@ -147,9 +158,9 @@ impl Rows {
         id: &ClaimId,
         secondary: &str,
         link: &Dated<ledgerline_client::Value>,
+        referral: Option<Referral>,
     ) -> Option<()> {
-        let (record, (fields, body)) = (id.link_key(secondary), Fields::split(&link.record)?);
-        let (referral, _) = Referral::split(body);
+        let (record, fields) = (id.link_key(secondary), Fields::of(&link.record)?);
         let (balance, cents): (i64, _) = (fields.number("balance")?, fields.number("fee")?);
         let row = json!({
             "record": record.as_str(),

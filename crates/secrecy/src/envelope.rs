@@ -34,7 +34,7 @@ pub struct Envelope<'a> {
     /// In the order of their members' names.
     pub(crate) keys: [CipherKey; 2],
     pub(crate) salt: &'a Salt,
-    pub(crate) commitment: &'a [u8; 32],
+    commitment: &'a [u8; 32],
     bytes: &'a [u8],
 }
 

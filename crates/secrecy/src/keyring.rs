@@ -42,21 +42,28 @@ pub enum Level {
     Record,
 }
 
+impl Level {
+    /// Widest first.
+    pub const ALL: [Level; 3] = [Level::Pair, Level::Subject, Level::Record];
+}
+
+/// What a derived key opens.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Reach {
+    pub pair: Pair,
+    pub(crate) level: Level,
+    /// The subject, or a digest of the record's key and salt.
+    pub(crate) of: String,
+}
+
 /// A derived key that is held in place of a secret.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Kept {
-    pub(crate) pair: Pair,
-    pub(crate) level: Level,
-    /// The subject, or the record's commitment in hexadecimal.
-    pub(crate) of: String,
+    pub reach: Reach,
     pub(crate) secret: Secret,
 }
 
 impl Kept {
-    pub(crate) fn place(&self) -> (&Pair, Level, &str) {
-        (&self.pair, self.level, &self.of)
-    }
-
     pub fn secret(&self) -> &Secret {
         &self.secret
     }
@@ -125,23 +132,25 @@ impl Keyring {
     /// Destroys the secrets of `keys`, and all that came from them but for `kept`.
     pub fn forget(&mut self, keys: &BTreeSet<CipherKey>, kept: impl IntoIterator<Item = Kept>) {
         self.secrets.retain(|secret| !keys.contains(&secret.public()));
-        self.kept.retain(|it| !keys.contains(&it.pair.ours));
+        self.kept.retain(|it| !keys.contains(&it.reach.pair.ours));
         self.gone.extend(keys);
-        self.keep(kept.into_iter().filter(|it| keys.contains(&it.pair.ours)));
+        self.keep(kept.into_iter().filter(|it| keys.contains(&it.reach.pair.ours)));
     }
 
     /// Takes in what `peer` has [shared](crate::Keys::shared_with). That can replace no key, nor add one for another peer.
     pub fn recover(&mut self, peer: &str, shared: Vec<Kept>) -> usize {
         let (before, gone) = (self.kept.len(), self.gone.clone());
         self.keep(
-            shared.into_iter().filter(|it| it.pair.peer == peer && gone.contains(&it.pair.ours)),
+            shared
+                .into_iter()
+                .filter(|it| it.reach.pair.peer == peer && gone.contains(&it.reach.pair.ours)),
         );
         self.kept.len() - before
     }
 
     pub(crate) fn keep(&mut self, more: impl IntoIterator<Item = Kept>) {
         self.kept.extend(more);
-        self.kept.sort_by(|one, other| one.place().cmp(&other.place()));
-        self.kept.dedup_by(|one, other| one.place() == other.place());
+        self.kept.sort_by(|one, other| one.reach.cmp(&other.reach));
+        self.kept.dedup_by(|one, other| one.reach == other.reach);
     }
 }

@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Mutex, PoisonError};
 
+use aws_lc_rs::digest::{SHA256, digest};
+
 use crate::envelope::Salt;
 use crate::secret::random;
-use crate::{Binding, CipherKey, Envelope, Kept, Keyring, Level, Pair, Secret};
+use crate::{Binding, CipherKey, Envelope, Kept, Keyring, Level, Pair, Reach, Secret};
 
 /// A peer may name a new key in every record, so the agreed keys that are remembered have a limit.
 const PAIRS_REMEMBERED: usize = 1 << 14;
@@ -99,7 +101,7 @@ impl Keys {
         let envelope = Envelope::parse(body).ok_or(Locked::Garbled)?;
         let (level, secret) = self.descend(context, &envelope, level)?;
         let (pair, of) = (self.pair_of(context.peer, &envelope), name(level, context, &envelope));
-        Ok(Kept { pair, level, of, secret })
+        Ok(Kept { reach: Reach { pair, level, of }, secret })
     }
 
     /// Every key that is left of those that this member has in common with `peer`, whose keys are `theirs`.
@@ -109,17 +111,20 @@ impl Keys {
         });
         let agreed = pairs.filter_map(|pair| {
             let secret = self.agree(&pair).ok()?;
-            Some(Kept { pair, level: Level::Pair, of: String::new(), secret })
+            Some(Kept { reach: Reach { pair, level: Level::Pair, of: String::new() }, secret })
         });
-        agreed.chain(self.keyring.kept.iter().filter(|it| it.pair.peer == peer).cloned()).collect()
+        agreed
+            .chain(self.keyring.kept.iter().filter(|it| it.reach.pair.peer == peer).cloned())
+            .collect()
     }
 
     /// The same, as `peer` would [keep](Keyring::recover) them. They open nothing of a third member's, even if `peer`
     /// has passed off that one's key as its own, since a pair's key depends on both names.
     pub fn shared_with(&self, peer: &str, theirs: &[CipherKey]) -> Vec<Kept> {
-        let turned = |kept: Kept| {
-            let Pair { ours: theirs, theirs: ours, .. } = kept.pair;
-            Kept { pair: Pair { peer: self.keyring.member.clone(), ours, theirs }, ..kept }
+        let turned = |mut kept: Kept| {
+            let Pair { ours: theirs, theirs: ours, .. } = kept.reach.pair;
+            kept.reach.pair = Pair { peer: self.keyring.member.clone(), ours, theirs };
+            kept
         };
         self.in_common_with(peer, theirs).into_iter().map(turned).collect()
     }
@@ -153,12 +158,12 @@ impl Keys {
     ) -> Result<(Level, Secret), Locked> {
         let Keyring { kept, gone, .. } = &self.keyring;
         let find = |level| {
-            let of = name(level, context, envelope);
-            let place = kept.binary_search_by(|it| it.place().cmp(&(pair, level, &of))).ok()?;
+            let reach = Reach { pair: pair.clone(), level, of: name(level, context, envelope) };
+            let place = kept.binary_search_by(|it| it.reach.cmp(&reach)).ok()?;
             Some((level, kept[place].secret.clone()))
         };
         let why = if gone.contains(&pair.ours) { Locked::Erased } else { Locked::Missing };
-        [Level::Pair, Level::Subject, Level::Record].into_iter().find_map(find).ok_or(why)
+        Level::ALL.into_iter().find_map(find).ok_or(why)
     }
 
     fn agree(&self, pair: &Pair) -> Result<Secret, Locked> {
@@ -198,6 +203,9 @@ fn name(level: Level, context: Context, envelope: &Envelope) -> String {
     match level {
         Level::Pair => String::new(),
         Level::Subject => context.subject.into(),
-        Level::Record => hex::encode(envelope.commitment),
+        // Not its commitment, which an author could copy into another record to have the wrong key kept.
+        Level::Record => {
+            hex::encode(digest(&SHA256, &[envelope.salt, context.binding.key.as_bytes()].concat()))
+        }
     }
 }

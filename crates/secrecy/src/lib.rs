@@ -21,7 +21,7 @@ mod secret;
 mod tests;
 
 pub use envelope::{Binding, Envelope};
-pub use keyring::{Kept, Keyring, KeyringError, Level, Pair};
+pub use keyring::{Kept, Keyring, KeyringError, Level, Pair, Reach};
 pub use keys::{Context, Keys, Locked};
 pub use lasting::{Lasting, PrivateKey, Pseudonyms, is_pseudonym};
 pub use published::{Generation, Published};

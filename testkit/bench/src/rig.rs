@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use ledgerline_client::secrecy::{Lasting, Pseudonyms, Secret};
+use ledgerline_client::{MemberId, hides_names};
 use ledgerline_cluster::{Cluster, Plan};
 use ledgerline_harbor::{INSURER, keep_contracts_everywhere};
 use ledgerline_history::Trace;
@@ -71,6 +73,16 @@ fn plan(options: &Options, trace: Option<&Trace>) -> Result<Plan> {
 }
 
 impl Rig {
+    /// Each member's key for pseudonyms, if the consortium has them.
+    pub fn pseudonyms(&self) -> Vec<Pseudonyms> {
+        let members =
+            if hides_names(&self.charter) { self.charter.terms().members.len() } else { 0 };
+        let cluster = self.cluster.borrow();
+        let secret =
+            |member| Secret::of_signing_seed(cluster.member_key(MemberId(member)).expose_seed());
+        (0..members as u16).map(|member| Lasting::of(&secret(member)).pseudonyms).collect()
+    }
+
     /// Starts nothing yet.
     pub fn new(binary: &Path, options: &Options, trace: Option<&Trace>) -> Result<Rig> {
         let (dir, temporary) = match &options.cluster {

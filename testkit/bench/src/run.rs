@@ -136,6 +136,7 @@ async fn harbor(trial: &Trial<'_>, rate: f64, earlier: u64) -> Result<Findings> 
     let hostile_members = options.hostile_members.map_or(a_tenth, usize::from);
     let chosen = &options.misbehave;
     let workload = Workload {
+        pseudonyms: rig.pseudonyms(),
         rate,
         surge: options.surge,
         duration_us,

@@ -32,25 +32,43 @@ pub struct Cluster {
     _ports: Ports,
 }
 
+fn new_keys(count: usize) -> Vec<SecretKey> {
+    (0..count).map(|_| SecretKey::generate(rand::fill)).collect()
+}
+
 impl Cluster {
     /// Makes keys, a charter and the founders' data folders in `dir`. It starts nothing.
     pub fn create(dir: impl AsRef<Path>, plan: &Plan) -> Result<Cluster> {
+        Cluster::create_for(dir, plan, new_keys(plan.members.into()))
+    }
+
+    /// The same for members that have their keys already.
+    pub fn create_for(
+        dir: impl AsRef<Path>,
+        plan: &Plan,
+        members: Vec<SecretKey>,
+    ) -> Result<Cluster> {
         if plan.regions == 0 {
             return Err(ClusterError::TooSmall);
         }
         let ports = Ports::choose(plan.replicas())?;
         let topology = Topology::on_loopback(plan, &ports.numbers);
-        let (folder, charter) = Cluster::found(dir.as_ref(), &topology, &plan.liars)?;
+        let (folder, charter) = Cluster::found(dir.as_ref(), &topology, &plan.liars, members)?;
         Cluster::load(folder, charter, ports)
     }
 
     /// The same for replicas at addresses of the caller's choosing, which may be other hosts'.
     pub fn create_across(dir: impl AsRef<Path>, topology: &Topology) -> Result<Cluster> {
-        Cluster::found(dir.as_ref(), topology, &[])?;
+        Cluster::found(dir.as_ref(), topology, &[], new_keys(topology.members.into()))?;
         Cluster::open(dir)
     }
 
-    fn found(dir: &Path, topology: &Topology, liars: &[LiarSeat]) -> Result<(Folder, Charter)> {
+    fn found(
+        dir: &Path,
+        topology: &Topology,
+        liars: &[LiarSeat],
+        members: Vec<SecretKey>,
+    ) -> Result<(Folder, Charter)> {
         if topology.shards.is_empty() || usize::from(topology.members) < REPLICAS {
             return Err(ClusterError::TooSmall);
         }
@@ -62,9 +80,7 @@ impl Cluster {
         if Cluster::exists(dir) {
             return Err(ClusterError::Exists(folder.0));
         }
-        let keys = |count| (0..count).map(|_| SecretKey::generate(rand::fill)).collect();
-        let (members, replicas): (Vec<_>, Vec<_>) =
-            (keys(topology.members.into()), keys(topology.shards.len() * REPLICAS));
+        let replicas = new_keys(topology.shards.len() * REPLICAS);
         let charter = Charter::new(topology.terms(&members, &replicas))?;
         charter.terms().require_effect(None)?;
 

@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail, ensure};
+use ledgerline_client::{hides_names, secrecy_tables};
 use ledgerline_harbor::origin::LOADER;
+use ledgerline_harbor::{admit_auditors, claims_tables};
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    CharterError, ConsortiumId, Level, MemberTerms, ReplicaTerms, ShardTerms, TableTerms, Terms,
-    Timestamp, Timing,
+    Charter, CharterError, ConsortiumId, Level, MemberTerms, ReplicaTerms, ShardTerms, TableTerms,
+    Terms, Timestamp, Timing,
 };
 use serde::Deserialize;
 
@@ -34,6 +36,11 @@ struct Outline {
     /// Whether Harbor's tables come before `tables`.
     #[serde(default)]
     harbor: bool,
+    /// Whether Harbor's keys have pseudonyms in place of patients' ids. Only the founding charter can choose.
+    pseudonyms: Option<bool>,
+    /// Whether members whose role is `auditor` may look up claims and rulings.
+    #[serde(default)]
+    auditors: bool,
     /// Credit limits for Harbor's accounts, in cents, by role or by name. They override its own.
     #[serde(default)]
     credit: BTreeMap<String, u64>,
@@ -97,15 +104,15 @@ struct Replica {
     key: PathBuf,
 }
 
-/// The terms on which the outline in `path` would found a new consortium.
-pub fn read(path: &Path, founded: Timestamp) -> anyhow::Result<Terms> {
+/// The terms on which the outline in `path` would found a new consortium, with tables that can follow the `current` ones.
+pub fn read(path: &Path, founded: Timestamp, current: Option<&Charter>) -> anyhow::Result<Terms> {
     let read = || -> anyhow::Result<Terms> {
         let text = ledgerline_input::read_text(path)?;
         let outline: Outline =
             toml::from_str(&text).map_err(|error| CharterError::in_toml(&text, &error))?;
         outline.check_regions()?;
         let roles = outline.roles.clone();
-        let terms = outline.into_terms(path.parent().unwrap_or(path), founded)?;
+        let terms = outline.into_terms(path.parent().unwrap_or(path), founded, current)?;
         check_roles(&terms, &roles).map(|()| terms)
     };
     read().with_context(|| path.display().to_string())
@@ -146,7 +153,28 @@ impl Outline {
         Ok(())
     }
 
-    fn into_terms(self, folder: &Path, founded: Timestamp) -> anyhow::Result<Terms> {
+    /// The tables for encryption and for pseudonyms.
+    fn secrecy(&self, current: Option<&Charter>) -> anyhow::Result<Vec<TableTerms>> {
+        match (self.pseudonyms, current.map(hides_names)) {
+            (None, _) if !self.harbor => Ok(Vec::new()),
+            (Some(wanted), Some(founded)) if wanted != founded => {
+                bail!(
+                    "the consortium was founded with pseudonyms = {founded}, which no amendment can change"
+                )
+            }
+            (None, None) if self.loading => bail!(
+                "`loading` needs `pseudonyms`: true if the old charter has the table namekey, and otherwise false"
+            ),
+            (wanted, founded) => Ok(secrecy_tables(wanted.or(founded).unwrap_or(true))),
+        }
+    }
+
+    fn into_terms(
+        self,
+        folder: &Path,
+        founded: Timestamp,
+        current: Option<&Charter>,
+    ) -> anyhow::Result<Terms> {
         let member = |Member { name, role, key }| {
             anyhow::Ok(MemberTerms { name, role, key: read_public_keys(&folder.join(key))?.0 })
         };
@@ -160,13 +188,23 @@ impl Outline {
                 |all: Vec<_>| anyhow!("shard {number} has {} replicas, not {REPLICAS}", all.len());
             anyhow::Ok(ShardTerms { region, replicas: replicas.try_into().map_err(wrong)? })
         };
-        let mut harbor = if self.harbor { ledgerline_harbor::tables() } else { Vec::new() };
+        let secrecy = self.secrecy(current)?;
+        let mut harbor = if self.harbor { claims_tables() } else { Vec::new() };
+        if self.auditors {
+            admit_auditors(&mut harbor);
+        }
         match harbor.iter_mut().find(|table| !table.credit.is_empty()) {
             Some(accounts) => accounts.credit.extend(self.credit),
             None if self.credit.is_empty() => {}
             None => bail!("`credit` is for Harbor's accounts. Any other table states its own"),
         }
         let mut tables = [harbor, self.tables].concat();
+        // A table keeps its place, and these may have come before or after any of the outline's own.
+        for table in secrecy {
+            let mut earlier = current.iter().flat_map(|charter| &charter.terms().tables);
+            let place = earlier.position(|it| it.name() == table.name()).unwrap_or(usize::MAX);
+            tables.insert(place.min(tables.len()), table);
+        }
         if self.loading {
             ensure!(
                 self.members.iter().any(|it| it.role == LOADER),

@@ -13,6 +13,7 @@ const LOOT: u32 = 5_000_000;
 
 pub async fn show(exchange: &Exchange, paid: &ClaimId) -> anyhow::Result<()> {
     let Exchange { hospital, insurer, other_insurer, .. } = exchange;
+    let paid = &paid.stored(insurer.vault()).await?;
     println!("These members have switched off their client's own checks, so each attempt really");
     println!("reaches the replicas, and it is they who answer.\n");
 
@@ -44,6 +45,7 @@ pub async fn show(exchange: &Exchange, paid: &ClaimId) -> anyhow::Result<()> {
 async fn show_insurers_cheats(exchange: &Exchange, like: &ClaimId) -> anyhow::Result<()> {
     let Exchange { hospital, insurer, .. } = exchange;
     let (claim, owed) = exchange.approve(&like.region, "ben").await?;
+    let claim = claim.stored(insurer.vault()).await?;
     let mark_paid = |transaction: &Transaction, amount| {
         let paid = Status { stage: Stage::Paid, note: Vec::new() };
         transaction.put(claim.status_key(), paid.to_value());

@@ -56,14 +56,15 @@ impl Exchange {
     }
 
     pub async fn sign_contract(&self) -> anyhow::Result<()> {
-        let (payer, provider) = (self.insurer.name().into(), self.hospital.name().into());
+        self.sign_contract_with(&self.insurer).await
+    }
+
+    async fn sign_contract_with(&self, insurer: &Client) -> anyhow::Result<()> {
+        let (payer, provider) = (insurer.name().into(), self.hospital.name().into());
         let contract = ContractId { payer, provider };
         let schedule = FeeSchedule { fees: [(KNEE_SCAN.into(), FEE)].into() };
-        save(
-            &self.insurer,
-            Offer { contract: contract.clone(), schedule, days: Default::default() },
-        )
-        .await?;
+        save(insurer, Offer { contract: contract.clone(), schedule, days: Default::default() })
+            .await?;
         save(&self.hospital, Accept { contract, offer: None }).await.map(drop)
     }
 
@@ -96,8 +97,13 @@ impl Exchange {
         println!("After Ada's deductible and coinsurance, {insurer} owes {owed}, and pays.");
         let payment = narrate(&self.insurer, pay(&claim)).await?;
         println!("It passes Ada's {share} on to {other}, with a small fee for the trouble.");
+        // Only the hospital, which deals with both insurers, can tell one what the ledger calls the other's patient.
+        self.sign_contract_with(&self.other_insurer).await?;
+        let secondary = secondary.stored(self.hospital.vault()).await?;
         let coordinate = Coordinate { claim: claim.clone(), secondary, note: Vec::new() };
         narrate(&self.insurer, coordinate).await?;
+        let stored = claim.stored(self.insurer.vault()).await?;
+        println!("Replicas know her only as {}, and cannot open her documents.", stored.patient);
         Ok((claim, payment))
     }
 
@@ -122,6 +128,7 @@ impl Exchange {
     }
 
     pub async fn stage(&self, claim: &ClaimId) -> anyhow::Result<Stage> {
+        let claim = claim.stored(self.hospital.vault()).await?;
         let value = self.hospital.get(claim.status_key()).await?.context("it has no status")?;
         Ok(Status::from_value(&value).context("its status is malformed")?.stage)
     }

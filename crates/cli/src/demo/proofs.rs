@@ -37,9 +37,9 @@ pub fn show(charter: &Charter, payment: &Saved<Cents>, out: &Path) -> anyhow::Re
     let writes = parts.parts.iter().flat_map(|(_, part)| part.writes());
     for (key, write) in writes.filter(|(key, _)| is_listed(key)) {
         match write {
-            Write::Add(amount) => println!("  {:<28}adds {}", key.as_str(), dollars(*amount)),
-            Write::Put(value) => println!("  {:<28}holds {} bytes", key.as_str(), value.len()),
-            Write::Delete => println!("  {:<28}is deleted", key.as_str()),
+            Write::Add(amount) => println!("  {:<48}adds {}", key.as_str(), dollars(*amount)),
+            Write::Put(value) => println!("  {:<48}holds {} bytes", key.as_str(), value.len()),
+            Write::Delete => println!("  {:<48}is deleted", key.as_str()),
         }
     }
 

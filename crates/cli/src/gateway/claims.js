@@ -57,10 +57,11 @@ follow("claim", ({ key }) => {
 });
 
 // The list holds still while someone is about to choose from it.
-setInterval(() => {
+setInterval(async () => {
   if (!changed || arrivals.querySelector("button:hover, button:focus-visible")) return;
   changed = false;
-  arrivals.replaceChildren(...newest.map((key) => {
+  const named = await Promise.all(newest.map((claim) => get("harbor/name", { claim }).catch(() => claim)));
+  arrivals.replaceChildren(...named.filter(Boolean).map((key) => {
     const [, region, patient, provider] = key.split("/");
     return element("button", { title: key, onclick: () => showHistory(key) },
       patient, element("span", { class: "muted" }, ` · ${region} · ${provider}`));

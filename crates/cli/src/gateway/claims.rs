@@ -5,13 +5,16 @@ use axum::routing::get;
 use axum::{Json, Router};
 use ledgerline_client::Client;
 use ledgerline_gateway::{Panel, Parameters, Problem, Routes, Scope};
-use ledgerline_harbor::{Inquire, Operation};
+use ledgerline_harbor::{ClaimId, Inquire, Operation};
 
 use super::harbor::{Named, claim_id, problem};
 use crate::telling::{Step, steps};
 
 pub fn panel(client: Client) -> Panel {
-    let routes = Router::new().route("/harbor/history", get(history)).with_state(client);
+    let routes = Router::new()
+        .route("/harbor/history", get(history))
+        .route("/harbor/name", get(name))
+        .with_state(client);
     let routes = Routes::default().needing(Scope::Read, routes);
     Panel { name: "claims", script: include_str!("claims.js"), routes }
 }
@@ -23,4 +26,13 @@ async fn history(
 ) -> Result<Json<Vec<Step>>, Problem> {
     let story = Inquire { claim: claim_id(&asked.claim)? }.save(&client).await.map_err(problem)?;
     Ok(Json(steps(&story.value)))
+}
+
+/// The key of a claim from the feed, with its patient's id in place of the pseudonym.
+async fn name(
+    State(client): State<Client>,
+    Parameters(asked): Parameters<Named>,
+) -> Result<Json<Option<String>>, Problem> {
+    let id = ClaimId::from_stored(client.vault(), &asked.claim.into()).await.map_err(problem)?;
+    Ok(Json(id.map(|id| id.claim_key().to_string())))
 }

@@ -8,8 +8,9 @@ use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 use axum::{Json, Router};
+use futures::future::BoxFuture;
 use ledgerline_client::Error::AlreadySaved;
-use ledgerline_client::{Client, Listed, Listing, Options, Transaction};
+use ledgerline_client::{Client, Key, Listed, Listing, Options, Transaction};
 use ledgerline_gateway::json::Saved;
 use ledgerline_gateway::{
     Body, Parameters, Problem, ProblemType, Routes, Scope, idempotency_key, note_transaction,
@@ -32,7 +33,8 @@ pub fn routes(client: Client) -> Routes {
         .routes(routes!(accept))
         .routes(routes!(submit))
         .routes(routes!(correct))
-        .routes(routes!(void));
+        .routes(routes!(void))
+        .routes(routes!(reference));
     let paying = OpenApiRouter::new()
         .routes(routes!(offer))
         .routes(routes!(enrol))
@@ -83,6 +85,9 @@ pub fn problem(error: Error) -> Problem {
         | Error::Remapped => ProblemType::Conflict,
         Error::Refused(_)
         | Error::Lines
+        | Error::NoReference
+        | Error::NoInsurer
+        | Error::NotStored
         | Error::BadLine { .. }
         | Error::BadProcedure
         | Error::Days { .. }
@@ -94,6 +99,7 @@ pub fn problem(error: Error) -> Problem {
         | Error::NoLine(_) => ProblemType::Malformed,
         Error::Malformed(_)
         | Error::Document(_)
+        | Error::Locked(_)
         | Error::NotCovered
         | Error::Refundable(_)
         | Error::Revisions
@@ -111,6 +117,10 @@ pub fn problem(error: Error) -> Problem {
 pub fn claim_id(key: &str) -> Result<ClaimId, Problem> {
     let detail = "a claim's key is claim/REGION/PATIENT/HOSPITAL/INSURER/NUMBER";
     ClaimId::from_key(&key.into()).ok_or_else(|| Problem::new(ProblemType::NotFound, detail))
+}
+
+pub fn stored_key<'a>(client: &'a Client, key: &'a str) -> BoxFuture<'a, Result<Key, Problem>> {
+    Box::pin(async { harbor::stored_key(client.vault(), key).await.map_err(problem) })
 }
 
 /// It is saved.
@@ -135,7 +145,7 @@ async fn save<O: Operation, T: ToSchema>(
     operation: O,
     result: impl FnOnce(O::Output) -> T,
 ) -> Answer<T> {
-    let (idempotency_key, batch_on) = (idempotency_key(headers)?, operation.batch_on());
+    let (idempotency_key, batch_on) = (idempotency_key(headers)?, operation.batch_key(client));
     let options = Options { idempotency_key, batch_on, ..Options::default() };
     let operation = &operation;
     let work = |transaction: Transaction| async move { operation.run(&transaction).await };
@@ -425,8 +435,32 @@ async fn pay(
 struct Coordinate {
     claim: String,
     region: String,
+    /// The reference that a hospital has made for them at /harbor/reference.
     patient: String,
     insurer: String,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct Enrollee {
+    insurer: String,
+    patient: String,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Reference {
+    reference: String,
+}
+
+/// As a hospital: make the reference by which another insurer can pass a claim on to this one
+#[utoipa::path(get, path = "/harbor/reference", params(Enrollee), responses((status = OK, body = Reference)))]
+async fn reference(
+    State(client): State<Client>,
+    Parameters(asked): Parameters<Enrollee>,
+) -> Result<Json<Reference>, Problem> {
+    let made = harbor::reference(client.vault(), &asked.insurer, &asked.patient).await;
+    Ok(Json(Reference { reference: made.map_err(problem)? }))
 }
 
 /// As the insurer: pass the patient's share on to the patient's other plan
@@ -495,10 +529,12 @@ async fn claims(
     let listing =
         Listing { after: wanted.after, through: wanted.before, ..claims_at(&client, stage) };
     let page = snapshot.list(&listing, PAGE).await?;
-    let staged = |Listed { place, key }: &Listed| Staged {
-        claim: key.as_str().replacen("status", "claim", 1),
-        since: place.split('/').next().unwrap_or_default().into(),
-    };
+    let mut claims = Vec::new();
+    for Listed { place, key } in &page {
+        let id = ClaimId::from_stored(client.vault(), key).await.map_err(problem)?;
+        let since = place.split('/').next().unwrap_or_default().into();
+        claims.extend(id.map(|id| Staged { claim: id.claim_key().to_string(), since }));
+    }
     let next = page.get(PAGE - 1).map(|last| last.place.clone());
-    Ok(Json(Claims { claims: page.iter().map(staged).collect(), next }))
+    Ok(Json(Claims { claims, next }))
 }

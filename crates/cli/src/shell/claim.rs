@@ -1,5 +1,6 @@
 //! `ledgerline claim`: Harbor's operations, whose records are not text that one could `put`.
 
+mod disclosing;
 mod showing;
 
 use anyhow::ensure;
@@ -116,6 +117,13 @@ enum Action {
     History(Named),
     /// As either: list your claims at one stage, oldest first, as they were a few seconds ago.
     List(Wanted),
+    /// As a hospital: make the reference by which another insurer can pass a claim on to this one.
+    Reference { insurer: String, patient: String },
+    /// As either: print a record's stored key, and the secret that opens its body and no other.
+    Disclose {
+        /// Such as claim/r0/ada/m40/m0/1.
+        record: String,
+    },
 }
 
 #[derive(clap::Args)]
@@ -327,6 +335,10 @@ pub async fn run(member: &Member, Arguments { action, saving }: Arguments) -> an
             let (key, refund) = (id.refund_key(), Refund { claim: id, amount, note: Vec::new() });
             clerk.operate(key, refund, |total| format!("Refunded {} in all.", dollars(total))).await
         }
+        Action::Reference { insurer, patient } => {
+            disclosing::reference(member, &insurer, &patient).await
+        }
+        Action::Disclose { record } => disclosing::disclose(member, &record).await,
         Action::List(wanted) => list(member, wanted).await,
         Action::Show(Named { id }) => showing::show(member, &id).await,
         Action::History(Named { id }) => showing::history(member, &id).await,
@@ -429,13 +441,14 @@ pub fn advised(error: Error) -> anyhow::Error {
 
 async fn list(member: &Member, Wanted { stage, since, before }: Wanted) -> anyhow::Result<()> {
     let listing = Listing { after: since, through: before, ..claims_at(&member.client, stage) };
-    let tell = |Listed { place, key }: &Listed| {
+    let tell = async |Listed { place, key }: &Listed| {
         let since = place.split('/').next().unwrap_or_default();
-        let claim = key.as_str().replacen("status", "claim", 1);
-        match member.json {
+        let id = ClaimId::from_stored(member.client.vault(), key).await.map_err(advised)?;
+        let Some(claim) = id.map(|id| id.claim_key().to_string()) else { return Ok(()) };
+        Ok(match member.json {
             true => say_json(&json!({ "claim": claim, "since": since })),
             false => say(format!("{since}  {}", printable(&claim))),
-        }
+        }?)
     };
     super::list::each(member, listing, tell).await
 }

@@ -49,7 +49,10 @@ struct Export<'a> {
 }
 
 pub async fn run(member: &Member, Arguments { prefixes, out }: Arguments) -> anyhow::Result<()> {
-    let mut ranges: Vec<KeyRange> = prefixes.iter().map(|prefix| range_under(prefix)).collect();
+    let mut ranges = Vec::new();
+    for prefix in &prefixes {
+        ranges.push(range_under(member.stored(prefix).await?.as_str()));
+    }
     ranges.sort_by(|a, b| a.prefix.cmp(&b.prefix));
     for range in &ranges {
         let located = member.charter().locate_range(range).map_err(Error::Denied);

@@ -1,7 +1,5 @@
 //! `ledgerline list`: the records of a table, in the order of one of its indexes.
 
-use std::io;
-
 use ledgerline_client::{Listed, Listing, limits};
 use serde_json::json;
 
@@ -25,9 +23,11 @@ pub struct Arguments {
 
 pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { index, leading, after, through } = arguments;
-    let tell = |Listed { place, key }: &Listed| match member.json {
-        true => say_json(&json!({ "key": key.as_str(), "place": place })),
-        false => say(printable(key.as_str())),
+    let tell = async |Listed { place, key }: &Listed| {
+        Ok(match member.json {
+            true => say_json(&json!({ "key": key.as_str(), "place": place })),
+            false => say(printable(key.as_str())),
+        }?)
     };
     each(member, Listing { index, leading, after, through }, tell).await
 }
@@ -36,12 +36,14 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
 pub async fn each(
     member: &Member,
     mut listing: Listing,
-    tell: impl Fn(&Listed) -> io::Result<()>,
+    tell: impl AsyncFn(&Listed) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let snapshot = member.client.snapshot().await?;
     while !reader_has_gone() {
         let page = snapshot.list(&listing, limits::SCAN_ROWS).await?;
-        page.iter().try_for_each(&tell)?;
+        for listed in &page {
+            tell(listed).await?;
+        }
         let Some(last) = page.get(limits::SCAN_ROWS - 1) else { break };
         listing.after = Some(last.place.clone());
     }

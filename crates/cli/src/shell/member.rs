@@ -7,11 +7,13 @@ use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use ledgerline_client::{
-    Charter, Client, Epoch, Error, FileError, Options, Outage, Refusal, ShardId, Timestamp,
-    Violation, read_charter, read_key,
+    Charter, Client, Epoch, Error, FileError, Key, Options, Outage, Refusal, SecretKey, ShardId,
+    Timestamp, Violation, read_charter, read_key,
 };
+use ledgerline_harbor::stored_key;
 
 use super::failure::Failure;
+use crate::keyring::KeyringFile;
 
 pub const DEVELOPMENT_CHARTER: &str = "cluster/charter.toml";
 const DEVELOPMENT_MEMBER: &str = "m0";
@@ -30,6 +32,9 @@ pub struct Membership {
     #[arg(long = "key", global = true, value_name = "FILE", env = "LEDGERLINE_KEY")]
     #[arg(hide_env_values = true)]
     key_file: Option<PathBuf>,
+
+    #[command(flatten)]
+    keyring: KeyringFile,
 
     /// Without --key: use keys/MEMBER.key, beside the charter [default: m0]
     #[arg(long = "as", global = true, value_name = "MEMBER", env = "LEDGERLINE_MEMBER")]
@@ -53,7 +58,8 @@ impl Membership {
         })?);
         let name = self.member.as_deref().unwrap_or(DEVELOPMENT_MEMBER);
         let beside = self.charter.with_file_name("keys").join(format!("{name}.key"));
-        let key = read_key(self.key_file.as_ref().unwrap_or(&beside)).map_err(|error| {
+        let key_file = self.key_file.as_ref().unwrap_or(&beside);
+        let key = read_key(key_file).map_err(|error| {
             advised(error, "Name a member's key with --key, or a development member with --as.")
         })?;
         let client = Client::connect_speaking(crate::levels::spoken(), charter, &key).await?;
@@ -61,7 +67,8 @@ impl Membership {
             let failure = Failure::other(format!("the key is {}'s, not {name}'s", client.name()));
             return Err(failure.advise("Leave out --as, or --key and LEDGERLINE_KEY.").into());
         }
-        Ok(Member { client, timeout: self.timeout, json: self.json })
+        let keyring = self.keyring.give(&client, key_file)?;
+        Ok(Member { client, key, keyring, timeout: self.timeout, json: self.json })
     }
 }
 
@@ -71,6 +78,8 @@ fn advised(error: FileError, advice: &str) -> Failure {
 
 pub struct Member {
     pub client: Client,
+    pub key: SecretKey,
+    pub keyring: PathBuf,
     pub timeout: Duration,
     pub json: bool,
 }
@@ -89,6 +98,15 @@ impl Member {
         call: impl AsyncFnMut() -> Result<T, Error>,
     ) -> Result<T, Error> {
         patiently(self.timeout, call).await
+    }
+
+    /// A key or a prefix as the ledger has it, so that a patient's id that is typed reaches no replica.
+    pub async fn stored(&self, key: &str) -> anyhow::Result<Key> {
+        let hide = async || match stored_key(self.client.vault(), key).await {
+            Err(ledgerline_harbor::Error::Ledger(error)) => Err(error),
+            other => Ok(other),
+        };
+        Ok(self.patiently(hide).await.map_err(|error| self.explain(error, [key]))??)
     }
 
     /// The shards that can hold a key under any of `prefixes`.

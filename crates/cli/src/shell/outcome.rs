@@ -74,7 +74,7 @@ impl Subject {
     async fn header(&self, member: &Member) -> anyhow::Result<Header> {
         let header = match (&self.header, &self.record, &self.proof) {
             (_, Some(key), _) => {
-                let found = writer_of(member, &key.as_str().into()).await;
+                let found = writer_of(member, &member.stored(key).await?).await;
                 Some(found.map_err(|error| member.explain(error, [key.as_str()]))?)
             }
             (_, _, Some(path)) => {

@@ -8,6 +8,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use ledgerline_client::Fields;
+use ledgerline_client::secrecy::Envelope;
 use serde::Serialize;
 
 /// How much of a value a table shows.
@@ -141,6 +143,9 @@ pub fn printable(bytes: impl AsRef<[u8]>) -> String {
 
 /// For a table, where a long or binary value would only be noise.
 pub fn abridged(value: &[u8]) -> String {
+    if let Some((fields, _)) = Fields::split(value).filter(|(_, body)| Envelope::is_marked(body)) {
+        return format!("{} (and an encrypted body)", abridged(fields.as_str().as_bytes()));
+    }
     if value.contains(&0) || str::from_utf8(value).is_err() {
         return format!("({}, not text)", count(value.len() as u64, "byte"));
     }

@@ -2,14 +2,18 @@
 
 use std::io::{self, IsTerminal, Write};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use futures::future::try_join_all;
+use ledgerline_client::secrecy::Secret;
 use ledgerline_client::{Entry, Epoch, Error, Key, KeyRange, Snapshot, Transaction};
 use ledgerline_gateway::json::Item;
+use ledgerline_harbor::Split;
 
 use super::Member;
 use super::failure::{Exit, Failure};
+use super::keys::failed;
 use super::output::{Stdout, abridged, printable, reader_has_gone, say, say_json, say_table};
+use crate::keyring::parse_secret;
 
 #[derive(clap::Args)]
 pub struct GetArguments {
@@ -20,6 +24,10 @@ pub struct GetArguments {
     /// Write one record's exact bytes, to a file or a pipe.
     #[arg(long, conflicts_with = "json")]
     raw: bool,
+
+    /// Show only the body of one of Harbor's records, decrypted: as a party, or by the secret that a party has disclosed.
+    #[arg(long, value_name = "SECRET", require_equals = true, value_parser = parse_secret)]
+    open: Option<Option<Secret>>,
 
     #[command(flatten)]
     moment: Moment,
@@ -72,18 +80,29 @@ impl Moment {
 }
 
 pub async fn get(member: &Member, arguments: GetArguments) -> anyhow::Result<()> {
-    let GetArguments { keys: names, raw, moment } = arguments;
+    let GetArguments { keys: names, raw, open, moment } = arguments;
     ensure!(!raw || !io::stdout().is_terminal(), "--raw bytes could take over a terminal");
-    let keys: Vec<Key> = names.iter().map(|name| name.as_str().into()).collect();
+    let keys = try_join_all(names.iter().map(|name| member.stored(name))).await?;
     let read = async {
-        let snapshot = moment.find(member, &names).await?;
+        let snapshot =
+            moment.find(member, &Vec::from_iter(keys.iter().map(Key::to_string))).await?;
         anyhow::Ok(
             member.patiently(async || entries(member, snapshot.as_ref(), &keys).await).await?,
         )
     };
-    let entries =
+    let mut entries =
         read.await.map_err(|error| member.explain(error, names.iter().map(String::as_str)))?;
-    let found: Vec<(Key, Entry)> = keys.into_iter().zip(entries).collect();
+    for (key, entry) in keys.iter().zip(&mut entries) {
+        if let (Some(secret), Entry::Record { value, .. }) = (&open, entry) {
+            let split = Split::of(key, value);
+            let body = match secret {
+                Some(secret) => split.open_with(secret).context("that secret does not open it")?,
+                None => split.open(member.client.vault()).await.map_err(failed)?,
+            };
+            *value = body.into();
+        }
+    }
+    let found: Vec<(Key, Entry)> = names.into_iter().map(Key::from).zip(entries).collect();
 
     match &found[..] {
         [(_, Entry::Record { value, .. })] if raw => {
@@ -118,8 +137,10 @@ async fn entries(
 /// Prints each page as it comes. Without a snapshot, each is a transaction of its own.
 pub async fn scan(member: &Member, arguments: ScanArguments) -> anyhow::Result<()> {
     let ScanArguments { prefix, after, limit, moment } = arguments;
+    let prefix = member.stored(&prefix).await?.to_string();
+    let after = try_join_all(after.iter().map(|key| member.stored(key))).await?.pop();
     let explain = |error: anyhow::Error| member.explain(error, [prefix.as_str()]);
-    let mut range = KeyRange { after: after.map(Key::from), ..range_under(&prefix) };
+    let mut range = KeyRange { after, ..range_under(&prefix) };
     let snapshot = moment.find(member, std::slice::from_ref(&prefix)).await.map_err(explain)?;
     let mut left = limit.unwrap_or(usize::MAX);
     while left > 0 && !reader_has_gone() {

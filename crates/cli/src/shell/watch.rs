@@ -58,6 +58,7 @@ fn parse_start(text: &str) -> Result<When, &'static str> {
 
 pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { prefix, from, cursor, once } = arguments;
+    let prefix = member.stored(&prefix).await?.to_string();
     let start = match (cursor.as_deref().map(resumption).transpose()?.flatten(), from) {
         (Some(start), _) | (None, When::At(start)) => start,
         (None, When::Ago(age)) => Start::Since(member.now().await? - age),

@@ -73,7 +73,7 @@ pub async fn put(member: &Member, arguments: PutArguments) -> anyhow::Result<()>
         None => value.unwrap_or_default().into(),
     };
     let action = if create { Action::Create(value) } else { Action::Put(value) };
-    save(member, &saving, &[(key.into(), action)]).await
+    save(member, &saving, vec![(key.into(), action)]).await
 }
 
 /// One byte over the limit is enough to be denied.
@@ -85,7 +85,7 @@ fn read(path: &Path) -> std::io::Result<Value> {
 
 pub async fn transaction(member: &Member, arguments: TransactionArguments) -> anyhow::Result<()> {
     let steps = parse(&arguments.words).map_err(|why| Failure::new(Exit::Usage, why).advise(STEPS));
-    save(member, &arguments.saving, &steps?).await
+    save(member, &arguments.saving, steps?).await
 }
 
 fn parse(words: &[String]) -> Result<Vec<Step>, String> {
@@ -112,7 +112,11 @@ fn parse(words: &[String]) -> Result<Vec<Step>, String> {
     Ok(steps)
 }
 
-async fn save(member: &Member, saving: &Saving, steps: &[Step]) -> anyhow::Result<()> {
+async fn save(member: &Member, saving: &Saving, mut steps: Vec<Step>) -> anyhow::Result<()> {
+    for (key, _) in &mut steps {
+        *key = member.stored(key.as_str()).await?;
+    }
+    let steps = &steps[..];
     let work = |transaction| perform(transaction, steps);
     let request = member.client.request_to(|it| steps.iter().for_each(|step| write(it, step)));
     let saved = saving.save(member, request, work, |found| say_entries(member, &found)).await;

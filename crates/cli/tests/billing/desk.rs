@@ -23,7 +23,16 @@ impl Desk {
     }
 
     pub fn open_under(plan: &Plan) -> Desk {
-        let desk = Desk::beside(TestCluster::start(plan));
+        Desk::open_on(TestCluster::start(plan))
+    }
+
+    /// The same members in a new consortium, as after the loss of a shard.
+    pub fn founded_again(&self) -> Desk {
+        Desk::open_on(self.cluster.founded_again(&Plan::default()))
+    }
+
+    fn open_on(cluster: TestCluster) -> Desk {
+        let desk = Desk::beside(cluster);
         desk.said("claim contract m7 99213=150 73721=1200 0120=1500 00142=60");
         desk.said("claim accept m0 --as m7");
         desk.said("claim enrol r0 W1001");
@@ -122,6 +131,21 @@ impl Desk {
         self.said("x12 remit out");
         let text = fs::read_to_string(self.folder.path().join("out")).unwrap();
         text.lines().filter(|line| line.starts_with(id)).map(String::from).collect()
+    }
+
+    /// Backs the first replica up into `backups`, until the export has `sign` in it.
+    pub fn back_up_through(&self, sign: &str) {
+        eventually("a backup has it", || {
+            self.said("backup take --data cluster/data/s0-0 --to backups");
+            self.said("backup export backups").contains(sign)
+        });
+    }
+
+    /// Brings a member's mirror up to date, and answers a query from it.
+    pub fn mirrored(&self, member: &str, query: &str) -> String {
+        self.said(&format!("mirror {member}.db --once --as {member}"));
+        let database = self.folder.path().join(format!("{member}.db"));
+        succeed(Command::new("sqlite3").arg(database).arg(query)).trim().into()
     }
 
     pub fn gateway(&self, member: &str) -> Gateway {

@@ -2,10 +2,10 @@
 
 use ledgerline_client::{Client, Options, Transaction, Value};
 use ledgerline_harbor::{
-    Accept, Adjudicate, Cents, Claim, ClaimId, Coordinate, Correct, CoverageId, Day, Deductible,
-    Denial, Error, FeeSchedule, Inquire, LINES, Line, LineRuling, Link, Offer, Operation, Payment,
-    REVISIONS, Record, Refund, Refunded, Response, Reverse, Ruling, Stage, Status, Submit, Units,
-    Void, Voided, account_key,
+    Accept, Adjudicate, Cents, Claim, ClaimId, Coordinate, Correct, Day, Deductible, Denial, Error,
+    FeeSchedule, Inquire, LINES, Line, LineRuling, Link, Offer, Operation, Payment, REVISIONS,
+    Record, Refund, Refunded, Response, Reverse, Ruling, Stage, Status, Submit, Units, Void,
+    Voided, account_key,
 };
 
 use crate::common::exchange::{
@@ -21,7 +21,7 @@ const OWED: Cents = 4_000;
 async fn start() -> (TestCluster, Exchange, ClaimId) {
     let cluster = crate::cluster();
     let exchange = Exchange::open(&cluster).await;
-    let claim = exchange.claim("r0", "ada", 1);
+    let claim = exchange.stored_claim("r0", "ada", 1);
     exchange.cover(&claim.coverage(), true, DEDUCTIBLE).await;
     (cluster, exchange, claim)
 }
@@ -307,7 +307,7 @@ async fn a_correction_is_no_way_back_to_fees_that_have_been_cut() {
 async fn only_the_version_that_stands_can_be_passed_to_a_secondary_insurer() {
     let (_cluster, exchange, claim) = start_paid().await;
     let Exchange { insurer, other_insurer, hospital, .. } = &exchange;
-    let secondary = CoverageId { payer: other_insurer.name().into(), ..claim.coverage() };
+    let secondary = exchange.other_plan("r0", "ada").await;
     exchange.cover(&secondary, true, 0).await;
     save(hospital, correct(&claim, 2, 15_000)).await.unwrap();
     let link = |cheat: &Transaction| {
@@ -390,7 +390,7 @@ async fn when_a_payment_races_two_corrections_one_version_is_paid_once() {
     let (Exchange { insurer, hospital, .. }, twin) = (&exchange, cluster.client(2).await);
     const CLAIMS: i128 = 10;
     for number in 0..CLAIMS {
-        let claim = exchange.claim("r1", &format!("p{number}"), 1);
+        let claim = exchange.stored_claim("r1", &format!("p{number}"), 1);
         exchange.cover(&claim.coverage(), true, DEDUCTIBLE).await;
         save(hospital, submit(&claim)).await.unwrap();
         save(insurer, adjudicate(&claim)).await.unwrap();
@@ -411,7 +411,7 @@ async fn when_a_payment_races_two_corrections_one_version_is_paid_once() {
 async fn a_void_that_sees_a_refund_without_its_payment_is_run_again() {
     let cluster = crate::cluster();
     let exchange = &Exchange::open(&cluster).await;
-    let claim = &exchange.claim("r0", "ada", 1);
+    let claim = &exchange.stored_claim("r0", "ada", 1);
     exchange.cover(&claim.coverage(), true, 0).await;
     save(&exchange.hospital, submit(claim)).await.unwrap();
     save(&exchange.insurer, adjudicate(claim)).await.unwrap();
@@ -439,8 +439,7 @@ async fn a_void_that_sees_a_refund_without_its_payment_is_run_again() {
 async fn a_link_names_the_patient_as_the_secondary_insurer_does_and_the_bill_that_it_is_for() {
     let (_cluster, exchange, claim) = start_paid().await;
     let Exchange { insurer, other_insurer, hospital, .. } = &exchange;
-    let (region, payer) = ("r1".into(), other_insurer.name().into());
-    let secondary = CoverageId { region, patient: "lovell".into(), payer };
+    let secondary = exchange.other_plan("r1", "lovell").await;
     exchange.cover(&secondary, true, 0).await;
     save(hospital, correct(&claim, 2, 9_000)).await.unwrap();
     let second = claim.numbered(2);
@@ -450,7 +449,9 @@ async fn a_link_names_the_patient_as_the_secondary_insurer_does_and_the_bill_tha
 
     let link = patiently(|| other_insurer.get(&key)).await.unwrap().unwrap();
     // The digest is that of `coverage/r1/lovell/m1`.
-    let referral =
-        r#"{"first":1,"plan":"c159adb68989f79c2786cefb3ec3a539b288f4a5abf1ee58fc7e1c202755dce2"}"#;
-    assert_eq!(str::from_utf8(&link).unwrap().lines().nth(1), Some(referral));
+    let plan = "c159adb68989f79c2786cefb3ec3a539b288f4a5abf1ee58fc7e1c202755dce2";
+    let (link, _) = ledgerline_harbor::opened(other_insurer.vault(), &key, link).await.unwrap();
+    let referral = Link::from_value(&link).unwrap().referral.unwrap();
+    let referral = referral.revealed(other_insurer.vault(), &claim).await.unwrap();
+    assert_eq!((referral.first, &*referral.plan), (1, plan));
 }

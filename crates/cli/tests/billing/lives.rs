@@ -380,6 +380,7 @@ impl Trial {
                 let payer = MEMBERS[usize::from(claim.payer == MEMBERS[0])].into();
                 let secondary = CoverageId { payer, ..claim.coverage() };
                 let expected = model.coordinate(number, &secondary);
+                let secondary = secondary.stored(clients[&secondary.payer].vault()).await.unwrap();
                 let saved = save(insurer, Coordinate { claim, secondary, note }).await;
                 ("coordinate", expected, saved.map(|it| it.value.balance))
             }

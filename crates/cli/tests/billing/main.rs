@@ -10,6 +10,7 @@ mod drawn;
 mod exports;
 mod filing;
 mod hang_ups;
+mod keyrings;
 mod life;
 mod lives;
 mod matching;
@@ -20,6 +21,7 @@ mod remittances;
 mod resending;
 mod responses;
 mod secondary;
+mod secrecy;
 mod stored;
 
 use common::TestCluster;

@@ -73,7 +73,8 @@ fn a_correction_keeps_its_claims_place_whatever_the_hospital_runs() {
     assert_eq!(silent[0]["result"], "rejected");
     desk.refuses(&format!("claim correct {claim} 1 --line 73721=1850 --as m7"), "must say what");
 
-    let number = claim.rsplit('/').next().unwrap();
+    let stored = desk.said(&format!("claim disclose {claim}"));
+    let number = stored.split(['/', ' ']).nth(5).unwrap();
     let bill = BILL.replace("replaces=none revision=0", &format!("replaces={number} revision=1"));
     let [void, voided, status] = [("void", &*claim), ("status", &claim), ("status", CLAIM)]
         .map(|(table, key)| key.replacen("claim", table, 1));

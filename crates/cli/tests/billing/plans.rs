@@ -116,7 +116,9 @@ async fn a_claim_keeps_its_enrolment_when_the_coverage_is_written_again_as_it_st
     end_the_plan(&desk);
     desk.said("claim enrol r0 W1001 --deductible 200");
     desk.said(&format!("claim submit {CLAIM} --line 73721=1200 --as m7"));
-    let (insurer, key) = (desk.cluster.client(0).await, "coverage/r0/W1001/m0");
+    let insurer = desk.cluster.client(0).await;
+    let key =
+        &ledgerline_harbor::stored_key(insurer.vault(), "coverage/r0/W1001/m0").await.unwrap();
     let coverage = patiently(|| insurer.get(key)).await.unwrap().unwrap();
     write(&insurer, |transaction| transaction.put(key, coverage.clone())).await.unwrap();
     desk.settle(CLAIM);

@@ -4,11 +4,11 @@
 use std::fs;
 
 use ledgerline_client::Transaction;
-use ledgerline_harbor::{ClaimId, Inquire, Record};
+use ledgerline_harbor::{ClaimId, Inquire};
 use serde_json::{Value, json};
 
 use crate::common::exchange::{save, write};
-use crate::common::{eventually, replica};
+use crate::common::{eventually, patiently, replica};
 use crate::desk::{Desk, file, replacing, resource, scan};
 
 /// The lines of an export that are of these tables, once it has `sign` in it.
@@ -23,8 +23,8 @@ fn exported(desk: &Desk, tables: &[&str], sign: &str) -> Vec<String> {
     export.lines().filter(is_wanted).map(String::from).collect()
 }
 
-fn loaded_with(lines: &[String]) -> Desk {
-    let desk = Desk::open();
+fn loaded_with(old: &Desk, lines: &[String]) -> Desk {
+    let desk = old.founded_again();
     let create = |line: &String| {
         let mut write: Value = line.parse().unwrap();
         write["op"] = "create".into();
@@ -55,7 +55,7 @@ fn what_was_lost_is_billed_again_although_its_notes_survive() {
     assert_eq!(first, ["submitted", "corrected", "corrected", "submitted", "voided"]);
     let notes = exported(&old, &["request"], "void/");
     for step in [1, 2] {
-        let new = loaded_with(&Vec::from_iter(notes.iter().step_by(step).cloned()));
+        let new = loaded_with(&old, &Vec::from_iter(notes.iter().step_by(step).cloned()));
         assert_eq!(results(&new, &file), first);
         assert_eq!(results(&new, &file), ["repeated"; 5]);
     }
@@ -66,7 +66,7 @@ fn a_claim_whose_notes_were_lost_is_not_billed_twice_and_can_be_corrected() {
     let old = Desk::open();
     let original = file("B1", &[&scan("A", 1, "", 1000)]);
     let claim = old.bill("x12", &original);
-    let new = loaded_with(&exported(&old, &["claim", "status"], "status/"));
+    let new = loaded_with(&old, &exported(&old, &["claim", "status"], "status/"));
     assert_eq!(results(&new, &file("B2", &[&scan("A", 7, "A", 900)])), ["corrected"]);
     assert_eq!(results(&new, &original), ["repeated"]);
     assert_eq!(new.latest(&claim)["billed_cents"], 90_000);
@@ -75,19 +75,21 @@ fn a_claim_whose_notes_were_lost_is_not_billed_twice_and_can_be_corrected() {
 /// Gives `new` each version of a claim that was never ruled on, and none of its notes.
 async fn copy_claim(claim: &Value, old: &Desk, new: &Desk) {
     let claim = ClaimId::from_key(&claim.as_str().unwrap().into()).unwrap();
-    let story = save(&old.cluster.client(7).await, Inquire { claim }).await.unwrap().value;
-    let hospital = new.cluster.client(7).await;
-    for (place, version) in story.versions.iter().enumerate() {
+    let (before, hospital) = (old.cluster.client(7).await, new.cluster.client(7).await);
+    let mut earlier: Option<(ClaimId, ledgerline_client::Value)> = None;
+    for version in save(&before, Inquire { claim }).await.unwrap().value.versions {
+        let id = version.id.stored(before.vault()).await.unwrap();
+        let claim = patiently(|| before.get(id.claim_key())).await.unwrap().unwrap();
         let copy = |transaction: &Transaction| {
-            transaction.create(version.id.claim_key(), version.claim.record.to_value());
-            transaction.create(version.id.status_key(), "stage=submitted");
-            if let Some(earlier) = story.versions[..place].last() {
-                let void = earlier.void.as_ref().unwrap();
-                transaction.create(earlier.id.void_key(), void.record.to_value());
-                transaction.put(earlier.id.status_key(), "stage=voided");
+            transaction.create(id.claim_key(), claim.clone());
+            transaction.create(id.status_key(), "stage=submitted");
+            if let Some((earlier, void)) = &earlier {
+                transaction.create(earlier.void_key(), void.clone());
+                transaction.put(earlier.status_key(), "stage=voided");
             }
         };
         write(&hospital, copy).await.unwrap();
+        earlier = patiently(|| before.get(id.void_key())).await.unwrap().map(|void| (id, void));
     }
 }
 
@@ -100,7 +102,8 @@ async fn a_file_whose_notes_were_lost_undoes_no_correction_and_voids_no_later_cl
         let claims = [&of_a[..], &last, &of_b].concat();
         file("B1", &Vec::from_iter(claims.iter().map(String::as_str)))
     };
-    let (old, new, mended) = (Desk::open(), Desk::open(), scan("A2", 7, "A", 700));
+    let (old, mended) = (Desk::open(), scan("A2", 7, "A", 700));
+    let new = old.founded_again();
     let first = old.submit("x12", text(&mended.replace("***11:", "0***11:")));
     for original in [0, 6] {
         copy_claim(&first[original]["claim"], &old, &new).await;
@@ -118,7 +121,8 @@ async fn a_change_back_is_not_said_to_be_saved_because_its_notes_were_lost() {
         claim.to_string()
     };
     let text = resource("A", 1000).to_string() + &correction("2", 500) + &correction("3", 1100);
-    let (old, new) = (Desk::open(), Desk::open());
+    let old = Desk::open();
+    let new = old.founded_again();
     copy_claim(&old.submit("fhir", &text)[0]["claim"], &old, &new).await;
     for desk in [old, new] {
         assert_eq!(desk.submit("fhir", correction("4", 500)), [Value::Null; 0], "$1,100 stands");
@@ -130,7 +134,7 @@ async fn a_change_back_is_not_said_to_be_saved_because_its_notes_were_lost() {
 fn a_claim_that_is_billed_anew_after_its_void_is_refused_although_its_notes_were_lost() {
     let (old, original) = (Desk::open(), scan("A", 1, "", 1000));
     let claim = old.bill("x12", file("B1", &[&original]));
-    let new = loaded_with(&exported(&old, &["claim", "status"], "status/"));
+    let new = loaded_with(&old, &exported(&old, &["claim", "status"], "status/"));
     new.said(&format!("claim void {claim} --as m7"));
     assert_eq!(results(&new, &file("B2", &[&original])), ["rejected"]);
     assert_eq!(results(&new, &file("B1", &[&original])), ["repeated"]);

@@ -78,7 +78,7 @@ fn refunds_change_no_835_and_once_the_claim_is_void_the_835s_come_to_the_balance
 async fn a_remittance_goes_on_in_a_newer_snapshot_when_its_own_is_no_longer_kept() {
     let cluster = crate::cluster();
     let exchange = Exchange::open(&cluster).await;
-    let (claim, insurer) = (exchange.claim("r0", "ada", 1), &exchange.insurer);
+    let (claim, insurer) = (exchange.stored_claim("r0", "ada", 1), &exchange.insurer);
     exchange.cover(&claim.coverage(), true, 0).await;
     save(&exchange.hospital, submit(&claim)).await.unwrap();
     save(insurer, adjudicate(&claim)).await.unwrap();

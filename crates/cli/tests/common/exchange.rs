@@ -3,7 +3,7 @@
 use ledgerline_client::{Client, Error, Options, Saved, Transaction};
 use ledgerline_harbor::{
     Accept, Adjudicate, Cents, ClaimId, ContractId, Coverage, CoverageId, Deductible, Enrol,
-    FeeSchedule, Line, Offer, Operation, Pay, Submit, account_key,
+    FeeSchedule, Line, Offer, Operation, Pay, Submit, account_key, queue_key,
 };
 
 use super::{PATIENCE, TestCluster, patiently};
@@ -35,6 +35,19 @@ impl Exchange {
     pub fn claim(&self, region: &str, patient: &str, id: u64) -> ClaimId {
         let (provider, payer) = (self.hospital.name().into(), self.insurer.name().into());
         ClaimId { region: region.into(), patient: patient.into(), provider, payer, id }
+    }
+
+    /// The same with its pseudonym, for a test that reads or writes its records itself.
+    pub fn stored_claim(&self, region: &str, patient: &str, id: u64) -> ClaimId {
+        let key = queue_key(&self.insurer, self.claim(region, patient, id).claim_key());
+        ClaimId::from_key(&key).unwrap()
+    }
+
+    /// A patient's plan with the other insurer, by reference.
+    pub async fn other_plan(&self, region: &str, patient: &str) -> CoverageId {
+        let [region, patient, payer] =
+            [region, patient, self.other_insurer.name()].map(String::from);
+        CoverageId { region, patient, payer }.stored(self.other_insurer.vault()).await.unwrap()
     }
 
     /// Enrols the patient with 20% coinsurance.

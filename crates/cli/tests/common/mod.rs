@@ -49,10 +49,25 @@ impl TestCluster {
 
     /// With every honest replica serving.
     pub fn start(plan: &Plan) -> TestCluster {
-        let mut cluster = TestCluster::create(plan);
-        cluster.cluster.start(BINARY).unwrap();
-        cluster.wait_ready().unwrap();
-        cluster
+        TestCluster::create(plan).serving()
+    }
+
+    /// Another consortium, of the same members with the same keys.
+    pub fn founded_again(&self, plan: &Plan) -> TestCluster {
+        let keys = (0..plan.members).map(|member| self.member_key(MemberId(member)).clone());
+        let dir = tempfile::tempdir().unwrap();
+        TestCluster {
+            cluster: Cluster::create_for(&dir, plan, keys.collect()).unwrap(),
+            client_levels: Levels::BUILT,
+            _dir: dir,
+        }
+        .serving()
+    }
+
+    pub fn serving(mut self) -> TestCluster {
+        self.cluster.start(BINARY).unwrap();
+        self.wait_ready().unwrap();
+        self
     }
 
     /// A new client for the member with this number.

@@ -30,7 +30,7 @@ const SCOPES: [(&str, &str); 5] = [
     ),
     (
         "bill",
-        "POST /harbor/accept, POST /harbor/submit, POST /harbor/correct, POST /harbor/void, \
+        "POST /harbor/accept, POST /harbor/submit, POST /harbor/correct, POST /harbor/void, GET /harbor/reference, \
          POST /fhir, POST /fhir/, POST /fhir/Claim, POST /fhir/Claim/$submit, \
          POST /fhir/Claim/%24submit",
     ),

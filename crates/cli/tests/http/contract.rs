@@ -39,7 +39,7 @@ fn it_passes_every_check_of_schemathesis() {
 fn the_routes_for_claims_take_nothing_and_give_nothing_that_their_document_rules_out() {
     let report =
         schemathesis("/harbor/openapi.json", &["--exclude-checks", "positive_data_acceptance"]);
-    assert!(report.contains("Tested: 13"), "{report}");
+    assert!(report.contains("Tested: 14"), "{report}");
 }
 
 #[test]

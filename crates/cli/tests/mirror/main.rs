@@ -283,7 +283,7 @@ async fn nothing_that_another_member_writes_can_stop_it() {
     claims.rules.retain(|name, _| !name.contains("is a number") && !name.contains("each line"));
     let setting = Setting::start(&plan).await;
     let (exchange, claim) =
-        (&setting.office.exchange, setting.office.exchange.claim("r0", "'); --", 1));
+        (&setting.office.exchange, setting.office.exchange.stored_claim("r0", "'); --", 1));
     exchange.cover(&claim.coverage(), true, 0).await;
     let noise = String::from_iter(
         (0..100_000u32).filter_map(|it| char::from_u32(0x4e00 + it * 7919 % 20_000)),
@@ -325,7 +325,8 @@ async fn nothing_that_another_member_writes_can_stop_it() {
         assert_eq!(lines, ["1|7|\u{fffd}|4294967.295|", "2|'\"\\||0.001|"]);
         assert_eq!(
             ask("SELECT record FROM unreadable"),
-            ["claim/r0/'); --/m2/m0/2", "status/r0/'); --/m2/m0/07"]
+            ["claim/r0/?/m2/m0/2", "status/r0/?/m2/m0/07"]
+                .map(|it| it.replace('?', &claim.patient))
         );
         assert_eq!(ask("SELECT change_cents FROM payments"), [format!("-{FEE}")]);
         assert_eq!(mirror.check_whole(), (true, 2));

@@ -66,7 +66,7 @@ impl Office {
 
     /// Changes six in eight of the claims that have begun. A refund and a link leave the status as it was.
     pub async fn go_on(&self, numbers: impl Iterator<Item = u64>) {
-        let Exchange { insurer, other_insurer, hospital, .. } = &self.exchange;
+        let Exchange { insurer, hospital, .. } = &self.exchange;
         let go_on = async |number| {
             let (claim, note) = (self.claim(number), Vec::new());
             match number % LIVES {
@@ -82,8 +82,7 @@ impl Office {
                     save(insurer, Reverse { claim }).await.unwrap();
                 }
                 6 => {
-                    let secondary =
-                        CoverageId { payer: other_insurer.name().into(), ..claim.coverage() };
+                    let secondary = self.exchange.other_plan(&claim.region, &claim.patient).await;
                     self.exchange.cover(&secondary, true, 0).await;
                     save(insurer, Coordinate { claim, secondary, note }).await.unwrap();
                 }
@@ -101,7 +100,8 @@ impl Office {
         let read = |id: ClaimId| async move {
             let (id, options) = (&id, Options { timeout: PATIENCE, ..Options::default() });
             let both = |reads: Transaction| async move {
-                let link = reads.dated(id.link_key(other_insurer.name()));
+                let link =
+                    reads.dated(id.stored(reads.vault()).await?.link_key(other_insurer.name()));
                 futures::try_join!(Version::read(&reads, id.clone()), link)
             };
             insurer.transact_with(options, both).await.unwrap().value
@@ -113,7 +113,14 @@ impl Office {
             }
             if let Some(Dated { at, record }) = link.filter(|_| member.name() != hospital.name()) {
                 let record = Link::from_value(&record).unwrap();
-                expected.add_link(&version.id, other_insurer.name(), &Dated { at, record });
+                // Each insurer knows the patient by its own id, and by the other's pseudonym.
+                let (mut id, payer) = (version.id, other_insurer.name().into());
+                let mut plan = CoverageId { payer, ..id.coverage() };
+                match member.name() == insurer.name() {
+                    true => plan = plan.stored(other_insurer.vault()).await.unwrap(),
+                    false => id = id.stored(insurer.vault()).await.unwrap(),
+                }
+                expected.add_link(&id, &plan, &Dated { at, record });
             }
         }
         let balance = crate::common::patiently(|| member.counter(account_key(member.name()))).await;
@@ -180,9 +187,8 @@ impl Expected {
         }
     }
 
-    fn add_link(&mut self, id: &ClaimId, secondary: &str, link: &Dated<Link>) {
-        let key = id.link_key(secondary);
-        let plan = CoverageId { payer: secondary.into(), ..id.coverage() }.digest();
+    fn add_link(&mut self, id: &ClaimId, plan: &CoverageId, link: &Dated<Link>) {
+        let (key, secondary, plan) = (id.link_key(&plan.payer), &*plan.payer, plan.digest());
         let (claim, balance) = (id.claim_key(), link.record.balance);
         self.add("links", &[&key, &claim, &id.payer, &secondary, &balance, &plan, &claim]);
         self.add_money(key.as_str(), id, link.time(), [&id.payer, secondary], link.record.fee);

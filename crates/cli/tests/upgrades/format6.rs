@@ -11,7 +11,7 @@ use std::process::{Command, Output};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use ledgerline_cluster::Cluster;
-use ledgerline_protocol::ReplicaId;
+use ledgerline_protocol::{MemberTerms, ReplicaId};
 use tempfile::TempDir;
 
 use crate::common::tools::succeed;
@@ -245,6 +245,87 @@ fn a_consortium_of_the_last_release_goes_on_with_all_that_it_had() {
     let log = fs::read_to_string(consortium.cluster.log_path(restored)).unwrap();
     assert!(!log.contains("emptying it"), "{log}");
     consortium.says("backup take --data data/s1-1 --to backups");
+}
+
+/// The outline that it was founded and amended from, which has a table of its own after Harbor's.
+fn outline_of(consortium: &Consortium) -> String {
+    let public = |name: String| {
+        let key =
+            ledgerline_client::read_key(consortium.path(&format!("keys/{name}.key"))).unwrap();
+        let [signing, exchange] = [key.public().0, key.exchange_key().0].map(hex::encode);
+        fs::write(consortium.path(&name), format!("ledgerline-public-key {signing} {exchange}"))
+            .unwrap();
+        name
+    };
+    let mut text = "threshold = 4\nregions = ['r0', 'r1']\nharbor = true\n".to_owned();
+    for MemberTerms { name, role, .. } in &consortium.cluster.charter().terms().members {
+        text += &format!(
+            "[[members]]\nname = '{name}'\nrole = '{role}'\nkey = '{}'\n",
+            public(name.clone())
+        );
+    }
+    for shard in 0..2 {
+        text += &format!("[[shards]]\nregion = 'r{shard}'\n");
+        for seat in 0..6 {
+            let (address, key) =
+                (format!("127.0.0.1:96{shard}{seat}"), public(format!("s{shard}-{seat}")));
+            text += &format!(
+                "[[shards.replicas]]\noperator = 'm{seat}'\naddress = '{address}'\nkey = '{key}'\n"
+            );
+        }
+    }
+    text + "[[tables]]\npattern = 'note/{region}/{member}/{id}'\nkind = 'record'\nregion = 'region'\n\
+            group = ['member']\nread = ['anyone']\nwrite = ['{member}']\n"
+}
+
+#[test]
+fn its_own_outline_turns_encryption_on_and_claims_in_the_clear_are_still_settled() {
+    let mut consortium = Consortium::unpack();
+    consortium.check_all();
+    let drained = consortium.drained();
+    drained.iter().for_each(|replica| consortium.convert(*replica, "exports/*"));
+    consortium.start(&drained);
+    consortium.wait_until_serving([5, 5]);
+    let claim = |id: u32| format!("claim/r0/ada/m2/m0/{id}");
+    let is_clear = |id| consortium.says(&format!("get {}", claim(id))).contains("knee");
+    consortium.says(&format!("claim submit {} --line 99213=100 --document knee --as m2", claim(3)));
+    assert_fails_with(&consortium.run("ledgerline keys rotate"), "must first be amended");
+
+    fs::write(consortium.path("outline.toml"), outline_of(&consortium)).unwrap();
+    consortium.says("charter propose outline.toml --charter charter.toml --in 15s --out next.toml");
+    (0..4).for_each(|it| {
+        drop(
+            consortium.says(&format!(
+                "charter sign next.toml --charter charter.toml --key keys/m{it}.key"
+            )),
+        )
+    });
+    consortium.says("charter submit next.toml --charter charter.toml --key keys/m0.key");
+    eventually("the change is in force", || {
+        consortium.run("ledgerline keys rotate").status.success()
+    });
+
+    consortium
+        .says(&format!("claim correct {} 4 --line 99213=100 --document knee --as m2", claim(2)));
+    assert_eq!([3, 4].map(is_clear), [true, false]);
+    for claim in [3, 4].map(claim) {
+        consortium.says(&format!("claim adjudicate {claim}"));
+        assert!(consortium.says(&format!("claim pay {claim}")).contains("Paid $80.00"));
+        assert!(consortium.says(&format!("claim show {claim} --as m2")).contains("knee"));
+    }
+    assert!(consortium.says("scan claim/r0/ada/m2/m0").contains(&claim(4)));
+    consortium.says("mirror mirror.db --once");
+    assert_eq!(consortium.payments_mirrored(), "7");
+
+    fs::write(
+        consortium.path("outline.toml"),
+        format!("pseudonyms = true\n{}", outline_of(&consortium)),
+    )
+    .unwrap();
+    let proposed = consortium.run(
+        "ledgerline charter propose outline.toml --charter charter.toml --in 15s --out no.toml",
+    );
+    assert_fails_with(&proposed, "no amendment can change");
 }
 
 #[test]

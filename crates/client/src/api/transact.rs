@@ -48,6 +48,7 @@ impl Client {
         Work: Future<Output = Result<T, E>>,
         E: From<Error>,
     {
+        let options = self.vault().with_key_hidden(options)?;
         self.0.transact(&options, |view| work(Transaction::new(view))).await
     }
 

@@ -12,6 +12,11 @@ use ledgerline_secrecy::{CipherKey, Keyring, Keys, Lasting, Pseudonyms, Secret};
 /// Where a member gives another the key of its pseudonyms.
 pub(crate) const NAME_KEYS: &str = "namekey";
 
+/// Whether a consortium was founded with pseudonyms. No amendment changes that, or records could not be found again.
+pub fn hides_names(charter: &Charter) -> bool {
+    charter.chain().last().is_some_and(|founding| has_table(founding, NAME_KEYS))
+}
+
 pub(crate) fn has_table(charter: &Charter, name: &str) -> bool {
     charter.terms().tables.iter().rev().any(|table| table.name() == name)
 }
@@ -45,7 +50,7 @@ impl Holding {
         let keys = Keys::new(&identity, Keyring::new(&charter.member(member).name)).into();
         Holding {
             lasting: is_first.then(|| Lasting::of(&identity)),
-            hides_names: charter.chain().last().is_some_and(|first| has_table(first, NAME_KEYS)),
+            hides_names: hides_names(charter),
             loaded: Loaded { keys, file: None, checked: Instant::now() }.into(),
             current: Mutex::default(),
             given: Mutex::default(),

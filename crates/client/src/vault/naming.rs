@@ -5,7 +5,7 @@ use ledgerline_secrecy::{Binding, Context, Locked, PrivateKey, Pseudonyms, Secre
 
 use super::holding::locked;
 use super::{NAME_KEYS, Vault, VaultError};
-use crate::Transaction;
+use crate::{Error, Options, Transaction};
 
 pub(super) fn gift_of(owner: &str, holder: &str) -> Key {
     format!("{NAME_KEYS}/{owner}/{holder}").into()
@@ -16,7 +16,7 @@ pub(super) fn context<'a>(peer: &'a str, gift: &'a Key) -> Context<'a> {
 }
 
 impl Vault<'_> {
-    /// Whether the consortium was founded with pseudonyms. No amendment changes that, or records would be lost.
+    /// See [`hides_names`](crate::hides_names).
     pub fn hides_names(self) -> bool {
         self.client.holding().hides_names
     }
@@ -24,6 +24,17 @@ impl Vault<'_> {
     /// `None` unless the consortium [hides names](Self::hides_names).
     pub fn private_key(self) -> Result<Option<PrivateKey>, Locked> {
         self.hides_names().then(|| Ok(self.lasting()?.private)).transpose()
+    }
+
+    /// An idempotency key is often a claim's or an invoice's number, which its plain digest would give away.
+    pub(crate) fn with_key_hidden(self, mut options: Options) -> Result<Options, Error> {
+        if let Some(key) = &mut options.idempotency_key
+            && let Some(private) =
+                self.private_key().map_err(|why| Error::Setup(why.to_string()))?
+        {
+            *key = private.digest(key).into();
+        }
+        Ok(options)
     }
 
     pub fn own_pseudonyms(self) -> Result<Pseudonyms, Locked> {

@@ -66,7 +66,10 @@ impl Period {
                 let decided = decided.await?.filter(|(_, at)| self.times.contains(at));
                 Ok::<_, Error>(Vec::from_iter(decided.map(|(it, at)| keep(&it, decision, at))))
             };
-            let ids = page.iter().filter_map(|listed| ClaimId::from_key(&listed.key));
+            let (snapshot, mut ids) = (self.snapshot(), Vec::new());
+            for listed in &page {
+                ids.extend(ClaimId::from_stored(snapshot.vault(), &listed.key).await?);
+            }
             found.extend(
                 stream::iter(ids).map(read).buffer_unordered(READS_AT_ONCE).try_concat().await?,
             );
@@ -116,6 +119,7 @@ async fn decided(
     id: &ClaimId,
     decision: Decision,
 ) -> Result<Option<(Version, SystemTime)>, Error> {
+    let id = id.stored(snapshot.vault()).await?;
     // A hospital can void any number of claims, of any size. Only the insurer's records are read of those.
     if decision == Decision::Reversal {
         let (payment, response) = try_join!(

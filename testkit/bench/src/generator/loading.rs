@@ -11,7 +11,8 @@ use ledgerline_harbor as harbor;
 
 use super::{Generator, persist, tell};
 use crate::filler::labelled;
-use crate::job::{Load, Member};
+use crate::harbor::{Record, Task};
+use crate::job::{Load, Member, Work};
 use crate::orders::Notice;
 
 /// A load has up to four keys, and a batch may fall all in one shard.
@@ -24,6 +25,7 @@ const OTHER_HOSTS_LOAD_WITHIN: Duration = Duration::from_secs(600);
 const BATCH_BYTES: usize = 512 << 10;
 
 const BATCHES_IN_FLIGHT: usize = 4;
+const MEETINGS_IN_FLIGHT: usize = 32;
 
 /// Each member's loads of one round in batches, with the members taking turns.
 fn batches(loads: &[(Member, Load)], round: u8) -> Vec<(Member, Vec<&Load>)> {
@@ -65,7 +67,23 @@ impl Generator {
             anyhow::Ok(())
         };
         let batches = stream::iter(batches(&self.job.loads, round)).map(Ok);
-        batches.try_for_each_concurrent(BATCHES_IN_FLIGHT, load).await.context("cannot load")
+        batches.try_for_each_concurrent(BATCHES_IN_FLIGHT, load).await.context("cannot load")?;
+        if round + 1 == Record::ROUNDS { self.meet().await } else { Ok(()) }
+    }
+
+    async fn meet(&self) -> Result<()> {
+        let mut tasks = BTreeMap::new();
+        for arrival in &self.job.arrivals {
+            if let Work::Harbor(task) = &arrival.work {
+                tasks.insert((task.counterparty(), arrival.member), task);
+            }
+        }
+        let meet = |((_, member), task): (_, &Task)| {
+            let task = *task;
+            async move { persist(|| task.meet(self.client(member), &self.job.names)).await }
+        };
+        let met = stream::iter(tasks).map(Ok).try_for_each_concurrent(MEETINGS_IN_FLIGHT, meet);
+        met.await.context("cannot read the members' keys")
     }
 
     /// It never fails while the batch might yet commit, so it is safe to repeat.

@@ -115,7 +115,7 @@ impl Generator {
             attempts.count.set(1);
             return Outcome::Saved { fast_path: true, batched: false, shards: 0 };
         }
-        let batch_on = self.batch_on(&arrival.work);
+        let batch_on = self.batch_on(arrival);
         let is_batched = batch_on.is_some();
         let options =
             Options { timeout, batch_on, skip_local_checks: steps.is_some(), ..Options::default() };
@@ -129,10 +129,10 @@ impl Generator {
         self.note_result(arrival.member, result, attempts.last_reads.borrow().clone(), call)
     }
 
-    fn batch_on(&self, work: &Work) -> Option<Key> {
-        match work {
+    fn batch_on(&self, arrival: &Arrival) -> Option<Key> {
+        match &arrival.work {
             _ if !self.job.batches => None,
-            Work::Harbor(task) => task.batch_on(&self.job.names),
+            Work::Harbor(task) => task.batch_on(self.client(arrival.member), &self.job.names),
             Work::Trace(steps) => updates_hot_record(steps).then(|| HOT_RECORD.into()),
             Work::Contend(_) => None,
         }

@@ -11,6 +11,7 @@ mod targets;
 mod tests;
 mod writing;
 
+use ledgerline_client::secrecy::Pseudonyms;
 use ledgerline_harbor::{ClaimId, ContractId, CoverageId};
 use ledgerline_protocol::{Charter, Key};
 use serde::{Deserialize, Serialize};
@@ -58,7 +59,7 @@ impl Task {
         }
     }
 
-    fn counterparty(&self) -> Member {
+    pub fn counterparty(&self) -> Member {
         match self.stage {
             Stage::Submit { .. } => self.claim.plan.payer,
             Stage::Adjudicate { .. } | Stage::Pay => self.claim.provider,
@@ -112,12 +113,14 @@ pub(crate) struct Names {
     run: u64,
     members: Vec<String>,
     regions: Vec<String>,
+    /// By member, if the consortium has pseudonyms. They stand in for the hospitals that make references, and serve the audit.
+    pseudonyms: Vec<Pseudonyms>,
 }
 
 impl Names {
-    fn new(charter: &Charter, run: u64) -> Names {
+    fn new(charter: &Charter, run: u64, pseudonyms: Vec<Pseudonyms>) -> Names {
         let members = charter.terms().members.iter().map(|member| member.name.clone()).collect();
-        Names { run, members, regions: charter.regions().map(String::from).collect() }
+        Names { run, members, pseudonyms, regions: charter.regions().map(String::from).collect() }
     }
 
     fn member(&self, member: Member) -> &str {
@@ -133,10 +136,21 @@ impl Names {
         }
     }
 
-    /// Whether the key of a patient's record is one of this run's.
+    /// As the ledger has it.
+    fn stored_plan(&self, plan: Plan) -> CoverageId {
+        let (id, key) = (self.plan(plan), self.pseudonyms.get(usize::from(plan.payer)));
+        CoverageId {
+            patient: key.and_then(|key| key.hide(&id.patient)).unwrap_or(id.patient),
+            ..id
+        }
+    }
+
+    /// Whether the key of a claim's record is one of this run's.
     pub fn is_of_this_run(&self, key: &Key) -> bool {
-        let run = key.as_str().split('/').nth(2).and_then(|patient| patient.rsplit_once('-'));
-        run.is_some_and(|(_, run)| run.parse() == Ok(self.run))
+        let Some(ClaimId { patient, payer, .. }) = ClaimId::from_key(key) else { return false };
+        let key = self.members.iter().zip(&self.pseudonyms).find(|(name, _)| **name == payer);
+        let patient = key.and_then(|(_, key)| key.reveal(&patient)).unwrap_or(patient);
+        patient.rsplit_once('-').is_some_and(|(_, run)| run.parse() == Ok(self.run))
     }
 
     fn contract(&self, payer: Member, provider: Member) -> ContractId {

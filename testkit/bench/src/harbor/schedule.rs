@@ -18,8 +18,8 @@ use crate::pulse::Pulse;
 /// The spread of documents' sizes: 1 in 100 is over 3.4 times the mean.
 const DOCUMENT_SIGMA: f64 = 0.6;
 
-/// Leaves room in a value for the fields beside the document.
-const LARGEST_DOCUMENT_BYTES: usize = limits::VALUE_BYTES - 128;
+/// Leaves room in a value for the fields beside the document, and for encryption.
+const LARGEST_DOCUMENT_BYTES: usize = limits::VALUE_BYTES - 512;
 
 /// The least time between a claim's stages. It is longer than a transaction is retried for, so a
 /// stage never races the one before, and than sealing takes, so claims are read from the store.
@@ -41,6 +41,8 @@ pub(crate) struct Workload {
     pub hostile_burst: u64,
     pub attacks: Vec<Attack>,
     pub probes: bool,
+    /// Each member's, if the consortium has them.
+    pub pseudonyms: Vec<ledgerline_client::secrecy::Pseudonyms>,
 }
 
 impl Workload {
@@ -48,7 +50,7 @@ impl Workload {
     pub fn draw(&self, charter: &Charter, run: u64) -> Result<Job> {
         let population = Population::new(charter, self.patients, self.hostile_members, self.seed)?;
         ensure!(population.has_honest_payer(self.patients), "there are too few patients");
-        let names = Names::new(charter, run);
+        let names = Names::new(charter, run, self.pseudonyms.clone());
         let accounts = (0..).zip(&names.members);
         let accounts: Vec<_> =
             accounts.map(|(n, name)| (n, account_key(name).to_string())).collect();

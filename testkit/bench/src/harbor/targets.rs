@@ -52,10 +52,12 @@ fn exposed(task: &Task, names: &Names) -> Vec<Key> {
     match task.stage {
         Stage::Submit { .. } => {
             let claim = names.claim(task.claim);
-            vec![claim.contract().key(), claim.coverage().coverage_key()]
+            vec![claim.contract().key(), names.stored_plan(task.claim.plan).coverage_key()]
         }
         Stage::Adjudicate { .. } => vec![],
         Stage::Pay => vec![account()],
-        Stage::Coordinate { secondary } => vec![account(), names.plan(secondary).coverage_key()],
+        Stage::Coordinate { secondary } => {
+            vec![account(), names.stored_plan(secondary).coverage_key()]
+        }
     }
 }

@@ -33,6 +33,7 @@ fn workload() -> Workload {
         hostile_burst: 0,
         attacks: Attack::all(),
         probes: false,
+        pseudonyms: Vec::new(),
     }
 }
 

@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
-use ledgerline_client::{Key, Transaction};
+use ledgerline_client::{Client, Key, Transaction, VaultError};
 use ledgerline_harbor::{
     self as harbor, Cents, ClaimId, Line, LineRuling, Operation, Record as _, Ruling, Status,
+    encrypted, encrypted_details,
 };
 use rand::{Rng, RngExt};
 
@@ -34,9 +35,26 @@ fn bill(random: &mut impl Rng, claim: ClaimId, bytes: u32) -> harbor::Submit {
 
 impl Task {
     /// The key at which Harbor lets it share a transaction.
-    pub fn batch_on(&self, names: &Names) -> Option<Key> {
+    pub fn batch_on(&self, client: &Client, names: &Names) -> Option<Key> {
         let Stage::Adjudicate { .. } = self.stage else { return None };
-        harbor::Adjudicate::new(names.claim(self.claim)).batch_on()
+        harbor::Adjudicate::new(names.claim(self.claim)).batch_key(client)
+    }
+
+    /// Has the client read the keys that it would know already, if it had dealt with the other party in the last minutes.
+    pub async fn meet(
+        &self,
+        client: &Client,
+        names: &Names,
+    ) -> Result<(), ledgerline_client::Error> {
+        let (vault, other) = (client.vault(), names.member(self.counterparty()));
+        futures::try_join!(vault.current(client.name()), vault.current(other))?;
+        if vault.hides_names()
+            && let Err(VaultError::Ledger(error)) =
+                vault.pseudonyms(names.member(self.claim.plan.payer)).await
+        {
+            return Err(error);
+        }
+        Ok(())
     }
 
     pub async fn run(
@@ -60,7 +78,7 @@ impl Task {
                 harbor::Pay { claim, note: note(random) }.run(transaction).await.map(drop)
             }
             Stage::Coordinate { secondary } => {
-                let (secondary, note) = (names.plan(secondary), note(random));
+                let (secondary, note) = (names.stored_plan(secondary), note(random));
                 harbor::Coordinate { claim, secondary, note }.run(transaction).await.map(drop)
             }
         }
@@ -73,7 +91,7 @@ pub(crate) async fn pay_again(
     names: &Names,
     claim: Claim,
 ) -> Result<(), harbor::Error> {
-    let claim = names.claim(claim);
+    let claim = names.claim(claim).stored(transaction.vault()).await?;
     let response = transaction.get(claim.response_key()).await?;
     let ruling = response.and_then(|it| harbor::Response::from_value(&it)).map(|it| it.ruling());
     let Some(Ruling::Approved { insurer_owes: amount, .. }) = ruling else {
@@ -106,15 +124,18 @@ impl Record {
     ) -> Result<(), harbor::Error> {
         match *self {
             Record::Plan(plan) => {
-                let coverage = harbor::Coverage { active: true, details: note(random) };
+                let (plan, vault) = (names.stored_plan(plan), transaction.vault());
+                let details = encrypted_details(vault, &plan.coverage_key(), &note(random)).await?;
+                let coverage = harbor::Coverage { active: true, details };
                 let deductible = harbor::Deductible {
                     remaining: random.random_range(DEDUCTIBLES),
                     coinsurance_percent: 20,
-                    details: note(random),
+                    details: encrypted_details(vault, &plan.deductible_key(), &note(random))
+                        .await?,
                 };
                 // A first enrolment, with no reads, so that hundreds load in one round of voting.
-                transaction.put(names.plan(plan).coverage_key(), coverage.to_value());
-                transaction.put(names.plan(plan).deductible_key(), deductible.to_value());
+                transaction.put(plan.coverage_key(), coverage.to_value());
+                transaction.put(plan.deductible_key(), deductible.to_value());
             }
             Record::Offer { payer, provider } => {
                 let fees = PROCEDURES.map(|code| (code.to_string(), random.random_range(FEES)));
@@ -142,7 +163,7 @@ impl Record {
             }
             // It leaves the deductible alone, so that the loads of one patient do not conflict.
             Record::Approval { claim, bytes } => {
-                let claim = names.claim(claim);
+                let claim = names.claim(claim).stored(transaction.vault()).await?;
                 let (bill, schedule) = harbor::price(transaction, &claim).await?;
                 let approve = |line| {
                     let allowed = schedule.allowed(line).unwrap_or_default();
@@ -156,8 +177,11 @@ impl Record {
                     document: filler(random, bytes as usize),
                 };
                 let status = Status { stage: harbor::Stage::Approved, note: note(random) };
-                transaction.create(claim.response_key(), response.to_value());
-                transaction.put(claim.status_key(), status.to_value());
+                let (vault, keys) =
+                    (transaction.vault(), [claim.response_key(), claim.status_key()]);
+                transaction
+                    .create(&keys[0], encrypted(vault, &keys[0], response.to_value()).await?);
+                transaction.put(&keys[1], encrypted(vault, &keys[1], status.to_value()).await?);
             }
         }
         Ok(())

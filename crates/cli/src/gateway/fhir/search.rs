@@ -181,7 +181,10 @@ impl Rows {
             };
             let changed = row.place.split('/').next().unwrap_or_default().to_owned();
             self.cursor.after = Some(row.place);
-            if let Some(id) = ClaimId::from_key(&row.key) {
+            if let Some(id) = ClaimId::from_stored(self.snapshot.client().vault(), &row.key)
+                .await
+                .map_err(problem)?
+            {
                 return Ok(Some(Row {
                     id,
                     changed,

@@ -16,6 +16,7 @@ async fn read(member: &Member, id: &ClaimId) -> anyhow::Result<Story> {
 /// The one version that is named.
 pub async fn show(member: &Member, id: &ClaimId) -> anyhow::Result<()> {
     let mut story = read(member, id).await?;
+    let id = &id.clone().revealed(member.client.vault()).await.map_err(advised)?;
     story.versions.retain(|version| version.id == *id);
     if member.json {
         return Ok(say_json(&serde_json::json!(StoryForm::from(&story))["versions"][0])?);
@@ -28,6 +29,7 @@ pub async fn show(member: &Member, id: &ClaimId) -> anyhow::Result<()> {
     add("billed", Some(printable(billed)));
     add("reference", claim.reference.as_ref().map(printable));
     add("document", (!claim.document.is_empty()).then(|| abridged(&claim.document)));
+    add("not shown", claim.unopened.map(|why| format!("its reference and document, since {why}")));
     add("contract", Some(printable(id.contract().offer_key(claim.offer).as_str())));
     add("replaces", version.replaces().map(|id| printable(id.claim_key().as_str())));
     add("place", Some(claim.place_in_order()).filter(|it| *it > 1).map(|it| it.to_string()));

@@ -1,0 +1,168 @@
+//! Between the ids that members use, and those that the ledger has.
+//!
+//! An id is in its *stored* form if its patient is a pseudonym. Operations take either form, and turn it into that one
+//! before they ask a replica anything. In a consortium without pseudonyms the two are the same.
+
+use ledgerline_client::secrecy::{Pseudonyms, is_pseudonym};
+use ledgerline_client::{Client, Key, Vault, VaultError, Violation};
+
+use crate::listing::is_insurer;
+use crate::{ClaimId, Contract, CoverageId, Error, Record, Referral};
+
+/// The tables whose keys have a patient as their third segment, with the places of their insurer and claim's number.
+fn layout(table: &str) -> Option<(usize, Option<usize>)> {
+    match table {
+        "coverage" | "deductible" | "origin" => Some((3, None)),
+        "claim" | "status" | "response" | "payment" | "refund" | "void" => Some((4, Some(5))),
+        "link" => Some((5, Some(6))),
+        _ => None,
+    }
+}
+
+/// Whoever has the key can make a pseudonym of any text.
+fn is_segment(text: &str) -> bool {
+    !text.is_empty() && !text.contains(|it: char| it == '/' || it.is_ascii_control())
+}
+
+fn denied(violation: Violation) -> Error {
+    Error::Ledger(violation.into())
+}
+
+fn hide(key: &Pseudonyms, patient: &str) -> Result<String, Error> {
+    key.hide(patient).filter(|_| is_segment(patient)).ok_or(denied(Violation::BadKey))
+}
+
+fn is_stored(vault: Vault, patient: &str) -> bool {
+    !vault.hides_names() || is_pseudonym(patient)
+}
+
+/// A read by a real id would tell that to the replicas, and find nothing.
+pub(crate) fn require_stored(vault: Vault, key: &Key) -> Result<(), Error> {
+    let mut segments = key.as_str().split('/');
+    let patient = segments.next().and_then(layout).and(segments.nth(1));
+    let is_real = vault.hides_names() && patient.is_some_and(|it| !it.starts_with('~'));
+    if is_real { Err(Error::NotStored) } else { Ok(()) }
+}
+
+/// What a patient is called, and the key that tells, if this member has it.
+async fn reveal(
+    vault: Vault<'_>,
+    payer: &str,
+    patient: &str,
+) -> Result<Option<(String, Pseudonyms)>, Error> {
+    // Or a rival could change what an insurer calls its links, by giving it the key.
+    let may_have_key = vault.member() == payer || !is_insurer(vault.client());
+    if !vault.hides_names() || !may_have_key || !is_pseudonym(patient) {
+        return Ok(None);
+    }
+    let key = match vault.pseudonyms(payer).await {
+        Err(VaultError::Locked(why)) if !why.is_ours_to_mend() => None,
+        key => key?,
+    };
+    let name = key.as_ref().and_then(|key| key.reveal(patient));
+    Ok(name.filter(|it| is_segment(it) && !is_pseudonym(it)).zip(key))
+}
+
+impl ClaimId {
+    /// The claim that a key from the ledger is about, [revealed](Self::revealed).
+    ///
+    /// Where there are pseudonyms, a key without one is no claim. Its id would mean another record than itself.
+    pub async fn from_stored(vault: Vault<'_>, key: &Key) -> Result<Option<ClaimId>, Error> {
+        match ClaimId::from_key(key).filter(|id| is_stored(vault, &id.patient)) {
+            Some(id) => id.revealed(vault).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    /// As the ledger has it. Only its insurer can tell, and the hospitals to which that has made an offer.
+    pub async fn stored(&self, vault: Vault<'_>) -> Result<ClaimId, Error> {
+        if is_stored(vault, &self.patient) {
+            return Ok(self.clone());
+        }
+        let key = match vault.pseudonyms(&self.payer).await? {
+            Some(key) => key,
+            None if vault.member() == self.provider => return Err(Error::Missing(Contract::NAME)),
+            None => return Err(denied(Violation::MayNotRead)),
+        };
+        let patient = hide(&key, &self.patient)?;
+        Ok(ClaimId { id: key.hide_number(&patient, self.id), patient, ..self.clone() })
+    }
+
+    /// As its parties know it, or else as it is.
+    pub async fn revealed(self, vault: Vault<'_>) -> Result<ClaimId, Error> {
+        Ok(match reveal(vault, &self.payer, &self.patient).await? {
+            Some((patient, key)) => {
+                ClaimId { id: key.reveal_number(&self.patient, self.id), patient, ..self }
+            }
+            None => self,
+        })
+    }
+}
+
+impl CoverageId {
+    /// As the ledger has it. Its patient is then the *reference* that [`Coordinate`](crate::Coordinate) takes.
+    pub async fn stored(&self, vault: Vault<'_>) -> Result<CoverageId, Error> {
+        let patient = reference(vault, &self.payer, &self.patient).await?;
+        Ok(CoverageId { patient, ..self.clone() })
+    }
+
+    /// As its insurer knows it, or else as it is.
+    pub async fn revealed(self, vault: Vault<'_>) -> Result<CoverageId, Error> {
+        let revealed = reveal(vault, &self.payer, &self.patient).await?;
+        Ok(CoverageId { patient: revealed.map_or(self.patient, |(name, _)| name), ..self })
+    }
+}
+
+/// What the ledger calls an insurer's patient.
+pub async fn reference(vault: Vault<'_>, payer: &str, patient: &str) -> Result<String, Error> {
+    if is_stored(vault, patient) {
+        return Ok(patient.into());
+    }
+    hide(&vault.pseudonyms(payer).await?.ok_or(denied(Violation::MayNotRead))?, patient)
+}
+
+/// Any key, or prefix, as the ledger has it. One that names no patient stays as it is.
+pub async fn stored_key(vault: Vault<'_>, key: &str) -> Result<Key, Error> {
+    let segments = Vec::from_iter(key.split('/'));
+    let names_patient = segments.get(2).is_some_and(|it| !it.is_empty() && !is_stored(vault, it));
+    let Some((payer, _)) = layout(segments[0]).filter(|_| names_patient) else {
+        return Ok(key.into());
+    };
+    let payer = segments.get(payer).filter(|it| !it.is_empty()).ok_or(Error::NoInsurer)?;
+    with_pseudonym(&vault.pseudonyms(payer).await?.ok_or(denied(Violation::MayNotRead))?, key)
+}
+
+/// The same without asking anyone, for a key of the client's own patient. Any other stays as it is, so never send it.
+pub fn queue_key(client: &Client, key: Key) -> Key {
+    let (vault, segments) = (client.vault(), Vec::from_iter(key.as_str().split('/')));
+    let is_own = layout(segments[0]).is_some_and(|(payer, _)| {
+        segments.get(payer) == Some(&client.name()) && !is_stored(vault, segments[2])
+    });
+    let pseudonyms = is_own.then(|| vault.own_pseudonyms().ok()).flatten();
+    pseudonyms.and_then(|it| with_pseudonym(&it, key.as_str()).ok()).unwrap_or(key)
+}
+
+fn with_pseudonym(pseudonyms: &Pseudonyms, key: &str) -> Result<Key, Error> {
+    let mut segments = Vec::from_iter(key.split('/').map(str::to_owned));
+    segments[2] = hide(pseudonyms, &segments[2])?;
+    if let Some((_, Some(place))) = layout(&segments[0])
+        && let Some(number) = segments.get(place).and_then(|it| it.parse::<u64>().ok())
+        && number.to_string() == segments[place]
+    {
+        segments[place] = pseudonyms.hide_number(&segments[2], number).to_string();
+    }
+    Ok(segments.join("/").into())
+}
+
+impl Referral {
+    /// As far as this member can tell, given the `claim` of its link in its stored form.
+    pub async fn revealed(self, vault: Vault<'_>, claim: &ClaimId) -> Result<Referral, Error> {
+        let first = claim.numbered(self.first).revealed(vault).await?.id;
+        let ["coverage", region, patient, payer] = Vec::from_iter(self.plan.split('/'))[..] else {
+            return Ok(Referral { first, ..self });
+        };
+        let [region, patient, payer] = [region, patient, payer].map(str::to_owned);
+        let plan = CoverageId { region, patient, payer }.revealed(vault).await?;
+        Ok(Referral { plan: plan.digest(), first })
+    }
+}
