@@ -1,4 +1,4 @@
-//! Every number of the policy. `docs/protocol/stalls.md` adds them up to the bound of promise 4.
+//! Every number of the policy. `worst_case` adds them up.
 
 use std::time::Duration;
 
@@ -27,52 +27,34 @@ pub(super) const LOCK_TIME: Duration = Duration::from_millis(100);
 pub(super) const LOCK_TIME_REFILL: u32 = 1_000;
 pub(super) const LOCK_TIME_PER_COMMIT: Duration = Duration::from_micros(100);
 
-// Time, in graces: so that a charter for a slower network stretches all of it.
+// Timeouts.
 
-/// How long after its `ts` a part may wait for a key, and the most that slow peers stretch that to.
-pub(super) const WAIT_GRACES: u32 = 2;
-pub(super) const LONGEST_WAIT_GRACES: u32 = 4;
+/// No timer that gives up on other replicas runs out sooner. It is also what an abort and a second attempt take.
+pub(super) const WAIT_ROUND_TRIPS: u32 = 6;
 
-/// It is stretched only so far that a write which waits in vain is still saved in this time. To be aborted
-/// and to commit takes it so many round trips.
-pub(super) const WRITE_GRACES: u32 = 10;
-pub(super) const RETRY_ROUND_TRIPS: u32 = 6;
-
-/// How long after its `ts` a write that is waiting still lets earlier parts in, in round trips to our
-/// peers. But it is at most this share of the grace.
-pub(super) const UNDER_WAY_ROUND_TRIPS: f64 = 1.5;
-pub(super) const UNDER_WAY_GRACES: f64 = 0.75;
-
-/// After how long a prepared transaction is finished if it is in no one's way. An abandoned one keeps its
-/// permit for as long again.
-pub(super) const IDLE_GRACES: f64 = 2.5;
-
-/// The same if it is in someone's way, in round trips to our peers, which only load can stretch. But
-/// it is at least this share of the grace.
-pub(super) const URGENT_ROUND_TRIPS: u32 = 2;
-pub(super) const URGENT_GRACES: f64 = 0.025;
-
-/// Under load, no timer that gives up on others runs out in fewer round trips than this. One that did
-/// so before they could have answered would only add to the load.
-pub(super) const PATIENT_ROUND_TRIPS: u32 = 6;
-
-/// For how long a part may wait for a key: the holder's shard may have to give up round 0, and be asked.
+/// How long after its `ts` a part may wait for a key. Distance can double that, since the holder's shard may have to
+/// give up round 0, and be asked. But a write that waits in vain is still to be saved within the last.
+pub(super) const KEY_WAIT_GRACES: u32 = 2;
 pub(super) const KEY_ROUND_TRIPS: u32 = 10;
+pub(super) const WRITE_GRACES: u32 = 10;
 
-/// The least for a timer that must outlast the finishing of a transaction whose round 0 the liar has split.
-/// That takes two waits, a round and an inquiry.
-pub(super) const FINISHING_ROUND_TRIPS: u32 = 16;
+/// How long after its `ts` a write that is waiting still lets earlier parts in.
+pub(super) const UNDER_WAY_ROUND_TRIPS: f64 = 1.5;
 
 /// Readers that have stood in a record's line for so long go before its next update.
 pub(super) const READERS_WAIT_GRACES: u32 = 3;
 
-/// The replicas of a shard begin this share of that time apart, so that the first spares the rest.
-pub(super) const URGENT_STAGGER: f64 = 0.25;
-pub(super) const IDLE_STAGGER: f64 = 0.1;
+/// After how long a held part is finished if it is in no one's way. An abandoned one keeps its permit for as long again.
+pub(super) const IDLE_GRACES: f64 = 2.5;
 
-/// A finisher that has got nowhere for so long gives up, and its transaction is stuck. A key is reserved
-/// for as long, which outlasts the readers that are in.
+/// The same if it is in someone's way: the longer of these.
+pub(super) const URGENT_ROUND_TRIPS: u32 = 2;
+pub(super) const URGENT_GRACES: f64 = 0.025;
+
+/// After how long a held part is stuck. That must outlast a wait for a key, and the finishing of a part whose round 0
+/// the liar has split, which takes two waits, a round and an inquiry. A key is reserved for as long.
 pub(super) const FINISHER_GRACES: u32 = 5;
+pub(super) const FINISHING_ROUND_TRIPS: u32 = 16;
 
 /// A member may leave so many reservations to lapse, one after the other, and each is forgiven in this time.
 pub(super) const WASTED_LIVES: u32 = 1;
@@ -109,10 +91,6 @@ pub(super) const ITEM_BYTES: usize = 400;
 pub(super) const OWN_ROOM_BYTES: usize = 4 << 20;
 pub(super) const SHARED_ROOM_BYTES: usize = 480 << 20;
 
-/// The most that so many members can make a replica hold.
-pub(crate) fn whole_room_bytes(members: usize) -> usize {
-    SHARED_ROOM_BYTES + members * OWN_ROOM_BYTES
-}
 
 // The scheduler.
 

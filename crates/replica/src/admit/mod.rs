@@ -1,7 +1,7 @@
 //! What holds a hostile party back. It can refuse a request, delay a vote or have us vote no, and
 //! nothing else, so only promise 4 rests on it. See `docs/protocol/stalls.md`.
 //!
-//! [`Policy`] is the only way in, and `limits` has every number. It is made of:
+//! `limits` has every number, `timeouts` every wait, and `worst_case` adds them up.
 //!
 //! | | limits, for each party |
 //! |---|---|
@@ -23,8 +23,8 @@ mod rates;
 mod reservations;
 mod room;
 mod scheduler;
-
-use std::time::Duration;
+mod timeouts;
+mod worst_case;
 
 use foldhash::HashMap;
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS};
@@ -33,22 +33,16 @@ use ledgerline_protocol::{
     ShardId, Stamp, Terms, Timestamp, Value, encode,
 };
 
-use crate::safety::lease::LEASE;
 use crate::safety::vote_rules::Validity;
-use limits::{
-    CHANGE_WORK_BYTES, FEW_LOCKS, FINISHER_GRACES, FINISHING_ROUND_TRIPS, IDLE_GRACES,
-    IDLE_STAGGER, KEY_ROUND_TRIPS, LATE_ADD_GRACES, LOCKS_MET, LONGEST_WAIT_GRACES,
-    NEW_TERMS_BYTES, PATIENT_ROUND_TRIPS, PAUSE_NOTICE_GRACES, READERS_WAIT_GRACES,
-    RETRY_ROUND_TRIPS, UNDER_WAY_GRACES, UNDER_WAY_ROUND_TRIPS, URGENT_GRACES, URGENT_ROUND_TRIPS,
-    URGENT_STAGGER, WAIT_GRACES, WRITE_GRACES,
-};
+use limits::{CHANGE_WORK_BYTES, FEW_LOCKS, LATE_ADD_GRACES, LOCKS_MET, NEW_TERMS_BYTES, PAUSE_NOTICE_GRACES};
 pub(crate) use limits::{
     FINISHERS_IN_VAIN, PASSING_WORK_BYTES, SHIFTS_WAITED, SMALL_PART_BYTES, STEP_WORK_BYTES,
-    TRANSACTION_BYTES, whole_room_bytes,
+    TRANSACTION_BYTES,
 };
 pub(crate) use meter::Meter;
 pub use meter::Stopwatch;
-pub use quota::most_undecided;
+pub use worst_case::most_undecided;
+pub(crate) use worst_case::{UNDECIDED_AT_A_REPLICA, whole_room_bytes};
 pub(crate) use rates::{Bucket, Rate, Work};
 pub(crate) use room::weight;
 pub(crate) use scheduler::Scheduler;
@@ -135,9 +129,7 @@ impl Usage {
 }
 
 pub(crate) struct Policy {
-    grace: Duration,
-    /// To 3 peers and their disks, smoothed.
-    round_trip: Duration,
+    pub timeouts: timeouts::Timeouts,
     quota: quota::Quota,
     /// What each member's queued parts have met, and will meet again whenever they are judged.
     locks_met: HashMap<MemberId, usize>,
@@ -150,12 +142,11 @@ pub(crate) struct Policy {
 
 impl Policy {
     pub fn new(home: ShardId, charter: &Charter) -> Policy {
-        let (round_trip, lock_time, reservations, room) = Default::default();
+        let (lock_time, reservations, room) = Default::default();
         let shards = charter.terms().shards.len();
         Policy {
-            grace: charter.timing().grace(),
+            timeouts: timeouts::Timeouts::new(charter.timing().grace()),
             quota: quota::Quota::new(home, shards),
-            round_trip,
             locks_met: HashMap::default(),
             lock_time,
             reservations,
@@ -194,30 +185,9 @@ impl Policy {
         }
     }
 
-    /// When a part stops waiting for a key, by the shard's clock. What it waits for takes round trips.
-    pub fn waits_until(&self, ts: Timestamp) -> Timestamp {
-        ts + self.longest_wait()
-    }
 
-    fn longest_wait(&self) -> Duration {
-        let to_spare =
-            (self.grace * WRITE_GRACES).saturating_sub(self.round_trip * RETRY_ROUND_TRIPS);
-        let wait = to_spare.min(self.round_trip * KEY_ROUND_TRIPS);
-        wait.clamp(self.grace * WAIT_GRACES, self.grace * LONGEST_WAIT_GRACES)
-    }
 
-    /// For how long a transaction can stay undecided, while every shard has five working replicas.
-    fn longest_stall(&self) -> Duration {
-        self.longest_wait() + self.round_trip * FINISHING_ROUND_TRIPS
-    }
 
-    /// When a `write` that is waiting begins to shut out the parts that are stamped before it. Those that
-    /// had read its keys before it came are still on their way for a round trip. To refuse them would split
-    /// the votes of some, and those would take longer to get out of its way than all of them do.
-    pub fn shuts_at(&self, write: Stamp) -> Timestamp {
-        let under_way = self.round_trip.mul_f64(UNDER_WAY_ROUND_TRIPS);
-        write.ts + under_way.min(self.grace.mul_f64(UNDER_WAY_GRACES))
-    }
 
     /// A member that is overdrawn may not queue for a key.
     pub fn let_queue(&self, author: MemberId, now: Timestamp) -> Result<(), Objection> {
@@ -237,7 +207,7 @@ impl Policy {
         now: Timestamp,
         clock: Timestamp,
     ) -> Result<(), Objection> {
-        let until = header.ts() + if is_being_finished { self.stall() } else { self.grace };
+        let until = header.ts() + if is_being_finished { self.timeouts.stall() } else { self.timeouts.grace };
         match clock < until && self.lock_time.is_overdrawn(header.author(), now) {
             true => Err(Objection::Defer(until)),
             false => Ok(()),
@@ -247,7 +217,7 @@ impl Policy {
     /// A reservation's age is judged by the present round trip. By that of its own time, one that was
     /// made just after an outage would keep readers out for seconds after its author had gone.
     pub fn reservations(&mut self, now: Timestamp) -> &mut reservations::Reservations {
-        self.reservations.advance(now, self.finisher_life(), self.grace);
+        self.reservations.advance(now, self.timeouts.finisher_life(), self.timeouts.grace);
         &mut self.reservations
     }
 
@@ -270,76 +240,34 @@ impl Policy {
     ) -> Option<Timestamp> {
         let prepared_at = usage.prepared_at.filter(|_| !usage.is_stuck)?;
         usage.is_in_the_way |= is_waiting;
-        let urgent = self.urgent();
+        let urgent = self.timeouts.urgent();
         // Its time in the queue counts, or a row of stalls would each be waited for in turn.
         let first = prepared_at.max(usage.queued_at.unwrap_or(prepared_at) + urgent);
         // An epoch closes at all replicas together, so their turns must count from then.
         let first = if is_waiting { first } else { first.max(now) };
-        Some(first + urgent.mul_f64(URGENT_STAGGER * f64::from(turn)))
+        Some(first + self.timeouts.stagger(turn))
     }
 
-    /// An answer that outlasted the lease measures a pause, and would stretch timers by as much.
-    pub fn note_round_trip(&mut self, took: Duration) {
-        self.round_trip = (self.round_trip + took.min(LEASE)) / 2;
+
+
+
+
+
+
+
+
+
+
+    /// When a held part will be stuck. If it is so already, when a further attempt will have failed.
+    pub fn stuck_at(&self, usage: &Usage, now: Timestamp) -> Timestamp {
+        usage.prepared_at.filter(|_| !usage.is_stuck).unwrap_or(now) + self.timeouts.finisher_life()
     }
 
-    pub fn round_trip(&self) -> Duration {
-        self.round_trip
-    }
-
-    /// A `wait` for other replicas, stretched if they are slow to answer.
-    pub fn paced(&self, wait: Duration) -> Duration {
-        wait.max(self.round_trip * PATIENT_ROUND_TRIPS)
-    }
-
-    /// For how long the replica that has this `turn` leaves a transaction that is in no one's way.
-    pub fn patience(&self, turn: u32) -> Duration {
-        let stagger = self
-            .grace
-            .mul_f64(IDLE_GRACES * IDLE_STAGGER)
-            .max(self.round_trip * URGENT_ROUND_TRIPS);
-        self.paced(self.grace.mul_f64(IDLE_GRACES)) + stagger * turn
-    }
-
-    /// How long a key is kept for the reader whose turn it is.
-    pub fn turn(&self) -> Duration {
-        2 * self.urgent()
-    }
-
-    /// For how long a record's updates may go before a reader.
-    pub fn readers_wait(&self) -> Duration {
-        self.grace * READERS_WAIT_GRACES
-    }
-
-    /// For how long after a part is held its outcome is not yet overdue.
-    pub fn urgent(&self) -> Duration {
-        (self.round_trip * URGENT_ROUND_TRIPS).max(self.grace.mul_f64(URGENT_GRACES))
-    }
-
-    /// No wait that is shorter than this counts as a stall.
-    pub fn stall(&self) -> Duration {
-        self.grace / 2
-    }
-
-    /// When a transaction that is still undecided will have stalled, by our own clock.
-    pub fn stalls_at(&self, stamp: Stamp, now: Timestamp, clock: Timestamp) -> Timestamp {
-        now + (stamp.ts + self.stall()).since(clock)
-    }
-
-    pub fn finisher_life(&self) -> Duration {
-        (self.grace * FINISHER_GRACES).max(self.longest_stall())
-    }
-
-    /// When a finisher that begins now gives up. The first counts from when the part was held.
+    /// When a finisher that begins now gives up.
     pub fn finisher_deadline(&self, usage: &Usage, now: Timestamp) -> Timestamp {
-        let since = usage.prepared_at.filter(|_| !usage.is_stuck).unwrap_or(now);
-        (since + self.finisher_life()).max(now + self.paced(self.grace))
+        self.stuck_at(usage, now).max(now + self.timeouts.paced(self.timeouts.grace))
     }
 
-    /// How long after its shard's yes the replica that has this `turn` finishes what is in someone's way.
-    pub fn after_verdict(&self, turn: u32) -> Duration {
-        self.urgent().mul_f64(0.5 + URGENT_STAGGER * f64::from(turn))
-    }
 
     /// Finishing has failed. If other shards are `short` of replicas, the part now counts only in their pools.
     /// If none is, it goes on counting in all, or a shard that is behind would take in ever more.
@@ -366,11 +294,11 @@ impl Policy {
             usage.permit.is_held() && usage.is_in_the_way && is_at_fault && !usage.is_stuck;
         let stalled_since = usage.holds_keys_since().filter(|_| has_stalled);
         if let Some(since) = stalled_since {
-            self.lock_time.charge(author, since, self.grace, now);
+            self.lock_time.charge(author, since, self.timeouts.grace, now);
         }
         if ending == Ending::Abandoned && !usage.is_stuck {
             // Every peer has to vote on what was shown to one replica, so this must not recur at once.
-            self.quota.release_at(author, &mut usage.permit, now + self.grace.mul_f64(IDLE_GRACES));
+            self.quota.release_at(author, &mut usage.permit, now + self.timeouts.idle(0));
         } else if (ending, decision) == (Ending::ByItself, Decision::Commit) {
             self.lock_time.reward(author);
         }
@@ -381,7 +309,7 @@ impl Policy {
     /// A replica has told our finisher that it lacks a part. Any part may be a little late, so that
     /// counts only once the transaction has held its keys for a stall.
     pub fn note_lack(&self, usage: &mut Usage, witness: ReplicaId, now: Timestamp) {
-        let is_overdue = usage.holds_keys_since().is_some_and(|it| now.since(it) > self.stall());
+        let is_overdue = usage.holds_keys_since().is_some_and(|it| now.since(it) > self.timeouts.stall());
         if is_overdue && !usage.lacked_by.contains(&witness) {
             usage.lacked_by.push(witness);
         }
@@ -390,7 +318,7 @@ impl Policy {
     /// Whether it has queued here, or been prepared for so long that it may be queued elsewhere.
     pub fn may_have_waited(&self, usage: &Usage, now: Timestamp) -> bool {
         usage.queued_at.is_some()
-            || usage.prepared_at.is_some_and(|it| now.since(it) > self.stall())
+            || usage.prepared_at.is_some_and(|it| now.since(it) > self.timeouts.stall())
     }
 
     /// Gives back all that a transaction has taken, but for its room.
@@ -403,8 +331,8 @@ impl Policy {
 
     /// Until when a `pause` goes on for a reader that asks now, and never again.
     pub fn keeps_open(&self, pause: Pause, clock: Timestamp) -> Timestamp {
-        let stalled = pause.cycle + self.longest_stall();
-        (clock + self.grace).clamp(pause.ends, stalled.clamp(pause.usual_limit, pause.limit))
+        let stalled = pause.cycle + self.timeouts.longest_stall();
+        (clock + self.timeouts.grace).clamp(pause.ends, stalled.clamp(pause.usual_limit, pause.limit))
     }
 
     /// Has the adds to a check's counters wait at `pause`, if it may, `until` then or until they
@@ -417,7 +345,7 @@ impl Policy {
         check: &Check,
         clock: Timestamp,
     ) -> bool {
-        let is_timely = clock < until && pause.begins <= clock + self.grace * PAUSE_NOTICE_GRACES;
+        let is_timely = clock < until && pause.begins <= clock + self.timeouts.grace * PAUSE_NOTICE_GRACES;
         is_timely && check.at == pause.begins && self.pauses.enter(reader, pause, until, check)
     }
 
@@ -436,7 +364,7 @@ impl Policy {
         if self.pauses.is_backdated(
             stamp.ts,
             part,
-            clock - self.grace.mul_f64(LATE_ADD_GRACES),
+            clock - self.timeouts.grace.mul_f64(LATE_ADD_GRACES),
             clock,
         ) {
             return Err(Objection::Abort(Reason::Overtaken));
@@ -491,3 +419,4 @@ impl Policy {
         self.rates.owes(party, work, now)
     }
 }
+pub(crate) fn knob(i: usize) -> u64 { static K: std::sync::LazyLock<Vec<u64>> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or_default().split(",").filter_map(|x| x.parse().ok()).collect()); K.get(i).copied().unwrap_or(0) } //XX

@@ -14,10 +14,11 @@ use super::limits::{
     EARNED_QUOTA_BYTES, OWN_QUOTA_BYTES, OWN_ROOM_BYTES, SHARED_QUOTA_BYTES, SMALL_PART_BYTES,
 };
 
-/// The most parts that so many `members` can have undecided at one replica, with so many `commits` in its memory.
-pub const fn most_undecided(members: usize, commits: usize) -> usize {
-    let bytes = SHARED_QUOTA_BYTES + members * OWN_QUOTA_BYTES + commits * EARNED_QUOTA_BYTES;
-    bytes / SMALL_PART_BYTES + members
+/// What is each member's own, and what is shared, in the pool for another shard. It is at most half of ours, so that
+/// it cannot fill ours. What all other `shards` share for one shard comes to at most twice what that one does.
+pub(super) const fn foreign_pool_bytes(shards: usize) -> (usize, usize) {
+    let among = if shards > 5 { shards - 1 } else { 4 };
+    (OWN_QUOTA_BYTES / 4, 2 * SHARED_QUOTA_BYTES / among)
 }
 
 /// What one part has taken of its author's quota.
@@ -94,13 +95,11 @@ pub(super) struct Quota {
 }
 
 impl Quota {
-    /// Another shard's pool is at most half of ours, so that it cannot fill ours. All the pools that
-    /// other shards keep for one shard come to at most twice its own, however many `shards` there are.
     pub fn new(home: ShardId, shards: usize) -> Quota {
         let pool = |shard| {
             let (own_bytes, shared_bytes) = match shard == usize::from(home.0) {
                 true => (OWN_QUOTA_BYTES, SHARED_QUOTA_BYTES),
-                false => (OWN_QUOTA_BYTES / 4, 2 * SHARED_QUOTA_BYTES / (shards - 1).max(4)),
+                false => foreign_pool_bytes(shards),
             };
             Pool { own_bytes, shared_bytes, ..Pool::default() }
         };
@@ -171,6 +170,7 @@ mod tests {
     use ledgerline_samples::{TS, charter};
 
     use super::*;
+    use crate::admit::most_undecided;
 
     fn naming(member: u16, shards: &[u16]) -> Header {
         let parts = shards.iter().map(|shard| (ShardId(*shard), Digest::default())).collect();

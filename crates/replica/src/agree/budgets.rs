@@ -3,7 +3,7 @@
 use ledgerline_protocol::{Batch, Seat, Timestamp};
 
 pub(super) use crate::admit::Bucket;
-use crate::admit::{Rate, most_undecided};
+use crate::admit::{Rate, UNDECIDED_AT_A_REPLICA};
 use crate::context::Context;
 use crate::io::BySeat;
 use crate::table::{Entry, batch_bytes};
@@ -19,7 +19,7 @@ const BYTES: Rate = Rate { per_s: 8 << 20, burst: 16 << 20 };
 /// The stamps that a peer is the first to name, and that no one else has vouched for since. Of parts that it
 /// holds, it may name in each second as many as a crowd can have undecided there.
 const HELD_STAMPS: Rate = Rate { per_s: 10_000, burst: 10_000 };
-const _: () = assert!(most_undecided(102, 4 * 3_300) as u64 <= HELD_STAMPS.per_s);
+const _: () = assert!(UNDECIDED_AT_A_REPLICA as u64 <= HELD_STAMPS.per_s);
 const OTHER_STAMPS: Rate = Rate { per_s: 200, burst: 1_000 };
 
 #[derive(Default)]

@@ -42,7 +42,7 @@ pub(super) fn ends_at(cx: &Context, entry: &Entry) -> Option<(Timestamp, Option<
     let abstains = !has_voted && (pending.abstains.is_some() || cx.abstains(ts));
     let is_lacked = entry.may_vote() && entry.part.is_none() && !pending.was_taken_in;
     let late = ts + timing.grace() + timing.skew() + wait;
-    let limit = cx.policy.waits_until(ts).max(pending.waits_until.unwrap_or_default());
+    let limit = cx.policy.timeouts.waits_until(ts).max(pending.waits_until.unwrap_or_default());
     // A part that an honest peer holds is fetched after one wait, and has another to come.
     let fetched = talk.vouched_at.map_or(earliest, |vouched_at| vouched_at + 2 * wait);
     let last = by_our_clock(late.max(limit + timing.skew() + wait));

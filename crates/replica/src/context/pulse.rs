@@ -13,8 +13,7 @@ use super::Context;
 use crate::io::Store;
 use crate::safety::lease::{BEATS_PER_LEASE, LEASE};
 
-/// A wait is so many round trips, and at least so long.
-const WAIT_ROUND_TRIPS: u32 = 6;
+/// A wait is several round trips, and at least so long.
 const SHORTEST_WAIT: Duration = Duration::from_millis(20);
 
 /// The pulses whose echoes are awaited. One that outlasts the lease still shows that peers are slow.
@@ -76,14 +75,14 @@ impl<S: Store + ?Sized> Context<S> {
             return;
         };
         if sent.echoes.insert(peer, ()).is_none() && sent.echoes.len() == LEASE_PEERS {
-            self.policy.note_round_trip(self.now.since(sent.at));
+            self.policy.timeouts.note_round_trip(self.now.since(sent.at));
             self.gate.note_echoed();
         }
     }
 
     /// How long a replica gives its peers, in the first rounds.
     pub fn wait(&self) -> Duration {
-        SHORTEST_WAIT.max(self.policy.round_trip() * WAIT_ROUND_TRIPS)
+        self.policy.timeouts.paced(SHORTEST_WAIT)
     }
 
     /// Whether a peer says that it abstains, or has been silent for a second. Without our lease the

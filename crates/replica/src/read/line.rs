@@ -116,16 +116,23 @@ impl Line {
     }
 
     fn call_next(&mut self, cx: &mut Context, key: &Key, calls: &mut Calls) {
+        // Its holder may be in line for another key too. Only an older call cuts that short, so none wait in a circle.
+        let oldest = self.updaters.first_key_value().map(|(place, _)| *place);
+        if let Some(turn) = self.turn.as_mut().filter(|turn| turn.holder.is_some()) {
+            let turns = if turn.holder == oldest { crate::admit::knob(3).max(1) as u32 } else { 1 };
+            turn.ends_at = turn.began_at + cx.policy.timeouts.turn() * turns;
+            if turn.holder != oldest && crate::admit::knob(5) > 0 { turn.ends_at = turn.began_at + cx.policy.timeouts.urgent(); } //XX
+        }
         // A part that came and took no lock has not used it either.
         if let Some(unused) = self.turn.take_if(|turn| turn.ends_at <= cx.clock) {
             unused.holder.inspect(|place| _ = self.updaters.remove(place));
             self.wasted += cx.clock.since(unused.began_at);
         }
-        if self.wasted >= cx.charter.timing().grace() {
+        if self.wasted >= cx.charter.timing().grace().max(cx.policy.timeouts.turn() * crate::admit::knob(4) as u32) {
             return self.dismiss(Timestamp::NEVER, calls);
         }
         let is_reserved = cx.policy.reservations(cx.now).owner(key).is_some();
-        let is_overdue = |it: &Parked| it.until + cx.policy.readers_wait() <= cx.now + PARKED_FOR;
+        let is_overdue = |it: &Parked| it.until + cx.policy.timeouts.readers_wait() <= cx.now + PARKED_FOR;
         // Far from its replicas, a record can have an update waiting all the time.
         if self.turn.is_none() && !is_reserved && self.readers.iter().any(is_overdue) {
             calls.leaving.append(&mut self.readers);
@@ -133,12 +140,12 @@ impl Line {
         match (&self.turn, self.updaters.first_key_value()) {
             (Some(_), _) => {}
             (None, Some((place, parked))) => {
-                let ends_at = cx.clock + cx.policy.turn();
+                let ends_at = cx.clock + cx.policy.timeouts.turn();
                 self.turn = Some(Turn { holder: Some(*place), began_at: cx.clock, ends_at });
                 calls.turns.push(parked.clone());
             }
             (None, None) if is_reserved => {
-                cx.wake_by(cx.now + cx.policy.turn());
+                cx.wake_by(cx.now + cx.policy.timeouts.turn());
             }
             (None, None) => calls.leaving.append(&mut self.readers),
         }

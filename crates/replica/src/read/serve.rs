@@ -204,7 +204,9 @@ impl Reads {
         let may_wait = read.query.at.is_none()
             && !awaited.and_then(|writer| table.get(writer)).is_some_and(|it| it.is_stuck())
             && cx.phase() == Phase::Serving
-            && (awaited.is_some() || self.is_spoken_for(cx, key, member))
+            && (awaited.is_some() ||
+ crate::admit::knob(1) > 0 && matches!(read.query.target, Target::Turn { .. }) || //XX
+ self.is_spoken_for(cx, key, member))
             && (self.count + self.in_line < PARKED_READS
                 || cx.policy.spend_one(from.party(), Work::Parking, cx.now));
         if !may_wait {
@@ -279,8 +281,8 @@ impl Reads {
         table.hasten(cx, holder, true);
         // A write that is still waiting gets as long to be decided as one that has its keys.
         let queued = table.get(writer).filter(|it| it.lock == Lock::Queued);
-        let waits = queued.map(|it| cx.policy.waits_until(it.stamp.ts).since(cx.clock));
-        let patience = waits.unwrap_or_default() + cx.policy.paced(cx.charter.timing().grace());
+        let waits = queued.map(|it| cx.policy.timeouts.waits_until(it.stamp.ts).since(cx.clock));
+        let patience = waits.unwrap_or_default() + cx.policy.timeouts.paced(cx.charter.timing().grace());
         cx.timers.set(writer, Timer::Reads, parked.until.min(cx.now + patience));
         self.count += 1;
         self.parked.entry(writer).or_default().push(parked);

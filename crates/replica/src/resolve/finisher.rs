@@ -30,7 +30,7 @@ pub(super) struct Finishers {
     proving: Option<Tag>,
     /// What was lately held, and since when.
     fresh: VecDeque<(Timestamp, Stamp)>,
-    /// Those that run although a shard which they need has lost its quorum.
+    /// Those that run although our own shard has no verdict, or one that they need has lost its quorum.
     in_vain: BTreeSet<Tag>,
 }
 
@@ -53,7 +53,7 @@ impl Finishers {
             }
         } else if std::mem::take(&mut pending.awaits_verdict) {
             // Its author has the verdict no sooner than we, and needs a moment to pass it on.
-            let after = cx.policy.after_verdict(cx.turn(stamp));
+            let after = cx.policy.timeouts.stagger(2 + cx.turn(stamp));
             cx.timers.set(stamp, Timer::Finish, cx.now + after);
         }
     }
@@ -67,7 +67,7 @@ impl Finishers {
             if let Some(entry) = table.get(stamp).filter(|entry| entry.is_held()) {
                 let is_first = entry.header().shards().next() == Some(cx.me.shard);
                 let turn = cx.turn(stamp) + if is_first { 0 } else { 3 };
-                cx.timers.set(stamp, Timer::Finish, held_at + cx.policy.patience(turn));
+                cx.timers.set(stamp, Timer::Finish, held_at + cx.policy.timeouts.idle(turn));
             }
         }
     }
@@ -151,13 +151,13 @@ impl Resolver {
     pub fn prove(&mut self, cx: &Context, header: &Header) {
         let Finishers { session, proving, .. } = &mut self.finishers;
         proving.get_or_insert_with(|| {
-            session.finish(header.clone(), Goal::Proof, cx.now + cx.policy.finisher_life())
+            session.finish(header.clone(), Goal::Proof, cx.now + cx.policy.timeouts.finisher_life())
         });
     }
 
     /// Starts a finisher for any transaction that names this shard, unless it has one.
     pub fn finish(&mut self, cx: &mut Context, header: &Header) {
-        let deadline = cx.now + cx.policy.finisher_life();
+        let deadline = cx.now + cx.policy.timeouts.finisher_life();
         self.finishers.start(cx, header, deadline);
     }
 
@@ -171,22 +171,28 @@ impl Resolver {
             return;
         }
         // Our own shard reaches its verdict unasked. Once that is overdue, we want to know who lacks the part.
-        let stalls_at = cx.policy.stalls_at(stamp, cx.now, cx.clock);
-        if entry.verdict_says().is_none() && cx.now < stalls_at {
-            if !std::mem::replace(&mut entry.pending.awaits_verdict, true) {
+        let has_verdict = entry.verdict_says().is_some();
+        let stalls_at = cx.policy.timeouts.stalls_at(stamp, cx.now, cx.clock);
+        let is_first = !has_verdict && !std::mem::replace(&mut entry.pending.awaits_verdict, true);
+        if !has_verdict && cx.now < stalls_at {
+            if is_first {
                 fetch::offer(cx, entry);
             }
             return cx.timers.set(stamp, Timer::Finish, stalls_at);
         }
         let header = entry.header().clone();
         let deadline = cx.policy.finisher_deadline(&entry.pending.usage, cx.now);
-        if header.shards().all(|shard| finishers.session.reachable(shard, cx.now)) {
+        let stuck_at = cx.policy.stuck_at(&entry.pending.usage, cx.now);
+        if !header.shards().all(|shard| finishers.session.reachable(shard, cx.now)) || !has_verdict && cx.now >= stuck_at {
+            finishers.give_up(cx, table, handle);
+        } else if has_verdict {
             finishers.start(cx, &header, deadline);
             return;
+        } else {
+            cx.timers.set(stamp, Timer::Finish, stuck_at);
         }
-        finishers.give_up(cx, table, handle);
-        // Any number may be waiting for that shard, and only a receipt or our peers' outcomes can end one. That is how an old
-        // key ends it, which other shards turn away once they have sealed its time.
+        // Any number may be waiting for a dead shard, and a crowd can show each replica different parts. But some can be
+        // ended only by a receipt, or by our peers' outcomes: other shards turn an old key away once they have sealed its time.
         if finishers.in_vain.len() < FINISHERS_IN_VAIN {
             let tag = finishers.start(cx, &header, deadline);
             finishers.in_vain.insert(tag);

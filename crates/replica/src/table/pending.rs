@@ -68,7 +68,7 @@ impl Table {
 
     /// The same, but no replica is to begin before it has stalled.
     pub fn hasten_once_stalled(&mut self, cx: &mut Context, stamp: Stamp, is_waiting: bool) {
-        let stalls_at = cx.policy.stalls_at(stamp, cx.now, cx.clock);
+        let stalls_at = cx.policy.timeouts.stalls_at(stamp, cx.now, cx.clock);
         self.hasten_from(cx, stamp, is_waiting, stalls_at);
     }
 

@@ -121,6 +121,7 @@ fn world_in(shards: u16, weather: Weather) -> World {
 /// calls that were saved, of those that only read what is shared, and of those that update it.
 fn run_calls(mut world: World, seconds: u64, offer: impl Fn(u64) -> Option<Call>) -> [f64; 2] {
     let (mut open, mut saved, mut ended) = (Vec::new(), [0.0; 2], [0.0; 2]);
+    let (mut xa, mut xs) = (0, Duration::ZERO); //XX
     let mut offers = (0..seconds * 1_000).map(offer).peekable();
     while offers.peek().is_some() || !open.is_empty() {
         if let Some(mut call) = offers.next().flatten() {
@@ -134,16 +135,19 @@ fn run_calls(mut world: World, seconds: u64, offer: impl Fn(u64) -> Option<Call>
             if call.member < FIRST_HOSTILE {
                 saved[kind] += f64::from(is_saved);
                 ended[kind] += 1.0;
+ xa += call.attempts; xs = xs.max(world.now().since(call.called_at)); //XX
             }
             false
         });
         world.run_for(ms(1));
     }
+    println!("XX {saved:?} of {ended:?}, {xa} attempts, slowest {xs:?}"); //XX
     [0, 1].map(|kind| saved[kind] / ended[kind])
 }
 
 /// A number below `below`, which is the same for each `time` and `purpose`, and has no pattern to it.
 fn scatter(time: u64, purpose: u64, below: u16) -> u16 {
+    static S: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("S").map_or(0, |x| x.parse().unwrap())); let purpose = purpose + 8 * *S; //XX
     let mixed = (time << 8 | purpose | 1 << 40).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     (((mixed ^ mixed >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93) >> 32) % u64::from(below)) as u16
 }
