@@ -19,3 +19,5 @@ that has been charged for an outage. The changes for [bug 64](64-much-read-recor
 that is withheld from a whole shard still holds its keys elsewhere for the grace, so the cause remains for calls across shards.
 On two shards, with stallers that all do that, 96.9% are saved: `nor_do_they_where_a_part_can_be_withheld_from_a_whole_shard` is expected to fail.
 On three shards 97.6% are. With the five ways of stalling mixed, all are.
+
+**Tried with [one quota](../one-quota.md#turns).** To end the waits of parts that finishers ask for saved 95.6% if they end at 100 ms, and 98.2% at 20 ms, against 96.7%. It is still open.

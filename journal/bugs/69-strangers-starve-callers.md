@@ -77,4 +77,4 @@ places at each of its addresses than that caller asks for: 2,048 addresses again
 caller's is. A caller that is refused learns so at once, has sent nothing, and can try again. Only something that knows more, such as a firewall or a proxy that limits each
 host behind the shared address, can do better.
 
-`a_caller_gets_a_place_beside_a_flood_that_looks_just_like_it` shows both cases, and is expected to fail.
+So it is now stated as a limit. `a_caller_is_refused_at_once_beside_a_flood_that_looks_just_like_it` shows both cases.

@@ -86,7 +86,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 ## The gateway, and the operator's tools
 
 - [68. A caller kept its transaction out of the access log by hanging up](68-unlogged-transactions.md)
-- [69. A caller with no token held up every request for 10 s](69-strangers-starve-callers.md) (**open** in part)
+- [69. A caller with no token held up every request for 10 s](69-strangers-starve-callers.md) (what is left is a stated limit)
 - [70. An expired or scopeless token kept every connection and feed, and filled the log's disk](70-dead-tokens.md)
 - [71. `charter diff` hid a change to a rule, and passed terminal escapes](71-charter-diff.md)
 - [72. A replaced liar hid later liars, and its own alert never ended](72-replaced-liars-evidence.md)

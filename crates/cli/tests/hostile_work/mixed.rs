@@ -212,13 +212,13 @@ fn assert_harmless(
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "it is timed, and takes two minutes"]
 async fn a_crowd_and_a_liar_that_mix_their_attacks_pause_no_one_and_fill_no_memory() {
-    let cluster = &TestCluster::start(&Plan::new(1, MEMBERS).with_liars(|_| "mixed".into()));
+    let cluster =
+        &TestCluster::start(&with_tariffs(Plan::new(1, MEMBERS).with_liars(|_| "mixed".into())));
     let (honest, range) = (cluster.client(CROWD).await, lay_out_a_dear_page(cluster).await);
     let witness = honest_replicas(cluster).next().unwrap();
     let rows = Direct::connect(cluster, HOSTILE).scan(witness, range.prefix.as_str());
     let scan = Scan { range, version: scan_version(&rows) };
-    let (slow, change) =
-        (made_up_corrections(cluster, &"a:".repeat(8_000)), made_up_change(cluster));
+    let (slow, change) = (made_up_bills(cluster, &"a:".repeat(8_000)), made_up_change(cluster));
 
     let ask_for_dear_work = |wires: &mut Wires, turn| {
         let requests = dear_requests(cluster, in_turn(turn), &scan, &slow);

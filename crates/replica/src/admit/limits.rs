@@ -64,8 +64,8 @@ pub(super) const WASTE_FORGIVEN_IN: Duration = Duration::from_secs(120);
 pub(super) const REST_GRACES: u32 = 6;
 pub(super) const REST_EVERY_GRACES: u32 = 20;
 
-/// The most finishers that run at once for transactions whose shards have lost their quorum.
-pub(crate) const FINISHERS_IN_VAIN: usize = 32;
+/// The most finishers that run at once for parts that have no verdict here, or name a shard that has lost its quorum.
+pub(crate) const SPECULATIVE_FINISHERS: usize = 32;
 
 /// How long before a pause a reader may ask for it.
 pub(super) const PAUSE_NOTICE_GRACES: u32 = 5;
@@ -90,7 +90,6 @@ pub(super) const ITEM_BYTES: usize = 400;
 /// The room that is each member's own, and the room that all share.
 pub(super) const OWN_ROOM_BYTES: usize = 4 << 20;
 pub(super) const SHARED_ROOM_BYTES: usize = 480 << 20;
-
 
 // The scheduler.
 

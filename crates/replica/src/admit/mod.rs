@@ -34,18 +34,20 @@ use ledgerline_protocol::{
 };
 
 use crate::safety::vote_rules::Validity;
-use limits::{CHANGE_WORK_BYTES, FEW_LOCKS, LATE_ADD_GRACES, LOCKS_MET, NEW_TERMS_BYTES, PAUSE_NOTICE_GRACES};
+use limits::{
+    CHANGE_WORK_BYTES, FEW_LOCKS, LATE_ADD_GRACES, LOCKS_MET, NEW_TERMS_BYTES, PAUSE_NOTICE_GRACES,
+};
 pub(crate) use limits::{
-    FINISHERS_IN_VAIN, PASSING_WORK_BYTES, SHIFTS_WAITED, SMALL_PART_BYTES, STEP_WORK_BYTES,
+    PASSING_WORK_BYTES, SHIFTS_WAITED, SMALL_PART_BYTES, SPECULATIVE_FINISHERS, STEP_WORK_BYTES,
     TRANSACTION_BYTES,
 };
 pub(crate) use meter::Meter;
 pub use meter::Stopwatch;
-pub use worst_case::most_undecided;
-pub(crate) use worst_case::{UNDECIDED_AT_A_REPLICA, whole_room_bytes};
 pub(crate) use rates::{Bucket, Rate, Work};
 pub(crate) use room::weight;
 pub(crate) use scheduler::Scheduler;
+pub use worst_case::most_undecided;
+pub(crate) use worst_case::{UNDECIDED_AT_A_REPLICA, whole_room_bytes};
 
 /// What rule 1 has cost, in bytes of reading.
 pub(crate) fn validity_work_bytes(validity: &Validity, part: &Part) -> usize {
@@ -185,10 +187,6 @@ impl Policy {
         }
     }
 
-
-
-
-
     /// A member that is overdrawn may not queue for a key.
     pub fn let_queue(&self, author: MemberId, now: Timestamp) -> Result<(), Objection> {
         match self.lock_time.is_overdrawn(author, now) {
@@ -207,7 +205,8 @@ impl Policy {
         now: Timestamp,
         clock: Timestamp,
     ) -> Result<(), Objection> {
-        let until = header.ts() + if is_being_finished { self.timeouts.stall() } else { self.timeouts.grace };
+        let until = header.ts()
+            + if is_being_finished { self.timeouts.stall() } else { self.timeouts.grace };
         match clock < until && self.lock_time.is_overdrawn(header.author(), now) {
             true => Err(Objection::Defer(until)),
             false => Ok(()),
@@ -248,16 +247,6 @@ impl Policy {
         Some(first + self.timeouts.stagger(turn))
     }
 
-
-
-
-
-
-
-
-
-
-
     /// When a held part will be stuck. If it is so already, when a further attempt will have failed.
     pub fn stuck_at(&self, usage: &Usage, now: Timestamp) -> Timestamp {
         usage.prepared_at.filter(|_| !usage.is_stuck).unwrap_or(now) + self.timeouts.finisher_life()
@@ -267,7 +256,6 @@ impl Policy {
     pub fn finisher_deadline(&self, usage: &Usage, now: Timestamp) -> Timestamp {
         self.stuck_at(usage, now).max(now + self.timeouts.paced(self.timeouts.grace))
     }
-
 
     /// Finishing has failed. If other shards are `short` of replicas, the part now counts only in their pools.
     /// If none is, it goes on counting in all, or a shard that is behind would take in ever more.
@@ -309,7 +297,8 @@ impl Policy {
     /// A replica has told our finisher that it lacks a part. Any part may be a little late, so that
     /// counts only once the transaction has held its keys for a stall.
     pub fn note_lack(&self, usage: &mut Usage, witness: ReplicaId, now: Timestamp) {
-        let is_overdue = usage.holds_keys_since().is_some_and(|it| now.since(it) > self.timeouts.stall());
+        let is_overdue =
+            usage.holds_keys_since().is_some_and(|it| now.since(it) > self.timeouts.stall());
         if is_overdue && !usage.lacked_by.contains(&witness) {
             usage.lacked_by.push(witness);
         }
@@ -332,7 +321,8 @@ impl Policy {
     /// Until when a `pause` goes on for a reader that asks now, and never again.
     pub fn keeps_open(&self, pause: Pause, clock: Timestamp) -> Timestamp {
         let stalled = pause.cycle + self.timeouts.longest_stall();
-        (clock + self.timeouts.grace).clamp(pause.ends, stalled.clamp(pause.usual_limit, pause.limit))
+        (clock + self.timeouts.grace)
+            .clamp(pause.ends, stalled.clamp(pause.usual_limit, pause.limit))
     }
 
     /// Has the adds to a check's counters wait at `pause`, if it may, `until` then or until they
@@ -345,7 +335,8 @@ impl Policy {
         check: &Check,
         clock: Timestamp,
     ) -> bool {
-        let is_timely = clock < until && pause.begins <= clock + self.timeouts.grace * PAUSE_NOTICE_GRACES;
+        let is_timely =
+            clock < until && pause.begins <= clock + self.timeouts.grace * PAUSE_NOTICE_GRACES;
         is_timely && check.at == pause.begins && self.pauses.enter(reader, pause, until, check)
     }
 
@@ -419,4 +410,3 @@ impl Policy {
         self.rates.owes(party, work, now)
     }
 }
-pub(crate) fn knob(i: usize) -> u64 { static K: std::sync::LazyLock<Vec<u64>> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or_default().split(",").filter_map(|x| x.parse().ok()).collect()); K.get(i).copied().unwrap_or(0) } //XX

@@ -7,7 +7,8 @@ use ledgerline_protocol::{Stamp, Timestamp};
 
 use super::limits::{
     FINISHER_GRACES, FINISHING_ROUND_TRIPS, IDLE_GRACES, KEY_ROUND_TRIPS, KEY_WAIT_GRACES,
-    READERS_WAIT_GRACES, UNDER_WAY_ROUND_TRIPS, URGENT_GRACES, URGENT_ROUND_TRIPS, WAIT_ROUND_TRIPS, WRITE_GRACES,
+    READERS_WAIT_GRACES, UNDER_WAY_ROUND_TRIPS, URGENT_GRACES, URGENT_ROUND_TRIPS,
+    WAIT_ROUND_TRIPS, WRITE_GRACES,
 };
 use crate::safety::lease::LEASE;
 
@@ -55,7 +56,12 @@ impl Timeouts {
 
     /// How long a key is kept for the reader whose turn it is.
     pub fn turn(&self) -> Duration {
-        2 * self.urgent()
+        4 * self.urgent()
+    }
+
+    /// For how long turns may go unused, before all in a line are answered.
+    pub fn unused_turns(&self) -> Duration {
+        self.grace.max(3 * self.turn())
     }
 
     /// For how long a record's updates may go before a reader.

@@ -3,7 +3,8 @@
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS};
 
 use super::limits::{
-    EARNED_QUOTA_BYTES, OWN_QUOTA_BYTES, OWN_ROOM_BYTES, SHARED_QUOTA_BYTES, SHARED_ROOM_BYTES, SMALL_PART_BYTES,
+    EARNED_QUOTA_BYTES, OWN_QUOTA_BYTES, OWN_ROOM_BYTES, SHARED_QUOTA_BYTES, SHARED_ROOM_BYTES,
+    SMALL_PART_BYTES,
 };
 use super::quota::foreign_pool_bytes;
 
@@ -28,7 +29,9 @@ pub(crate) const UNDECIDED_AT_A_REPLICA: usize = {
     // Each honest replica may be shown different parts. But another shard asks only about those that it has said yes
     // to, which three of its honest replicas have admitted.
     let honest = REPLICAS - 1;
-    let in_another_shard = most_in_pool(foreign_pool_bytes(shards), crowd, commits / (shards - 1)) * honest / (OVERLAP - 1);
+    let in_another_shard = most_in_pool(foreign_pool_bytes(shards), crowd, commits / (shards - 1))
+        * honest
+        / (OVERLAP - 1);
     let for_one_shard = honest * at_a_replica + (shards - 1) * in_another_shard;
     assert!(at_a_replica <= 9_130 && for_one_shard <= 78_000);
     assert!(whole_room_bytes(crowd) <= 888 << 20);

@@ -119,20 +119,21 @@ impl Line {
         // Its holder may be in line for another key too. Only an older call cuts that short, so none wait in a circle.
         let oldest = self.updaters.first_key_value().map(|(place, _)| *place);
         if let Some(turn) = self.turn.as_mut().filter(|turn| turn.holder.is_some()) {
-            let turns = if turn.holder == oldest { crate::admit::knob(3).max(1) as u32 } else { 1 };
-            turn.ends_at = turn.began_at + cx.policy.timeouts.turn() * turns;
-            if turn.holder != oldest && crate::admit::knob(5) > 0 { turn.ends_at = turn.began_at + cx.policy.timeouts.urgent(); } //XX
+            let timeouts = &cx.policy.timeouts;
+            turn.ends_at = turn.began_at
+                + if turn.holder == oldest { timeouts.turn() } else { timeouts.urgent() };
         }
         // A part that came and took no lock has not used it either.
         if let Some(unused) = self.turn.take_if(|turn| turn.ends_at <= cx.clock) {
             unused.holder.inspect(|place| _ = self.updaters.remove(place));
             self.wasted += cx.clock.since(unused.began_at);
         }
-        if self.wasted >= cx.charter.timing().grace().max(cx.policy.timeouts.turn() * crate::admit::knob(4) as u32) {
+        if self.wasted >= cx.policy.timeouts.unused_turns() {
             return self.dismiss(Timestamp::NEVER, calls);
         }
         let is_reserved = cx.policy.reservations(cx.now).owner(key).is_some();
-        let is_overdue = |it: &Parked| it.until + cx.policy.timeouts.readers_wait() <= cx.now + PARKED_FOR;
+        let is_overdue =
+            |it: &Parked| it.until + cx.policy.timeouts.readers_wait() <= cx.now + PARKED_FOR;
         // Far from its replicas, a record can have an update waiting all the time.
         if self.turn.is_none() && !is_reserved && self.readers.iter().any(is_overdue) {
             calls.leaving.append(&mut self.readers);

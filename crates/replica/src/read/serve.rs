@@ -201,12 +201,13 @@ impl Reads {
             Target::Key(key) | Target::Counter { key, .. } | Target::Turn { key, .. } => key,
             Target::Range { .. } | Target::Changes(_) => return self.answer(cx, &read),
         };
+        // Two updates of a busy record would otherwise race whenever they found it free.
+        let is_contested =
+            || matches!(read.query.target, Target::Turn { .. }) && last_write(cx, key).is_some();
         let may_wait = read.query.at.is_none()
             && !awaited.and_then(|writer| table.get(writer)).is_some_and(|it| it.is_stuck())
             && cx.phase() == Phase::Serving
-            && (awaited.is_some() ||
- crate::admit::knob(1) > 0 && matches!(read.query.target, Target::Turn { .. }) || //XX
- self.is_spoken_for(cx, key, member))
+            && (awaited.is_some() || is_contested() || self.is_spoken_for(cx, key, member))
             && (self.count + self.in_line < PARKED_READS
                 || cx.policy.spend_one(from.party(), Work::Parking, cx.now));
         if !may_wait {
@@ -282,7 +283,8 @@ impl Reads {
         // A write that is still waiting gets as long to be decided as one that has its keys.
         let queued = table.get(writer).filter(|it| it.lock == Lock::Queued);
         let waits = queued.map(|it| cx.policy.timeouts.waits_until(it.stamp.ts).since(cx.clock));
-        let patience = waits.unwrap_or_default() + cx.policy.timeouts.paced(cx.charter.timing().grace());
+        let patience =
+            waits.unwrap_or_default() + cx.policy.timeouts.paced(cx.charter.timing().grace());
         cx.timers.set(writer, Timer::Reads, parked.until.min(cx.now + patience));
         self.count += 1;
         self.parked.entry(writer).or_default().push(parked);

@@ -101,7 +101,8 @@ impl Resolver {
     pub(super) fn fetch_part_if_needed(&mut self, cx: &mut Context, entry: &Entry) {
         if needs_part(entry) && !self.fetches.contains_key(&entry.stamp) {
             self.fetches.insert(entry.stamp, Fetch::default());
-            let is_overdue = entry.wants_part || cx.clock > entry.stamp.ts + cx.policy.timeouts.urgent() * 2;
+            let is_overdue =
+                entry.wants_part || cx.clock > entry.stamp.ts + cx.policy.timeouts.urgent() * 2;
             let delay = if is_overdue { Duration::ZERO } else { cx.policy.timeouts.urgent() / 2 };
             cx.timers.set(entry.stamp, Timer::Fetch, cx.now + delay);
         }

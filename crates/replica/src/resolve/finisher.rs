@@ -15,7 +15,7 @@ use ledgerline_protocol::{
 };
 
 use super::{Resolver, fetch};
-use crate::admit::{Ending, FINISHERS_IN_VAIN};
+use crate::admit::{Ending, SPECULATIVE_FINISHERS};
 use crate::context::Context;
 use crate::io::{Event, Timer};
 use crate::safety::finality::Decided;
@@ -31,14 +31,14 @@ pub(super) struct Finishers {
     /// What was lately held, and since when.
     fresh: VecDeque<(Timestamp, Stamp)>,
     /// Those that run although our own shard has no verdict, or one that they need has lost its quorum.
-    in_vain: BTreeSet<Tag>,
+    speculative: BTreeSet<Tag>,
 }
 
 impl Finishers {
     pub fn new(charter: Arc<Charter>, seed: u64) -> Finishers {
-        let (running, headers, proving, fresh, in_vain) = Default::default();
+        let (running, headers, proving, fresh, speculative) = Default::default();
         let session = Session::new(charter, seed);
-        Finishers { session, running, headers, proving, fresh, in_vain }
+        Finishers { session, running, headers, proving, fresh, speculative }
     }
 
     /// Starts the clock on a transaction that has just become held, or has just got its shard's yes.
@@ -92,7 +92,7 @@ impl Finishers {
     }
 
     fn forget(&mut self, tag: Tag) -> Option<Header> {
-        self.in_vain.remove(&tag);
+        self.speculative.remove(&tag);
         self.headers.remove(&tag).inspect(|header| _ = self.running.remove(&header.id()))
     }
 
@@ -183,7 +183,9 @@ impl Resolver {
         let header = entry.header().clone();
         let deadline = cx.policy.finisher_deadline(&entry.pending.usage, cx.now);
         let stuck_at = cx.policy.stuck_at(&entry.pending.usage, cx.now);
-        if !header.shards().all(|shard| finishers.session.reachable(shard, cx.now)) || !has_verdict && cx.now >= stuck_at {
+        if !header.shards().all(|shard| finishers.session.reachable(shard, cx.now))
+            || !has_verdict && cx.now >= stuck_at
+        {
             finishers.give_up(cx, table, handle);
         } else if has_verdict {
             finishers.start(cx, &header, deadline);
@@ -193,9 +195,9 @@ impl Resolver {
         }
         // Any number may be waiting for a dead shard, and a crowd can show each replica different parts. But some can be
         // ended only by a receipt, or by our peers' outcomes: other shards turn an old key away once they have sealed its time.
-        if finishers.in_vain.len() < FINISHERS_IN_VAIN {
+        if finishers.speculative.len() < SPECULATIVE_FINISHERS {
             let tag = finishers.start(cx, &header, deadline);
-            finishers.in_vain.insert(tag);
+            finishers.speculative.insert(tag);
         }
     }
 

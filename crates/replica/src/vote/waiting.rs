@@ -43,7 +43,8 @@ pub(super) fn review(
         _ => return Ok(()),
     };
     // Whatever its timestamp, or a stream of backdated readers could starve the write.
-    let is_shut_out = rivals.waiting_write.is_some_and(|it| cx.policy.timeouts.shuts_at(it) <= cx.clock);
+    let is_shut_out =
+        rivals.waiting_write.is_some_and(|it| cx.policy.timeouts.shuts_at(it) <= cx.clock);
     // A reservation bars a reader that has queued too, or those behind one attempt would hold up the next.
     let would_pass =
         table[handle].lock == Lock::None && is_shut_out || cx.policy.reservations(cx.now).bar(part);
@@ -77,14 +78,12 @@ pub(super) fn review(
 /// When a write that is still waiting has its keys reserved. The readers that this turns away then have the rest of
 /// its wait in which to be decided.
 fn reserves_at(cx: &Context, header: &Header) -> Timestamp {
-    if crate::admit::knob(2) > 0 { return header.ts() + std::time::Duration::from_millis(crate::admit::knob(2)); } //XX
     header.ts() + cx.charter.timing().grace()
 }
 
 /// When a part stops waiting for the `awaited` one. If finishers are asking for it, it holds keys that others want,
 /// and its author must not prolong that by queueing behind itself.
 fn deadline(cx: &Context, waiter: &Entry, awaited: Option<&Entry>) -> Timestamp {
-    if crate::admit::knob(0) > 0 && waiter.askers.has_honest_replica() { return waiter.stamp.ts + std::time::Duration::from_millis(crate::admit::knob(0)); } //XX
     let is_behind_its_own =
         awaited.is_some_and(|it| it.header().author() == waiter.header().author());
     match is_behind_its_own && waiter.askers.has_honest_replica() {

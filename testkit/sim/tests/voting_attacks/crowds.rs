@@ -206,6 +206,10 @@ fn attack_41_a_crowd_names_one_shard_in_the_headers_that_it_deserts_in_all_the_o
             assert!(undecided <= 2_048 + 5 * CROWD.len() as u64, "{undecided} in shard {shard}");
         }
     });
+    // Their own shards say no to them, so few need to be asked about.
+    let [held, finished] =
+        [Event::VotedCommit, Event::FinisherStarted].map(|it| world.count(seats(1)[0], it));
+    assert!(finished < held / 4, "{finished} of {held}");
     world.settle();
 }
 

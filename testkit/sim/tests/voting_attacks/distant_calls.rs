@@ -121,7 +121,6 @@ fn world_in(shards: u16, weather: Weather) -> World {
 /// calls that were saved, of those that only read what is shared, and of those that update it.
 fn run_calls(mut world: World, seconds: u64, offer: impl Fn(u64) -> Option<Call>) -> [f64; 2] {
     let (mut open, mut saved, mut ended) = (Vec::new(), [0.0; 2], [0.0; 2]);
-    let (mut xa, mut xs) = (0, Duration::ZERO); //XX
     let mut offers = (0..seconds * 1_000).map(offer).peekable();
     while offers.peek().is_some() || !open.is_empty() {
         if let Some(mut call) = offers.next().flatten() {
@@ -135,19 +134,16 @@ fn run_calls(mut world: World, seconds: u64, offer: impl Fn(u64) -> Option<Call>
             if call.member < FIRST_HOSTILE {
                 saved[kind] += f64::from(is_saved);
                 ended[kind] += 1.0;
- xa += call.attempts; xs = xs.max(world.now().since(call.called_at)); //XX
             }
             false
         });
         world.run_for(ms(1));
     }
-    println!("XX {saved:?} of {ended:?}, {xa} attempts, slowest {xs:?}"); //XX
     [0, 1].map(|kind| saved[kind] / ended[kind])
 }
 
 /// A number below `below`, which is the same for each `time` and `purpose`, and has no pattern to it.
 fn scatter(time: u64, purpose: u64, below: u16) -> u16 {
-    static S: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("S").map_or(0, |x| x.parse().unwrap())); let purpose = purpose + 8 * *S; //XX
     let mixed = (time << 8 | purpose | 1 << 40).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     (((mixed ^ mixed >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93) >> 32) % u64::from(below)) as u16
 }
@@ -252,11 +248,11 @@ fn nor_do_they_keep_it_out_for_longer_at_a_round_trip_of_150_ms() {
 }
 
 /// A record is read 200 times a second, and updated twice, beside a liar. So many more readers a second desert.
-fn much_read(deserters: u16) -> [f64; 2] {
+fn much_read(deserters: u16, draw: u64) -> [f64; 2] {
     let mut world = distant_world();
     world.lie(seats(0)[5], LiarKind::Silent);
     run_calls(world, 12, |time| {
-        let record = vec![Key::from(X)];
+        let (record, time) = (vec![Key::from(X)], time + draw * 100_000);
         match scatter(time, 0, 1_000) {
             0..2 => Some(Call { updates: record, ..honest(time) }),
             2..202 => Some(Call { reads: record, ..honest(time) }),
@@ -270,21 +266,31 @@ fn much_read(deserters: u16) -> [f64; 2] {
 
 #[test]
 fn the_updates_of_a_much_read_record_fail_few_of_its_distant_readers() {
-    let [readers, _] = much_read(0);
+    let [readers, _] = much_read(0, 0);
     // If an update turns away the readers that are under way, it is about 0.85.
     assert!(readers >= 0.95, "{readers} were saved");
 }
 
 #[test]
 fn two_updates_a_second_of_a_much_read_record_are_saved_at_a_distance() {
-    let [_, updates] = much_read(0);
+    let [_, updates] = much_read(0, 0);
     assert!(updates >= 0.95, "{updates} were saved");
 }
 
 #[test]
 fn a_much_read_record_is_read_and_updated_at_a_distance_while_other_readers_desert() {
-    let saved = much_read(12);
+    let saved = much_read(12, 0);
     assert!(saved.iter().all(|share| *share >= 0.995), "{saved:?} were saved");
+}
+
+/// Each update then has the record for about 400 ms, so a burst of them outlasts a call.
+#[test]
+#[should_panic(expected = "bug 64:")]
+fn so_it_is_however_its_updates_fall() {
+    for saved in (1..8).map(|draw| much_read(12, draw)) {
+        assert!(saved[0] >= 0.75 && saved[1] >= 0.4, "{saved:?} is worse than the known bug");
+        assert!(saved.iter().all(|share| *share >= 0.995), "bug 64: {saved:?} were saved");
+    }
 }
 
 /// Each call updates two records, by Zipf's law, and the hottest has 100 updates a second. Hostile members make
@@ -325,10 +331,11 @@ fn nor_do_they_where_a_part_can_be_withheld_from_a_whole_shard() {
 /// Each call updates two of 24 records in two shards, so that each changes 5 times a second, at a round trip of 30 ms
 /// and beside liars. None exists at first, and the calls move to new ones after each `stay_ms`. Hostile members add so
 /// many `stalls` a second.
-fn warm(stay_ms: u64, stalls: u16) -> f64 {
+fn warm(stay_ms: u64, stalls: u16, draw: u64) -> f64 {
     let mut world = world_in(2, Weather { latency: ms(12), jitter: ms(6), ..Weather::default() });
     (0..2).for_each(|shard| world.lie(seats(shard)[5], LiarKind::Silent));
     let [_, saved] = run_calls(world, 20, |time| {
+        let time = time + draw * 100_000;
         let number = |purpose| time / stay_ms * 24 + u64::from(scatter(time, purpose, 24));
         let key = |number| Key::from(format!("rec/r{}/g/{number}", number % 2));
         let mut updates = Vec::from([3, 4].map(number).map(key));
@@ -346,18 +353,18 @@ fn warm(stay_ms: u64, stalls: u16) -> f64 {
 
 #[test]
 fn records_that_each_change_five_times_a_second_are_saved_at_a_round_trip_of_30_ms() {
-    let saved = warm(u64::MAX, 0);
+    let saved = warm(u64::MAX, 0, 0);
     assert!(saved >= 0.999, "{saved} were saved");
 }
 
 #[test]
 fn so_they_are_when_the_busy_keys_move_to_new_ones() {
-    let saved = warm(2_000, 0);
+    let saved = warm(2_000, 0, 0);
     assert!(saved >= 0.999, "{saved} were saved");
 }
 
 #[test]
 fn and_when_they_have_stallers_on_them() {
-    let saved = warm(u64::MAX, 4);
-    assert!(saved >= 0.999, "{saved} were saved");
+    let saved = [0, 1, 2, 3, 4, 5].map(|draw| warm(u64::MAX, 4, draw));
+    assert!(saved.iter().all(|share| *share >= 0.999), "{saved:?} were saved");
 }
