@@ -127,3 +127,48 @@ comment misled: the other $24 may be a denial. It now also has the response that
 Reading found two more, which have tests too: a `paidtopatient` in another list than the `memberliability`, and a share that counted twice if the payment fell short by just that much.
 
 One mend let in a fault again: a deductible that made the payment negative lost that part ($1,500 of $1,676). A check from outside caught it. The random tests draw no negative payment.
+
+## The third pass: an independent check got wrong amounts again
+
+It ran 133 cases whose amounts were worked out first, 15 of them with figures or shapes from public files, and 900 random claims, against `ledgerline dev` at 4347ca3a.
+The random ones are true histories of one or two plans, with negative payments, rates above the charges, and each FHIR category in any of the three lists.
+
+| case | right | came out | how likely | cause |
+|---|---|---|---|---|
+| a third plan, after a second whose rate is above the charges (`OA-94` of the claim) | $0 | $500 | the 835 guide has this shape | the negative adjustment was taken off the payment. Deleted |
+| a spending account has paid the share (negative `OA-187`) | $0 | $200 | ordinary | only `PR-187` counted |
+| a deductible of the claim, and a case rate on a line with a small charge or none | $2,095 | $0, with a doubt | nursing and case rates | a line had room beyond its charge |
+| a negative payment beside a line that was written off | $1,200 | $1,376 | rare | the excess went to any line, and not first to those that were paid |
+| a `PI` denial that was reversed, and an `AMT*EAF` of the balance | $200 | $1,050 | rare | negative amounts were dropped, and not netted. A reversed `OA-133` was refused likewise |
+| a panel bundled by `SVD06` and `CO-97`, with no `OA-94` | $40 | $15 | plausible | only a raised line made a bundle |
+| a second plan's `paidtopatient` of 0, with its payment in another list | $50 | $200 | plausible | the 0 was taken for the benefit |
+| `PR` with different reasons in item, header and total | $280, $350, $1,050 | refused, $200, $850 | ordinary, from an 835 | any `PR` was taken for the whole share |
+| a room for four nights, with discharge on the day after the plan's last | $8,000 | denied | ordinary at a month's end | the day of discharge counted |
+| a case-mix line with no charge and 0 units | paid | refused | plausible | |
+| a later policy with the first one's payer id | $200 | refused | rare | an `SVD` could name a plan that had not ruled |
+| `eligpercent` of 0.8, as in HL7's example | $24 | refused | plausible | |
+
+Of the 900, 61 were overpaid, 34 underpaid with a doubt, and 42 refused. After the mends 898 agree. One that leaves nothing is refused,
+and one follows the rule that passes over a plan which has written all off, which the model lacks.
+
+The first form of these mends let in two overpayments, which 16 of the cases, aimed at the mends, caught: a stray `SVD06` on a line with its own deductible, and a negative
+`PR-187` in a FHIR total. Both have tests. Dropping a ruling once its reversal followed it failed if the correction came between them, so the amounts are netted instead.
+
+Left as they are, since each is refused with its cause, or errs low and shows a doubt:
+
+- two earlier plans with one payer id that both rule by line, and a line that is paid above its charge with no adjustment of its own;
+- a negative 187 with only an `AMT*EAF`, which was priced before. Interest or an incentive in a second plan's payment now lowers what is left, as it already did on a line;
+- a second plan that pays more on one line than the first left of it, which lowers the other lines;
+- FHIR shares in several lists that do not balance, and `deductible` with `unallocdeduct` in one list;
+- a claim that is denied as `CO-22` needs a new `CLM01` to come again as secondary.
+
+### The second pass's changes to tests, checked by someone who did not make them
+
+Commits 8ae973b0 and ff50913a. The second only adds a test.
+
+- **The 11 amounts that became refusals are right**, and each still asserts one exact result. All 11 had taken what was unpaid for what was owed. The nearest to a needless
+  refusal is a `benefit` of 0 whose reason is 1, which names the deductible but gives it no amount.
+- **Two changes were not listed.** An `eligpercent` with no value went from $28 to $10, and a new test has $28 for a true percentage. A coinsurance that only the total names went from a refusal to $20. Both are right.
+- **The random tests are stricter** in what they assert, since a doubt no longer excuses an amount. They no longer draw a share that only `eligible` gives, which died with its
+  mechanism. Their models of a refusal and a doubt restate the reader's own rules, so they cannot show that those rules are right.
+- **One assertion was lost:** that `claim submit --document` accepts a response for the same patient. Tried by hand, it does, and pays $200.

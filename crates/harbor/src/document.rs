@@ -68,7 +68,8 @@ impl Shown {
     }
 
     /// A service that is given one day, and a `count` of days, lasts for those. If they would run past the end of a
-    /// `stay` of several days, its day is not its first, and it has the days of the stay.
+    /// `stay` of several days, its day is not its first, and it has the days of the stay. A stay's last day is that of
+    /// the discharge, and is not billed by a service that counts only those before it.
     fn widen(
         &mut self,
         place: usize,
@@ -76,8 +77,9 @@ impl Shown {
         count: Option<Units>,
         stay: [Option<Day>; 2],
     ) {
-        let counted = first.filter(|_| last.is_none() || last == first).zip(count);
-        let counted = counted.map(|(first, count)| first.lasting(count.thousandths()));
+        let counted = first.zip(count).map(|(first, count)| first.lasting(count.thousandths()));
+        let last = last.filter(|_| last != stay[1] || last != counted.map(Day::next));
+        let counted = counted.filter(|_| last.is_none() || last == first);
         let is_of_stay =
             stay[0].is_some() && stay[0] < first && first <= stay[1] && stay[1] < counted;
         let counted = if is_of_stay { stay } else { [counted, None] };

@@ -409,8 +409,12 @@ impl Service {
             (_, _, Some(code)) => ("NU".into(), code.clone()),
             _ => return Err(segment.wrong(at, Wrong::Missing, "the procedure is missing")),
         };
-        let units =
-            scaled(&required(segment, at + 3, "the number of units")?, 3).filter(|it| *it > 0);
+        let charge = cents(segment, at + 1)?;
+        let units = match scaled(&required(segment, at + 3, "the number of units")?, 3) {
+            // A line that only carries a code, such as a stay's case mix, has no charge and may have no count.
+            Some(0) => (charge == 0).then_some(1_000),
+            units => units,
+        };
         let wrong =
             || segment.wrong(at + 3, Wrong::Character, "units must be above 0, to three places");
         // What follows an SVD is another payer's ruling on the line.
@@ -418,7 +422,6 @@ impl Service {
         let own_days = days_of_service(line)?;
         let (date, last_date) =
             own_days.or(statement.clone()).map(|[first, last]| (first, last)).unzip();
-        let charge = cents(segment, at + 1)?;
         let is_all_covered = kind == Kind::Professional || segment.element(7).is_empty();
         let not_covered = if is_all_covered { 0 } else { cents(segment, 7)? };
         if not_covered > charge {

@@ -20,6 +20,7 @@ const COST_SHARING: [&str; 3] = ["1", "2", "3"];
 const ABOVE_FEE: &str = "45";
 const PRIOR: &str = "23";
 const PAID_TO_PATIENT: &str = "100";
+const SPENDING_ACCOUNT: &str = "187";
 
 /// What a plan says of a line, or of a claim apart from its lines. Each is a net amount, in cents.
 #[derive(Clone, Copy, Debug, Default)]
@@ -52,7 +53,9 @@ impl Figures {
     /// Of one adjustment, with X12's group and reason code.
     pub fn of_adjustment(group: &str, reason: &str, cents: i64) -> Figures {
         let reason = reason.trim_start_matches('0');
-        if group == "PR" && ![PRIOR, PAID_TO_PATIENT].contains(&reason) {
+        // What the patient's spending account has added to the payment is no longer owed, in whatever group.
+        let is_prepaid = reason == SPENDING_ACCOUNT && cents < 0;
+        if is_prepaid || (group == "PR" && ![PRIOR, PAID_TO_PATIENT].contains(&reason)) {
             let shares_cost = cents > 0 && COST_SHARING.contains(&reason);
             return Figures { share: Some(cents), shares_cost, ..Figures::default() };
         }
@@ -64,9 +67,14 @@ impl Figures {
             _ if NOT_ITS_OWN.contains(&reason) => Figures { declined: cents, ..figures },
             ("CO", _) => figures,
             ("PI" | "OA", _) if PRICING.contains(&reason) => figures,
-            ("PI", _) | ("OA", ABOVE_FEE) => Figures { unbound: cents.max(0), ..figures },
-            _ => Figures { doubtful: cents.max(0), ..figures },
+            ("PI", _) | ("OA", ABOVE_FEE) => Figures { unbound: cents, ..figures },
+            _ => Figures { doubtful: cents, ..figures },
         }
+    }
+
+    /// Whether a line is unpaid, and said to be included in the payment for another.
+    pub(crate) fn is_paid_elsewhere(&self) -> bool {
+        self.is_included && self.paid == 0
     }
 
     /// What it has neither paid nor adjusted of a `charge`.
@@ -77,7 +85,7 @@ impl Figures {
     /// What the hospital asks for a line, if the line has room for that. It can add only what is declined or unbound.
     pub(crate) fn asked_of(&self, charge: i64) -> Option<i64> {
         let most = self.share.unwrap_or(i64::MAX).min(self.rest_of(charge));
-        self.asked.filter(|asked| *asked <= most + self.declined + self.unbound)
+        self.asked.filter(|asked| *asked <= most + self.declined + self.unbound.max(0))
     }
 
     /// What the patient owes of a line, if anyone says.

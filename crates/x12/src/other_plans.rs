@@ -35,6 +35,8 @@ struct Plan<'a> {
     own: &'a [Segment],
     /// The id by which its rulings name it.
     payer: &'a str,
+    /// Whether it has an `AMT*D`.
+    has_paid: bool,
     /// For each line of the claim, its rulings on that line, each from its `SVD` on.
     lines: Vec<Vec<&'a [Segment]>>,
 }
@@ -124,13 +126,17 @@ fn plans(run: &[Segment]) -> Result<Vec<Plan<'_>>, Fault> {
     }
     let plan = |own| {
         let payer = find(own, "NM1", "PR").map_or("", |it| it.element(9));
-        Plan { own, payer, lines: vec![Vec::new(); lines.len()] }
+        let has_paid = find(own, "AMT", "D").is_some();
+        Plan { own, payer, has_paid, lines: vec![Vec::new(); lines.len()] }
     };
     let mut plans = Vec::from_iter(loops(head, "SBR").map(plan));
     for (place, line) in lines.iter().enumerate() {
         for ruling in loops(line, "SVD") {
             let (is_alone, payer) = (plans.len() == 1, ruling[0].element(1));
-            let mut named = plans.iter_mut().filter(|it| is_alone || it.payer == payer);
+            // A policy that has yet to be billed may be with the same payer.
+            let has_paid = plans.iter().any(|it| it.payer == payer && it.has_paid);
+            let is_named = |it: &Plan| it.payer == payer && it.has_paid == has_paid;
+            let mut named = plans.iter_mut().filter(|it| is_alone || is_named(it));
             let (Some(plan), None) = (named.next(), named.next()) else {
                 let why = "it must name one of the other plans";
                 return Err(ruling[0].wrong(1, Wrong::Value, why));
@@ -189,16 +195,19 @@ impl Plan<'_> {
         self.has_lines() || self.own.iter().any(is_amount)
     }
 
-    /// A line is bundled into the one that its `SVD06` names, if that has been raised by its charge.
+    /// A line is bundled into the one that its `SVD06` names, if an adjustment of either says so too.
     fn joined(&self, lines: &[Figures], run: &[Segment]) -> Vec<(usize, usize)> {
         let number = |segment: &Segment, element| segment.element(element).parse::<u32>().ok();
-        let raised = loops(run, "LX").enumerate().filter(|(place, _)| lines[*place].added > 0);
-        let raised =
-            BTreeMap::from_iter(raised.filter_map(|(at, line)| Some((number(&line[0], 1)?, at))));
+        let numbered = |(place, line): (usize, &[Segment])| Some((number(&line[0], 1)?, place));
+        let places = BTreeMap::from_iter(loops(run, "LX").enumerate().filter_map(numbered));
         let rulings = self.lines.iter().enumerate();
         let rulings = rulings.flat_map(|(place, all)| all.iter().map(move |it| (place, &it[0])));
-        let named = rulings.filter_map(|(place, it)| Some((place, *raised.get(&number(it, 6)?)?)));
-        named.filter(|(place, other)| place != other).collect()
+        let named = rulings.filter_map(|(place, it)| Some((place, *places.get(&number(it, 6)?)?)));
+        let is_bundled = |(place, other): &(usize, usize)| {
+            let has_moved = lines[*place].is_paid_elsewhere() && lines[*place].share <= Some(0);
+            place != other && (lines[*other].added > 0 || has_moved)
+        };
+        named.filter(is_bundled).collect()
     }
 
     fn report(&self, billed: i64, run: &[Segment]) -> Result<Report, Fault> {

@@ -37,7 +37,7 @@ struct Ruling<'a> {
 /// The line that has the price of those that are only said to be included in another: the one that has been raised
 /// by just their charges, or is priced above its own.
 fn packaged(charges: &[i64], lines: &[Figures]) -> Vec<(usize, usize)> {
-    let is_included = |place: &usize| lines[*place].is_included && lines[*place].paid == 0;
+    let is_included = |place: &usize| lines[*place].is_paid_elsewhere();
     let (included, others): (Vec<_>, Vec<_>) = (0..lines.len()).partition(is_included);
     let moved: i64 = included.iter().map(|place| charges[*place]).sum();
     let has_price = |at: &usize| {
@@ -51,7 +51,8 @@ fn packaged(charges: &[i64], lines: &[Figures]) -> Vec<(usize, usize)> {
 impl<'a> Ruling<'a> {
     fn new(charges: &[i64], report: &'a Report) -> Ruling<'a> {
         let (own, of_lines) = (report.own, report.lines.iter().copied().sum::<Figures>());
-        let all = Figures { paid: own.paid, ..[own, of_lines].into_iter().sum() };
+        let unbound = report.lines.iter().chain([&own]).map(|it| it.unbound.max(0)).sum();
+        let all = Figures { paid: own.paid, unbound, ..[own, of_lines].into_iter().sum() };
         let line = |places: Vec<usize>| {
             let charge = places.iter().map(|place| charges[*place]).sum();
             let figures: Figures = places.iter().map(|place| report.lines[*place]).sum();
@@ -169,7 +170,7 @@ impl<'a> Ruling<'a> {
     fn budget(&self, left: i64) -> Budget {
         let pool = (left - self.of_lines()).max(0);
         let takes_unbound = left > self.most();
-        let unbound = |it: &Line| if takes_unbound { it.figures.unbound } else { 0 };
+        let unbound = |it: &Line| if takes_unbound { it.figures.unbound.max(0) } else { 0 };
         let rest = |it: &Line| {
             (it.rest() + it.figures.declined + unbound(it) - it.share.unwrap_or(0)).max(0)
         };
@@ -181,22 +182,27 @@ impl<'a> Ruling<'a> {
         let unmoved = (pool - moved).max(0);
         let spare = (unmoved - self.lines.iter().map(open).sum::<i64>()).max(0);
         let beyond = (unmoved - self.lines.iter().map(priced).sum::<i64>()).max(0);
-        // A share that is above its line's charge is owed all the same, and goes to the other lines.
-        let own = |line: &Line| line.share.unwrap_or(0).min(line.charge);
-        let above = self.of_lines() - self.lines.iter().map(own).sum::<i64>();
-        // So is one that is above the lines' payments, and has made the claim's negative.
-        let unpaid =
-            (moved - self.lines.iter().map(|it| it.figures.paid.max(0)).sum::<i64>()).max(0);
-        let line_at = vec![0; self.report.lines.len()];
-        let mut budget = Budget { lines: Vec::new(), line_at, pool: pool + above };
-        for (number, line) in self.lines.iter().enumerate() {
+        // What has come off the lines' payments goes back to them, even if it is more than they were.
+        let paid = |it: &Line| it.figures.paid.max(0);
+        let unpaid = (moved - self.lines.iter().map(paid).sum::<i64>()).max(0);
+        let (mut lines, mut line_at) = (Vec::new(), vec![0; self.report.lines.len()]);
+        let mut above = 0;
+        for line in &self.lines {
             let unshared =
                 rest(line).min(priced(line) + beyond).min(open(line) + spare).min(unmoved);
-            let room = unshared + moved.min(line.figures.paid.max(0));
-            budget.lines.push(Allowance { own: own(line), room: room + above + unpaid });
-            line.places.iter().for_each(|place| budget.line_at[*place] = number);
+            let has_returned = paid(line) > 0 || unpaid == moved;
+            let room = unshared + if has_returned { moved.min(paid(line) + unpaid) } else { 0 };
+            let share = line.share.unwrap_or(0);
+            let own = share.min(line.charge);
+            above += (share + room - line.charge).max(0);
+            line.places.iter().for_each(|place| line_at[*place] = lines.len());
+            lines.push(Allowance { own, room: room.min(line.charge - own) });
         }
-        budget
+        // What those lines' charges cannot hold is owed all the same, and goes to any line.
+        let pool = pool + self.of_lines() - lines.iter().map(|it| it.own).sum::<i64>();
+        let unplaced = (pool - lines.iter().map(|it| it.room).sum::<i64>()).clamp(0, above);
+        lines.iter_mut().for_each(|it| it.room += unplaced);
+        Budget { lines, line_at, pool }
     }
 }
 
@@ -295,7 +301,7 @@ impl Remainder {
         // The first plan's payments do not come off the charges, since its rate may be above them.
         let earlier = &mut self.budgets[1..];
         if !earlier.is_empty() {
-            self.cents -= (ruling.all.paid + ruling.all.sent - ruling.report.own.added).max(0);
+            self.cents -= (ruling.all.paid + ruling.all.sent).max(0);
         }
         for budget in earlier {
             for Line { places, figures, .. } in &ruling.lines {

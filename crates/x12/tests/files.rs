@@ -645,3 +645,62 @@ fn a_deductible_that_makes_the_payment_negative_is_left_whole_even_on_one_line()
         assert_eq!(left("S", &plan, lines), Some((70, vec![70, 0])));
     }
 }
+
+#[test]
+fn a_second_plans_payment_comes_off_what_is_left_even_if_its_rate_is_above_the_charges() {
+    let plans = "SBR*P~CAS*CO*45*20~CAS*PR*1*40~AMT*D*90~\
+        SBR*S~CAS*OA*23*110**94*-25~CAS*PR*3*35~AMT*D*30~";
+    assert_eq!(left("T", plans, ["", ""]).unwrap().0, 10);
+}
+
+#[test]
+fn a_share_of_the_claim_leaves_the_lines_that_were_paid_only_if_their_charges_cannot_hold_it() {
+    let case_rate = ["SVD*7*0~CAS*CO*45*100~", "SVD*7*120~CAS*CO*45*-70~"];
+    assert_eq!(left("S", "SBR*P~CAS*PR*1*80~AMT*D*40~", case_rate), Some((80, vec![30, 50])));
+    let denied = ["SVD*7*0~CAS*CO*50*100~", "SVD*7*30~CAS*CO*45*20~"];
+    assert_eq!(left("S", "SBR*P~CAS*PR*1*40~AMT*D*-10~", denied), Some((40, vec![0, 40])));
+}
+
+#[test]
+fn what_a_spending_account_has_paid_is_not_left() {
+    for group in ["PR", "OA", "CO"] {
+        let plan = format!("SBR*P~CAS*CO*45*40~CAS*PR*2*20~CAS*{group}*187*-15~AMT*D*105~");
+        assert_eq!(left("S", &plan, ["", ""]).unwrap().0, 5, "{group}");
+    }
+}
+
+#[test]
+fn a_ruling_that_has_been_reversed_says_nothing() {
+    let after = |reason, plan, ruling| {
+        let first = format!("SVD*7*0~CAS*{reason}*100~{ruling}SVD*7*0~CAS*{reason}*-100~");
+        left("S", plan, [&first, "SVD*7*0~CAS*CO*45*50~"]).map(|it| it.0)
+    };
+    let ruling = "SVD*7*40~CAS*CO*45*50~CAS*PR*2*10~";
+    assert_eq!(after("PI*16", "SBR*P~AMT*D*40~AMT*EAF*60~", ruling), Some(10));
+    assert_eq!(after("OA*133", "SBR*P~AMT*D*50~", "SVD*7*50~CAS*CO*45*50~"), Some(0));
+}
+
+#[test]
+fn a_ruling_is_not_of_a_later_policy_with_the_same_payer() {
+    let plans = "SBR*P~AMT*D*80~NM1*PR*2*A*****PI*7~SBR*T~NM1*PR*2*A*****PI*7~";
+    assert_eq!(left("S", plans, ["SVD*7*80~CAS*PR*2*20~", ""]), Some((20, vec![20, 0])));
+}
+
+#[test]
+fn lines_share_a_panels_deductible_though_the_panel_has_not_been_raised() {
+    let by_line = |reason| {
+        let second = format!("SVD*7*0*HC:3**1*1~CAS*CO*{reason}~");
+        let lines = ["SVD*7*0*HC:3**1~CAS*CO*45*60~CAS*PR*1*40~", &second];
+        let claim = Claim::from_text(&claim_with("S", "SBR*P~AMT*D*0~", lines)).unwrap();
+        claim.earlier.unwrap().remainder.by_line(&[3_000, 1_500])
+    };
+    let found = ["97*50", "50*50", "59*48~CAS*PR*1*2"].map(by_line);
+    assert_eq!(found, [[3_000, 1_000], [4_000, 0], [4_000, 200]]);
+}
+
+#[test]
+fn only_a_line_without_a_charge_may_have_no_units() {
+    let free = claim_with("P", "", ["", "LX*3~SV1*HC:3*0*UN*0~"]);
+    assert_eq!(Claim::from_text(&free).unwrap().services[2].thousandths, 1_000);
+    assert!(Claim::from_text(&free.replace("*50*UN*1", "*50*UN*0")).is_none());
+}

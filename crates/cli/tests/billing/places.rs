@@ -144,6 +144,23 @@ fn what_is_left_of_a_whole_stay_goes_to_the_days_that_the_plan_covers() {
 }
 
 #[test]
+fn a_room_is_paid_if_the_plan_covers_all_but_the_day_of_discharge() {
+    let desk = Desk::open();
+    desk.said("claim enrol r0 W2 --until 2026-12-31");
+    let denials = [("A", "20270101", 2), ("B", "20270101", 3), ("C", "20270102", 3)].map(|it| {
+        let (name, last, days) = it;
+        let claim = format!(
+            "CLM*{name}*1500***11:A:1**A*Y*Y~DTP*434*RD8*20261230-{last}~LX*1~SV2*0120**1500*DA*{days}"
+        );
+        let text = file(name, &[&claim]).replace("X222A1", "X223A2").replace("W1001", "W2");
+        let claim = desk.bill("x12", text);
+        desk.said(&format!("claim adjudicate {claim}"));
+        desk.latest(&claim)["lines"][0]["denial"].clone()
+    });
+    assert_eq!(denials, [Value::Null, json!("CO-239"), json!("CO-239")]);
+}
+
+#[test]
 fn two_policies_with_one_insurer_may_share_a_patient_control_number() {
     let desk = Desk::open();
     desk.said("claim enrol r0 W2");

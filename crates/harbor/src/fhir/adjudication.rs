@@ -63,12 +63,12 @@ impl Adjudication {
 pub(super) struct Said {
     pub figures: Figures,
     pub benefit: Option<i64>,
-    /// Whether it names the patient's share as one sum.
+    /// Whether it names the patient's share as one sum, or takes something off that.
     pub is_total: bool,
     pub is_contradictory: bool,
     pub liability: Option<i64>,
-    /// Its deductible, its coinsurance and its copay.
-    pub kinds: [i64; 3],
+    /// Its deductible, its coinsurance, its copay, and what is the patient's for another reason.
+    pub kinds: [i64; 4],
 }
 
 /// The entries of the lists that rule on one thing.
@@ -95,7 +95,7 @@ impl Entries<'_> {
             .filter_map(|it| Some(Figures::of_adjustment(it.group()?, it.reason(), it.cents()?)));
         let grouped: Figures = grouped.sum();
         let Figures { adjusted, added, prior, declined, doubtful, sent, .. } = grouped;
-        let written_off = adjusted + added - prior - declined - doubtful - sent;
+        let written_off = adjusted + added - prior - declined - doubtful.max(0) - sent;
         let discount = self.of("discount").unwrap_or(0) - written_off;
         Figures { adjusted: grouped.adjusted + discount.max(0), ..grouped }
     }
@@ -109,13 +109,20 @@ impl Entries<'_> {
             let (percent, benefit) = (self.0.iter().find(is_rate)?.value?, self.of("benefit")?);
             let others: i64 = COST_SHARING.iter().filter_map(|(code, _)| self.of(code)).sum();
             let shared = self.of("eligible")? - others;
-            let error = shared as f64 * percent / 100.0 - benefit as f64;
+            // HL7's own examples write 80% both as 80 and as 0.8.
+            let rate = if percent > 1.0 { percent / 100.0 } else { percent };
+            let error = shared as f64 * rate - benefit as f64;
             (benefit > 0 && error.abs() <= ROUNDING).then_some((shared - benefit).max(0))
         })
     }
 
+    /// What the group `PR` has for this `reason`, which is empty if none is given.
+    fn owed_for(&self, reason: &str) -> Option<i64> {
+        self.sum(|it| it.group() == Some("PR") && it.reason() == reason)
+    }
+
     fn unreasoned(&self) -> i64 {
-        self.sum(|it| it.group() == Some("PR") && it.reason().is_empty()).unwrap_or(0)
+        self.owed_for("").unwrap_or(0)
     }
 
     /// The deductible, the coinsurance and the copay, by their categories.
@@ -129,8 +136,7 @@ impl Entries<'_> {
     /// The parts of the patient's share: the group `PR`, and the cost sharing that it does not repeat.
     fn parts(&self, in_group: Option<i64>) -> Option<i64> {
         let unrepeated = |(reason, named): (&str, Option<i64>)| {
-            let repeated = self.sum(|it| it.group() == Some("PR") && it.reason() == reason);
-            Some((named? - repeated.unwrap_or(0)).max(0))
+            Some((named? - self.owed_for(reason).unwrap_or(0)).max(0))
         };
         let beside = self.kinds().into_iter().filter_map(unrepeated).reduce(|sum, next| sum + next);
         // An entry that gives no reason may be any of them.
@@ -139,9 +145,9 @@ impl Entries<'_> {
     }
 
     fn benefit(&self) -> Option<i64> {
-        let paid_out =
-            self.sum(|it| it.category.has("paidtopatient") || it.category.has("paidtoprovider"));
-        self.of("benefit").max(paid_out)
+        // That nothing went to the patient does not say what went to the hospital.
+        let is_sent = |it: &Adjudication| it.category.has("paidtopatient") && it.cents() != Some(0);
+        self.of("benefit").max(self.sum(|it| is_sent(it) || it.category.has("paidtoprovider")))
     }
 
     /// All but the patient's share, of which this has only the group `PR`.
@@ -195,7 +201,7 @@ impl Said {
         let mut figures = entries.figures(charge, benefit.unwrap_or(beside.paid));
         let prior = entries.of("priorpayerpaid").filter(|_| figures.prior == 0).unwrap_or(0);
         let (liability, parts) = (entries.of("memberliability"), entries.parts(figures.share));
-        let is_total = liability.or(figures.share).is_some();
+        let names_a_share = liability.or(figures.share).is_some();
         let rest = charge - figures.paid - figures.adjusted - prior;
         figures.share =
             liability.or(parts).map(|it| it - entries.sent_of(it, rest, &figures, beside));
@@ -221,7 +227,7 @@ impl Said {
 
         // Its rate may be above the charge, though no adjustment says so.
         let is_bare = !beside.has_items && entries.sum(|it| it.is_adjustment()).is_none();
-        let is_rate = is_bare && (!is_total || figures.paid > charge);
+        let is_rate = is_bare && (!names_a_share || figures.paid > charge);
         let rate = eligible.or(is_rate.then_some(figures.paid + share + prior));
         let raised = rate.filter(|_| figures.added == 0).map_or(0, |rate| (rate - charge).max(0));
         figures.adjusted += prior - raised;
@@ -233,7 +239,11 @@ impl Said {
         figures.shares_cost |= entries.parts(None) > Some(0);
         figures.is_included |= benefit == Some(0) && share == 0 && figures.adjusted == 0;
         let liability = liability.and(figures.share);
-        let kinds = entries.kinds().map(|(_, cents)| cents.unwrap_or(0));
+        let [deductible, coinsurance, copay] =
+            entries.kinds().map(|(reason, cents)| cents.max(entries.owed_for(reason)).unwrap_or(0));
+        let other = share - deductible - coinsurance - copay;
+        let is_total = liability.or(entries.owed_for("")).is_some() || (names_a_share && other < 0);
+        let kinds = [deductible, coinsurance, copay, if is_total { 0 } else { other.max(0) }];
         Said { figures, benefit, is_total, is_contradictory, liability, kinds }
     }
 }

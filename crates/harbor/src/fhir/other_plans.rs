@@ -267,8 +267,11 @@ impl Response {
                 .max(total.kinds[at])
         };
         let all: Figures = [own, of_items].into_iter().sum();
-        let (by_kind, counted) = ((0..3).map(of_kind).sum::<i64>(), all.share.unwrap_or(0));
-        if by_kind > counted && paid + all.adjusted + all.unpriced + by_kind == billed {
+        let (by_kind, counted) = ((0..4).map(of_kind).sum::<i64>(), all.share.unwrap_or(0));
+        // What is above the plan's price may be the patient's, but is no cost sharing.
+        let rest = billed - paid - all.adjusted - by_kind;
+        if by_kind > counted && (rest == all.unpriced || (rest == 0 && all.unpriced <= of_kind(3)))
+        {
             own.share = Some(own.share.unwrap_or(0) + by_kind - counted);
         }
 

@@ -468,14 +468,55 @@ fn a_share_is_only_what_a_response_names() {
 
 #[test]
 fn a_percentage_names_the_coinsurance_if_the_benefit_is_just_that() {
-    let left = |(percent, benefit): (u32, u32)| {
+    let left = |(percent, benefit): (f64, u32)| {
         let mut total = entries(&[("eligible", 100), ("copay", 10), ("benefit", benefit)]);
         let rate =
             json!({ "category": response::concept("urn:other", "eligpercent"), "value": percent });
         total.as_array_mut().unwrap().push(rate);
         left_after(&json!({ "total": total })).unwrap()[0]
     };
-    assert_eq!([(80, 72), (80, 62), (80, 0), (0, 0)].map(left), [28, 10, 10, 10]);
+    let cases = [(80.0, 72), (0.8, 72), (80.0, 62), (80.0, 0), (0.0, 0)];
+    assert_eq!(cases.map(left), [28, 28, 10, 10, 10]);
+}
+
+#[test]
+fn nothing_paid_to_the_patient_does_not_hide_the_payment() {
+    let total = entries(&[("eligible", 100), ("copay", 0), ("paidtopatient", 0)]);
+    let response = json!({ "total": total, "payment": { "amount": { "value": 100 } } });
+    assert_eq!(left_after(&response), Some([0, 0]));
+}
+
+#[test]
+fn shares_with_different_reasons_add_up_across_lists_if_the_claim_then_balances() {
+    let owed = |reason, amounts: &[_]| {
+        let mut list = entries(amounts);
+        list[0]["reason"] = response::concept(response::REASONS, reason);
+        list
+    };
+    let left = |(reason, dollars)| {
+        let lists = [
+            owed("2", &[("PR", 14), ("CO", 20), ("benefit", 56)]),
+            owed("204", &[("PR", 50), ("benefit", 0)]),
+        ];
+        left_after(&json!({
+            "item": [
+                { "itemSequence": 1, "adjudication": lists[0] },
+                { "itemSequence": 4, "adjudication": lists[1] },
+            ],
+            "adjudication": owed(reason, &[("PR", dollars)]),
+        }))
+    };
+    assert_eq!([("1", 10), ("2", 14)].map(left), [Some([24, 50]), Some([14, 50])]);
+
+    let first = owed("2", &[("PR", 16), ("eligible", 80), ("benefit", 64)]);
+    let mut response = json!({
+        "item": [{ "itemSequence": 1, "adjudication": first }, ruling(json!(4), &[("benefit", 50)])],
+        "total": owed("45", &[("PR", 20)]),
+    });
+    assert_eq!(left_after(&response), Some([36, 0]));
+    response["total"] = owed("187", &[("PR", 0)]);
+    response["total"][0]["amount"]["value"] = json!(-10);
+    assert_eq!(left_after(&response), None);
 }
 
 #[test]
