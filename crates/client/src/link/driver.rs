@@ -35,7 +35,7 @@ const TASKS: usize = 32_768;
 const PURSUED_FOR: Duration = Duration::from_secs(3);
 
 /// How far apart steps get when the machine is short of processors.
-const LONGEST_ROUND: Duration = Duration::from_millis(8);
+const LONGEST_ROUND: Duration = Duration::from_millis(16);
 
 /// No one is waiting for most outcomes, so they wait this many steps for another message to ride with.
 const OUTCOME_PATIENCE: u32 = 3;
