@@ -200,7 +200,10 @@ impl<S: Store> Replica<S> {
             Request::Decide { header, evidence } => {
                 return resolver.on_decide(cx, table, from, &header, &evidence);
             }
-            Request::DecideRelayed { header, verdicts } => {
+            Request::DecideRelayed { header, verdicts, pass_on } => {
+                if pass_on {
+                    resolve::on_pass_on(table, from, &header);
+                }
                 return resolver.on_decide_relayed(cx, table, from, &header, &verdicts);
             }
             Request::Amendment { version } => {
