@@ -102,12 +102,6 @@ impl Session {
         self.clock_offset = offset;
     }
 
-    /// Whether to ask enough replicas of each shard to pass on an outcome. The driver then need not
-    /// send any `DecideRelayed` that does not ask that.
-    pub fn spare_writes(&mut self, spares: bool) {
-        self.announcements.spares_writes = spares;
-    }
-
     /// The chain of charters, which grows as replicas prove more of it.
     pub fn charter(&self) -> &Arc<Charter> {
         &self.charter

@@ -9,21 +9,18 @@ use crate::encoding::at_most;
 use crate::lists::{BATCH_LEAVES, BATCH_STATEMENTS};
 use crate::merkle::Arity;
 use crate::{
-    Charter, ConsortiumId, Decision, Digest, Invalid, Party, Position, PublicKey, Reason,
-    ReplicaId, Round, Seat, SignedTree, Signer, Stamp, Statement, Tag, Timestamp, Verified,
-    Verifier, Viewpoint,
+    Charter, ConsortiumId, Digest, Invalid, Party, Position, PublicKey, Reason, ReplicaId, Round,
+    Seat, SignedTree, Signer, Stamp, Statement, Tag, Timestamp, Verified, Verifier, Viewpoint,
 };
 
-/// The two things that a replica can say in a round, and the one that it can say after them all.
+/// The two things that a replica can say in a round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Step {
     Vote,
     Ack,
-    /// Its round stands only for the decision.
-    Outcome,
 }
 
-/// A statement in a batch. Only its [`statement`](Self::statement) is signed. The rest is the
+/// A vote or an ack in a batch. Only its [`statement`](Self::statement) is signed. The rest is the
 /// word of whoever delivered the batch, and bears only on timing and on what authors are told.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Said {
@@ -39,17 +36,11 @@ pub struct Said {
 }
 
 impl Said {
-    pub fn outcome(stamp: Stamp, decision: Decision) -> Said {
-        let (round, step) = ((decision == Decision::Abort).into(), Step::Outcome);
-        Said { stamp, round, step, reason: None, is_held: false, is_repeat: false }
-    }
-
     pub fn statement(&self) -> Statement {
         let Said { stamp, round, .. } = *self;
         match self.step {
             Step::Vote => Statement::Vote { stamp, round },
             Step::Ack => Statement::Ack { stamp, round },
-            Step::Outcome => Statement::Outcome { stamp, decision: Decision::of_round(round) },
         }
     }
 }

@@ -95,8 +95,6 @@ pub enum Request {
         header: Header,
         #[borsh(deserialize_with = "at_most::<SHARDS, _>")]
         verdicts: Vec<Relayed>,
-        /// The author asks the replica to tell its peers the outcome, since it may not tell them all.
-        pass_on: bool,
     },
     Audit {
         tag: Tag,

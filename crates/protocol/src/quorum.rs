@@ -9,9 +9,6 @@ pub const REPLICAS: usize = 5 * FAULTS + 1;
 /// Any this many replicas include an honest one: the least that anyone believes.
 pub const VOUCH: usize = FAULTS + 1;
 
-/// So many, told an outcome, include enough honest ones to vouch for it to their peers.
-pub const PASSING_ON: usize = VOUCH + FAULTS;
-
 /// Any this many include an honest one whose store is sound. It takes them to vouch for sealed data that
 /// nothing else will check.
 pub const VOUCH_SEALED: usize = 2 * FAULTS + 1;

@@ -54,13 +54,6 @@ enum Timer {
     Dial(ReplicaId),
 }
 
-/// When a message is worth a write of its own.
-enum Due {
-    Now,
-    By(Instant),
-    Never,
-}
-
 pub struct Endpoint {
     /// The seat that our key holds in any version of the charter. Without one, we are a member.
     seat: Option<ReplicaId>,
@@ -176,15 +169,6 @@ impl Endpoint {
     /// Like [`send`](Self::send), but with a `deadline` the message waits until then for another to
     /// share its write.
     pub fn send_by(&mut self, to: Address, message: &Message, deadline: Option<Instant>) {
-        self.queue(to, message, deadline.map_or(Due::Now, Due::By));
-    }
-
-    /// Like [`send`](Self::send), but the message is written only with another, if there ever is one.
-    pub fn send_along(&mut self, to: Address, message: &Message) {
-        self.queue(to, message, Due::Never);
-    }
-
-    fn queue(&mut self, to: Address, message: &Message, due: Due) {
         let frame = Frame::Message(message);
         let account = self.accounts.get_mut(to.party());
         let id = match (to, account.as_ref().and_then(|account| account.connections.last())) {
@@ -202,9 +186,8 @@ impl Endpoint {
         {
             return;
         }
-        match due {
-            Due::Never if connection.staged_bytes == 0 => connection.outbox.push(&frame),
-            Due::By(deadline) if connection.staged_bytes == 0 => {
+        match deadline {
+            Some(deadline) if connection.staged_bytes == 0 => {
                 connection.outbox.push(&frame);
                 if connection.deferred_until.is_none_or(|until| deadline < until) {
                     connection.deferred_until = Some(deadline);

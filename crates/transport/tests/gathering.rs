@@ -53,17 +53,3 @@ fn messages_keep_their_order_whichever_of_them_are_deferred() {
     run(&mut [&mut server, &mut member], |nodes| nodes[0].events.len() == 6);
     assert!(server.messages().map(|(_, message)| message.clone()).eq((0..6).map(health)));
 }
-
-#[test]
-fn a_message_that_is_sent_along_causes_no_write_and_goes_with_the_next() {
-    let mut server = Node::server();
-    let (mut member, mut other) = (server.member(0), server.member(1));
-    introduce(&mut server, &mut member, 0);
-    member.endpoint.send_along(Address::Replica(replica(0)), &health(1));
-    member.endpoint.flush_deferred(None);
-    member.turn();
-    introduce(&mut server, &mut other, 2);
-    assert_eq!((server.sender_of(&health(1)), member.endpoint.next_wake()), (None, None));
-    introduce(&mut server, &mut member, 3);
-    assert!(server.sender_of(&health(1)).is_some());
-}

@@ -82,7 +82,7 @@ impl Run {
                 Request::Decide { header, evidence } => {
                     evidence.verify(header, &mut verifier()).is_ok()
                 }
-                Request::DecideRelayed { header, verdicts, .. } => {
+                Request::DecideRelayed { header, verdicts } => {
                     Relayed::verify(verdicts, header, mac_keys(*to)).is_ok()
                 }
                 _ => return None,

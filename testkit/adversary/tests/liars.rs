@@ -379,7 +379,7 @@ fn forge_sends_its_peers_forwarded_parts_and_lawful_transactions_in_a_members_na
                 assert!(made_up.verify(&header, &mut verifier()).is_err());
                 evidence += 1;
             }
-            Message::Request(Request::DecideRelayed { header, verdicts, .. }) => {
+            Message::Request(Request::DecideRelayed { header, verdicts }) => {
                 let recipient = replica(0, 1);
                 let keys = MacKeys::new(charter(), recipient, &key(recipient));
                 assert!(Relayed::verify(&verdicts, &header, &keys).is_err());

@@ -32,7 +32,7 @@ fn check_request(request: Request) {
             // A seal shows the abort of every transaction that is not in it.
             assert!(!shown.is_ok_and(is_a_yes) || header == *payment_header(), "forged evidence");
         }
-        Request::DecideRelayed { header, verdicts, .. } => {
+        Request::DecideRelayed { header, verdicts } => {
             let shown = Relayed::verify(&verdicts, &header, mac_keys(replica(1, 0)));
             let convinces = shown.is_ok() && !verdicts.is_empty();
             assert!(!convinces || header == *payment_header(), "forged MACs");

@@ -91,10 +91,7 @@ fn requests() -> Named<Request> {
         ("audit-reports", audit(AuditQuery::Reports { through: Epoch(3) })),
         ("audit-page", audit(AuditQuery::Page { walk, number: 2, at: Epoch(3) })),
         ("accuse", Request::Accuse(Box::new(contradiction()))),
-        (
-            "decide-relayed",
-            Request::DecideRelayed { header: header.clone(), verdicts, pass_on: false },
-        ),
+        ("decide-relayed", Request::DecideRelayed { header: header.clone(), verdicts }),
         ("amendment", Request::Amendment { version: 2 }),
     ]
 }

@@ -78,7 +78,7 @@ impl Packet {
             (Some(Request::Decide { header, evidence }), ..) => {
                 Some(Statement::Outcome { stamp: header.stamp(), decision: evidence.claim() })
             }
-            (Some(Request::DecideRelayed { header, verdicts, .. }), ..) => {
+            (Some(Request::DecideRelayed { header, verdicts }), ..) => {
                 let decision = verdicts.iter().map(|it| Decision::of_round(it.round)).max();
                 decision.map(|decision| Statement::Outcome { stamp: header.stamp(), decision })
             }

@@ -108,7 +108,7 @@ fn request(request: &Request) -> String {
             };
             format!("decide {kind} {}", header(of))
         }
-        Request::DecideRelayed { header: of, verdicts, .. } => {
+        Request::DecideRelayed { header: of, verdicts } => {
             format!(
                 "decide under MACs {:?} {}",
                 Vec::from_iter(verdicts.iter().map(relayed)),

@@ -378,7 +378,7 @@ fn a_member_pays_for_the_aborts_that_it_brings_from_another_shard() {
     };
     let relayed = |world: &World, header: Header| {
         let verdicts = vec![world.relayed(&header, ShardId(1), 1, replica(0, 0))];
-        Request::DecideRelayed { header, verdicts, pass_on: false }
+        Request::DecideRelayed { header, verdicts }
     };
     for request in [signed, relayed] {
         let mut world = World::new(Setup { shards: 2, ..Setup::default() });

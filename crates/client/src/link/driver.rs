@@ -256,13 +256,10 @@ impl Driver {
         }
         self.admit(began);
         let now = now();
-        let patience =
-            Some(self.cadence.patience() * OUTCOME_PATIENCE).filter(|it| *it > LONGEST_ROUND);
-        self.session.spare_writes(patience.is_some());
         let step = self.session.step(now, &mut self.verifier);
         self.gauges.last_tag.store(self.session.last_tag(), Ordering::SeqCst);
         self.gauges.verifications.store(self.verifier.verifications(), Ordering::Relaxed);
-        self.send(step.requests, patience);
+        self.send(step.requests);
         for (tag, shard, why) in step.idle {
             let Some(running) = self.running.get_mut(&tag) else { continue };
             running.waited_for_key |= why == Idle::WaitsForKey;
@@ -315,20 +312,15 @@ impl Driver {
         permit.into_iter().for_each(|permit| self.limit.finish(permit, done, self.lag, now));
     }
 
-    fn send(&mut self, requests: Vec<(ReplicaId, Request)>, patience: Option<Duration>) {
+    fn send(&mut self, requests: Vec<(ReplicaId, Request)>) {
+        let patience =
+            Some(self.cadence.patience() * OUTCOME_PATIENCE).filter(|it| *it > LONGEST_ROUND);
         let sent_at = std::time::Instant::now();
         let endpoint = self.endpoint.get_mut();
         for (replica, request) in requests {
-            let (to, message) = (Address::Replica(replica), Message::Request(request));
-            match (&message, patience) {
-                (Message::Request(Request::DecideRelayed { pass_on, .. }), Some(patience)) => {
-                    match pass_on {
-                        true => endpoint.send_by(to, &message, Some(sent_at + patience)),
-                        false => endpoint.send_along(to, &message),
-                    }
-                }
-                _ => endpoint.send(to, &message),
-            }
+            let is_outcome = matches!(request, Request::DecideRelayed { .. });
+            let deadline = patience.filter(|_| is_outcome).map(|patience| sent_at + patience);
+            endpoint.send_by(Address::Replica(replica), &Message::Request(request), deadline);
         }
     }
 

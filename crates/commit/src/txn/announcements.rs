@@ -25,8 +25,6 @@ struct Announcement {
 #[derive(Default)]
 pub(crate) struct Announcements {
     recent: VecDeque<Announcement>,
-    /// See [`Session::spare_writes`](crate::Session::spare_writes).
-    pub spares_writes: bool,
     /// For the next step to send.
     pub owed: Vec<(ReplicaId, Request)>,
 }

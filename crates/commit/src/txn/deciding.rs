@@ -1,8 +1,7 @@
 //! Finding the outcome in what replicas seem to have said, verifying just enough to be sure of it,
 //! and announcing it.
 
-use ledgerline_protocol::quorum::{PASSING_ON, REPLICAS};
-use ledgerline_protocol::{Decision, Evidence, Request, ShardId, Tally, Verdict, Verifier};
+use ledgerline_protocol::{Decision, Evidence, Request, ShardId, Verdict, Verifier};
 
 use super::participant::Participant;
 use super::{Announcements, Coordinator};
@@ -125,20 +124,11 @@ impl Coordinator {
         }
     }
 
-    /// Who is to tell the rest of a shard: enough that have just acked to vouch without the liar, or else all.
-    fn passers(&self, shard: &Participant) -> Tally<()> {
-        let in_turn = (0..REPLICAS as u32).map(|turn| (self.header.id().leader(turn), ()));
-        let ackers = in_turn.clone().filter(|(seat, ())| shard.tally.has_acked(*seat));
-        let chosen = Tally::from_iter(ackers.take(PASSING_ON));
-        if chosen.len() == PASSING_ON { chosen } else { in_turn.collect() }
-    }
-
     /// Tells each shard what it does not know by itself: under MACs, unless some are missing or in doubt.
     fn announce(&self, ground: Ground, announcements: &mut Announcements, context: &mut Context) {
         let (deciders, mut has_relayed) = (self.deciders(ground), false);
         let unfit = Vec::from_iter(deciders.iter().filter(|it| !it.tally.can_relay()));
-        for participant in &self.participants {
-            let shard = participant.shard();
+        for shard in self.header.shards() {
             let header = || self.header.clone();
             let others = || deciders.iter().filter(move |it| it.shard() != shard);
             if deciders.is_empty() || unfit.iter().any(|it| it.shard() != shard) {
@@ -149,12 +139,9 @@ impl Coordinator {
                 }
             } else if others().next().is_some() {
                 has_relayed = true;
-                let passers = announcements.spares_writes.then(|| self.passers(participant));
                 for to in shard.replicas() {
                     let verdicts = others().filter_map(|it| it.tally.relayed(to)).collect();
-                    let pass_on = passers.as_ref().is_some_and(|it| it.get(to.seat).is_some());
-                    context
-                        .send(to, Request::DecideRelayed { header: header(), verdicts, pass_on });
+                    context.send(to, Request::DecideRelayed { header: header(), verdicts });
                 }
             }
         }

@@ -75,22 +75,3 @@ fn a_verdict_that_needs_an_ack_without_macs_is_announced_in_signatures() {
         assert_eq!(script.announced(1), Some((Commit, Way::Verdicts)));
     }
 }
-
-#[test]
-fn to_spare_writes_three_replicas_that_have_acked_are_asked_to_pass_on_the_outcome() {
-    let passes_on = |it: &Request| matches!(it, Request::DecideRelayed { pass_on: true, .. });
-    for (spares, count) in [(false, 0), (true, 3)] {
-        let (mut script, ackers) = (Script::author(), [[0, 1, 2, 3], [0, 2, 4, 5]]);
-        script.session.spare_writes(spares);
-        (0..).zip(&ackers).for_each(|(shard, seats)| script.commits(shard, seats));
-        script.step();
-        for (shard, ackers) in (0..).zip(ackers) {
-            let asked = script.asked(shard, passes_on);
-            assert!(
-                asked.len() == count && asked.iter().all(|it| ackers.contains(it)),
-                "{asked:?}"
-            );
-            assert_eq!(script.announced(shard), Some((Commit, Way::Macs)));
-        }
-    }
-}

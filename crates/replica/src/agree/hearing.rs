@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_protocol::quorum::VOUCH;
 use ledgerline_protocol::{
-    Batch, Decision, Party, ReplicaId, Said, Seat, Show, SignedBatch, Stamp, Step, Tally, Verified,
-    Viewpoint,
+    Batch, Party, ReplicaId, Said, Seat, Show, SignedBatch, Stamp, Step, Tally, Verified, Viewpoint,
 };
 
 use super::{Agreement, equivocation, forget_if_rekeyed, telling};
@@ -53,7 +52,6 @@ fn tally_of(talk: &mut Talk, step: Step) -> &mut Tally<Heard> {
     match step {
         Step::Vote => &mut talk.votes,
         Step::Ack => &mut talk.acks,
-        Step::Outcome => unreachable!("an outcome is of no round"),
     }
 }
 
@@ -118,10 +116,6 @@ impl Agreement {
         let kept = KeptBatch::new(signed.into_inner(), cx.epoch_of(last));
         let (mut news, mut repeated, mut firsts) = (Vec::new(), Vec::new(), 0);
         for (said, place) in counted {
-            if said.step == Step::Outcome {
-                keep_outcome(cx, table, peer.seat, said);
-                continue;
-            }
             let Some(handle) = self.entry_for(cx, table, peer, said) else { continue };
             repeated.extend((said.is_repeat && peer != cx.me).then_some(handle));
             let entry = &mut table[handle];
@@ -223,15 +217,4 @@ fn keep(cx: &mut Context, entry: &mut Entry, peer: Seat, said: &Said, proof: Pro
         talk.vouched_at = Some(cx.now);
     }
     equivocation::compare(cx, entry, peer);
-}
-
-/// It makes no entry and brings none back, so it needs no budget.
-fn keep_outcome(cx: &Context, table: &mut Table, peer: Seat, said: &Said) {
-    let Some(handle) = table.find(said.stamp) else { return };
-    let entry = &mut table[handle];
-    if entry.outcome().is_none() {
-        forget_if_rekeyed(cx, entry);
-        entry.talk.outcomes.insert(peer, Decision::of_round(said.round));
-        table.wake(Stage::Resolve, handle);
-    }
 }

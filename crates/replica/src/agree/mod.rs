@@ -75,7 +75,6 @@ fn forget_if_rekeyed(cx: &Context, entry: &mut Entry) {
     let version = cx.charter.at(entry.stamp.ts).version();
     if std::mem::replace(&mut entry.talk.heard_under, version) != version {
         (entry.talk.votes, entry.talk.acks) = (Tally::default(), Tally::default());
-        entry.talk.outcomes = Tally::default();
     }
 }
 

@@ -40,7 +40,7 @@ impl Screen {
                     let validity = self.validity(from, header, part);
                     screened.validities.extend(validity.map(|it| (header.stamp(), it)));
                 }
-                Message::Request(Request::DecideRelayed { header, verdicts, .. }) => {
+                Message::Request(Request::DecideRelayed { header, verdicts }) => {
                     let about = (header.stamp(), self.charter.version());
                     let shown = Relayed::verify(verdicts, header, &self.mac_keys);
                     shown.into_iter().for_each(|shown| screened.keep(about, shown));
@@ -117,8 +117,7 @@ mod tests {
         };
         let acks = theirs.replicas().map(ack).collect();
         let verdicts = vec![Relayed { shard: theirs, round: 0, acks }];
-        let decide =
-            Request::DecideRelayed { header: header.clone(), verdicts, pass_on: false }.into();
+        let decide = Request::DecideRelayed { header: header.clone(), verdicts }.into();
         let screened = |seat| {
             let me = ours.replica(Seat::wrapping(seat));
             let screen = Screen { charter: charter().clone(), mac_keys: keys_of(me) };

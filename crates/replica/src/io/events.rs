@@ -75,7 +75,6 @@ events! {
     FinisherStarted "finisher_started",
     PartFetched "part_fetched",
     OutcomeFetched "outcome_fetched",
-    OutcomePassedOn "outcome_passed_on",
     /// Answered a peer's repeat.
     PeerHelped "peer_helped",
     ContradictionKept "contradiction_kept",

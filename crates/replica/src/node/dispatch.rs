@@ -200,10 +200,7 @@ impl<S: Store> Replica<S> {
             Request::Decide { header, evidence } => {
                 return resolver.on_decide(cx, table, from, &header, &evidence);
             }
-            Request::DecideRelayed { header, verdicts, pass_on } => {
-                if pass_on {
-                    resolve::on_pass_on(table, from, &header);
-                }
+            Request::DecideRelayed { header, verdicts } => {
                 return resolver.on_decide_relayed(cx, table, from, &header, &verdicts);
             }
             Request::Amendment { version } => {

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use ledgerline_protocol::quorum::VOUCH;
 use ledgerline_protocol::{
-    Address, Charter, Decision, Header, Part, Party, Reason, Refusal, Reply, Said, Stamp,
+    Address, Charter, Decision, Header, Part, Reason, Refusal, Reply, Stamp,
 };
 
 use crate::admit::Ending;
@@ -57,17 +57,6 @@ pub(crate) fn on_inquire(
     }
     answer(cx, table, handle, from);
     Ok(())
-}
-
-/// Has the outcome put in a batch, now or when we know it. Only the author can ask for that, and only once.
-pub(crate) fn on_pass_on(table: &mut Table, from: Address, header: &Header) {
-    if from.party() == Party::Member(header.author())
-        && let Some(handle) = table.find(header.stamp())
-        && !std::mem::replace(&mut table[handle].talk.passes_on, true)
-        && let Some(decision) = table[handle].outcome()
-    {
-        table.unsent.push(Said::outcome(header.stamp(), decision));
-    }
 }
 
 /// Sends the outcome if we know it, and has our ack or the verdict sent, now or when there is one.
@@ -144,13 +133,6 @@ impl Resolver {
             {
                 return self.conclude(cx, table, handle, outcome);
             }
-            let has_same_keys =
-                || entry.talk.heard_under == cx.charter.at(entry.stamp.ts).version();
-            let vouched = Decided::by_vouching(entry.stamp, &entry.talk.outcomes);
-            if let Some(outcome) = vouched.filter(|_| has_same_keys()) {
-                cx.events.note(Event::OutcomePassedOn);
-                return self.conclude(cx, table, handle, outcome);
-            }
             if verdict == Some(Decision::Commit) && entry.part.is_some() {
                 table.hold(cx, handle);
             }
@@ -212,10 +194,6 @@ impl Resolver {
         table.record(cx, handle, Fact::outcome(outcome));
         // Those that read its writes may be waiting for it, although it had no lock here.
         table.wake_waiters(stamp);
-        // A finisher tells every replica itself, and they must not take its work for the author's.
-        if table[handle].talk.passes_on && ending == Ending::ByItself {
-            table.unsent.push(Said::outcome(stamp, decision));
-        }
 
         let entry = &mut table[handle];
         if decision == Decision::Abort {

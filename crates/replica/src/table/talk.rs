@@ -1,7 +1,7 @@
 //! What a replica has said and heard of one part in this start. It is spilled, but never logged.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_protocol::{Decision, Reason, Round, Seat, Tally, Timestamp, Viewpoint};
+use ledgerline_protocol::{Reason, Round, Seat, Tally, Timestamp, Viewpoint};
 
 use super::Proof;
 use crate::safety::rounds::Claim;
@@ -34,8 +34,6 @@ pub(crate) struct Talk {
     /// Each replica's newest vote and ack, our own included, until there is a verdict.
     pub votes: Tally<Heard>,
     pub acks: Tally<Heard>,
-    /// The outcomes that peers have passed on.
-    pub outcomes: Tally<Decision>,
     /// The version of the charter whose keys those were checked against.
     pub heard_under: u32,
     /// Why each replica that gave a reason voted no.
@@ -52,8 +50,6 @@ pub(crate) struct Talk {
     pub paid_by: Option<(Seat, bool)>,
     /// Whether the verdict has come, and those who were waiting have yet to be told.
     pub owes_verdict: bool,
-    /// Whether its author has asked us to pass on the outcome.
-    pub passes_on: bool,
     /// When its timer is set for.
     pub wakes_at: Option<Timestamp>,
 }

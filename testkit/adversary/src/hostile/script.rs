@@ -104,7 +104,7 @@ impl Script {
             let request = match self.relayed(replica).filter(|_| self.relays) {
                 Some(mut verdicts) => {
                     verdicts.iter_mut().for_each(|it| it.round ^= flip);
-                    Request::DecideRelayed { header, verdicts, pass_on: false }
+                    Request::DecideRelayed { header, verdicts }
                 }
                 None => {
                     let mut verdicts = Vec::from_iter(self.verdicts.clone());

@@ -12,7 +12,7 @@ pub struct BadMacs;
 
 impl Tactic for BadMacs {
     fn hear(&mut self, wire: &mut Wire, from: Address, message: &mut Message) {
-        if let Message::Request(Request::DecideRelayed { header, verdicts, .. }) = message
+        if let Message::Request(Request::DecideRelayed { header, verdicts }) = message
             && wire.one_in(2)
         {
             let senders =

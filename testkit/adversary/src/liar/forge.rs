@@ -206,10 +206,7 @@ fn decide_alone(wire: &mut Wire, peer: Address, header: &Header, round: Round) {
     let acks = Vec::from_iter(Seat::all().map(|seat| RelayedAck { seat, viewpoint, mac }));
     let verdicts =
         header.shards().map(|shard| Relayed { shard, round, acks: acks.clone() }).collect();
-    wire.send(
-        peer,
-        Request::DecideRelayed { header: header.clone(), verdicts, pass_on: false }.into(),
-    );
+    wire.send(peer, Request::DecideRelayed { header: header.clone(), verdicts }.into());
     let (header, under_every_seat) = (header.clone(), wire.one_in(2));
     wire.sign(peer, Statement::Ack { stamp: header.stamp(), round }, move |ack| {
         let verdict = Verdict { round, acks: fakes::certificate(&ack.signature, under_every_seat) };

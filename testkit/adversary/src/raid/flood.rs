@@ -55,7 +55,5 @@ fn desert(kit: &mut Kit, replica: ReplicaId, also_named: Option<ShardId>) {
         };
     let part = kit.part(vec![Item::new(key, Some(version), None)]);
     let header = kit.attack(&[replica], &part, also_named, ts);
-    kit.volley
-        .requests
-        .push((replica, Request::DecideRelayed { header, verdicts: Vec::new(), pass_on: false }));
+    kit.volley.requests.push((replica, Request::DecideRelayed { header, verdicts: Vec::new() }));
 }

@@ -188,8 +188,7 @@ impl Run {
                 self.relay(header, shard, self.world.best_round(header, shard, decision), replica)
             };
             let verdicts = of.iter().map(relay).collect();
-            let request =
-                Request::DecideRelayed { header: header.clone(), verdicts, pass_on: false };
+            let request = Request::DecideRelayed { header: header.clone(), verdicts };
             self.world.send(self.accomplice(header), replica, request);
         }
     }

@@ -4,8 +4,8 @@ use ledgerline_adversary::LiarKind;
 use ledgerline_commit::Goal;
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Draft, Evidence, Header, Mac, MemberId, Message, Relayed, ReplicaId, Reply, Request, ShardId,
-    Statement, Submission, Write,
+    Draft, Evidence, Header, Mac, Message, Relayed, ReplicaId, Reply, Request, ShardId, Statement,
+    Submission, Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, Setup, World, ms, raw, replica};
@@ -45,7 +45,7 @@ fn is_decided(world: &mut World, header: &Header, to: ReplicaId, acks: Relayed) 
     world.ask(
         raw(AUTHOR),
         to,
-        Request::DecideRelayed { header: header.clone(), verdicts: vec![acks], pass_on: false },
+        Request::DecideRelayed { header: header.clone(), verdicts: vec![acks] },
     );
     are_settled(world, &[to])
 }
@@ -186,32 +186,4 @@ fn a_liar_with_bad_macs_and_false_complaints_holds_up_no_write_of_a_hot_key() {
     assert!(honest.iter().any(|replica| world.count(*replica, Event::MacsGarbled) > 0));
     assert_eq!(honest.map(|replica| world.count(replica, Event::GaveUpLaterRound)), [0; 5]);
     world.settle();
-}
-
-/// Shows `to` the second shard's acks as the member `from`, and asks it to pass on the outcome.
-fn ask_to_pass_on(world: &mut World, from: MemberId, header: &Header, round: u32, to: ReplicaId) {
-    let verdicts = vec![world.relayed(header, SECOND, round, to)];
-    world.ask(
-        raw(from),
-        to,
-        Request::DecideRelayed { header: header.clone(), verdicts, pass_on: true },
-    );
-    world.run_for(ms(20));
-}
-
-#[test]
-fn an_outcome_that_is_passed_on_is_believed_from_two_peers_and_not_from_one() {
-    for round in [0, 1] {
-        let ((mut world, header), [a, b, c, rest @ ..]) = (with_verdicts(round), cast());
-        let settled = |world: &mut World| rest.map(|it| are_settled(world, &[it]));
-        ask_to_pass_on(&mut world, AUTHOR, &header, round, a);
-        ask_to_pass_on(&mut world, AUTHOR, &header, round, a);
-        assert_eq!(settled(&mut world), [false; 3], "round {round}");
-        ask_to_pass_on(&mut world, MemberId(AUTHOR.0 + 1), &header, round, b);
-        assert!(are_settled(&mut world, &[a, b]) && !are_settled(&mut world, &[c]));
-        // It knows the outcome already, and has not been asked by the author before.
-        ask_to_pass_on(&mut world, AUTHOR, &header, round, b);
-        assert_eq!(settled(&mut world), [true; 3], "round {round}");
-        world.settle();
-    }
 }

@@ -91,11 +91,7 @@ fn attack_49_so_does_a_fourth_ack_of_another_shard_in_signatures_and_under_macs(
         let mut relayed = world.relayed(&header, liar.shard, 0, b);
         let mac = world.macs(liar, &header, 0, &viewpoint).get(&header, liar.shard, b).unwrap();
         relayed.acks[0] = RelayedAck { seat: liar.seat, viewpoint, mac };
-        world.ask(
-            raw(AUTHOR),
-            b,
-            Request::DecideRelayed { header, verdicts: vec![relayed], pass_on: false },
-        );
+        world.ask(raw(AUTHOR), b, Request::DecideRelayed { header, verdicts: vec![relayed] });
         assert_eq!(are_settled(&world, &[b]), counts, "relayed, case {number}");
         world.settle();
     }

@@ -101,7 +101,7 @@ fn desert_at(world: &mut World, to: ReplicaId, member: u16, reads: &Draft, ts: T
     let (_, part) = parts.into_iter().find(|(shard, _)| *shard == to.shard).unwrap();
     let verdicts = vec![Relayed { shard: to.shard, round: 1, acks: Vec::new() }];
     world.send(raw(member), to, Request::Prepare { header: header.clone(), part });
-    world.send(raw(member), to, Request::DecideRelayed { header, verdicts, pass_on: false });
+    world.send(raw(member), to, Request::DecideRelayed { header, verdicts });
 }
 
 /// Each of the crowd deserts `count` reads at each of these replicas.
