@@ -440,11 +440,10 @@ impl<S: Store + ?Sized> Ledger<S> {
         if let Some(seen) = self.keys.with_row(key, need, |row| look(row?)) {
             return seen;
         }
-        // An absent key is not worth keeping: most are about to be created.
-        let row = self.store.get(None, &schema::keyed(schema::DATA, key.as_str()))?;
-        self.note_load(row.len());
-        self.keys.keep_row(key.as_str().as_bytes(), Some(&row), need);
-        look(&row)
+        let row = self.store.get(None, &schema::keyed(schema::DATA, key.as_str()));
+        self.note_load(row.as_ref().map_or(0, Vec::len));
+        self.keys.keep_row(key.as_str().as_bytes(), row.as_deref(), need);
+        look(&row?)
     }
 
     /// Whether a key can be looked at without asking the store, now or once the fetch has ended.
