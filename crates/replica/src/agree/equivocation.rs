@@ -35,7 +35,9 @@ pub(crate) fn keep(cx: &mut Context, contradiction: Contradiction) {
         contradiction.first.statement.time(&cx.charter) <= cx.clock + cx.charter.timing().horizon();
     let place = schema::contradiction(contradiction.accused());
     if is_current
-        && !cx.ledger.get(None, &place).is_some_and(|kept| convicts(cx, &kept))
+        && !rows(cx)
+            .iter()
+            .any(|row| row.0.accused() == contradiction.accused() && convicts(cx, row))
         && contradiction.stands(&cx.charter, cx.now)
         && contradiction.verify(&mut cx.verifier).is_ok()
     {
@@ -43,6 +45,7 @@ pub(crate) fn keep(cx: &mut Context, contradiction: Contradiction) {
         let key = key_in_seat(cx, &contradiction);
         cx.ledger.write(vec![schema::put(place, &(contradiction, key))]);
         cx.ledger.flush();
+        cx.contradictions.take();
     }
 }
 
@@ -57,13 +60,21 @@ fn convicts(cx: &Context, (contradiction, key): &Row) -> bool {
 
 /// The evidence against the replicas that have their seats now.
 pub(crate) fn kept(cx: &Context) -> Vec<Contradiction> {
-    let (from, before) =
-        (schema::start(schema::CONTRADICTIONS), schema::end(schema::CONTRADICTIONS));
-    let mut contradictions = Vec::new();
-    cx.ledger.store().scan(None, &from, &before, &mut |_, row| {
-        let row = cx.ledger.parse::<Row>(row).filter(|row| convicts(cx, row));
-        contradictions.extend(row.map(|(contradiction, _)| contradiction));
-        ControlFlow::Continue(())
-    });
-    contradictions
+    rows(cx)
+        .iter()
+        .filter(|row| convicts(cx, row))
+        .map(|(contradiction, _)| contradiction.clone())
+        .collect()
+}
+
+/// A liar contradicts itself all the time, so the store is asked only after a change.
+fn rows(cx: &Context) -> &[Row] {
+    cx.contradictions.get_or_init(|| {
+        let (space, mut rows) = (schema::CONTRADICTIONS, Vec::new());
+        cx.ledger.store().scan(None, &schema::start(space), &schema::end(space), &mut |_, row| {
+            rows.extend(cx.ledger.parse::<Row>(row));
+            ControlFlow::Continue(())
+        });
+        rows
+    })
 }

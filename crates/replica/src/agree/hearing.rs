@@ -111,10 +111,12 @@ impl Agreement {
         let counts = |said: &Said| {
             is_current(cx, said.stamp) && signed.speaks_for(peer, said.stamp.ts, &cx.charter)
         };
-        let counted = Vec::from_iter(batch.said.iter().zip(0..).filter(|(said, _)| counts(said)));
+        let mut counted = Vec::with_capacity(batch.said.len());
+        counted.extend(batch.said.iter().zip(0..).filter(|(said, _)| counts(said)));
         let Some(last) = counted.iter().map(|(said, _)| said.stamp).max() else { return };
         let kept = KeptBatch::new(signed.into_inner(), cx.epoch_of(last));
-        let (mut news, mut repeated, mut firsts) = (Vec::new(), Vec::new(), 0);
+        let (mut news, mut repeated, mut firsts) =
+            (Vec::with_capacity(counted.len()), Vec::new(), 0);
         for (said, place) in counted {
             let Some(handle) = self.entry_for(cx, table, peer, said) else { continue };
             repeated.extend((said.is_repeat && peer != cx.me).then_some(handle));

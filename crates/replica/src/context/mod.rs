@@ -7,14 +7,15 @@ mod pulse;
 mod screen;
 mod watermark;
 
+use std::cell::OnceCell;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    Address, Charter, Digest, Epoch, Hasher, Levels, MacKeys, Party, Refusal, ReplicaId, Stamp,
-    Tag, Timestamp, Verifier, Viewpoint,
+    Address, Charter, Contradiction, Digest, Epoch, Hasher, Levels, MacKeys, Party, PublicKey,
+    Refusal, ReplicaId, Stamp, Tag, Timestamp, Verifier, Viewpoint,
 };
 
 use crate::admit::{Meter, Policy, Scheduler, Work};
@@ -58,6 +59,8 @@ pub(crate) struct Context<S: ?Sized = dyn Store> {
     nonces: (u64, u64),
     pub gate: Gate,
     pub marks: Marks,
+    /// Those in the store, each with the key that it was verified under.
+    pub contradictions: OnceCell<Vec<(Contradiction, Option<PublicKey>)>>,
     pub standing: Standing,
     timeline: Timeline,
     pub policy: Policy,
@@ -96,6 +99,7 @@ impl<S: Store> Context<S> {
             pulse: pulse::Pulse::default(),
             nonces: (seed, 0),
             marks: Marks::new(seed),
+            contradictions: OnceCell::new(),
             standing: Standing::default(),
             timeline: Timeline::new(oldest, &[in_memory, next]),
             ledger,

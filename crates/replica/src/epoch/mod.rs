@@ -22,6 +22,7 @@ pub(crate) struct Epochs {
     reports: seal::Reports,
     /// Whether our last beacon said that we have started, and that we abstain.
     announced: [bool; 2],
+    early: slices::Early,
     sliced: Option<slices::Sliced>,
     applying: Option<apply::Applying>,
     next_slice_at: Timestamp,

@@ -128,7 +128,7 @@ impl Epochs {
     pub fn report(&mut self, cx: &mut Context, table: &mut Table) {
         let epoch = cx.ledger.applied() + 1;
         if !self.may_report(cx, table, epoch) {
-            return;
+            return self.early.cut_one(cx, table);
         }
         let report = self.own_report(cx, table);
         let repeat_at = cx.now + REPORT_PATIENCE;
@@ -164,7 +164,7 @@ impl Epochs {
         let ids = table.committed_ids(cx);
         let on_ids = next_report(cx, &ids);
         self.sliced.take_if(|old| Report { history: on_ids.history, ..old.report } != on_ids);
-        self.sliced.get_or_insert_with(|| Sliced::new(cx, table, on_ids)).report
+        self.sliced.get_or_insert_with(|| Sliced::new(cx, table, on_ids, &mut self.early)).report
     }
 
     /// An empty epoch changes no state, so the empty ones after it need not wait for its seal.

@@ -3,15 +3,13 @@
 //! Each slice ends with the digest of the next, and the report has that of the first. So a seal vouches
 //! for every row of its history, and through those for what the epoch wrote.
 
-use std::ops::Range;
-
 use ledgerline_protocol::{
-    Digest, Hasher, Header, Item, Level, Part, Report, Stamp, Write, encode,
+    Digest, Epoch, Hasher, Header, Item, Level, Part, Report, Stamp, Write, encode,
 };
 
 use crate::context::Context;
 use crate::state::schema::{self, Slice, Written};
-use crate::table::{Table, warm_headers, warm_parts};
+use crate::table::{Entry, Table, warm_headers, warm_parts};
 
 /// A slice ends once it has reached any of these. They shape the history, which every replica must
 /// write alike.
@@ -58,9 +56,23 @@ pub(super) struct Sliced {
 
 impl Sliced {
     /// Completes a report on ids. We must have the part of each.
-    pub fn new(cx: &Context, table: &Table, mut report: Report) -> Sliced {
-        let stamps = cx.stamps(report.epoch, report.epoch);
-        let mut slices = cut(table, cx.charter.level_at(stamps.start.ts), stamps);
+    pub fn new(cx: &Context, table: &Table, mut report: Report, early: &mut Early) -> Sliced {
+        let entries = table.range(cx.stamps(report.epoch, report.epoch));
+        let commits = Vec::from_iter(entries.filter(|it| it.committed_part().is_some()));
+        let (mut rest, mut slices) = (&commits[..], Vec::new());
+        let level = level_of(cx, report.epoch);
+        let early =
+            (early.of == Some((report.epoch, level))).then(|| std::mem::take(&mut early.slices));
+        let mut early = early.into_iter().flatten();
+        while !rest.is_empty() {
+            // Stamps stand for all that is in their parts, and say where a full slice ends.
+            let is_next = |it: &CutSlice| {
+                rest.iter().map(|it| &it.stamp).take(it.stamps.len()).eq(&it.stamps)
+            };
+            let slice = early.next().filter(is_next).unwrap_or_else(|| cut(rest, level).0);
+            rest = &rest[slice.stamps.len()..];
+            slices.push(slice);
+        }
         for slice in slices.iter_mut().rev() {
             report.history = schema::chain_slice(&mut slice.history_row, report.history);
         }
@@ -68,28 +80,57 @@ impl Sliced {
     }
 }
 
-fn cut(table: &Table, level: Level, stamps: Range<Stamp>) -> Vec<CutSlice> {
+/// Full slices that were cut before their epoch closed, one in each tick, since to cut all would make a tick long.
+/// A commit that comes later voids its own and those after it.
+#[derive(Default)]
+pub(super) struct Early {
+    of: Option<(Epoch, Level)>,
+    slices: Vec<CutSlice>,
+    /// Where the next begins, unless the last has been cut.
+    next: Option<Stamp>,
+}
+
+impl Early {
+    pub fn cut_one(&mut self, cx: &Context, table: &Table) {
+        let epoch = cx.ledger.applied_or_applying() + 1;
+        let (stamps, level) = (cx.stamps(epoch, epoch), level_of(cx, epoch));
+        if self.of != Some((epoch, level)) {
+            *self =
+                Early { of: Some((epoch, level)), slices: Vec::new(), next: Some(stamps.start) };
+        }
+        let has_settled = cx.clock >= stamps.end.ts + cx.charter.timing().close_after() / 2;
+        let Some(next) = self.next.take_if(|_| has_settled && epoch > cx.closed()) else { return };
+        let commits = table.range(next..stamps.end).filter(|it| it.committed_part().is_some());
+        if let (slice, true) = cut(&Vec::from_iter(commits.take(SLICE_TRANSACTIONS)), level) {
+            self.next = slice.stamps.last().map(|last| last.next());
+            self.slices.push(slice);
+        }
+    }
+}
+
+fn level_of(cx: &Context, epoch: Epoch) -> Level {
+    cx.charter.level_at(cx.charter.end_of(epoch - 1))
+}
+
+/// The slice that some commits begin with, and whether it is full.
+fn cut(commits: &[&Entry], level: Level) -> (CutSlice, bool) {
     let most = if level >= Level::TRIAL { 2 } else { SLICE_TRANSACTIONS };
-    let entries = Vec::from_iter(table.range(stamps));
-    let warmed = entries.chunks(WARMED_AT_ONCE).inspect(|entries| {
+    let warmed = commits.chunks(WARMED_AT_ONCE).inspect(|entries| {
         warm_headers(entries);
         warm_parts(entries);
     });
-    let commits =
-        warmed.flatten().filter_map(|it| it.committed_part().map(|part| (it.header(), part)));
-    let (mut slices, mut slice, mut writes, mut bytes) = (Vec::new(), Vec::new(), 0, 0);
-    for (header, part) in commits {
-        slice.push((header, part));
+    let (mut slice, mut writes, mut bytes) = (Vec::new(), 0, 0);
+    for entry in warmed.flatten() {
+        let part = entry.committed_part().expect("it has committed");
+        slice.push((entry.header(), part));
         writes += part.writes().count();
         bytes += part.bytes();
         let has_many_rows = slice.len() >= most || writes >= SLICE_WRITES;
         if has_many_rows || bytes >= SLICE_BYTES {
-            slices.push(describe(&std::mem::take(&mut slice), has_many_rows));
-            (writes, bytes) = (0, 0);
+            return (describe(&slice, has_many_rows), true);
         }
     }
-    slices.extend((!slice.is_empty()).then(|| describe(&slice, false)));
-    slices
+    (describe(&slice, false), false)
 }
 
 fn describe(commits: &[(&Header, &Part)], has_many_rows: bool) -> CutSlice {

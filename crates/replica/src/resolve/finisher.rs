@@ -62,6 +62,10 @@ impl Finishers {
     /// are decided before then, and so never get a timer.
     pub fn set_idle_timers(&mut self, cx: &mut Context, table: &Table) {
         let grace = cx.charter.timing().grace();
+        // Those that have just been decided are still in the processor's cache.
+        let is_decided =
+            |(_, stamp): &mut (_, Stamp)| table.get(*stamp).is_none_or(|it| !it.is_held());
+        while self.fresh.pop_front_if(is_decided).is_some() {}
         let is_old = |(at, _): &mut (Timestamp, Stamp)| *at + grace <= cx.now;
         while let Some((held_at, stamp)) = self.fresh.pop_front_if(is_old) {
             if let Some(entry) = table.get(stamp).filter(|entry| entry.is_held()) {

@@ -21,7 +21,7 @@ use super::recent::LastWrite;
 use super::row_cache::RowCache;
 use super::schema::Need;
 use super::slots::{Position, Slot, Slots, Targets};
-use super::warm::warm;
+use super::warm::{Warming, warm};
 use crate::safety::vote_rules::Lock;
 
 /// Beside so many locks on keys, those keys are always kept in order. To sort them all at once would make a tick long.
@@ -56,9 +56,8 @@ impl KeyTable {
     /// See [`warm`].
     pub fn warm<'a>(&self, keys: impl IntoIterator<Item = &'a Key>) {
         let (slots, rows) = (self.slots.borrow(), self.rows.borrow());
-        let hashes = Vec::from_iter(keys.into_iter().map(|key| slots.hash(bytes(key))));
-        let mut found = Vec::with_capacity(hashes.len());
-        found.extend(hashes.into_iter().filter_map(|hash| slots.guess(hash)));
+        let hashes = Warming::from_iter(keys.into_iter().map(|key| slots.hash(bytes(key))));
+        let found = Warming::from_iter(hashes.iter().filter_map(|hash| slots.guess(*hash)));
         warm(found.iter().map(|slot| {
             let last_write = self.last_writes.write_at(slot.last_write).map_or(0, LastWrite::touch);
             last_write ^ rows.touch(slot.row) ^ slot.locks.map_or(0, |it| self.holders.touch(it))

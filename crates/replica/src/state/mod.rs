@@ -28,4 +28,4 @@ pub(crate) use ledger::{KEY_WORK_BYTES, Ledger};
 pub(crate) use ranges::{CutShort, Found, Reach};
 pub(crate) use recent::{LastWrite, Watermarks};
 pub(crate) use scratch::ScratchRows;
-pub(crate) use warm::{touch, warm};
+pub(crate) use warm::{Warming, touch, warm};

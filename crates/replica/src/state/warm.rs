@@ -4,7 +4,12 @@
 //! a thousand instructions. But the misses of a short loop overlap. So a stage first reads a word from all that
 //! its batch will use, in one loop for each level of pointers. This changes no result. See `journal/key-table.md`.
 
+use smallvec::SmallVec;
+
 const LINE_BYTES: usize = 64;
+
+/// What one loop leaves for the next. A small batch allocates nothing.
+pub(crate) type Warming<T> = SmallVec<[T; 128]>;
 
 /// Makes the reads that give these `words`.
 pub(crate) fn warm(words: impl IntoIterator<Item = usize>) {

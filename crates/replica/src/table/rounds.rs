@@ -12,6 +12,9 @@ use crate::safety::vote_rules::Ballot;
 
 /// A quorum in step among what was `heard`, of a round that is later than `after`.
 fn quorum(heard: &Tally<Heard>, after: Option<Round>) -> Option<(Round, Proofs)> {
+    if heard.len() < OVERLAP {
+        return None;
+    }
     // Six replicas have no two rounds with four words each.
     let round = *heard.by(|it| Some(it.round)).agreed_by(OVERLAP)?;
     let matching = |it| Heard::viewpoint_in(it, round);

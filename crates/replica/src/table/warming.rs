@@ -1,13 +1,14 @@
 //! [Warming](warm) the entries and the keys that a batch is about to use.
 
-use ledgerline_protocol::{Key, Message, Query, Request, Stamp, Target, Write};
+use ledgerline_protocol::{Item, Key, Message, Query, Request, Stamp, Target, Write};
 
 use super::{Entry, Table};
 use crate::context::Context;
-use crate::state::{touch, warm};
+use crate::state::{Warming, touch, warm};
 
-/// No quota has paid for warming, so it takes only so many of a part's keys.
+/// No quota has paid for warming, so it takes only so many of a part's keys, and of the parts that wait for a vote.
 const WARMED_ITEMS: usize = 16;
+const WARMED_VOTES: usize = 256;
 
 /// Of fields that lie all over it.
 fn touch_entry(entry: &Entry) -> usize {
@@ -21,41 +22,58 @@ fn touch_entry(entry: &Entry) -> usize {
     (heard + kept + rest) ^ (stamp.ts.0 ^ talk.sent_at.0) as usize
 }
 
-fn keys_of(message: &Message) -> impl Iterator<Item = &Key> {
-    let (read, items) = match message {
+fn read_by(message: &Message) -> Option<&Key> {
+    match message {
         Message::Request(Request::Read {
             query: Query { target: Target::Key(key) | Target::Turn { key, .. }, .. },
             ..
-        }) => (Some(key), &[][..]),
-        Message::Request(Request::Prepare { part, .. }) => (None, &part.items[..]),
-        _ => (None, &[][..]),
-    };
-    read.into_iter().chain(items.iter().take(WARMED_ITEMS).map(|item| &item.key))
-}
-
-fn decided_by(message: &Message) -> Option<Stamp> {
-    match message {
-        Message::Request(Request::DecideRelayed { header, .. }) => Some(header.stamp()),
+        }) => Some(key),
         _ => None,
     }
 }
 
+fn named_by(message: &Message) -> Option<Stamp> {
+    match message {
+        Message::Request(
+            Request::Prepare { header, .. } | Request::DecideRelayed { header, .. },
+        ) => Some(header.stamp()),
+        _ => None,
+    }
+}
+
+fn items<'a>(entries: &[&'a Entry]) -> impl Iterator<Item = &'a Item> {
+    let parts = entries.iter().flat_map(|entry| &entry.part);
+    parts.flat_map(|part| part.items.iter().take(WARMED_ITEMS))
+}
+
 impl Table {
-    /// For reads, votes and outcomes.
+    /// For reads, parts and outcomes.
     pub fn warm_for<'a>(&self, cx: &Context, messages: impl Iterator<Item = &'a Message> + Clone) {
-        cx.ledger.locks().warm(messages.clone().flat_map(keys_of));
-        self.warm_with_locks(cx, messages.filter_map(decided_by));
+        cx.ledger.locks().warm(messages.clone().filter_map(read_by));
+        self.warm_with_locks(cx, messages.filter_map(named_by));
+    }
+
+    /// For the votes that are due.
+    pub fn warm_votes(&self, cx: &Context) {
+        let due = self.to_vote.iter().copied().take_while(|stamp| stamp.ts <= cx.clock);
+        let entries = self.warm_entries(due.take(WARMED_VOTES));
+        warm_headers(&entries);
+        warm_parts(&entries);
+        cx.ledger.locks().warm(items(&entries).map(|item| &item.key));
     }
 
     /// Returns those that are in memory.
-    pub fn warm_entries(&self, stamps: impl Iterator<Item = Stamp>) -> Vec<&Entry> {
-        let mut entries = Vec::with_capacity(stamps.size_hint().1.unwrap_or_default());
-        entries.extend(stamps.filter_map(|stamp| self.guess(stamp)));
+    pub fn warm_entries(&self, stamps: impl Iterator<Item = Stamp>) -> Warming<&Entry> {
+        let entries = Warming::from_iter(stamps.filter_map(|stamp| self.guess(stamp)));
         warm(entries.iter().map(|entry| touch_entry(entry)));
         entries
     }
 
-    fn warm_with_locks(&self, cx: &Context, stamps: impl Iterator<Item = Stamp>) -> Vec<&Entry> {
+    fn warm_with_locks(
+        &self,
+        cx: &Context,
+        stamps: impl Iterator<Item = Stamp>,
+    ) -> Warming<&Entry> {
         let entries = self.warm_entries(stamps);
         warm_headers(&entries);
         cx.ledger.locks().warm_locks(entries.iter().map(|entry| &entry.locks));
@@ -66,9 +84,8 @@ impl Table {
     pub fn warm_commits(&self, cx: &Context, stamps: &[Stamp]) {
         let entries = self.warm_with_locks(cx, stamps.iter().copied());
         warm_parts(&entries);
-        let items = || entries.iter().flat_map(|entry| &entry.part).flat_map(|part| &part.items);
-        cx.ledger.locks().warm(items().map(|item| &item.key));
-        warm(items().map(|item| match &item.write {
+        cx.ledger.locks().warm(items(&entries).map(|item| &item.key));
+        warm(items(&entries).map(|item| match &item.write {
             Some(Write::Put(value)) => touch(value),
             _ => 0,
         }));
@@ -87,12 +104,11 @@ pub(crate) fn warm_headers(entries: &[&Entry]) {
 
 /// Their items, and their values' digests.
 pub(crate) fn warm_parts(entries: &[&Entry]) {
-    let items = || entries.iter().flat_map(|entry| &entry.part).flat_map(|part| &part.items);
     warm(
-        items()
+        items(entries)
             .map(|it| it.key.as_str().bytes().last().map_or(0, usize::from) + it.access() as usize),
     );
-    warm(items().map(|item| {
+    warm(items(entries).map(|item| {
         let value = if let Some(Write::Put(value)) = &item.write { value.len() } else { 0 };
         value + item.quote.as_ref().and_then(|it| it.bytes().next()).map_or(0, usize::from)
     }));

@@ -153,6 +153,7 @@ impl Voter {
         while self.abstained.last().is_some_and(|it| !cx.abstains(it.ts)) {
             table.to_vote.extend(self.abstained.pop_last());
         }
+        table.warm_votes(cx);
         let clock = cx.clock;
         while let Some(stamp) =
             cx.next_job(&mut self.scheduler, iter::from_fn(|| next_due(clock, table)))

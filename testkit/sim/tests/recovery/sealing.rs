@@ -241,3 +241,34 @@ fn made_up_transactions_with_two_votes_are_not_talked_about_for_as_long_as_seals
     );
     world.settle();
 }
+
+/// R is the fourth, so there is no seal unless its history is the same as its peers'.
+#[test]
+fn a_commit_that_comes_after_slices_were_cut_is_in_the_history() {
+    for missed in 0..5 {
+        let (mut world, [l, r, .., d]) = (World::new(Setup::default()), cast());
+        let began = world.charter().end_of(world.charter().epoch_of(world.now()));
+        world.run_for(began.since(world.now()));
+        let submissions = [0, 1, 2, 3, 4].map(|turn| {
+            let cut = (turn == missed).then(|| world.isolate(r));
+            let keys = (0..600).map(|it| format!("rec/r0/g/{turn}-{it}").into());
+            let writes = keys.map(|key| (key, Write::Put("saved".into()))).collect();
+            let submission = world.build(AUTHOR, &Draft { writes, ..Draft::default() });
+            assert_saved(&world.commit(&submission));
+            world.run_for(ms(50));
+            cut.into_iter().for_each(|cut| world.lift(cut));
+            submission
+        });
+        world.run_for((began + ms(2_600)).since(world.now()));
+        let key = format!("rec/r0/g/{missed}-0");
+        assert_eq!(value_at(&mut world, r, &key).as_deref(), Some("absent"));
+        world.prepare(&submissions[missed], [r]);
+        world.run_for(ms(200));
+        assert_eq!(value_at(&mut world, r, &key).as_deref(), Some("saved"));
+
+        world.take_over(l);
+        world.crash(d);
+        world.run_until_sealed(began);
+        world.settle();
+    }
+}
