@@ -58,6 +58,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Three stages side by side](pipeline.md). *Gone:* stages that meet at each beat, for [free ones](free-running-stages.md)
 - [Taking pure work off the thread that votes](screening.md)
 - [Less work for each part](less-for-each-part.md)
+- [One table of keys, and warming](key-table.md)
 - [Letting the stages run freely](free-running-stages.md)
 - [Counting packets, and sending fewer](packets.md)
 - [The benchmark across hosts](fleet.md)
