@@ -87,7 +87,8 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Why a writer's reads still take locks](read-locks.md)
 - [Turns at a record that many members update](turns.md)
 - [Why a long overload fed on itself](long-overload.md)
-- [One concurrency limit in the client](concurrency-limit.md)
+- [One concurrency limit in the client](concurrency-limit.md). *Gone,* for [a permit for each request, and one record for each replica](permits-for-requests.md)
+- [One client on several threads](lanes.md)
 - [Why overload left outcomes unknown](unknown-outcomes.md)
 - [Attackers that work](raids.md)
 - [Liars and faults on 96 processes](faults-at-scale.md)

@@ -83,3 +83,5 @@ Now 16 members leave one each. The transactions, and all that is asserted of the
 - To count only keys would have left each member its three writes of 1 MiB. Then parts of 1 MiB paused the honest member for 4.6 s, and of 30 values for 6.8 s.
 - With large beginning at 64 KiB, parts of 145 keys paused it for 0.8 s.
 - A slot for every so many keys was rejected on paper. A member's small parts would wait behind its own large one, with no attack at all.
+
+**With [a permit for each request](../permits-for-requests.md).** The attempt in two busy shards now has its turn, and its test passes.

@@ -35,3 +35,5 @@ their second round. The runs on an idle machine have not been repeated, so we do
 
 An independent check ran `bench --shards 1 --rate 8000 --seconds 30 --liars mixed --faults corrupt` once at 6afe86e, with the fix, on 30 nearly idle cores. Of 239,823 calls, 21,571 ended as unavailable and 1 as unknown.
 Without the damage all were saved. We take that for this bug, but have not traced it.
+
+**With [a permit for each request](../permits-for-requests.md).** The reserve is gone, and with it the test that was expected to fail. Six overloads on 4 cores left no outcome unknown. The runs on 32 cores and with damaged disks have not been repeated.

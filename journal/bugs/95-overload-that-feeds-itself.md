@@ -51,3 +51,5 @@ itself: `and_by_that_of_the_replicas_that_are_left_once_a_near_one_has_gone`. If
 decide it. So can one attempt of each client in every 8 s of such starvation. No client can know beforehand that they will be.
 
 A call with two minutes was also shed after 2 s in line, which made a test flicker. It now stands in line for half of the time in which it may be sent.
+
+**With [a permit for each request](../permits-for-requests.md).** Slots no longer lapse, and soundings are gone. The slow test passed without them.

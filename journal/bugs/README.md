@@ -127,7 +127,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [101. Two rolling restarts within a minute ended a snapshot early](101-copies-end-snapshots.md)
 - [102. A power cut took away an export that was said to be done](102-unsynced-export.md)
 - [103. Members could keep a replica from catching up](103-members-ahead-of-pages.md)
-- [104. A crowd that deserts the largest parts stalled a shard](104-largest-parts.md) (**open** in part)
+- [104. A crowd that deserts the largest parts stalled a shard](104-largest-parts.md)
 - [105. A liar could have a reader keep a stale total](105-total-taken-back.md)
 - [106. A conflict was reported as a used-up budget](106-conflict-called-throttling.md)
 - [107. A member that was overdrawn at only some replicas could be kept from writing](107-overdrawn-in-part.md)
