@@ -48,7 +48,23 @@ Whether there are pseudonyms is read from the founding charter, so that no amend
 - A kept record key was first filed under its commitment, which an author could copy into a second record to have the wrong key kept.
 - The first 835 looked a void's payment up by the real id. That left the reversal out, and told the id to a replica. An existing test caught it. Harbor's reads now refuse a key without a pseudonym.
 
+## Cost
+
+One binary ran alternately on a charter without the two tables, and on one with them: `bench --shards 2 --members 48 --rate 1200 --seconds 10 --liars mixed
+--hostile-percent 6`, on 4 cores of a busy machine. Every run saved all, with no violation.
+
+| seed | µs a transaction, in the clear | encrypted, with pseudonyms | more | MB written, in the clear | encrypted |
+|---|---|---|---|---|---|
+| 1 | 2,473 | 2,632 | 6.4% | 318 | 409 |
+| 2 | 2,426 | 2,602 | 7.3% | 275 | 384 |
+| 3 | 2,582 | 2,742 | 6.2% | 305 | 389 |
+| 4 | 2,417 | 2,472 | 2.3% | 301 | 392 |
+
+That is 5.6% more CPU on average, just over the goal of 5%: 80 µs in replicas and 58 in clients. Encryption and pseudonyms were not timed apart.
+**31% more is written.** A body's 132 bytes and its padding had been guessed to be cheap, but every status and payment has a note of 190 bytes, which they make 324.
+Naming both keys in a few bytes would save about 60 of those, and has not been tried.
+
 ## Tests that were restaged
 
-None was removed. Those that write or read Harbor's records themselves now use stored keys: in `harbor`, `cheating`, `feed`, `operations`, `mirror`, `demo`, and billing's `life`, `lives`, `places`, `plans` and `remittances`.
+None was removed. Those that write or read Harbor's records themselves now use stored keys: in `harbor`, `cheating`, `feed`, `operations`, `mirror`, `demo`, Python's `test_indexes`, and billing's `life`, `lives`, `places`, `plans` and `remittances`.
 `reloading` founds its second consortium with the same members' keys, as the runbook does. `regions` runs without encryption and pseudonyms, which would hide a marker that left its region.

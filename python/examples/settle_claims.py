@@ -74,8 +74,7 @@ async def run_hospital(hospital: aio.Client) -> None:
             waiting.add(claim)
 
     while waiting:
-        stored = ClaimId.from_key((await anext(statuses)).key)
-        changed = (await hospital.save(harbor.revealed(stored))).value
+        changed = harbor.revealed(hospital, ClaimId.from_key((await anext(statuses)).key))
         for claim in [claim for claim in waiting if claim.patient == changed.patient]:
             response = (await hospital.save(fhir.inquire(claim))).value
             if "payment" in response or is_owed_nothing(response):

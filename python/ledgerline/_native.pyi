@@ -30,7 +30,9 @@ __all__ = [
     "pay",
     "read_bills",
     "receive",
+    "reference",
     "refund",
+    "revealed",
     "reverse",
     "settle",
     "story",
@@ -293,15 +295,8 @@ def coordinate(claim: ClaimId, *, region: str, patient: str, payer: str) -> Oper
     `patient` is the `reference` that a hospital has made.
     """
 
-def reference(*, payer: str, patient: str) -> Operation[str]:
-    """What the ledger calls an insurer's patient. Only it and its hospitals can tell."""
-
-def revealed(claim: ClaimId) -> Operation[ClaimId]:
-    """A claim whose key came from `scan` or `feed`, with its patient's id for the pseudonym."""
-
-def stored_key(key: str) -> Operation[str]:
-    """A key or a prefix with its patient's pseudonym, as `get`, `scan` and `feed` take it."""
-
+def reference(client: Client, payer: str, patient: str) -> str: ...
+def revealed(client: Client, claim: ClaimId) -> ClaimId: ...
 def read_bills(text: str, directory: str) -> tuple[list[Bill], list[str]]: ...
 def receive(text: str) -> Operation[None]: ...
 def settle(claim: ClaimId, action: str) -> Operation[dict[str, Any]]: ...

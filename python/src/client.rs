@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-use ledgerline_client::{self as rust, Key, KeyRange, Options, Outcome, Value};
+use ledgerline_client::{self as rust, Key, Options, Outcome, Value};
 use ledgerline_protocol::{Header, decode};
 use pyo3::prelude::*;
 
@@ -47,9 +47,10 @@ impl Client {
         self.client.clock_offset().0 as f64 / 1e6
     }
 
-    fn get(&self, key: String) -> Call {
+    fn get(&self, key: &str) -> PyResult<Call> {
         let client = self.client.clone();
-        Call::new(self.runtime, async move { Ok(client.get(key).await?.map(bytes)) })
+        let key = self.runtime.key(client.vault(), key)?;
+        Ok(Call::new(self.runtime, async move { Ok(client.get(key).await?.map(bytes)) }))
     }
 
     fn counter(&self, key: String) -> Call {
@@ -102,7 +103,8 @@ impl Client {
 
     fn feed(&self, py: Python<'_>, prefix: &str, start: Start) -> Result<Feed, Failure> {
         let start = start.parse()?;
-        py.detach(|| Feed::of_changes(self, prefix, start))
+        let prefix = self.runtime.key(self.client.vault(), prefix)?;
+        py.detach(|| Feed::of_changes(self, prefix.as_str(), start))
     }
 
     fn inbox(&self, py: Python<'_>, start: Start) -> Result<Feed, Failure> {
@@ -130,14 +132,16 @@ impl Snapshot {
         time_of(self.snapshot.as_of())
     }
 
-    fn get(&self, key: String) -> Call {
+    fn get(&self, key: &str) -> PyResult<Call> {
         let snapshot = self.snapshot.clone();
-        Call::new(self.runtime, async move { Ok(snapshot.get(key).await?.map(bytes)) })
+        let key = self.runtime.key(snapshot.client().vault(), key)?;
+        Ok(Call::new(self.runtime, async move { Ok(snapshot.get(key).await?.map(bytes)) }))
     }
 
-    fn get_many(&self, keys: Vec<String>) -> Call {
+    fn get_many(&self, keys: Vec<String>) -> PyResult<Call> {
         let snapshot = self.snapshot.clone();
-        Call::new(self.runtime, async move { Ok(values(snapshot.get_many(keys).await?)) })
+        let keys = self.runtime.keys(snapshot.client().vault(), &keys)?;
+        Ok(Call::new(self.runtime, async move { Ok(values(snapshot.get_many(keys).await?)) }))
     }
 
     fn counter(&self, key: String) -> Call {
@@ -145,9 +149,10 @@ impl Snapshot {
         Call::new(self.runtime, async move { Ok(snapshot.counter(key).await?) })
     }
 
-    fn scan(&self, prefix: String, after: Option<String>, limit: usize) -> Call {
-        let (snapshot, range) = (self.snapshot.clone(), range(prefix, after));
-        Call::new(self.runtime, async move { Ok(rows(snapshot.scan(range, limit).await?)) })
+    fn scan(&self, prefix: String, after: Option<String>, limit: usize) -> PyResult<Call> {
+        let snapshot = self.snapshot.clone();
+        let range = self.runtime.range(snapshot.client().vault(), &prefix, after)?;
+        Ok(Call::new(self.runtime, async move { Ok(rows(snapshot.scan(range, limit).await?)) }))
     }
 
     fn by_index(
@@ -177,8 +182,4 @@ pub fn values(values: Vec<Option<Value>>) -> Vec<Option<Vec<u8>>> {
 
 pub fn rows(rows: Vec<(Key, Value)>) -> Vec<(String, Vec<u8>)> {
     rows.into_iter().map(|(key, value)| (key.to_string(), bytes(value))).collect()
-}
-
-pub fn range(prefix: String, after: Option<String>) -> KeyRange {
-    KeyRange { after: after.map(Key::from), ..KeyRange::prefix(prefix) }
 }

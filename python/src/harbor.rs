@@ -47,11 +47,6 @@ impl Operation {
         Operation { run, request, batch_on }
     }
 
-    /// One that writes nothing, and only tells what something is called.
-    fn naming(run: impl Fn(Transaction) -> Running + Send + Sync + 'static) -> Operation {
-        Operation { run: Box::new(run), request: Vec::new(), batch_on: None }
-    }
-
     pub fn run(&self, transaction: Transaction) -> Running {
         (self.run)(transaction)
     }
@@ -59,7 +54,7 @@ impl Operation {
 
 #[pyclass(module = "ledgerline.harbor", frozen, eq, hash)]
 #[derive(Clone, PartialEq, Eq, Hash)]
-pub struct ClaimId(rust::ClaimId);
+pub struct ClaimId(pub rust::ClaimId);
 
 #[pymethods]
 impl ClaimId {
@@ -382,34 +377,6 @@ pub fn coordinate(claim: &ClaimId, region: String, patient: String, payer: Strin
     let secondary = CoverageId { region, patient, payer };
     let operation = rust::Coordinate { claim: claim.0.clone(), secondary, note: Vec::new() };
     Operation::new(operation, |link| Reply::of(link.balance))
-}
-
-#[pyfunction]
-#[pyo3(signature = (*, payer, patient))]
-pub fn reference(payer: String, patient: String) -> Operation {
-    Operation::naming(move |transaction| {
-        let (payer, patient) = (payer.clone(), patient.clone());
-        async move { Ok(Reply::of(rust::reference(transaction.vault(), &payer, &patient).await?)) }
-            .boxed()
-    })
-}
-
-#[pyfunction]
-pub fn stored_key(key: String) -> Operation {
-    Operation::naming(move |transaction| {
-        let key = key.clone();
-        async move { Ok(Reply::of(rust::stored_key(transaction.vault(), &key).await?.to_string())) }
-            .boxed()
-    })
-}
-
-#[pyfunction]
-pub fn revealed(claim: &ClaimId) -> Operation {
-    let claim = claim.0.clone();
-    Operation::naming(move |transaction| {
-        let claim = claim.clone();
-        async move { Ok(Reply::of(ClaimId(claim.revealed(transaction.vault()).await?))) }.boxed()
-    })
 }
 
 /// One of the bills that are saved together: those of a `transaction` Bundle, or else only itself.

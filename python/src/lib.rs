@@ -8,6 +8,7 @@ mod client;
 mod error;
 mod feed;
 mod harbor;
+mod naming;
 mod proof;
 mod runtime;
 mod transaction;
@@ -21,9 +22,10 @@ mod _native {
         feed::{Change, Feed},
         harbor::{
             Arrival, Bill, ClaimId, Line, Operation, Ruling, accept, account_key, adjudicate,
-            coordinate, correct, deny, enrol, offer, pay, read_bills, receive, reference, refund,
-            revealed, reverse, settle, stored_key, story, submit, void,
+            coordinate, correct, deny, enrol, offer, pay, read_bills, receive, refund, reverse,
+            settle, story, submit, void,
         },
+        naming::{reference, revealed},
         proof::{Charter, Proof, verify},
         transaction::Transaction,
     };

@@ -5,12 +5,12 @@ use std::task::Poll;
 
 use futures::channel::{mpsc, oneshot};
 use futures::{FutureExt, SinkExt, StreamExt, stream};
-use ledgerline_client::{self as rust, Options};
+use ledgerline_client::{self as rust, Key, Options};
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 
 use crate::call::{Call, Reply};
-use crate::client::{bytes, range, rows, values};
+use crate::client::{bytes, rows, values};
 use crate::error::Failure;
 use crate::harbor::Operation;
 use crate::proof::Proof;
@@ -77,6 +77,13 @@ impl Transaction {
         self.attempt.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    /// With a key as the ledger has it.
+    fn open_at(&self, key: &str) -> PyResult<(rust::Transaction, Key)> {
+        let transaction = self.open()?;
+        let key = self.runtime.key(transaction.vault(), key)?;
+        Ok((transaction, key))
+    }
+
     fn open(&self) -> PyResult<rust::Transaction> {
         let transaction = self.attempt().as_ref().map(|attempt| attempt.transaction.clone());
         transaction.ok_or_else(|| PyRuntimeError::new_err("this transaction's function has ended"))
@@ -86,18 +93,19 @@ impl Transaction {
 #[pymethods]
 impl Transaction {
     fn get(&self, key: String) -> PyResult<Call> {
-        let transaction = self.open()?;
+        let (transaction, key) = self.open_at(&key)?;
         Ok(Call::new(self.runtime, async move { Ok(transaction.get(key).await?.map(bytes)) }))
     }
 
     fn get_for_update(&self, key: String) -> PyResult<Call> {
-        let transaction = self.open()?;
+        let (transaction, key) = self.open_at(&key)?;
         let read = async move { Ok(transaction.get_for_update(key).await?.map(bytes)) };
         Ok(Call::new(self.runtime, read))
     }
 
     fn get_many(&self, keys: Vec<String>) -> PyResult<Call> {
         let transaction = self.open()?;
+        let keys = self.runtime.keys(transaction.vault(), &keys)?;
         Ok(Call::new(self.runtime, async move { Ok(values(transaction.get_many(keys).await?)) }))
     }
 
@@ -107,7 +115,8 @@ impl Transaction {
     }
 
     fn scan(&self, prefix: String, after: Option<String>, limit: usize) -> PyResult<Call> {
-        let (transaction, range) = (self.open()?, range(prefix, after));
+        let transaction = self.open()?;
+        let range = self.runtime.range(transaction.vault(), &prefix, after)?;
         Ok(Call::new(self.runtime, async move { Ok(rows(transaction.scan(range, limit).await?)) }))
     }
 
@@ -116,15 +125,15 @@ impl Transaction {
     }
 
     fn put(&self, key: &str, value: &[u8]) -> PyResult<()> {
-        self.open().map(|transaction| transaction.put(key, value))
+        self.open_at(key).map(|(transaction, key)| transaction.put(key, value))
     }
 
     fn create(&self, key: &str, value: &[u8]) -> PyResult<()> {
-        self.open().map(|transaction| transaction.create(key, value))
+        self.open_at(key).map(|(transaction, key)| transaction.create(key, value))
     }
 
     fn delete(&self, key: &str) -> PyResult<()> {
-        self.open().map(|transaction| transaction.delete(key))
+        self.open_at(key).map(|(transaction, key)| transaction.delete(key))
     }
 
     fn add(&self, key: &str, amount: i64) -> PyResult<()> {

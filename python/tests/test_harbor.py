@@ -93,7 +93,7 @@ def test_a_plain_claim_is_settled_and_passed_on(
     with pytest.raises(HarborError, match="cannot name another's patient"):
         parties.insurer.save(harbor.coordinate(claim, region="r1", patient=name, payer="m6"))
     cluster.client("m6").save(harbor.offer(payer="m6", provider="m60", fees={"73721": 1}))
-    other = parties.hospital.save(harbor.reference(payer="m6", patient=name)).value
+    other = harbor.reference(parties.hospital, payer="m6", patient=name)
     passed = parties.insurer.save(harbor.coordinate(claim, region="r1", patient=other, payer="m6"))
     assert passed.value == 400_00
 
@@ -105,9 +105,10 @@ def test_no_replica_has_a_patients_id_or_document(
     document, control = os.urandom(16), os.urandom(16)
     parties.hospital.save(harbor.submit(claim, [Line("73721", 100)], document=document))
     parties.hospital.transact(lambda it: it.put("rec/r0/control/1", control))
-    stored = parties.hospital.save(harbor.stored_key(claim.key)).value
-    assert parties.insurer.get(stored) is not None
-    assert parties.insurer.save(harbor.revealed(ClaimId.from_key(stored))).value == claim
+    prefix = claim.key.removesuffix("1")
+    [(stored, value)] = parties.hospital.transact(lambda it: it.scan(prefix, limit=9)).value
+    assert parties.insurer.get(claim.key) == value
+    assert harbor.revealed(parties.insurer, ClaimId.from_key(stored)) == claim
     logs = (path.read_bytes() for path in cluster.folder.glob("data/s0-*/log/*.segment"))
     found = {it for log in logs for it in (name.encode(), document, control) if it in log}
     assert found == {control}

@@ -12,7 +12,8 @@ def test_a_hospital_pages_through_its_waiting_claims(cluster: Cluster, name: str
         insurer.save(harbor.enrol(region=region, patient=name, payer="m9"))
         claim = harbor.ClaimId(region=region, patient=name, provider="m90", payer="m9", id=1)
         proof = hospital.save(harbor.submit(claim, [harbor.Line("1", 5)])).proof
-        statuses.add(claim.key.replace("claim", "status", 1))
+        pseudonym = harbor.reference(hospital, payer="m9", patient=name)
+        statuses.add(f"status/{region}/{pseudonym}/m90/m9/1")
     assert proof
     snapshot = eventually(lambda: it if (it := hospital.snapshot()).as_of > proof.time else None)
 

@@ -1,12 +1,12 @@
 """The claims exchange. Amounts are in cents.
 
-Each function here only describes an operation. `Client.save` runs it as a transaction of its own,
-and `Transaction.run` as part of a larger one.
+A function here that takes no client only describes an operation. `Client.save` runs it as a
+transaction of its own, and `Transaction.run` as part of a larger one.
 """
 
 from typing import overload
 
-from ledgerline import Client, Feed, aio
+from ledgerline import Client, Feed, _native, aio
 from ledgerline._common import Start
 from ledgerline._native import (
     Arrival,
@@ -23,11 +23,8 @@ from ledgerline._native import (
     enrol,
     offer,
     pay,
-    reference,
     refund,
-    revealed,
     reverse,
-    stored_key,
     story,
     submit,
     void,
@@ -57,7 +54,6 @@ __all__ = [
     "refund",
     "revealed",
     "reverse",
-    "stored_key",
     "story",
     "submit",
     "void",
@@ -76,3 +72,13 @@ def inbox(client: Client | aio.Client, start: Start = "now") -> Feed[Arrival] | 
     """Each claim addressed to the client's member, once, a few seconds after it was submitted."""
     native = client._native.inbox(start)
     return native if isinstance(client, Client) else aio.Feed(native)
+
+
+def reference(client: Client | aio.Client, *, payer: str, patient: str) -> str:
+    """What the ledger calls an insurer's patient. Only it and its hospitals can tell."""
+    return _native.reference(client._native, payer, patient)
+
+
+def revealed(client: Client | aio.Client, claim: ClaimId) -> ClaimId:
+    """A claim from a scan, an index or a feed, with its patient's id in place of the pseudonym."""
+    return _native.revealed(client._native, claim)
