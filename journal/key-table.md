@@ -1,7 +1,7 @@
 # One table of keys, and warming
 
-**A step fell from about 34 µs a part to about 22, and from 12.5 allocations to 7.9.** About 5 µs of that is rule 1, MACs and hashing peers' batches. The goal for the
-rest was 9, and it is about 17.
+**A step fell from about 34 µs a part to about 28, and from 12.5 allocations to 7.9.** About a fifth of that is rule 1, MACs and hashing peers' batches. The goal for the
+rest was 9, and it is about 23. The code grew by about 450 lines, tests included.
 
 **The problem.** The state machine mostly waited for memory. A key was looked up in three hash tables, at its vote, when its epoch was applied and when its last write
 expired, and each lookup missed the processor's cache two or three times, one after another. Those tables were about a quarter of a step. And documents pushed small
@@ -9,17 +9,19 @@ records out of the row cache, so that votes went to RocksDB for them.
 
 **How it was measured.** `testkit/sim/tests/allocations` with `RATE=2400`: 12 real replicas in one thread, each about as busy as at 17,000 a second on 16 shards. It leaves out
 the store and Ed25519, and its rules are simpler than Harbor's. The builds of one column ran at the same time, on a core each, on a machine that was busy with
-other work. **Each figure is one run,** and the same build differs by a tenth between columns. So compare only within one. The 22 multiplies the two columns' ratios.
+other work. **Each figure is one run,** and the same build differs by up to a quarter between columns.
 
-| each with those above it | µs a part | again, later | allocations |
-|---|---|---|---|
-| before (e9ff95aa) | 34.2 | | 12.5 |
-| **One table of keys.** A slot points to the key's locks, its last sealed write and its row | 27.8 | | 12.5 |
-| **Warming,** an epoch's writes sorted once, and boxed entries under an index of hashes (71672909) | 24.9 | 27.8 | 13.4 |
-| Alarms are swept, absence is cached, and a replica does not hash its own batches (d1fb577a) | | 24.4 | 10.6 |
-| Slices are cut early, keys are warmed when their vote is due, and vectors are sized once | | 24.4 | 7.9 |
+| µs a part, each with those above it | 1 | 2 | 3 | 4 | 5 | 6 | allocations |
+|---|---|---|---|---|---|---|---|
+| before (e9ff95aa) | 34.2 | | 34.6, 34.4 | 38.8, 41.2 | 33.1 | 34.0 | 12.5 |
+| **One table of keys.** A slot points to the key's locks, its last sealed write and its row | 27.8 | | | | 33.6 | 31.7 | 12.5 |
+| **Warming,** an epoch's writes sorted once, and boxed entries under an index of hashes (71672909) | 24.9 | 27.8 | | | 31.7 | 28.7 | 13.4 |
+| Alarms are swept, absence is cached, and a replica does not hash its own batches (d1fb577a) | | 24.4 | | | | | 10.6 |
+| Slices are cut early, keys are warmed when their vote is due, and vectors are sized once | | 24.4 | 28.8, 28.1 | 28.8, 29.4 | 27.4 | 28.1 | 7.9 |
 
 The changes within a row were not timed apart. By the profile, the sweep and the unhashed batches each gave about 1 µs.
+
+**Wrong guess:** the first two columns suggested a gain of 36%, half of it from the table. Direct pairs gave 17 to 29%, and the table alone gave nothing in one run and 7% in another.
 
 ## The table
 
@@ -45,7 +47,7 @@ In the rig it does not, and the move showed nothing there. It was not profiled a
 ## The long tick
 
 To cut an epoch into slices took about 3.5 ms, in every replica at the same moment. Full slices are now cut one in each tick, from a second before the epoch closes. The report
-keeps those whose stamps are still the epoch's, and its share of a step fell from 6.2% to 2.5%. What is left is the tree of ids, and the chain of digests, which runs from the last slice to the first.
+keeps those whose stamps are still the epoch's, and its share of a step fell from 6.2% to 2.5%. The longest step of a run stayed at 9 to 15 ms, against 13 to 20, which this machine's noise may explain. What is left is the tree of ids, and the chain of digests, which runs from the last slice to the first.
 
 ## What is left
 
