@@ -52,6 +52,19 @@ As kept, a free record has turns only if it has an unsealed write.
 **What failed.** To end the wait of *any* part that finishers ask for would shorten the stalls of bugs 49 and 142. At 200 ms it lost 199 readers of a much-read record in four draws, against 74. The switches are in the
 commit "Try other rules for turns, and for parts that finishers ask for, behind switches". Bugs 49, 64, 65, 92 and 142 stay open.
 
+## On real processes
+
+One run each, of 8 to 12 s, with two shards and everything on four cores of a busy machine. Other changes had landed too, so no gain in processor time can be put down to these.
+
+| run | result |
+|---|---|
+| One member, 2,000 a second, 70 ms, a silent liar | All saved, p99 421 ms |
+| `warm-stalls`, 400 a second, 30 ms | All saved, before and after |
+| Harbor under attack, 1,200 a second | All saved. 54% of hostile transactions held a key, where 46% had |
+| The same at 2,000, and at 6,000 | All saved, p99 190 ms; and 2,941 a second saved, none unknown |
+| The crowd that mixes its attacks, for 60 s | The longest pause was 345 ms, and the most memory 473 MiB |
+| The crowd that deserts the largest parts, for 40 s | **1.06 s, which fails the slow test's 1 s.** [Bug 104](bugs/104-largest-parts.md) recorded 1.1 s on four cores, and 0.6 s on eight |
+
 ## What is left
 
 Gone: windows, their fading credit, the wait for a slot, backlogs, the limit on large parts, room before commit, the long tick with its three rules, the bucket for checking, and a second kind of token bucket.
@@ -77,3 +90,5 @@ bugs went: three on waits for a slot, one each on the backlog, room before commi
 | Bug 69's | It asserts the limit |
 
 Bugs 50 to 53 have forms that count work, in `voting_attacks::work`, `exhaustion` and the transport's `long_lists`.
+
+Of 16 planted bugs that were new or had moved, 8 were missed at first. Seven were given other or stricter tests. One was dropped: no test shows that unused turns need 24 round trips, now that the oldest call keeps its turn.

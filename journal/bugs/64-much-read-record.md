@@ -38,5 +38,5 @@ Either change alone was worse than both: the longer wait saved no readers, and l
 **Under shard verdicts.** Beside a liar alone, all 2,340 readers and all 23 updates are saved, and that test now passes. With deserters too, all the readers are
 saved and 22 of the 23 updates. The one lost four races in a row to other updates. That test is still expected to fail. Real processes have not been tried again.
 
-**With [one quota](../one-quota.md).** That test passes, but by the luck of its draw. Over 12 draws, 26 of 283 updates were lost, 10 of them in one. An update has the record for
-about 400 ms, so two a second at random come in bursts that outlast a call. `so_it_is_however_its_updates_fall` is expected to fail.
+**With [one quota](../one-quota.md).** That test passed for a while, by the luck of its draw. Over 12 draws, 26 of 283 updates were lost, 10 of them in one. An update has the record for
+about 400 ms, so two a second at random come in bursts that outlast a call. The test now takes eight draws, and is expected to fail.

@@ -149,9 +149,12 @@ fn attack_27_a_dead_shard_fills_a_members_quota_in_a_healthy_one() {
 fn a_backlog_for_one_dead_shard_keeps_no_other_part_from_being_saved() {
     let mut world = two_shards();
     seats(1).into_iter().for_each(|replica| world.crash(replica));
-    for number in 0..1_000 {
+    for number in 0..3_000 {
         let key = format!("rec/r0/g/{number}");
         plant(&mut world, HONEST, &draft([], [(&key, put("")), (FAR, Write::Delete)]), 0);
+        if number % 1_000 == 0 {
+            world.run_for(ms(2));
+        }
     }
     let local = world.put(HONEST, X, "needs only shard 0");
     assert_eq!(refusal(&world.ask(raw(HONEST), seats(0)[0], prepare(&local))), None);

@@ -153,7 +153,7 @@ fn attack_41_a_crowd_earns_large_quotas_and_deserts_them_as_an_epoch_closes() {
         }
         // One after another, so that the first take all that is shared, and the rest what they have earned.
         for member in CROWD.filter(|_| tick == EARNED) {
-            for to in (0..(2_048 >> (member - CROWD.start)).max(150)).flat_map(|_| seats(0)) {
+            for to in (0..(2_048 >> (member - CROWD.start)).max(300)).flat_map(|_| seats(0)) {
                 desert_at(world, to, member, &draft([(Y, Absent)], []), oldest_open(world));
             }
             world.run_for(ms(3));
@@ -206,11 +206,17 @@ fn attack_41_a_crowd_names_one_shard_in_the_headers_that_it_deserts_in_all_the_o
             assert!(undecided <= 2_048 + 5 * CROWD.len() as u64, "{undecided} in shard {shard}");
         }
     });
-    // Their own shards say no to them, so few need to be asked about.
-    let [held, finished] =
-        [Event::VotedCommit, Event::FinisherStarted].map(|it| world.count(seats(1)[0], it));
-    assert!(finished < held / 4, "{finished} of {held}");
     world.settle();
+}
+
+#[test]
+fn other_shards_are_asked_about_few_of_the_parts_that_have_no_verdict_here() {
+    let (mut world, [holder, ..]) = (with_a_crowd(2), seats(0));
+    hold_finishers(&mut world);
+    let ts = world.now();
+    flood(&mut world, &[holder], &draft([(X, Absent), ("rec/r1/g/x", Absent)], []), 10, ts);
+    world.run_for(ms(950));
+    assert_eq!((admitted(&world), world.count(holder, Event::FinisherStarted)), (300, 32));
 }
 
 #[test]

@@ -324,6 +324,20 @@ fn a_write_whose_wait_runs_out_turns_away_the_readers_that_are_waiting_for_other
 }
 
 #[test]
+fn so_does_one_that_has_waited_for_a_grace() {
+    let (mut world, all) = one_shard();
+    hold_finishers(&mut world);
+    let stalled = world.build(RIVAL, &draft([(X, Absent)], [(Y, put("stalls"))]));
+    world.prepare(&stalled, all);
+    let reader = world.build(ATTACKER, &draft([(X, Absent)], [(Y, put(""))]));
+    world.prepare(&reader, all);
+    let write = world.put(HONEST, X, "waits");
+    world.start_commit(&write);
+    world.run_for(ms(220));
+    assert_eq!(world.votes(&reader.header), [Some(Decision::Abort); 6]);
+}
+
+#[test]
 fn a_scan_is_kept_out_by_a_reserved_key_in_its_range_only_if_it_does_not_write_that_key() {
     let (mut world, _) = one_shard();
     let scan = Scan { range: KeyRange::prefix("rec/r0/g/"), version: scan_version(&[]) };

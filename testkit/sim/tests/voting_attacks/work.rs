@@ -422,10 +422,14 @@ fn one_member_cannot_have_the_jobs_of_others_capped() {
     assert!(is_throttled(&replies[199]));
     let scan = Scan { range: KeyRange::prefix(PREFIX), version: scan_version(&[]) };
     let scans = Draft { scans: vec![scan], ..Draft::default() };
-    let parts = (0..200).map(|_| (ATTACKER, prepare(&world.build(ATTACKER, &scans))));
+    let ts = world.now() - ms(2);
+    let parts = (0..200).map(|_| (ATTACKER, prepare(&world.build_at(ATTACKER, &scans, ts))));
     let mut requests = Vec::from_iter(parts);
-    requests.push((RIVAL, prepare(&world.build_at(RIVAL, &scans, world.now() + ms(5)))));
+    requests.push((RIVAL, prepare(&world.build_at(RIVAL, &scans, ts + ms(1)))));
     let replies = flood(&mut world, requests);
+    // Each reads 2 MiB, and 30 would take all the time that large jobs may have at once.
+    let served = replies.iter().filter(|it| !is_throttled(it)).count();
+    assert!(served < 18, "{served} were served");
     assert!(
         matches!(&replies[199..], [last, No(Some(Reason::StaleRead))] if is_throttled(last)),
         "{:?}",
