@@ -50,6 +50,8 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [What a signature costs to verify](verifying.md). *Gone:* our own equation, for [libraries](libraries.md)
 - [What the disk costs, and what was done about it](store-costs.md)
 - [What it costs to apply an epoch](applying-costs.md)
+- [How cheap the store can be on RocksDB](store-floor.md)
+- [A full disk, and a store that outgrows its upkeep](full-disk.md)
 - [Reading less, and taking turns at a hot record](remembering-records.md). *Gone:* express connections, for [batches](batches.md)
 - [Couriers: built, measured and removed](couriers.md)
 - [Shaving the replica's processor time, and how little it gave](replica-cpu.md)

@@ -35,6 +35,21 @@ groups:
           summary: "Syncs of the vote log take over 100 ms at {{ $labels.instance }}"
           runbook_url: file:///usr/share/ledgerline/docs/alerts.md#a-replica-is-stuck-or-slow
 
+      - alert: LedgerlineDiskFilling
+        expr: ledgerline_room_bytes < ledgerline_store_bytes / 4 or predict_linear(ledgerline_room_bytes[1h], 86400) < 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full, or will be within a day"
+          runbook_url: file:///usr/share/ledgerline/docs/alerts.md#a-disk-is-filling
+
+      - alert: LedgerlineDiskFull
+        expr: min_over_time(ledgerline_room_bytes[2m]) == 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} refuses new data, since its disk is full"
+          runbook_url: file:///usr/share/ledgerline/docs/alerts.md#a-disk-is-filling
+
       - alert: LedgerlineReplicaSealsStopped
         expr: ledgerline_seal_lag_seconds > 30 and ignoring (phase) ledgerline_phase{phase="serving"} == 1
         for: 1m

@@ -34,6 +34,28 @@ tests:
         eval_time: 2m
         exp_samples: [{ labels: '{instance="sick"}', value: 1 }]
 
+  - name: LedgerlineDiskFilling
+    interval: 1m
+    input_series:
+      - { series: 'ledgerline_room_bytes{instance="sick"}', values: 9000-10x10 }
+      - { series: 'ledgerline_room_bytes{instance="well"}', values: 9000-1x10 }
+      - { series: 'ledgerline_store_bytes{instance="sick"}', values: 1000x10 }
+      - { series: 'ledgerline_store_bytes{instance="well"}', values: 1000x10 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="LedgerlineDiskFilling", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{ labels: '{instance="sick"}', value: 1 }]
+
+  - name: LedgerlineDiskFull
+    interval: 1m
+    input_series:
+      - { series: 'ledgerline_room_bytes{instance="sick"}', values: 9 5 0 }
+      - { series: 'ledgerline_room_bytes{instance="well"}', values: 9 5 1 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="LedgerlineDiskFull", alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{ labels: '{instance="sick"}', value: 1 }]
+
   - name: LedgerlineDiskSlow
     interval: 1m
     input_series:

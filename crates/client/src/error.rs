@@ -95,7 +95,7 @@ pub enum Outage {
     /// Its replicas were started with clocks that were ahead. Only [`Client::status`](crate::Client::status) says this.
     #[error("shard {} has closed the next {} s, since its clocks were ahead", shard.0, by.as_secs())]
     ClosedAhead { shard: ShardId, by: Duration },
-    #[error("a shard's seals have stopped, and its disks can take no more until they resume")]
+    #[error("a shard's disks are full, and it takes no new data until its operators make room")]
     NoRoom,
     /// Only [`Client::amend`](crate::Client::amend) says this.
     #[error("a replica that was replaced before is still handing over, or its successor is not up")]

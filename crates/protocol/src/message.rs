@@ -281,7 +281,7 @@ pub enum Reason {
     /// look for itself.
     #[error("a record that it creates already exists")]
     Taken { shard: ShardId, item: u32, is_write_once: bool },
-    #[error("seals are held up, and the replica's disk has no room for more that is not sealed")]
+    #[error("the replica's disk has no room for it")]
     NoRoom,
     #[error("it replaces a replica before the last replacement is complete")]
     Succession,

@@ -54,10 +54,11 @@ pub use admit::{Stopwatch, most_undecided};
 pub use context::{DISK_FORMAT, PREVIOUS_DISK_FORMAT, Screen, Screened};
 pub use io::{
     BackgroundRead, Change, Durable, Effects, Event, Events, Fetch, Lane, Log, ROW_WORK_BYTES,
-    RowChange, Rows, Scanned, Snapshot, Store, StoreError, Visit, founding_record,
+    RowChange, Rows, Scanned, Snapshot, Space, Store, StoreError, Visit, founding_record,
 };
 pub use node::{Recovery, Replica};
 pub use read::Disclosure;
 pub use safety::rounds::{Claim, FIRST_LED_ROUND, Rounds};
+pub use state::DiskUse;
 pub use sync::{Checked, Compared, Flaw, Salvage, SealedCopy};
 pub use upgrade::{Logged, NewLog, OldFolder, READY_FOLDERS, Unfit, Upgrade};

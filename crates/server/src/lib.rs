@@ -8,6 +8,7 @@ mod arguments;
 mod clock;
 mod config;
 mod disk;
+mod disk_watch;
 mod error;
 mod intercept;
 mod load;

@@ -1,10 +1,11 @@
-//! What a replica tells Prometheus. Every name and label is a constant, so none can hold data.
+//! What a replica tells Prometheus. Every name and label is a constant or a member's name, so none can hold data.
 
 use std::fmt;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
 
 use ledgerline_protocol::{Charter, Health, Phase, Timestamp};
+use ledgerline_replica::{DiskUse, Replica, Store};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::MetricType;
@@ -12,6 +13,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+use crate::disk_watch::name_of;
 use crate::{Config, Monitor, ServerError};
 
 /// How often the tick thread leaves its health for the monitor's.
@@ -36,13 +38,19 @@ pub(crate) struct Metrics {
     next_sample: Instant,
 }
 
-/// A replica's health, and when it was taken.
-type Sample = (Instant, Arc<Health>);
+#[derive(Debug)]
+struct Sample {
+    taken: Instant,
+    health: Health,
+    disk: DiskUse,
+    /// The newest, which names every member.
+    charter: Arc<Charter>,
+}
 
 #[derive(Clone, Debug)]
 struct Latest {
     charter: Arc<Charter>,
-    sample: Arc<Mutex<Option<Sample>>>,
+    sample: Arc<Mutex<Option<Arc<Sample>>>>,
 }
 
 impl Metrics {
@@ -65,29 +73,33 @@ impl Metrics {
         Ok(Some(Metrics { ticks, syncs, latest, next_sample: Instant::now() }))
     }
 
-    pub fn tick_ended(&mut self, began: Instant, health: impl FnOnce() -> Health) {
+    pub fn tick_ended(&mut self, began: Instant, replica: &Replica<impl Store>) {
         let now = Instant::now();
         self.ticks.observe((now - began).as_secs_f64());
         if now >= self.next_sample {
             self.next_sample = now + SAMPLE_EVERY;
-            let sample = Some((now, Arc::new(health())));
+            let (health, disk, charter) =
+                (replica.health(), replica.disk_use(), replica.charter().clone());
+            let sample = Some(Arc::new(Sample { taken: now, health, disk, charter }));
             *self.latest.sample.lock().unwrap_or_else(PoisonError::into_inner) = sample;
         }
     }
 }
 
 impl Latest {
-    /// The sample's age, and the sample.
-    fn get(&self) -> Option<(Duration, Arc<Health>)> {
-        let (taken, health) = self.sample.lock().unwrap_or_else(PoisonError::into_inner).clone()?;
-        Some((taken.elapsed(), health))
+    fn get(&self) -> Option<Arc<Sample>> {
+        self.sample.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
     fn is_ready(&self) -> bool {
-        self.get().is_some_and(|(age, health)| age < SAMPLE_LIFE && health.ready)
+        self.get().is_some_and(|sample| sample.taken.elapsed() < SAMPLE_LIFE && sample.health.ready)
     }
 
-    fn gauges(&self, age: Duration, health: &Health) -> [(&'static str, &'static str, f64); 6] {
+    fn gauges(
+        &self,
+        sample: &Sample,
+    ) -> impl IntoIterator<Item = (&'static str, &'static str, f64)> {
+        let (Sample { health, disk, .. }, age) = (sample, sample.taken.elapsed());
         let lag = Timestamp::from(SystemTime::now()).since(self.charter.end_of(health.applied));
         [
             ("sample_age_seconds", "How long ago a tick gave these figures.", age.as_secs_f64()),
@@ -95,6 +107,8 @@ impl Latest {
             ("applied_epoch", "The newest sealed epoch in the store.", health.applied.0 as f64),
             ("transactions", "Transactions held in memory.", health.transactions as f64),
             ("undecided", "Transactions that are prepared and undecided.", health.undecided as f64),
+            ("store_bytes", "What the store takes of the disk.", disk.store_bytes as f64),
+            ("room_bytes", "What is left of the disk for new data.", disk.room_bytes as f64),
             ("contradictions", "Replicas proved to lie.", health.contradictions.len() as f64),
         ]
     }
@@ -103,14 +117,15 @@ impl Latest {
 impl Collector for Latest {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let sample = self.get();
-        let current = sample.as_ref().map_or(Phase::Starting, |(_, health)| health.phase);
+        let current = sample.as_ref().map_or(Phase::Starting, |sample| sample.health.phase);
         let help = "1 for the phase that the replica is in.";
         let mut phases = encoder.encode_descriptor("phase", help, None, MetricType::Gauge)?;
         for (phase, name) in PHASES {
             phases.encode_family(&[("phase", name)])?.encode_gauge(&i64::from(phase == current))?;
         }
-        let Some((age, health)) = sample else { return Ok(()) };
-        for (name, help, value) in self.gauges(age, &health) {
+        let Some(sample) = sample else { return Ok(()) };
+        let Sample { health, disk, charter, .. } = &*sample;
+        for (name, help, value) in self.gauges(&sample) {
             encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
         }
         encoder
@@ -123,6 +138,14 @@ impl Collector for Latest {
             starts
                 .encode_family(&[("seat", seat.to_string())])?
                 .encode_counter::<[(&str, &str); 0], _, u64>(count, None)?;
+        }
+        let help = "The size of what each member has committed in this shard.";
+        let mut committed =
+            encoder.encode_descriptor("committed_bytes", help, None, MetricType::Counter)?;
+        for (member, bytes) in &disk.committed {
+            committed
+                .encode_family(&[("member", name_of(charter, *member))])?
+                .encode_counter::<[(&str, &str); 0], _, u64>(bytes, None)?;
         }
         let help = "Votes, and other notable events.";
         let mut events = encoder.encode_descriptor("events", help, None, MetricType::Counter)?;

@@ -14,6 +14,7 @@ use prometheus_client::metrics::counter::Counter;
 
 use crate::clock::Clock;
 use crate::disk::{Disk, links_of, longest_chain};
+use crate::disk_watch::DiskWatch;
 use crate::load::Load;
 use crate::memory::warm_heap_aside;
 use crate::metrics::Metrics;
@@ -129,6 +130,7 @@ struct Life {
     clock: Clock,
     /// The phase that was last reported.
     phase: Option<Phase>,
+    disk_watch: DiskWatch,
 }
 
 impl Life {
@@ -192,7 +194,12 @@ impl Server {
             Signer::new(self.config.charter.consortium(), self.mac_keys.owner(), &self.config.key);
         let (syncs, mut clock) =
             (self.metrics.as_ref().map(|it| it.syncs.clone()), self.clock.restarted());
-        let life = Life { replica: recovery.start(clock.now()), clock, phase: None };
+        let life = Life {
+            replica: recovery.start(clock.now()),
+            clock,
+            phase: None,
+            disk_watch: DiskWatch::new(Instant::now()),
+        };
         Ok((life, LogStage { log, signer, syncs }))
     }
 
@@ -287,9 +294,11 @@ impl Server {
         Ok(effects)
     }
 
-    fn tick_ended(&mut self, began: Instant, Life { replica, phase, .. }: &mut Life) {
+    fn tick_ended(&mut self, began: Instant, life: &mut Life) {
+        let Life { replica, phase, disk_watch, .. } = life;
+        disk_watch.look(began, replica.charter(), || replica.disk_use());
         if let Some(metrics) = &mut self.metrics {
-            metrics.tick_ended(began, || replica.health());
+            metrics.tick_ended(began, replica);
         }
         if phase.replace(replica.phase()) != Some(replica.phase()) {
             let Health { phase, closed, applied, .. } = replica.health();

@@ -15,23 +15,25 @@ mod options;
 mod pause;
 mod readers;
 mod scanning;
+mod space;
 mod upkeep;
 mod vouching;
 mod warmth;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use ledgerline_protocol::{Epoch, RowKey};
 use ledgerline_replica::{
-    BackgroundRead, Change, Fetch, Lane, Scanned, Snapshot, Store, StoreError, Visit,
+    BackgroundRead, Change, Fetch, Lane, Scanned, Snapshot, Space, Store, StoreError, Visit,
 };
-use rocksdb::{DB, ErrorKind, ReadOptions};
+use rocksdb::{DB, ErrorKind, ReadOptions, WriteBatch, properties};
 
 use crate::directory;
 use backlog::Backlog;
@@ -41,6 +43,7 @@ use flusher::{Flusher, Occasion};
 use gaps::{Gaps, Survey};
 use pause::Pause;
 use readers::Readers;
+use space::Gauge;
 pub use upkeep::DEFAULT_CACHE_BYTES;
 use upkeep::Upkeep;
 use warmth::Warmth;
@@ -51,6 +54,9 @@ const REMOVAL: Duration = Duration::from_hours(28 * 24);
 
 /// How long a regular flush waits for a seal. The writer may be an epoch and a half behind the replica.
 const SEAL_PATIENCE: Duration = Duration::from_secs(4);
+
+/// How long a measure of the disk stands.
+const SPACE_LIFE: Duration = Duration::from_millis(100);
 
 /// How many threads fetch a tick's rows at most, and how many keys make it worth waking another.
 /// From a disk they mostly wait, so that is the depth of its queue. From memory they only compute.
@@ -72,6 +78,7 @@ struct Database {
     of_newest: ReadOptions,
     warmth: Warmth,
     gaps: Mutex<Gaps>,
+    gauge: Gauge,
 }
 
 impl Database {
@@ -85,6 +92,26 @@ impl Database {
             return None;
         }
         action(&self.rocks).map_err(|error| self.failure.get_or_init(|| classify(error))).ok()
+    }
+
+    fn flush(&self, upkeep: &mut Upkeep, occasion: Occasion) -> Option<()> {
+        self.backlog.wait();
+        let patience = match occasion {
+            Occasion::Regular => SEAL_PATIENCE,
+            Occasion::Requested => Duration::ZERO,
+        };
+        self.attempt(|rocks| upkeep.tend(rocks, &self.gauge))?;
+        let errors =
+            self.attempt(|rocks| rocks.property_int_value(properties::BACKGROUND_ERRORS))?;
+        self.pause.at_next_seal(patience, || self.attempt(DB::flush))?;
+        if errors > Some(0) {
+            // Any other error fails a write. After this one RocksDB takes them, until a flush waits for good.
+            self.attempt(|rocks| {
+                rocks.write_opt(WriteBatch::default(), &options::write_options())
+            })?;
+            self.failure.get_or_init(|| StoreError::Failed("a merge has run out of space".into()));
+        }
+        Some(())
     }
 
     /// `waiting` is what the batches that RocksDB may lack say of the key.
@@ -192,6 +219,8 @@ pub struct RocksStore {
     database: Arc<Database>,
     pins: BTreeMap<Epoch, Pin>,
     writer: Option<JoinHandle<()>>,
+    /// With when it was measured.
+    space: Cell<Option<(Instant, Space)>>,
     flusher: Flusher,
     row_readers: Readers,
     readers_for_peers: Readers,
@@ -267,23 +296,30 @@ impl RocksStore {
         mut upkeep: Upkeep,
     ) -> Result<RocksStore, StoreError> {
         upkeep.size_cache(&rocks).map_err(classify)?;
-        let (backlog, pause, failure, of_newest, warmth, gaps) = Default::default();
-        let database =
-            Arc::new(Database { rocks, row_key, backlog, pause, failure, of_newest, warmth, gaps });
+        let (backlog, pause, failure, of_newest, warmth, gaps, gauge) = Default::default();
+        let database = Arc::new(Database {
+            rocks,
+            row_key,
+            backlog,
+            pause,
+            failure,
+            of_newest,
+            warmth,
+            gaps,
+            gauge,
+        });
+        database.gauge.measure_after(&database.rocks, || true);
         let shared = Arc::clone(&database);
         let flush = move |occasion| {
-            shared.backlog.wait();
-            let patience = match occasion {
-                Occasion::Regular => SEAL_PATIENCE,
-                Occasion::Requested => Duration::ZERO,
-            };
-            shared.attempt(|rocks| upkeep.tend(rocks)).is_some()
-                && shared.pause.at_next_seal(patience, || shared.attempt(DB::flush)).is_some()
+            shared
+                .gauge
+                .measure_after(&shared.rocks, || shared.flush(&mut upkeep, occasion).is_some())
         };
         Ok(RocksStore {
             database,
             pins: BTreeMap::new(),
             writer: None,
+            space: Cell::default(),
             flusher: Flusher::start(flush).map_err(failed)?,
             row_readers: Readers::new("store-rows", COLD_READERS.0),
             readers_for_peers: Readers::new("store-pages", BACKGROUND_READERS),
@@ -413,6 +449,7 @@ impl Store for RocksStore {
     fn write(&mut self, changes: Vec<Change>) {
         let batch = Batch::new(changes);
         self.database.gaps().note_write(&batch);
+        self.database.gauge.note_write(batch.bytes());
         self.database.backlog.push(batch);
     }
 
@@ -420,10 +457,12 @@ impl Store for RocksStore {
         self.database.backlog.is_behind()
     }
 
-    /// A disk that cannot say will fail the next write too.
-    fn free_bytes(&self) -> u64 {
-        let disk = rustix::fs::statvfs(self.database.rocks.path());
-        disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+    fn space(&self) -> Space {
+        let fresh = self.space.get().filter(|(measured, _)| measured.elapsed() < SPACE_LIFE);
+        let measure = || (Instant::now(), self.database.gauge.space(&self.database.rocks));
+        let (measured, space) = fresh.unwrap_or_else(measure);
+        self.space.set(Some((measured, space)));
+        space
     }
 
     fn pin(&mut self, epoch: Epoch) {

@@ -3,6 +3,8 @@
 mod common;
 #[path = "common/model.rs"]
 mod model;
+#[path = "common/volume.rs"]
+mod volume;
 
 use std::fs;
 use std::ops::{ControlFlow, Range};
@@ -156,6 +158,39 @@ fn what_was_deleted_or_replaced_leaves_the_disk_and_its_neighbours_stay() {
     });
     let lengths = everything(&store).into_iter().map(|(_, value)| value.len());
     assert_eq!(Vec::from_iter(lengths), [5_000, 6, 5_000, 1]);
+}
+
+/// The documents are all of one age, as after a rebuild, and fill two thirds of the disk.
+#[test]
+fn old_documents_are_rewritten_only_as_fast_as_there_is_room() {
+    if !volume::has_own_mounts() {
+        return;
+    }
+    let directory = TempDir::new().unwrap();
+    volume::mount(directory.path(), 60);
+    let mut store = RocksStore::open(&directory, row_key()).unwrap();
+    for epoch in 1..=20 {
+        store.write((0..200).map(|row| put(format!("d{row}/{epoch}"), vec![1; 10_000])).collect());
+        make_durable(&mut store, epoch);
+    }
+    drop(store);
+    let blobs = || {
+        let files = fs::read_dir(&directory).unwrap().map(|file| file.unwrap().path());
+        Vec::from_iter(files.filter(|file| file.extension().is_some_and(|it| it == "blob")))
+    };
+    let (old, removal, mut epoch) = (blobs(), Duration::from_secs(8), 20);
+    std::thread::sleep(removal / 2);
+    let mut store = RocksStore::open_with_removal(&directory, row_key(), removal).unwrap();
+    eventually(|| {
+        store.unpin(Epoch(epoch));
+        epoch += 1;
+        store.write(vec![put("m", "1")]);
+        make_durable(&mut store, epoch);
+        assert_eq!(store.check(), Ok(()));
+        std::thread::sleep(Duration::from_millis(100));
+        blobs().iter().all(|blob| !old.contains(blob))
+    });
+    assert_eq!(everything(&store).len(), 4_001);
 }
 
 #[test]

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use ledgerline_protocol::{Epoch, Timestamp};
 use ledgerline_replica::{
-    BackgroundRead, Change, Fetch, Lane, Log, ROW_WORK_BYTES, Scanned, Snapshot, Store, StoreError,
-    Visit,
+    BackgroundRead, Change, Fetch, Lane, Log, ROW_WORK_BYTES, Scanned, Snapshot, Space, Store,
+    StoreError, Visit,
 };
 
 type Bytes = Rc<[u8]>;
@@ -160,7 +160,7 @@ struct Contents {
     scanned_bytes: Cell<usize>,
     passed_deletions: Cell<usize>,
     /// What it says that its disk can still take, if there is a limit.
-    free_bytes: Option<u64>,
+    space: Option<Space>,
 }
 
 /// They belong to a process, so a copy of the disk has none.
@@ -300,8 +300,8 @@ impl MemoryStore {
             Contents { rows, written, flushed: written, corrupt, error, ..Contents::default() };
     }
 
-    pub(crate) fn leave_room(&self, bytes: u64) {
-        self.0.borrow_mut().free_bytes = Some(bytes);
+    pub(crate) fn leave_room(&self, free_bytes: u64, reserve_bytes: u64) {
+        self.0.borrow_mut().space = Some(Space { used_bytes: 0, free_bytes, reserve_bytes });
     }
 
     /// Makes it fail its checksums.
@@ -438,8 +438,8 @@ impl Store for MemoryStore {
         Duration::from_micros(now.0 % 1_000_000) < 5 * each_takes
     }
 
-    fn free_bytes(&self) -> u64 {
-        self.0.borrow().free_bytes.unwrap_or(u64::MAX)
+    fn space(&self) -> Space {
+        self.0.borrow().space.unwrap_or(Space::ENDLESS)
     }
 
     fn pin(&mut self, epoch: Epoch) {

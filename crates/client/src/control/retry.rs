@@ -67,7 +67,12 @@ impl Losses {
     fn count(&mut self, now: Timestamp) {
         let lost = now.since(std::mem::replace(&mut self.counted_until, now));
         let to_outages = self.to_outages.map_or(lost, |(before, _)| before + lost);
+        let had_no_room = matches!(self.to_outages, Some((_, Outage::NoRoom)));
         match self.latest {
+            // Full replicas abstain, so the last attempt may run out of time before they say why.
+            Some(Outage::TimedOut) if had_no_room => {
+                self.to_outages = Some((to_outages, Outage::NoRoom))
+            }
             Some(outage) => self.to_outages = Some((to_outages, outage)),
             None => *self.to_conflicts.get_or_insert_default() += lost,
         }

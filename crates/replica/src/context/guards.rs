@@ -58,9 +58,8 @@ impl<S: Store + ?Sized> Context<S> {
             && self.gate.lease.holds(self.now - BRIEF_LAPSE)
     }
 
-    /// While seals are held up nothing leaves the disk, and every part takes room, even one that only reads.
     pub fn is_short_of_disk(&self) -> bool {
-        self.closed() > self.ledger.applied() + EPOCHS_IN_MEMORY && !self.ledger.has_room_to_spill()
+        self.ledger.room.is_spent()
     }
 
     /// Whether we cast no yes vote on this time, whatever the part.

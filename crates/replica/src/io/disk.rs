@@ -71,8 +71,8 @@ pub trait Store: 'static {
     /// Otherwise one may come to wait.
     fn is_behind(&self) -> bool;
 
-    /// How much more its disk can take.
-    fn free_bytes(&self) -> u64;
+    /// Of a moment ago. It is asked in every tick.
+    fn space(&self) -> Space;
 
     /// Keeps a snapshot of the present state, until it is unpinned or the process ends. Epochs are
     /// pinned in rising order, except that pinning an earlier one withdraws the claim of
@@ -95,6 +95,20 @@ pub trait Snapshot {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>>;
 
     fn scan(&self, from: &[u8], before: &[u8], visit: &mut Visit<'_>);
+}
+
+/// What a [`Store`] takes of its disk, and what is left.
+#[derive(Clone, Copy, Debug)]
+pub struct Space {
+    pub used_bytes: u64,
+    /// How much more it can take, and still flush and merge all that it has.
+    pub free_bytes: u64,
+    /// So much of that is kept for transactions that add no data.
+    pub reserve_bytes: u64,
+}
+
+impl Space {
+    pub const ENDLESS: Space = Space { used_bytes: 0, free_bytes: u64::MAX, reserve_bytes: 0 };
 }
 
 /// How a [`Store::scan_within`] went.

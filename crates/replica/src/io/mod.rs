@@ -10,8 +10,8 @@ mod timers;
 mod wal_record;
 
 pub use disk::{
-    BackgroundRead, Change, Fetch, Lane, Log, ROW_WORK_BYTES, Scanned, Snapshot, Store, StoreError,
-    Visit,
+    BackgroundRead, Change, Fetch, Lane, Log, ROW_WORK_BYTES, Scanned, Snapshot, Space, Store,
+    StoreError, Visit,
 };
 pub use effects::{Durable, Effects};
 pub use events::{Event, Events};

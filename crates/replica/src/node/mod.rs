@@ -17,6 +17,7 @@ use crate::io::{Effects, Event, Events, Store, StoreError, Timer, WalRecord};
 use crate::lifecycle::Lifecycle;
 use crate::read::{Disclosure, Prefetcher, Reads};
 use crate::resolve::{self, Resolver};
+use crate::state::DiskUse;
 use crate::sync::Syncer;
 use crate::table::Table;
 use crate::vote::{self, Voter};
@@ -88,6 +89,7 @@ impl<S: Store> Replica<S> {
     pub fn step(&mut self, now: Timestamp) -> Result<Effects, StoreError> {
         let seats = self.seats().version();
         self.cx.begin_tick(now);
+        self.cx.ledger.measure_room();
         let messages = self.inbox.len();
         self.messages
             .make_up_for(self.cx.meter.read_stopwatch().saturating_sub(self.last_tick_ended));
@@ -240,6 +242,11 @@ impl<S: Store> Replica<S> {
             events: Event::ALL.iter().map(event).collect(),
             contradictions: equivocation::kept(cx),
         }
+    }
+
+    /// Only for its operator: it shows how much business each member does.
+    pub fn disk_use(&self) -> DiskUse {
+        self.cx.ledger.room.disk_use()
     }
 
     pub fn phase(&self) -> Phase {

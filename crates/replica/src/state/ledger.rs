@@ -18,15 +18,12 @@ use super::debits::Debits;
 use super::older_adds::OlderAdds;
 use super::ranges::{CutShort, Reach};
 use super::recent::Watermarks;
+use super::room::Room;
 use super::schema::{self, History, Metadata, Need, RecordRow, Stored};
 use super::scratch::{Scratch, ScratchRows};
 use super::subtotals::Subtotals;
 use super::undo::{Inherited, Undo};
 use crate::io::{Change, Store, StoreError};
-
-/// The disk keeps room for the spill this many times over. It is written again when the seals resume, and
-/// by each restart before then, and its space comes back only with a later merge.
-const SPILL_RESERVE: u64 = 4;
 
 /// For how long, and for at most how many epochs, a seal's snapshot can be read. After an outage
 /// thousands pass in a second, and a peer that is catching up must still find the one it heard of.
@@ -57,10 +54,7 @@ pub(crate) struct Ledger<S: ?Sized> {
     fetching: HashSet<Key>,
     /// No transaction after this epoch is spilled. `None` if none is.
     spilled_through: Option<Epoch>,
-    /// All that has been written to the spill since it was last empty.
-    spilled_bytes: u64,
-    /// The parts that have been logged since the last seal. Those that abort never reach the spill.
-    logged_bytes: u64,
+    pub room: Room,
     /// The keys that spilled transactions wrote, so that a look at any other needs no seek.
     spilled_keys: Bloom,
     subtotals: RefCell<Subtotals>,
@@ -94,8 +88,7 @@ impl<S: Store> Ledger<S> {
             scratch: Scratch::default(),
             fetching: HashSet::default(),
             spilled_through: None,
-            spilled_bytes: 0,
-            logged_bytes: 0,
+            room: Room::new(store.space()),
             spilled_keys: Bloom::default(),
             subtotals: RefCell::default(),
             copies: 0,
@@ -185,7 +178,8 @@ impl<S: Store + ?Sized> Ledger<S> {
             self.keep_index_rows(charter);
         }
         let ended = charter.end_of(seal.report.epoch);
-        (self.metadata.applied_until, self.logged_bytes) = (ended, 0);
+        self.metadata.applied_until = ended;
+        self.room.note_applied(seal.report.epoch);
         self.debits.forget_through(seal.report.epoch);
         let (epoch, metadata) = (seal.report.epoch, &mut self.metadata);
         metadata.undo.skip(metadata.applied() + 1..epoch);
@@ -275,17 +269,12 @@ impl<S: Store + ?Sized> Ledger<S> {
     pub fn write_spilled(&mut self, through: Epoch, rows: &ScratchRows) {
         self.spilled_through = self.spilled_through.max(Some(through));
         let sizes = rows.iter().map(|(name, value)| (name.len() + value.len()) as u64);
-        self.spilled_bytes += sizes.sum::<u64>();
+        self.room.spilled_bytes += sizes.sum::<u64>();
         self.put_scratch(rows);
     }
 
-    pub fn note_logged(&mut self, bytes: usize) {
-        self.logged_bytes += bytes as u64;
-    }
-
-    /// Whether the disk can take more parts while their seals are held up.
-    pub fn has_room_to_spill(&self) -> bool {
-        self.store.free_bytes() / SPILL_RESERVE >= self.spilled_bytes.max(self.logged_bytes)
+    pub fn measure_room(&mut self) {
+        self.room.space = self.store.space();
     }
 
     pub fn check(&self) -> Result<(), StoreError> {
@@ -344,7 +333,7 @@ impl<S: Store + ?Sized> Ledger<S> {
 
     pub fn clear_spill(&mut self) {
         (self.spilled_through, self.spilled_keys, self.subtotals) = Default::default();
-        self.spilled_bytes = 0;
+        self.room.spilled_bytes = 0;
         self.clear_scratch(&schema::SPILL);
     }
 

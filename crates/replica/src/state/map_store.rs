@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use ledgerline_protocol::Epoch;
 
-use crate::io::{BackgroundRead, Change, Fetch, Lane, Scanned, Store, StoreError, Visit};
+use crate::io::{BackgroundRead, Change, Fetch, Lane, Scanned, Space, Store, StoreError, Visit};
 
 /// It has only its newest state.
 #[derive(Default)]
@@ -56,8 +56,8 @@ impl Store for Map {
         false
     }
 
-    fn free_bytes(&self) -> u64 {
-        u64::MAX
+    fn space(&self) -> Space {
+        Space::ENDLESS
     }
 
     fn durable(&self) -> Option<Epoch> {

@@ -18,7 +18,10 @@ use super::schema::{self, Need, REPLACED, RecordRow, Stored};
 use crate::io::{Change, Rows, Store};
 
 /// The most that is kept of one epoch. A few bytes can delete a document, and must not hold up the seals.
-const REPLACED_BYTES: usize = 32 << 20;
+const REPLACED_BYTES: u64 = 32 << 20;
+
+/// Nor may they fill the disk: an epoch keeps at most this share of what is free.
+const FREE_ONE_IN: u64 = 8;
 
 /// A start goes through what is kept in strides, and gives up the earlier snapshots sooner than take more.
 const STRIDE_BYTES: usize = 64 << 10;
@@ -123,7 +126,8 @@ impl<S: Store + ?Sized> Ledger<S> {
             }
         }
         let wanted = missing.iter().map(|key| schema::keyed(schema::DATA, key.borrow().as_str()));
-        let room_bytes = REPLACED_BYTES.saturating_sub(loaded_bytes);
+        let most_bytes = (self.room.space.free_bytes / FREE_ONE_IN).min(REPLACED_BYTES);
+        let room_bytes = (most_bytes as usize).saturating_sub(loaded_bytes);
         let fetched = self.store().fetch(wanted.collect(), room_bytes)();
         if room_bytes == 0 || fetched.len() < missing.len() {
             self.undo_mut().lose_through(epoch);

@@ -11,8 +11,12 @@ use crate::context::Context;
 use crate::io::Event;
 use crate::state::page_format::Cut;
 
-/// Epochs between pages. At a megabyte a page, a terabyte takes about three weeks.
+/// Epochs between pages. At a megabyte a page, a terabyte takes about 26 days.
 const EPOCHS_PER_PAGE: u32 = 2;
+
+/// The history can grow faster than it is scrubbed. So it has a cursor of its own, and gets one page
+/// after so many of the data, or after the data's last.
+const DATA_PAGES_IN_A_ROW: u32 = 8;
 
 /// The peers that must agree against a page. A liar, an altered row and a copy of that are too few.
 const CONDEMNING: usize = VOUCH + 2;
@@ -23,6 +27,10 @@ pub(super) struct Scrub {
     first: Option<Epoch>,
     next_at: Timestamp,
     check: Option<Check>,
+    /// Where the history goes on. The data's cursor is in the store, since it must outlast restarts.
+    history: Option<Selection>,
+    /// The pages of data since the last of history.
+    data_pages: u32,
 }
 
 struct Check {
@@ -34,8 +42,25 @@ struct Check {
     next: Option<Selection>,
 }
 
-fn oldest_kept_by_all(cx: &Context, at: Epoch) -> Epoch {
-    cx.ledger.metadata().oldest.max(cx.peers.oldest_kept(at))
+impl Scrub {
+    fn take_turn(&mut self, cx: &Context, at: Epoch) -> Selection {
+        let store = cx.ledger.metadata();
+        if self.data_pages < DATA_PAGES_IN_A_ROW {
+            self.data_pages += 1;
+            let cursor = store.scrubbing.clone().filter(|it| matches!(it, Selection::Data { .. }));
+            return cursor.unwrap_or(Selection::Data { after: None });
+        }
+        self.data_pages = 0;
+        let oldest = store.oldest.max(cx.peers.oldest_kept(at));
+        match self.history.clone() {
+            None => Selection::History { epoch: oldest, row: 0 },
+            // Pruning has overtaken it, and the rows that are about to go matter least.
+            Some(Selection::History { epoch, .. }) if epoch < oldest => {
+                Selection::History { epoch: Epoch(oldest.0.midpoint(at.0)), row: 0 }
+            }
+            Some(selection) => selection,
+        }
+    }
 }
 
 impl Syncer {
@@ -48,14 +73,7 @@ impl Syncer {
         if at <= *self.scrub.first.get_or_insert(cx.ledger.applied()) {
             return;
         }
-        let oldest = oldest_kept_by_all(cx, at);
-        let selection = match cx.ledger.metadata().scrubbing.clone() {
-            None => Selection::Data { after: None },
-            Some(Selection::History { epoch, .. }) if epoch < oldest => {
-                Selection::History { epoch: oldest, row: 0 }
-            }
-            Some(selection) => selection,
-        };
+        let selection = self.scrub.take_turn(cx, at);
         let (us, query) = (Party::Replica(cx.me), PageQuery { at, selection });
         // If it cannot be had now, it is tried again at the next turn.
         let _ = self.order_page(cx, us, query.clone(), Purpose::Scrub(query));
@@ -63,14 +81,6 @@ impl Syncer {
 
     /// Asks our peers about a page that we have cut.
     pub(super) fn compare_page(&mut self, cx: &mut Context, query: PageQuery, page: Cut) {
-        let next = match query.selection {
-            _ if page.more => page.rest,
-            Selection::Data { .. } => {
-                Some(Selection::History { epoch: oldest_kept_by_all(cx, query.at), row: 0 })
-            }
-            _ => None,
-        };
-
         // The first to agree with us may be the liar. The rest are asked only if those two do not.
         let tag = self.fresh_tag();
         let asked_all = self.scrub.check.is_some();
@@ -80,7 +90,7 @@ impl Syncer {
         for peer in peers.into_iter().cycle().skip(turn).take(count) {
             cx.effects.tell(peer, Peer::WantPage { tag, query: query.clone(), full: false });
         }
-        let (ours, theirs) = (page.digest, Tally::default());
+        let (ours, theirs, next) = (page.digest, Tally::default(), page.rest);
         self.scrub.check = Some(Check { tag, query, ours, theirs, asked_all, next });
     }
 
@@ -100,7 +110,16 @@ impl Syncer {
         };
         if check.theirs.count(|theirs| *theirs == check.ours) >= VOUCH {
             cx.events.note(Event::PageScrubbed);
-            cx.ledger.set_scrubbing(self.scrub.check.take().and_then(|check| check.next));
+            match (&check.query.selection, check.next.take()) {
+                (Selection::History { .. }, next) => self.scrub.history = next,
+                (_, next) => {
+                    if next.is_none() {
+                        self.scrub.data_pages = DATA_PAGES_IN_A_ROW;
+                    }
+                    cx.ledger.set_scrubbing(next);
+                }
+            }
+            self.scrub.check = None;
         } else if check.theirs.agreed_by(CONDEMNING).is_some() {
             cx.ledger.condemn("four peers agree on a page that differs from ours");
         } else if digest != Some(check.ours) && !std::mem::replace(&mut check.asked_all, true) {

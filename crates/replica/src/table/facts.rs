@@ -37,7 +37,10 @@ impl Table {
         assert!(entry.header.is_some() || !fact.needs_header(), "{fact:?} takes the header");
         let part = entry.part.clone().filter(|_| fact.needs_part() && !entry.part_logged);
         entry.part_logged |= part.is_some();
-        cx.ledger.note_logged(part.as_ref().map_or(0, |part| part.bytes()));
+        if let Some(part) = &part {
+            let epoch = cx.epoch_of(entry.stamp);
+            cx.ledger.room.note_logged(epoch, part);
+        }
         let header = entry.header.as_ref().filter(|_| !entry.header_logged).cloned();
         entry.header_logged |= header.is_some();
         let name = header.map_or(Name::Stamp(entry.stamp), Name::Header);
@@ -100,6 +103,7 @@ impl Table {
         }
         if let Some(part) = entry.part.as_ref().filter(|_| fact.is_commit()) {
             cx.ledger.note_commit(stamp, part);
+            entry.header.iter().for_each(|it| cx.ledger.room.note_commit(it.author(), part));
             entry.weigh(cx);
         }
         let (lock, was_waiting) = (entry.due_lock(), could_vote && entry.part.is_some());

@@ -188,6 +188,10 @@ impl Voter {
             entry.pending.abstains = cx.is_short_of_disk().then_some(Reason::NoRoom);
             self.abstained.insert(stamp);
             table.set_lock(cx, handle, Lock::None);
+        } else if !cx.ledger.room.takes(&part) {
+            cx.events.note(Event::NoRoom);
+            entry.pending.abstains = Some(Reason::NoRoom);
+            table.set_lock(cx, handle, Lock::None);
         } else if cx.may_speak_of(stamp) {
             judge(cx, table, Case { handle, header: &header, part: &part });
         }

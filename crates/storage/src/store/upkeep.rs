@@ -8,11 +8,17 @@
 //! 2. and 3. The blob file grows old. From then on, any compaction that meets a live document of it
 //!    copies that out.
 //! 4. All tables have been merged again, so the file is deleted.
+//!
+//! A merge frees nothing until it ends. So it copies out of only as many files as half of the disk's
+//! room would hold. The less room there is, the more often all tables are merged.
 
 use std::fs;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use rocksdb::{Cache, DB, properties};
+
+use super::space::Gauge;
 
 /// The cache of an empty store, and what it gains for each key: a filter takes 10 bits of it.
 pub const LEAST_CACHE_BYTES: usize = 64 << 20;
@@ -23,23 +29,29 @@ const CACHE_BYTES_FOR_A_KEY: usize = 2;
 pub const DEFAULT_CACHE_BYTES: usize = 1 << 30;
 
 /// The ages of the files are looked at this many times in the time for removal.
-const LOOKS: u32 = 1_000;
+const LOOKS: u32 = 40_000;
 
-/// While over half of the blob files' bytes are dead, this oldest share is collected at any age.
-const SHARE_WHEN_WASTEFUL: f64 = 0.25;
+/// While the blob files' dead bytes are more than their live ones, or than the disk's room, one file in so many
+/// is collected at any age.
+const COLLECTED_ONE_IN: usize = 4;
+
+/// The most merges of all tables in a quarter of the time for removal. The disk keeps enough room for that.
+const MOST_MERGES: u64 = 128;
+
+/// A blob file is collected whole, so one merge must have room for it.
+const BLOB_FILE_BYTES: RangeInclusive<u64> = 16 << 20..=256 << 20;
 
 pub struct Upkeep {
     cache: Cache,
     most_cache_bytes: usize,
     removal: Duration,
-    /// When the files were last looked at, and the share of them that was old.
-    old: Option<(Instant, f64)>,
-    collected_share: f64,
+    blobs: Option<Blobs>,
+    settings: Vec<(&'static str, String)>,
 }
 
 impl Upkeep {
     pub fn new(cache: Cache, most_cache_bytes: usize, removal: Duration) -> Upkeep {
-        Upkeep { cache, most_cache_bytes, removal, old: None, collected_share: 0.0 }
+        Upkeep { cache, most_cache_bytes, removal, blobs: None, settings: Vec::new() }
     }
 
     pub fn size_cache(&mut self, rocks: &DB) -> Result<(), rocksdb::Error> {
@@ -49,31 +61,62 @@ impl Upkeep {
         Ok(())
     }
 
-    pub fn tend(&mut self, rocks: &DB) -> Result<(), rocksdb::Error> {
+    pub fn tend(&mut self, rocks: &DB, gauge: &Gauge) -> Result<(), rocksdb::Error> {
         self.size_cache(rocks)?;
-        let bytes = |name: &str| rocks.property_int_value(name).map(Option::unwrap_or_default);
-        let is_wasteful = bytes("rocksdb.live-blob-file-garbage-size")?
-            > bytes("rocksdb.live-blob-file-size")? / 2;
-        self.old.take_if(|(looked, _)| looked.elapsed() > self.removal / LOOKS);
-        let look = || (Instant::now(), share_older_than(rocks, self.removal / 2));
-        let (_, old) = *self.old.get_or_insert_with(look);
-        let share = if is_wasteful { old.max(SHARE_WHEN_WASTEFUL) } else { old };
-        if share != std::mem::replace(&mut self.collected_share, share) {
-            rocks.set_options(&[("blob_garbage_collection_age_cutoff", &share.to_string())])?;
+        let count = |name: &str| rocks.property_int_value(name).map(Option::unwrap_or_default);
+        let (bytes, room_bytes) = (count("rocksdb.live-blob-file-size")?, gauge.room_bytes(rocks));
+        let is_wasteful = count("rocksdb.live-blob-file-garbage-size")? > room_bytes.min(bytes / 2);
+        self.blobs.take_if(|blobs| blobs.seen.elapsed() > self.removal / LOOKS);
+        let blobs = self.blobs.get_or_insert_with(|| Blobs::of(rocks, self.removal / 2));
+        let at_any_age = if is_wasteful { blobs.sums.len() / COLLECTED_ONE_IN } else { 0 };
+        let fitting = blobs.sums.partition_point(|sum| *sum <= room_bytes / 2);
+        // RocksDB takes a share of the files, and rounds down.
+        let share = match blobs.old.max(at_any_age).min(fitting) {
+            0 => 0.0,
+            files => (files as f64 + 0.5) / count("rocksdb.num-blob-files")? as f64,
+        };
+        let merges = bytes.div_ceil(room_bytes / 2 + 1).next_power_of_two().min(MOST_MERGES);
+        let file_bytes = (bytes / MOST_MERGES / 2).next_power_of_two();
+        let file_bytes = file_bytes.clamp(*BLOB_FILE_BYTES.start(), *BLOB_FILE_BYTES.end());
+        let period_s = ((self.removal / 4).as_secs() / merges).max(1);
+        let settings = vec![
+            ("blob_garbage_collection_age_cutoff", share.min(1.0).to_string()),
+            ("periodic_compaction_seconds", period_s.to_string()),
+            ("blob_file_size", file_bytes.to_string()),
+        ];
+        if settings != self.settings {
+            rocks.set_options(&Vec::from_iter(settings.iter().map(|(name, it)| (*name, &**it))))?;
+            self.settings = settings;
         }
         Ok(())
     }
 }
 
-/// Of the blob files, by their number, which is how RocksDB counts. It rounds down.
-fn share_older_than(rocks: &DB, age: Duration) -> f64 {
-    let (mut old, mut all) = (0.0, 0.0);
-    for file in fs::read_dir(rocks.path()).into_iter().flatten().flatten() {
-        if file.path().extension().is_some_and(|extension| extension == "blob") {
-            let written = file.metadata().and_then(|metadata| metadata.modified());
-            old += f64::from(written.is_ok_and(|it| it.elapsed().is_ok_and(|it| it > age)));
-            all += 1.0;
+/// The blob files, oldest first.
+struct Blobs {
+    seen: Instant,
+    /// The size of each, together with all before it.
+    sums: Vec<u64>,
+    /// How many are old.
+    old: usize,
+}
+
+impl Blobs {
+    fn of(rocks: &DB, old_from: Duration) -> Blobs {
+        let describe = |file: fs::DirEntry| {
+            let number: u64 = file.file_name().to_str()?.strip_suffix(".blob")?.parse().ok()?;
+            let metadata = file.metadata().ok()?;
+            let is_old = metadata.modified().ok()?.elapsed().is_ok_and(|age| age > old_from);
+            Some((number, metadata.len(), is_old))
+        };
+        let files = fs::read_dir(rocks.path()).into_iter().flatten().flatten();
+        let mut files = Vec::from_iter(files.filter_map(describe));
+        files.sort_unstable();
+        let mut blobs = Blobs { seen: Instant::now(), sums: Vec::new(), old: 0 };
+        for (_, bytes, is_old) in files {
+            blobs.sums.push(blobs.sums.last().unwrap_or(&0) + bytes);
+            blobs.old += usize::from(is_old);
         }
+        blobs
     }
-    if old == 0.0 { 0.0 } else { f64::min((old + 0.5) / all, 1.0) }
 }

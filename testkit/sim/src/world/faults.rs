@@ -166,7 +166,12 @@ impl World {
 
     /// Has its disk say that it can take only so much more, until it next loses power.
     pub fn leave_room(&mut self, replica: ReplicaId, bytes: u64) {
-        self.node(replica).store.leave_room(bytes);
+        self.node(replica).store.leave_room(bytes, 0);
+    }
+
+    /// Leaves its disk only what is kept for transactions that add no data.
+    pub fn leave_only_the_reserve(&mut self, replica: ReplicaId) {
+        self.node(replica).store.leave_room(16 << 20, 16 << 20);
     }
 
     /// Crashes `replica`, and damages its store in a way that the store detects.

@@ -6,7 +6,9 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use ledgerline_protocol::Epoch;
-use ledgerline_replica::{BackgroundRead, Change, Fetch, Lane, Scanned, Store, StoreError, Visit};
+use ledgerline_replica::{
+    BackgroundRead, Change, Fetch, Lane, Scanned, Space, Store, StoreError, Visit,
+};
 use ledgerline_sim::MemoryStore;
 // It takes the place of the system's allocator, as in a server.
 use mimalloc as _;
@@ -84,7 +86,7 @@ impl Store for MeteredStore {
         fetch(keys: Vec<Vec<u8>>, room_bytes: usize) -> Fetch;
         read_in_background(at: Epoch, lane: Lane, read: BackgroundRead);
         is_behind() -> bool;
-        free_bytes() -> u64;
+        space() -> Space;
         durable() -> Option<Epoch>;
         check() -> Result<(), StoreError>;
     }

@@ -10,6 +10,7 @@ mod beacons;
 mod dear_reads;
 mod empty_epochs;
 mod evidence;
+mod full_disks;
 mod hand_overs;
 mod hearsay;
 mod held_up;

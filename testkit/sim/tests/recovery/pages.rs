@@ -267,6 +267,38 @@ fn the_scrub_finds_a_flipped_bit_in_a_document() {
     world.settle();
 }
 
+/// The history grows by about a megabyte a second, and the scrub takes one in two seconds.
+#[test]
+fn the_scrub_returns_to_the_data_while_the_history_outgrows_it() {
+    let mut world = World::new(Setup::default());
+    let [_, r, ..] = cast();
+    save(&mut world, KEY, "saved");
+    let pages = Rc::new(Cell::new([0, 0]));
+    let counted = pages.clone();
+    world.rule(move |packet| {
+        if let Some(Peer::WantPage { query, .. }) = packet.peer().filter(|_| packet.is_from(r)) {
+            let mut counts = counted.get();
+            counts[usize::from(matches!(query.selection, Selection::History { .. }))] += 1;
+            counted.set(counts);
+        }
+        Fate::Pass
+    });
+    let (padding, began) = ("x".repeat(200), world.now());
+    for turn in 0.. {
+        let keys = (0..800).map(|number| format!("rec/r0/g/{turn}-{number}{padding}"));
+        let writes = keys.map(|key| (key.into(), Write::Delete)).collect();
+        let submission = world.build(AUTHOR, &Draft { writes, ..Draft::default() });
+        assert_saved(&world.commit(&submission));
+        world.run_for(ms(150));
+        if world.now() < began + ms(12_000) {
+            pages.set([0, 0]);
+        } else if world.now() > began + ms(24_000) {
+            break;
+        }
+    }
+    assert!(pages.get().iter().all(|count| *count > 0), "data and history: {:?}", pages.get());
+}
+
 #[test]
 fn a_copy_ends_though_its_only_two_sources_have_pruned_unequally() {
     let mut setup = Setup::default();

@@ -1,0 +1,60 @@
+//! How much of the disk is the store's own, and how much it can offer.
+//!
+//! ```text
+//! | its files | yet to be flushed | to merge the tables | slack | reserve | for new data |
+//!                                                       |<------------- room ------------>|
+//!                                                               |<-------- free --------->|
+//! ```
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use ledgerline_replica::Space;
+use rocksdb::{DB, properties};
+
+/// The slack is for collecting blob files, and for what even an idle replica writes until that has been done.
+/// It and the reserve each grow by this share of the store.
+const KEPT_ONE_IN: u64 = 64;
+const LEAST_SLACK_BYTES: u64 = 48 << 20;
+const LEAST_RESERVE_BYTES: u64 = 16 << 20;
+
+/// The backlog and the memtables hold no more.
+const MOST_UNFLUSHED_BYTES: u64 = 256 << 20;
+
+#[derive(Default)]
+pub struct Gauge {
+    table_bytes: AtomicU64,
+    blob_bytes: AtomicU64,
+    /// Written since the last flush began, after which the two above were measured.
+    newer_bytes: AtomicU64,
+}
+
+impl Gauge {
+    pub fn note_write(&self, bytes: usize) {
+        self.newer_bytes.fetch_add(bytes as u64, Relaxed);
+    }
+
+    /// Measures the files after a `flush` of all that has been written, and says whether that has worked.
+    pub fn measure_after(&self, rocks: &DB, flush: impl FnOnce() -> bool) -> bool {
+        let (flushed_bytes, has_worked) = (self.newer_bytes.load(Relaxed), flush());
+        let bytes = |name: &str| rocks.property_int_value(name).ok().flatten().unwrap_or(0);
+        self.table_bytes.store(bytes(properties::LIVE_SST_FILES_SIZE.as_str()), Relaxed);
+        self.blob_bytes.store(bytes("rocksdb.live-blob-file-size"), Relaxed);
+        self.newer_bytes.fetch_sub(flushed_bytes, Relaxed);
+        has_worked
+    }
+
+    /// What is unflushed may all go to tables, which need room twice. A disk that cannot say will fail the next write.
+    pub fn room_bytes(&self, rocks: &DB) -> u64 {
+        let disk = rustix::fs::statvfs(rocks.path());
+        let unused = disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize));
+        let unflushed = self.newer_bytes.load(Relaxed).min(MOST_UNFLUSHED_BYTES);
+        unused.saturating_sub(self.table_bytes.load(Relaxed) + 2 * unflushed)
+    }
+
+    pub fn space(&self, rocks: &DB) -> Space {
+        let used_bytes = self.table_bytes.load(Relaxed) + self.blob_bytes.load(Relaxed);
+        let share = used_bytes / KEPT_ONE_IN;
+        let free_bytes = self.room_bytes(rocks).saturating_sub(LEAST_SLACK_BYTES + share);
+        Space { used_bytes, free_bytes, reserve_bytes: LEAST_RESERVE_BYTES + share }
+    }
+}
