@@ -98,3 +98,9 @@ A search for the highest rate that holds; distant regions; `make matrix`; and an
 |---|---|---|
 | Five votes, eefea63 | Held 12,000 a second. It had [bugs](bugs/README.md) that could stop a shard or give a wrong answer | [Its results](five-vote-results.md), and [60,000 on 96 machines](../docs/fleet.md#what-has-been-measured) |
 | [Six votes](bugs/37-ties.md) and [witnesses](bugs/83-disk-under-a-second-old.md), 155bf08 | Held 2,500 for 15 s in three runs of three, 5,000 in two, and saved 88 to 92% of 10,000 | [What the fixes cost](bugs/cost.md), and [its matrix](promise-runs.md#the-matrix-at-6afe86e) |
+
+## The attack had gone blunt
+
+**All the figures above are of an attack that shard verdicts had made weaker.** Six of the benchmark's eleven attacks stall a transaction on one busy key. That touches one shard, whose verdict is now the outcome, so the key
+was free again in three hops whatever its author did. We found it through a test that passed only now and then: it expects a finisher to start, and of 41 stalled transactions, 0 to 9 had one, by accident.
+Those transactions now also read from a second shard, and the same run starts 89 to 103 finishers. The test is unchanged.

@@ -7,10 +7,11 @@ use std::time::Duration;
 use anyhow::Result;
 use foldhash::HashSet;
 use futures::future::{join_all, try_join_all};
-use ledgerline_adversary::{Campaign, Misbehaviour};
+use ledgerline_adversary::{Campaign, Misbehaviour, open_key};
 use ledgerline_client::{Client, Commit, Error, Key, Options, Saved, Transaction};
 use ledgerline_harbor as harbor;
 use ledgerline_history::Operation;
+use ledgerline_protocol::ShardId;
 use tokio::task::JoinSet;
 
 use super::hostile::Command;
@@ -305,10 +306,14 @@ async fn replay(transaction: &Transaction, id: u64, steps: &[Vec<Operation>]) ->
 }
 
 /// Writes a record back as it is, so that honest work on it stays valid. Reads a counter, which is
-/// the only way to conflict with adds.
+/// the only way to conflict with adds. It also reads from the next shard, since the verdict of a
+/// lone shard is the outcome, and would free the key whatever its author did.
 async fn contend(transaction: &Transaction, key: &str) -> Result<(), Error> {
-    let key = Key::from(key);
-    if transaction.client().charter().locate(&key)?.kind().is_counter() {
+    let (key, charter) = (Key::from(key), transaction.client().charter());
+    let place = charter.locate(&key)?;
+    let next = ShardId((place.shard.0 + 1) % charter.shards().len() as u16);
+    transaction.get(open_key(&charter, next, "anchor")).await?;
+    if place.kind().is_counter() {
         transaction.counter(key).await?;
     } else if let Some(value) = transaction.get(&key).await? {
         transaction.put(key, value);
