@@ -312,7 +312,7 @@ async fn contend(transaction: &Transaction, key: &str) -> Result<(), Error> {
     let (key, charter) = (Key::from(key), transaction.client().charter());
     let place = charter.locate(&key)?;
     let next = ShardId((place.shard.0 + 1) % charter.shards().len() as u16);
-    transaction.get(open_key(&charter, next, "anchor")).await?;
+    transaction.get(open_key(charter, next, "anchor")).await?;
     if place.kind().is_counter() {
         transaction.counter(key).await?;
     } else if let Some(value) = transaction.get(&key).await? {
