@@ -76,9 +76,12 @@ impl Connection {
             .stream
             .read(scratch, |data| self.inbox.feed(data, frames).map_err(Fault::Rejecting));
         *charge += (frames.len() - before + self.stream.take_record_count()) * MESSAGE_CHARGE_BYTES;
-        let Some(count) = read? else {
-            return self.write_error.take().map_or(Ok(0), |error| Err(error.into()));
-        };
+        // The kernel reports an error only once, so after a write has had it a read finds a plain end.
+        let is_over = matches!(read, Ok(None) | Err(Fault::Closed));
+        if let Some(error) = self.write_error.take_if(|_| is_over) {
+            return Err(error.into());
+        }
+        let count = read?.unwrap_or(0);
         *charge += count;
         Ok(count)
     }

@@ -60,6 +60,20 @@ fn a_replicas_dead_connections_are_not_waited_for_one_after_another() {
     assert!(is_found_down(&mut server, DEAD_AFTER * 6 / 5, talk));
 }
 
+/// The kernel tells only the first call that meets the error, and a read then finds a plain end.
+#[test]
+fn nor_are_they_when_a_write_is_the_first_to_learn_of_the_silence() {
+    let mut server = Node::server();
+    let streams = [0, 1].map(|tag| connect(&mut server, tag));
+    forget(&streams[1]);
+    for pause in [DEAD_AFTER * 3 / 2, Duration::ZERO] {
+        talk(&mut server);
+        server.endpoint.flush();
+        std::thread::sleep(pause);
+    }
+    assert!(is_found_down(&mut server, DEAD_AFTER, |_| ()));
+}
+
 #[test]
 fn an_idle_connection_is_found_dead_as_soon_as_a_busy_one() {
     let mut server = Node::server();
