@@ -42,7 +42,10 @@ So where every core is full, the limit may hold back the large members too soon.
 In the simulator, replicas serve 250 parts a second, and 600 are offered for 20 s. About 260 a second are saved, counting those that end later, and none is unknown.
 
 **Our wrong guess** was that a shard's distance could drift up at 5 ms a second as before. Over 20 s the queue then became distance: the median grew from 470 to 900 ms, and 5 s after the
-end a call still took 313 ms. Drifting only at a limit of 1 gave 68 ms, but by reasoning would leave a limit near 1 for good after a route had grown longer. Dividing the drift by the limit gives 173 ms.
+end a call still took 313 ms. Drifting only at a limit of 1 gave 68 ms, but by reasoning would leave a limit near 1 for good after a route had grown longer. Dividing the drift by the limit gave 173 ms,
+and then 314 beside later replicas, which failed the test. Dividing by its square, at 5.7 ms a second, gave 98 to 312 ms over nine seeds. So the drift was not the main cause: the lines held 2 s of
+calls when the overload ended, and those took all the spare capacity. A new call now waits half as long while its shard is shedding, which gives 47 to 98 ms over 13 seeds. The runs on real processes
+above were made before that.
 
 **The bulk load** of 100 calls of 500 KB beside a flood now goes one at a time, each in 1.3 to 2.4 s. On 4 cores its test fails before it counts them, since another member pauses for 1.1 to 1.5 s.
 With that assertion taken out for the occasion, one run of seven left one outcome unknown. Its cause was not seen.

@@ -15,9 +15,9 @@ const QUEUEING: Duration = Duration::from_millis(150);
 pub(super) const HEADROOM: u32 = 32;
 
 /// A shard's distance is its quickest round trip. Routes change, so it grows by one part in so many of the time
-/// that passes, divided by the limit: the more we send, the likelier that a delay is our own queue. It is
-/// bounded, since an overload may last.
-const DISTANCE_DRIFT: f64 = 200.0;
+/// that passes, divided by the square of the limit: the more we send, the likelier that a delay is our own
+/// queue. It is bounded, since an overload may last.
+const DISTANCE_DRIFT: f64 = 175.0;
 const FARTHEST: Duration = Duration::from_millis(500);
 
 /// For how long an answer, or the shedding of a request, says something about the present.
@@ -63,7 +63,7 @@ impl Default for Gate {
 }
 
 impl Gate {
-    fn is_stalled(&self, now: Timestamp) -> bool {
+    pub fn is_stalled(&self, now: Timestamp) -> bool {
         self.used > 0 && now.since(self.silent_since) >= RECENT
     }
 
@@ -99,7 +99,7 @@ impl Gate {
     /// Notes a round trip, and returns its slack. Quick reads gain nothing while commits are slow.
     pub fn time(&mut self, trip: Trip, took: Duration, now: Timestamp) -> f64 {
         let latest = &mut self.latest[trip as usize];
-        let drift = |it: Sample| now.since(it.at).div_f64(DISTANCE_DRIFT * self.limit);
+        let drift = |it: Sample| now.since(it.at).div_f64(DISTANCE_DRIFT * self.limit.powi(2));
         let known = latest.map_or(FARTHEST, |it| it.distance + drift(it));
         let sample = Sample { at: now, took, distance: known.min(FARTHEST).min(took) };
         *latest = Some(sample);

@@ -81,6 +81,13 @@ struct Shard {
     new: Line,
 }
 
+impl Shard {
+    /// Whether calls are being shed although it answers. A stall may be just about to end.
+    fn is_overloaded(&self, now: Timestamp) -> bool {
+        now.since(self.new.shed_at) < RECENT && !self.gate.is_stalled(now)
+    }
+}
+
 struct Waiter<T> {
     request: T,
     demand: Demand,
@@ -117,9 +124,15 @@ impl<T> Limit<T> {
 
     pub fn request(&mut self, request: T, mut demand: Demand, now: Timestamp) {
         demand.has_begun |= self.admitted == Some(demand.call);
-        // A new call keeps a third of its time, for the requests that follow its first.
-        let kept = if demand.has_begun { Duration::ZERO } else { demand.send_by.since(now) / 3 };
-        let until = demand.send_by - kept;
+        // A new call keeps a third of its time, for the requests that follow its first. In a standing overload
+        // it keeps two, since whatever is in line at the end of that prolongs it.
+        let thirds = match demand.has_begun {
+            true => 0,
+            false => {
+                1 + u32::from(demand.shards.iter().any(|it| self.shard(*it).is_overloaded(now)))
+            }
+        };
+        let until = demand.send_by - demand.send_by.since(now) / 3 * thirds;
         self.enter(request, demand, until, 1.0, now);
     }
 
