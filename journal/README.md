@@ -139,5 +139,6 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [A simulator that assumes the worst, and what it found](simulator.md)
 - [Checking histories](checking-histories.md)
 - [Earlier runs of the check from outside](promise-runs.md)
+- [Were the restaged tests as strict?](restaged-tests.md)
 - [A local cluster that leaves nothing behind](local-cluster.md)
 - [The benchmark's generators, audit and attackers](benchmark.md)

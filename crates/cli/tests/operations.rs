@@ -150,11 +150,7 @@ async fn only_the_read_log_names_a_patient_and_it_says_who_read_what() {
     ];
     moving.iter().for_each(|name| eventually(name, || metric(&address, name) > Some(0.0)));
     for said in [get(&address, "/metrics").1, cluster.log(watched)] {
-        assert!(
-            !said.contains(&claim.patient)
-                && !said.contains("procedures=")
-                && !said.contains("the bill"),
-            "{said}"
-        );
+        let secrets = [PATIENT, &claim.patient, "procedures=", "the bill"];
+        assert!(!secrets.iter().any(|secret| said.contains(secret)), "{said}");
     }
 }

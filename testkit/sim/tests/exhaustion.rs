@@ -49,6 +49,10 @@ fn votes_cast(world: &World) -> [usize; 2] {
     [yes + no, throttled]
 }
 
+fn looked_at(world: &World) -> usize {
+    votes_cast(world)[0] - votes_cast(world)[1]
+}
+
 /// Sends one replica all the requests at once, and counts the refusals and votes that turn one away.
 fn turned_away(world: &mut World, requests: Vec<Request>) -> usize {
     let (seen, [_, throttled]) = (world.inbox(raw(HOSTILE)).len(), votes_cast(world));
@@ -80,6 +84,24 @@ fn checking_a_members_reads_is_work_that_it_pays_for() {
         let requests = (0..100).map(|_| prepare(world.build(HOSTILE, &draft))).collect();
         let checked = 100 - turned_away(&mut world, requests);
         assert!(checked <= 20 * long_ticks(&world), "{checked} were checked");
+
+        // It pays with its turn. All of its parts are stale, so the first yes is to the honest one behind them.
+        let yes = |world: &World| world.count(replica(0, 0), Event::VotedCommit);
+        let before = (yes(&world), looked_at(&world));
+        let honest = writing(["rec/r0/other/1".into()], &Write::Delete);
+        for (author, draft) in [(HOSTILE, &draft); 100].into_iter().chain([(HONEST, &honest)]) {
+            let ts = world.now() + ms((author == HONEST).into());
+            let request = prepare(world.build_at(author, draft, ts));
+            world.send(raw(author), replica(0, 0), request);
+        }
+        let is_voted_on = (0..2_000).any(|_| {
+            world.run_for(Duration::from_micros(10));
+            yes(&world) > before.0
+        });
+        let ahead = looked_at(&world) - before.1;
+        assert!(is_voted_on && ahead <= 20, "{ahead} were checked before the honest part");
+        world.run_for(ms(20));
+
         let reads = [(key(0), world.get(HONEST, key(0)).version())].into();
         save(&mut world, HONEST, &Draft { reads, ..Draft::default() });
         world.settle();
@@ -114,7 +136,6 @@ fn served_to_a_crowd(
     each: usize,
     request: impl Fn(&mut World, MemberId) -> Request,
 ) -> usize {
-    let looked_at = |world: &World| votes_cast(world)[0] - votes_cast(world)[1];
     let before = looked_at(world);
     let (answered_first, mut answered) = (Rc::new(Cell::new(0)), 0);
     let noted = answered_first.clone();
@@ -170,6 +191,10 @@ fn attack_48_a_crowd_makes_a_tick_long_with_large_values() {
     let request = Request::Read { tag: 0, query, full: false };
     let served = served_to_a_crowd(&mut world, 8, |_, _| request.clone());
     assert!((1..200).contains(&served), "{served}");
+    for member in crowd() {
+        let mut replies = world.inbox(raw(member)).iter().filter_map(|it| it.reply());
+        assert!(replies.any(|it| matches!(it, Reply::Answer { .. })), "{member:?} got no answer");
+    }
 }
 
 #[test]
@@ -236,7 +261,7 @@ fn the_work_of_queueing_a_part_is_not_charged_to_the_next_author() {
         let key = format!("rec/r0/other/{}", member.0).into();
         save(&mut world, HONEST, &writing([key], &Write::Delete));
     }
-    assert!(world.count(replica(0, 0), Event::Waited) > 1);
+    assert!(world.count(replica(0, 0), Event::Waited) >= 5);
 
     // The same within one tick, in which the waiters use up the time for large jobs.
     let (began, mut writes) = (world.now() - ms(1), Vec::new());

@@ -382,3 +382,63 @@ impl Drop for Driver {
         self.running.drain().for_each(|(_, it)| it.end(Err(Outage::Stopped.into()), now()));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_commit::Breadth;
+    use ledgerline_protocol::{Query, Reply, ShardId, Target};
+    use ledgerline_samples::{charter, key, payment, replica};
+
+    use super::*;
+    use crate::control::{Caller, Trip};
+
+    const LONG: Duration = Duration::from_secs(600);
+
+    /// One job fills shard 0's limit, and `start`s a task that the replicas say they are keeping.
+    fn assert_makes_way(start: fn(&mut Session) -> Tag, kept: fn(Tag) -> Reply) {
+        let chain = Arc::new(SharedChain::new(charter().clone()));
+        let mut driver = Driver::new(&chain, &Arc::default(), &Arc::default(), &key("m0")).unwrap();
+        let ((_, mut queue), mut commands) = (mpsc::unbounded_channel(), Vec::new());
+        let _callers = [(0, start), (1, read)].map(|(call, start)| {
+            let demand = Demand {
+                caller: Caller::default(),
+                call,
+                has_begun: false,
+                trip: Trip::Read,
+                shards: [ShardId(0)].into_iter().collect(),
+                bytes: 1 << 20,
+                send_by: now() + LONG,
+                decide_by: Timestamp::NEVER,
+            };
+            let start: Start = Box::new(move |session, _| Ok((start(session), None)));
+            let (reply, caller) = oneshot::channel();
+            commands.push(Command::Run(Job { start, reply }, Some(demand)));
+            caller
+        });
+        driver.step(&mut queue, &mut commands);
+        let tag = *driver.running.keys().next().unwrap();
+        let seen = [0, 1, 2, 3, 4, 5].map(|seat| {
+            driver.session.receive(replica(0, seat), kept(tag));
+            driver.step(&mut queue, &mut commands);
+            (driver.running.len(), driver.running[&tag].waited_for_key)
+        });
+        assert_eq!(seen[0], (1, false), "the first may be a liar");
+        assert_eq!(seen[5], (2, true));
+    }
+
+    fn read(session: &mut Session) -> Tag {
+        let query = Query { target: Target::Key("note/r0/m0/1".into()), at: None };
+        session.read(query, Breadth::Narrow, now() + LONG)
+    }
+
+    #[tokio::test]
+    async fn a_read_that_waits_for_a_key_gives_its_permit_to_others() {
+        assert_makes_way(read, |tag| Reply::Parked { tag });
+    }
+
+    #[tokio::test]
+    async fn a_commit_that_waits_for_a_key_gives_its_permit_to_others() {
+        let blocked = |_| Reply::Blocked { id: payment().header.id(), by: None };
+        assert_makes_way(|session| session.commit(payment(), now() + LONG), blocked);
+    }
+}

@@ -111,3 +111,23 @@ impl Slots {
         self.pieces.iter().map(HashTable::capacity).sum()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::schema::Need;
+
+    #[test]
+    fn keys_with_one_hash_are_kept_apart() {
+        let (mut slots, mut rows) = (Slots::default(), RowCache::default());
+        let [a, b] = [b"a", b"b"].map(|key| rows.push(key, None, Need::Whole));
+        let targets = Targets(&Holders::default(), &LastWrites::default(), &rows);
+        // No such pair can be found, so the slot of one key is given the hash of the other.
+        let rival = Slot { hash: slots.hash(b"b"), row: a, ..Slot::default() };
+        slots.pieces[piece_of(rival.hash)].insert_unique(rival.hash, rival, |slot| slot.hash);
+
+        assert_eq!(slots.get(b"b", targets).row, Position::default());
+        assert_eq!(std::mem::replace(&mut slots.entry(b"b", targets).row, b), Position::default());
+        assert_eq!(slots.get(b"b", targets).row, b);
+    }
+}

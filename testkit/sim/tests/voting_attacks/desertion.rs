@@ -62,6 +62,7 @@ fn a_member_that_keeps_abandoning_is_refused_without_state_and_comes_back() {
     // That is its quota, once in every half second.
     let admitted = world.count(only, Event::VotedCommit);
     assert!(admitted <= 2 * 2_049, "{admitted}");
+    assert_eq!(world.count(only, Event::PartRefused), 20_000 - admitted);
     assert_eq!(world.health(only).transactions, admitted);
     world.run_for(ms(2_000));
     world.run(ATTACKER, draft([], [(X, put("reformed"))]));

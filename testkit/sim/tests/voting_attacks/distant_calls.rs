@@ -281,10 +281,11 @@ fn two_updates_a_second_of_a_much_read_record_are_saved_at_a_distance() {
 #[test]
 #[should_panic(expected = "bug 64:")]
 fn a_much_read_record_is_read_and_updated_at_a_distance_while_other_readers_desert() {
-    for saved in (0..8).map(|draw| much_read(12, draw)) {
+    let draws = Vec::from_iter((0..8).map(|draw| much_read(12, draw)));
+    for saved in &draws {
         assert!(saved[0] >= 0.75 && saved[1] >= 0.4, "{saved:?} is worse than the known bug");
-        assert!(saved.iter().all(|share| *share >= 0.995), "bug 64: {saved:?} were saved");
     }
+    assert!(draws.iter().flatten().all(|share| *share >= 0.995), "bug 64: {draws:?} were saved");
 }
 
 /// Each call updates two records, by Zipf's law, and the hottest has 100 updates a second. Hostile members make
