@@ -172,3 +172,32 @@ Commits 8ae973b0 and ff50913a. The second only adds a test.
 - **The random tests are stricter** in what they assert, since a doubt no longer excuses an amount. They no longer draw a share that only `eligible` gives, which died with its
   mechanism. Their models of a refusal and a doubt restate the reader's own rules, so they cannot show that those rules are right.
 - **One assertion was lost:** that `claim submit --document` accepts a response for the same patient. Tried by hand, it does, and pays $200.
+
+## The fourth pass: whole public files were right, and stays and FHIR shares were not
+
+Another independent check, against `ledgerline dev` at 708c03c8, with each amount worked out first. **It got wrong amounts.**
+
+Nine public files were submitted whole, with their parties mapped by the directory: four secondary 837Ps, one primary 837I (given an envelope), and four primary Claims from HL7's examples.
+None gave a wrong amount. Three were refused with their cause: two secondary ones do not say what the first plan ruled, and the 837I miscounts its segments, and is priced rightly once that is mended.
+No sound public secondary 837I or secondary FHIR Claim was found, so those are still tried only by hand.
+
+Of 58 cases by hand, aimed at stays and at the third pass's mends, 21 were wrong:
+
+| case | right | came out | how likely | cause |
+|---|---|---|---|---|
+| only the day of discharge is uncovered: an ancillary line, two rooms, a room in `UN`, or one dated at the discharge (7 cases) | $4,500, $6,000 | $4,000, denied | ordinary at a month's end | each line looked for the discharge by itself |
+| a room in `UN`, or with no unit, dated at the admission, and the plan ends during the stay (2) | denied | $5,000 | a public file has this shape | only `DA` counted days |
+| two rooms that are both dated at the admission, likewise | denied | $6,000 | plausible | each was taken to come first |
+| an interim bill whose last day is uncovered, with a second room one day short of it | $2,000 | $6,000 | rare | let in by the third pass |
+| an `AMT*EAF*0` on a line bundled by `SVD06` | $30 | $0, with a doubt | plausible | let in by the third pass: it was taken for the whole bundle's |
+| a pending `OA-133` beside an outlier's negative `OA-70` | refused, or a doubt | $0, with no doubt | uncommon | let in by the third pass: different reasons were netted |
+| an `OA-187` that was reversed | $200 | $0, with a doubt | rare | let in by the third pass: each sign was classed apart |
+| a FHIR `OA-187` with a share or a benefit from before it (3) | $0, or refused | $200 | uncommon | the share was added back |
+| a `PR` that a category or `eligpercent` repeats under another reason (4) | $200 | $400 | uncommon; 248 is Medicare's coinsurance | only reasons 1 to 3 were matched, and `PR` was not held to `eligible` |
+
+Now the stay is worked out once for the claim, adjustments are netted by group and reason before they are classed, and each kind of cost sharing is read once, from its category or its `PR`.
+16 of the 21 now give their amount, and 5 are refused: the pending one, the three with `OA-187`, and a `copay` that repeats a `PR-2`. No test was changed.
+The third pass's 133 cases and 900 random claims give what they gave before. **No one else has checked these mends**, and each earlier round of mends let in faults.
+
+Five histories of overlapping offers and enrolments showed that the manual was wrong in two: an offer with no end came back after a temporary one, at $1,200 where a refusal was promised,
+if a future offer already followed it, or if it had already come back once. Enrolments did as the manual said. Both parties sign the whole calendar, so the manual was changed, and not the rule.

@@ -5,9 +5,10 @@
 
 use ledgerline_client::Vault;
 use ledgerline_client::secrecy::Locked;
-use ledgerline_x12::Remainder;
+use ledgerline_x12::{Remainder, Service};
 
-use crate::{Cents, Claim, ClaimId, Dated, Day, Error, Line, Units, fhir, x12};
+use crate::stay::{Stay, Timing, is_room};
+use crate::{Cents, Claim, ClaimId, Dated, Day, Error, Line, fhir, x12};
 
 /// What a claim and its document say together.
 pub(crate) struct Shown {
@@ -39,23 +40,21 @@ impl Shown {
         let mut shown = Shown::bare(&claim.lines);
         if fhir::passes_for_claim(&claim.document) {
             let resource = fhir::shown_by(claim).map_err(Error::Document)?;
-            for ((place, line), (days, is_in_days)) in
-                claim.lines.iter().enumerate().zip(resource.days())
-            {
-                shown.widen(place, days, is_in_days.then_some(line.units), resource.stay());
-            }
+            shown.widen(&claim.lines, resource.timings(), resource.stay());
             shown.flaw = shown.flaw.or(resource.flaw());
             shown.has_bad_day |= resource.check_days().is_err();
             (shown.place, shown.remainder) = (Some(resource.place), resource.remainder);
         } else if x12::passes_for_claim(&claim.document) {
             let sent = x12::shown_by(claim).map_err(|why| Error::Document(why.into()))?;
-            for (place, service) in sent.services.iter().enumerate() {
-                let days = [&service.date, &service.last_date];
-                let count = (service.measure == "DA").then_some(claim.lines[place].units);
-                let stay = [0, 1].map(|end| service.statement.as_ref()?[end].parse().ok());
-                shown.widen(place, days.map(|day| day.as_ref()?.parse().ok()), count, stay);
-                shown.not_covered[place] = service.not_covered;
-            }
+            let timing = |service: &Service| Timing {
+                days: [&service.date, &service.last_date].map(|day| day.as_ref()?.parse().ok()),
+                is_in_days: service.measure == "DA",
+                is_room: service.revenue_code.as_deref().is_some_and(is_room),
+            };
+            let stay =
+                [0, 1].map(|end| sent.services.first()?.statement.as_ref()?[end].parse().ok());
+            shown.widen(&claim.lines, sent.services.iter().map(timing), stay);
+            shown.not_covered = sent.services.iter().map(|it| it.not_covered).collect();
             (shown.place, shown.flaw) = (Some(x12::place(&sent)), shown.flaw.or(sent.flaw()));
             shown.remainder = sent.earlier.map(|earlier| earlier.remainder);
         }
@@ -67,25 +66,22 @@ impl Shown {
         Shown::read(claim).unwrap_or_else(|_| Shown::bare(&claim.lines))
     }
 
-    /// A service that is given one day, and a `count` of days, lasts for those. If they would run past the end of a
-    /// `stay` of several days, its day is not its first, and it has the days of the stay. A stay's last day is that of
-    /// the discharge, and is not billed by a service that counts only those before it.
+    /// Adds the days that a document gives each line to its own.
     fn widen(
         &mut self,
-        place: usize,
-        [first, last]: [Option<Day>; 2],
-        count: Option<Units>,
+        lines: &[Line],
+        timings: impl Iterator<Item = Timing>,
         stay: [Option<Day>; 2],
     ) {
-        let counted = first.zip(count).map(|(first, count)| first.lasting(count.thousandths()));
-        let last = last.filter(|_| last != stay[1] || last != counted.map(Day::next));
-        let counted = counted.filter(|_| last.is_none() || last == first);
-        let is_of_stay =
-            stay[0].is_some() && stay[0] < first && first <= stay[1] && stay[1] < counted;
-        let counted = if is_of_stay { stay } else { [counted, None] };
-        for day in [first, last].into_iter().chain(counted).flatten() {
-            let (first, last) = self.days[place].unwrap_or((day, day));
-            self.days[place] = Some((first.min(day), last.max(day)));
+        let services = Vec::from_iter(timings.zip(lines.iter().map(|line| line.units)));
+        let stay = Stay::new(stay, &services);
+        for (days, service) in self.days.iter_mut().zip(&services) {
+            // A date that only repeats the document's means what that does.
+            days.take_if(|(day, _)| Some(*day) == service.0.days[0]);
+            for day in stay.days_of(service) {
+                let (first, last) = days.unwrap_or((day, day));
+                *days = Some((first.min(day), last.max(day)));
+            }
         }
     }
 

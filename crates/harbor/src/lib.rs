@@ -33,6 +33,7 @@ mod plan;
 mod pricing;
 mod pseudonyms;
 mod records;
+mod stay;
 mod story;
 mod submitting;
 mod tables;

@@ -1,5 +1,6 @@
 //! What an earlier plan says of a claim, in whatever format that was reported.
 
+use std::collections::BTreeMap;
 use std::iter::Sum;
 
 /// As many plans as X12 has places for.
@@ -50,9 +51,16 @@ pub struct Figures {
 }
 
 impl Figures {
-    /// Of one adjustment, with X12's group and reason code.
-    pub fn of_adjustment(group: &str, reason: &str, cents: i64) -> Figures {
-        let reason = reason.trim_start_matches('0');
+    /// Of adjustments, each with X12's group and reason code. One that is reversed counts for nothing, and cancels no other.
+    pub fn of_adjustments<'a>(all: impl IntoIterator<Item = (&'a str, &'a str, i64)>) -> Figures {
+        let mut net = BTreeMap::new();
+        for (group, reason, cents) in all {
+            *net.entry((group, reason.trim_start_matches('0'))).or_default() += cents;
+        }
+        net.into_iter().map(|((group, reason), cents)| Figures::of_net(group, reason, cents)).sum()
+    }
+
+    fn of_net(group: &str, reason: &str, cents: i64) -> Figures {
         // What the patient's spending account has added to the payment is no longer owed, in whatever group.
         let is_prepaid = reason == SPENDING_ACCOUNT && cents < 0;
         if is_prepaid || (group == "PR" && ![PRIOR, PAID_TO_PATIENT].contains(&reason)) {
@@ -67,8 +75,8 @@ impl Figures {
             _ if NOT_ITS_OWN.contains(&reason) => Figures { declined: cents, ..figures },
             ("CO", _) => figures,
             ("PI" | "OA", _) if PRICING.contains(&reason) => figures,
-            ("PI", _) | ("OA", ABOVE_FEE) => Figures { unbound: cents, ..figures },
-            _ => Figures { doubtful: cents, ..figures },
+            ("PI", _) | ("OA", ABOVE_FEE) => Figures { unbound: cents.max(0), ..figures },
+            _ => Figures { doubtful: cents.max(0), ..figures },
         }
     }
 
@@ -85,7 +93,7 @@ impl Figures {
     /// What the hospital asks for a line, if the line has room for that. It can add only what is declined or unbound.
     pub(crate) fn asked_of(&self, charge: i64) -> Option<i64> {
         let most = self.share.unwrap_or(i64::MAX).min(self.rest_of(charge));
-        self.asked.filter(|asked| *asked <= most + self.declined + self.unbound.max(0))
+        self.asked.filter(|asked| *asked <= most + self.declined + self.unbound)
     }
 
     /// What the patient owes of a line, if anyone says.

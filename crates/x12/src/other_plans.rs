@@ -162,22 +162,27 @@ fn amount(segments: &[Segment], qualifier: &str) -> Result<Option<i64>, Fault> {
     }
 }
 
-/// What the `CAS`s and the `AMT*EAF` among `segments` say.
-fn figures(segments: &[Segment], paid: i64) -> Result<Figures, Fault> {
-    let all = segments.iter().filter(|segment| segment.id() == "CAS");
+/// What the `CAS`s and the `AMT*EAF`s of these `rulings` say together.
+fn figures<'a>(rulings: &[&'a [Segment]], paid: i64) -> Result<Figures, Fault> {
+    let all = rulings.iter().copied().flatten().filter(|segment| segment.id() == "CAS");
     let all = all.flat_map(|segment| (3..=18).step_by(3).map(move |at| (segment, at)));
     let given =
         all.filter(|(it, at)| !it.element(at - 1).is_empty() || !it.element(*at).is_empty());
     let read =
-        |(segment, at): (&Segment, usize)| match (segment.element(1), segment.element(at - 1)) {
+        |(segment, at): (&'a Segment, usize)| match (segment.element(1), segment.element(at - 1)) {
             (_, "") => Err(segment.wrong(at - 1, Wrong::Missing, "the reason is missing")),
             (group @ ("CO" | "CR" | "OA" | "PI" | "PR"), reason) => {
-                Ok(Figures::of_adjustment(group, reason, signed(segment, at)?))
+                Ok((group, reason, signed(segment, at)?))
             }
             _ => Err(segment.wrong(1, Wrong::Value, "it must be CO, CR, OA, PI or PR")),
         };
-    let adjusted = given.map(read).sum::<Result<Figures, Fault>>()?;
-    Ok(Figures { paid, asked: amount(segments, "EAF")?, ..adjusted })
+    let adjusted = Figures::of_adjustments(given.map(read).collect::<Result<Vec<_>, _>>()?);
+    let asked = rulings.iter().map(|it| amount(it, "EAF")).collect::<Result<Vec<_>, _>>()?;
+    Ok(Figures {
+        paid,
+        asked: asked.into_iter().flatten().reduce(|sum, next| sum + next),
+        ..adjusted
+    })
 }
 
 impl Plan<'_> {
@@ -211,15 +216,16 @@ impl Plan<'_> {
     }
 
     fn report(&self, billed: i64, run: &[Segment]) -> Result<Report, Fault> {
-        let of_ruling = |ruling: &&[Segment]| figures(ruling, signed(&ruling[0], 2)?);
-        let lines = self.lines.iter().map(|rulings| rulings.iter().map(of_ruling).sum());
-        let lines = lines.collect::<Result<Vec<Figures>, Fault>>()?;
+        let of_line = |rulings: &Vec<&[Segment]>| {
+            figures(rulings, rulings.iter().map(|it| signed(&it[0], 2)).sum::<Result<_, _>>()?)
+        };
+        let lines = self.lines.iter().map(of_line).collect::<Result<Vec<Figures>, Fault>>()?;
         let by_line = self.has_lines().then(|| lines.iter().map(|line| line.paid).sum());
         let paid = amount(self.own, "D")?.or(by_line);
         // `AMT*A8` of the whole bill says that it was not billed, since it would pay nothing.
         let is_not_billed = amount(self.own, "A8")? == Some(billed);
         let paid = paid.or(is_not_billed.then_some(0)).ok_or_else(|| unsaid(&self.own[0]))?;
-        let mut own = figures(self.own, paid)?;
+        let mut own = figures(&[self.own], paid)?;
         if is_not_billed
             && paid == 0
             && !self.has_lines()

@@ -51,11 +51,14 @@ fn packaged(charges: &[i64], lines: &[Figures]) -> Vec<(usize, usize)> {
 impl<'a> Ruling<'a> {
     fn new(charges: &[i64], report: &'a Report) -> Ruling<'a> {
         let (own, of_lines) = (report.own, report.lines.iter().copied().sum::<Figures>());
-        let unbound = report.lines.iter().chain([&own]).map(|it| it.unbound.max(0)).sum();
-        let all = Figures { paid: own.paid, unbound, ..[own, of_lines].into_iter().sum() };
+        let all = Figures { paid: own.paid, ..[own, of_lines].into_iter().sum() };
         let line = |places: Vec<usize>| {
             let charge = places.iter().map(|place| charges[*place]).sum();
-            let figures: Figures = places.iter().map(|place| report.lines[*place]).sum();
+            let parts = places.iter().map(|place| report.lines[*place]);
+            let mut figures: Figures = parts.clone().sum();
+            // What is asked for one line of a bundle does not lower another's share.
+            figures.asked =
+                figures.asked.map(|_| parts.filter_map(|it| it.asked.or(it.share)).sum());
             Line { places, charge, figures, share: figures.share_of(charge) }
         };
         let joined = if report.joined.is_empty() {
@@ -170,7 +173,7 @@ impl<'a> Ruling<'a> {
     fn budget(&self, left: i64) -> Budget {
         let pool = (left - self.of_lines()).max(0);
         let takes_unbound = left > self.most();
-        let unbound = |it: &Line| if takes_unbound { it.figures.unbound.max(0) } else { 0 };
+        let unbound = |it: &Line| if takes_unbound { it.figures.unbound } else { 0 };
         let rest = |it: &Line| {
             (it.rest() + it.figures.declined + unbound(it) - it.share.unwrap_or(0)).max(0)
         };

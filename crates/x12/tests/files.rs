@@ -704,3 +704,21 @@ fn only_a_line_without_a_charge_may_have_no_units() {
     assert_eq!(Claim::from_text(&free).unwrap().services[2].thousandths, 1_000);
     assert!(Claim::from_text(&free.replace("*50*UN*1", "*50*UN*0")).is_none());
 }
+
+#[test]
+fn a_negative_adjustment_cancels_only_one_with_its_own_reason() {
+    let outlier = "SBR*P~CAS*OA*70*-60**133*50~AMT*D*160~";
+    assert_eq!(left("S", outlier, ["", ""]), None);
+    let shared = claim_with("S", &outlier.replace("AMT*D*160", "CAS*PR*1*10~AMT*D*150"), ["", ""]);
+    let doubts = Claim::from_text(&shared).unwrap().earlier.unwrap().remainder.doubts;
+    assert_eq!(doubts, ["plan 1: $50.00 is adjusted for a reason that does not say who owes it"]);
+
+    let reversed = "SVD*7*100~CAS*PR*1*20~CAS*OA*187*-20~SVD*7*-20~CAS*OA*187*20~";
+    assert_eq!(left("S", "SBR*P~AMT*D*130~", [reversed, "SVD*7*50~"]), Some((20, vec![20, 0])));
+}
+
+#[test]
+fn nothing_asked_for_a_bundled_line_leaves_the_share_of_the_other() {
+    let lines = ["SVD*7*80~CAS*PR*2*20~", "SVD*7*0*HC:3**1*1~CAS*CO*97*50~AMT*EAF*0~"];
+    assert_eq!(left("S", "SBR*P~AMT*D*80~", lines), Some((20, vec![20, 0])));
+}

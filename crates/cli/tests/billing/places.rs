@@ -161,6 +161,33 @@ fn a_room_is_paid_if_the_plan_covers_all_but_the_day_of_discharge() {
 }
 
 #[test]
+fn a_stay_has_the_days_that_all_its_rooms_count_in_whatever_units() {
+    let desk = Desk::open();
+    desk.said("claim enrol r0 W2 --until 2026-12-31");
+    let (room, scan) = ("0120**100*UN*1", "0610*HC:73721*100*UN*1");
+    let (two, on) = ("0120**100*DA*2", |line, day| format!("{line}~DTP*472*D8*{day}"));
+    let (admitted, left) = (20261230, 20270101);
+    for (name, end, [one, other], denials) in [
+        ("A", left, [two, scan], [None, None]),
+        ("B", left, [room, room], [None, None]),
+        ("C", left, [two, &on(scan, left)], [None, Some("CO-27")]),
+        ("D", left, [&on(room, admitted), two], [None, Some("CO-239")]),
+        ("E", 20270102, [&on("0120**100*UN*3", admitted), scan], [Some("CO-239"); 2]),
+        ("F", 20270103, [&on(two, admitted), &on(two, admitted)], [Some("CO-239"); 2]),
+        ("G", left, [&on(two, left), scan], [None, None]),
+    ] {
+        let claim = format!(
+            "CLM*{name}*200***11:A:1**A*Y*Y~DTP*434*RD8*{admitted}-{end}~LX*1~SV2*{one}~LX*2~SV2*{other}"
+        );
+        let text = file(name, &[&claim]).replace("X222A1", "X223A2").replace("W1001", "W2");
+        let claim = desk.bill("x12", text);
+        desk.said(&format!("claim adjudicate {claim}"));
+        let lines = &desk.latest(&claim)["lines"];
+        assert_eq!([0, 1].map(|at| lines[at]["denial"].as_str()), denials, "{name}");
+    }
+}
+
+#[test]
 fn two_policies_with_one_insurer_may_share_a_patient_control_number() {
     let desk = Desk::open();
     desk.said("claim enrol r0 W2");

@@ -10,9 +10,14 @@ use super::resource::{Concept, Money, cents};
 /// X12's groups. Their system has several spellings, and no other has these codes.
 const GROUPS: [&str; 5] = ["PR", "CO", "OA", "PI", "CR"];
 
-/// The categories of cost sharing, each with X12's reason for it.
-const COST_SHARING: [(&str, &str); 4] =
-    [("deductible", "1"), ("unallocdeduct", "1"), ("coinsurance", "2"), ("copay", "3")];
+/// A kind of cost sharing: FHIR's categories for it, and X12's reasons.
+type Kind = (&'static [&'static str], &'static [&'static str]);
+
+const DEDUCTIBLE: Kind = (&["deductible", "unallocdeduct"], &["1", "66", "247"]);
+const COINSURANCE: Kind = (&["coinsurance"], &["2", "248"]);
+const COPAY: Kind = (&["copay"], &["3", "241"]);
+
+const SPENDING_ACCOUNT: &str = "187";
 
 /// The categories that are totals by nature, so that a second in one list is no part of a sum.
 const TOTALS: [&str; 3] = ["benefit", "eligible", "memberliability"];
@@ -69,6 +74,8 @@ pub(super) struct Said {
     pub liability: Option<i64>,
     /// Its deductible, its coinsurance, its copay, and what is the patient's for another reason.
     pub kinds: [i64; 4],
+    /// What the parts of its share come to, if the patient's spending account has paid some.
+    pub after_account: Option<i64>,
 }
 
 /// The entries of the lists that rule on one thing.
@@ -89,58 +96,56 @@ impl Entries<'_> {
 
     /// What X12's groups and a `discount` say. One write-off may be given as both.
     fn adjustments(&self) -> Figures {
-        let grouped = self
-            .0
-            .iter()
-            .filter_map(|it| Some(Figures::of_adjustment(it.group()?, it.reason(), it.cents()?)));
-        let grouped: Figures = grouped.sum();
+        let grouped = self.0.iter().filter_map(|it| Some((it.group()?, it.reason(), it.cents()?)));
+        let grouped = Figures::of_adjustments(grouped);
         let Figures { adjusted, added, prior, declined, doubtful, sent, .. } = grouped;
-        let written_off = adjusted + added - prior - declined - doubtful.max(0) - sent;
+        let written_off = adjusted + added - prior - declined - doubtful - sent;
         let discount = self.of("discount").unwrap_or(0) - written_off;
         Figures { adjusted: grouped.adjusted + discount.max(0), ..grouped }
     }
 
-    /// The amount of one kind of cost sharing. FHIR's own categories give a coinsurance only as the `eligpercent` that
-    /// the plan pays, which counts if the benefit is just that.
-    fn sharing(&self, code: &str) -> Option<i64> {
-        self.of(code).or_else(|| {
-            let is_rate =
-                |it: &&&Adjudication| code == "coinsurance" && it.category.has("eligpercent");
-            let (percent, benefit) = (self.0.iter().find(is_rate)?.value?, self.of("benefit")?);
-            let others: i64 = COST_SHARING.iter().filter_map(|(code, _)| self.of(code)).sum();
-            let shared = self.of("eligible")? - others;
-            // HL7's own examples write 80% both as 80 and as 0.8.
-            let rate = if percent > 1.0 { percent / 100.0 } else { percent };
-            let error = shared as f64 * rate - benefit as f64;
-            (benefit > 0 && error.abs() <= ROUNDING).then_some((shared - benefit).max(0))
-        })
+    /// The amount of one kind of cost sharing, which its category and the group `PR` may both give.
+    fn sharing(&self, (categories, reasons): Kind) -> Option<i64> {
+        categories.iter().filter_map(|code| self.of(code)).max().max(self.owed_for(reasons))
     }
 
-    /// What the group `PR` has for this `reason`, which is empty if none is given.
-    fn owed_for(&self, reason: &str) -> Option<i64> {
-        self.sum(|it| it.group() == Some("PR") && it.reason() == reason)
+    /// FHIR's own categories give a coinsurance only as the `eligpercent` that the plan pays after the `others`, which
+    /// counts if the benefit is just that.
+    fn by_percent(&self, others: i64) -> Option<i64> {
+        let percent = self.0.iter().find(|it| it.category.has("eligpercent"))?.value?;
+        let (shared, benefit) = (self.of("eligible")? - others, self.of("benefit")?);
+        // HL7's own examples write 80% both as 80 and as 0.8.
+        let rate = if percent > 1.0 { percent / 100.0 } else { percent };
+        let error = shared as f64 * rate - benefit as f64;
+        (benefit > 0 && error.abs() <= ROUNDING).then_some((shared - benefit).max(0))
+    }
+
+    /// What the group `PR` has for these `reasons`. One that is not given is empty.
+    fn owed_for(&self, reasons: &[&str]) -> Option<i64> {
+        self.sum(|it| it.group() == Some("PR") && reasons.contains(&it.reason()))
     }
 
     fn unreasoned(&self) -> i64 {
-        self.owed_for("").unwrap_or(0)
+        self.owed_for(&[""]).unwrap_or(0)
     }
 
-    /// The deductible, the coinsurance and the copay, by their categories.
-    fn kinds(&self) -> [(&'static str, Option<i64>); 3] {
-        ["1", "2", "3"].map(|reason| {
-            let codes = COST_SHARING.iter().filter(|it| it.1 == reason);
-            (reason, codes.filter_map(|(code, _)| self.sharing(code)).max())
-        })
+    /// The deductible, the coinsurance and the copay.
+    fn kinds(&self) -> [Option<i64>; 3] {
+        let (deductible, copay) = (self.sharing(DEDUCTIBLE), self.sharing(COPAY));
+        let others = deductible.unwrap_or(0) + copay.unwrap_or(0);
+        [deductible, self.sharing(COINSURANCE).or_else(|| self.by_percent(others)), copay]
+    }
+
+    fn cost_sharing(&self) -> Option<i64> {
+        self.kinds().into_iter().flatten().reduce(|sum, next| sum + next)
     }
 
     /// The parts of the patient's share: the group `PR`, and the cost sharing that it does not repeat.
     fn parts(&self, in_group: Option<i64>) -> Option<i64> {
-        let unrepeated = |(reason, named): (&str, Option<i64>)| {
-            Some((named? - self.owed_for(reason).unwrap_or(0)).max(0))
-        };
-        let beside = self.kinds().into_iter().filter_map(unrepeated).reduce(|sum, next| sum + next);
+        let repeated: i64 =
+            [DEDUCTIBLE, COINSURANCE, COPAY].iter().filter_map(|it| self.owed_for(it.1)).sum();
         // An entry that gives no reason may be any of them.
-        let beside = beside.map(|it| (it - self.unreasoned()).max(0));
+        let beside = self.cost_sharing().map(|it| (it - repeated - self.unreasoned()).max(0));
         in_group.into_iter().chain(beside).reduce(|sum, next| sum + next)
     }
 
@@ -159,7 +164,7 @@ impl Entries<'_> {
         (figures.adjusted, figures.sent) = (figures.adjusted - twice, figures.sent - twice);
         // A denial may give its reason, and no amount.
         let declines =
-            |it: &&Adjudication| Figures::of_adjustment("OA", it.reason(), 1).declined > 0;
+            |it: &&Adjudication| Figures::of_adjustments([("OA", it.reason(), 1)]).declined > 0;
         let amounts =
             self.sum(|it| !it.category.has("submitted") && !it.category.has("noncovered"));
         if amounts == Some(0) && figures.share.is_none() && self.0.iter().any(declines) {
@@ -214,7 +219,7 @@ impl Said {
             TOTALS.into_iter().any(|code| count(code) > 1)
         };
         // The benefit and the cost sharing are parts of what is eligible.
-        let priced = entries.parts(None).map(|it| it + entries.of("benefit").unwrap_or(0));
+        let priced = entries.cost_sharing().map(|it| it + entries.of("benefit").unwrap_or(0));
         let is_above = entries.of("eligible").is_some_and(|it| priced > Some(it + figures.added));
         let is_contradictory = lists.iter().any(is_twice)
             || (is_above && share != rest)
@@ -236,15 +241,17 @@ impl Said {
             charge - figures.adjusted - eligible.max(figures.paid + share + prior) + prior
         };
         figures.unpriced = eligible.map_or(0, unpriced).max(0);
-        figures.shares_cost |= entries.parts(None) > Some(0);
+        figures.shares_cost |= entries.cost_sharing() > Some(0);
         figures.is_included |= benefit == Some(0) && share == 0 && figures.adjusted == 0;
         let liability = liability.and(figures.share);
-        let [deductible, coinsurance, copay] =
-            entries.kinds().map(|(reason, cents)| cents.max(entries.owed_for(reason)).unwrap_or(0));
+        let [deductible, coinsurance, copay] = entries.kinds().map(|cents| cents.unwrap_or(0));
         let other = share - deductible - coinsurance - copay;
-        let is_total = liability.or(entries.owed_for("")).is_some() || (names_a_share && other < 0);
+        let is_total =
+            liability.or(entries.owed_for(&[""])).is_some() || (names_a_share && other < 0);
         let kinds = [deductible, coinsurance, copay, if is_total { 0 } else { other.max(0) }];
-        Said { figures, benefit, is_total, is_contradictory, liability, kinds }
+        let is_prepaid = entries.sum(|it| it.reason() == SPENDING_ACCOUNT).is_some_and(|it| it < 0);
+        let after_account = parts.filter(|_| is_prepaid);
+        Said { figures, benefit, is_total, is_contradictory, liability, kinds, after_account }
     }
 }
 

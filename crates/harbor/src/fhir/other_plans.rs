@@ -282,8 +282,16 @@ impl Response {
             share.filter(|_| is_complete && come_off.share.is_none() && share < of_items.share);
         let is_contradictory =
             asked.is_some() || items.iter().chain([&header, &total]).any(|it| it.is_contradictory);
-        // A `memberliability` of the whole may take in what no contract makes the hospital write off of its items.
         let stated = own.share.unwrap_or(0) + of_items.share.unwrap_or(0);
+        // No other amount may bring back what a spending account has paid.
+        let exceeds = |it: &Said, share| it.after_account.is_some_and(|after| share > after);
+        let of_item = |it: &Said| it.figures.share.unwrap_or(0) + own.share.unwrap_or(0);
+        let is_owed_again = items.iter().any(|it| exceeds(it, of_item(it)))
+            || [&header, &total].into_iter().any(|it| exceeds(it, stated));
+        if is_owed_again && !is_contradictory {
+            return Err(Flaw::InDoubt("gives a share that a spending account may have paid"));
+        }
+        // A `memberliability` of the whole may take in what no contract makes the hospital write off of its items.
         let excess = paid + own.adjusted + of_items.adjusted + stated - billed;
         let takes_unbound = total.liability.or(header.liability) == Some(stated)
             && (1..=of_items.unbound).contains(&excess);

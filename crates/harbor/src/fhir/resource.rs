@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 use super::Flaw;
 use super::other_plans::{Insurance, Response, responses};
 use crate::lines::whole;
+use crate::stay::{Timing, is_room};
 use crate::{Cents, Claim, Day, LINES, Line, Procedure, Units};
 
 /// The relationships by which one Claim takes the place of another.
@@ -254,12 +255,12 @@ impl Resource {
         shown.eq(lines.iter().map(|line| Some((line.billed, line.units))))
     }
 
-    /// The first and the last day of each item, as far as they are given and are days, and whether it is counted in days.
-    pub fn days(&self) -> impl Iterator<Item = ([Option<Day>; 2], bool)> {
-        let is_in_days = |item: &Item| item.quantity.as_ref().is_some_and(Quantity::is_in_days);
-        self.item
-            .iter()
-            .map(move |item| (item.times(self).map(|time| day_of(time?)), is_in_days(item)))
+    pub fn timings(&self) -> impl Iterator<Item = Timing> {
+        self.item.iter().map(|item| Timing {
+            days: item.times(self).map(|time| day_of(time?)),
+            is_in_days: item.quantity.as_ref().is_some_and(Quantity::is_in_days),
+            is_room: item.revenue.code_where(|_| true).is_some_and(is_room),
+        })
     }
 
     /// The first day and the last of its `billablePeriod`.

@@ -480,6 +480,45 @@ fn a_percentage_names_the_coinsurance_if_the_benefit_is_just_that() {
 }
 
 #[test]
+fn cost_sharing_that_the_group_repeats_counts_once() {
+    let rate = json!({ "category": response::concept("urn:other", "eligpercent"), "value": 80 });
+    let named = |category| entries(&[(category, 20)])[0].clone();
+    for (reason, again) in [("3", rate), ("66", named("deductible")), ("248", named("coinsurance"))]
+    {
+        let mut total = entries(&[("PR", 20), ("eligible", 100), ("benefit", 80)]);
+        total[0]["reason"] = response::concept(response::REASONS, reason);
+        total.as_array_mut().unwrap().push(again);
+        assert_eq!(left_after(&json!({ "total": total })), Some([20, 0]), "{reason}");
+        total[3] = named(if reason == "3" { "coinsurance" } else { "copay" });
+        assert_eq!(left_after(&json!({ "total": total })), None, "{reason}");
+    }
+}
+
+#[test]
+fn no_other_amount_brings_back_what_a_spending_account_has_paid() {
+    let with_account = |amounts: &[_]| {
+        let mut list = entries(&[&[("OA", 0)], amounts].concat());
+        list[0]["reason"] = response::concept(response::REASONS, "187");
+        list[0]["amount"]["value"] = json!(-15);
+        list
+    };
+    let left = |first: Value, header: Value, total: Value| {
+        let first = json!({ "itemSequence": 1, "adjudication": first });
+        let items = [first, ruling(json!(4), &[("benefit", 50)])];
+        left_after(&json!({ "item": items, "adjudication": header, "total": total }))
+    };
+    let (none, share) = (|| json!([]), ("deductible", 20));
+    assert_eq!(left(with_account(&[share, ("benefit", 95)]), none(), none()), Some([5, 0]));
+    assert_eq!(left(with_account(&[share, ("benefit", 80)]), none(), none()), None);
+    let liable = with_account(&[("memberliability", 20), ("benefit", 80)]);
+    assert_eq!(left(liable, none(), none()), None);
+    assert_eq!(
+        left(entries(&[share, ("benefit", 80)]), with_account(&[]), entries(&[share])),
+        None
+    );
+}
+
+#[test]
 fn nothing_paid_to_the_patient_does_not_hide_the_payment() {
     let total = entries(&[("eligible", 100), ("copay", 0), ("paidtopatient", 0)]);
     let response = json!({ "total": total, "payment": { "amount": { "value": 100 } } });
