@@ -65,6 +65,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Letting the stages run freely](free-running-stages.md)
 - [Counting packets, and sending fewer](packets.md)
 - [The benchmark across hosts](fleet.md)
+- [Two shards on machines of their own](two-shards.md)
 - [Earlier runs across machines](earlier-fleets.md)
 - [Verifying from tables, with arithmetic of our own](curve.md). *Gone,* for [libraries](libraries.md)
 - [A hundred processes on one machine](sharing-one-machine.md)

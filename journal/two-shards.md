@@ -2,3 +2,39 @@
 
 **The question.** One machine of 32 cores runs out of processors near 12,000 a second, with three replicas to a core. That cannot say whether a replica with 4 cores of its own carries its share of 60,000.
 Two shards at 10,400 a second carry as many parts each as sixteen at 60,000, so 12 machines for replicas and 8 for members are the least that can. Does that rate hold locally, through a failure, and at a distance?
+
+**It does not, at 9e907381.** Each row is one run, of 340 members, with a `mixed` liar in each shard and `--hostile-percent 6`. Every VM had 4 cores, and each host of members ran 3 generators. Both audits were clean.
+
+| 10,400 a second | seed | saved | p50, ms | p99, ms | not saved | oldest seal, s |
+|---|---|---|---|---|---|---|
+| local, for 120 s | 7101 | 99.69% | 143 | 1,418 | 3,816 unavailable, 65 conflicts | 4.3 |
+| 10 ms within a region and 70 between, for 60 s | 7102 | 90.8% | 361 | none | 42,385 unavailable, 14,607 orphaned, 287 conflicts | 4.5 |
+
+No outcome was unknown. We did not go on to a failure, since neither of these held. An idle round trip took 1 ms, and we did not measure it under load.
+
+**Locally,** most seconds had a p99 of 200 to 400 ms until the 92nd. From the 96th to the 117th calls were shed, while the replicas' writes to disk came in bursts of twice their usual rate. We take that for the stores' first merge,
+which begins at eight sorted runs. A run of 30 s never meets it. An honest replica's VM was about two thirds busy, with 0 to 3% stolen, and the replica grew to 780 to 880 MB. Members' VMs were under half busy.
+
+| one replica's threads, over the whole local trial | processor time, s |
+|---|---|
+| voting | 102 |
+| the network and the log, by subtraction | 62 |
+| `store-rows`, which reads rows ahead of the vote | 35 |
+| merging | 18 |
+| scrubbing | 12 |
+| writing and flushing | 14 |
+| the audit's reads | 5 |
+
+That is about 250 µs for each of its 8,000 parts a second, and **the voting thread is up to 85% busy.** Both include loading, the audit, and any time in which one thread ran all the stages. [The rig in one process](key-table.md) puts a step at 28 µs a part, so it hides most of the cost.
+With five votes, the same load took 28% of that thread.
+
+**At a distance,** the p99 rose from 360 ms through the first 15 s, and over 1% were shed in every second after that. Replicas fell behind, and spilled 27,628 transactions. We did not keep the logs, so we cannot say whether
+those were the liars. In a profile of one honest replica, voting had 46%, the network 26%, `store-rows` 15% and the log 6%. The voting thread's largest were `memcmp` (7.8% of it), `Table::find` (5.9),
+`memmove` (5.4), `Slots::get` (4.1), and inserting into and removing from B-trees (3.8).
+
+**What to try, in order.**
+
+1. Profile the voting thread at 8,000 parts a second, with one shard on a machine with cores to spare. Sixteen shards on one machine give a replica a fifth of that, and never fill its caches.
+   The B-tree is probably the order of locked keys, which is kept from 131,072 locks on. Four seconds of unsealed parts come to about that many.
+2. Find why so many rows are read from the store. A key's first look-up always reaches RocksDB, even if the key is new.
+3. Keep merges from taking processors from the vote.
