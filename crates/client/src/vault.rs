@@ -75,6 +75,11 @@ impl<'a> Vault<'a> {
         has_table(self.client.charter().at(self.client.now()), CIPHER_KEYS)
     }
 
+    /// Whether it has had that since its founding.
+    pub fn has_always_encrypted(self) -> bool {
+        self.client.charter().chain().all(|charter| has_table(charter, CIPHER_KEYS))
+    }
+
     /// A body for this member and the context's peer, under the newest key of each.
     pub async fn encrypt(self, context: Context<'_>, text: &[u8]) -> Result<Vec<u8>, VaultError> {
         let pair = try_join!(self.current(self.client.name()), self.current(context.peer))?;
@@ -115,7 +120,8 @@ impl<'a> Vault<'a> {
         keys
     }
 
-    fn charter_keys(self, member: &str) -> Vec<CipherKey> {
+    /// Those of a member's key files, oldest first.
+    pub fn charter_keys(self, member: &str) -> Vec<CipherKey> {
         self.signing_keys(member).iter().map(|key| CipherKey::of_signing_key(&key.0)).collect()
     }
 

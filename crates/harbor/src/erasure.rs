@@ -76,6 +76,12 @@ pub struct Erasure {
     pub keys: usize,
     /// Whether it leaves anything that it should erase, because that is under the key file's own secret.
     pub spares_key_file: bool,
+    /// Whether some of what it should erase was stored in the clear. Of a period, whether some may have been.
+    pub spares_clear: bool,
+    /// How many records under those keys a period's erasure keeps, because their claims are held, open or not yet due.
+    pub kept: usize,
+    /// Whether one of those keys is that of a former key file, which must be destroyed too.
+    pub is_in_old_key_file: bool,
 }
 
 /// A claim or a link, as an index lists it.
@@ -93,7 +99,9 @@ impl Erase {
     /// It takes account of all that was saved before `snapshot`. Unless it is `hasty`, it refuses a key that was only just retired.
     pub async fn plan(&self, snapshot: Snapshot, hasty: bool) -> Result<Erasure, NotErased> {
         let client = snapshot.client().clone();
-        let (vault, mut survey) = (client.vault(), Survey::new(snapshot).await?);
+        let vault = client.vault();
+        vault.next_keyring().await.map_err(Error::from)?;
+        let mut survey = Survey::new(snapshot).await?;
         let retired = BTreeMap::from_iter(vault.retired().await?);
         let mut erased = BTreeSet::new();
         let mut doomed: BTreeSet<CipherKey> = match self {
@@ -115,15 +123,29 @@ impl Erase {
                 return Err(NotErased::Unsettled);
             }
         }
-        let kept = match self {
-            _ if doomed.is_empty() => Vec::new(),
-            Erase::Before(day) => survey.keys_not_due(*day, &doomed).await?,
-            Erase::Patient(_) => survey.keys_but(&erased).await?,
+        let spares_clear = match self {
+            Erase::Before(_) => !vault.has_always_encrypted(),
+            Erase::Patient(_) => survey.has_met_clear,
         };
+        let (records, wider) = match self {
+            _ if doomed.is_empty() => (Vec::new(), Vec::new()),
+            Erase::Before(day) => {
+                let records = survey.keys_not_due(*day, &doomed).await?;
+                (records, survey.in_common_with(|member| survey.holds.contains(member)).await?)
+            }
+            Erase::Patient(_) => (Vec::new(), survey.keys_but(&erased).await?),
+        };
+        let (kept, all) = (records.len(), records.into_iter().chain(wider));
         Ok(Erasure {
-            keyring: vault.without(&doomed, kept).await?,
+            keyring: vault.without(&doomed, all).await.map_err(Error::from)?,
             keys: doomed.len(),
             spares_key_file,
+            spares_clear,
+            kept,
+            is_in_old_key_file: vault
+                .charter_keys(client.name())
+                .iter()
+                .any(|it| doomed.contains(it)),
         })
     }
 }
@@ -133,6 +155,8 @@ struct Survey {
     keys: Arc<Keys>,
     /// As the keyring has them, but with patients in their stored form.
     holds: BTreeSet<String>,
+    /// Whether any body that it has read so far is not encrypted.
+    has_met_clear: bool,
 }
 
 impl Row {
@@ -165,7 +189,7 @@ impl Survey {
                 None => hold.clone(),
             });
         }
-        Ok(Survey { snapshot, keys, holds })
+        Ok(Survey { snapshot, keys, holds, has_met_clear: false })
     }
 
     /// At every level, those that open any of a patient's records.
@@ -187,18 +211,23 @@ impl Survey {
         Ok(found)
     }
 
-    /// For every other record, the widest key that is not to be `erased`. So too for what other applications have encrypted.
+    /// For every other record, the widest key that is not to be `erased`. So too for every pair of keys that has no claim.
     async fn keys_but(&mut self, erased: &BTreeSet<Reach>) -> Result<Vec<Kept>, NotErased> {
-        let (client, mut kept) = (self.snapshot.client().clone(), BTreeMap::new());
+        let mut kept = BTreeMap::new();
         let spared = |it: Kept| (!erased.contains(&it.reach)).then(|| (it.reach.clone(), it));
         self.each_body(|_| Ok(true), |keys| kept.extend(keys.into_iter().find_map(spared))).await?;
-        for member in &client.charter().terms().members {
-            let theirs = client.vault().all_keys_of(&member.name).await?;
-            kept.extend(
-                self.keys.in_common_with(&member.name, &theirs).into_iter().filter_map(spared),
-            );
-        }
+        kept.extend(self.in_common_with(|_| true).await?.into_iter().filter_map(spared));
         Ok(kept.into_values().collect())
+    }
+
+    /// The widest keys that are left of all dealings with some members, those of other applications too.
+    async fn in_common_with(&self, is_wanted: impl Fn(&str) -> bool) -> Result<Vec<Kept>, Error> {
+        let (client, mut all) = (self.snapshot.client(), Vec::new());
+        for member in client.charter().terms().members.iter().filter(|it| is_wanted(&it.name)) {
+            let theirs = client.vault().all_keys_of(&member.name).await?;
+            all.extend(self.keys.in_common_with(&member.name, &theirs));
+        }
+        Ok(all)
     }
 
     /// The key of each record of the claims that are open, held, or have changed since `day` began.
@@ -207,13 +236,14 @@ impl Survey {
         day: Day,
         doomed: &BTreeSet<CipherKey>,
     ) -> Result<Vec<Kept>, NotErased> {
-        let (holds, day, mut kept) = (self.holds.clone(), day.to_string(), Vec::new());
+        let (holds, day, mut kept) = (self.holds.clone(), day.to_string(), BTreeMap::new());
         let is_wanted = |row: &Row| Ok(row.is_open || row.place >= day || row.is_among(&holds));
         let keep = |mut keys: Vec<Kept>| {
-            kept.extend(keys.pop().filter(|it| doomed.contains(&it.reach.pair.ours)))
+            let key = keys.pop().filter(|it| doomed.contains(&it.reach.pair.ours));
+            kept.extend(key.map(|it| (it.reach.clone(), it)))
         };
         self.each_body(is_wanted, keep).await?;
-        Ok(kept)
+        Ok(kept.into_values().collect())
     }
 
     /// Gives the keys that open each body of the rows that are wanted, widest first.
@@ -237,6 +267,7 @@ impl Survey {
                 }
                 for (key, value) in try_join_all(wanted).await?.iter().flatten() {
                     let split = Split::of(key, value);
+                    self.has_met_clear |= !split.is_encrypted() && !split.body.is_empty();
                     let at = |level| {
                         self.keys.key_of(split.context(client.name())?, &split.body, level).ok()
                     };

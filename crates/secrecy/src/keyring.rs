@@ -14,6 +14,8 @@ use crate::{CipherKey, Lasting, Secret};
 #[serde(deny_unknown_fields)]
 pub struct Keyring {
     pub member: String,
+    /// How often it has been changed. The ledger has the highest, by which an older copy is known.
+    pub edition: u64,
     pub lasting: Option<Lasting>,
     /// Oldest first.
     pub secrets: Vec<Secret>,
@@ -115,12 +117,20 @@ impl Keyring {
     }
 
     /// Replaces the file whole, with one that only its owner can read, and returns once that is on the disk.
-    /// It follows a link, or the secrets that it has forgotten would stay behind that.
+    /// It follows a link, or the secrets that it has forgotten would stay behind that. For the same reason it
+    /// removes whatever an interrupted write has left.
     pub fn write(&self, path: &Path) -> Result<(), KeyringError> {
         let write = || {
             let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
             let folder = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-            let mut file = tempfile::NamedTempFile::new_in(folder)?;
+            let draft = format!(".{}.draft-", path.file_name().unwrap_or_default().display());
+            for entry in fs::read_dir(folder)? {
+                let entry = entry?;
+                if entry.file_name().to_string_lossy().starts_with(&draft) {
+                    fs::remove_file(entry.path())?;
+                }
+            }
+            let mut file = tempfile::NamedTempFile::with_prefix_in(draft, folder)?;
             file.write_all(&Zeroizing::new(serde_json::to_vec_pretty(self)?))?;
             file.as_file().sync_all()?;
             file.persist(&path)?;

@@ -39,12 +39,17 @@ pub enum Locked {
          make it with `ledgerline keys rotate --old-key FILE`"
     )]
     Replaced,
+    #[error(
+        "another copy of the keyring has been changed since this one: use that, or if it is lost, run \
+         `ledgerline keys rotate --lost`, and repeat its holds and erasures"
+    )]
+    Outdated,
 }
 
 impl Locked {
     /// Whether this member can mend it. Nothing should be concluded about the record until it has.
     pub fn is_ours_to_mend(self) -> bool {
-        matches!(self, Locked::Missing | Locked::Replaced)
+        matches!(self, Locked::Missing | Locked::Replaced | Locked::Outdated)
     }
 }
 

@@ -19,13 +19,15 @@ pub struct Published {
     pub generations: Vec<Generation>,
     #[serde(with = "hex")]
     signature: Vec<u8>,
+    /// That of the member's newest [keyring](crate::Keyring). It is not signed.
+    pub edition: u64,
 }
 
 impl Published {
     pub fn sign(member: &str, generations: Vec<Generation>, seed: &[u8; 32]) -> Published {
         let pair = Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are a seed");
         let signature = pair.sign(&message(member, &generations)).as_ref().to_vec();
-        Published { generations, signature }
+        Published { generations, signature, edition: 0 }
     }
 
     /// What is no such record lists no key.

@@ -172,3 +172,22 @@ fn a_keyring_is_private_and_is_replaced_behind_its_link() {
     std::fs::write(&path, "").unwrap();
     assert!(matches!(Keyring::read(&path, "alder"), Err(KeyringError::Damaged(..))));
 }
+
+#[test]
+fn writing_a_keyring_removes_what_an_interrupted_write_has_left() {
+    let folder = tempfile::tempdir().unwrap();
+    let [ours, anothers] = [".a.draft-x1", ".b.draft-x1"].map(|name| folder.path().join(name));
+    [&ours, &anothers].iter().for_each(|path| std::fs::write(path, "secrets").unwrap());
+    Keyring::new("alder").write(&folder.path().join("a")).unwrap();
+    assert_eq!([ours.exists(), anothers.exists()], [false, true]);
+}
+
+/// The manual states this limit.
+#[test]
+fn an_author_can_disclose_a_body_that_its_peer_cannot_open_but_no_second_text() {
+    let (here, made_up) = (context("cedar", "ada", "k"), secret(9));
+    let keys = [secret(2).public(), secret(1).public()];
+    let body = Envelope::write(keys, &[0; 16], &made_up, here.binding, b"x");
+    assert_eq!(member("alder", 2).open(here, &body), Err(Locked::Garbled));
+    assert_eq!(Envelope::parse(&body).unwrap().open(&made_up, here.binding), Some(b"x".into()));
+}

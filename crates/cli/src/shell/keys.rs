@@ -12,7 +12,7 @@ use serde_json::json;
 
 use super::Member;
 use super::claim::advised;
-use super::failure::Failure;
+use super::failure::{Exit, Failure};
 use super::output::{count, printable, say, say_json, write_file};
 
 #[derive(clap::Args)]
@@ -101,7 +101,7 @@ pub async fn run(member: &Member, Arguments { action }: Arguments) -> anyhow::Re
         Action::Show => show(member).await,
         Action::Rotate { prepare, old_key, lost } => {
             let old_keys = old_key.iter().map(read_key).collect::<Result<Vec<_>, _>>()?;
-            vault.rotated(&old_keys, lost).await.map_err(failed)?.write(&member.keyring)?;
+            save(member, &vault.rotated(&old_keys, lost).await.map_err(failed)?).await?;
             let path = member.keyring.display();
             let words =
                 format!("Added a secret to {path}. Back it up, and give it to all your clients.");
@@ -122,7 +122,7 @@ pub async fn run(member: &Member, Arguments { action }: Arguments) -> anyhow::Re
             let recovered = vault.recovered(&peer, &given).await.map_err(failed);
             let (keyring, keys) =
                 recovered.with_context(|| format!("cannot take that in as {peer}'s"))?;
-            keyring.write(&member.keyring)?;
+            save(member, &keyring).await?;
             tell(
                 member,
                 format!("Recovered {}.", count(keys as u64, "key")),
@@ -132,20 +132,32 @@ pub async fn run(member: &Member, Arguments { action }: Arguments) -> anyhow::Re
         Action::Hold(held) => {
             let (hold, mut keyring) = held.beside_keyring(member).await?;
             keyring.holds.insert(hold);
-            Ok(keyring.write(&member.keyring)?)
+            save(member, &keyring).await
         }
         Action::Release(held) => {
             let (hold, mut keyring) = held.beside_keyring(member).await?;
             ensure!(keyring.holds.remove(&hold), "there is no such hold");
-            Ok(keyring.write(&member.keyring)?)
+            save(member, &keyring).await
         }
         Action::Forget { what, without_waiting } => forget(member, what, without_waiting).await,
     }
 }
 
+async fn save(member: &Member, keyring: &Keyring) -> anyhow::Result<()> {
+    keyring.write(&member.keyring)?;
+    let noted = member.patiently(async || member.client.vault().note_edition().await).await;
+    noted.map_err(|error| {
+        let detail = format!("the keyring has changed, but the ledger may not know that: {error}");
+        Failure::new(Exit::Unknown, detail)
+            .advise("Replace every other copy of it, and run `ledgerline keys publish`.")
+            .into()
+    })
+}
+
 /// Two commands at once would each write the keyring without the other's change.
 fn take_turn(member: &Member) -> anyhow::Result<File> {
-    let path = std::path::absolute(&member.keyring)?;
+    let path =
+        fs::canonicalize(&member.keyring).or_else(|_| std::path::absolute(&member.keyring))?;
     let folder = path.parent().unwrap_or(&path);
     let locked = File::open(folder).and_then(|folder| folder.lock().map(|()| folder));
     locked.with_context(|| format!("cannot lock {}", folder.display()))
@@ -171,7 +183,7 @@ impl Held {
             }
             None => Hold::Member(peer),
         };
-        Ok((hold.to_text(), vault.keys().keyring().clone()))
+        Ok((hold.to_text(), vault.next_keyring().await.map_err(failed)?))
     }
 }
 
@@ -212,11 +224,14 @@ async fn forget(member: &Member, what: Forgotten, hasty: bool) -> anyhow::Result
     };
     let sealed = member.sealed(&Vec::from_iter(member.charter().shards())).await?;
     let planned = erase.plan(member.client.snapshot_at(sealed), hasty).await;
-    let Erasure { keyring, keys, spares_key_file } = planned.map_err(|error| match error {
-        NotErased::Harbor(error) => advised(error),
-        refusal => Failure::other(format!("nothing is erased: {refusal}")).into(),
-    })?;
-    keyring.write(&member.keyring)?;
+    let Erasure { keyring, keys, spares_key_file, spares_clear, kept, is_in_old_key_file } =
+        planned.map_err(|error| match error {
+            NotErased::Harbor(error) => advised(error),
+            refusal => Failure::other(format!("nothing is erased: {refusal}")).into(),
+        })?;
+    if keys > 0 {
+        save(member, &keyring).await?;
+    }
     let mut words = match keys {
         0 => "Nothing is erased: no key in the keyring opens any of that.".into(),
         _ => format!(
@@ -224,8 +239,23 @@ async fn forget(member: &Member, what: Forgotten, hasty: bool) -> anyhow::Result
             count(keys as u64, "key")
         ),
     };
+    if is_in_old_key_file {
+        words += "\nDestroy every copy of your former key file too, which opens some of it.";
+    }
+    if kept > 0 {
+        let kept = count(kept as u64, "record");
+        words +=
+            &format!("\nKept {kept}, of claims that are held, open, or changed since that day.");
+    }
+    if spares_clear {
+        words += "\nWhat was stored in the clear is still there, and cannot be erased.";
+    }
     if spares_key_file {
         words += "\nWhat was encrypted before your first rotation still opens with your key file: see docs/privacy.md.";
     }
-    tell(member, words, json!({ "keys": keys, "spares_key_file": spares_key_file }))
+    let json = json!({
+        "keys": keys, "kept": kept, "in_old_key_file": is_in_old_key_file,
+        "spares_clear": spares_clear, "spares_key_file": spares_key_file,
+    });
+    tell(member, words, json)
 }

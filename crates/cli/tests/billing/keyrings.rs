@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use ledgerline_client::secrecy::{Binding, Context, Locked};
 use ledgerline_protocol::SecretKey;
 use serde_json::Value;
 
@@ -112,7 +113,8 @@ async fn members_whose_keys_are_replaced_go_on_by_the_old_files_and_repeat_nothi
 
     // What was under the first key file can now be erased, and the pseudonyms outlast that.
     for member in ["m0", "m7"] {
-        desk.said(&format!("keys forget --before 2999-01-01 --without-waiting --as {member}"));
+        let forget = format!("keys forget --before 2999-01-01 --without-waiting --as {member}");
+        assert!(desk.said(&forget).contains("your former key file"));
         assert!(opened(&desk, member, &["W1001/m7/m0/1"]).is_empty());
     }
     bill(&desk, "W1001/m7/m0/2", SETTLE);
@@ -249,4 +251,56 @@ fn erasing_one_patient_spares_every_other_and_waits_for_holds_and_open_claims() 
     desk.settle(&format!("claim/r0/{}", names[5]));
     bill(&desk, "ada/m7/m0/3", SETTLE);
     assert_eq!(desk.balance(), 500);
+}
+
+#[test]
+fn no_copy_of_a_keyring_but_the_newest_can_be_changed() {
+    let (desk, names) = (busy_desk(), ["ada/m7/m0/1", "bob/m7/m0/1"]);
+    let newest = desk.cluster.dir().join("keys/m0.keyring");
+    let path = |copy: &str| desk.folder.path().join(copy);
+    names.iter().for_each(|name| bill(&desk, name, SETTLE));
+    fs::copy(&newest, path("unrotated")).unwrap();
+    rotate_all(&desk);
+    fs::copy(&newest, path("unheld")).unwrap();
+    desk.said("keys hold m0 ada");
+
+    let forget = "forget --before 2999-01-01 --without-waiting";
+    let give_back = format!("give-back m7 given --to {}", current_key(&desk, "m7"));
+    let commands =
+        [forget, "forget --patient m0 ada --without-waiting", "hold m7", "rotate", &give_back];
+    for (copy, why) in
+        [("absent", "lacks one"), ("unrotated", "lacks one"), ("unheld", "another copy")]
+    {
+        let before = fs::read(path(copy)).ok();
+        commands.iter().for_each(|it| desk.refuses(&format!("keys {it} --keyring {copy}"), why));
+        assert_eq!(fs::read(path(copy)).ok(), before);
+    }
+
+    // A copy of the newest serves as well, and the first is then the older.
+    fs::copy(&newest, path("second")).unwrap();
+    assert!(desk.said(&format!("keys {forget} --keyring second")).contains("Kept 1 record,"));
+    desk.refuses("keys rotate", "another copy");
+    fs::copy(path("second"), &newest).unwrap();
+    assert_eq!(opened(&desk, "m0", &names), names[..1]);
+
+    fs::copy(path("unheld"), &newest).unwrap();
+    desk.said("keys rotate --lost");
+    desk.said("keys hold m0 ada");
+    desk.refuses("keys hold m7 --keyring second", "lacks one");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hold_on_a_member_keeps_what_another_application_has_encrypted_for_it() {
+    let desk = busy_desk();
+    let client = desk.cluster.client(0).await;
+    let (vault, binding) = (client.vault(), Binding { key: "order/17", clear: b"" });
+    vault.use_keyring(desk.cluster.dir().join("keys/m0.keyring")).unwrap();
+    let [held, other] = ["m6", "m7"].map(|peer| Context { peer, subject: "crates", binding });
+    let bodies = [vault.encrypt(held, b"two").await, vault.encrypt(other, b"six").await];
+    let [of_held, of_other] = bodies.map(Result::unwrap);
+    for command in ["rotate", "hold m6", "forget --before 2999-01-01 --without-waiting"] {
+        desk.said(&format!("keys {command}"));
+    }
+    assert_eq!(vault.reload().open(held, &of_held), Ok(b"two".into()));
+    assert_eq!(vault.keys().open(other, &of_other), Err(Locked::Erased));
 }
