@@ -37,7 +37,7 @@ fn is_stored(vault: Vault, patient: &str) -> bool {
 }
 
 /// A read by a real id would tell that to the replicas, and find nothing.
-pub(crate) fn require_stored(vault: Vault, key: &Key) -> Result<(), Error> {
+pub fn require_stored(vault: Vault, key: &Key) -> Result<(), Error> {
     let mut segments = key.as_str().split('/');
     let patient = segments.next().and_then(layout).and(segments.nth(1));
     let is_real = vault.hides_names() && patient.is_some_and(|it| !it.starts_with('~'));

@@ -15,7 +15,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use clap::builder::NonEmptyStringValueParser;
-use ledgerline_client::{Error, Key, Transaction, Value};
+use ledgerline_client::{Client, Error, Key, Transaction, Value, Violation};
+use ledgerline_harbor::origin::LOADER;
+use ledgerline_harbor::require_stored;
 use ledgerline_protocol::{Digest, Hasher, IDEMPOTENCY_TABLE, decode, encode};
 use serde_json::json;
 
@@ -32,6 +34,9 @@ pub const LINES: &str = r#"A line is a record, a total to add to a counter, a wr
   {"op": "delete", "key": "rec/r0/ward-3/bed-2"}
   {"writes": [{"op": "add", "key": "acct/m0/a", "amount": -5}, {"op": "add", "key": "acct/m1/a", "amount": 5}]}
 The ops are put, create, delete and add."#;
+
+const REAL_ID: &str = "a key has a patient's own id, which operators would see: put what \
+                       `ledgerline claim reference INSURER PATIENT` prints in its place";
 
 const RESUME: &str = "Run the same command again: it resumes, and saves nothing twice.";
 
@@ -144,6 +149,9 @@ impl Import<'_> {
                 self.batch_lines = size / 2;
                 return Ok(true);
             }
+            Err(Error::Denied(_)) if names_a_patient(&member.client, &batch[0]) => {
+                return Err(self.wrong_line(anyhow::anyhow!(REAL_ID), &key).await);
+            }
             Err(error) => {
                 let error =
                     member.explain(error, batch[0].writes().into_iter().map(|(key, _)| key));
@@ -187,10 +195,20 @@ impl Import<'_> {
 async fn save(transaction: Transaction, key: &Key, batch: &[Line]) -> Result<Option<Value>, Error> {
     let found = transaction.get(key).await?;
     if found.is_none() {
+        if batch.iter().any(|line| names_a_patient(transaction.client(), line)) {
+            return Err(Violation::BadKey.into());
+        }
         transaction.create(key, encode(&mark_of(batch)));
         batch.iter().for_each(|line| line.apply(&transaction));
     }
     Ok(found)
+}
+
+/// By a real id, where there are pseudonyms. A loader only puts back what operators have had already.
+fn names_a_patient(client: &Client, line: &Line) -> bool {
+    let is_real = |(key, _): (&str, _)| require_stored(client.vault(), &key.into()).is_err();
+    client.charter().member(client.member()).role != LOADER
+        && line.writes().into_iter().any(is_real)
 }
 
 fn mark_of(lines: &[Line]) -> Mark {

@@ -121,6 +121,14 @@ fn what_is_planted_through_every_interface_reaches_no_operator() {
         CoverageId { region, patient, payer }.digest()
     );
 
+    let patients = [desk.said("claim reference m0 DKIMPORTED"), "DKIMPORTED".into()];
+    let lines = patients.map(
+        |it| json!({ "key": format!("coverage/r0/{}/m0", it.trim()), "value": { "text": "\n" } }),
+    );
+    fs::write(desk.folder.path().join("plans"), format!("{}\n{}\n", lines[0], lines[1])).unwrap();
+    desk.refuses("import plans", "line 2: a key has a patient's own id");
+    desk.said("get coverage/r0/DKIMPORTED/m0");
+
     desk.said("put rec/r0/GQCONTROLKEY/1 VJCLEARVALUE");
     let logs = desk.cluster.dir().join("logs");
     desk.said("get rec/r0/GQCONTROLKEY/1");
@@ -132,7 +140,7 @@ fn what_is_planted_through_every_interface_reaches_no_operator() {
     let number = |claim: &str| claim.rsplit('/').next().unwrap().parse::<u64>().unwrap();
     let numbers = [&original, &corrected, &by_file].map(|claim| number(claim));
     let words = "QXMEMBER01 ZVSECOND02 JWSHELLDOC KYSHELLREF HGHTTPDOC PFACCOUNT9 WXLOVELACE 19561210 ABK:M25562 \
-                 UBFHIRID1 TCMENISCUS NDFHIRID2 RLFRACTURE MSRULINGDOC";
+                 UBFHIRID1 TCMENISCUS NDFHIRID2 RLFRACTURE MSRULINGDOC DKIMPORTED";
     let mut planted = Vec::from_iter(words.split(' ').map(Vec::from));
     planted.extend(numbers.iter().flat_map(|it| [it.to_string().into(), it.to_le_bytes().into()]));
     planted.push(
