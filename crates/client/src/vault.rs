@@ -97,8 +97,8 @@ impl<'a> Vault<'a> {
         let text = keys.open(context, body);
         // Its author must not be able to stop this member by naming a key that never was.
         if let (Err(Locked::Missing), Some(envelope)) = (&text, Envelope::parse(body)) {
-            let named = keys.pair_of(context.peer, &envelope).ours;
-            if !Box::pin(self.all_keys_of(self.client.name())).await?.contains(&named) {
+            let all = Box::pin(self.all_keys_of(self.client.name())).await?;
+            if all.iter().all(|ours| keys.pair_with(*ours, context.peer, &envelope).is_none()) {
                 return Err(Locked::Garbled.into());
             }
         }

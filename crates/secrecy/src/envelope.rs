@@ -1,7 +1,7 @@
 //! One encrypted body.
 //!
 //! ```text
-//! mark 4 | both members' keys 64 | salt 16 | commitment 32 | AES-256-GCM of the padded text | tag 16
+//! mark 4 | both members' keys 40 | salt 16 | commitment 32 | AES-256-GCM of the padded text | tag 16
 //! ```
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
@@ -12,7 +12,12 @@ use crate::{CipherKey, Secret};
 /// No UTF-8 begins so. The last byte is the version.
 const MARK: &[u8] = b"\xffLL\x01";
 
-const HEADER_BYTES: usize = MARK.len() + 64 + size_of::<Salt>() + 32;
+/// So much of the first key is given, and then the two keys' XOR. Each member tells its own key by that, and so has the other's.
+///
+/// A mere name for the other's would not do: a member could then make a body unreadable, by striking that key from its list.
+const HINT_BYTES: usize = 8;
+
+const HEADER_BYTES: usize = MARK.len() + HINT_BYTES + 32 + size_of::<Salt>() + 32;
 
 /// A text is padded to a multiple of this, with `PADDING` and then zeros.
 const BLOCK_BYTES: usize = 64;
@@ -31,8 +36,8 @@ pub struct Binding<'a> {
 
 #[derive(Clone, Copy)]
 pub struct Envelope<'a> {
-    /// In the order of their members' names.
-    pub(crate) keys: [CipherKey; 2],
+    hint: &'a [u8; HINT_BYTES],
+    both_keys: CipherKey,
     pub(crate) salt: &'a Salt,
     commitment: &'a [u8; 32],
     bytes: &'a [u8],
@@ -45,13 +50,25 @@ impl<'a> Envelope<'a> {
     }
 
     pub fn parse(bytes: &'a [u8]) -> Option<Envelope<'a>> {
-        let (first, rest) = bytes.strip_prefix(MARK)?.split_first_chunk()?;
-        let (second, rest) = rest.split_first_chunk()?;
+        let (hint, rest) = bytes.strip_prefix(MARK)?.split_first_chunk()?;
+        let (both, rest) = rest.split_first_chunk()?;
         let (salt, rest) = rest.split_first_chunk()?;
-        let keys = [CipherKey(*first), CipherKey(*second)];
-        Some(Envelope { keys, salt, commitment: rest.first_chunk()?, bytes })
+        Some(Envelope {
+            hint,
+            both_keys: CipherKey(*both),
+            salt,
+            commitment: rest.first_chunk()?,
+            bytes,
+        })
     }
 
+    /// The other key, if `key` is the one that it names first, or second.
+    pub(crate) fn beside(&self, key: CipherKey, is_first: bool) -> Option<CipherKey> {
+        let other = xor([key, self.both_keys]);
+        (if is_first { key } else { other }).0.starts_with(self.hint).then_some(other)
+    }
+
+    /// The `keys` are in the order of their members' names.
     pub(crate) fn write(
         keys: [CipherKey; 2],
         salt: &Salt,
@@ -62,7 +79,8 @@ impl<'a> Envelope<'a> {
         let end = HEADER_BYTES + (text.len() + 1).next_multiple_of(BLOCK_BYTES);
         let mut bytes = Vec::with_capacity(end + AES_256_GCM.tag_len());
         let commitment = commitment(record);
-        for part in [MARK, &keys[0].0, &keys[1].0, salt, commitment.expose(), text, &[PADDING]] {
+        let (hint, both) = (&keys[0].0[..HINT_BYTES], xor(keys));
+        for part in [MARK, hint, &both.0, salt, commitment.expose(), text, &[PADDING]] {
             bytes.extend_from_slice(part);
         }
         bytes.resize(end, 0);
@@ -84,6 +102,10 @@ impl<'a> Envelope<'a> {
         text.truncate(end);
         Some(text)
     }
+}
+
+fn xor([one, other]: [CipherKey; 2]) -> CipherKey {
+    CipherKey(std::array::from_fn(|place| one.0[place] ^ other.0[place]))
 }
 
 fn commitment(record: &Secret) -> Secret {

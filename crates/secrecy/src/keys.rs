@@ -91,21 +91,32 @@ impl Keys {
     /// [`Locked::Missing`] says only that the body names a key that is not here. Its author may have made that up.
     pub fn open(&self, context: Context, body: &[u8]) -> Result<Vec<u8>, Locked> {
         let envelope = Envelope::parse(body).ok_or(Locked::Garbled)?;
-        let (_, record) = self.descend(context, &envelope, Level::Record)?;
+        let pair = self.pair_of(context.peer, &envelope)?;
+        let (_, record) = self.descend(&pair, context, &envelope, Level::Record)?;
         envelope.open(&record, context.binding).ok_or(Locked::Garbled)
     }
 
-    /// The keys that a body is encrypted between.
-    pub fn pair_of(&self, peer: &str, envelope: &Envelope) -> Pair {
-        let [ours, theirs] = self.in_order(peer, envelope.keys);
-        Pair { peer: peer.into(), ours, theirs }
+    /// The keys that a body is encrypted between, if it names `ours` as this member's.
+    pub fn pair_with(&self, ours: CipherKey, peer: &str, envelope: &Envelope) -> Option<Pair> {
+        let theirs = envelope.beside(ours, self.in_order(peer, [true, false])[0])?;
+        Some(Pair { peer: peer.into(), ours, theirs })
+    }
+
+    /// A thief may have published a key that begins as another does. So of those that are gone, one that has left something wins.
+    fn pair_of(&self, peer: &str, envelope: &Envelope) -> Result<Pair, Locked> {
+        let Keyring { kept, gone, .. } = &self.keyring;
+        let named = |ours: &CipherKey| self.pair_with(*ours, peer, envelope);
+        let is_kept = |pair: &Pair| kept.binary_search_by(|it| it.reach.pair.cmp(pair)).is_ok();
+        let held = self.secrets.keys().find_map(named);
+        held.or_else(|| gone.iter().filter_map(named).max_by_key(is_kept)).ok_or(Locked::Missing)
     }
 
     /// The key at `level` that opens a body, or the widest below it that is left.
     pub fn key_of(&self, context: Context, body: &[u8], level: Level) -> Result<Kept, Locked> {
         let envelope = Envelope::parse(body).ok_or(Locked::Garbled)?;
-        let (level, secret) = self.descend(context, &envelope, level)?;
-        let (pair, of) = (self.pair_of(context.peer, &envelope), name(level, context, &envelope));
+        let pair = self.pair_of(context.peer, &envelope)?;
+        let (level, secret) = self.descend(&pair, context, &envelope, level)?;
+        let of = name(level, context, &envelope);
         Ok(Kept { reach: Reach { pair, level, of }, secret })
     }
 
@@ -137,13 +148,13 @@ impl Keys {
     /// From the widest key that is here, down to `wanted`.
     fn descend(
         &self,
+        pair: &Pair,
         context: Context,
         envelope: &Envelope,
         wanted: Level,
     ) -> Result<(Level, Secret), Locked> {
-        let pair = self.pair_of(context.peer, envelope);
-        let (mut level, mut secret) = match self.agree(&pair) {
-            Err(Locked::Missing) => self.kept(&pair, context, envelope)?,
+        let (mut level, mut secret) = match self.agree(pair) {
+            Err(Locked::Missing) => self.kept(pair, context, envelope)?,
             agreed => (Level::Pair, agreed?),
         };
         if level == Level::Pair && wanted > level {

@@ -43,7 +43,7 @@ fn a_signing_key_and_its_seed_give_the_two_halves_of_one_cipher_key() {
 fn both_parties_open_any_text_and_its_length_shows_only_in_blocks() {
     for (length, byte) in (0..130).zip([0, 0x80, b'a'].into_iter().cycle()) {
         let (text, body) = (vec![byte; length], body("ada", "k", &vec![byte; length]));
-        assert_eq!(body.len(), 132 + (length / 64 + 1) * 64);
+        assert_eq!(body.len(), 108 + (length / 64 + 1) * 64);
         assert_eq!(member("alder", 2).open(context("cedar", "ada", "k"), &body).unwrap(), text);
         assert_eq!(member("cedar", 1).open(context("alder", "ada", "k"), &body).unwrap(), text);
     }
@@ -190,4 +190,20 @@ fn an_author_can_disclose_a_body_that_its_peer_cannot_open_but_no_second_text() 
     let body = Envelope::write(keys, &[0; 16], &made_up, here.binding, b"x");
     assert_eq!(member("alder", 2).open(here, &body), Err(Locked::Garbled));
     assert_eq!(Envelope::parse(&body).unwrap().open(&made_up, here.binding), Some(b"x".into()));
+}
+
+#[test]
+fn a_lost_key_that_begins_as_another_does_hides_none_of_its_bodies() {
+    let (body, here, real) =
+        (body("ada", "k", b"x"), context("cedar", "ada", "k"), secret(2).public());
+    let alike = [0, 0xff].map(|byte| {
+        let mut key = real;
+        key.0[8..].fill(byte);
+        key
+    });
+    let mut keyring = Keyring { gone: alike.into(), ..member("alder", 2).keyring().clone() };
+    let alder = Keys::new(&secret(102), keyring.clone());
+    assert_eq!(alder.open(here, &body), Ok(b"x".into()));
+    keyring.forget(&[real].into(), alder.key_of(here, &body, Level::Record));
+    assert_eq!(Keys::new(&secret(102), keyring).open(here, &body), Ok(b"x".into()));
 }
