@@ -129,7 +129,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Members who leave](leaving.md)
 - [Clauses that have no effect](idle-clauses.md)
 - [Whom the mirror trusts](mirror-trust.md)
-- [Claims that operators cannot read, and that can be erased](secrecy.md)
+- [Claims that operators cannot read, and that can be erased](secrecy.md), and [an independent check of that](secrecy-check.md)
 - [What people type and save](typed-input.md)
 - [What we assumed of the kernel and of RocksDB](outside-assumptions.md)
 

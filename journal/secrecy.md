@@ -62,7 +62,7 @@ One binary ran alternately on a charter without the two tables, and on one with 
 
 That is 5.6% more CPU on average, just over the goal of 5%: 80 µs in replicas and 58 in clients. Encryption and pseudonyms were not timed apart.
 **31% more is written.** A body's 132 bytes and its padding had been guessed to be cheap, but every status and payment has a note of 190 bytes, which they make 324.
-Naming both keys in a few bytes would save about 60 of those, and has not been tried.
+Naming both keys in a few bytes would save about 60 of those. [The check](secrecy-check.md#the-added-bytes) found that unsafe, and took 24.
 
 ## Tests that were restaged
 

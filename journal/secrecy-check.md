@@ -1,0 +1,41 @@
+# An independent check of encryption, pseudonyms and erasure
+
+Someone who wrote none of [it](secrecy.md) read the construction, and each sentence of [the page on privacy](../docs/privacy.md). They then tried it on local clusters,
+as an operator, a rival insurer, a hospital without a contract, and a member with several copies of its keyring. It took half an hour, and is no outside review.
+
+**The cryptography held. What broke was the handling of keyrings, and one way in.**
+
+## Found and mended
+
+| | found | how | now |
+|---|---|---|---|
+| 1 | `keys forget --before` where there was no keyring said "Erased", erased nothing, and asked that its empty file replace every other copy. That would lose every secret, open claim and hold. On an older copy it left out the secret in use | run | Whatever changes a keyring, or gives keys back, needs every published secret |
+| 2 | A hold placed on one copy did not stop an erasure on another. A rotation on a copy from before an erasure would hand the erased keys out again | read | A keyring counts its editions, the member's list of keys has the highest, and an older copy is refused |
+| 3 | `import` sent a real member id to every replica, and stored a record that Harbor would never find | run | It refuses the line. Translating lost: an import's mark is a plain digest of its lines, against which an operator could try ids |
+| 4 | "Erased" was all that was said when the patient had claims in the clear from before an upgrade, when a former key file still opened them, and when every claim was kept, as it is after a reload | read | It says each, and counts what it keeps |
+| 5 | A hold on "all dealings" with a member kept only Harbor's records | read | It keeps the pairs' keys |
+| 6 | A write of the keyring that was interrupted left every secret in a hidden file, which outlived later erasures | read | The next write removes it |
+| 7 | Two commands that reached one keyring by links in different folders took different locks | read | The lock follows the link. It has no test |
+
+## Found, and stated as limits
+
+- **A disclosure does not show that the other party could read the body.** An author can encrypt under a secret that it has made up. The insurer finds it garbled, and an arbiter reads a sound claim.
+  The manual said that all three read the same text. A cure needs a proof that the X25519 agreement was made rightly.
+- A hospital with a contract can undo the permutation of other hospitals' claim numbers, so as an operator it can test guesses at their account numbers.
+- Erasing one patient destroys a pair's key, and with it other applications' bodies between the same two keys. The manual said that all else was kept. A cure is a level of key for each application.
+- It goes by the records that are there, so it can miss a claim that was never saved, and a refund's note that was replaced. It leaves an enrolment's details.
+- Rust's own `get` and `put` send keys as they are given. The client does not know which segment is a patient; the charter would have to say.
+- Between the start of the new build and the amendment, claims are stored in the clear.
+- A link lets an operator of both plans match two pseudonyms. A pseudonym shows its id's length to within 8 bytes.
+
+Left, and too small for the manual: a hospital that names an insurer's announced but future member key stalls that insurer's inbox until the key takes over. A member that publishes a key of small order
+gets no documents, and the sender's error blames "its author".
+
+## What held
+
+- A body that is moved, cut or altered does not open, and none opens two ways. A rival or a hospital without a contract could not make a pseudonym, read a gift, follow coverage, or write another's list of keys.
+- A pair's key depends on both names and both keys, and the raw agreement is never kept, so nothing that an erasure keeps leads back to what it destroyed. Four rotations at once lost no secret. A spoilt list was mended by `keys publish`.
+- One key that both signs and agrees is a known and studied use. Its price is the one stated: no erasure before a first rotation.
+- The Feistel network is balanced, has 10 rounds of a PRF, and walks its cycle. Its domain is 2⁶⁴, far from the small ones on which FF1 is attacked.
+- A hospital accepts an offer by itself, so giving it the pseudonyms' key only afterwards would keep nothing from a dishonest one.
+- Rulings show the deductible taken, so encrypting what remains would hide little.
