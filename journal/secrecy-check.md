@@ -12,10 +12,11 @@ as an operator, a rival insurer, a hospital without a contract, and a member wit
 | 1 | `keys forget --before` where there was no keyring said "Erased", erased nothing, and asked that its empty file replace every other copy. That would lose every secret, open claim and hold. On an older copy it left out the secret in use | run | Whatever changes a keyring, or gives keys back, needs every published secret |
 | 2 | A hold placed on one copy did not stop an erasure on another. A rotation on a copy from before an erasure would hand the erased keys out again | read | A keyring counts its editions, the member's list of keys has the highest, and an older copy is refused |
 | 3 | `import` sent a real member id to every replica, and stored a record that Harbor would never find | run | It refuses the line. Translating lost: an import's mark is a plain digest of its lines, against which an operator could try ids |
-| 4 | "Erased" was all that was said when the patient had claims in the clear from before an upgrade, when a former key file still opened them, and when every claim was kept, as it is after a reload | read | It says each, and counts what it keeps |
+| 4 | "Erased" was all that was said when the patient had claims in the clear from before an upgrade, when a former key file still opened them, and when every claim was kept, as it is after a reload | the first was run | It says each, and counts what it keeps |
 | 5 | A hold on "all dealings" with a member kept only Harbor's records | read | It keeps the pairs' keys |
 | 6 | A write of the keyring that was interrupted left every secret in a hidden file, which outlived later erasures | read | The next write removes it |
 | 7 | Two commands that reached one keyring by links in different folders took different locks | read | The lock follows the link. It has no test |
+| 8 | Outside a transaction, a Rust client's first `encrypt` went by its charter's file, so to a peer's key that had leaked and been replaced | read | It learns the charter first |
 
 ## Found, and stated as limits
 
@@ -35,6 +36,7 @@ gets no documents, and the sender's error blames "its author".
 
 - A body that is moved, cut or altered does not open, and none opens two ways. A rival or a hospital without a contract could not make a pseudonym, read a gift, follow coverage, or write another's list of keys.
 - A pair's key depends on both names and both keys, and the raw agreement is never kept, so nothing that an erasure keeps leads back to what it destroyed. Four rotations at once lost no secret. A spoilt list was mended by `keys publish`.
+- A consortium that the last release's binary had made was upgraded by the changelog. Its claims in progress were corrected and paid. Nothing billed after the amendment was on any disk in the clear, even from a client with the old charter's file.
 - One key that both signs and agrees is a known and studied use. Its price is the one stated: no erasure before a first rotation.
 - The Feistel network is balanced, has 10 rounds of a PRF, and walks its cycle. Its domain is 2⁶⁴, far from the small ones on which FF1 is attacked.
 - A hospital accepts an offer by itself, so giving it the pseudonyms' key only afterwards would keep nothing from a dishonest one.

@@ -13,7 +13,7 @@ use ledgerline_secrecy::{CipherKey, Context, Envelope, Locked, Published};
 pub use rotation::SETTLING;
 
 use crate::attempt::holding::{NAME_KEYS, has_table};
-use crate::{Client, Error, Transaction};
+use crate::{Client, Error, Options, Transaction};
 
 /// Where each member lists its public keys.
 const CIPHER_KEYS: &str = "cipherkey";
@@ -127,6 +127,10 @@ impl<'a> Vault<'a> {
 
     /// The key that a member has last published, or else that which the charter has for it.
     pub async fn current(self, member: &str) -> Result<CipherKey, Error> {
+        // The client's file may name a key that has leaked. A transaction has seen to that already.
+        if self.transaction.is_none() {
+            Box::pin(self.client.learn_charter(Options::default().timeout)).await?;
+        }
         let charter = self.client.charter().at(self.client.now());
         let signing = charter.member(charter.member_named(member).ok_or(Violation::BadKey)?).key;
         let known = || holding::locked(&self.client.holding().current);

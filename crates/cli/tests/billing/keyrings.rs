@@ -304,3 +304,14 @@ async fn a_hold_on_a_member_keeps_what_another_application_has_encrypted_for_it(
     assert_eq!(vault.reload().open(held, &of_held), Ok(b"two".into()));
     assert_eq!(vault.keys().open(other, &of_other), Err(Locked::Erased));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_with_an_old_charter_encrypts_nothing_to_a_key_that_has_been_replaced() {
+    let desk = Desk::open();
+    let thief = desk.cluster.client(7).await;
+    replace_keys(&desk, [6, 7]).await;
+    let binding = Binding { key: "order/17", clear: b"" };
+    let [to, from] = ["m7", "m0"].map(|peer| Context { peer, subject: "crates", binding });
+    let body = desk.cluster.client(0).await.vault().encrypt(to, b"two").await.unwrap();
+    assert_eq!(thief.vault().keys().open(from, &body), Err(Locked::Missing));
+}
