@@ -41,3 +41,16 @@ gets no documents, and the sender's error blames "its author".
 - The Feistel network is balanced, has 10 rounds of a PRF, and walks its cycle. Its domain is 2⁶⁴, far from the small ones on which FF1 is attacked.
 - A hospital accepts an offer by itself, so giving it the pseudonyms' key only afterwards would keep nothing from a dishonest one.
 - Rulings show the deductible taken, so encrypting what remains would hide little.
+
+## The added bytes
+
+By arithmetic, the 31% is the bodies themselves. A note of 190 bytes became 324, and a document of 1,000 about 1,164. So a submission's bodies grew by 25%, a ruling's, with its deductible, by 31%,
+and a payment's by 71%. No small record crosses the store's 512 bytes. A pseudonym adds 13 to 24 characters to a key.
+
+| option | saves, of 132 | |
+|---|---|---|
+| Name both keys by short ids | 56 to 60 | No. A member needs its peer's whole key, and the peer writes the list that would give it. So the peer could destroy the member's evidence |
+| A shorter commitment | 16 | No. An author chooses both secrets, so 128 bits would fall to 2⁶⁴ work |
+| **8 bytes of one key, and the XOR of both** | 24 | Taken. Each party knows its own key, so the body still gives it the other's |
+
+That takes about a sixth off what encryption adds. The checker wrote this change, so no one else has checked it.
