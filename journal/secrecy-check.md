@@ -44,7 +44,7 @@ gets no documents, and the sender's error blames "its author".
 
 ## The added bytes
 
-By arithmetic, the 31% is the bodies themselves. A note of 190 bytes became 324, and a document of 1,000 about 1,164. So a submission's bodies grew by 25%, a ruling's, with its deductible, by 31%,
+By arithmetic, bodies account for nearly all added bytes. A note of 190 bytes became 324, and a document of 1,000 about 1,164. So a submission's bodies grew by 25%, a ruling's, with its deductible, by 31%,
 and a payment's by 71%. No small record crosses the store's 512 bytes. A pseudonym adds 13 to 24 characters to a key.
 
 | option | saves, of 132 | |
@@ -54,3 +54,14 @@ and a payment's by 71%. No small record crosses the store's 512 bytes. A pseudon
 | **8 bytes of one key, and the XOR of both** | 24 | Taken. Each party knows its own key, so the body still gives it the other's |
 
 That takes about a sixth off what encryption adds. The checker wrote this change, so no one else has checked it.
+
+**The 31% more on disk did not recur.** These are MB written by `bench --shards 2 --members 48`, with no liars or hostile members, on 4 cores of a busy machine. The last column is from a slightly earlier build.
+
+| rate, seconds, seed | in the clear | encrypted | with pseudonyms too | the same, before the 24 bytes |
+|---|---|---|---|---|
+| 800, 6, 1 | 131 | 148 | 144 | 139 |
+| 1,200, 8, 1 | 254 | 270 | 276 | 300 |
+| 1,200, 8, 2 | 253 | 287 | 267 | 268 |
+
+So it is 6 to 10% here, and neither pseudonyms nor the 24 bytes show above the noise. That fits the arithmetic: some 320 bytes a transaction, in the logs and stores of 6 replicas,
+are 2 to 4 KB of 27. The log writes whole blocks of 4 KB, so the total also follows how often it syncs. That may be the rest of the 31%, which was measured under attack, but it was not shown.
