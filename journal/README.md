@@ -77,6 +77,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [How the number fell on one machine](the-number-fell.md)
 - [The results with five votes](five-vote-results.md)
 - [How fast shard verdicts are](verdicts-speed.md), beside the protocol that they replaced
+- [How fast the whole is, after the work on costs](speed-of-the-whole.md)
 
 ## Liars, overload and faults
 
