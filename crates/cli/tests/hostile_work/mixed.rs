@@ -286,3 +286,111 @@ async fn a_crowd_that_deserts_the_largest_parts_leaves_no_outcome_of_a_bulk_load
     }
     assert!(unknown == 0, "bug 104: {unknown} calls ended as unknown");
 }
+
+fn knob(name: &str, default: usize) -> usize {
+    std::env::var(name).map_or(default, |it| it.parse().unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "scratch"]
+async fn scratch() {
+    let Ok(mode) = std::env::var("MODE") else { return };
+    let (shards, crowd, to, lead) =
+        (knob("SHARDS", 1), knob("N", 102), knob("TO", 6), knob("LEAD", 2000) as u64);
+    let (batch, keys, burst) = (knob("BATCH", 100), knob("KEYS", 1), knob("BURST", 0));
+    let cluster =
+        &TestCluster::start(&Plan::new(shards as u16, MEMBERS).with_liars(|_| "mixed".into()));
+    let (honest, burster) = (cluster.client(CROWD).await, cluster.client(CROWD + 1).await);
+    let at = move || now() + Duration::from_millis(lead) - Duration::from_millis(2000);
+    let desert = |wires: &mut Wires, turn: usize| {
+        let member = in_turn(turn % crowd);
+        let mut frames = vec![Vec::new(); shards];
+        for n in 0..batch {
+            let draft = reading(
+                (0..keys * shards).map(|it| format!("rec/r{}/{turn}-{n}/{it}", it % shards)),
+            );
+            let Submission { header, parts } =
+                draft.build(cluster.charter(), member, at(), rand::random()).unwrap();
+            for (shard, part) in parts {
+                frames[shard.0 as usize]
+                    .extend(framed(Request::Prepare { header: header.clone(), part }));
+            }
+        }
+        let first: usize = rand::random::<u8>().into();
+        for (shard, frames) in frames.iter().enumerate().take(knob("SHOWN", 9)) {
+            wires.send(
+                Party::Member(member),
+                (first..first + to).map(|it| replica(shard as u16, it as u64)),
+                frames,
+            );
+        }
+    };
+    let name = |wires: &mut Wires, turn: usize| {
+        let charter = cluster.charter();
+        let liar = ShardId(0).replicas().find(|it| cluster.liar(*it).is_some()).unwrap();
+        let signer = Signer::new(charter.consortium(), liar, cluster.replica_key(liar));
+        let viewpoint = viewpoint(charter, liar, now());
+        let start = viewpoint.start_of(liar.seat);
+        for to in Vec::from_iter(honest_replicas(cluster)).chunks(to) {
+            let said = |_| {
+                let stamp = Stamp { ts: at(), id: TransactionId(Digest(rand::random())) };
+                ledgerline_protocol::Said {
+                    round: 0,
+                    step: ledgerline_protocol::Step::Vote,
+                    is_held: true,
+                    is_repeat: knob("REPEAT", 0) > 0,
+                    ..ack_of_no(stamp)
+                }
+            };
+            let batch = Batch {
+                said: (0..250).map(said).collect(),
+                ..Batch::new(viewpoint, Position { start, sequence: turn as u64 })
+            };
+            wires.send(
+                Party::Replica(liar),
+                to.to_vec(),
+                &framed(Peer::Batch(signer.sign_batch(batch).batch().clone())),
+            );
+        }
+    };
+    let mut attacks = Vec::new();
+    if mode.contains("desert") {
+        attacks.push(every(knob("EVERY", 2) as u64, desert));
+    }
+    if mode.contains("name") {
+        attacks.push(every(20, name));
+    }
+    assert_harmless("control", cluster, &honest, &[], 1);
+    let bursts = tokio::spawn(async move {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        let began = Instant::now();
+        let calls = Vec::from_iter((0..burst).map(|n| {
+            let client = burster.clone();
+            tokio::spawn(async move {
+                client
+                    .transact(|t: Transaction| {
+                        (0..shards).for_each(|s| t.put(format!("rec/r{s}/burst/{n}"), "x"));
+                        async { Ok::<_, Error>(()) }
+                    })
+                    .await
+                    .is_ok()
+            })
+        }));
+        let mut ok = 0;
+        for it in calls {
+            ok += usize::from(it.await.unwrap());
+        }
+        println!("burst: {ok} of {burst} in {:?}", began.elapsed());
+    });
+    let _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+        assert_harmless("attack", cluster, &honest, &attacks, knob("SECS", 12) as u64)
+    }));
+    bursts.await.unwrap();
+    let health = cluster.health(honest_replicas(cluster).next().unwrap()).unwrap();
+    println!(
+        "undecided {} seal age {:?} {:?}",
+        health.undecided,
+        now().since(cluster.charter().end_of(health.applied)),
+        Vec::from_iter(health.events.iter().filter(|it| it.1 > 0))
+    );
+}
