@@ -167,3 +167,5 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [141. A replica that spills a decided transaction never joins its view change](141-spilled-in-a-view-change.md)
 - [142. A liar that splits rounds keeps a write out for over 2 s](142-split-rounds.md) (**open**)
 - [143. One of four that has missed a commit refuses its readers](143-missed-by-one-of-four.md) (**open**)
+- [144. A crowd can make the newest seal older than 4.5 s](144-seals-behind-a-flood.md) (**open**)
+- [145. At 150 ms, readers that wait for each other can keep a write out for over 2 s](145-queued-readers-at-150-ms.md) (**open**)

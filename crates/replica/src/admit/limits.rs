@@ -14,7 +14,7 @@ pub(crate) const SMALL_PART_BYTES: usize = 16 << 10;
 pub(super) const OWN_QUOTA_BYTES: usize = 256 << 10;
 pub(super) const SHARED_QUOTA_BYTES: usize = 64 << 20;
 
-/// What a commit adds to its author's own quota. It stays in memory for about 4 s, so whatever a crowd holds, a
+/// What a commit that needed no finisher adds to its author's own quota. It stays in memory for about 4 s, so whatever a crowd holds, a
 /// member may have as many small parts undecided as it commits in a second.
 pub(super) const EARNED_QUOTA_BYTES: usize = SMALL_PART_BYTES / 4;
 

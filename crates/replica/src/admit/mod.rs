@@ -82,11 +82,11 @@ pub(crate) enum Ending {
     Abandoned,
 }
 
-/// What a transaction takes of its author's room.
+/// What a transaction takes of its author's room, and whether it adds to its author's quota.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Charge {
     pub bytes: usize,
-    pub is_committed: bool,
+    pub earns: bool,
 }
 
 /// What the policy keeps about one transaction until it is decided.
@@ -378,11 +378,11 @@ impl Policy {
         self.room.fits(member, weight)
     }
 
-    /// A transaction has changed its [`weight`], has committed, or has left memory.
+    /// A transaction has changed its [`weight`], has begun to earn, or has left memory.
     pub fn reweigh(&mut self, header: &Header, from: Charge, to: Charge) {
         self.room.reweigh(header.author(), from.bytes, to.bytes);
-        if from.is_committed != to.is_committed {
-            self.quota.note_commit(header, to.is_committed);
+        if from.earns != to.earns {
+            self.quota.note_commit(header, to.earns);
         }
     }
 

@@ -23,7 +23,8 @@ pub(crate) const fn whole_room_bytes(members: usize) -> usize {
 }
 
 /// A crowd of 102 in 16 shards commits 3,300 transactions a second in each, which stay in memory for 4 s.
-pub(crate) const UNDECIDED_AT_A_REPLICA: usize = {
+/// This is what it can leave at one replica, and for one shard to vote on.
+const UNDECIDED: (usize, usize) = {
     let (crowd, shards, commits) = (102, 16, 4 * 3_300);
     let at_a_replica = most_undecided(crowd, commits);
     // Each honest replica may be shown different parts. But another shard asks only about those that it has said yes
@@ -35,5 +36,20 @@ pub(crate) const UNDECIDED_AT_A_REPLICA: usize = {
     let for_one_shard = honest * at_a_replica + (shards - 1) * in_another_shard;
     assert!(at_a_replica <= 9_130 && for_one_shard <= 78_000);
     assert!(whole_room_bytes(crowd) <= 888 << 20);
-    at_a_replica
+    (at_a_replica, for_one_shard)
 };
+
+pub(crate) const UNDECIDED_AT_A_REPLICA: usize = UNDECIDED.0;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each takes 23 µs. A seal of 4.5 s, and a write within 2 s, both leave 1.5 s for that.
+    #[test]
+    #[should_panic(expected = "bug 144:")]
+    fn all_that_a_crowd_can_leave_is_cleared_in_the_time_that_is_promised() {
+        let ms = UNDECIDED.1 * 23 / 1_000;
+        assert!(ms <= 1_500, "bug 144: it takes {ms} ms");
+    }
+}

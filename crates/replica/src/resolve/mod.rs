@@ -187,6 +187,9 @@ impl Resolver {
         if cx.policy.decided(entry.header(), &mut usage, decision, ending, cx.now) {
             cx.events.note(Event::Stalled);
         }
+        if (ending, decision) == (Ending::ByItself, Decision::Commit) {
+            entry.earn(cx);
+        }
         self.finishers.stop(cx, stamp);
         if let Some(part) = self.fetches.remove(&stamp).and_then(|fetch| fetch.part) {
             table.keep_part(cx, handle, part);

@@ -132,8 +132,15 @@ impl Entry {
 
     /// Charges its author for what it now takes in memory.
     pub fn weigh(&mut self, cx: &mut Context) {
-        let charge =
-            Charge { bytes: weight(self.part.as_deref()), is_committed: self.is_committed() };
+        self.recharge(cx, Charge { bytes: weight(self.part.as_deref()), ..self.charge });
+    }
+
+    /// Adds to its author's quota, until it leaves memory.
+    pub fn earn(&mut self, cx: &mut Context) {
+        self.recharge(cx, Charge { earns: true, ..self.charge });
+    }
+
+    fn recharge(&mut self, cx: &mut Context, charge: Charge) {
         let before = std::mem::replace(&mut self.charge, charge);
         cx.policy.reweigh(self.header(), before, charge);
     }

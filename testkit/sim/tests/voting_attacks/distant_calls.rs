@@ -107,7 +107,11 @@ fn distant_world() -> World {
 }
 
 fn world_in(shards: u16, weather: Weather) -> World {
-    let mut world = World::new(Setup { shards, members: MEMBERS, ..Setup::default() });
+    seeded_world_in(0, shards, weather)
+}
+
+fn seeded_world_in(seed: u64, shards: u16, weather: Weather) -> World {
+    let mut world = World::new(Setup { seed, shards, members: MEMBERS, ..Setup::default() });
     world.set_weather(weather);
     for member in (0..MEMBERS).map(MemberId) {
         let first = world.put(member, &format!("rec/r0/own/{}", member.0), "learns the distance");
@@ -245,6 +249,20 @@ fn nor_do_they_keep_it_out_for_longer_at_a_round_trip_of_150_ms() {
     world.lie(seats(0)[5], LiarKind::Silent);
     let slowest = [(); 24].map(|()| write_among_queued_readers(&mut world)).into_iter().max();
     assert!(slowest < Some(ms(2_000)), "a write took {slowest:?}");
+}
+
+#[test]
+#[should_panic(expected = "bug 145:")]
+fn nor_do_they_at_150_ms_whatever_the_seed() {
+    for seed in 1..128 {
+        let weather = Weather { latency: ms(60), jitter: ms(30), ..Weather::default() };
+        let mut world = seeded_world_in(seed, 1, weather);
+        world.lie(seats(0)[5], LiarKind::Silent);
+        for _ in 0..24 {
+            let took = write_among_queued_readers(&mut world);
+            assert!(took < ms(2_000), "bug 145: a write took {took:?} with seed {seed}");
+        }
+    }
 }
 
 /// A record is read 200 times a second, and updated twice, beside a liar. So many more readers a second desert.
