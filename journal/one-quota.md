@@ -92,3 +92,27 @@ bugs went: three on waits for a slot, one each on the backlog, room before commi
 Bugs 50 to 53 have forms that count work, in `voting_attacks::work`, `exhaustion` and the transport's `long_lists`.
 
 Of 16 planted bugs that were new or had moved, 8 were missed at first. Seven were given other or stricter tests. One was dropped: no test shows that unused turns need 24 round trips, now that the oldest call keeps its turn.
+
+## An independent check
+
+It ran real replicas and their attackers on eight cores of a busy machine, beside a build with windows (e3deabbb). Each figure is one run of 8 to 12 s. The commit
+"Try floods of small parts and of a liar's stamps on real replicas" has the trial.
+
+| attack | the honest member's longest pause | with windows |
+|---|---|---|
+| A liar names 12,500 unknown stamps a second, and other ones to each peer | 68 ms | 273 ms |
+| 102 members abandon backdated parts, each at one replica | 138 ms, and 225 at a higher rate | 118 ms |
+| Both | 176 ms, in 468 MiB | |
+| They show parts of 30 keys to three replicas | 303 ms | |
+| One member shows such parts to two; or deserts them in two shards | 191 ms; 393 ms | |
+| 102 desert parts in two shards; or withhold them from one | 248 ms; 337 ms | 68 ms |
+| 102 flood parts of 30 keys, dated ahead | **[Bug 144](bugs/144-seals-behind-a-flood.md)** | worse |
+
+- **Mended.** A commit that was left to finishers earned quota, as it had not earned a window. So each round of desertions could be larger than the last.
+  `a_member_earns_no_quota_by_the_commits_that_it_leaves_to_finishers` counts them. The runs on this page were made before the mend.
+- **Worse, and left so.** Beside the crowd in two shards, a newcomer's 200 calls at once were all saved, but in 2.4 s where they took 0.44. A replica said yes to 30 times as many parts. And a part over the quota is refused, where it waited.
+- **The sum** is over the promises, which stay as they were. That is part of bug 144. The write past readers at 150 ms is [bug 145](bugs/145-queued-readers-at-150-ms.md), and is rarer than it was.
+- **The largest parts** paused the honest member for 1.10 s, which fails the slow test. A pair of runs for comparison then gave 1.51 s with windows, and 0.55 s with the quota.
+- **A client's limit and health records** were only read, and no way was found for one liar to hold the limit down. A commit is timed by its fourth ack, and a reason or a wait takes two replicas' word.
+- **The slow tests** of hostile work, of hostile wire and of the client: 24 of 26 passed. The other failure was `a_member_cannot_stop_a_shard_by_listing_a_stage_that_many_claims_have_left`, before its attack: one of 20 listings
+  in a row, over 100,000 deleted rows, was refused. Probably the survey was late on full cores, and the member's large jobs were capped. That step passed in both of a pair of runs for comparison, so the cause is not shown.
