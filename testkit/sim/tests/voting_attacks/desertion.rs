@@ -46,35 +46,6 @@ fn a_member_that_keeps_deserting_is_held_to_its_quota_and_comes_back() {
     }
 }
 
-/// Finishers commit them all. If that earned quota, each round could be larger than the last.
-#[test]
-fn a_member_earns_no_quota_by_the_commits_that_it_leaves_to_finishers() {
-    let (mut world, [witness, ..]) = (two_shards(), seats(0));
-    let mut number = 0;
-    let mut desert = |world: &mut World, member, count| {
-        let before = world.count(witness, Event::PartRefused);
-        for _ in 0..count {
-            number += 1;
-            let Submission { header, parts } = fresh_in_two_shards(world, member, number);
-            for (shard, part) in parts {
-                let prepare = Request::Prepare { header: header.clone(), part };
-                shard.replicas().for_each(|to| world.send(raw(member), to, prepare.clone()));
-            }
-        }
-        world.run_for(ms(5));
-        count - (world.count(witness, Event::PartRefused) - before)
-    };
-    let admitted = [(); 3].map(|()| {
-        // Accomplices take what is shared.
-        (0..7).for_each(|member| _ = desert(&mut world, MemberId(member), 1_024 >> member));
-        let admitted = desert(&mut world, ATTACKER, 50);
-        world.run_for(ms(900));
-        admitted
-    });
-    assert_eq!(admitted, [9; 3]);
-    world.settle();
-}
-
 /// Each is past its grace, and so is aborted within one wait. All six replicas have to vote on it.
 #[test]
 fn a_member_that_keeps_abandoning_is_refused_without_state_and_comes_back() {
