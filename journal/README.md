@@ -116,6 +116,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [A gateway that can face a network](facing-a-network.md)
 - [Packages, alerts, and how we know that they work](packages.md)
 - [The shell: resuming an import, and what else was decided](shell.md)
+- [The ways in: runs, pacing, import and export](ways-in.md)
 - [Python over the one client](python.md)
 - [Lines, denials, corrections and voids](a-claims-life.md)
 - [Reading and writing X12](x12.md)

@@ -92,6 +92,7 @@ class Client(BaseClient):
 
         After a conflict or a passing outage it is run again, for up to `timeout` seconds (5), but
         never while an earlier attempt might commit. If it raises, nothing is written.
+        Without a `timeout`, it first waits its turn among this client's calls.
 
         `request` says what the idempotency key stands for: the function's arguments, say. If the
         function reads nothing it may be left out, and is then what the function writes.

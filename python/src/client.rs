@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-use ledgerline_client::{self as rust, Key, Options, Outcome, Value};
+use ledgerline_client::{self as rust, Key, Options, Outcome, Pace, Value};
+use ledgerline_harbor::run::Run;
 use ledgerline_protocol::{Header, decode};
 use pyo3::prelude::*;
 
@@ -17,10 +18,33 @@ use crate::transaction;
 /// No caller means a longer one, and it keeps the arithmetic on deadlines in range.
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
 
+/// So many transactions never wait for a turn.
+const CALLS_AT_ONCE: u32 = 256;
+
 #[pyclass(module = "ledgerline._native", frozen)]
 pub struct Client {
     pub runtime: Runtime,
     pub client: rust::Client,
+    pace: Pace,
+}
+
+impl Client {
+    fn in_turn<T, Read>(&self, read: impl Fn(rust::Client) -> Read + Send + 'static) -> Call
+    where
+        T: for<'py> IntoPyObject<'py> + Send + 'static,
+        Read: Future<Output = Result<T, rust::Error>> + Send,
+    {
+        let (pace, client) = (self.pace.clone(), self.client.clone());
+        Call::new(self.runtime, async move {
+            loop {
+                let turn = pace.turn_unless_stuck().await?;
+                let found = Box::pin(read(client.clone())).await;
+                if transaction::is_over(turn, found.as_ref().err()) {
+                    return Ok(found?);
+                }
+            }
+        })
+    }
 }
 
 #[pymethods]
@@ -32,7 +56,7 @@ impl Client {
         let (runtime, key) = (Runtime::of_this_process()?, rust::read_key(key)?);
         let client = runtime.tokio()?.block_on(rust::Client::connect(charter.0.clone(), &key))?;
         client.vault().use_keyring(keyring).map_err(invalid)?;
-        Ok(Client { runtime, client })
+        Ok(Client { runtime, client, pace: Pace::new(CALLS_AT_ONCE) })
     }
 
     fn name(&self) -> &str {
@@ -48,14 +72,18 @@ impl Client {
     }
 
     fn get(&self, key: &str) -> PyResult<Call> {
-        let client = self.client.clone();
-        let key = self.runtime.key(client.vault(), key)?;
-        Ok(Call::new(self.runtime, async move { Ok(client.get(key).await?.map(bytes)) }))
+        let key = self.runtime.key(self.client.vault(), key)?;
+        Ok(self.in_turn(move |client| {
+            let key = key.clone();
+            async move { Ok(client.get(key).await?.map(bytes)) }
+        }))
     }
 
     fn counter(&self, key: String) -> Call {
-        let client = self.client.clone();
-        Call::new(self.runtime, async move { Ok(client.counter(key).await?) })
+        self.in_turn(move |client| {
+            let key = key.clone();
+            async move { client.counter(key).await }
+        })
     }
 
     fn transact(
@@ -73,7 +101,13 @@ impl Client {
             let timeout = Duration::try_from_secs_f64(seconds).map_err(invalid)?;
             options.timeout = timeout.min(LONGEST_TIMEOUT);
         }
-        Ok(transaction::transact(self.runtime, self.client.clone(), options))
+        let pace = timeout.is_none().then(|| self.pace.clone());
+        Ok(transaction::transact(self.runtime, self.client.clone(), options, pace))
+    }
+
+    fn run(&self, task: String, since: Option<SystemTime>) -> PyResult<Call> {
+        let run = Run { since, ..Run::new(task.try_into().map_err(invalid)?) };
+        Ok(crate::run::run(self.runtime, self.client.clone(), run))
     }
 
     fn snapshot(&self) -> Call {

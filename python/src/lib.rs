@@ -10,6 +10,7 @@ mod feed;
 mod harbor;
 mod naming;
 mod proof;
+mod run;
 mod runtime;
 mod transaction;
 

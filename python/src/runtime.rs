@@ -1,4 +1,4 @@
-//! The thread that keeps the connections and timers of all a process's clients.
+//! The threads that keep the connections and timers of all a process's clients.
 
 use std::sync::{Mutex, PoisonError};
 
@@ -21,7 +21,8 @@ impl Runtime {
             return Ok(runtime);
         }
         let mut builder = tokio::runtime::Builder::new_multi_thread();
-        let tokio = builder.worker_threads(1).thread_name("ledgerline").enable_all().build()?;
+        builder.worker_threads(ledgerline_client::worker_threads());
+        let tokio = builder.thread_name("ledgerline").enable_all().build()?;
         let tokio = Box::leak(Box::new(tokio));
         Ok(*latest.insert(Runtime { tokio, process: std::process::id() }))
     }

@@ -5,7 +5,7 @@ use std::task::Poll;
 
 use futures::channel::{mpsc, oneshot};
 use futures::{FutureExt, SinkExt, StreamExt, stream};
-use ledgerline_client::{self as rust, Key, Options};
+use ledgerline_client::{self as rust, Key, Options, Pace, Turn};
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 
@@ -28,9 +28,25 @@ impl From<rust::Error> for Stop {
     }
 }
 
+/// Ends a call's turn. One that was shed, and so never sent, waits for another while others are being served.
+pub fn is_over(turn: Turn, error: Option<&rust::Error>) -> bool {
+    use rust::Error::{Conflict, Unavailable, Unknown};
+    match error {
+        Some(Unavailable(rust::Outage::Overloaded)) => return !turn.saw_progress(),
+        Some(Conflict | Unavailable(_) | Unknown { .. }) => {}
+        _ => turn.served(),
+    }
+    true
+}
+
 /// Yields a [`Transaction`] for each attempt, and then the [`Proof`] with the number of calls that
 /// share it, or `None` if the last attempt's exception stands. Python never decides whether to try again.
-pub fn transact(runtime: Runtime, client: rust::Client, options: Options) -> Call {
+pub fn transact(
+    runtime: Runtime,
+    client: rust::Client,
+    options: Options,
+    pace: Option<Pace>,
+) -> Call {
     let (lender, mut attempts) = mpsc::channel(1);
     let lend = move |transaction| {
         let mut lender = lender.clone();
@@ -42,7 +58,18 @@ pub fn transact(runtime: Runtime, client: rust::Client, options: Options) -> Cal
         }
     };
     let run = async move {
-        match client.transact_with(options, lend).await {
+        let saved = loop {
+            // Boxed, so that a call takes little memory while it waits.
+            let call = || Box::pin(client.transact_with(options.clone(), lend.clone()));
+            let Some(pace) = &pace else { break call().await };
+            let turn = pace.turn_unless_stuck().await?;
+            let saved = call().await;
+            if is_over(turn, if let Err(Stop::Ledger(error)) = &saved { Some(error) } else { None })
+            {
+                break saved;
+            }
+        };
+        match saved {
             Ok(saved) => {
                 let calls = saved.commit.as_ref().map_or(1, |commit| commit.calls);
                 let proof = saved.commit.map(|it| Proof::with_parts(it.proof, it.submission));

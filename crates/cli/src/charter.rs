@@ -11,6 +11,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail, ensure};
 use ledgerline_client::{Client, Error, Outage};
+use ledgerline_harbor::snapshot_after;
 use ledgerline_protocol::{
     Charter, CharterError, Level, MemberId, Party, Proposal, Terms, Timestamp, Violation, limits,
 };
@@ -18,7 +19,6 @@ use ledgerline_transport::{read_charter, read_key};
 
 pub use self::clauses::time;
 use crate::levels;
-use crate::sealed::snapshot_after;
 use crate::shell::output::{say, write_file};
 use crate::shell::{Exit, Failure, patiently};
 

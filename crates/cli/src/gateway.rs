@@ -3,6 +3,7 @@
 pub mod claims;
 mod fhir;
 mod harbor;
+mod running;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -188,7 +189,9 @@ pub fn gateway(client: Client, key: &SecretKey, access: Access, directory: Direc
     if !runs_harbor(&client) {
         return gateway;
     }
-    let routes = harbor::routes(client.clone()).merge(fhir::routes(client.clone(), directory));
+    let routes = harbor::routes(client.clone())
+        .merge(running::routes(client.clone()))
+        .merge(fhir::routes(client.clone(), directory));
     let open = harbor::open_routes(&routes).merge(fhir::open_routes());
     let application =
         Application { stored_key: harbor::stored_key, routes, open, wrap: fhir::with_outcomes };

@@ -13,9 +13,9 @@ mod levels;
 mod liar;
 mod money;
 mod playground;
-mod sealed;
 mod shell;
 mod telling;
+mod times;
 mod verify;
 
 use std::process::ExitCode;

@@ -24,6 +24,7 @@ mod x12;
 
 use std::process::ExitCode;
 
+use ledgerline_client::worker_threads;
 use tokio::runtime::Builder;
 
 pub use failure::{EXIT_CODES, Exit, Failure};
@@ -116,8 +117,9 @@ impl<A: clap::Args> Invocation<A> {
     fn run_at_once(self, command: impl AsyncFnOnce(&Member, A) -> anyhow::Result<()>) -> ExitCode {
         let Invocation { arguments, membership } = self;
         let work = async { command(&membership.connect().await?, arguments).await };
-        // The client has a thread of its own, so that a slow pipe does not starve its connections.
-        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build();
+        // The client has threads of its own, so that a slow pipe does not starve its connections.
+        let runtime =
+            Builder::new_multi_thread().worker_threads(worker_threads()).enable_all().build();
         match runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(work)) {
             Ok(()) => ExitCode::SUCCESS,
             Err(error) => failure::report(&error, membership.json),

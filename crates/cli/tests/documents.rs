@@ -27,6 +27,11 @@ fn the_billing_page() {
 }
 
 #[test]
+fn the_page_on_runs() {
+    check("docs/runs.md");
+}
+
+#[test]
 fn the_page_on_secondary_claims() {
     check("docs/secondary.md");
 }

@@ -53,11 +53,13 @@ pub use api::cursor::Cursor;
 pub use api::feed::{Feed, Start};
 pub use api::listing::{Listed, Listing};
 pub use api::outcome::Outcome;
+pub use api::pace::{Pace, Turn, in_parallel, worker_threads};
 pub use api::snapshot::Snapshot;
 pub use api::status::{ClusterStatus, ReplicaStatus, ShardStatus};
 pub use api::transaction::Transaction;
 pub use attempt::holding::hides_names;
 pub use attempt::{Options, Saved};
+pub use control::Window;
 pub use error::{Error, Expiry, Outage};
 pub use ledgerline_protocol::{
     Change, Charter, ClockOffset, Entry, Epoch, Fields, Header, Health, IDEMPOTENCY_TABLE, Key,

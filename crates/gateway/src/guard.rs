@@ -139,6 +139,11 @@ pub fn expect_caller() -> Result<(), Error> {
     Ok(())
 }
 
+/// For a route of another scope that also shows records.
+pub fn caller_may_read() -> bool {
+    PARTS_KEY.try_with(Option::is_none).unwrap_or(false)
+}
+
 /// Parts quote what the rules consulted, and have the other writes of their batch. They are also the
 /// member's only copy, so a caller that may not read is given them encrypted.
 pub(crate) fn parts_for_caller(parts: &Submission) -> Base64 {

@@ -33,7 +33,7 @@ pub use access_log::{AccessLog, AccessLogError, note_transaction};
 pub use commit::idempotency_key;
 pub use console::Panel;
 pub use extract::{Body, Parameters};
-pub use guard::expect_caller;
+pub use guard::{caller_may_read, expect_caller};
 pub use issuer::{Issuer, IssuerError, IssuerSettings};
 pub use meter::Meter;
 pub use problem::{Problem, ProblemType};

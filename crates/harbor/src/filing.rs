@@ -5,25 +5,31 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use futures::channel::oneshot;
 use futures::future::{Shared, join_all};
 use futures::{FutureExt, Stream, StreamExt, stream};
-use ledgerline_client::{Client, Options, Transaction};
-use tokio::sync::Semaphore;
+use ledgerline_client::{Client, Options, Pace, Transaction, in_parallel};
 
 use crate::bill::Purpose;
 use crate::notes::Name;
 use crate::{Bill, Billed, Bills, Error, Obstacles, Operation};
 
 /// The most originals in one transaction, and the most bytes of their documents.
-const TOGETHER: usize = 64;
+pub(crate) const TOGETHER: usize = 64;
 const TOGETHER_BYTES: usize = 256 << 10;
 
-/// How many transactions may be under way, and how many of those may be of several originals.
-const AT_ONCE: usize = 64;
-const GROUPS_AT_ONCE: usize = 8;
+/// How many steps may be begun, of which most wait for an earlier one.
+const STEPS_AHEAD: usize = 1_024;
+
+/// A transaction of one bill reads more than an original does, and counts as so many of those.
+const ALONE: usize = 8;
+
+/// For transactions that weigh as much as they have claims.
+pub(crate) fn pace() -> Pace {
+    Pace::new(8 * TOGETHER as u32)
+}
 
 type Outcome = Result<Vec<Billed>, Error>;
 
@@ -118,45 +124,57 @@ fn is_outage(error: &ledgerline_client::Error) -> bool {
 }
 
 /// The bills of one file, on their way to the ledger.
-pub struct Filing<'a> {
-    client: &'a Client,
+pub struct Filing {
+    client: Client,
     options: Options,
-    all: &'a [Bills],
+    all: Arc<[Bills]>,
     obstacles: Mutex<Obstacles>,
-    groups: Semaphore,
+    pace: Pace,
     /// Until one of its originals turns out to be there.
     seems_new: AtomicBool,
 }
 
-impl<'a> Filing<'a> {
+impl Filing {
     /// Each of `all` is saved whole or not at all.
-    pub fn new(client: &'a Client, options: Options, all: &'a [Bills]) -> Filing<'a> {
-        let groups = Semaphore::new(GROUPS_AT_ONCE);
-        Filing { client, options, all, obstacles: Mutex::default(), groups, seems_new: true.into() }
+    pub fn new(client: &Client, options: Options, all: Arc<[Bills]>) -> Filing {
+        let (client, pace) = (client.clone(), pace());
+        Filing { client, options, all, obstacles: Mutex::default(), pace, seems_new: true.into() }
     }
 
     /// Saves them, and gives the outcome of each, in their order. One that fails stops no other.
-    pub fn outcomes(&self) -> impl Stream<Item = Outcome> {
+    #[expect(clippy::async_yields_async, reason = "steps begin in turn, and end in any order")]
+    pub fn outcomes(self) -> impl Stream<Item = Outcome> {
+        let (steps, filing) = (steps(&self.all), Arc::new(self));
         let mut ends = Vec::<Shared<oneshot::Receiver<()>>>::new();
         let begin = move |Step { places, after, .. }: Step| {
-            let earlier = join_all(after.into_iter().map(|number| ends[number].clone()));
+            let mut earlier = Vec::from_iter(after.into_iter().map(|number| ends[number].clone()));
+            earlier.retain(|end| end.clone().now_or_never().is_none());
             let (under_way, end) = oneshot::channel();
             ends.push(end.shared());
+            let filing = filing.clone();
             async move {
-                earlier.await;
-                let outcomes = self.save(places).await;
-                drop(under_way);
-                outcomes
+                // Tasks start in any order, so it takes its turn here, unless it would hold that idle.
+                let weight = places.len().max(ALONE);
+                let turn =
+                    if earlier.is_empty() { Some(filing.pace.turn(weight).await) } else { None };
+                in_parallel(async move {
+                    join_all(earlier).await;
+                    let _turn = match turn {
+                        Some(turn) => turn,
+                        None => filing.pace.turn(weight).await,
+                    };
+                    let outcomes = filing.save(places).await;
+                    drop(under_way);
+                    outcomes
+                })
             }
         };
         let (mut early, mut next) = (BTreeMap::new(), 0);
-        stream::iter(steps(self.all)).map(begin).buffer_unordered(AT_ONCE).flat_map(
-            move |outcomes| {
-                early.extend(outcomes);
-                let due = std::iter::from_fn(|| early.remove(&next).inspect(|_| next += 1));
-                stream::iter(Vec::from_iter(due))
-            },
-        )
+        stream::iter(steps).then(begin).buffer_unordered(STEPS_AHEAD).flat_map(move |outcomes| {
+            early.extend(outcomes);
+            let due = std::iter::from_fn(|| early.remove(&next).inspect(|_| next += 1));
+            stream::iter(Vec::from_iter(due))
+        })
     }
 
     fn obstacles(&self) -> MutexGuard<'_, Obstacles> {
@@ -166,7 +184,6 @@ impl<'a> Filing<'a> {
     /// Whatever cannot be saved together is tried by itself, which tells why.
     async fn save(&self, mut places: Vec<usize>) -> Vec<(usize, Outcome)> {
         let (mut alone, mut outcomes) = (Vec::new(), Vec::new());
-        let _turn = if places.len() > 1 { self.groups.acquire().await.ok() } else { None };
         alone.extend(
             places.extract_if(.., |it| self.obstacles().check(self.all[*it].0[0].id()).is_err()),
         );

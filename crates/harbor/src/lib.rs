@@ -33,6 +33,8 @@ mod plan;
 mod pricing;
 mod pseudonyms;
 mod records;
+pub mod run;
+mod sealed;
 mod stay;
 mod story;
 mod submitting;
@@ -66,6 +68,7 @@ pub use records::{
     Cents, Claim, Contract, Coverage, Deductible, FeeSchedule, Link, OfferNumber, Payment,
     REVISIONS, Record, Referral, Refunded, Response, Ruling, Stage, Status, Voided,
 };
+pub use sealed::snapshot_after;
 pub use story::{Dated, Inquire, Source, Story, StoryForm, Version};
 pub use submitting::Submit;
 pub use tables::{

@@ -32,7 +32,7 @@ fn hide(key: &Pseudonyms, patient: &str) -> Result<String, Error> {
     key.hide(patient).filter(|_| is_segment(patient)).ok_or(denied(Violation::BadKey))
 }
 
-fn is_stored(vault: Vault, patient: &str) -> bool {
+pub(crate) fn is_stored(vault: Vault, patient: &str) -> bool {
     !vault.hides_names() || is_pseudonym(patient)
 }
 

@@ -31,6 +31,7 @@ from ledgerline._native import (
 )
 from ledgerline.errors import HarborError
 from ledgerline.harbor import fhir
+from ledgerline.harbor._run import Ran, Step, run
 
 __all__ = [
     "Arrival",
@@ -38,7 +39,9 @@ __all__ = [
     "HarborError",
     "Line",
     "Operation",
+    "Ran",
     "Ruling",
+    "Step",
     "accept",
     "account_key",
     "adjudicate",
@@ -54,6 +57,7 @@ __all__ = [
     "refund",
     "revealed",
     "reverse",
+    "run",
     "story",
     "submit",
     "void",

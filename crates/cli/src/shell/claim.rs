@@ -1,6 +1,7 @@
 //! `ledgerline claim`: Harbor's operations, whose records are not text that one could `put`.
 
 mod disclosing;
+mod running;
 mod showing;
 
 use anyhow::ensure;
@@ -104,6 +105,8 @@ enum Action {
     Reverse(Named),
     /// As the insurer: pay what was approved.
     Pay(Named),
+    /// As an insurer: rule on, or pay, all your waiting claims. Run it again to resume.
+    Run(running::Arguments),
     /// As the hospital: give back some or all of a payment.
     Refund {
         #[command(flatten)]
@@ -330,6 +333,10 @@ pub async fn run(member: &Member, Arguments { action, saving }: Arguments) -> an
         Action::Pay(Named { id }) => {
             let (key, pay) = (id.payment_key(), Pay { claim: id, note: Vec::new() });
             clerk.operate(key, pay, |paid| format!("Paid {}.", dollars(paid))).await
+        }
+        Action::Run(arguments) => {
+            clerk.saving.refuse("a run has many transactions, and is safe to repeat")?;
+            running::run(member, arguments).await
         }
         Action::Refund { claim: Named { id }, amount } => {
             let (key, refund) = (id.refund_key(), Refund { claim: id, amount, note: Vec::new() });

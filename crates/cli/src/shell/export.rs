@@ -9,7 +9,10 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use ledgerline_client::{Epoch, Error, Expiry, Key, KeyRange, RangeRead, ShardId, limits};
+use futures::future::try_join_all;
+use ledgerline_client::{
+    Epoch, Error, Expiry, Key, KeyRange, RangeRead, ShardId, Transaction, limits,
+};
 use ledgerline_gateway::json::Contents;
 use ledgerline_protocol::Hasher;
 use serde::{Deserialize, Serialize};
@@ -79,6 +82,19 @@ pub async fn run(member: &Member, Arguments { prefixes, out }: Arguments) -> any
     Ok(say(format!("Exported {}, from {from}.", count(records, "record")))?)
 }
 
+/// All of a small export, from a transaction that only reads. That is of one moment too, and waits for no seal.
+async fn at_once(member: &Member, prefixes: &[String]) -> Option<Vec<RangeRead>> {
+    let read = |transaction: Transaction| async move {
+        let page = |prefix: &String| transaction.read_range(range_under(prefix), limits::SCAN_ROWS);
+        try_join_all(prefixes.iter().map(page)).await
+    };
+    if prefixes.len() > limits::PART_SCANS {
+        return None;
+    }
+    let pages = member.client.transact(read).await.ok()?.value;
+    pages.iter().all(|page| !page.more).then_some(pages)
+}
+
 impl Export<'_> {
     /// Another export to the same file has another partial one, and is never taken for this.
     fn partial_path(&self, path: &Path) -> PathBuf {
@@ -111,8 +127,13 @@ impl Export<'_> {
         let bar = progress_bar(Some(prefixes.len() as u64).filter(|length| *length > 1));
         bar.set_message("waiting for a seal");
         let shards = member.shards_under(&prefixes)?;
-        let mut epoch = member.sealed(&shards).await?;
         let mut out = BufWriter::new(out);
+        let mut epoch = tokio::select! {
+            epoch = member.sealed(&shards) => epoch?,
+            Some(pages) = at_once(member, &prefixes), if self.last.is_none() => {
+                return Ok(bar.suspend(|| pages.into_iter().try_for_each(|page| self.write_page(page, &mut out)))?);
+            }
+        };
         for prefix in &prefixes {
             let mut more = true;
             while more && !reader_has_gone() {
@@ -129,6 +150,10 @@ impl Export<'_> {
 
     fn write_page(&mut self, page: RangeRead, out: &mut impl Write) -> io::Result<()> {
         for row in page.rows {
+            // One prefix may lie under another.
+            if self.last.as_ref().is_some_and(|last| row.key <= *last) {
+                continue;
+            }
             let record = Record { key: row.key.to_string(), value: (&row.value).into() };
             writeln!(out, "{}", ascii_json(&record))?;
             (self.last, self.records) = (Some(row.key), self.records + 1);

@@ -64,7 +64,7 @@ async fn submit(member: &Member, path: &Path, directory: &Path) -> anyhow::Resul
     let mut all = Vec::new();
     let mapped =
         Vec::from_iter(file.each(&directory).into_iter().map(|it| it.map(|bills| all.push(bills))));
-    filing::file(member, &all, |outcomes| {
+    filing::file(member, all, |all, outcomes| {
         let (mut outcomes, mut last) = (all.iter().zip(outcomes), None);
         for mapped in mapped {
             let saved =

@@ -4,18 +4,21 @@
 //! idempotency table, under the import's name and the batch's first line. The mark says how many
 //! lines the batch had, and what they were. So the ledger itself says where to resume, and a batch
 //! that a dead process left in flight races its own repeat for one write-once key.
+//!
+//! No line may be saved unless all before it are, so one transaction is in flight at a time. It has as many lines
+//! as each shard takes, and as can be saved in good time.
 
 mod batching;
 mod lines;
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::BufReader;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use anyhow::Context;
 use clap::builder::NonEmptyStringValueParser;
-use ledgerline_client::{Client, Error, Key, Transaction, Value, Violation};
+use ledgerline_client::{Client, Error, Key, Transaction, Value, Violation, Window};
 use ledgerline_harbor::origin::LOADER;
 use ledgerline_harbor::require_stored;
 use ledgerline_protocol::{Digest, Hasher, IDEMPOTENCY_TABLE, decode, encode};
@@ -40,7 +43,8 @@ const REAL_ID: &str = "a key has a patient's own id, which operators would see: 
 
 const RESUME: &str = "Run the same command again: it resumes, and saves nothing twice.";
 
-const BATCH_LINES: usize = 500;
+/// The bytes of lines that a batch may always have.
+const BATCH_BYTES: u32 = 256 << 10;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -62,7 +66,8 @@ type Mark = (u64, Digest);
 struct Import<'a> {
     member: &'a Member,
     name: String,
-    lines: Lines<BufReader<File>>,
+    lines: Lines,
+    window: Window,
     /// Halved when a batch is refused, until it fits or is down to the line that is wrong.
     batch_lines: usize,
     saved_earlier: u64,
@@ -80,8 +85,10 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
         let failure = Failure::other("a stream has no name to resume it by");
         return Err(failure.advise("Give it one with --name.").into());
     };
-    let lines = Lines::new(BufReader::new(file), against);
-    let mut import = Import { member, name, lines, batch_lines: BATCH_LINES, saved_earlier: 0 };
+    let lines = Lines::new(file, against);
+    let window = Window::new(BATCH_BYTES);
+    let mut import =
+        Import { member, name, lines, window, batch_lines: usize::MAX, saved_earlier: 0 };
 
     let bar = progress_bar(length);
     while import.step().await? {
@@ -113,9 +120,9 @@ impl Import<'_> {
         let name = Hasher::new("import").with(&self.name).finish();
         let key = format!("{IDEMPOTENCY_TABLE}/{}/import-{name}-{first}", member.client.name());
         let key = Key::from(key);
-        let batch = match self.lines.peek(self.batch_lines) {
+        let batch = match self.lines.peek(1, self.window.size()).await {
             Ok([]) => return Ok(false),
-            Ok(lines) => &lines[..batching::unrelated(lines, &member.client)],
+            Ok(lines) => &lines[..batching::unrelated(lines, self.batch_lines, &member.client)],
             Err(error) => return Err(self.wrong_line(error, &key).await),
         };
 
@@ -127,11 +134,15 @@ impl Import<'_> {
             unknown |= matches!(result, Err(Error::Unknown { .. }));
             result
         });
-        let size = batch.len();
+        let (size, began) = (batch.len(), Instant::now());
+        let bytes = batch.iter().map(|line| line.bytes as u32).sum();
         match attempt.await.map(|saved| saved.value) {
-            Ok(None) => self.lines.advance(size),
+            Ok(None) => {
+                self.window.note(bytes, began.elapsed());
+                self.lines.advance(size);
+            }
             Ok(Some(mark)) => {
-                let skipped = self.skip(&mark)?;
+                let skipped = self.skip(&mark).await?;
                 self.saved_earlier += if unknown { 0 } else { skipped };
             }
             // Whatever a later attempt met, the earlier one may commit.
@@ -158,15 +169,15 @@ impl Import<'_> {
                 return Err(self.wrong_line(error, &key).await);
             }
         }
-        self.batch_lines = (self.batch_lines * 2).min(BATCH_LINES);
+        self.batch_lines = self.batch_lines.saturating_add(self.batch_lines.div_ceil(4));
         Ok(true)
     }
 
     /// Passes over the lines that a mark says are saved, provided that they are the same lines.
-    fn skip(&mut self, mark: &Value) -> anyhow::Result<u64> {
+    async fn skip(&mut self, mark: &Value) -> anyhow::Result<u64> {
         let first = self.lines.done() + 1;
         let (size, saved) = decode::<Mark>(mark).unwrap_or_default();
-        let lines = self.lines.peek(size as usize)?;
+        let lines = self.lines.peek(size as usize, 0).await?;
         if size == 0 || mark_of(lines) != (size, saved) {
             return Err(self.other_lines(first).into());
         }

@@ -9,7 +9,7 @@ use ledgerline_gateway::json::Saved;
 use ledgerline_protocol::{ProofKind, Verifier, encode};
 
 use super::Member;
-use super::failure::Failure;
+use super::failure::{Exit, Failure};
 use super::output::{say, say_json, write_file};
 use crate::verify;
 
@@ -29,6 +29,13 @@ pub struct Saving {
 }
 
 impl Saving {
+    /// For a command that can honour neither flag.
+    pub fn refuse(&self, why: &str) -> Result<(), Failure> {
+        let is_asked = self.idempotency_key.is_some() || self.keep.is_some();
+        let detail = format!("leave out --idempotency-key and --keep: {why}");
+        if is_asked { Err(Failure::new(Exit::Usage, detail)) } else { Ok(()) }
+    }
+
     /// Saves `work`, has `tell` print what it returned, and prints that it is saved. The `request`
     /// is what an idempotency key stands for.
     pub async fn save<T, Work: Future<Output = anyhow::Result<T>>>(

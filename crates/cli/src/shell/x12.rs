@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use ledgerline_client::Error::Conflict;
+use ledgerline_harbor::snapshot_after;
 use ledgerline_harbor::x12::{self, Remitted, Unmapped};
 use ledgerline_harbor::{
     Bill, Billed, Bills, ClaimId, ContractId, Coverage, Directory, Effect, Error, Obstacles, Record,
@@ -20,7 +21,7 @@ use super::failure::Failure;
 use super::filing::{self, Outcomes};
 use super::output::{count, printable, progress_bar, say, say_json, sync_file};
 use crate::money::dollars;
-use crate::sealed::snapshot_after;
+use crate::times::parse_time;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -67,12 +68,6 @@ struct Remitting {
     /// Lists the members' NPIs and payer ids. The 835 has none that is not listed there.
     #[arg(long, value_name = "FILE")]
     directory: Option<PathBuf>,
-}
-
-fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
-    let midnight = |_| humantime::parse_rfc3339(&format!("{text}T00:00:00Z"));
-    let time = humantime::parse_rfc3339(text).or_else(midnight);
-    time.map_err(|_| "it is not a time such as 2030-01-31 or 2030-01-31T09:30:00Z")
 }
 
 pub async fn run(member: &Member, Arguments { command }: Arguments) -> anyhow::Result<()> {
@@ -124,7 +119,7 @@ async fn bill(
     let claims = Vec::from_iter(
         file.bills(directory).map(|(found, bill)| (found, own(member, bill).map(&mut enter))),
     );
-    filing::file(member, &all, |outcomes| tell_all(member, claims, &all, outcomes))
+    filing::file(member, all, |all, outcomes| tell_all(member, claims, all, outcomes))
 }
 
 /// Each of the `claims` that is not rejected already has one of `all`, and one of the `outcomes`.

@@ -37,7 +37,7 @@ const SCOPES: [(&str, &str); 5] = [
     (
         "pay",
         "POST /harbor/offer, POST /harbor/enrol, POST /harbor/adjudicate, POST /harbor/reverse, \
-         POST /harbor/pay, POST /harbor/coordinate, POST /harbor/refund",
+         POST /harbor/pay, POST /harbor/coordinate, POST /harbor/refund, POST /harbor/run",
     ),
     ("write", "POST /v1/commit"),
     ("monitor", "GET /v1/status, GET /v1/activity, GET /metrics"),

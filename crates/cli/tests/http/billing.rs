@@ -55,7 +55,7 @@ fn no_route_for_claims_is_served_without_the_token() {
     let (_cluster, hospital, _) = start();
     let document = hospital.get("/harbor/openapi.json");
     let paths = document["paths"].as_object().unwrap();
-    assert_eq!(paths.len(), 14);
+    assert_eq!(paths.len(), 15);
     let typed =
         paths.iter().map(|(path, it)| (&**path, if it["get"].is_null() { "POST" } else { "GET" }));
     let reads = ["/fhir/Claim", "/fhir/Claim/1", "/fhir/ClaimResponse", "/fhir/ClaimResponse/1"];

@@ -13,6 +13,11 @@ parameters."query.once" = "true"
 [[operations]]
 include-path = "/v1/commit"
 checks.positive_data_acceptance.expected-statuses = ["2xx", "401", "403", "404", "409", "422", "5xx"]
+
+# Each run waits for a seal.
+[[operations]]
+include-path = "/harbor/run"
+generation.max-examples = 10
 "#;
 
 /// Returns its report.
@@ -39,7 +44,7 @@ fn it_passes_every_check_of_schemathesis() {
 fn the_routes_for_claims_take_nothing_and_give_nothing_that_their_document_rules_out() {
     let report =
         schemathesis("/harbor/openapi.json", &["--exclude-checks", "positive_data_acceptance"]);
-    assert!(report.contains("Tested: 14"), "{report}");
+    assert!(report.contains("Tested: 15"), "{report}");
 }
 
 #[test]

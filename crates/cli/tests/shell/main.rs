@@ -10,6 +10,7 @@ mod keeping;
 mod leaps;
 mod older_charter;
 mod reading;
+mod runs;
 mod time;
 mod typing;
 mod x12;

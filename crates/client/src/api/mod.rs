@@ -7,6 +7,7 @@ pub mod cursor;
 pub mod feed;
 pub mod listing;
 pub mod outcome;
+pub mod pace;
 mod seals;
 pub mod snapshot;
 pub mod status;

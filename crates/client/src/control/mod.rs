@@ -7,6 +7,7 @@ mod limit;
 mod queues;
 mod retry;
 mod setback;
+mod window;
 
 pub use deadlines::Deadlines;
 pub use gate::Trip;
@@ -14,3 +15,4 @@ pub use limit::{Caller, Demand, Limit, Permit, Shed};
 pub use queues::Queues;
 pub use retry::{Aim, Next, Retry};
 pub use setback::{Setback, Source};
+pub use window::Window;

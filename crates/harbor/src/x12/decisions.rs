@@ -4,24 +4,20 @@
 //! So the work is that of the period alone, and every snapshot after it gives the same answer.
 
 use std::ops::Range;
-use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, stream, try_join};
-use ledgerline_client::Error::Expired;
-use ledgerline_client::{Expiry, Listing, Snapshot};
+use ledgerline_client::{Listing, Snapshot};
 use ledgerline_x12::Decision;
 
 use crate::listing::contracts;
+use crate::sealed::Renewed;
 use crate::story::find;
 use crate::{ClaimId, ContractId, Error, Response, Ruling, Source, Version};
 
 const PAGE: usize = 1_000;
 const LISTINGS_AT_ONCE: usize = 8;
 const READS_AT_ONCE: usize = 32;
-
-/// How many newer snapshots one read is tried in.
-const RENEWALS: usize = 4;
 
 const DECISIONS: [Decision; 3] = [Decision::Processed, Decision::Denied, Decision::Reversal];
 
@@ -30,13 +26,13 @@ type Keep<'a, T> = &'a (dyn Fn(&Version, Decision, SystemTime) -> T + Sync);
 
 pub(super) struct Period {
     times: Range<SystemTime>,
-    snapshot: Mutex<Snapshot>,
+    sealed: Renewed,
 }
 
 impl Period {
     /// It must be over in `snapshot`.
     pub fn new(snapshot: &Snapshot, times: Range<SystemTime>) -> Period {
-        Period { times, snapshot: Mutex::new(snapshot.clone()) }
+        Period { times, sealed: Renewed::new(snapshot.clone()) }
     }
 
     /// In no order. A claim that is approved has to wait until it is paid.
@@ -45,7 +41,7 @@ impl Period {
         only: Option<&str>,
         keep: Keep<'_, T>,
     ) -> Result<Vec<T>, Error> {
-        let mut contracts = contracts(self.snapshot().client());
+        let mut contracts = contracts(self.sealed.snapshot().client());
         contracts.retain(|it| only.is_none_or(|only| only == it.payer || only == it.provider));
         let all = contracts.iter().flat_map(|between| DECISIONS.map(|it| (between, it)));
         let found = stream::iter(all).map(|(between, decision)| self.find(between, decision, keep));
@@ -60,21 +56,24 @@ impl Period {
     ) -> Result<Vec<T>, Error> {
         let (mut found, mut listing) = (Vec::new(), self.listing(between, decision));
         loop {
-            let page = self.read(async |snapshot| Ok(snapshot.list(&listing, PAGE).await?)).await?;
+            let page = self.sealed.take(&mut listing, PAGE).await?;
             let read = async |id| {
-                let decided = self.read(async |snapshot| decided(snapshot, &id, decision).await);
+                let id = &id;
+                let decided =
+                    self.sealed.read(|it| async move { decided(&it, id, decision).await });
                 let decided = decided.await?.filter(|(_, at)| self.times.contains(at));
                 Ok::<_, Error>(Vec::from_iter(decided.map(|(it, at)| keep(&it, decision, at))))
             };
-            let (snapshot, mut ids) = (self.snapshot(), Vec::new());
+            let (snapshot, mut ids) = (self.sealed.snapshot(), Vec::new());
             for listed in &page {
                 ids.extend(ClaimId::from_stored(snapshot.vault(), &listed.key).await?);
             }
             found.extend(
                 stream::iter(ids).map(read).buffer_unordered(READS_AT_ONCE).try_concat().await?,
             );
-            let Some(last) = page.get(PAGE - 1) else { return Ok(found) };
-            listing.after = Some(last.place.clone());
+            if page.len() < PAGE {
+                return Ok(found);
+            }
         }
     }
 
@@ -88,28 +87,6 @@ impl Period {
         let bound = |time| Some(humantime::format_rfc3339_seconds(time).to_string());
         let through = bound(self.times.end + Duration::from_secs(1));
         Listing { after: bound(self.times.start), through, ..listing }
-    }
-
-    fn snapshot(&self) -> Snapshot {
-        self.snapshot.lock().unwrap_or_else(PoisonError::into_inner).clone()
-    }
-
-    /// Goes on in a newer snapshot when this one is no longer kept.
-    async fn read<T>(&self, read: impl AsyncFn(&Snapshot) -> Result<T, Error>) -> Result<T, Error> {
-        for _ in 0..RENEWALS {
-            let snapshot = self.snapshot();
-            match read(&snapshot).await {
-                Err(Error::Ledger(Expired(Expiry::Snapshot))) => {}
-                result => return result,
-            }
-            let newer = snapshot.client().snapshot().await?;
-            let mut shared = self.snapshot.lock().unwrap_or_else(PoisonError::into_inner);
-            // A replica that lags can offer an older one, in which the period is not over.
-            if newer.epoch() > shared.epoch() {
-                *shared = newer;
-            }
-        }
-        read(&self.snapshot()).await
     }
 }
 

@@ -9,13 +9,13 @@ use futures::future::try_join_all;
 use ledgerline_client::{Client, Epoch, Listing, Snapshot};
 use ledgerline_gateway::{Problem, ProblemType};
 use ledgerline_harbor::fhir::{claim_summary, number_in, patient_named, resource_id};
+use ledgerline_harbor::snapshot_after;
 use ledgerline_harbor::{ClaimId, Directory, Stage, Version, claims_at, refunds};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::{Fhir, Kind, Server};
 use crate::gateway::harbor::problem;
-use crate::sealed::snapshot_after;
 
 const USUAL_COUNT: usize = 50;
 const LARGEST_COUNT: usize = 200;

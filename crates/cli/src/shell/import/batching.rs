@@ -3,18 +3,19 @@
 
 use std::collections::{HashMap, HashSet};
 
-use ledgerline_client::{Charter, Client, Key, Kind};
+use ledgerline_client::{Charter, Client, Key, Kind, ShardId, limits};
 use ledgerline_protocol::MemberTerms;
 
 use super::lines::Line;
 
-/// How many of the first `lines` can be saved together only if each could be in its turn. It is at least 1.
-pub fn unrelated(lines: &[Line], client: &Client) -> usize {
+/// How many of the first `lines` can be saved together only if each could be in its turn. It is from 1
+/// to `most`.
+pub fn unrelated(lines: &[Line], most: usize, client: &Client) -> usize {
     let charter = client.charter().at(client.now());
     let Some(author) = charter.in_good_standing(client.member()) else { return 1 };
-    let (writes, written, needed) = Default::default();
-    let mut batch = Batch { charter, author, writes, written, needed };
-    lines.iter().take_while(|line| batch.admit(&line.writes())).count().max(1)
+    let (writes, written, needed, keys) = Default::default();
+    let mut batch = Batch { charter, author, writes, written, needed, keys };
+    lines.iter().take(most).take_while(|line| batch.admit(&line.writes())).count().max(1)
 }
 
 pub fn table_of(key: &str) -> &str {
@@ -29,13 +30,16 @@ struct Batch<'a> {
     /// The tables of those keys, and the tables that their rules look at.
     written: HashSet<&'a str>,
     needed: HashSet<&'a str>,
+    /// How many of those keys each shard has.
+    keys: HashMap<ShardId, usize>,
 }
 
 impl<'a> Batch<'a> {
     fn admit(&mut self, writes: &[(&'a str, Option<i64>)]) -> bool {
         let written = HashSet::from_iter(writes.iter().map(|(key, _)| table_of(key)));
         let needed = HashSet::from_iter(written.iter().flat_map(|table| self.needs(table)));
-        let is_apart = self.balances(writes)
+        let is_apart = self.fits(writes)
+            && self.balances(writes)
             && !writes.iter().any(|(key, amount)| self.is_hidden(key, *amount))
             && written.is_disjoint(&self.needed)
             && needed.is_disjoint(&self.written);
@@ -43,6 +47,18 @@ impl<'a> Batch<'a> {
         self.written.extend(written);
         self.needed.extend(needed);
         is_apart
+    }
+
+    /// Counts their keys, and says whether each shard still has room for the batch's mark.
+    fn fits(&mut self, writes: &[(&str, Option<i64>)]) -> bool {
+        let new = writes.iter().filter(|(key, _)| !self.writes.contains_key(key));
+        let mut shards =
+            new.filter_map(|(key, _)| Some(self.charter.locate(&Key::from(*key)).ok()?.shard));
+        shards.all(|shard| {
+            let keys = self.keys.entry(shard).or_default();
+            *keys += 1;
+            *keys < limits::PART_KEYS
+        })
     }
 
     /// The tables that a write to `table` consults, or must move money in.

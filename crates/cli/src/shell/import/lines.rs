@@ -1,6 +1,7 @@
 //! Reading NDJSON a batch at a time, in bounded memory.
 
-use std::io::{BufRead, Read};
+use std::io::{BufRead, BufReader, Read};
+use std::thread::JoinHandle;
 
 use anyhow::{anyhow, ensure};
 use ledgerline_client::{Key, Kind, Transaction, limits};
@@ -8,9 +9,11 @@ use ledgerline_gateway::json::{Contents, Whole, Write};
 use ledgerline_input::{json, without_mark};
 use ledgerline_protocol::{Digest, Hasher};
 use serde::Deserialize;
+use tokio::sync::mpsc::{Receiver, Sender, channel};
 
-/// A batch ends with the line that takes it past this.
-const BATCH_BYTES: usize = 1 << 20;
+/// Together they are what the largest batch takes. A piece is larger only by its first line.
+const PIECE_BYTES: usize = 128 << 10;
+const PIECES_AHEAD: usize = 16;
 
 /// Enough for the largest value, with every byte of it escaped.
 const LINE_BYTES: usize = 8 * limits::VALUE_BYTES;
@@ -18,7 +21,7 @@ const LINE_BYTES: usize = 8 * limits::VALUE_BYTES;
 pub struct Line {
     content: Content,
     pub digest: Digest,
-    bytes: usize,
+    pub bytes: usize,
 }
 
 enum Content {
@@ -112,10 +115,35 @@ fn parse(text: &[u8], against: &[String]) -> anyhow::Result<Content> {
     })
 }
 
-pub struct Lines<R> {
-    reader: R,
-    /// The accounts that take the other side of totals.
-    against: Vec<String>,
+/// Some lines, or what is wrong with the one after those before.
+type Piece = Result<Vec<Line>, String>;
+
+/// Sends whatever it has before it might have to wait, so that a slow stream's lines are not held back.
+fn read_ahead(file: impl Read, against: &[String], pieces: &Sender<Piece>) -> anyhow::Result<()> {
+    let (mut reader, mut text) = (BufReader::with_capacity(PIECE_BYTES, file), Vec::new());
+    let mut piece = Vec::new();
+    loop {
+        if !piece.is_empty() && !reader.buffer().contains(&b'\n') {
+            pieces.blocking_send(Ok(std::mem::take(&mut piece)))?;
+        }
+        text.clear();
+        if reader.by_ref().take(LINE_BYTES as u64 + 1).read_until(b'\n', &mut text)? == 0 {
+            return Ok(());
+        }
+        match Line::parse(&text, against) {
+            Ok(line) => piece.push(line),
+            Err(error) => {
+                pieces.blocking_send(Ok(piece))?;
+                return Err(error);
+            }
+        }
+    }
+}
+
+/// A thread reads and parses them, while earlier ones are being saved.
+pub struct Lines {
+    pieces: Receiver<Piece>,
+    reader: Option<JoinHandle<()>>,
     /// Read, and not yet saved.
     ahead: Vec<Line>,
     /// What is wrong with the line after those.
@@ -124,9 +152,15 @@ pub struct Lines<R> {
     bytes_done: u64,
 }
 
-impl<R: BufRead> Lines<R> {
-    pub fn new(reader: R, against: Vec<String>) -> Lines<R> {
-        Lines { reader, against, ahead: Vec::new(), wrong: None, done: 0, bytes_done: 0 }
+impl Lines {
+    pub fn new(file: impl Read + Send + 'static, against: Vec<String>) -> Lines {
+        let (sender, pieces) = channel(PIECES_AHEAD);
+        let reader = Some(std::thread::spawn(move || {
+            if let Err(error) = read_ahead(file, &against, &sender) {
+                let _ = sender.blocking_send(Err(error.to_string()));
+            }
+        }));
+        Lines { pieces, reader, ahead: Vec::new(), wrong: None, done: 0, bytes_done: 0 }
     }
 
     pub fn done(&self) -> u64 {
@@ -137,30 +171,35 @@ impl<R: BufRead> Lines<R> {
         self.bytes_done
     }
 
-    /// Up to `most` of the next lines, and none only at the end. A wrong line is an error once it
-    /// is the very next, so that all before it get saved.
-    pub fn peek(&mut self, most: usize) -> anyhow::Result<&[Line]> {
-        let mut bytes: usize = self.ahead.iter().map(|line| line.bytes).sum();
-        while self.ahead.len() < most && bytes <= BATCH_BYTES && self.wrong.is_none() {
-            match self.read() {
-                Ok(None) => break,
-                Ok(Some(line)) => {
-                    bytes += line.bytes;
-                    self.ahead.push(line);
-                }
-                Err(error) => self.wrong = Some(error.to_string()),
+    /// The next lines: `least` of them if there are so many, and then those that are at hand, until they pass
+    /// `bytes`. A wrong line is an error once it is the very next, so that all before it get saved.
+    pub async fn peek(&mut self, least: usize, bytes: usize) -> anyhow::Result<&[Line]> {
+        let (mut lines, mut taken) = (0, 0);
+        while lines < least || taken < bytes {
+            if let Some(line) = self.ahead.get(lines) {
+                (lines, taken) = (lines + 1, taken + line.bytes);
+                continue;
+            }
+            let piece =
+                if lines < least { self.next_piece().await } else { self.pieces.try_recv().ok() };
+            match piece {
+                Some(Ok(piece)) => self.ahead.extend(piece),
+                Some(Err(wrong)) => self.wrong = Some(wrong),
+                None => break,
             }
         }
         match &self.wrong {
             Some(wrong) if self.ahead.is_empty() => Err(anyhow!("{wrong}")),
-            _ => Ok(&self.ahead[..most.min(self.ahead.len())]),
+            _ => Ok(&self.ahead[..lines]),
         }
     }
 
-    fn read(&mut self) -> anyhow::Result<Option<Line>> {
-        let mut text = Vec::new();
-        self.reader.by_ref().take(LINE_BYTES as u64 + 1).read_until(b'\n', &mut text)?;
-        if text.is_empty() { Ok(None) } else { Line::parse(&text, &self.against).map(Some) }
+    async fn next_piece(&mut self) -> Option<Piece> {
+        let piece = self.pieces.recv().await;
+        if let Some(reader) = self.reader.take_if(|_| piece.is_none()) {
+            reader.join().expect("a reader that has panicked has not reached the end");
+        }
+        piece
     }
 
     /// Passes lines that [`peek`](Self::peek) has shown.

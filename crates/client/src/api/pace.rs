@@ -1,0 +1,123 @@
+//! Making many calls as fast as they can be served.
+//!
+//! A call's timeout runs from when it is made, so of thousands that are made at once most would be shed. With a
+//! [`Pace`], each waits for a turn first.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout_at};
+
+use crate::control::Window;
+use crate::error::{Error, Outage};
+use crate::link::for_same_caller;
+use crate::time::TIMEOUT;
+
+/// Gives turns in the order in which they are asked for, and as many at once as a [`Window`] has room for.
+#[derive(Clone)]
+pub struct Pace {
+    room: Arc<Semaphore>,
+    least: u32,
+    state: Arc<Mutex<State>>,
+}
+
+struct State {
+    window: Window,
+    served_at: Instant,
+}
+
+/// Keep it until the call is over.
+pub struct Turn {
+    pace: Pace,
+    permit: OwnedSemaphorePermit,
+    began: Instant,
+}
+
+impl Pace {
+    /// Turns that weigh `least` in all can always be under way.
+    pub fn new(least: u32) -> Pace {
+        let state = State { window: Window::new(least), served_at: Instant::now() };
+        Pace { room: Semaphore::new(least as usize).into(), least, state: Mutex::new(state).into() }
+    }
+
+    /// Waits for as long as it takes.
+    pub async fn turn(&self, weight: usize) -> Turn {
+        let weight = weight.min(self.least as usize) as u32;
+        let permit = self.room.clone().acquire_many_owned(weight).await;
+        let permit = permit.expect("the semaphore is never closed");
+        Turn { pace: self.clone(), permit, began: Instant::now() }
+    }
+
+    /// Waits for a turn of weight 1 while others are being [served](Turn::served). So in an outage, a line
+    /// of any length ends within a timeout.
+    pub async fn turn_unless_stuck(&self) -> Result<Turn, Error> {
+        let (mut turn, mut since) = (pin!(self.turn(1)), Instant::now());
+        loop {
+            if let Ok(turn) = timeout_at(since + TIMEOUT, &mut turn).await {
+                return Ok(turn);
+            }
+            let served_at = self.state.lock().served_at;
+            if served_at <= since {
+                return Err(Outage::TimedOut.into());
+            }
+            since = served_at;
+        }
+    }
+}
+
+impl Turn {
+    /// Whether another call has been served during this one. If this one was shed, it can then wait for a new turn.
+    pub fn saw_progress(&self) -> bool {
+        self.pace.state.lock().served_at > self.began
+    }
+
+    /// Ends it, and tells those who wait that the ledger answers.
+    pub fn served(self) {
+        self.pace.state.lock().served_at = Instant::now();
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        let window = &mut self.pace.state.lock().window;
+        let before = window.size();
+        window.note(self.permit.num_permits() as u32, self.began.elapsed());
+        self.pace.room.add_permits(window.size().saturating_sub(before));
+        let lost = self.permit.split(before.saturating_sub(window.size()));
+        lost.expect("a call takes no more than its weight off the window").forget();
+    }
+}
+
+/// Starts `work` on any of the runtime's threads, for the same caller. Dropping the result stops it.
+pub fn in_parallel<T: Send + 'static>(
+    work: impl Future<Output = T> + Send + 'static,
+) -> impl Future<Output = T> + Send + 'static {
+    let (task, result) = for_same_caller(work).remote_handle();
+    tokio::spawn(task);
+    result
+}
+
+/// How many threads to give a runtime that is there for a client. It seldom has work for more.
+pub fn worker_threads() -> usize {
+    std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_line_that_does_not_move_ends_and_takes_no_room() {
+        let pace = Pace::new(4);
+        let stuck = pace.turn(4).await;
+        let line = join_all((0..10_000).map(|_| pace.turn_unless_stuck())).await;
+        assert!(line.iter().all(Result::is_err));
+        drop(stuck);
+        assert_eq!(pace.room.available_permits(), 4);
+    }
+}

@@ -1,0 +1,176 @@
+//! Ruling on, or paying, all of an insurer's waiting claims.
+//!
+//! A run keeps no state. The ledger's index of stages says what is waiting, and its rules let no claim be ruled on
+//! or paid twice. So a run that was killed is resumed by making another, even while the first is still in flight.
+
+mod control;
+mod forms;
+mod settling;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use futures::{StreamExt, stream};
+use ledgerline_client::{Client, Entry, Listing, Options, Outage, Violation};
+
+pub use self::forms::{Handled, Step, Sum, Task, Total, Verdict};
+use self::settling::{OVER_LIMIT, Settler};
+use crate::filing::TOGETHER;
+use crate::listing::is_insurer;
+use crate::pseudonyms::is_stored;
+use crate::sealed::Renewed;
+use crate::{ClaimId, Error, account_key, claims_at, snapshot_after};
+
+/// How many claims are listed, and so held in memory, at a time.
+const SWEEP: usize = 100_000;
+
+/// How many groups may be begun and not yet told.
+const GROUPS_AHEAD: usize = 256;
+
+/// Takes the claims that are waiting when it begins.
+#[derive(Clone, Debug)]
+pub struct Run {
+    pub task: Task,
+    /// From when the ledger's side of the control total counts, if that is before the run.
+    pub since: Option<SystemTime>,
+    /// The most claims to take, and the [`Total::next`] of the run that took those before them.
+    pub limit: Option<usize>,
+    pub after: Option<String>,
+}
+
+/// The whole second that `time` is in, so many seconds on. Indexes have no finer times.
+fn second(time: SystemTime, later: u64) -> SystemTime {
+    let seconds = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+    SystemTime::UNIX_EPOCH + Duration::from_secs(seconds + later)
+}
+
+fn bound(time: SystemTime) -> String {
+    humantime::format_rfc3339_seconds(time).to_string()
+}
+
+impl Run {
+    pub fn new(task: Task) -> Run {
+        Run { task, since: None, limit: None, after: None }
+    }
+
+    /// `tell` hears of each step once it is saved, and says whether to go on. If it says no, or the run meets an
+    /// outage, it still hears of those that were under way. The result is then an error.
+    pub async fn save(
+        self,
+        client: &Client,
+        options: Options,
+        mut tell: impl FnMut(Step) -> bool,
+    ) -> Result<Total, Error> {
+        client.learn_charter(options.timeout).await?;
+        if !is_insurer(client) {
+            return Err(Error::Ledger(Violation::MayNotWrite.into()));
+        }
+        let (task, began) = (self.task, client.learn_time().await?);
+        let cutoff = second((began + client.charter().timing().skew()).date(), 1);
+        let settler = Arc::new(Settler::new(client, options, task));
+        let mut listing = Listing { after: self.after, ..claims_at(client, task.stage()) };
+        let (mut total, mut stamps) = (Total::default(), BTreeSet::new());
+        let (mut done, mut listed, limit) = (0, 0, self.limit.unwrap_or(usize::MAX));
+        let mut period = second(self.since.unwrap_or(cutoff).min(began.date()), 0)..cutoff;
+        // It starts on what is sealed already, while the last few seconds are being sealed.
+        let mut sealed_by = SystemTime::UNIX_EPOCH;
+        while listed < limit {
+            let snapshot = snapshot_after(client, sealed_by).await?;
+            let through = second(snapshot.as_of().date(), 0).min(cutoff);
+            let sealed = Arc::new(Renewed::new(snapshot));
+            let mut rest = Listing { through: Some(bound(through)), ..listing.clone() };
+            let wanted = SWEEP.min(limit - listed);
+            let is_past = rest.after >= rest.through;
+            let rows = if is_past { Vec::new() } else { sealed.take(&mut rest, wanted).await? };
+            let ids = rows.iter().filter_map(|row| ClaimId::from_key(&row.key));
+            let ids = Vec::from_iter(ids.filter(|id| is_stored(client.vault(), &id.patient)));
+            let (ids, over) = match task {
+                Task::Adjudicate => (ids, Vec::new()),
+                Task::Pay => within_limit(client, &sealed, ids).await?,
+            };
+            sealed_by = period.end;
+            if !over.is_empty() && through < cutoff {
+                // Money may have come in since.
+                continue;
+            }
+            (listing, listed) = (rest, listed + ids.len() + over.len());
+
+            let settle = |ids| settler.clone().begin(ids);
+            let steps =
+                stream::iter(groups(client, task, ids)).then(settle).buffer_unordered(GROUPS_AHEAD);
+            let mut steps = steps.chain(stream::once(settler.skip(over, OVER_LIMIT))).boxed();
+            let mut failure = None;
+            while let Some(settled) = steps.next().await {
+                settled.claims.iter().for_each(|claim| total.count(claim));
+                done += settled.claims.len();
+                stamps.extend(settled.saved.iter().map(|header| header.stamp()));
+                let transactions = settled.saved.into_iter().chain(settled.unknown).collect();
+                let goes_on = tell(Step { claims: settled.claims, transactions, done, listed });
+                let stop = (!goes_on).then(|| Error::Ledger(Outage::Stopped.into()));
+                failure = graver(failure, settled.failure.or(stop));
+                failure.iter().for_each(|_| settler.stop());
+            }
+            failure.map_or(Ok(()), Err)?;
+            for at in stamps.first().into_iter().chain(stamps.last()).map(|it| it.ts.date()) {
+                period = period.start.min(second(at, 0))..period.end.max(second(at, 1));
+            }
+            sealed_by = period.end;
+            if rows.len() < wanted && through == cutoff {
+                break;
+            }
+        }
+        total.next = listing.after.filter(|_| listed == limit);
+        control::complete(client, task, period, &stamps, total).await
+    }
+}
+
+/// The first, unless only the second leaves something in doubt.
+fn graver(first: Option<Error>, second: Option<Error>) -> Option<Error> {
+    match second {
+        Some(Error::Ledger(ledgerline_client::Error::Unknown { .. })) => second,
+        _ => first.or(second),
+    }
+}
+
+/// Those that the account can pay, if the oldest are paid first, and the others.
+async fn within_limit(
+    client: &Client,
+    sealed: &Arc<Renewed>,
+    ids: Vec<ClaimId>,
+) -> Result<(Vec<ClaimId>, Vec<ClaimId>), Error> {
+    let (charter, account) = (client.charter().at(client.now()), account_key(client.name()));
+    let Some(line) = charter.locate(&account).ok().and_then(|it| it.credit_line(charter)) else {
+        return Ok((ids, Vec::new()));
+    };
+    let mut room = (sealed.snapshot().counter(account).await? + line.limit).max(0);
+    let owed = |entry: Entry| control::ruled(entry).map_or(0, |(_, cents)| i128::from(cents));
+    let amounts = sealed.each(ids.iter().map(ClaimId::response_key).collect(), owed).await?;
+    let (mut within, mut over) = (Vec::new(), Vec::new());
+    for (id, amount) in ids.into_iter().zip(amounts) {
+        if amount <= room {
+            room -= amount;
+            within.push(id);
+        } else {
+            over.push(id);
+        }
+    }
+    Ok((within, over))
+}
+
+/// Groups that do not bear on each other, most of them within one shard. One patient's rulings share a deductible, so
+/// they stay in one group, and in their order.
+fn groups(client: &Client, task: Task, mut ids: Vec<ClaimId>) -> Vec<Vec<ClaimId>> {
+    ids.sort_by_cached_key(|id| {
+        let plan = id.coverage().deductible_key();
+        (client.charter().locate(&plan).ok().map(|it| it.shard), plan)
+    });
+    let mut groups = Vec::<Vec<ClaimId>>::new();
+    for linked in ids.chunk_by(|a, b| task.links(a, b)) {
+        match groups.last_mut().filter(|group| group.len() + linked.len() <= TOGETHER) {
+            Some(group) => group.extend_from_slice(linked),
+            None => groups.push(linked.to_vec()),
+        }
+    }
+    groups
+}
