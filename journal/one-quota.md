@@ -109,7 +109,7 @@ It ran real replicas and their attackers on eight cores of a busy machine, besid
 | 102 flood parts of 30 keys, dated ahead | **[Bug 144](bugs/144-seals-behind-a-flood.md)** | worse |
 
 - **Mended.** A commit that was left to finishers earned quota, as it had not earned a window. So each round of desertions could be larger than the last.
-  The runs on this page were made before the mend.
+  `a_member_earns_no_quota_by_the_commits_that_it_leaves_to_finishers` counts them. The runs on this page were made before the mend.
 - **Worse, and left so.** Beside the crowd in two shards, a newcomer's 200 calls at once were all saved, but in 2.4 s where they took 0.44. A replica said yes to 30 times as many parts. And a part over the quota is refused, where it waited.
 - **The sum** is over the promises, which stay as they were. That is part of bug 144. The write past readers at 150 ms is [bug 145](bugs/145-queued-readers-at-150-ms.md), and is rarer than it was.
 - **The largest parts** paused the honest member for 1.10 s, which fails the slow test. A pair of runs for comparison then gave 1.51 s with windows, and 0.55 s with the quota.

@@ -46,6 +46,35 @@ fn a_member_that_keeps_deserting_is_held_to_its_quota_and_comes_back() {
     }
 }
 
+/// Finishers commit them all. If that earned quota, each round could be larger than the last.
+#[test]
+fn a_member_earns_no_quota_by_the_commits_that_it_leaves_to_finishers() {
+    let mut world = World::new(Setup { shards: 2, members: 20, ..Setup::default() });
+    let ([witness, ..], mut number) = (seats(0), 0);
+    let mut desert = |world: &mut World, member, count| {
+        let before = world.count(witness, Event::PartRefused);
+        for _ in 0..count {
+            number += 1;
+            let Submission { header, parts } = fresh_in_two_shards(world, member, number);
+            for (shard, part) in parts {
+                let prepare = Request::Prepare { header: header.clone(), part };
+                shard.replicas().for_each(|to| world.send(raw(member), to, prepare.clone()));
+            }
+        }
+        world.run_for(ms(5));
+        count - (world.count(witness, Event::PartRefused) - before)
+    };
+    let admitted = [(); 3].map(|()| {
+        // Accomplices take what is shared.
+        (0..10).for_each(|it| _ = desert(&mut world, MemberId(10 + it), 1_024 >> it));
+        let admitted = desert(&mut world, ATTACKER, 50);
+        world.run_for(ms(900));
+        admitted
+    });
+    assert_eq!(admitted, [5; 3]);
+    world.settle();
+}
+
 /// Each is past its grace, and so is aborted within one wait. All six replicas have to vote on it.
 #[test]
 fn a_member_that_keeps_abandoning_is_refused_without_state_and_comes_back() {
