@@ -16,7 +16,7 @@ share of samples is the better guide. All saved 99.97% or more, and every audit 
 | Recent writes are found by hash | 1,210, 1,099, 1,132 | 1,132 | 5.9% to 2.5% |
 | An index's replaced rows are derived | 1,108, 1,056, 1,147 | 1,108 | 6.1% to 1.5% |
 
-The lead timed all three together on 32 quiet cores, at 8,000 a second under attack, in three runs of 30 s:
+We timed all three together on 32 quiet cores, at 8,000 a second under attack, in three runs of 30 s:
 
 | | replicas' µs a transaction | p99, ms |
 |---|---|---|
