@@ -160,7 +160,9 @@ impl Import<'_> {
                 self.batch_lines = size / 2;
                 return Ok(true);
             }
-            Err(Error::Denied(_)) if names_a_patient(&member.client, &batch[0]) => {
+            Err(Error::Denied(Violation::BadKey))
+                if refuse_real_ids(&member.client, &batch[0]).is_err() =>
+            {
                 return Err(self.wrong_line(anyhow::anyhow!(REAL_ID), &key).await);
             }
             Err(error) => {
@@ -206,20 +208,22 @@ impl Import<'_> {
 async fn save(transaction: Transaction, key: &Key, batch: &[Line]) -> Result<Option<Value>, Error> {
     let found = transaction.get(key).await?;
     if found.is_none() {
-        if batch.iter().any(|line| names_a_patient(transaction.client(), line)) {
-            return Err(Violation::BadKey.into());
-        }
+        batch.iter().try_for_each(|line| refuse_real_ids(transaction.client(), line))?;
         transaction.create(key, encode(&mark_of(batch)));
         batch.iter().for_each(|line| line.apply(&transaction));
     }
     Ok(found)
 }
 
-/// By a real id, where there are pseudonyms. A loader only puts back what operators have had already.
-fn names_a_patient(client: &Client, line: &Line) -> bool {
-    let is_real = |(key, _): (&str, _)| require_stored(client.vault(), &key.into()).is_err();
-    client.charter().member(client.member()).role != LOADER
-        && line.writes().into_iter().any(is_real)
+/// Refuses a patient's real id, where there are pseudonyms. A loader only puts back what operators have had already.
+fn refuse_real_ids(client: &Client, line: &Line) -> Result<(), Violation> {
+    let (charter, keys) = (client.charter(), line.writes().into_iter().map(|it| Key::from(it.0)));
+    let author = charter.member(client.member());
+    let mut real = keys.filter(|key| require_stored(client.vault(), key).is_err());
+    let Some(key) = real.next().filter(|_| author.role != LOADER) else { return Ok(()) };
+    // A pseudonym would not mend that.
+    let is_anothers = charter.locate(&key).is_ok_and(|place| !place.may_write(author));
+    Err(if is_anothers { Violation::MayNotWrite } else { Violation::BadKey })
 }
 
 fn mark_of(lines: &[Line]) -> Mark {
