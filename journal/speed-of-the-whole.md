@@ -3,7 +3,7 @@
 [Shard verdicts](verdicts-speed.md) left processors as the limit. The replica, the store, the wire and the client were then each made cheaper, and Harbor began to [encrypt](secrecy.md).
 This page has every run of the whole on one VM of 32 cores, an AMD EPYC without AVX-512. Each section had a fresh VM, so compare runs only within one.
 
-**8,000 a second holds under attack. We wanted 17,000, and the processors are full at about 11,000 to 12,500.**
+**8,000 a second holds under attack, and 10,000 held in one run of two. We wanted 17,000, and the processors are full at about 11,000 to 12,500.**
 
 ## Method
 
@@ -18,7 +18,7 @@ There was no warm-up, and each run drew a new seed. *Stolen* is the share of the
 | one member | `--traffic one-member --generators 1 --shards 8` |
 | one member, far | `--traffic one-member --shards 2 --members 48 --round-trip-ms 70 --liars silent` |
 
-Some hosts keep half of the time. So from b410ba7e on, a sitting began with 5 s of load on all cores, and was to be given up if over 3% was stolen. None was.
+Some hosts keep half of the time. So from b410ba7e on, a sitting began with 5 s of load on all cores, and was to be given up if over 3% was stolen. One of four was, at 18%.
 That does not keep a host quiet: single runs later lost up to 8%.
 
 ## The cadence, at b056f0b3
@@ -79,3 +79,53 @@ This is the first commit whose stallers hold their keys again. Runs are of 30 s,
 - **Overload.** Of 30,000 a second, 8,356 were saved, which is more than the rate that holds.
 - **Failure.** 7,500 had no second over 155 ms while the replicas were away. It lost its calls when they came back.
 - **One member** misses 12,000 with a quarter of the cores' time idle, and its client takes under 3 cores. We have not found what binds it.
+
+## f4d92c9 against 3a7cfe87
+
+The two took turns, old first. The old one has no encryption. Runs are of 30 s, and at most 1% was stolen in any. No audit found a violation, and no outcome was unknown.
+
+| setting | offered | commit | seed | saved | p50, ms | p99, ms | worst second, ms | CPU, µs | KB | idle | holds |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| local | 8,000 | f4d92c9 | 62968 | 87.0% | 382 | none | none | 3,019 + 1,281 | 34 | 5% | no |
+| | | | 50152 | 99.60% | 228 | 1,096 | none | 2,246 + 1,259 | 32 | 12% | no |
+| | | | 51372 | 96.1% | 296 | none | none | 2,549 + 1,281 | 32 | 7% | no |
+| local | 8,000 | 3a7cfe87 | 46344 | 99.999% | 73 | 160 | 193 | 2,036 + 1,172 | 41 | 19% | **yes** |
+| | | | 74196 | 99.996% | 66 | 141 | 177 | 2,021 + 1,194 | 41 | 18% | **yes** |
+| | | | 12435 | 99.999% | 72 | 149 | 187 | 2,038 + 1,182 | 39 | 18% | **yes** |
+| | 10,000 | | 17333 | 99.994% | 91 | 201 | 263 | 1,744 + 1,040 | 39 | 13% | **yes** |
+| failure | 6,000 | | 85933 | 99.992% | 46 | 204 | 531 | 2,479 + 1,300 | 42 | 27% | **yes** |
+| | | | 91523 | 99.991% | 44 | 154 | 282 | 2,481 + 1,301 | 41 | 27% | **yes** |
+| | | | 91108 | 99.991% | 47 | 155 | 277 | 2,475 + 1,323 | 41 | 27% | **yes** |
+| distance | 6,000 | | 90769 | 99.993% | 222 | 357 | 430 | 2,604 + 1,331 | 39 | 25% | **yes** |
+| | | | 93964 | 99.987% | 219 | 351 | 410 | 2,589 + 1,333 | 40 | 25% | **yes** |
+| | | | 57417 | 99.992% | 221 | 345 | 368 | 2,636 + 1,341 | 40 | 25% | **yes** |
+| one member | 8,000 | | 56955 | all | 62 | 118 | 147 | 2,173 + 281 | 28 | 36% | **yes** |
+| one member, far | 2,000 | | 26939 | all | 218 | 228 | 420 | 3,000 + 873 | 35 | 76% | **yes** |
+
+- **CPU for each transaction fell by only 8%** from the old code's best run, with encryption added, and the bytes written rose by a quarter. The cost falls as the rate rises, from 3,210 µs at 8,000 to 2,780 at 10,000.
+  17,000 needs about 1,750.
+- **The run at 10,000 was meant to catch the jump at 220,000 transactions,** and sampled every thread's time. There was no jump, only 248 and 263 ms in seconds 19 and 20.
+  We had guessed at merges in all the stores at once, but in this run RocksDB's threads never took over 0.6 of a core together. The cause is not known.
+  Both the VM and the commit differ from those of the run that failed.
+- **A surge.** `--rate 8000 --seconds 80 --surge 3`, local, with seed 35469, offers 24,000 a second from 20 to 40 s. It saved 10,800 a second meanwhile, and 8,946 in the worst second.
+  From 42 s to the end it saved only 6,000 to 7,100 a second, so no later second has a p99. The run had 227,309 unavailable, 85,960 orphaned and 1,112 conflicts.
+  The later stages of refused claims are orphans, and are enough to explain that. But it was the wrong workload for timing the recovery, which needs `--traffic even`.
+
+### The ways in
+
+`scripts/ways.py`, on 4 shards, once each way. Every result was whole. Inputs of two items took 0.06 to 0.14 s.
+
+| a second | items | no liar | `--liars silent` |
+|---|---|---|---|
+| import | 100,000 | 99,592 | 110,766 |
+| export | 100,000 | 25,069 | 23,799 |
+| 837, patients at random | 20,000 | 15,971 | 16,644 |
+| 837, 8 claims for a patient | 20,000 | 14,728 | 15,663 |
+| a run from the shell: adjudicate; pay | 20,002 | 2,208; 3,952 | 2,139; 3,581 |
+| a run over HTTP: adjudicate; pay | 17,500 | 2,058; 3,622 | 1,999; 3,636 |
+| HTTP, 128 calls in flight: enrol | 5,000 | 7,036 | 6,978 |
+| the same: adjudicate; pay | 2,500 | 4,540; 6,888 | 4,305; 7,917 |
+
+## Not measured
+
+A search for the highest rate; the figure without batches, which took in under 1% of calls; Python; `make matrix`; and 5b92dd3 by turns with these.
