@@ -44,3 +44,9 @@ Thirteen flaws were planted, and given 1,200 seeds each with no script. The firs
 | A hand-over that is out of step counts | It takes an old copy that knows nothing, and answers at just the right time | Still missed. A script catches it |
 
 **Wrong guess:** that the old storms would do. A founding now takes 1.5 s, and half of all storms last 0.6 s, so those would have ended before any yes vote.
+
+## A sweep after the quota
+
+Of 44,000 new seeds at 15916063, 11,000 from 4,000,000 into each range, **one fails: 500004007166.** After the storm, the newcomer writes the hottest record with a clock that is ahead. The first veteran then makes all its attempts
+with no pause, on a network of 0.1 ms, and the last is stamped 2 ms before that write. Nothing is lost or wrong. The check waits out the horizon between veterans, but not before the first, and a real client pauses between attempts.
+So we take the fault to be the check's. It is unchanged, and the seed still fails.
