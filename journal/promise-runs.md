@@ -271,3 +271,40 @@ This has the timer of `38fd25d4`. The seeds were 930001 to 930007. Of 318,697 ca
 of bad disks among them. The distant run failed again as a test, for two findings of idleness and no broken promise. So hostile members at a distance are not covered.
 
 The simulator passed 100,000 new seeds on the same replica: 30,000 in each of the first two ranges and 20,000 in each of the others, from 2,000,000 past each range's start.
+
+## One quota, and encryption
+
+The second check now also gives each claim a document, which must open for its insurer, be priced rightly, and be on no replica's disk. It rotates
+members' encryption keys under load, erases a patient, kills and races payment runs, and fills all six disks of a shard. Its distant run waits for its deserters' first commit, so they now start.
+
+Seven shorter runs came first, on 4 shared cores at 80 to 120 calls a second, with seeds 1040001 to 1040007. Six passed. In 1040006, 462 calls were refused: six replicas
+exited when their disks were suddenly full, as they may, and the check left them down for 10 s. It now restarts them, and that seed passed.
+
+### On `4960aa8f`, side by side on 32 cores
+
+The machine was not idle: a build and its tests ran on all cores, at idle priority. The seeds were 1050001 to 1050007.
+
+| run | calls | result |
+|---|---|---|
+| disks | 56,976 | **failed:** 11 calls took over 5 s beside four replicas, and 4 were refused |
+| rotations | 51,578 | **failed:** 5 took over 5 s. Its deserters also failed to start again once |
+| distant | 34,191 | **failed:** 2 took over 5 s |
+| network, and full disks | 62,205 | **failed:** 1 took over 5 s, and 2 were refused |
+| upgrade, which then turns encryption on | 44,490 | passed |
+| ours | 37,319 | **failed:** 137 of 16,946 calls did not commit or abort beside a quorum, and 8 unopposed ones were not saved. 48 failed at the doors or during changes |
+| ours, `--liar mixed` | 34,745 | **failed:** likewise 352 of 14,979, 29 and 134 |
+
+Of these 321,504 calls none was lost, wrong or forbidden. All 7,979 claims opened and were priced rightly. In the second check's runs the longest late call took 6.1 s,
+all 2,089 calls on keys of their own beside four replicas were saved, and the newest seal beside a quorum was at most 3.6 s old.
+
+**The refusals are a regression, and not only load.** In our two runs the replicas waited for a core about three times as long as they ran. So the last one was repeated
+with its seed, beside a build from before these changes, each on 4 cores that were as saturated. This is one pair.
+
+| | saved beside a quorum | neither committed nor aborted | unopposed, and not saved | at the doors or during changes |
+|---|---|---|---|---|
+| before | 13,546 of 20,087 | 0 | 0 | 4 |
+| `4960aa8f` | 17,137 of 23,885 | 219 | 7 | 35 |
+
+So as large a share is saved, but calls that fail are more often called unavailable, and a few unopposed ones are shed as overload. `0f2fce99`, which came later, calls it a conflict
+when a call that has lost a race meets its deadline. **None of these runs has it,** and it is not aimed at the shedding. We suspect [the client's limit](permits-for-requests.md), and have not shown that.
+The calls of over 5 s had no control. In the second row's run three paused replicas also died of SIGHUP, when the shell that had started it ended, which added 30 s to it.

@@ -1,7 +1,7 @@
 # Were the restaged tests as strict?
 
 [One quota](one-quota.md), [permits for requests](permits-for-requests.md), [the table of keys](key-table.md), new Merkle trees and
-[encryption](secrecy.md) each deleted or changed tests. An independent check compared every test's body before and after, up to `b0adde28`,
+[encryption](secrecy.md) each deleted or changed tests. An independent check compared every test's body before and after, up to `4960aa8f`,
 and read the changes to their helpers and to the planted bugs. It left out the tests of pricing and of reading X12 and FHIR. It did not run the planted bugs.
 
 ## Weaker, and now restored
@@ -33,3 +33,8 @@ lost withdrawal is repeated, a retry starves no new call, and a dead shard fills
 - **`nor_do_they_keep_it_out_for_longer_at_a_round_trip_of_150_ms`** is unchanged, but passes by its seed. [The evidence](../docs/evidence.md#notes) no longer says that D17 holds there.
 
 All other changes were of names, keys or scale, or were stricter.
+
+## The shorter header of a body
+
+The same check read `e30ef321`, which names a body's two keys in 40 bytes, and found no way in which it loses or exposes a document. One answer changes. If a thief of a key file
+publishes a key that begins as one that the member holds, a body that is encrypted to it is called garbled, and no longer missing.
