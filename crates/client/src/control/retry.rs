@@ -138,20 +138,13 @@ impl Retry {
     pub fn after(&mut self, setback: &Setback, waited_for_key: bool, now: Timestamp) -> Next {
         let Setback { ref error, reason, source } = *setback;
         let was_aborted = source == Source::Votes || setback.is_shared();
-        let has_rivals = self.losses.to_conflicts.is_some() && !self.met_outage;
         self.losses.latest = match error {
-            // Its own deadline cut the attempt short, which says nothing of the replicas.
-            Error::Unavailable(Outage::TimedOut) if has_rivals && now >= self.deadlines.sending => {
-                None
-            }
             Error::Unavailable(Outage::TimedOut | Outage::Late) if waited_for_key => None,
             // What used up the time of a later attempt is the attempts before it.
             Error::Unavailable(Outage::Late) => return Next::Fail(self.cause()),
             Error::Unavailable(outage) => Some(*outage),
             // No two replicas saw a conflict. Where only four work, one that is late aborts a part.
-            Error::Conflict
-                if was_aborted && reason.is_none() && !waited_for_key && !has_rivals =>
-            {
+            Error::Conflict if was_aborted && reason.is_none() && !waited_for_key => {
                 Some(Outage::TimedOut)
             }
             _ => None,
@@ -255,13 +248,6 @@ mod tests {
         let attempts = [lost(20), (2_980, outage(Outage::Overloaded))];
         assert_eq!(after(&attempts, false).cause(), Outage::Overloaded.into());
         assert_eq!(after(&[(3_000, outage(Outage::Late))], false).cause(), Outage::Late.into());
-    }
-
-    #[test]
-    fn a_call_that_loses_a_race_and_then_meets_its_deadline_does_not_blame_the_replicas() {
-        let lost = (20, aborted(Some(Reason::Uncovered)));
-        let attempts = [lost, (2_990, outage(Outage::TimedOut))];
-        assert_eq!(after(&attempts, false).cause(), Error::Conflict);
     }
 
     #[test]
