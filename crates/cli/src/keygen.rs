@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use ledgerline_protocol::{ExchangeKey, PublicKey, SecretKey};
-use ledgerline_transport::write_key;
+use ledgerline_transport::{read_key, write_key};
 
 use crate::output::{say, sync_file};
 
@@ -16,13 +16,19 @@ const PUBLIC_PREFIX: &str = "ledgerline-public-key ";
 pub struct Arguments {
     /// The file to make, for a member or for one replica. The public half goes beside it, as .pub.
     file: PathBuf,
+    /// For a replica of a split shard's child: the secret key of the same seat of the parent, whose store it is to read.
+    #[arg(long, value_name = "FILE")]
+    child_of: Option<PathBuf>,
 }
 
-pub fn run(Arguments { file }: Arguments) -> anyhow::Result<()> {
+pub fn run(Arguments { file, child_of }: Arguments) -> anyhow::Result<()> {
     let public_file = file.with_extension("pub");
     ensure!(public_file != file, "a name that ends in .pub is for the public half");
     ensure!(!public_file.exists(), "{} exists already", public_file.display());
-    let key = SecretKey::generate(rand::fill);
+    let mut key = SecretKey::generate(rand::fill);
+    if let Some(parent) = child_of {
+        key = key.child_of(&read_key(parent)?);
+    }
     write_key(&file, &key)
         .and_then(|()| sync_file(&file))
         .with_context(|| format!("cannot make {}", file.display()))?;

@@ -8,8 +8,8 @@ use foldhash::HashMap;
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
     AuditQuery, Charter, Check, ClockOffset, Finding, Header, Query, ReceiptsQuery, Refusal,
-    ReplicaId, Reply, Request, ShardId, Stamp, Subject, Submission, Tag, Timestamp, TransactionId,
-    Verifier,
+    ReplicaId, Reply, Request, ShardId, Stamp, Subject, Submission, Tag, Target, Timestamp,
+    TransactionId, Verifier,
 };
 
 use crate::context::Context;
@@ -60,6 +60,8 @@ pub struct Session {
     rejected: Vec<(Tag, Done)>,
     last_tag: Tag,
     last_step: Timestamp,
+    /// The time by which new reads and checks find their shards.
+    present: Timestamp,
     /// Every time that a session is given is by its own clock. Only a header's is by the replicas'.
     clock_offset: ClockOffset,
 }
@@ -95,6 +97,7 @@ impl Session {
             // Far from an earlier session's tags, whose replies may still be on their way.
             last_tag: seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 1,
             last_step: Timestamp::default(),
+            present: Timestamp::default(),
             clock_offset: ClockOffset::default(),
         }
     }
@@ -102,6 +105,11 @@ impl Session {
     /// Says how far the clock that this session is given is ahead of the replicas'.
     pub fn correct_clock(&mut self, offset: ClockOffset) {
         self.clock_offset = offset;
+    }
+
+    /// Tells it the time between steps, so that after a long rest it asks no shard for keys that have left.
+    pub fn note_time(&mut self, now: Timestamp) {
+        self.present = now;
     }
 
     /// The chain of charters, which grows as replicas prove more of it.
@@ -158,10 +166,14 @@ impl Session {
     }
 
     /// Ends in [`Done::Read`].
-    pub fn read(&mut self, query: Query, breadth: Breadth, deadline: Timestamp) -> Tag {
+    pub fn read(&mut self, mut query: Query, breadth: Breadth, deadline: Timestamp) -> Tag {
         let tag = self.new_tag();
-        match query.target.shard(&self.charter) {
+        let placing = query.placing(&self.charter, self.clock_offset.to_theirs(self.present));
+        match query.target.shard(placing) {
             Ok(shard) => {
+                if let Target::Range { range, .. } = &mut query.target {
+                    **range = placing.stored_range(range, shard);
+                }
                 let read = Read::new(
                     tag,
                     query,
@@ -187,14 +199,16 @@ impl Session {
     /// Nothing with a tag `after` this one may have been sent when the reader began.
     pub fn check(&mut self, mut check: Check, after: Tag, deadline: Timestamp) -> Tag {
         let tag = self.new_tag();
-        let sealed_time = self.quiet_reads.sealed_time(&check, after, &self.charter);
+        let placing =
+            self.charter.placing_at(self.clock_offset.to_theirs(self.present).max(check.at));
+        let sealed_time = self.quiet_reads.sealed_time(&check, after, placing);
         (check.at, check.is_sealed) = (sealed_time.unwrap_or(check.at), sealed_time.is_some());
-        let Ok(shares) = check.split(&self.charter) else {
+        let Ok(shares) = check.split(placing) else {
             return self.reject(tag, Done::Checked(Err(Doubt::TooFew)));
         };
         let rounds = if check.needs_second_round(shares.len()) { 2 } else { 1 };
         let share = |(shard, check): (ShardId, Check)| {
-            let cleared = self.quiet_reads.clearances(&check, after);
+            let cleared = self.quiet_reads.clearances(shard, &check, after);
             let since = self.quiet_reads.first_asked(&check, after);
             let order = self.health.readers(shard, self.last_step);
             Share::new(shard, Arc::new(check), order).cleared_by(&cleared, since)
@@ -400,7 +414,7 @@ impl Session {
 
     /// Does all that is due, verifying the signatures that it needs as one batch.
     pub fn step(&mut self, now: Timestamp, verifier: &mut Verifier) -> Step {
-        self.last_step = now;
+        (self.last_step, self.present) = (now, now);
         let requests = std::mem::take(&mut self.announcements.owed);
         let mut step = Step { requests, done: std::mem::take(&mut self.rejected), idle: vec![] };
         step.requests.extend(self.follower.ask(now, &self.charter));

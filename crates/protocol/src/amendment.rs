@@ -44,6 +44,9 @@ pub struct Amendment {
 }
 
 impl Proposal {
+    /// Of every [`key`](Self::key).
+    pub const KEY_PREFIX: &str = RECORD_PREFIX;
+
     pub fn new(terms: Terms) -> Proposal {
         Proposal { terms, signatures: Vec::new() }
     }

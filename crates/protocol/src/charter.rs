@@ -6,6 +6,7 @@ mod checking;
 mod level;
 mod placing;
 mod retention;
+mod splits;
 mod terms;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ pub use self::births::Birth;
 pub use self::checking::CharterError;
 pub(crate) use self::checking::is_name;
 pub use self::level::{Level, Levels, UnknownLevel};
+pub use self::splits::{Owned, Split};
 pub use self::terms::{MemberTerms, ReplicaTerms, ShardTerms, Succession, Terms, Timing};
 use crate::table::Table;
 use crate::{
@@ -38,6 +40,7 @@ pub struct Charter {
     tables: Vec<Table>,
     table_ids: HashMap<String, TableId>,
     shards: Vec<ShardId>,
+    /// Each with the shards that it began with.
     regions: Vec<(String, Vec<ShardId>)>,
     members: HashMap<String, MemberId>,
     expelled: Vec<bool>,

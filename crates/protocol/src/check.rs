@@ -153,9 +153,9 @@ impl Check {
         for key in self.counters.iter().cloned() {
             shares.entry(charter.locate(&key)?.shard).or_insert_with(empty).counters.push(key);
         }
-        for scan in self.scans.iter().cloned() {
+        for scan in &self.scans {
             let shard = charter.locate_range(&scan.range)?.shard;
-            shares.entry(shard).or_insert_with(empty).scans.push(scan);
+            shares.entry(shard).or_insert_with(empty).scans.push(scan.stored(charter, shard));
         }
         if shares.values().all(Check::is_small) { Ok(shares) } else { Err(Violation::TooLarge) }
     }

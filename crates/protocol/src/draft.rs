@@ -170,7 +170,8 @@ impl Draft {
             let is_here =
                 |scan: &&Scan| charter.locate_range(&scan.range).is_ok_and(|it| it.shard == shard);
             let items = rehearsal.items(shard, shards.first() == Some(&shard));
-            let scans = self.scans.iter().filter(is_here).cloned().collect();
+            let scans =
+                self.scans.iter().filter(is_here).map(|it| it.stored(charter, shard)).collect();
             let contents =
                 Contents { salt: salt(Some(shard)), items, scans, shared: shared.clone() };
             (shard, Arc::new(Part::new(contents)))

@@ -62,13 +62,15 @@ impl ExchangeKey {
 
 /// The two secrets of a key file, which are wiped when it is dropped. They lie on the heap, so
 /// moving this leaves no copy behind. It has no `Display`, and its `Debug` shows nothing.
+///
+/// The first key of a split shard's child has a third: its parent's row key.
 #[derive(Clone)]
-pub struct SecretKey(Box<Zeroizing<[[u8; 32]; 2]>>);
+pub struct SecretKey(Box<Zeroizing<[[u8; 32]; 2]>>, Option<Box<RowKey>>);
 
 impl SecretKey {
     /// Makes two independent secrets. `fill` must be a secure source, such as `rand::fill`.
     pub fn generate(fill: impl FnOnce(&mut [u8])) -> SecretKey {
-        let mut key = SecretKey(Box::default());
+        let mut key = SecretKey(Box::default(), None);
         fill(key.0.as_flattened_mut());
         key
     }
@@ -76,20 +78,32 @@ impl SecretKey {
     /// For tests and simulations, which need the same keys on every run.
     pub fn from_seed(seed: [u8; 32]) -> SecretKey {
         let exchange = Hasher::new("exchange secret").with(&seed).finish().0;
-        SecretKey(Box::new([seed, exchange].into()))
+        SecretKey(Box::new([seed, exchange].into()), None)
     }
 
     /// Parses a key file: the Ed25519 seed and then the X25519 secret, in hexadecimal.
     pub fn from_hex(text: &str) -> Option<SecretKey> {
-        let mut key = SecretKey(Box::default());
+        let mut key = SecretKey(Box::default(), None);
         let digits = text.trim_start_matches('\u{feff}').trim();
-        hex::decode_to_slice(digits, key.0.as_flattened_mut()).ok().map(|()| key)
+        let (own, inherited) = digits.split_at_checked(2 * size_of_val(&**key.0))?;
+        if !inherited.is_empty() {
+            let row_key = key.1.insert(Box::new(RowKey(Zeroizing::default())));
+            hex::decode_to_slice(inherited, &mut *row_key.0).ok()?;
+        }
+        hex::decode_to_slice(own, key.0.as_flattened_mut()).ok().map(|()| key)
+    }
+
+    /// The same key, for a replica that is to take over a copy of the store of `parent`.
+    pub fn child_of(self, parent: &SecretKey) -> SecretKey {
+        SecretKey(self.0, Some(Box::new(parent.row_key())))
     }
 
     /// The secrets as a key file holds them.
-    pub fn expose_hex(&self) -> Zeroizing<[u8; 128]> {
-        let mut text = Zeroizing::new([0; 128]);
-        hex::encode_to_slice(self.0.as_flattened(), &mut *text).expect("two digits for each byte");
+    pub fn expose_hex(&self) -> Zeroizing<Vec<u8>> {
+        let inherited = self.1.as_ref().map_or(&[][..], |row_key| &*row_key.0);
+        let secrets = Zeroizing::new([self.0.as_flattened(), inherited].concat());
+        let mut text = Zeroizing::new(vec![0; 2 * secrets.len()]);
+        hex::encode_to_slice(&*secrets, &mut text).expect("two digits for each byte");
         text
     }
 
@@ -113,7 +127,8 @@ impl SecretKey {
     }
 
     pub fn row_key(&self) -> RowKey {
-        RowKey(Zeroizing::new(self.derive(b"row key").as_chunks().0[0]))
+        let own = || RowKey(Zeroizing::new(self.derive(b"row key").as_chunks().0[0]));
+        self.1.as_deref().cloned().unwrap_or_else(own)
     }
 
     fn derive(&self, purpose: &[u8]) -> Zeroizing<[u8; 32]> {

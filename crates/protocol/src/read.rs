@@ -15,6 +15,17 @@ pub struct Query {
     pub at: Option<Epoch>,
 }
 
+impl Query {
+    /// The version that says which shard is to answer: that of the seal which it is about, or else that of `now`.
+    pub fn placing<'a>(&self, chain: &'a Charter, now: Timestamp) -> &'a Charter {
+        match (&self.target, self.at) {
+            (Target::Changes(query), _) => chain.placing_in(query.through),
+            (_, Some(epoch)) => chain.placing_in(epoch),
+            (_, None) => chain.placing_at(now),
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Target {
     Key(Key),

@@ -143,7 +143,7 @@ impl Part {
         require(self.shared.is_sorted(), Violation::Malformed)?;
         for scan in &self.scans {
             let location = charter.locate_range(&scan.range)?;
-            require(location.shard == shard, Violation::WrongShard)?;
+            require(location.shard == charter.name_in(&scan.range, shard), Violation::WrongShard)?;
             require(location.may_read(author), Violation::MayNotRead)?;
         }
         let (mut locations, mut hashed) = (SmallVec::<[Location; FEW_ITEMS]>::new(), 0);

@@ -72,6 +72,8 @@ pub(crate) struct Table {
     pseudonyms: Vec<usize>,
     pub region: Option<usize>,
     pub group: Vec<usize>,
+    /// In an index, the places of the segments that make its record's group.
+    pub records_group: Vec<usize>,
     pub everywhere: bool,
     pub origin: Origin,
     read: Vec<Grant>,
@@ -87,7 +89,7 @@ pub(crate) struct Table {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Origin {
     Listed,
-    /// An index. The first segment of a row is the number of its shard, which is its record's.
+    /// An index. The first segment of a row is the number of its record's ancestor.
     Index,
     /// What keeps a counter within its credit limit.
     Credit,
@@ -165,7 +167,8 @@ impl Table {
         for (name, order) in &terms.indexes {
             let rows = index::table_terms(terms, &tables[0], name, order);
             let table = rows.and_then(|rows| Table::new(&rows, Origin::Index).map_err(|it| it.why));
-            tables.push(table.map_err(at(&["indexes", name]))?);
+            let rows = table.map_err(at(&["indexes", name]))?;
+            tables.push(Table { records_group: index::records_group(&rows, &tables[0]), ..rows });
         }
         for servant in credit::table_terms(terms) {
             tables.push(Table::new(&servant, Origin::Credit)?);
@@ -182,6 +185,7 @@ impl Table {
             pseudonyms: pseudonym_places(terms),
             region,
             group,
+            records_group: Vec::new(),
             everywhere: terms.everywhere,
             origin,
             read,
@@ -273,6 +277,8 @@ fn pseudonym_places(terms: &TableTerms) -> Vec<usize> {
 pub struct Location<'a> {
     /// If its table is kept everywhere, the shard that is asked for it.
     pub shard: ShardId,
+    /// Where it was before any split.
+    pub(crate) ancestor: ShardId,
     pub table_id: TableId,
     pub(crate) table: &'a Table,
     /// Empty beyond the end of a prefix, where they name no member.

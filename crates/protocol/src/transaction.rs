@@ -359,3 +359,9 @@ pub struct Scan {
     pub range: KeyRange,
     pub version: Digest,
 }
+
+impl Scan {
+    pub(crate) fn stored(&self, charter: &Charter, shard: ShardId) -> Scan {
+        Scan { range: charter.stored_range(&self.range, shard), version: self.version }
+    }
+}

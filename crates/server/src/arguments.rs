@@ -34,6 +34,10 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE", requires = "found")]
     proposal: Option<PathBuf>,
 
+    /// With --found, for the child of a split: the data folder of the same seat of the parent.
+    #[arg(long, value_name = "DIR", requires = "found")]
+    parent: Option<PathBuf>,
+
     /// Where to listen [default: its address in the charter]
     #[arg(long, value_name = "HOST:PORT")]
     listen: Option<String>,
@@ -81,10 +85,10 @@ impl Arguments {
             return Ok(crate::run(self.config()?, ())?);
         }
         let proposal = self.proposal.as_deref().map(read_proposal).transpose()?;
-        let mut config = self.config()?;
+        let (parent, mut config) = (self.parent.clone(), self.config()?);
         if let Some(proposal) = proposal {
-            config.charter = founding::await_birth(&config, &proposal.terms)?;
+            config.charter = founding::await_birth(&config, &proposal.terms, parent.as_deref())?;
         }
-        Ok(founding::found(&config)?)
+        Ok(founding::found(&config, parent.as_deref())?)
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use ledgerline_protocol::{Charter, FolderMark, ReplicaId, SecretKey};
 use ledgerline_replica::{Recovery, StoreError};
-use ledgerline_storage::{Condition, DataFolder, Owner, RocksStore, VoteLog};
+use ledgerline_storage::{Condition, DataFolder, Owner, RocksStore, Seed, VoteLog};
 use ledgerline_transport::{FileError, read_charter};
 
 use crate::{Config, ServerError};
@@ -85,6 +85,16 @@ impl Disk {
     pub fn check_marks(&self, config: &Config, me: ReplicaId) -> Result<(), ServerError> {
         let operator = &config.own_terms(me).operator;
         Ok(self.0.check_marks(|mark| mark.is_by(operator, me, &config.charter))?)
+    }
+
+    pub fn folder(&self) -> &DataFolder {
+        &self.0
+    }
+
+    pub fn take_seed(&self, seed: &Seed) -> Result<(), ServerError> {
+        tracing::info!(applied = %seed.applied, "starting again on its parent's seed");
+        RocksStore::destroy(self.0.store()).map_err(ServerError::Store)?;
+        Ok(self.0.take_seed(seed)?)
     }
 
     pub fn has_log(&self) -> bool {

@@ -18,6 +18,10 @@ pub enum ServerError {
     #[error("the key is not that of any replica of a shard that the proposal adds")]
     NotProposed,
     #[error(
+        "--parent is for the child of a split, which needs it: name the data folder of the same seat of the parent"
+    )]
+    Parent,
+    #[error(
         "the proposal's time has passed, and no replica has shown that it was committed. If it was, \
          fetch the charter, and use --found without --proposal"
     )]

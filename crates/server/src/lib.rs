@@ -20,6 +20,7 @@ mod network;
 mod pipeline;
 pub mod process;
 mod read_log;
+mod seeding;
 mod server;
 mod stop;
 mod upgrade;

@@ -8,7 +8,7 @@ use ledgerline_protocol::{
     Charter, FolderMark, Health, MacKeys, Phase, Signer, Timestamp, Verifier,
 };
 use ledgerline_replica::{Effects, Recovery, Replica, StoreError};
-use ledgerline_storage::{DataFolder, Owner, RocksStore};
+use ledgerline_storage::{DataFolder, Owner, RocksStore, Seed};
 use ledgerline_transport::Cadence;
 use prometheus_client::metrics::counter::Counter;
 
@@ -21,6 +21,7 @@ use crate::metrics::Metrics;
 use crate::network::{Messages, Network};
 use crate::pipeline::{Batch, LogStage, Stages, side_by_side};
 use crate::read_log::ReadLog;
+use crate::seeding::SeedWatch;
 use crate::stop::StopSignal;
 use crate::{Config, Intercept, ServerError};
 
@@ -87,12 +88,25 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
     let (read_log, metrics) = (read_log.transpose()?, Metrics::serve(&config, lost_reads)?);
     // After the monitor has started, since this may read a terabyte.
     disk.vet_restored(&config.key)?;
+    disk.folder().keep_row_check(&config.key.row_key())?;
+    let seed_watch = SeedWatch::new(disk.folder(), &config, me);
     let mac_keys = Arc::new(MacKeys::new(config.charter.clone(), me, &config.key));
     let (stop, cadence) =
         (StopSignal::listen().map_err(ServerError::Signal)?, Cadence::new(LONGEST_TICK));
     let (load, clock) = (Load::new(), Clock::default());
-    let mut server =
-        Server { config, mac_keys, disk, mark, metrics, read_log, stop, cadence, load, clock };
+    let mut server = Server {
+        config,
+        mac_keys,
+        disk,
+        seed_watch,
+        mark,
+        metrics,
+        read_log,
+        stop,
+        cadence,
+        load,
+        clock,
+    };
     loop {
         let began = Instant::now();
         match server.serve(&mut network)? {
@@ -102,6 +116,10 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
             }
             Ending::ScratchLost => {
                 tracing::error!("the store has lost rows of the spill; restarting from the disk");
+            }
+            Ending::Seeded(seed) => {
+                server.disk.take_seed(&seed)?;
+                continue;
             }
             Ending::StoreDamaged(damage) => server.disk.discard_store(&damage)?,
         }
@@ -114,6 +132,7 @@ struct Server {
     config: Config,
     mac_keys: Arc<MacKeys>,
     disk: Disk,
+    seed_watch: Option<SeedWatch>,
     mark: FolderMark,
     metrics: Option<Metrics>,
     read_log: Option<ReadLog>,
@@ -153,6 +172,7 @@ enum Ending {
     Stopped,
     ClockSteppedBack(Duration),
     ScratchLost,
+    Seeded(Seed),
     StoreDamaged(String),
 }
 
@@ -160,6 +180,10 @@ impl Server {
     fn serve(&mut self, network: &mut Network<impl Intercept>) -> Result<Ending, ServerError> {
         let (mut life, mut log) = self.recover()?;
         self.log_reads(life.clock.now(), &mut life.replica);
+        // So that its operator hears of a mistake before the split.
+        self.seed_watch
+            .iter()
+            .for_each(|it| _ = it.can_take(self.disk.folder(), life.replica.applied()));
         let ending = loop {
             match self.round(network, &mut log, &mut life) {
                 Ok(None) => {}
@@ -217,6 +241,10 @@ impl Server {
         let (began, now) = (Instant::now(), clock.now());
         if let Some(by) = clock.stepped_back() {
             return Ok(Some(Ending::ClockSteppedBack(by)));
+        }
+        let watch = self.seed_watch.as_mut();
+        if let Some(seed) = watch.and_then(|it| it.look(self.disk.folder(), replica.applied())) {
+            return Ok(Some(Ending::Seeded(seed)));
         }
         // Having the last seal is not enough: a liar may have completed it for us alone.
         if replica.is_retired() && network.is_turned_away() {

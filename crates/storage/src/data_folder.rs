@@ -8,6 +8,7 @@
 //! - `charter.toml`: the chain of charters, once it has been amended.
 //! - `charter-link-<version>.toml`: each later link, so that a change writes only what it adds.
 //! - `backup-key`, `inventory`: see `inventory.rs`.
+//! - `parent`, `seeds`, `row-check`: see `seeds.rs`.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
@@ -62,6 +63,14 @@ pub enum FolderError {
         "{0} is in use already, and a replica is founded only once. Nothing in it has been changed"
     )]
     Founded(PathBuf),
+    #[error(
+        "this key could not read the store in {0}: make it with `keygen --child-of` that replica's key"
+    )]
+    NotItsChild(PathBuf),
+    #[error(
+        "a seed could not be moved here from {0}, which must be writable and on the same mount: {1}"
+    )]
+    Apart(PathBuf, io::Error),
     #[error("cannot use the folder {0}: {1}")]
     Unusable(PathBuf, io::Error),
 }

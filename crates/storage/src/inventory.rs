@@ -57,7 +57,7 @@ impl DataFolder {
         self.path().join(INVENTORY_FILE)
     }
 
-    fn unusable(&self) -> impl Fn(io::Error) -> FolderError {
+    pub(crate) fn unusable(&self) -> impl Fn(io::Error) -> FolderError {
         |error| FolderError::Unusable(self.path().to_owned(), error)
     }
 

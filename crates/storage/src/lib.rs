@@ -8,6 +8,7 @@ mod directory;
 mod inventory;
 mod log;
 mod marks;
+mod seeds;
 #[cfg(feature = "store")]
 mod store;
 #[cfg(feature = "store")]
@@ -17,6 +18,7 @@ mod upgrade;
 pub use backup::{Backup, BackupError, Transfer};
 pub use data_folder::{DataFolder, FolderError, Owner};
 pub use log::{Condition, VoteLog};
+pub use seeds::Seed;
 #[cfg(feature = "store")]
 pub use store::{DEFAULT_CACHE_BYTES, RocksStore};
 #[cfg(feature = "store")]

@@ -17,6 +17,7 @@ mod options;
 mod pause;
 mod readers;
 mod scanning;
+mod seeding;
 mod space;
 mod upkeep;
 mod vouching;
@@ -31,7 +32,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use ledgerline_protocol::{Epoch, RowKey};
+use ledgerline_protocol::{Epoch, RowKey, ShardId};
 use ledgerline_replica::{
     BackgroundRead, Change, Fetch, Lane, Scanned, Snapshot, Space, Store, StoreError, Visit,
 };
@@ -238,6 +239,7 @@ type Pin = Arc<Mutex<Arc<View>>>;
 pub struct RocksStore {
     database: Arc<Database>,
     pins: BTreeMap<Epoch, Pin>,
+    seeds: BTreeMap<(ShardId, Epoch), seeding::Seeding>,
     /// The one that loads the census, and the writer.
     threads: Vec<JoinHandle<()>>,
     /// With when it was measured.
@@ -341,6 +343,7 @@ impl RocksStore {
         let mut store = RocksStore {
             database,
             pins: BTreeMap::new(),
+            seeds: BTreeMap::new(),
             threads: Vec::new(),
             space: Cell::default(),
             flusher: Flusher::start(flush).map_err(failed)?,
@@ -536,6 +539,10 @@ impl Store for RocksStore {
 
     fn durable(&self) -> Option<Epoch> {
         self.flusher.durable()
+    }
+
+    fn leave_seed(&mut self, child: ShardId, applied: Epoch) -> bool {
+        self.poll_seed(child, applied)
     }
 
     fn check(&self) -> Result<(), StoreError> {

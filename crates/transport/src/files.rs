@@ -48,7 +48,7 @@ pub fn read_key(path: impl AsRef<Path>) -> Result<SecretKey, FileError> {
 /// Makes a file that is its owner's alone from the start. It never replaces one.
 pub fn write_key(path: impl AsRef<Path>, key: &SecretKey) -> io::Result<()> {
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-    file.write_all(&*key.expose_hex())?;
+    file.write_all(&key.expose_hex())?;
     file.write_all(b"\n")
 }
 

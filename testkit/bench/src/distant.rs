@@ -46,7 +46,8 @@ impl<Inner> Distant<Inner> {
         let Distances { within, between } = self.distances;
         let queue = match to {
             Address::Replica(replica) => {
-                usize::from(self.near_shards[usize::from(replica.shard.0)])
+                // A shard that has been added since is taken to be far.
+                usize::from(self.near_shards.get(usize::from(replica.shard.0)) == Some(&true))
             }
             Address::Member { member, .. } => {
                 2 + usize::from(self.near_regions[usize::from(member.0) % self.near_regions.len()])

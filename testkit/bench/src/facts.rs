@@ -132,6 +132,7 @@ impl Change {
 impl Commit {
     /// The rows of indexes are audited by listing them, and a record that is kept everywhere counts once.
     pub fn new(charter: &Charter, submission: &Submission, reads: Vec<Reading>) -> Commit {
+        let charter = charter.placing_at(submission.header.ts());
         let writes = submission.parts.iter().flat_map(|(shard, part)| {
             let counts =
                 |key| charter.locate(key).map_or(true, |it| it.shard == *shard && !it.is_derived());

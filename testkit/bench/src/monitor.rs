@@ -271,7 +271,7 @@ impl<'a> Monitor<'a> {
 
     /// Runs a transaction that needs `shard`'s votes and no other's, and that writes nothing.
     pub async fn probe(&self, shard: ShardId) -> Result<(), Error> {
-        let key = &open_key(&self.rig.charter, shard, "probe");
+        let key = &open_key(self.client.charter(), shard, "probe");
         let read = |transaction: Transaction| async move { transaction.get(key).await };
         self.client.transact(read).await.map(drop)
     }

@@ -33,7 +33,7 @@ pub(crate) struct Rig {
     /// Whether its replicas are started by hand, on any hosts, and known only by what they answer.
     pub remote: bool,
     /// Those that the benchmark seats, with the kind of each.
-    liars: BTreeMap<ReplicaId, String>,
+    pub liars: BTreeMap<ReplicaId, String>,
     /// Those that someone else does.
     lying: BTreeSet<ReplicaId>,
     _turn: File,

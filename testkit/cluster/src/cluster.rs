@@ -157,10 +157,12 @@ impl Cluster {
     }
 
     /// The terms of a shard that could be added as the next, with new keys and ports, and the operators of `like`.
+    /// It could be that one's child.
     pub fn next_shard(&mut self, like: ShardId) -> Result<ShardTerms> {
         let (mut terms, ports) = (self.charter.shard(like).clone(), Ports::choose(REPLICAS)?);
         let replicas = ShardId(self.charter.shards().len() as u16).replicas();
         for ((replica, key), port) in replicas.zip(new_keys(REPLICAS)).zip(&ports.numbers) {
+            let key = key.child_of(&read_key(self.folder.key(like.replica(replica.seat)))?);
             let seat = &mut terms.replicas[replica.seat.index()];
             seat.rekey(&key);
             seat.address = format!("127.0.0.1:{port}");
@@ -179,7 +181,12 @@ impl Cluster {
             let (data, owner) =
                 (self.data_dir(replica), Owner { consortium: chain.consortium(), replica });
             DataFolder::found(&data, owner, self.replica_key(replica))?;
-            DataFolder::lock(&data, owner)?.keep_charter(&chain.to_toml())?;
+            let folder = DataFolder::lock(&data, owner)?;
+            folder.keep_charter(&chain.to_toml())?;
+            if let Some(parent) = chain.terms().parent_of(replica.shard) {
+                folder.link_parent(&self.data_dir(parent.replica(replica.seat)))?;
+            }
+            drop(folder);
             self.restart(replica)?;
         }
         Ok(())

@@ -52,6 +52,7 @@ pub fn terms() -> Terms {
         level: Default::default(),
         succeeds: None,
         births: Vec::new(),
+        splits: Vec::new(),
         founded: FOUNDED,
         timing: Timing {
             epoch_ms: 1_000,

@@ -218,8 +218,10 @@ impl Auditor {
         let mut reports = self.shard(shard).reports.get(&epoch).into_iter().flatten();
         let first = reports.find(|(report, _)| report.count > 0 && ids.matches(report));
         let history = first.map_or(Digest::default(), |(report, _)| report.history);
-        let on_ids = self.seal(shard, epoch - 1).map(|last| ids.report_after(&last));
-        Report { history, ..on_ids.unwrap_or(ids.report(shard, epoch, Digest::default())) }
+        let on_ids = self
+            .seal(self.charter.sealer(shard, epoch - 1), epoch - 1)
+            .map(|last| ids.report_after(&last));
+        Report { shard, history, ..on_ids.unwrap_or(ids.report(shard, epoch, Digest::default())) }
     }
 
     /// The newest epoch of `shard` whose seal could be shown.

@@ -7,7 +7,7 @@ use std::ops::{Bound, Range};
 use std::rc::Rc;
 use std::time::Duration;
 
-use ledgerline_protocol::{Epoch, Timestamp};
+use ledgerline_protocol::{Epoch, ShardId, Timestamp};
 use ledgerline_replica::{
     BackgroundRead, Change, Fetch, Lane, Log, ROW_WORK_BYTES, Scanned, Snapshot, Space, Store,
     StoreError, Visit,
@@ -161,6 +161,9 @@ struct Contents {
     passed_deletions: Cell<usize>,
     /// What it says that its disk can still take, if there is a limit.
     space: Option<Space>,
+    /// The seeds that this process has begun, and when each will be durable, unless it is.
+    seeding: BTreeMap<(ShardId, Epoch), Option<Timestamp>>,
+    seed_takes: Duration,
 }
 
 /// They belong to a process, so a copy of the disk has none.
@@ -268,6 +271,7 @@ impl MemoryStore {
     pub(crate) fn pass_time(&self, now: Timestamp, hardware: &Hardware) {
         let contents = &mut *self.0.borrow_mut();
         (contents.background.now, contents.background.each_takes) = (now, hardware.background_read);
+        contents.seed_takes = hardware.flush;
         contents.run_due_reads();
         if let Some((moment, _)) = contents.flushing.take_if(|(_, done)| *done <= now) {
             contents.flushed = moment;
@@ -276,6 +280,22 @@ impl MemoryStore {
             contents.flushing = Some((contents.written, now + hardware.flush));
             contents.flush_due = now + hardware.flush_every;
         }
+    }
+
+    pub(crate) fn is_seeding(&self) -> bool {
+        self.0.borrow().seeding.values().any(Option::is_some)
+    }
+
+    /// A seed that has just become durable. It holds as much as it may: all that was written until `now`.
+    pub(crate) fn finish_seed(&self, now: Timestamp) -> Option<(ShardId, Epoch, MemoryStore)> {
+        let mut contents = self.0.borrow_mut();
+        let mut begun = contents.seeding.iter_mut();
+        let (child, applied) =
+            begun.find_map(|(seed, due)| due.take_if(|it| *it <= now).map(|_| *seed))?;
+        drop(contents);
+        let seed = self.duplicate();
+        seed.lose_power(seed.unflushed());
+        Some((child, applied, seed))
     }
 
     pub(crate) fn batches_written(&self) -> u64 {
@@ -466,6 +486,12 @@ impl Store for MemoryStore {
         claims.find(|(_, moment)| *moment <= contents.flushed).map(|(epoch, _)| *epoch)
     }
 
+    fn leave_seed(&mut self, child: ShardId, applied: Epoch) -> bool {
+        let contents = &mut *self.0.borrow_mut();
+        let due = contents.background.now + contents.seed_takes;
+        contents.seeding.entry((child, applied)).or_insert(Some(due)).is_none()
+    }
+
     fn check(&self) -> Result<(), StoreError> {
         self.0.borrow().error.clone().map_or(Ok(()), Err)
     }
@@ -484,6 +510,10 @@ impl Clone for DiskImage {
 }
 
 impl DiskImage {
+    pub fn with_store_of(self, other: &DiskImage) -> DiskImage {
+        DiskImage { store: other.store.duplicate(), ..self }
+    }
+
     pub fn log_records(&self) -> impl Iterator<Item = &[u8]> {
         self.log.readable()
     }

@@ -29,7 +29,7 @@ use crate::{Rule, Ticket, Weather, World, ms};
 use attack_scripts::Move;
 use disks::Backup;
 use faults::Fault;
-pub use growth::FIRST_GROWING_SEED;
+pub use growth::{FIRST_GROWING_SEED, FIRST_SPLITTING_SEED};
 use operations::Operation;
 pub use paths::Coverage;
 use plan::{Plan, Traitor};
@@ -288,7 +288,7 @@ impl Run {
     fn end_storm(&mut self) {
         self.world.note(|| "the storm is over".into());
         self.agenda.clear();
-        self.is_calm = true;
+        (self.is_calm, self.world.seed_crashes) = (true, 0.0);
         self.world.set_weather(Weather { loss: 0.0, strays: 0.0, ..self.plan.weather });
         self.world.heal();
     }

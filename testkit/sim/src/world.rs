@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    Address, Charter, Message, Phase, ReplicaId, Reply, Timestamp, decode, encode,
+    Address, Charter, Epoch, Message, Phase, ReplicaId, Reply, Timestamp, decode, encode,
 };
 use ledgerline_replica::StoreError;
 
@@ -57,6 +57,10 @@ pub struct World {
     verdicts: SharedVerdicts,
     pub(crate) auditor: Auditor,
     states: States,
+    /// The newest seed that waits for each replica of a child, in its parent's folder.
+    seeds: BTreeMap<ReplicaId, (Epoch, MemoryStore)>,
+    /// The chance that the power fails at each step of leaving or taking a seed.
+    pub(crate) seed_crashes: f64,
     bits_flipped: usize,
     /// How many times a log has been lost, damaged, put back or copied.
     disks_changed: u64,
@@ -105,6 +109,8 @@ impl World {
             verdicts: SharedVerdicts::default(),
             auditor: Auditor::new(charter.clone()),
             states: States::default(),
+            seeds: BTreeMap::new(),
+            seed_crashes: 0.0,
             bits_flipped: 0,
             disks_changed: 0,
             keeps_inboxes: true,
@@ -215,6 +221,7 @@ impl World {
     }
 
     fn tick_node(&mut self, mut index: usize) {
+        self.pass_seeds(index);
         let node = &mut self.nodes[index];
         if !node.is_syncing() {
             match node.step(self.now, &self.hardware, &mut self.dice) {

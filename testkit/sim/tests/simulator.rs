@@ -38,7 +38,8 @@ fn a_slice_of_seeds_that_trade_passes() {
 #[test]
 fn a_slice_of_seeds_that_add_shards_passes() {
     let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-    for first in [0, random::FIRST_TRADING_SEED].map(|it| random::FIRST_GROWING_SEED + it) {
+    let firsts = [random::FIRST_GROWING_SEED, random::FIRST_SPLITTING_SEED];
+    for first in firsts.into_iter().flat_map(|it| [it, it + random::FIRST_TRADING_SEED]) {
         let sweep = random::sweep(first..first + SEEDS_PER_CORE / 8, cores, 1, |_| {});
         if let Some(failure) = sweep.failures.first() {
             panic!("{failure}");

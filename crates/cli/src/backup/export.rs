@@ -54,7 +54,7 @@ pub fn salvage(
     ensure!(folder.owner()?.consortium == charter.consortium(), "it is of another consortium");
     ensure!(charter.shards().any(|shard| shard == lost), "there is no shard {}", lost.0);
     let copy = folder.contents()?;
-    let mut salvage = Salvage::new(&copy, &charter);
+    let mut salvage = Salvage::new(&copy, &charter, folder.owner()?.replica.shard);
     folder.replay_log(|record| salvage.replay(record))?;
 
     let mut out = BufWriter::new(io::stdout().lock());

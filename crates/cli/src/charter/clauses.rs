@@ -3,8 +3,8 @@
 use std::collections::HashSet;
 
 use ledgerline_protocol::{
-    Birth, MemberTerms, ReplicaTerms, ShardId, ShardTerms, TableTerms, Terms, Timestamp, Timing,
-    TransferTerms,
+    Birth, MemberTerms, ReplicaTerms, ShardId, ShardTerms, Split, TableTerms, Terms, Timestamp,
+    Timing, TransferTerms,
 };
 
 /// What `new` drops from `old`, and then what it adds.
@@ -41,6 +41,7 @@ fn clauses(terms: &Terms) -> Vec<String> {
         succeeds: _,
         level,
         births,
+        splits,
         threshold,
         expelled,
         running_off,
@@ -77,6 +78,9 @@ fn clauses(terms: &Terms) -> Vec<String> {
     }
     for Birth { shard, epoch } in births {
         clauses.push(format!("shard {shard} begins with epoch {epoch}"));
+    }
+    for Split { parent, child } in splits {
+        clauses.push(format!("shard {child} takes half of the keys of shard {parent}"));
     }
     tables.iter().for_each(|table| clauses.extend(table_clauses(table)));
     clauses

@@ -9,8 +9,8 @@ use ledgerline_harbor::origin::LOADER;
 use ledgerline_harbor::{admit_auditors, claims_tables};
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    Charter, CharterError, ConsortiumId, Level, MemberTerms, ReplicaTerms, ShardTerms, TableTerms,
-    Terms, Timestamp, Timing,
+    Charter, CharterError, ConsortiumId, Level, MemberTerms, ReplicaTerms, ShardTerms, Split,
+    TableTerms, Terms, Timestamp, Timing,
 };
 use serde::Deserialize;
 
@@ -92,6 +92,8 @@ struct Member {
 #[serde(deny_unknown_fields)]
 struct Shard {
     region: String,
+    /// The number of the shard that it is split from.
+    parent: Option<u16>,
     /// It is not an array, which would silently drop a seventh.
     replicas: Vec<Replica>,
 }
@@ -182,7 +184,7 @@ impl Outline {
             let (key, exchange_key) = read_public_keys(&folder.join(key))?;
             anyhow::Ok(ReplicaTerms { operator, key, exchange_key, address })
         };
-        let shard = |(number, Shard { region, replicas })| {
+        let shard = |(number, Shard { region, replicas, .. })| {
             let replicas: Vec<_> = replicas.into_iter().map(replica).collect::<Result<_, _>>()?;
             let wrong =
                 |all: Vec<_>| anyhow!("shard {number} has {} replicas, not {REPLICAS}", all.len());
@@ -213,6 +215,10 @@ impl Outline {
             );
             tables.iter_mut().for_each(|table| open_for_loading(table, &self.members));
         }
+        // A consortium that is founded anew on an old outline has only founding shards.
+        let splits = (0..)
+            .zip(&self.shards)
+            .filter_map(|(child, it)| Some(Split { parent: it.parent?, child }));
         Ok(Terms {
             consortium: ConsortiumId(rand::random()),
             version: 1,
@@ -222,6 +228,7 @@ impl Outline {
             succeeds: None,
             level: self.level,
             births: Vec::new(),
+            splits: splits.filter(|_| current.is_some()).collect(),
             founded,
             timing: self.timing,
             tables,

@@ -14,7 +14,7 @@ pub fn is_at_stake(charter: &Charter, terms: &Terms) -> bool {
 
 pub fn warnings(charter: &Charter, terms: &Terms, status: &ClusterStatus) -> Vec<String> {
     if charter.level() == terms.level {
-        return of_replacing(charter, terms, status);
+        return [of_replacing(charter, terms, status), of_splitting(terms, status)].concat();
     }
     let unready = |it: &ReplicaStatus| match &it.health {
         Some(health) if health.levels.contains(terms.level) => None,
@@ -45,6 +45,14 @@ fn of_replacing(charter: &Charter, terms: &Terms, status: &ClusterStatus) -> Vec
     warnings
 }
 
+/// The seat of a parent's faulty replica is faulty in the child too, which has to start again when it takes its seeds.
+fn of_splitting(terms: &Terms, status: &ClusterStatus) -> Vec<String> {
+    let parents = Vec::from_iter(terms.newborn().filter_map(|child| terms.parent_of(child)));
+    let faulty =
+        status.replicas().filter(|it| it.is_faulty() && parents.contains(&it.replica.shard));
+    faulty.map(|it| format!("{}, and may leave its child no seed", describe(it))).collect()
+}
+
 /// A shard that never starts can be neither mended nor removed. Its first start takes five replicas that are
 /// honest, so all six must prove their keys at their addresses.
 pub fn of_adding(
@@ -53,8 +61,12 @@ pub fn of_adding(
     patience: Duration,
 ) -> anyhow::Result<Vec<String>> {
     let mut silent = BTreeSet::from_iter(terms.newborn().flat_map(ShardId::replicas));
-    let directory =
-        Arc::new(Charter::new(Terms { succeeds: None, births: Vec::new(), ..terms.clone() })?);
+    let directory = Arc::new(Charter::new(Terms {
+        succeeds: None,
+        births: Vec::new(),
+        splits: Vec::new(),
+        ..terms.clone()
+    })?);
     let mut endpoint = Endpoint::new(directory.clone(), key)?;
     silent.iter().for_each(|replica| endpoint.connect(*replica));
     let (deadline, mut events) = (Instant::now() + patience, Vec::new());

@@ -51,6 +51,12 @@ fn a_consortium_grows() {
 }
 
 #[test]
+fn a_shard_is_split() {
+    let pages = ["docs/operate/founding.md", "docs/operate/splitting.md"];
+    follow(&pages, tempfile::tempdir().unwrap().path());
+}
+
+#[test]
 fn the_guide_works_and_no_secret_leaves_its_file() {
     let folder = tempfile::tempdir().unwrap();
     let pages = [

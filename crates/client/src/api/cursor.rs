@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
-use ledgerline_protocol::{Charter, Digest, Hasher, Place, ShardId, decode, encode};
+use ledgerline_protocol::{Charter, Digest, Epoch, Hasher, Place, ShardId, decode, encode};
 
 use crate::error::Error;
 
@@ -37,14 +37,45 @@ impl Cursor {
         self.feed == shorten(feed) && !self.places.is_empty()
     }
 
-    /// Gives a place to each of `shards` that has none, and returns those. A feed hears of a shard before it
+    /// Gives a place to each of `shards` that was born empty and has none, and returns those. A feed hears of a shard before it
     /// passes that one's birth, so it can be further on only if it began there.
     pub(crate) fn take_in(&mut self, shards: &[ShardId], charter: &Charter) -> Vec<ShardId> {
         let reached = self.places.values().map(|place| place.epoch).min().unwrap_or_default();
-        let new = Vec::from_iter(shards.iter().copied().filter(|it| !self.places.contains_key(it)));
+        let new = Vec::from_iter(
+            shards
+                .iter()
+                .copied()
+                .filter(|it| !self.places.contains_key(it) && charter.ancestor_of(*it) == *it),
+        );
         let place = |shard| Place::start_of(charter.first_epoch(shard).max(reached));
         self.places.extend(new.iter().map(|shard| (*shard, place(*shard))));
         new
+    }
+
+    /// Copies the place of `shard` to its descendants in this version that have none, and returns those. A page has
+    /// only the keys that are its shard's by its last epoch, so they must tell the rest, from the history that they inherit.
+    pub(crate) fn split(
+        &mut self,
+        shard: ShardId,
+        shards: &[ShardId],
+        charter: &Charter,
+    ) -> Vec<ShardId> {
+        let mut line = vec![shard];
+        for child in shards {
+            let is_heir = charter.terms().parent_of(*child).is_some_and(|it| line.contains(&it));
+            if is_heir && !self.places.contains_key(child) {
+                self.places.insert(*child, self.places[&shard].clone());
+                line.push(*child);
+            }
+        }
+        line.split_off(1)
+    }
+
+    /// The least epoch through which `shard` may be asked. Any earlier page would have keys that another place is for.
+    pub(crate) fn floor(&self, shard: ShardId, charter: &Charter) -> Epoch {
+        let parted = charter.children_of(shard).filter(|it| self.places.contains_key(it));
+        let births = parted.chain([shard]).map(|it| charter.first_epoch(it));
+        births.fold(self.places[&shard].epoch, Epoch::max)
     }
 }
 
@@ -82,8 +113,6 @@ impl FromStr for Cursor {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::Epoch;
-
     use super::*;
 
     #[test]

@@ -68,7 +68,8 @@ pub struct Feed {
 type Fetched = Result<News, Error>;
 
 enum News {
-    Page(FeedPage),
+    /// With the epoch through which it was asked for.
+    Page(FeedPage, Epoch),
     /// The shard has sealed nothing new, and perhaps its seals have stopped.
     Nothing(Option<Outage>),
 }
@@ -100,7 +101,18 @@ impl Client {
         let feed = Hasher::new("feed").with(&feed).finish();
         let from = |epoch: Epoch| {
             let place = |shard| Place::start_of(epoch.max(charter.first_epoch(shard)));
-            Cursor::new(feed, scope.shards.iter().map(|shard| (*shard, place(*shard))).collect())
+            let has_parted = |it: &&ShardId| {
+                charter.ancestor_of(**it) == **it || charter.first_epoch(**it) <= epoch
+            };
+            Cursor::new(
+                feed,
+                scope
+                    .shards
+                    .iter()
+                    .filter(has_parted)
+                    .map(|shard| (*shard, place(*shard)))
+                    .collect(),
+            )
         };
         if let (Start::Now | Start::Kept, Some(shard)) = (&start, scope.shards.first()) {
             self.check_clock(*shard).await;
@@ -116,7 +128,7 @@ impl Client {
             Start::Since(time) => from(charter.epoch_of(time)),
             Start::After(cursor)
                 if cursor.is_of(feed)
-                    && cursor.places.keys().eq(scope.shards.iter().take(cursor.places.len())) =>
+                    && cursor.places.keys().all(|it| scope.shards.contains(it)) =>
             {
                 cursor
             }
@@ -135,15 +147,16 @@ impl Client {
         })
     }
 
-    /// The next page from a place, if there is a seal for it.
-    async fn feed_page(&self, shard: ShardId, prefix: Key, from: Place, sealed: Epoch) -> Fetched {
+    /// The next page from a place, if there is a seal as late as `floor`. It goes at least as far as the `query` asks.
+    async fn feed_page(&self, query: FeedQuery, floor: Epoch) -> Fetched {
+        let FeedQuery { shard, through: sealed, .. } = query;
         // The answer may lie unread for as long as the feed's caller is busy.
         let (asked, through) = (now(), self.newest_epoch(shard).await?.max(sealed));
-        if through < from.epoch {
+        if through < floor {
             return Ok(News::Nothing(self.stoppage(shard, through, asked)));
         }
         self.link().placing_in(through, shard).await?;
-        self.read_changes(FeedQuery { shard, prefix, from, through }).await.map(News::Page)
+        Ok(News::Page(self.read_changes(FeedQuery { through, ..query }).await?, through))
     }
 
     async fn read_changes(&self, query: FeedQuery) -> Result<FeedPage, Error> {
@@ -182,7 +195,7 @@ impl Snapshot {
         let charter = client.link().placing_in(through, witness).await?;
         let scope = charter.scope(prefix)?;
         let of_shard = |shard| async move {
-            let first = charter.first_epoch(shard).max(epoch + 1);
+            let first = charter.first_epoch(charter.ancestor_of(shard)).max(epoch + 1);
             let (mut changes, mut from) = (Vec::new(), Place::start_of(first));
             while from.epoch <= through && changes.len() <= limit {
                 let query = FeedQuery { shard, prefix: scope.prefix.into(), from, through };
@@ -260,12 +273,13 @@ impl Feed {
 
     fn ask(&mut self, shard: ShardId, wait: Duration) {
         let (client, prefix) = (self.client.clone(), self.prefix.clone());
-        let (from, sealed) = (self.cursor.places[&shard].clone(), self.sealed);
+        let (from, through) = (self.cursor.places[&shard].clone(), self.sealed);
+        let floor = self.cursor.floor(shard, client.charter());
         self.asking.push(Box::pin(async move {
             if !wait.is_zero() {
                 tokio::time::sleep(wait).await;
             }
-            (shard, client.feed_page(shard, prefix, from, sealed).await)
+            (shard, client.feed_page(FeedQuery { shard, prefix, from, through }, floor).await)
         }));
     }
 
@@ -274,7 +288,10 @@ impl Feed {
         let Some((shard, fetched)) = self.asking.next().await else { return Ok(None) };
         match fetched.inspect_err(|_| self.idle.push(shard))? {
             News::Nothing(stoppage) => Ok(Some((shard, stoppage))),
-            News::Page(FeedPage { changes, next }) => {
+            News::Page(FeedPage { changes, next }, through) => {
+                let charter = self.client.charter().placing_in(through);
+                let scope = charter.scope(self.prefix.as_str()).expect("the page is of this scope");
+                self.idle.extend(self.cursor.split(shard, &scope.shards, charter));
                 self.draining = Some(Draining { shard, changes: changes.into(), next });
                 Ok(None)
             }

@@ -48,8 +48,9 @@ impl Listing {
                 |place: &Option<String>| place.as_ref().map(|it| format!("{prefix}{it}").into());
             let (after, through) = (bound(&self.after), bound(&self.through));
             let rows = scan(KeyRange { prefix: prefix.as_str().into(), after, through });
+            let stored_prefix = index.prefix(charter.ancestor_of(shard), &leading);
             let listed = move |(row, _): (Key, Value)| Listed {
-                place: row.as_str()[prefix.len()..].to_owned(),
+                place: row.as_str()[stored_prefix.len()..].to_owned(),
                 key: index.record(&row),
             };
             async move { Ok::<Vec<_>, Error>(rows.await?.into_iter().map(listed).collect()) }
@@ -75,7 +76,7 @@ impl Transaction {
     /// It scans every shard, and conflicts if anyone changes what was scanned. A report should use a
     /// [`Snapshot`], which holds up no one.
     pub async fn list(&self, listing: &Listing, limit: usize) -> Result<Vec<Listed>, Error> {
-        let charter = self.client().charter().placing_at(self.client().now());
+        let charter = self.client().link().placing();
         self.view.rw_set().listed_across.insert(charter.shards().len());
         listing.merge(charter, limit, |range| self.scan(range, limit)).await
     }

@@ -38,7 +38,7 @@ impl Client {
     pub async fn provenance(&self, key: &Key, stamp: Stamp) -> Result<Verified<Proof>, Error> {
         let deadline = now() + TIMEOUT;
         self.link().learn_charter_by(deadline).await?;
-        let shard = self.charter().locate(key)?.shard;
+        let shard = self.charter().placing_at(stamp.ts).locate(key)?.shard;
         let header = self.link().find_header(shard, stamp, deadline).await;
         let epoch = self.charter().epoch_of(stamp.ts);
         if header == Err(Refusal::NotKept.into())

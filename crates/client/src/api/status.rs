@@ -116,7 +116,8 @@ impl Client {
                 evidence: evidence.remove(&replica),
             };
             let replicas: Vec<_> = shard.replicas().map(of_replica).collect();
-            let sealed = vouched_epoch(&replicas);
+            let sealed =
+                vouched_epoch(&replicas).map(|it| it.max(self.charter().first_epoch(shard) - 1));
             let seal_lag = sealed.map(|epoch| then.since(self.charter().end_of(epoch)));
             let stoppage = sealed.and_then(|epoch| self.stoppage(shard, epoch, asked));
             let stoppage = closed_ahead(self.charter(), shard, &replicas).or(stoppage);

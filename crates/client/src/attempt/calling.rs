@@ -105,7 +105,7 @@ impl Member {
         }
         let (link, mut draft) = (self.link.clone(), rw_set.draft());
         self.cover(&mut draft, &view.reading, false, 0).await?;
-        for shard in draft.shards(link.charter())? {
+        for shard in draft.shards(link.placing())? {
             link.check_clock(shard).await;
         }
         let build = move |session: &Session, now| link.build(&draft, session.aim(now, 0));

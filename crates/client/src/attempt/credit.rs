@@ -171,7 +171,7 @@ impl Member {
     /// All that had been paid into the account by its shard's newest seal. Every replica has that, whereas a
     /// payer can keep them from agreeing on anything newer.
     async fn sealed_credits(&self, debit: &Debit) -> Result<i128, Error> {
-        let shard = self.link.charter().locate(&debit.account)?.shard;
+        let shard = self.link.placing().locate(&debit.account)?.shard;
         let Some(report) = self.link.newest_report(shard).await? else { return Ok(0) };
         let sealed = Reading::outside_call(Some(report.epoch));
         let read = |key: &Key| self.link.read_entry(key.clone(), &sealed);

@@ -93,7 +93,7 @@ impl Run<'_> {
     /// Lets those behind it go first, unless they must meet the same outage. Then each would only
     /// spend an attempt to find that out, and another to queue again, for as long as it lasted.
     fn make_way(&mut self, outage: Outage, rw_set: &ReadWriteSet) {
-        let shard_of = |key: &Key| self.link.charter().locate(key).ok().map(|it| it.shard);
+        let shard_of = |key: &Key| self.link.placing().locate(key).ok().map(|it| it.shard);
         let is_shared = |ticket: &Ticket| match outage {
             Outage::NoQuorum(shard) => shard_of(ticket.key()) == Some(shard),
             _ => {

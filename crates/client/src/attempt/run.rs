@@ -211,7 +211,7 @@ impl<'a> Run<'a> {
     /// What it takes to ask the shards of `draft`, once their time is known.
     pub async fn demand(&self, trip: Trip, draft: &Draft) -> Result<Demand, Error> {
         let demand =
-            self.call.demand(trip, draft.shards(self.link.charter())?, self.reading_deadline());
+            self.call.demand(trip, draft.shards(self.link.placing())?, self.reading_deadline());
         if let Some(shard) = demand.shards.first() {
             self.link.check_clock_before(*shard, self.retry.deadlines.sending).await;
         }

@@ -247,6 +247,7 @@ impl Driver {
         commands.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(room));
         self.session.correct_clock(self.clock.offset());
         let began = now();
+        self.session.note_time(began);
         for command in commands.drain(..) {
             match command {
                 Command::Run(job, Some(demand)) => self.limit.request(job, demand, began),

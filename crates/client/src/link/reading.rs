@@ -77,6 +77,11 @@ pub(crate) fn total_of(entry: &Entry) -> i128 {
 }
 
 impl Link {
+    /// The version that says where keys are at present.
+    pub fn placing(&self) -> &Charter {
+        self.charter().placing_at(self.now())
+    }
+
     pub fn expect_counter(&self, key: &Key, counter: bool) -> Result<(), Error> {
         let fits = self.charter().locate(key)?.kind().is_counter() == counter;
         fits.then_some(()).ok_or(Violation::WrongKind.into())
@@ -90,7 +95,8 @@ impl Link {
         let Reading { breadth, at, deadline, .. } = *reading;
         self.learn_charter_by(deadline).await?;
         in_time(deadline)?;
-        let (shard, query) = (target.shard(self.charter())?, Query { target, at });
+        let query = Query { target, at };
+        let shard = query.target.shard(query.placing(self.charter(), self.now()))?;
         let start = Box::new(move |session: &mut Session, _| {
             Ok((session.read(query, breadth, deadline), None))
         });
@@ -101,6 +107,10 @@ impl Link {
         match ended.done? {
             Done::Read(Err(ReadError::Refused(Refusal::NotKept))) if at.is_some() => {
                 Err(Error::Expired(Expiry::Snapshot))
+            }
+            // The key has just moved to another shard, which the next attempt will ask.
+            Done::Read(Err(ReadError::Refused(Refusal::Denied(Violation::Outdated)))) => {
+                Err(Refusal::NotReady.into())
             }
             Done::Read(answer) => Ok(answer?),
             _ => unreachable!("a read ends with an answer"),
@@ -166,8 +176,10 @@ impl Link {
         stamp: Stamp,
         deadline: Timestamp,
     ) -> Option<Verified<Proof>> {
-        let (shard, deadline) =
-            (self.charter().locate(key).ok()?.shard, deadline.min(now() + TIMEOUT));
+        let (shard, deadline) = (
+            self.charter().placing_at(stamp.ts).locate(key).ok()?.shard,
+            deadline.min(now() + TIMEOUT),
+        );
         let header = self.find_header(shard, stamp, deadline).await.ok()?;
         match self.driver().ask(move |session| session.finish(header, Goal::Proof, deadline)).await
         {

@@ -75,8 +75,9 @@ impl QuietReads {
 
     /// The replicas that found all of one shard's sealed `check` quiet, in reads that began `after` a
     /// tag. Answers make one clearance only if they were given from one viewpoint.
-    pub fn clearances(&self, check: &Check, after: Tag) -> Tally<Viewpoint> {
-        let recent = self.since(after);
+    pub fn clearances(&self, shard: ShardId, check: &Check, after: Tag) -> Tally<Viewpoint> {
+        // The key may have been read from the shard's parent.
+        let recent = self.since(after).filter(|read| read.shard == shard);
         let clearance = |seat| {
             let mut viewpoints = check.reads.iter().map(|(key, version)| {
                 let mut reads =

@@ -74,15 +74,28 @@ impl Charter {
     pub(super) fn check_births(&self, next: &Terms) -> Result<(), CharterError> {
         let added = next.shards.get(self.shards.len()..).unwrap_or_default();
         let mut due = Terms { succeeds: next.succeeds, ..self.terms.clone() };
-        added.iter().for_each(|shard| due.add_shard(shard.clone()));
-        require(next.births == due.births, "keep the births, and list one for each new shard")?;
-        if added.is_empty() {
-            return Ok(());
+        for shard in added {
+            match next.parent_of(ShardId(due.shards.len() as u16)) {
+                Some(parent) => self
+                    .check_child(parent, shard)
+                    .map(|()| due.add_child(parent, shard.clone()))?,
+                None => self.check_opening(shard).map(|()| due.add_shard(shard.clone()))?,
+            }
         }
-        require(next.shards == due.shards, "change no seat when it adds a shard")?;
         require(
-            added.iter().all(|shard| self.regions().all(|region| region != shard.region)),
-            "add shards only in a new region",
+            (&next.births, &next.splits) == (&due.births, &due.splits),
+            "keep the births and splits, and list those of each new shard",
+        )?;
+        require(
+            added.is_empty() || next.shards == due.shards,
+            "change no seat when it adds a shard",
+        )
+    }
+
+    fn check_opening(&self, shard: &ShardTerms) -> Result<(), CharterError> {
+        require(
+            self.regions().all(|region| region != shard.region),
+            "add a shard only in a new region, or as the child of another",
         )?;
         require(
             self.terms.tables.iter().all(|table| !table.everywhere),

@@ -84,7 +84,7 @@ pub(crate) fn is_name(text: &str) -> bool {
 impl Charter {
     /// A founding charter. Later ones come only from [`amended`](Self::amended).
     pub fn new(terms: Terms) -> Result<Charter, CharterError> {
-        if terms.succeeds.is_some() || !terms.births.is_empty() {
+        if terms.succeeds.is_some() || !terms.births.is_empty() || !terms.splits.is_empty() {
             Err(CharterError::NotFounding)
         } else {
             Charter::index(terms)
@@ -95,6 +95,11 @@ impl Charter {
         for (what, count, most) in [
             ("members", terms.members.len(), u16::MAX.into()),
             ("shards", terms.shards.len(), limits::SHARDS),
+            (
+                "founding shards",
+                terms.shards.len().saturating_sub(terms.births.len()),
+                limits::SHARDS,
+            ),
         ] {
             if !(1..=most).contains(&count) {
                 return Err(CharterError::Count(what));
@@ -198,6 +203,7 @@ impl Charter {
         }
         self.shards.push(id);
         match self.regions.iter_mut().find(|(name, _)| *name == shard.region) {
+            Some(_) if self.terms.parent_of(id).is_some() => {}
             Some((_, shards)) => shards.push(id),
             None => self.regions.push((shard.region.clone(), vec![id])),
         }

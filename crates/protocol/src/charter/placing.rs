@@ -2,7 +2,7 @@
 
 use super::Charter;
 use crate::table::{Location, Origin, Segments, Table};
-use crate::{Hasher, Key, KeyRange, Scope, ShardId, TableId, Violation, limits};
+use crate::{Digest, Hasher, Key, KeyRange, Scope, ShardId, TableId, Violation, limits};
 
 /// How much longer than a key a bound on an index may be: a listing puts a place from one shard's index behind
 /// every other shard's number.
@@ -51,14 +51,16 @@ impl Charter {
         if count > table.segments() {
             return Err(Violation::BadKey);
         }
-        let shards = match (self.locate_prefix(prefix, None), table.region) {
-            (Ok(location), _) => vec![location.shard],
+        let ancestors = match (self.locate_prefix(prefix, None), table.region) {
+            (Ok(location), _) => vec![location.ancestor],
             (_, Some(place)) if place < count => self.shards_in(segments.get(place))?.to_vec(),
-            // Each shard has all of it, and would tell the same changes again.
             _ if table.everywhere => vec![ShardId(0)],
             (_, None) if table.origin != Origin::Index => self.founding_shards().to_vec(),
             _ => self.shards.clone(),
         };
+        // Each shard has all of a table that is kept everywhere, and would tell the same changes again.
+        let line_of = |shard| if table.everywhere { shard } else { self.ancestor_of(shard) };
+        let shards = self.shards().filter(|it| ancestors.contains(&line_of(*it))).collect();
         Ok(Scope { prefix, shards, table })
     }
 
@@ -103,21 +105,40 @@ impl Charter {
             return Err(Violation::BadKey);
         }
 
-        let shard = if table.origin == Origin::Index {
+        let hash = |places: &[usize]| {
+            let mut group = Hasher::new("group");
+            places.iter().for_each(|place| group.add(segments.get(*place)));
+            let Digest(bytes) = group.finish();
+            (
+                u64::from_le_bytes(bytes.as_chunks().0[0]),
+                u128::from_le_bytes(bytes.as_chunks().0[1]),
+            )
+        };
+        let (ancestor, shard) = if table.origin == Origin::Index {
             let named = segments.get(1).parse().ok().map(ShardId).filter(|it| self.has_shard(*it));
-            named.ok_or(Violation::BadKey)?
+            let named = named.ok_or(Violation::BadKey)?;
+            // A row is where its record is. A range is asked of the shard that it names.
+            let may_have_moved =
+                self.children_of(named).next().is_some() && segments.count() == table.segments();
+            (
+                named,
+                if may_have_moved {
+                    self.descend(named, hash(&table.records_group).1)
+                } else {
+                    named
+                },
+            )
         } else if let Some(neighbour) = neighbour.filter(|it| it.is_in_group(table, &segments)) {
-            neighbour.shard
+            (neighbour.ancestor, neighbour.shard)
         } else {
             let candidates = match table.region {
                 None => self.founding_shards(),
                 Some(place) => self.shards_in(segments.get(place))?,
             };
-            let mut group = Hasher::new("group");
-            table.group.iter().for_each(|place| group.add(segments.get(*place)));
-            let draw = u64::from_le_bytes(group.finish().0.as_chunks().0[0]);
-            candidates[(draw % candidates.len() as u64) as usize]
+            let (draw, bits) = hash(&table.group);
+            let ancestor = candidates[(draw % candidates.len() as u64) as usize];
+            (ancestor, self.descend(ancestor, bits))
         };
-        Ok(Location { shard, table_id, table, segments })
+        Ok(Location { shard, ancestor, table_id, table, segments })
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{Birth, Level};
+use super::{Birth, Level, Split};
 use crate::encoding::at_most;
 use crate::limits::SHARDS;
 use crate::lists::CHARTER_ENTRIES;
@@ -37,6 +37,9 @@ pub struct Terms {
     /// One for each shard after the founding ones, in order.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub births: Vec<Birth>,
+    /// Which of those shards took half of another's keys, in order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub splits: Vec<Split>,
     /// When epoch 1 begins.
     pub founded: Timestamp,
     pub timing: Timing,
@@ -51,7 +54,8 @@ const HAS_SUCCESSION: u8 = 1;
 const HAS_RUNNING_OFF: u8 = 2;
 const HAS_LEVEL: u8 = 4;
 const HAS_BIRTHS: u8 = 8;
-const CLAUSES: u8 = HAS_SUCCESSION | HAS_RUNNING_OFF | HAS_LEVEL | HAS_BIRTHS;
+const HAS_SPLITS: u8 = 16;
+const CLAUSES: u8 = HAS_SUCCESSION | HAS_RUNNING_OFF | HAS_LEVEL | HAS_BIRTHS | HAS_SPLITS;
 
 /// Reads a clause if it `is_present`. One that then says nothing would give the same terms two encodings.
 fn clause<T: Default + PartialEq>(
@@ -74,6 +78,7 @@ impl BorshSerialize for Terms {
             succeeds,
             level,
             births,
+            splits,
             founded,
             timing,
             tables,
@@ -83,15 +88,18 @@ impl BorshSerialize for Terms {
         let running_off = Some(running_off).filter(|names| !names.is_empty());
         let level = Some(level).filter(|level| !level.is_first());
         let births = Some(births).filter(|births| !births.is_empty());
+        let splits = Some(splits).filter(|splits| !splits.is_empty());
         let present = succeeds.map_or(0, |_| HAS_SUCCESSION)
             | running_off.map_or(0, |_| HAS_RUNNING_OFF)
             | level.map_or(0, |_| HAS_LEVEL)
-            | births.map_or(0, |_| HAS_BIRTHS);
+            | births.map_or(0, |_| HAS_BIRTHS)
+            | splits.map_or(0, |_| HAS_SPLITS);
         borsh::to_writer(&mut *writer, &(consortium, version, threshold, expelled, present))?;
         succeeds.iter().try_for_each(|it| borsh::to_writer(&mut *writer, it))?;
         running_off.iter().try_for_each(|it| borsh::to_writer(&mut *writer, it))?;
         level.iter().try_for_each(|it| borsh::to_writer(&mut *writer, it))?;
         births.iter().try_for_each(|it| borsh::to_writer(&mut *writer, it))?;
+        splits.iter().try_for_each(|it| borsh::to_writer(&mut *writer, it))?;
         borsh::to_writer(writer, &(founded, timing, tables, shards, members))
     }
 }
@@ -110,6 +118,7 @@ impl BorshDeserialize for Terms {
         let running_off = clause(has(HAS_RUNNING_OFF), || at_most::<CHARTER_ENTRIES, _>(reader))?;
         let level = clause(has(HAS_LEVEL), || Level::deserialize_reader(reader))?;
         let births = clause(has(HAS_BIRTHS), || at_most::<SHARDS, _>(reader))?;
+        let splits = clause(has(HAS_SPLITS), || at_most::<SHARDS, _>(reader))?;
         let (founded, timing) = BorshDeserialize::deserialize_reader(reader)?;
         Ok(Terms {
             consortium,
@@ -120,6 +129,7 @@ impl BorshDeserialize for Terms {
             succeeds,
             level,
             births,
+            splits,
             founded,
             timing,
             tables: at_most::<CHARTER_ENTRIES, _>(reader)?,
@@ -158,6 +168,7 @@ impl Terms {
             succeeds: None,
             level: Level::FIRST,
             births: Vec::new(),
+            splits: Vec::new(),
             founded: Timestamp(0),
             timing: Timing::default(),
             tables: Vec::new(),

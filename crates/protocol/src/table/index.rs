@@ -4,7 +4,7 @@
 //! status/r0/ada/m7/m0/1                                          stage=paid
 //! status.by_provider/3/m7/paid/2030-01-01T09:30:00Z/r0/ada/m0/1
 //!                    |  `- what it is ordered by -'  `- the rest of the record's key
-//!                    `- the shard
+//!                    `- the shard, or the one that it was split from
 //! ```
 //!
 //! The author of a write includes the rows that it adds and removes, and every replica derives them
@@ -41,6 +41,12 @@ pub(super) fn table_terms(
         read: terms.read.clone(),
         ..TableTerms::new(&pattern, Kind::Record, &["shard"])
     })
+}
+
+/// Where in one of the `rows` each segment of its record's group is.
+pub(super) fn records_group(rows: &Table, table: &Table) -> Vec<usize> {
+    let column = |place: &usize| rows.names.iter().rposition(|it| *it == table.names[place - 1]);
+    table.group.iter().map(|place| 1 + column(place).expect("a row has every segment")).collect()
 }
 
 #[derive(Debug)]
@@ -113,7 +119,7 @@ impl Index {
     }
 
     pub(super) fn row(&self, record: &Location, written: &Written, fields: Fields) -> Key {
-        let mut row = self.start(record.shard);
+        let mut row = self.start(record.ancestor);
         for column in &self.columns {
             row.push("/");
             match column {

@@ -87,3 +87,47 @@ fn births_take_no_room_until_there_is_one_and_have_one_encoding() {
     let empty = [&bytes[..place], &[0; 4], &bytes[place + births.len()..]].concat();
     assert!(decode::<Terms>(&empty).is_err() && !charter().to_toml().contains("births"));
 }
+
+fn splitting(parents: &[u16]) -> Terms {
+    let mut terms = charter().successor(Epoch(7));
+    for parent in parents {
+        terms.add_child(ShardId(*parent), next_shard(&terms, &format!("r{parent}")));
+    }
+    terms
+}
+
+#[test]
+fn each_split_moves_half_of_what_its_parent_still_has_and_nothing_else() {
+    let chain = charter().amended(amendment(proposal(splitting(&[1, 1])))).unwrap();
+    let mut counts = [0; 5];
+    for number in 0..2_000 {
+        for key in [format!("rate/{number}"), format!("note/r0/m{number}/1")].map(Key::from) {
+            let [old, new] = [charter(), &chain].map(|it| it.locate(&key).unwrap().shard.0);
+            assert!(old == new || (old == 1 && new >= 3), "{key} went from {old} to {new}");
+        }
+        let group = [format!("note/r1/m{number}/1"), format!("cash/r1/m{number}")];
+        let [note, cash] = group.map(|key| chain.locate(&key.into()).unwrap().shard);
+        assert_eq!(note, cash);
+        counts[usize::from(note.0)] += 1;
+    }
+    assert!(matches!(counts, [0, 400..600, 0, 900..1_100, 400..600]), "{counts:?}");
+    assert_eq!(decode(&encode(chain.terms())).ok().as_ref(), Some(chain.terms()));
+}
+
+#[test]
+fn a_child_has_a_parent_that_exists_and_that_ones_region_and_operators() {
+    let edits: [fn(&mut Terms); 6] = [
+        |terms| terms.splits[0].parent = 3,
+        |terms| terms.splits[0].parent = 2,
+        |terms| terms.splits[0].child = 2,
+        |terms| terms.splits.push(terms.splits[0]),
+        |terms| terms.splits.clear(),
+        |terms| terms.shards[3].replicas.swap(0, 1),
+    ];
+    for (number, edit) in edits.into_iter().enumerate() {
+        let mut terms = splitting(&[1]);
+        assert_eq!(charter().admits(&terms), Ok(()));
+        edit(&mut terms);
+        assert!(charter().admits(&terms).is_err(), "edit {number}");
+    }
+}

@@ -27,6 +27,7 @@ const POLL: Duration = Duration::from_millis(2);
 pub(crate) enum Finding {
     /// A page, with the number of the order for it.
     Page(u64, Cut),
+    Strays(Strays),
     /// All that committed in an epoch.
     Ids(Epoch, SealedIds),
     Header {
@@ -41,6 +42,14 @@ pub(crate) enum Finding {
         query: ReceiptsQuery,
         read: (SealedIds, Vec<Header>),
     },
+}
+
+/// The rows in one stretch of the data that have been another shard's since the epoch `split`.
+pub(crate) struct Strays {
+    pub split: Epoch,
+    pub rows: Vec<Vec<u8>>,
+    /// Where the next stretch begins.
+    pub next: Vec<u8>,
 }
 
 /// Who is to pay, and how many bytes of reading.

@@ -5,6 +5,7 @@ mod format;
 mod guards;
 mod pulse;
 mod screen;
+mod splitting;
 mod watermark;
 
 use std::cell::OnceCell;
@@ -24,7 +25,7 @@ use crate::safety::read_rules::Marks;
 use crate::safety::sign_gate::Gate;
 use crate::safety::watermark::{Standing, Timeline};
 use crate::state::{Ledger, Reach, Watermarks};
-pub(crate) use background::{Finding, PAGES_AT_ONCE};
+pub(crate) use background::{Finding, PAGES_AT_ONCE, Strays};
 pub use format::{DISK_FORMAT, PREVIOUS_DISK_FORMAT};
 pub(crate) use guards::EPOCHS_IN_MEMORY;
 pub use screen::{Screen, Screened};
@@ -78,11 +79,12 @@ impl<S: Store> Context<S> {
             None => mac_keys,
         };
         let mut ledger = Ledger::open(store);
-        let origin = charter.first_epoch(mac_keys.owner().shard) - 1;
+        let shard = mac_keys.owner().shard;
+        let origin = charter.first_epoch(charter.ancestor_of(shard)) - 1;
         ledger.begin_after(origin);
         ledger.resume(&charter);
         let mut gate = Gate::new(&charter, mac_keys.owner().seat, &mac_keys.public());
-        gate.begin_after(origin);
+        gate.begin_after(origin, charter.first_epoch(shard) - 1);
         let Watermarks { oldest, in_memory, next } = ledger.metadata().watermarks;
         Context {
             me: mac_keys.owner(),

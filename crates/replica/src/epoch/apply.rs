@@ -219,6 +219,9 @@ impl Epochs {
         if self.own_report(cx, table).history != seal.report.history {
             return;
         }
+        if !cx.poll_seeds_before(epoch) {
+            return;
+        }
         self.archive.remember(seal.clone(), ids);
         cx.ledger.begin_applying(&seal);
         let rest = self.sliced.take().expect("our report stands for them").slices.into_iter();

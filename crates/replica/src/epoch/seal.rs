@@ -73,7 +73,7 @@ fn close_through(cx: &mut Context, table: &mut Table, epoch: Epoch) {
 /// The report on `ids` as those of the epoch after the applied one.
 fn next_report(cx: &Context, ids: &SealedIds) -> Report {
     match &cx.ledger.metadata().seal {
-        Some(applied) => ids.report_after(&applied.report),
+        Some(applied) => Report { shard: cx.me.shard, ..ids.report_after(&applied.report) },
         None => ids.report(cx.me.shard, cx.ledger.origin() + 1, Digest::default()),
     }
 }
@@ -126,7 +126,8 @@ impl Epochs {
     /// Reports on the next epoch once we can vouch for all of it, and keeps at it until it is sealed.
     pub fn report(&mut self, cx: &mut Context, table: &mut Table) {
         let epoch = cx.ledger.applied() + 1;
-        if !self.may_report(cx, table, epoch) {
+        let is_ours = epoch >= cx.charter.first_epoch(cx.me.shard);
+        if !(is_ours && self.may_report(cx, table, epoch) && cx.poll_seeds_before(epoch)) {
             return self.early.cut_one(cx, table);
         }
         let report = self.own_report(cx, table);
@@ -242,7 +243,7 @@ impl Epochs {
         // Once peers have pruned a change that aborted, only a copy of their data can end the doubt.
         let must_copy = cx.peers.oldest_kept(applied + 2) > applied + 1;
         let is_in_doubt = cx.gate.tenure.is_in_doubt(cx.charter.end_of(epoch - 1)) && !must_copy;
-        if seal.report.shard != cx.me.shard || is_in_doubt {
+        if !cx.is_of_our_line(&seal) || is_in_doubt {
             return false;
         }
         let is_near = epoch > applied && epoch <= applied + SEALS_AHEAD;

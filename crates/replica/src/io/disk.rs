@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::{ControlFlow, Range};
 
-use ledgerline_protocol::Epoch;
+use ledgerline_protocol::{Epoch, ShardId};
 
 use super::{RowChange, Rows};
 
@@ -86,6 +86,10 @@ pub trait Store: 'static {
 
     /// The newest epoch pinned by this process whose state would now survive a power loss.
     fn durable(&self) -> Option<Epoch>;
+
+    /// Begins to make a durable copy of the present state, which has `applied` an epoch, for this seat of the
+    /// `child` shard. Says whether that is done. The copy may include what is written until then.
+    fn leave_seed(&mut self, child: ShardId, applied: Epoch) -> bool;
 
     fn check(&self) -> Result<(), StoreError>;
 }

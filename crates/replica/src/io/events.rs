@@ -99,6 +99,8 @@ events! {
     /// A peer's page, or its digest, was not the one that others, or the seals, vouched for.
     PageDisputed "page_disputed",
     PageScrubbed "page_scrubbed",
+    /// Has deleted the last of the rows that a split gave to another shard.
+    Swept "swept",
     /// Abstained on a part that adds data, since its disk has only the reserve left.
     NoRoom "no_room",
     /// Held back a signature that a start, the fence or a doubt forbids.

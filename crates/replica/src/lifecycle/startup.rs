@@ -295,6 +295,7 @@ impl Lifecycle {
             cx.gate.finish_start(fence);
             cx.effects.sync_log();
         }
+        cx.gate.note_applied(cx.ledger.applied());
         // A successor's first position lets another key be replaced, so it must have the data for good.
         if cx.gate.stage() == Stage::Started
             && cx.poll_durable()
@@ -303,7 +304,7 @@ impl Lifecycle {
             table.resume(cx);
         }
         // Peers are to hear at once that we no longer abstain.
-        if cx.is_running() && cx.gate.is_fenced(cx.clock) {
+        if cx.is_running() && cx.clock <= cx.gate.hard_state().fence {
             let left = cx.gate.hard_state().fence.since(cx.clock);
             cx.wake_by(cx.now + left + Duration::from_millis(1));
         }

@@ -160,7 +160,8 @@ impl<S: Store> Replica<S> {
                 (Subject::Tag(tag), self.epochs.receipts.on_query(cx, from, tag, query))
             }
             Request::NewestSeal { tag } => {
-                let seal = cx.ledger.metadata().seal.clone().map(Box::new);
+                let seal = cx.ledger.metadata().seal.clone();
+                let seal = seal.filter(|it| it.report.shard == cx.me.shard).map(Box::new);
                 return cx.effects.reply(from, Reply::NewestSeal { tag, seal });
             }
             Request::Audit { tag, query } => {

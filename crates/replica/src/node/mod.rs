@@ -7,7 +7,7 @@ mod replay;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_protocol::{Address, Charter, Health, Message, Phase, Timestamp};
+use ledgerline_protocol::{Address, Charter, Epoch, Health, Message, Phase, Timestamp};
 
 use crate::admit::Scheduler;
 use crate::agree::{Agreement, equivocation};
@@ -147,6 +147,7 @@ impl<S: Store> Replica<S> {
         table.spill(cx);
         if !cx.is_starting() {
             syncer.scrub(cx);
+            syncer.sweep(cx);
         }
         Ok(())
     }
@@ -187,6 +188,7 @@ impl<S: Store> Replica<S> {
                 Finding::Receipts { from, tag, query, read } => {
                     epochs.receipts.on_read(cx, from, tag, &query, read)
                 }
+                Finding::Strays(strays) => syncer.on_strays(cx, strays),
                 Finding::Ids(epoch, ids) => epochs.on_recalled(cx, epoch, ids),
                 Finding::Header { from, tag, header } => epoch::send_header(cx, from, tag, header),
             }
@@ -249,6 +251,11 @@ impl<S: Store> Replica<S> {
         self.cx.ledger.room.disk_use()
     }
 
+    /// A child's driver starts it again on any seed of a later epoch than this.
+    pub fn applied(&self) -> Epoch {
+        self.cx.ledger.applied()
+    }
+
     pub fn phase(&self) -> Phase {
         self.cx.phase()
     }
@@ -260,7 +267,8 @@ impl<S: Store> Replica<S> {
 
     /// The time before which it takes no new transaction, because its clock has been past that.
     pub fn closed_until(&self) -> Timestamp {
-        let closed = Some(self.cx.closed()).filter(|it| *it > self.cx.ledger.origin());
+        let closed = Some(self.cx.closed())
+            .filter(|it| *it >= self.cx.charter.first_epoch(self.cx.me.shard));
         self.cx.charter.end_of(closed.unwrap_or_default())
     }
 

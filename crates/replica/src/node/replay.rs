@@ -17,6 +17,9 @@ impl<S: Store> Recovery<S> {
     pub fn new(mac_keys: Arc<MacKeys>, verifier: Verifier, store: S, seed: u64) -> Recovery<S> {
         let mut replica = Replica::new(Context::new(mac_keys, verifier, store, seed), seed);
         if let Some(seal) = replica.cx.ledger.metadata().seal.clone() {
+            if !replica.cx.is_of_our_line(&seal) {
+                replica.cx.ledger.condemn("its last seal is another shard's");
+            }
             replica.epochs.keep_seal(&mut replica.cx, &mut replica.table, seal);
         }
         Recovery(replica)

@@ -215,7 +215,9 @@ fn admit(cx: &mut Context, from: Address, check: &Check) -> Result<MemberId, Ref
         check.counters.iter().map(|it| Target::Counter { key: it.clone(), at: check.at });
     let ranges =
         check.scans.iter().map(|it| Target::Range { range: it.range.clone().into(), limit: 0 });
-    keys.chain(counters).chain(ranges).try_for_each(|target| check_right(cx, member, &target))?;
+    keys.chain(counters)
+        .chain(ranges)
+        .try_for_each(|target| check_right(cx, member, &Query { target, at: None }))?;
     Ok(member)
 }
 
@@ -230,8 +232,8 @@ struct Inspection<'a> {
     awaited: Vec<Stamp>,
 }
 
-impl Inspection<'_> {
-    fn of<'a>(cx: &'a Context, check: &Check) -> Result<Inspection<'a>, CutShort> {
+impl<'a> Inspection<'a> {
+    fn of(cx: &'a Context, check: &'a Check) -> Result<Inspection<'a>, CutShort> {
         let reach = cx.reach(check.scans.len());
         if cx.ledger.locks().crowd(&check.scans, reach) {
             return Err(CutShort);
@@ -300,14 +302,14 @@ impl Inspection<'_> {
         }
     }
 
-    fn range<'a>(&mut self, scan: &'a Scan, reach: Reach) -> Result<Option<Found<'a>>, CutShort> {
+    fn range(&mut self, scan: &'a Scan, reach: Reach) -> Result<Option<Found<'a>>, CutShort> {
         let ledger = &self.cx.ledger;
         let written = ledger.locks().written_in(&scan.range);
         written.for_each(|key| self.weigh_writes(key, Sight::Everything));
         if self.finding != Finding::Clear {
             return Ok(None);
         }
-        let found = ledger.confirm(scan, reach)?;
+        let found = ledger.confirm(scan, self.cx.owned(None), reach)?;
         if found.is_none() {
             self.note(Finding::Stale);
         }

@@ -75,7 +75,8 @@ pub(super) fn feed_page(
     }
     let member = charter.member(member);
     let most_bytes = cx.meter.cap_bytes().unwrap_or(usize::MAX);
-    let span = span(cx, query, most_bytes, |key| scope.shows(key, member));
+    let owned = cx.owned(Some(query.through));
+    let span = span(cx, query, most_bytes, |key| scope.shows(key, member) && owned.has(key));
     let kind = scope.kind();
     cx.spend_work(from.party(), span.bytes_read);
     if span.bytes_read > most_bytes {

@@ -59,15 +59,27 @@ pub(crate) struct Reads {
 }
 
 /// Whether the charter of this moment lets us tell `member` the answer.
-pub(super) fn check_right(cx: &Context, member: MemberId, target: &Target) -> Result<(), Refusal> {
+pub(super) fn check_right(cx: &Context, member: MemberId, query: &Query) -> Result<(), Refusal> {
     if cx.gate.tenure.is_in_doubt(cx.now) || cx.is_retired() {
         return Err(Refusal::NotReady);
     }
     let charter = cx.charter.at(cx.now);
     let asker = charter.in_good_standing(member).ok_or(Refusal::Denied(Violation::NotAMember))?;
-    let (shard, may_read) = target.locate(charter, Some(asker)).map_err(Refusal::Denied)?;
-    if shard != cx.me.shard {
-        return Err(Refusal::Invalid);
+    let (shard, may_read) = query.target.locate(charter, Some(asker)).map_err(Refusal::Denied)?;
+    let placing = query.placing(&cx.charter, cx.present());
+    let is_placed_alike = placing.shards().len() == charter.shards().len();
+    let shard = if is_placed_alike {
+        shard
+    } else {
+        query.target.shard(placing).map_err(Refusal::Denied)?
+    };
+    let ours = match &query.target {
+        Target::Range { range, .. } => placing.name_in(range, cx.me.shard),
+        _ => cx.me.shard,
+    };
+    if shard != ours {
+        let is_kin = cx.charter.ancestor_of(shard) == cx.charter.ancestor_of(cx.me.shard);
+        return Err(if is_kin { Refusal::Denied(Violation::Outdated) } else { Refusal::Invalid });
     }
     if !may_read {
         return Err(Refusal::Denied(Violation::MayNotRead));
@@ -121,7 +133,7 @@ impl Reads {
         full: bool,
     ) -> Result<(), Refusal> {
         let Address::Member { member, .. } = from else { return Err(Refusal::Invalid) };
-        check_right(cx, member, &query.target)?;
+        check_right(cx, member, &query)?;
         let read = Read { from, tag, query, full };
         let waits = self.lines.join(cx, table, member, &read);
         cx.spend_work(from.party(), cx.ledger.locks().take_work_bytes());
@@ -156,7 +168,7 @@ impl Reads {
     fn answer_late(&mut self, cx: &mut Context, read: &Read) {
         let Read { from: from @ Address::Member { member, .. }, tag, .. } = *read else { return };
         // The charter may have changed while it waited.
-        let allowed = check_right(cx, member, &read.query.target);
+        let allowed = check_right(cx, member, &read.query);
         if let Err(refusal) = allowed.and_then(|()| self.answer(cx, read)) {
             cx.effects.reply(from, Reply::Refused { subject: Subject::Tag(tag), refusal });
         }
@@ -198,6 +210,7 @@ impl Reads {
             }
             Target::Range { range, limit } => {
                 let (limit, reach) = (*limit as usize, cx.reach(1));
+                let range = (&**range, cx.owned(at));
                 let scanned = match inherited {
                     Some(snapshot) => cx.ledger.scan_inherited(snapshot, range, limit, reach),
                     None => cx.ledger.scan(at, range, limit, reach),

@@ -6,7 +6,7 @@
 //! it the part, or its report is out of step. So a seal is exactly what committed, with no consensus.
 
 use ledgerline_protocol::{
-    Charter, Epoch, Report, Seal, SealedIds, Signed, Statement, Tally, Verified,
+    Charter, Epoch, Report, Seal, SealedIds, ShardId, Signed, Statement, Tally, Verified,
 };
 
 use super::sign_gate::Gate;
@@ -26,14 +26,21 @@ pub(crate) fn may_report(gate: &Gate, epoch: Epoch, first_unsettled: Option<Epoc
 ///
 /// None crosses the end of a key's time. A run can be sealed out of order, and an old key is let go on any
 /// seal of a later epoch. So whoever signs one must have applied all of that time. One in doubt signs none.
+/// Nor does any cross a split, before which a parent must leave its seed.
 pub(crate) fn run_limit(gate: &Gate, charter: &Charter, first: Epoch) -> Epoch {
     let last = gate.hard_state().closed.min(first + (RUN_EPOCHS - 1));
+    let last =
+        (first.0..=last.0).map(Epoch).find(|it| precedes_a_split(charter, *it)).unwrap_or(last);
     (first.0..=last.0).map(Epoch).find(|it| ends_a_keys_time(charter, *it)).unwrap_or(last)
 }
 
 fn ends_a_keys_time(charter: &Charter, epoch: Epoch) -> bool {
     let end = charter.end_of(epoch);
     charter.at(end).rekeyed_at() == end
+}
+
+fn precedes_a_split(charter: &Charter, epoch: Epoch) -> bool {
+    charter.terms().splits.iter().any(|it| charter.first_epoch(ShardId(it.child)) == epoch + 1)
 }
 
 /// `first`, and then the reports that would follow it if nothing ever committed again.
@@ -57,7 +64,7 @@ pub(crate) fn seal(report: Report, reports: &Tally<&Verified<Signed>>) -> Option
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::{Digest, Seat, ShardId};
+    use ledgerline_protocol::{Digest, Seat};
     use ledgerline_samples::{charter, payment, replica, signed, verifier};
 
     use super::*;

@@ -102,6 +102,8 @@ pub(crate) struct Gate {
     /// It may not serve until the store has reached this epoch.
     resume_at: Epoch,
     is_catching_up: bool,
+    /// Its parent's last epoch, until the store has that.
+    awaited: Option<Epoch>,
 }
 
 impl Gate {
@@ -116,12 +118,18 @@ impl Gate {
             seat,
             resume_at: Epoch(0),
             is_catching_up: false,
+            awaited: None,
         }
     }
 
-    /// The shard's epochs begin after `origin`, so those before count as closed and sealed.
-    pub fn begin_after(&mut self, origin: Epoch) {
-        (self.hard.closed, self.hard.sealed) = (origin, origin);
+    /// The shard's history begins after `origin`, and is its parent's through the epoch `inherited`.
+    pub fn begin_after(&mut self, origin: Epoch, inherited: Epoch) {
+        (self.hard.closed, self.hard.sealed) = (inherited, origin);
+        self.awaited = Some(inherited).filter(|it| *it > origin);
+    }
+
+    pub fn note_applied(&mut self, applied: Epoch) {
+        self.awaited.take_if(|inherited| applied >= *inherited);
     }
 
     /// `clock` is the shard's, at the moment of signing.
@@ -147,9 +155,10 @@ impl Gate {
         }
     }
 
-    /// Whether an earlier start may have left round 0 of a part at this `time`, unknown to us.
+    /// Whether an earlier start may have left round 0 of a part at this `time`, unknown to us. A child that
+    /// lacks its parent's data is fenced for all time: it can still say no, so that no one waits for it.
     pub fn is_fenced(&self, time: Timestamp) -> bool {
-        time <= self.hard.fence
+        time <= self.hard.fence || self.awaited.is_some()
     }
 
     /// Whether our key has ever taken a number. No root of ours counts without one.

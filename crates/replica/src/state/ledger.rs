@@ -8,8 +8,8 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use foldhash::HashSet;
 use ledgerline_protocol::{
-    Charter, Cover, Entry, Epoch, Item, Key, Part, Seal, Selection, Stamp, Timestamp, Version,
-    Write, decode_stored,
+    Charter, Cover, Entry, Epoch, Item, Key, Part, Seal, Selection, ShardId, Stamp, Timestamp,
+    Version, Write, decode_stored,
 };
 
 use super::KeyTable;
@@ -236,6 +236,17 @@ impl<S: Store + ?Sized> Ledger<S> {
     /// The same for the scrub.
     pub fn set_scrubbing(&mut self, rest: Option<Selection>) {
         self.metadata.scrubbing = rest;
+    }
+
+    /// Says whether the store has left `child` a copy of what it holds, if that is anything.
+    pub fn leave_seed(&mut self, child: ShardId) -> bool {
+        self.metadata.seal.is_none() || self.store.leave_seed(child, self.applied())
+    }
+
+    /// Deletes rows that have been another shard's since the epoch `split`, and keeps no copy of them.
+    pub fn write_swept(&mut self, split: Epoch, changes: Vec<Change>) {
+        self.metadata.undo.lose_through(split);
+        self.write(changes);
     }
 
     pub fn flush(&mut self) {

@@ -64,6 +64,10 @@ impl Store for Map {
         None
     }
 
+    fn leave_seed(&mut self, _: ledgerline_protocol::ShardId, _: Epoch) -> bool {
+        false
+    }
+
     fn check(&self) -> Result<(), StoreError> {
         Ok(())
     }

@@ -2,7 +2,9 @@
 
 use std::ops::ControlFlow;
 
-use ledgerline_protocol::{Digest, Key, Page, PageQuery, Seal, Selection, decode, encode, lists};
+use ledgerline_protocol::{
+    Digest, Key, Owned, Page, PageQuery, Seal, Selection, decode, encode, lists,
+};
 
 use super::schema::{self, History};
 use crate::io::Snapshot;
@@ -82,7 +84,7 @@ pub(crate) fn ends(page: &Page) -> Option<(Key, Key)> {
 }
 
 /// The page that a query selects from its snapshot.
-pub(crate) fn cut(snapshot: &dyn Snapshot, query: &PageQuery) -> Page {
+pub(crate) fn cut(snapshot: &dyn Snapshot, query: &PageQuery, owned: Owned) -> Page {
     let is_history = matches!(query.selection, Selection::History { .. });
     let most_rows = if is_history { HISTORY_PAGE_ROWS } else { PAGE_ROWS };
     let (mut page, mut bytes) = (Page::default(), 0);
@@ -109,7 +111,10 @@ pub(crate) fn cut(snapshot: &dyn Snapshot, query: &PageQuery) -> Page {
         }
     };
     if from < before {
-        snapshot.scan(&from, &before, &mut |key, value| add(key, Some(value.to_vec())));
+        snapshot.scan(&from, &before, &mut |key, value| match schema::is_stray(key, owned) {
+            true => ControlFlow::Continue(()),
+            false => add(key, Some(value.to_vec())),
+        });
     }
     page
 }

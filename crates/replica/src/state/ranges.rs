@@ -7,7 +7,9 @@
 use std::collections::VecDeque;
 use std::ops::{Bound, ControlFlow, Range};
 
-use ledgerline_protocol::{Entry, Epoch, Key, KeyRange, Row, Scan, Stamp, limits, scan_version};
+use ledgerline_protocol::{
+    Entry, Epoch, Key, KeyRange, Owned, Row, Scan, Stamp, limits, scan_version,
+};
 
 use super::ledger::{KEY_WORK_BYTES, Ledger};
 use super::schema;
@@ -54,6 +56,7 @@ pub(crate) struct CutShort;
 /// All the records in a range, in order, each with its writer.
 pub(crate) struct Found<'a> {
     pub(super) range: &'a KeyRange,
+    pub(super) owned: Owned<'a>,
     pub(super) records: Vec<(Key, Stamp)>,
 }
 
@@ -173,13 +176,17 @@ impl<'a, S: Store + ?Sized> Walk<'a, S> {
 
 fn first_records(
     keys: impl Iterator<Item = Result<Key, CutShort>>,
+    owned: Owned,
     limit: usize,
     entry: impl Fn(&Key) -> Entry,
 ) -> Result<(Vec<Row>, bool), CutShort> {
     let (limit, mut found, mut bytes) = (limit.clamp(1, limits::SCAN_ROWS), Vec::new(), 0);
     for key in keys {
         let key = key?;
-        let Entry::Record { stamp, value } = entry(&key) else { continue };
+        let Some(Entry::Record { stamp, value }) = owned.has(key.as_str()).then(|| entry(&key))
+        else {
+            continue;
+        };
         if found.len() == limit || bytes > limits::SCAN_BYTES {
             return Ok((found, true));
         }
@@ -199,33 +206,38 @@ impl<S: Store + ?Sized> Ledger<S> {
     pub fn scan(
         &self,
         at: Option<Epoch>,
-        range: &KeyRange,
+        (range, owned): (&KeyRange, Owned),
         limit: usize,
         reach: Reach,
     ) -> Result<(Vec<Row>, bool), CutShort> {
         let walk = self.walk(at, reach);
         let keys = walk.keys(range, &[schema::DATA, schema::SPILLED_WRITES]);
-        first_records(keys, limit, |key| self.entry(at, key))
+        first_records(keys, owned, limit, |key| self.entry(at, key))
     }
 
     /// The same, in a snapshot from before this process began.
     pub fn scan_inherited(
         &self,
         snapshot: Inherited,
-        range: &KeyRange,
+        (range, owned): (&KeyRange, Owned),
         limit: usize,
         reach: Reach,
     ) -> Result<(Vec<Row>, bool), CutShort> {
         let (walk, [one, other]) = (self.walk(Some(snapshot.base), reach), schema::REPLACED);
         let keys = walk.keys(range, &[schema::DATA, one, other]);
-        first_records(keys, limit, |key| self.inherited_entry(snapshot, key))
+        first_records(keys, owned, limit, |key| self.inherited_entry(snapshot, key))
     }
 
     /// What a range holds, if that is just what a transaction found there.
-    pub fn confirm<'a>(&self, scan: &'a Scan, reach: Reach) -> Result<Option<Found<'a>>, CutShort> {
-        let (rows, more) = self.scan(None, &scan.range, limits::SCAN_ROWS, reach)?;
+    pub fn confirm<'a>(
+        &self,
+        scan: &'a Scan,
+        owned: Owned<'a>,
+        reach: Reach,
+    ) -> Result<Option<Found<'a>>, CutShort> {
+        let (rows, more) = self.scan(None, (&scan.range, owned), limits::SCAN_ROWS, reach)?;
         let still_holds = !more && scan_version(&rows) == scan.version;
         let records = rows.into_iter().map(|row| (row.key, row.stamp));
-        Ok(still_holds.then(|| Found { range: &scan.range, records: records.collect() }))
+        Ok(still_holds.then(|| Found { range: &scan.range, owned, records: records.collect() }))
     }
 }

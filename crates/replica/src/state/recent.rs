@@ -229,6 +229,8 @@ impl<S: Store + ?Sized> Ledger<S> {
     /// It passes no more keys than the scan itself did.
     fn shows_range(&self, found: &Found) -> bool {
         let shows = |key: &Key, last: &LastWrite| self.shows(key, found.writer_of(key), last);
+        let shows =
+            |key: &Key, last: &LastWrite| shows(key, last) || !found.owned.has(key.as_str());
         self.keys.all_records_in(found.range, shows)
             && found
                 .records
@@ -260,7 +262,8 @@ impl<S: Store + ?Sized> Ledger<S> {
         for found in ranges {
             for key in walk.keys(found.range, &[schema::OLDER_WRITES]) {
                 let key = key?;
-                let last = last_of(&key)?.filter(|it| is_last(&key, it));
+                let last =
+                    last_of(&key)?.filter(|it| is_last(&key, it) && found.owned.has(key.as_str()));
                 shows_all &= last.is_none_or(|it| self.shows(&key, found.writer_of(&key), &it));
             }
         }

@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::{
-    Digest, Entry, Epoch, Hasher, Header, Key, ReplicaId, Seal, Selection, Stamp, Timestamp, Value,
-    Version, Write, encode, limits,
+    Digest, Entry, Epoch, Hasher, Header, Key, Owned, ReplicaId, Seal, Selection, Stamp, Timestamp,
+    Value, Version, Write, encode, limits,
 };
 
 use super::recent::Watermarks;
@@ -25,6 +25,8 @@ pub(crate) const HISTORY: u8 = b'h';
 pub(crate) const METADATA: u8 = b'm';
 /// A contradiction, by the replica that it convicts.
 pub(crate) const CONTRADICTIONS: u8 = b'c';
+/// How far the sweep after a split has come.
+pub(crate) const SWEEP: u8 = b's';
 /// A record that a catch-up has yet to copy, by its key.
 pub(crate) const WANTED: u8 = b'n';
 /// A row of [`DATA`] that was lately replaced or deleted, by its key and then by the epoch that did so.
@@ -62,6 +64,11 @@ pub(crate) fn put(key: Vec<u8>, value: &impl BorshSerialize) -> Change {
 
 pub(crate) fn push_data(rows: &mut Rows, key: &Key, stored: Option<&Stored>) {
     rows.encode(&[&[DATA], key.as_str().as_bytes()], stored);
+}
+
+/// Whether a row of the data is another shard's.
+pub(crate) fn is_stray(row: &[u8], owned: Owned) -> bool {
+    is_data(row) && str::from_utf8(&row[1..]).is_ok_and(|key| !owned.has(key))
 }
 
 pub(crate) fn is_data(row: &[u8]) -> bool {

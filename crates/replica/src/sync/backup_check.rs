@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use ledgerline_protocol::{
-    Charter, Digest, Entry, Epoch, Header, Key, Kind, Report, Seal, SealedIds, Timestamp, Verifier,
-    decode_stored,
+    Charter, Digest, Entry, Epoch, Header, Key, Kind, Owned, Proposal, Report, Seal, SealedIds,
+    Terms, Timestamp, Verifier, decode_stored,
 };
 
 use crate::io::{Store, StoreError};
@@ -110,13 +110,16 @@ impl<S: Store> SealedCopy<S> {
     pub fn check(&self, verifier: &mut Verifier) -> Result<Checked, Flaw> {
         let (charter, newest) = (verifier.charter().clone(), self.report());
         let mut checked = Checked::default();
-        let mut previous =
-            (self.oldest == charter.first_epoch(newest.shard)).then_some(Digest::default());
+        let owned = self.owned(&charter);
+        let mut previous = (self.oldest == charter.first_epoch(charter.ancestor_of(newest.shard)))
+            .then_some(Digest::default());
         for epoch in (self.oldest.0..=newest.epoch.0).map(Epoch) {
             let seal = self.seal_of(epoch)?.and_then(|seal| seal.verify(verifier).ok());
             let report = seal.ok_or(Flaw::Unsealed(epoch))?.report;
             let is_next = previous.is_none_or(|previous| previous == report.previous);
-            if !is_next || (report.shard, report.epoch) != (newest.shard, epoch) {
+            if !is_next
+                || (report.shard, report.epoch) != (charter.sealer(newest.shard, epoch), epoch)
+            {
                 return Err(Flaw::BrokenChain(epoch));
             }
             previous = Some(report.digest());
@@ -128,7 +131,10 @@ impl<S: Store> SealedCopy<S> {
             return Err(Flaw::BrokenChain(newest.epoch));
         }
         let mut claimed = 0_u64;
-        self.visit_stored(|_, stored| {
+        self.visit_stored(|key, stored| {
+            if !owned.has(key.as_str()) {
+                return Ok(());
+            }
             checked.keys += 1;
             match charter.epoch_of(stored.stamp().ts) {
                 epoch if epoch == self.frontier && epoch > newest.epoch => {
@@ -162,6 +168,7 @@ impl<S: Store> SealedCopy<S> {
         if !stamps.is_sorted() || !SealedIds::new(stamps.iter().map(|it| it.id)).matches(report) {
             return Err(Flaw::Headers(epoch));
         }
+        written.retain(|key| self.owned(charter).has(key.as_str()));
         let mut last_written = 0;
         for key in written {
             match self.stored(&key)?.map(|stored| stored.stamp()) {
@@ -181,7 +188,7 @@ impl<S: Store> SealedCopy<S> {
         }
         let (older, newer, report) = (self, other, self.report());
         let diverges = newer.seal_of(report.epoch)?.is_some_and(|seal| seal.report != report);
-        if diverges || newer.report().shard != report.shard {
+        if diverges || charter.sealer(newer.report().shard, report.epoch) != report.shard {
             return Err(Flaw::Unrelated);
         }
         // Whether `copy` can have come to hold this for a key by a write that `other` has not applied.
@@ -191,6 +198,9 @@ impl<S: Store> SealedCopy<S> {
         };
         let (mut compared, mut disputed) = (Compared::default(), 0);
         let mut judge = |key: &Key, before: Option<&Stored>, after: Option<&Stored>| {
+            if !newer.owned(charter).has(key.as_str()) {
+                return;
+            }
             let kind = kind_of(charter, key);
             let is_rewritten = kind == Some(Kind::WriteOnce) && before.and(after).is_some();
             let has_moved =
@@ -219,12 +229,35 @@ impl<S: Store> SealedCopy<S> {
         Ok(self.stored(key)?.map_or(Entry::Absent, Entry::from))
     }
 
-    /// Visits every record and counter, in the order of their keys.
+    /// Visits each of its shard's records and counters, in the order of their keys.
     pub fn visit_entries<E: From<Flaw>>(
         &self,
         mut visit: impl FnMut(Key, Entry) -> Result<(), E>,
     ) -> Result<(), E> {
-        self.visit_stored(|key, stored| visit(key, stored.into()))
+        let owned = self.governing_terms()?.map(|terms| terms.owned_by(self.report().shard));
+        let owned = owned.transpose().map_err(|_| Flaw::Undecodable)?;
+        self.visit_stored(|key, stored| match owned.as_ref().is_none_or(|has| has(&key)) {
+            true => visit(key, stored.into()),
+            false => Ok(()),
+        })
+    }
+
+    fn owned<'a>(&self, charter: &'a Charter) -> Owned<'a> {
+        charter.placing_in(self.report().epoch).owned_by(self.report().shard)
+    }
+
+    /// Its own record of the terms that govern its seal, if they have a split.
+    fn governing_terms(&self) -> Result<Option<Terms>, Flaw> {
+        let (from, mut all) = (schema::keyed(schema::DATA, Proposal::KEY_PREFIX), Vec::new());
+        self.visit(&from, &[&from[..], &[0xff]].concat(), |_, row| {
+            let Ok(Stored::Record { value, .. }) = decode_stored(row) else {
+                return Err(Flaw::Undecodable);
+            };
+            all.push(Proposal::from_record(&value).ok_or(Flaw::Undecodable)?.1.terms);
+            Ok(())
+        })?;
+        all.retain(|terms| terms.begins() < self.as_of && !terms.splits.is_empty());
+        Ok(all.into_iter().max_by_key(|terms| terms.version))
     }
 
     /// Visits the headers of its sealed epochs after `epoch`, in serial order.

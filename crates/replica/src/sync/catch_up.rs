@@ -257,7 +257,7 @@ fn next_selection(cx: &mut Context, replay: &mut Replay, at: Epoch) -> Option<Se
         return pages.find(|page| !replay.awaits(|asked| asked == page));
     }
     if replay.complete_at >= Some(at) {
-        return replay.wanted.ask(cx).map(Selection::Keys);
+        return replay.wanted.ask(cx, at).map(Selection::Keys);
     }
     if replay.awaits(|asked| matches!(asked, Selection::History { .. })) {
         return None;
@@ -324,7 +324,7 @@ fn is_as_sealed(cx: &Context, replay: &Replay, query: &PageQuery, page: &Page) -
     match &query.selection {
         Selection::Data { .. } => true,
         Selection::Keys(keys) => replay.wanted.is_met_by(keys, page),
-        Selection::History { .. } => replay.history.after(page, cx.me.shard, query.at).is_some(),
+        Selection::History { .. } => replay.history.after(page, cx, query.at).is_some(),
     }
 }
 
@@ -350,13 +350,13 @@ fn store_page(cx: &mut Context, replay: &mut Replay, query: PageQuery, page: Pag
         }
         Selection::Keys(keys) => replay.wanted.receive(&keys, page.rows.len()),
         Selection::History { .. } => {
-            let after = replay.history.after(&page, cx.me.shard, query.at);
+            let after = replay.history.after(&page, cx, query.at);
             replay.history = after.expect("the page is as sealed");
             replay.complete_at = (replay.history.epoch > query.at).then_some(query.at);
             // A full copy's data already has the epochs through its base, and must show them before an add.
             let base = cx.ledger.metadata().base;
             note_history(cx, &page, |epoch| epoch <= base);
-            changes = replay.wanted.replay(cx, &page, &replay.ranges);
+            changes = replay.wanted.replay(cx, query.at, &page, &replay.ranges);
             note_history(cx, &page, |epoch| epoch > base);
         }
     }
@@ -476,7 +476,7 @@ impl Syncer {
             replay.at = choose_snapshot(cx, epochs, replay.failures);
             replay.kept = cx.peers.oldest_kept(replay.at.unwrap_or_default());
         }
-        let Some(at) = replay.at else {
+        let Some(at) = replay.at.filter(|at| cx.poll_seeds_before(*at)) else {
             replay.retry_at = cx.now + RETRY_AFTER;
             return;
         };

@@ -3,8 +3,9 @@
 //! A seal has the digest of its epoch's first slice, and each slice that of the next. So a page is
 //! checked from where the last one ended, whoever has sent it and however many agree.
 
-use ledgerline_protocol::{Digest, Epoch, Page, Selection, ShardId};
+use ledgerline_protocol::{Digest, Epoch, Page, Selection};
 
+use crate::context::Context;
 use crate::state::{page_format, schema};
 
 /// The next row of history. Row 0 is a seal.
@@ -25,22 +26,23 @@ impl HistoryCursor {
         Selection::History { epoch: self.epoch, row: self.row }
     }
 
-    /// Where a page of the snapshot `at` an epoch leads, if it is the history of `shard` from here on.
+    /// Where a page of the snapshot `at` an epoch leads, if it is our history from here on.
     /// The caller must still verify the signatures on its seals.
-    pub fn after(self, page: &Page, shard: ShardId, at: Epoch) -> Option<HistoryCursor> {
+    pub fn after(self, page: &Page, cx: &Context, at: Epoch) -> Option<HistoryCursor> {
         let step = |cursor: HistoryCursor, (key, value): &(Vec<u8>, Option<Vec<u8>>)| {
-            cursor.after_row(key, value.as_deref()?, shard).filter(|_| cursor.epoch <= at)
+            cursor.after_row(key, value.as_deref()?, cx).filter(|_| cursor.epoch <= at)
         };
         page.rows.iter().try_fold(self, step).filter(|_| !page.rows.is_empty())
     }
 
-    fn after_row(self, key: &[u8], value: &[u8], shard: ShardId) -> Option<HistoryCursor> {
+    fn after_row(self, key: &[u8], value: &[u8], cx: &Context) -> Option<HistoryCursor> {
         if schema::history_place(key) != Some((self.epoch, self.row)) {
             return None;
         }
         let digest = if self.row == 0 {
-            let report = page_format::seal_in(key, value)?.report;
-            ((report.shard, report.epoch) == (shard, self.epoch)).then_some(report.history)?
+            let report =
+                page_format::seal_in(key, value).filter(|it| cx.is_of_our_line(it))?.report;
+            (report.epoch == self.epoch).then_some(report.history)?
         } else {
             schema::follow_slice(value, self.digest)?
         };

@@ -10,6 +10,7 @@ mod page_server;
 mod salvage;
 mod scrub;
 mod sources;
+mod sweep;
 mod wanted;
 
 use std::collections::BTreeMap;
@@ -23,6 +24,7 @@ pub use salvage::Salvage;
 pub(crate) struct Syncer {
     catch_up: catch_up::CatchUp,
     scrub: scrub::Scrub,
+    sweep: sweep::Sweep,
     /// Where each auditor's walk has got to.
     walks: BTreeMap<MemberId, audit::Progress>,
     orders: page_server::Orders,
@@ -31,8 +33,8 @@ pub(crate) struct Syncer {
 
 impl Syncer {
     pub fn new(seed: u64) -> Syncer {
-        let (catch_up, scrub, walks, orders) = Default::default();
-        Syncer { catch_up, scrub, walks, orders, next_tag: seed }
+        let (catch_up, scrub, sweep, walks, orders) = Default::default();
+        Syncer { catch_up, scrub, sweep, walks, orders, next_tag: seed }
     }
 
     /// A peer's answer about a page. It has no digest if the peer does not have the page.

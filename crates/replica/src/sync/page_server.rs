@@ -60,8 +60,10 @@ impl Syncer {
         // A peer checks the documents that it is sent. The scrub and an audit get only a digest, so we
         // check for them, and a page that fails gets a digest that no sound replica has.
         let is_to_check = !matches!(purpose, Purpose::Peer { .. });
+        let (chain, shard) = (cx.charter.clone(), cx.me.shard);
         cx.read_in_background(payer, query.at, move |snapshot| {
-            let page = page_format::cut(snapshot, &query);
+            let page =
+                page_format::cut(snapshot, &query, chain.placing_in(query.at).owned_by(shard));
             let work_bytes = page_format::work_bytes(&page);
             let is_rotten = is_to_check && !page_format::documents_hold(&page);
             let cut = Cut {

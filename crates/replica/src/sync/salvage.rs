@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Charter, Decision, Entry, Epoch, Header, Key, Part, Stamp, Write, decode_stored,
+    Charter, Decision, Entry, Epoch, Header, Key, Part, ShardId, Stamp, Write, decode_stored,
 };
 
 use super::{Flaw, SealedCopy};
@@ -19,6 +19,7 @@ use crate::state::schema::Stored;
 pub struct Salvage<'a, S> {
     copy: &'a SealedCopy<S>,
     charter: &'a Charter,
+    shard: ShardId,
     logged: BTreeMap<Stamp, Logged>,
 }
 
@@ -35,8 +36,8 @@ impl Logged {
 }
 
 impl<'a, S: Store> Salvage<'a, S> {
-    pub fn new(copy: &'a SealedCopy<S>, charter: &'a Charter) -> Salvage<'a, S> {
-        Salvage { copy, charter, logged: BTreeMap::new() }
+    pub fn new(copy: &'a SealedCopy<S>, charter: &'a Charter, shard: ShardId) -> Salvage<'a, S> {
+        Salvage { copy, charter, shard, logged: BTreeMap::new() }
     }
 
     /// Takes the log's next record.
@@ -69,8 +70,10 @@ impl<'a, S: Store> Salvage<'a, S> {
         mut visit: impl FnMut(Key, Entry) -> Result<(), E>,
     ) -> Result<(), E> {
         let mut writes = self.unsealed_writes()?.into_iter().peekable();
+        let owned = self.charter.placing_in(self.copy.report().epoch + 1).owned_by(self.shard);
         let mut after = |key: Key, stored: Option<Stored>, writes: &[(Stamp, Write)]| {
-            Stored::after_all(stored, writes).map_or(Ok(()), |stored| visit(key, stored.into()))
+            let stored = Stored::after_all(stored, writes).filter(|_| owned.has(key.as_str()));
+            stored.map_or(Ok(()), |stored| visit(key, stored.into()))
         };
         self.copy.visit_stored(|key, stored| {
             while let Some((new, writes)) = writes.next_if(|(new, _)| *new < key) {

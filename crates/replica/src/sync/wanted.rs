@@ -88,11 +88,20 @@ impl Wanted {
 
     /// Takes in a page of history that its seals vouch for, and returns what to store with it. A counter
     /// that is `left` to copy will come with its adds.
-    pub fn replay(&mut self, cx: &Context, page: &Page, left: &CopyRanges) -> Vec<Change> {
+    pub fn replay(
+        &mut self,
+        cx: &Context,
+        at: Epoch,
+        page: &Page,
+        left: &CopyRanges,
+    ) -> Vec<Change> {
         let (mut replayed, mut changes) = (Replayed::default(), Vec::new());
         for slice in new_slices(cx, page) {
             let History::Slice { keys, headers, written, .. } = slice else { continue };
-            for (key, written) in keys.into_iter().zip(written) {
+            let owned = cx.owned(Some(at));
+            for (key, written) in
+                keys.into_iter().zip(written).filter(|it| owned.has(it.0.as_str()))
+            {
                 self.taken.remove(&key);
                 if !(matches!(written, Written::Added(_)) && left.contains(&key)) {
                     replayed.add(cx, key, written, &headers);
@@ -112,10 +121,13 @@ impl Wanted {
     }
 
     /// The keys to ask for next. The history must have been replayed through the snapshot that is asked.
-    pub fn ask(&mut self, cx: &Context) -> Option<Vec<Key>> {
+    pub fn ask(&mut self, cx: &Context, at: Epoch) -> Option<Vec<Key>> {
         if self.taken.values().all(|(_, is_asked)| *is_asked) {
             self.take_more(cx);
         }
+        // The copy may have begun on a snapshot from before a split.
+        let owned = cx.owned(Some(at));
+        self.taken.retain(|key, _| owned.has(key.as_str()));
         let unasked = self.taken.iter_mut().filter(|(_, (_, is_asked))| !is_asked);
         let keys = Vec::from_iter(unasked.take(KEYS_AT_ONCE).map(|(key, (_, is_asked))| {
             *is_asked = true;

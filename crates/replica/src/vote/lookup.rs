@@ -112,7 +112,7 @@ pub(super) fn freshness(cx: &Context, stamp: Stamp, part: &Part, reach: Reach) -
     }
     let mut ranges = Vec::new();
     for scan in &part.scans {
-        match cx.ledger.confirm(scan, reach) {
+        match cx.ledger.confirm(scan, cx.owned(Some(cx.epoch_of(stamp))), reach) {
             Ok(Some(found)) => ranges.push(found),
             Ok(None) => worst = worst.max(Freshness::Different),
             Err(CutShort) => return worst.max(Freshness::Unknown),

@@ -68,6 +68,12 @@ impl Injector<'_> {
 
     /// Returns once the change is in force.
     async fn enact(&self, edit: impl Fn(&mut Terms)) -> Result<Arc<Charter>> {
+        let chain = self.commit(edit).await?;
+        sleep(chain.begins().since(wall_clock())).await;
+        Ok(chain)
+    }
+
+    pub(super) async fn commit(&self, edit: impl Fn(&mut Terms)) -> Result<Arc<Charter>> {
         let client = self.monitor.client();
         let charter = client.charter();
         // On a busy machine its epoch may come too near first, and it is signed anew.
@@ -84,7 +90,6 @@ impl Injector<'_> {
                 Err(error) => return Err(error.into()),
             }
         }
-        sleep(client.charter().begins().since(wall_clock())).await;
         Ok(client.charter().clone())
     }
 

@@ -4,6 +4,7 @@ mod amending;
 mod disk;
 mod plan;
 mod severable;
+mod splitting;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -46,6 +47,12 @@ pub struct Injected {
     /// Where it cost one shard its quorum: whether each of the others saved a transaction meanwhile,
     /// unless it was in an outage of its own.
     pub other_shards_went_on: Option<bool>,
+    /// For a split: from its first epoch until the child confirmed a read.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub moved_keys_paused_ms: Option<f64>,
+    /// For a split: the parts a second that the parent and the child then voted for, as shares of the parent's before.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub shares_of_parts: Option<[f64; 2]>,
     /// Why it could not be injected, or was not recovered from.
     pub trouble: Option<String>,
 }
@@ -104,6 +111,8 @@ impl<'a> Injector<'a> {
             service_back_after_ms: None,
             sealing_after_ms: None,
             other_shards_went_on: None,
+            moved_keys_paused_ms: None,
+            shares_of_parts: None,
             trouble: None,
         };
         let mut result = self.strike(fault, &mut injected).await;
@@ -193,6 +202,7 @@ impl<'a> Injector<'a> {
                 injected.what = "the charter".into();
                 return timeout(PATIENCE, self.amend()).await.context("it did not end")?;
             }
+            FaultKind::Split => return self.split(victim, injected).await,
             FaultKind::Rollback => self.roll_back(victim, fault.length).await?,
         }
         let restart = |replica| cluster.borrow_mut().restart(replica);

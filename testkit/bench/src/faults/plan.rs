@@ -50,6 +50,8 @@ pub enum FaultKind {
     RollingRestart,
     /// Make every kind of change to the charter, ending with the replacement of every liar.
     Amend,
+    /// Split one shard, once. If it has a liar, so has its child.
+    Split,
 }
 
 impl FaultKind {
@@ -70,7 +72,7 @@ impl FaultKind {
     pub(crate) fn strikes_every_shard(self) -> bool {
         use FaultKind::*;
         self.strikes_one_of_each_shard()
-            || matches!(self, RestartAll | LoseRegion | RollingRestart | Amend)
+            || matches!(self, RestartAll | LoseRegion | RollingRestart | Amend | Split)
     }
 }
 
@@ -137,6 +139,8 @@ pub(crate) fn plan(
     faults.sort_by_key(|fault| fault.due_us);
     let mut has_lost_each = false;
     faults.retain(|it| it.kind != FaultKind::LoseEach || !replace(&mut has_lost_each, true));
+    let mut has_split = false;
+    faults.retain(|it| it.kind != FaultKind::Split || !replace(&mut has_split, true));
     faults
 }
 

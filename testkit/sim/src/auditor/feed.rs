@@ -33,9 +33,12 @@ impl Auditor {
         let mut changes = BTreeMap::new();
         for case in self.cases().filter(|case| case.is_committed()) {
             let epoch = self.charter.epoch_of(case.header.ts());
-            let part = case.parts.get(&query.shard).filter(|part| part.charter_record().is_none());
-            for (key, write) in part.iter().flat_map(|part| part.writes()) {
-                let location = self.charter.locate(key).expect("it committed");
+            let parts = case.parts.values().filter(|part| part.charter_record().is_none());
+            for (key, write) in
+                parts.flat_map(|part| part.writes()).filter(|_| epoch <= query.through)
+            {
+                let location =
+                    self.charter.placing_in(query.through).locate(key).expect("it committed");
                 let record = match (location.kind(), write) {
                     (Kind::WriteOnce, Write::Put(value)) => {
                         Some((case.header.stamp(), value.clone()))
@@ -43,6 +46,7 @@ impl Auditor {
                     _ => None,
                 };
                 if format!("{key}/").starts_with(&prefix)
+                    && location.is_in(query.shard)
                     && location.may_read(self.charter.member(asker))
                 {
                     changes.insert((epoch, key), Change { key: key.clone(), epoch, record });

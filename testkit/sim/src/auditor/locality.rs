@@ -29,7 +29,11 @@ pub fn check_locality(packet: &Packet, charter: &Charter) {
 fn is_for(shard: ShardId, request: &Request, charter: &Charter) -> bool {
     match request {
         Request::Prepare { header, part } => header.names(shard, part),
-        Request::Read { query, .. } => query.target.shard(charter) == Ok(shard),
+        Request::Read { query, .. } => {
+            // A parent may be asked for a key that has just left it.
+            query.target.shard(charter).map(|it| charter.ancestor_of(it))
+                == Ok(charter.ancestor_of(shard))
+        }
         _ => true,
     }
 }

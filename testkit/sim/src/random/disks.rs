@@ -52,6 +52,13 @@ impl Run {
             Some((traitor, _)) if traitor == preferred => return None,
             _ => {}
         }
+        let line_of = |replica: &ReplicaId| self.world.charter().ancestor_of(replica.shard);
+        let mut kin =
+            self.world.charter().replicas().filter(|it| line_of(it) == line_of(&preferred));
+        // A corrupt row passes to a child, and is its one bad disk too.
+        if self.splits() && kin.any(|it| self.world.is_tainted(it)) {
+            return None;
+        }
         let troubled = self.troubled[usize::from(preferred.shard.0)];
         Some(troubled.filter(|it| !self.has_recovered(*it)).unwrap_or(preferred))
     }

@@ -1,7 +1,8 @@
-//! Regions that are opened in the middle of a storm.
+//! Regions that are opened, and shards that are split, in the middle of a storm.
 
-use ledgerline_protocol::{Draft, Header, Request, ShardId};
+use ledgerline_protocol::{Draft, Header, ReplicaId, Request, ShardId};
 
+use super::faults::Fault;
 use super::paths::Path;
 use super::plan::{self, Traitor};
 use super::{Action, HOSTILE_MEMBERS, Run};
@@ -9,6 +10,9 @@ use crate::{World, ms, raw, replica};
 
 /// Every seed from this one on has shards added.
 pub const FIRST_GROWING_SEED: u64 = 2_000_000_000_000;
+
+/// From this one on, most of those are children.
+pub const FIRST_SPLITTING_SEED: u64 = 3_000_000_000_000;
 
 pub(super) const MOST_SHARDS: usize = 5;
 
@@ -23,12 +27,18 @@ impl Run {
             let absent = self.any_replica();
             self.world.crash(absent);
         }
+        if self.splits() && self.may_strike_freely() {
+            self.world.seed_crashes = self.dice.pick(&[0.0, 0.1, 0.4]);
+        }
         for _ in 0..self.dice.within(1..=3) {
             self.lead_in();
             let timing = self.plan.setup.timing;
             let mut terms = self.world.next_terms(self.world.now() + timing.horizon());
             for _ in (terms.shards.len()..MOST_SHARDS).take(self.dice.pick(&[1, 1, 1, 2])) {
-                World::open_in(&mut terms);
+                match self.splits() && self.dice.chance(0.85) {
+                    true => World::split_in(&mut terms, self.any_replica().shard),
+                    false => World::open_in(&mut terms),
+                };
             }
             let until_then = terms.begins().since(self.world.now());
             self.submit_change(terms);
@@ -40,6 +50,26 @@ impl Run {
         self.run_agenda(self.plan.storm);
     }
 
+    pub(super) fn splits(&self) -> bool {
+        self.plan.setup.seed >= FIRST_SPLITTING_SEED
+    }
+
+    /// A parent's traitor has the same seat in its child, and a corrupt store is passed on too.
+    fn traitor_of_newborn(&mut self, shard: ShardId) -> Option<(ReplicaId, Traitor)> {
+        let drawn = plan::traitor(&mut self.dice, shard.0);
+        let Some(parent) = self.world.charter().terms().parent_of(shard) else { return drawn };
+        match self.traitor(parent) {
+            Some((seat, Traitor::WildClock)) => {
+                Some((shard.replica(seat.seat), Traitor::WildClock))
+            }
+            Some((seat, kind)) => {
+                let other = drawn.map(|it| it.1).filter(|it| matches!(it, Traitor::Liar(_)));
+                Some((shard.replica(seat.seat), other.unwrap_or(kind)))
+            }
+            None => drawn.filter(|_| !self.plan.kinds_of_fault.contains(&Fault::CorruptStore)),
+        }
+    }
+
     fn may_strike_freely(&self) -> bool {
         !self.plan.is_fair && self.plan.out.is_empty()
     }
@@ -48,12 +78,15 @@ impl Run {
     pub(super) fn attend_births(&mut self) {
         let charter = self.world.charter().clone();
         for shard in charter.shards().skip(self.plan.traitors.len()) {
-            self.coverage.add(Path::RegionOpened);
+            let is_child = charter.ancestor_of(shard) != shard;
+            self.coverage.add(if is_child { Path::ShardSplit } else { Path::RegionOpened });
             if self.is_calm {
-                self.plan.traitors.push(None);
+                self.plan
+                    .traitors
+                    .push(self.world.faulty_replica(shard).map(|it| (it, Traitor::Sleeper)));
                 continue;
             }
-            let traitor = plan::traitor(&mut self.dice, shard.0);
+            let traitor = self.traitor_of_newborn(shard);
             // Twins would be founded with the newest key, which may be a successor's by now.
             self.plan.traitors.push(traitor.filter(|it| {
                 it.1 != Traitor::Twins || charter.terms().newborn().any(|it| it == shard)

@@ -156,6 +156,7 @@ impl Run {
         let through = self.world.auditor.sealed(shard);
         let first = self.world.charter().first_epoch(shard);
         if through >= first {
+            let first = self.world.charter().first_epoch(self.world.charter().ancestor_of(shard));
             let epoch = Epoch(self.dice.within(first.0..=through.0));
             let from = Place { epoch, after: self.dice.chance(0.3).then_some(key) };
             let prefix = self.dice.pick(&["rec", "rec", "once", "acct", "acct/m0/"]);
@@ -183,7 +184,8 @@ impl Run {
 
     fn any_group_so_far(&mut self, table: &str) -> String {
         let shard = self.any_shard_so_far();
-        format!("{table}/{}/g/", self.world.charter().shard(shard).region)
+        let group = if self.splits() { self.dice.pick(&["g", "h", "i", "j"]) } else { "g" };
+        format!("{table}/{}/{group}/", self.world.charter().shard(shard).region)
     }
 
     fn any_key_so_far(&mut self, table: &str) -> Key {
@@ -191,6 +193,9 @@ impl Run {
     }
 
     fn any_account(&mut self, owner: MemberId) -> Key {
+        if self.splits() {
+            return format!("acct/m{}/a{}", owner.0, self.dice.index(4)).into();
+        }
         let shard = self.any_shard();
         self.world.account(owner, shard)
     }
@@ -510,6 +515,9 @@ impl Run {
     /// Reads an account, and updates the hottest record, in every shard at once. Returns the commit's timestamp.
     fn update_every_shard(&mut self, member: MemberId) -> Result<Timestamp, Option<Reason>> {
         let mut last_reason = None;
+        if self.splits() {
+            self.world.inform(member);
+        }
         for attempt in 0..2 * ATTEMPTS {
             let mut draft = Draft::default();
             for shard in 0..self.plan.setup.shards {

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use ledgerline_protocol::Statement;
 use ledgerline_replica::Event;
 
-use super::FIRST_GROWING_SEED;
 use super::plan::OUTAGES_FROM;
+use super::{FIRST_GROWING_SEED, FIRST_SPLITTING_SEED};
 use crate::World;
 
 macro_rules! paths {
@@ -36,6 +36,7 @@ paths! {
     CharterProposed "client: change to the charter",
     LevelRaised "client: the level was raised",
     RegionOpened "client: a region was opened",
+    ShardSplit "client: a shard was split",
     HostileTransaction "attack: hostile transaction",
     Cheat "attack: transaction that breaks the rules",
     Scheme "attack: attacker's move",
@@ -156,7 +157,9 @@ impl Coverage {
     pub fn unreached(&self, first_seed: u64) -> Vec<&'static str> {
         let undrawn = NOT_BESIDE_AN_OUTAGE.map(|path| Path::NAMES[path as usize]);
         let of_growth = OF_GROWTH.map(|path| Path::NAMES[path as usize]);
+        let of_splits = [Path::NAMES[Path::ShardSplit as usize], Event::Swept.name()];
         let is_drawn = |name: &&str| match first_seed {
+            _ if of_splits.contains(name) => first_seed >= FIRST_SPLITTING_SEED,
             FIRST_GROWING_SEED.. => of_growth.contains(name),
             OUTAGES_FROM.. => !undrawn.contains(name) && !of_growth.contains(name),
             _ => !of_growth.contains(name),

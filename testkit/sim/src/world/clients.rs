@@ -154,6 +154,7 @@ impl World {
     ) -> Ticket {
         let now = self.now;
         let client = self.client_mut(member);
+        client.session.note_time(client.clock.read(now));
         let tag = start(&mut client.session, client.clock.read(now) + client.deadline);
         client.tasks.insert(tag, Task { asked, done: None, idle: BTreeMap::new() });
         client.wake = now;

@@ -141,6 +141,7 @@ impl World {
 
     fn install(&mut self, replica: ReplicaId, image: DiskImage) {
         self.crash(replica);
+        self.lose_seeds_of(replica);
         self.change_disk(self.index_of(replica), image);
     }
 

@@ -5,7 +5,8 @@ use std::hash::{BuildHasher, Hash, Hasher};
 
 use foldhash::fast::FixedState;
 use ledgerline_protocol::{
-    Epoch, Key, MemberId, Phase, Query, ReplicaId, Reply, Request, ShardId, Target, Timestamp,
+    Epoch, Key, MemberId, Owned, Phase, Query, ReplicaId, Reply, Request, ShardId, Target,
+    Timestamp,
 };
 
 use super::PATIENCE;
@@ -26,10 +27,10 @@ pub(super) fn is_record_row(key: &[u8]) -> bool {
     key.starts_with(b"drec/")
 }
 
-/// All the data, and the history of `epoch` but for its seal, whose signers may differ.
-fn is_shared_row(key: &[u8], epoch: Epoch) -> bool {
+/// All the shard's own data, and the history of `epoch` but for its seal, whose signers may differ.
+fn is_shared_row(key: &[u8], epoch: Epoch, owned: Owned) -> bool {
     match key.split_first() {
-        Some((b'd', _)) => true,
+        Some((b'd', key)) => owned.has(&String::from_utf8_lossy(key)),
         Some((b'h', place)) => {
             place.strip_prefix(&epoch.0.to_be_bytes()).is_some_and(|row| row != [0; 4])
         }
@@ -51,7 +52,9 @@ impl World {
                 "{id} applied {epoch}, which is unsealed"
             );
             let mut hasher = FixedState::default().build_hasher();
-            rows.filter(|(key, _)| is_shared_row(key, epoch)).for_each(|row| row.hash(&mut hasher));
+            let owned = self.charter.placing_in(epoch).owned_by(id.shard);
+            rows.filter(|(key, _)| is_shared_row(key, epoch, owned))
+                .for_each(|row| row.hash(&mut hasher));
             let state = hasher.finish();
             let (usual, first) = *self.states.entry((id.shard, epoch)).or_insert((state, id));
             assert!(usual == state, "the stores of {first} and {id} differ at epoch {epoch}");

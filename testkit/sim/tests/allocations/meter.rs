@@ -78,6 +78,10 @@ macro_rules! metered {
 }
 
 impl Store for MeteredStore {
+    fn leave_seed(&mut self, _: ledgerline_protocol::ShardId, _: Epoch) -> bool {
+        unreachable!("no shard is split here")
+    }
+
     metered! {
         get(at: Option<Epoch>, key: &[u8]) -> Option<Vec<u8>>;
         scan(at: Option<Epoch>, from: &[u8], before: &[u8], visit: &mut Visit<'_>);

@@ -2,6 +2,7 @@
 
 mod backdating;
 mod opening;
+mod splitting;
 
 use std::time::Duration;
 

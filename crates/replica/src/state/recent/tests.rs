@@ -85,7 +85,11 @@ fn a_key_or_a_range_is_held_against_the_last_write_wherever_that_lies() {
                 let watermark = Epoch(watermark);
                 ledger.shows_writes_after(watermark, keys.iter(), ranges, Reach::USUAL).unwrap()
             };
-            let empty = Found { range: &range, records: Vec::new() };
+            let empty = Found {
+                owned: ledgerline_protocol::Owned::ALL,
+                range: &range,
+                records: Vec::new(),
+            };
             let expected = effects[1] == Effect::Deleted || watermark >= 2;
             let shown = [shows(std::slice::from_ref(&key), &[]), shows(&[], &[empty])];
             assert_eq!(shown, [expected; 2], "{in_memory}, {watermark}");

@@ -1,0 +1,46 @@
+//! What a replica does differently around a split of its shard.
+//!
+//! **Invariant: before its store takes anything of a child's time, and before it reports on that time, a parent
+//! leaves the child a durable copy of its store: the seed.**
+//!
+//! Whoever reports on the child's first epoch has applied exactly the one before. So that epoch's seal shows that 3
+//! honest replicas have left exact seeds, from which the child's other seats can catch up.
+
+use ledgerline_protocol::{Epoch, Owned, Seal, Timestamp};
+
+use super::{Context, STORE_POLL};
+use crate::io::Store;
+
+impl<S: Store + ?Sized> Context<S> {
+    /// Whether we may go on to `epoch`. If a seed is due first, we begin it, and look again soon.
+    pub fn poll_seeds_before(&mut self, epoch: Epoch) -> bool {
+        let due = self.ledger.metadata().frontier + 1..=epoch;
+        let is_due = |child: &_| due.contains(&self.charter.first_epoch(*child));
+        let are_left = self
+            .charter
+            .children_of(self.me.shard)
+            .filter(is_due)
+            .all(|it| self.ledger.leave_seed(it));
+        if !are_left {
+            self.wake_by(self.now + STORE_POLL);
+        }
+        are_left
+    }
+
+    /// The time by which we tell which keys are ours to answer for. Once we have closed an epoch, a child that
+    /// begins after it may be committing, whatever our clock says.
+    pub fn present(&self) -> Timestamp {
+        self.now.max(self.clock).max(self.charter.end_of(self.closed()))
+    }
+
+    /// Which rows are ours in the snapshot `at` an epoch, or at present.
+    pub fn owned(&self, at: Option<Epoch>) -> Owned<'_> {
+        let time = at.map_or(self.present(), |epoch| self.charter.end_of(epoch - 1));
+        self.charter.placing_at(time).owned_by(self.me.shard)
+    }
+
+    /// Whether a seal belongs in our history, which may begin with a parent's.
+    pub fn is_of_our_line(&self, seal: &Seal) -> bool {
+        seal.report.shard == self.charter.sealer(self.me.shard, seal.report.epoch)
+    }
+}

@@ -1,0 +1,98 @@
+//! How the replica of a split shard's child gets its store from the same operator's replica of the parent.
+//!
+//! - `parent`, in the child's folder: a link to the parent's folder.
+//! - `seeds/<child>-<epoch>`, in the parent's: a copy of its store, which the child moves into its own folder.
+//! - `row-check`, in the parent's: a MAC that shows whether the child's key could read that copy.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+
+use ledgerline_protocol::{Epoch, RowKey, ShardId};
+
+use crate::{DataFolder, FolderError, Owner, directory};
+
+pub(crate) const FOLDER: &str = "seeds";
+const PARENT: &str = "parent";
+const ROW_CHECK: &str = "row-check";
+
+pub(crate) fn name(child: ShardId, applied: Epoch) -> String {
+    format!("{}-{}", child.0, applied.0)
+}
+
+/// No row has an empty name.
+fn row_check(key: &RowKey) -> [u8; 8] {
+    key.mac(b"", ROW_CHECK.as_bytes())
+}
+
+/// A seed that waits in the parent's folder.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub struct Seed {
+    pub applied: Epoch,
+    pub path: PathBuf,
+}
+
+impl DataFolder {
+    pub fn keep_row_check(&self, key: &RowKey) -> Result<(), FolderError> {
+        if self.has_row_key(key) {
+            return Ok(());
+        }
+        directory::replace_file(self.path(), ROW_CHECK, &row_check(key)).map_err(self.unusable())
+    }
+
+    fn has_row_key(&self, key: &RowKey) -> bool {
+        fs::read(self.path().join(ROW_CHECK)).is_ok_and(|kept| kept == row_check(key))
+    }
+
+    pub fn link_parent(&self, parent: &Path) -> Result<(), FolderError> {
+        let link = || {
+            if self.has_parent() {
+                fs::remove_file(self.path().join(PARENT))?;
+            }
+            symlink(std::path::absolute(parent)?, self.path().join(PARENT))?;
+            directory::sync(self.path())
+        };
+        link().map_err(self.unusable())
+    }
+
+    pub fn has_parent(&self) -> bool {
+        self.path().join(PARENT).is_symlink()
+    }
+
+    /// Fails unless a seed from the linked folder, which must be `owner`'s, could be moved here and read with `key`.
+    pub fn check_parent(&self, owner: Owner, key: &RowKey) -> Result<(), FolderError> {
+        let parent = fs::read_link(self.path().join(PARENT)).map_err(self.unusable())?;
+        let parent = DataFolder::open(&parent)?;
+        parent.check_owner(owner)?;
+        if !parent.has_row_key(key) {
+            return Err(FolderError::NotItsChild(parent.path().to_owned()));
+        }
+        let [theirs, ours] = [&parent, self].map(|folder| folder.path().join("seed-trial"));
+        let moved = fs::create_dir_all(&theirs).and_then(|()| fs::rename(&theirs, &ours));
+        let _ = fs::remove_dir(if moved.is_ok() { ours } else { theirs });
+        moved.map_err(|error| FolderError::Apart(parent.path().to_owned(), error))
+    }
+
+    /// Those that are meant for `child`, oldest first. A parent that cannot be read has left none.
+    pub fn seeds(&self, child: ShardId) -> Vec<Seed> {
+        let seed = |entry: fs::DirEntry| {
+            let file_name = entry.file_name();
+            let applied = Epoch(file_name.to_str()?.split_once('-')?.1.parse().ok()?);
+            (file_name == *name(child, applied)).then(|| Seed { applied, path: entry.path() })
+        };
+        let entries = fs::read_dir(self.path().join(PARENT).join(FOLDER)).into_iter().flatten();
+        let mut seeds = Vec::from_iter(entries.flatten().filter_map(seed));
+        seeds.sort();
+        seeds
+    }
+
+    /// Makes `seed` the store. There must be none.
+    pub fn take_seed(&self, seed: &Seed) -> Result<(), FolderError> {
+        let take = || {
+            fs::rename(&seed.path, self.store())?;
+            directory::sync(self.path())?;
+            seed.path.parent().map_or(Ok(()), directory::sync)
+        };
+        take().map_err(self.unusable())
+    }
+}

@@ -1,0 +1,324 @@
+//! Splitting a shard.
+
+use ledgerline_adversary::Misbehaviour;
+use ledgerline_commit::{Breadth, Done, Goal, ReadError};
+use ledgerline_protocol::{
+    Answer, Check, Draft, Epoch, FeedQuery, Key, KeyRange, MemberId, Peer, Phase, Place, Query,
+    Refusal, ReplicaId, Reply, Row, Scan, ShardId, TableTerms, Target, Timestamp, Timing, Version,
+    Violation, Write, scan_version,
+};
+use ledgerline_replica::Event;
+use ledgerline_sim::{Hardware, Rule, Setup, World, client, ms, replica};
+
+use crate::{AUTHOR, assert_holds, change, run_to, write};
+
+const PARENT: ShardId = ShardId(0);
+const CHILD: ShardId = ShardId(1);
+
+const STAYS: &str = r#"
+[[tables]]
+pattern = "stay/{ward}/{patient}"
+kind = "record"
+group = ["patient"]
+read = ["anyone"]
+write = ["anyone"]
+indexes = { by_ward = "{ward}" }
+"#;
+
+fn keys() -> impl Iterator<Item = String> {
+    (0..16).map(|group| format!("rec/r0/g{group:02}/k"))
+}
+
+fn write_all(world: &mut World, value: &str) {
+    keys().for_each(|key| _ = write(world, &key, value));
+}
+
+fn filled(setup: Setup) -> World {
+    let mut world = World::new(setup);
+    write_all(&mut world, "old");
+    world
+}
+
+fn key_in(world: &World, shard: ShardId) -> String {
+    keys().find(|key| world.charter().locate(&key.as_str().into()).unwrap().shard == shard).unwrap()
+}
+
+fn split(world: &mut World) -> Timestamp {
+    change(world, ms(0), |terms| World::split_in(terms, PARENT))
+}
+
+fn until_serving(world: &mut World, replicas: impl Iterator<Item = ReplicaId> + Clone) {
+    let is_up = |world: &World, it| {
+        world.is_faulty(it) || world.phase(it).is_none_or(|it| it == Phase::Serving)
+    };
+    world.run_until(|world| replicas.clone().all(|it| is_up(world, it)));
+    world.run_for(ms(300));
+}
+
+fn lose_reports(world: &mut World) -> Rule {
+    world.drop_if(|packet| matches!(packet.peer(), Some(Peer::Report(_))))
+}
+
+#[track_caller]
+fn ask(world: &mut World, target: Target, at: Option<Epoch>) -> Answer {
+    match world.read(AUTHOR, Query { target, at }, Breadth::Wide) {
+        Done::Read(Ok(answer)) => answer,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn create(key: &str) -> Draft {
+    let (reads, writes) =
+        ([(key.into(), Version::Absent)].into(), [(key.into(), Write::Put("new".into()))].into());
+    Draft { reads, writes, ..Draft::default() }
+}
+
+fn is_saved(world: &mut World, draft: &Draft) -> bool {
+    let submission = world.build(AUTHOR, draft);
+    match world.commit(&submission) {
+        Done::Committed { .. } => true,
+        Done::Aborted { .. } => false,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn beside_a_liar_in_both_halves_only_moved_keys_pause_and_old_receipts_stand() {
+    let mut world = filled(Setup::default());
+    world.lie(replica(0, 0), "mixed".parse().unwrap());
+    let begins = split(&mut world);
+    world.lie(replica(1, 0), "mixed".parse().unwrap());
+    let [kept, moved] = [PARENT, CHILD].map(|it| key_in(&world, it));
+    run_to(&mut world, begins - ms(50));
+    let last = write(&mut world, &moved, "last");
+    while replica(1, 0).peers().any(|it| world.phase(it) != Some(Phase::Serving)) {
+        let began = world.now();
+        write(&mut world, &kept, "meanwhile");
+        assert!(world.now() < began + ms(50) && world.now() < begins + ms(5_000));
+        world.run_for(ms(100));
+    }
+    assert_holds(&mut world, &moved, "last");
+    write_all(&mut world, "new");
+    assert!(matches!(
+        world.finish(AUTHOR, &last, Goal::Receipts),
+        Done::Committed { proof: Some(_), .. }
+    ));
+    let before = Some(world.charter().first_epoch(CHILD) - 1);
+    let snapshot = ask(&mut world, Target::Key(moved.into()), before);
+    assert!(
+        matches!(snapshot, Answer::Entry(it) if it.version() == Version::Written(last.stamp()))
+    );
+    world.settle();
+    assert!(replica(1, 0).peers().all(|it| world.count(it, Event::FullCopy) == 0));
+}
+
+#[test]
+fn a_child_without_its_seed_says_no_and_holds_up_no_one() {
+    let mut world = filled(Setup::default());
+    let begins = split(&mut world);
+    let [kept, moved] = [PARENT, CHILD].map(|it| key_in(&world, it));
+    lose_reports(&mut world);
+    run_to(&mut world, begins + ms(100));
+    let mut across = create(&moved);
+    across.writes.insert(kept.as_str().into(), Write::Delete);
+    let stalled = world.build(MemberId(4), &across);
+    world.misbehave(&stalled, Misbehaviour::StallEarly);
+    world.run_for(ms(1_000));
+    assert!(CHILD.replicas().all(|it| !world.votes_of(it, &stalled.header).contains(&0)));
+    write(&mut world, &kept, "meanwhile");
+    world.settle();
+    assert_holds(&mut world, &moved, "old");
+}
+
+#[test]
+fn a_client_that_lacks_the_link_can_neither_read_confirm_nor_write_a_moved_key() {
+    let (mut world, stale) = (filled(Setup::default()), MemberId(5));
+    let founding = world.chain_of(stale);
+    world.drop_if(move |it| {
+        it.to == client(stale) && matches!(it.reply(), Some(Reply::Amendment(_)))
+    });
+    split(&mut world);
+    let moved = Key::from(key_in(&world, CHILD));
+    let old = world.get(stale, moved.clone()).version();
+    until_serving(&mut world, CHILD.replicas());
+    write_all(&mut world, "new");
+
+    let read =
+        world.read(stale, Query { target: Target::Key(moved.clone()), at: None }, Breadth::Wide);
+    assert!(
+        matches!(read, Done::Read(Err(ReadError::Refused(Refusal::Denied(Violation::Outdated))))),
+        "{read:?}"
+    );
+    let check = world
+        .start_check(stale, Check::new(world.now(), [(moved.clone(), old)].into(), Vec::new()));
+    assert!(matches!(world.wait(check), Done::Checked(Err(_))));
+    let draft = Draft { writes: [(moved, Write::Delete)].into(), ..Draft::default() };
+    let outdated = draft.build(&founding, stale, world.now() + ms(2), [0; 32]).unwrap();
+    assert!(!matches!(world.commit(&outdated), Done::Committed { .. }));
+    world.settle();
+}
+
+/// A seed takes 5 s, and the parent goes away for good at the moment that it seals the child's first epoch.
+fn the_parents_seal_shows_its_seeds(is_held_up: bool) {
+    let mut world = filled(Setup {
+        hardware: Hardware { flush: ms(5_000), ..Hardware::default() },
+        ..Setup::default()
+    });
+    world.run_until_sealed(world.now());
+    let begins = split(&mut world);
+    if is_held_up {
+        let reports = lose_reports(&mut world);
+        run_to(&mut world, begins + ms(10_000));
+        world.lift(reports);
+    }
+    let first = world.charter().first_epoch(CHILD);
+    world.run_until(|world| world.seal(PARENT, first).is_some());
+    PARENT.replicas().for_each(|it| world.crash(it));
+    until_serving(&mut world, CHILD.replicas());
+    let moved = key_in(&world, CHILD);
+    assert_holds(&mut world, &moved, "old");
+}
+
+#[test]
+fn a_parent_reports_on_the_childs_time_only_once_it_has_left_its_seed() {
+    the_parents_seal_shows_its_seeds(false);
+}
+
+#[test]
+fn no_run_of_empty_reports_crosses_a_split() {
+    the_parents_seal_shows_its_seeds(true);
+}
+
+#[test]
+fn a_seat_that_was_down_throughout_catches_up_from_an_older_seed_and_from_peers_without_strays() {
+    let (mut world, absent) = (filled(Setup::default()), [replica(0, 5), replica(1, 5)]);
+    world.run_until_sealed(world.now());
+    world.kill(absent[0]);
+    write_all(&mut world, "missed");
+    split(&mut world);
+    world.crash(absent[1]);
+    until_serving(&mut world, CHILD.replicas());
+    world.run_until_sealed(world.now());
+    for peer in absent.into_iter().flat_map(ReplicaId::peers) {
+        world.wipe(peer);
+        world.start(peer);
+        until_serving(&mut world, peer.shard.replicas());
+        let stray = key_in(&world, ShardId(1 - peer.shard.0));
+        assert_eq!(world.stored_row(peer, &stray), None);
+    }
+    for seat in absent {
+        world.start(seat);
+        world.run_until(|world| world.health(seat).ready);
+        assert_eq!(world.count(seat, Event::FullCopy), 0);
+    }
+    world.settle();
+}
+
+fn list(world: &mut World, shard: ShardId) -> (Scan, Vec<Row>) {
+    let range = KeyRange::prefix(format!("stay.by_ward/{}/a/", shard.0));
+    let answer = ask(world, Target::Range { range: range.clone().into(), limit: 100 }, None);
+    let Answer::Rows { rows, .. } = answer else { panic!("{answer:?}") };
+    (Scan { range, version: scan_version(&rows) }, rows)
+}
+
+#[test]
+fn each_row_of_an_index_is_listed_by_one_shard_through_two_splits() {
+    let mut world =
+        World::new(Setup { tables: TableTerms::from_toml(STAYS).unwrap(), ..Setup::default() });
+    let mut admitted = Vec::new();
+    for parent in [PARENT, CHILD] {
+        let begins = change(&mut world, ms(0), |terms| World::split_in(terms, parent));
+        run_to(&mut world, begins - ms(500));
+        for _ in 0..24 {
+            admitted.push(Key::from(format!("stay/a/p{:02}", admitted.len())));
+            assert!(is_saved(&mut world, &create(admitted.last().unwrap().as_str())));
+        }
+        let charter = world.charter().clone();
+        until_serving(&mut world, charter.replicas());
+        let (scans, rows): (Vec<_>, Vec<_>) =
+            charter.shards().map(|it| list(&mut world, it)).unzip();
+        let index = charter.index_named("stay.by_ward").unwrap();
+        let mut listed = Vec::from_iter(rows.iter().flatten().map(|row| index.record(&row.key)));
+        listed.sort();
+        assert!(listed == admitted && rows.iter().all(|it| !it.is_empty()), "{listed:?}");
+        let listing = Draft { scans, ..Draft::default() };
+        assert_eq!((world.check(AUTHOR, &listing), is_saved(&mut world, &listing)), (Ok(()), true));
+    }
+}
+
+#[test]
+fn each_half_feeds_only_its_own_keys_from_the_history_that_they_share() {
+    let mut world = filled(Setup::default());
+    split(&mut world);
+    until_serving(&mut world, CHILD.replicas());
+    world.run_until_sealed(world.now());
+    let first = world.charter().first_epoch(CHILD);
+    let mut fed = |shard, through| {
+        let query =
+            FeedQuery { shard, prefix: "rec".into(), from: Place::start_of(Epoch(1)), through };
+        let Answer::Changes(page) = ask(&mut world, Target::Changes(query.into()), None) else {
+            unreachable!()
+        };
+        page.changes.len()
+    };
+    assert_eq!(
+        [fed(PARENT, first - 1), fed(PARENT, first) + fed(CHILD, first)],
+        [keys().count(); 2]
+    );
+}
+
+#[test]
+fn strays_are_swept_out_but_not_before_the_child_has_sealed() {
+    let mut world = filled(Setup {
+        timing: Timing { retention_epochs: 4, ..Timing::default() },
+        ..Setup::default()
+    });
+    split(&mut world);
+    let [kept, moved] = [PARENT, CHILD].map(|it| key_in(&world, it));
+    CHILD.replicas().for_each(|it| world.crash(it));
+    world.run_for(ms(40_000));
+    assert!(PARENT.replicas().all(|it| world.stored_row(it, &moved).is_some()));
+
+    world.heal();
+    world.run_until(|world| world.charter().replicas().all(|it| world.count(it, Event::Swept) > 0));
+    for it in world.charter().replicas() {
+        let has = [&kept, &moved].map(|key| world.stored_row(it, key).is_some());
+        assert_eq!(has, [it.shard == PARENT, it.shard == CHILD]);
+    }
+    world.kill(replica(0, 0));
+    world.settle();
+    assert_eq!(world.count(replica(0, 0), Event::Swept), 1, "a restart does not sweep again");
+}
+
+#[test]
+fn a_child_discards_a_store_of_its_parent_from_after_the_split() {
+    let (mut world, victim) = (filled(Setup::default()), replica(1, 2));
+    split(&mut world);
+    until_serving(&mut world, CHILD.replicas());
+    write_all(&mut world, "new");
+    world.run_for(ms(20_000));
+    let image = world.disk_image(victim).with_store_of(&world.disk_image(replica(0, 2)));
+    world.roll_back(victim, &image);
+    world.settle();
+    assert_eq!(world.count(victim, Event::FullCopy), 1);
+}
+
+#[test]
+fn a_child_moves_to_other_operators_seat_by_seat() {
+    let mut world = filled(Setup { members: 12, ..Setup::default() });
+    split(&mut world);
+    for seat in CHILD.replicas() {
+        until_serving(&mut world, CHILD.replicas());
+        world.run_until_sealed(world.now());
+        let begins = change(&mut world, ms(0), |terms| {
+            terms.shards[1].replicas[seat.seat.index()].operator =
+                format!("m{}", 6 + seat.seat.index());
+            World::replace_in(terms, seat);
+        });
+        run_to(&mut world, begins);
+        world.run_until(|world| world.is_seated(seat) && world.health(seat).ready);
+    }
+    let moved = key_in(&world, CHILD);
+    assert_holds(&mut world, &moved, "old");
+    world.settle();
+}
