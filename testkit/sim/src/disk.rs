@@ -231,9 +231,9 @@ impl Contents {
         }
     }
 
-    fn is_corrupt_at(&self, moment: Moment) -> bool {
+    fn is_corrupt_at(&self, moment: Moment, counts: impl Fn(&[u8]) -> bool) -> bool {
         let held = |key| self.rows.get(key).and_then(|row| value_at(row, moment));
-        self.corrupt.iter().any(|row| held(&row.key) == Some(&row.wrong))
+        self.corrupt.iter().any(|row| held(&row.key) == Some(&row.wrong) && counts(&row.key))
     }
 
     fn apply(&mut self, change: Change) {
@@ -351,10 +351,10 @@ impl MemoryStore {
         true
     }
 
-    /// Whether it holds a corrupt row, or would after a crash.
-    pub(crate) fn is_tainted(&self) -> bool {
+    /// Whether it holds a corrupt row that `counts`, or would after a crash.
+    pub(crate) fn is_tainted(&self, counts: impl Fn(&[u8]) -> bool) -> bool {
         let contents = self.0.borrow();
-        (contents.flushed..=contents.written).any(|moment| contents.is_corrupt_at(moment))
+        (contents.flushed..=contents.written).any(|moment| contents.is_corrupt_at(moment, &counts))
     }
 
     /// Shows `inspect` each epoch pinned since the last call, and its rows. One that we corrupted

@@ -53,7 +53,12 @@ impl Owned<'_> {
 }
 
 impl Charter {
-    pub fn owned_by(&self, shard: ShardId) -> Owned<'_> {
+    /// Which rows count in the store of `shard` at the seal of `epoch`. Before its birth they are its parent's.
+    pub fn owned_in(&self, epoch: Epoch, shard: ShardId) -> Owned<'_> {
+        self.placing_in(epoch).owned_by(self.sealer(shard, epoch))
+    }
+
+    fn owned_by(&self, shard: ShardId) -> Owned<'_> {
         Owned(self.last_split(shard).map(|_| (self, shard)))
     }
 

@@ -35,8 +35,8 @@ impl<S: Store + ?Sized> Context<S> {
 
     /// Which rows are ours in the snapshot `at` an epoch, or at present.
     pub fn owned(&self, at: Option<Epoch>) -> Owned<'_> {
-        let time = at.map_or(self.present(), |epoch| self.charter.end_of(epoch - 1));
-        self.charter.placing_at(time).owned_by(self.me.shard)
+        let epoch = at.unwrap_or_else(|| self.charter.epoch_of(self.present()));
+        self.charter.owned_in(epoch, self.me.shard)
     }
 
     /// Whether a seal belongs in our history, which may begin with a parent's.

@@ -243,7 +243,7 @@ impl<S: Store> SealedCopy<S> {
     }
 
     fn owned<'a>(&self, charter: &'a Charter) -> Owned<'a> {
-        charter.placing_in(self.report().epoch).owned_by(self.report().shard)
+        charter.owned_in(self.report().epoch, self.report().shard)
     }
 
     /// Its own record of the terms that govern its seal, if they have a split.

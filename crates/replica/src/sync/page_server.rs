@@ -62,8 +62,7 @@ impl Syncer {
         let is_to_check = !matches!(purpose, Purpose::Peer { .. });
         let (chain, shard) = (cx.charter.clone(), cx.me.shard);
         cx.read_in_background(payer, query.at, move |snapshot| {
-            let page =
-                page_format::cut(snapshot, &query, chain.placing_in(query.at).owned_by(shard));
+            let page = page_format::cut(snapshot, &query, chain.owned_in(query.at, shard));
             let work_bytes = page_format::work_bytes(&page);
             let is_rotten = is_to_check && !page_format::documents_hold(&page);
             let cut = Cut {

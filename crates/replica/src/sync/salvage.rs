@@ -70,7 +70,7 @@ impl<'a, S: Store> Salvage<'a, S> {
         mut visit: impl FnMut(Key, Entry) -> Result<(), E>,
     ) -> Result<(), E> {
         let mut writes = self.unsealed_writes()?.into_iter().peekable();
-        let owned = self.charter.placing_in(self.copy.report().epoch + 1).owned_by(self.shard);
+        let owned = self.charter.owned_in(self.copy.report().epoch + 1, self.shard);
         let mut after = |key: Key, stored: Option<Stored>, writes: &[(Stamp, Write)]| {
             let stored = Stored::after_all(stored, writes).filter(|_| owned.has(key.as_str()));
             stored.map_or(Ok(()), |stored| visit(key, stored.into()))

@@ -54,9 +54,7 @@ impl Syncer {
             return;
         }
         let chain = cx.charter.clone();
-        let read = move |it: &dyn Snapshot| {
-            stride(it, chain.placing_in(split).owned_by(shard), split, &from)
-        };
+        let read = move |it: &dyn Snapshot| stride(it, chain.owned_in(split, shard), split, &from);
         if cx.read_in_background(Party::Replica(cx.me), cx.ledger.applied(), read).is_ok() {
             self.sweep.next_at = Timestamp::NEVER;
         }

@@ -74,7 +74,8 @@ impl Run {
     pub(super) fn commit_in_secret(&mut self) {
         self.coverage.add(Path::SecretCommit);
         let shard = self.any_replica().shard;
-        let key = Key::from(format!("once/r{}/secret/k{}", shard.0, self.scheduled));
+        let key =
+            Key::from(format!("once/{}/k{}", self.world.group_in(shard, "secret"), self.scheduled));
         let voters = self.barely_enough_voters(shard);
         self.create(&key, voters.clone());
         for _ in 0..4 {

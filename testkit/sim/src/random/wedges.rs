@@ -96,7 +96,8 @@ impl Run {
     }
 
     fn key_of_its_own(&self, replica: ReplicaId) -> Key {
-        format!("rec/r{}/wedged/k{}", replica.shard.0, replica.seat.index()).into()
+        format!("rec/{}/k{}", self.world.group_in(replica.shard, "wedged"), replica.seat.index())
+            .into()
     }
 
     fn deletion(&mut self, key: &Key, ts: Timestamp) -> Submission {

@@ -232,7 +232,7 @@ impl World {
     pub fn corrupt_store(&mut self, replica: ReplicaId) -> bool {
         // Another bit each time, or an old snapshot could vouch for a new corruption.
         let (store, bit) = (&self.node(replica).store, self.bits_flipped % 8);
-        let changed = !store.is_tainted() && store.corrupt(is_record_row, bit);
+        let changed = !store.is_tainted(|_| true) && store.corrupt(is_record_row, bit);
         if changed {
             self.bits_flipped += 1;
             self.note(|| format!("{replica}'s store is silently corrupted"));

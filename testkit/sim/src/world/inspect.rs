@@ -32,6 +32,17 @@ impl World {
         keys.find(is_there).expect("the names never end")
     }
 
+    /// The region and a group that begins with `name`, such as `r0/g`, which put a key in `shard`.
+    pub fn group_in(&self, shard: ShardId, name: &str) -> String {
+        let region = &self.charter.shard(shard).region;
+        let mut groups = (0..).map(|count| format!("{region}/{name}{}", "x".repeat(count)));
+        let is_there = |group: &String| {
+            self.charter.locate(&format!("rec/{group}/k").into()).expect("it is valid").shard
+                == shard
+        };
+        groups.find(is_there).expect("the names never end")
+    }
+
     pub fn is_faulty(&self, replica: ReplicaId) -> bool {
         self.auditor.is_faulty(replica)
     }
@@ -51,7 +62,10 @@ impl World {
 
     /// Whether its store holds a silently corrupted row, or would after a crash.
     pub fn is_tainted(&self, replica: ReplicaId) -> bool {
-        self.node(replica).store.is_tainted()
+        // Nothing shows a row that a split has given to another shard, so nothing repairs one.
+        let applied = self.node(replica).process.as_ref().map(|it| it.replica.applied());
+        let owned = self.charter.owned_in(applied.unwrap_or_default(), replica.shard);
+        self.node(replica).store.is_tainted(|row| owned.has(&String::from_utf8_lossy(&row[1..])))
     }
 
     /// A key's row as the store has it, whatever the replica holds in memory. A value comes last.

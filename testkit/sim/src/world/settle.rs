@@ -52,7 +52,7 @@ impl World {
                 "{id} applied {epoch}, which is unsealed"
             );
             let mut hasher = FixedState::default().build_hasher();
-            let owned = self.charter.placing_in(epoch).owned_by(id.shard);
+            let owned = self.charter.owned_in(epoch, id.shard);
             rows.filter(|(key, _)| is_shared_row(key, epoch, owned))
                 .for_each(|row| row.hash(&mut hasher));
             let state = hasher.finish();

@@ -4,8 +4,8 @@ use ledgerline_adversary::Misbehaviour;
 use ledgerline_commit::{Breadth, Done, Goal, ReadError};
 use ledgerline_protocol::{
     Answer, Check, Draft, Epoch, FeedQuery, Key, KeyRange, MemberId, Peer, Phase, Place, Query,
-    Refusal, ReplicaId, Reply, Row, Scan, ShardId, TableTerms, Target, Timestamp, Timing, Version,
-    Violation, Write, scan_version,
+    Refusal, ReplicaId, Reply, Row, Scan, ShardId, Statement, TableTerms, Target, Timestamp,
+    Timing, Version, Violation, Write, scan_version,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Hardware, Rule, Setup, World, client, ms, replica};
@@ -321,4 +321,18 @@ fn a_child_moves_to_other_operators_seat_by_seat() {
     let moved = key_in(&world, CHILD);
     assert_holds(&mut world, &moved, "old");
     world.settle();
+}
+
+#[test]
+fn a_seat_with_no_seed_copies_none_of_the_strays_of_an_earlier_split() {
+    let (mut world, seedless) = (filled(Setup::default()), replica(2, 5));
+    split(&mut world);
+    until_serving(&mut world, CHILD.replicas());
+    world.crash(replica(0, 5));
+    split(&mut world);
+    world.drop_if(move |it| matches!(it.statement(), Some(Statement::Report(report)) if report.shard == seedless.shard));
+    until_serving(&mut world, seedless.shard.replicas());
+    let has =
+        [CHILD, seedless.shard].map(|it| world.stored_row(seedless, &key_in(&world, it)).is_some());
+    assert_eq!(has, [false, true]);
 }

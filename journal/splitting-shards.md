@@ -1,0 +1,36 @@
+# Splitting a shard
+
+**The problem.** A shard that is full, or too busy, could not be relieved. Streaming half of it to six new replicas would need
+learners, pages between shards and a second agreement to cut over. So the child is made in place, from hard links, on top of
+[births](opening-regions.md).
+
+## Where the design on paper was changed
+
+| on paper | the hole | built |
+|---|---|---|
+| The child waits for its store before it runs | A transaction that touches it cannot be decided for those seconds, and holds its keys in *other* shards. Any member could lock a hot key so | The child runs from the link on, fenced for all time until it has the data. It says no at once. That is one term in `Gate::is_fenced` |
+| The parent closes its last epoch early | A second rule for closing, to save 1.5 s of a pause that may be 10 s | Left out |
+| One seed for each child | A parent that began to catch up leaves an older seed, then applies the last epoch itself, and reports: its signature would no longer show an exact seed. And a restored parent would overwrite a good seed with an old one | A seed is named by its epoch, and never replaced. The child takes one only if it is ahead of its own store |
+| A scan carries its shard separately | `Scan` is hashed into stored parts, so it cannot gain a field | A client names the real shard in the range, and renames it to the ancestor as it sends. No message changed |
+| `backup export` takes the charter | Existing scripts would double balances, or break | The store has the terms already, in the record of the change |
+| `keygen --child-of` copies the row key | If operators forget it, every seed is taken for damaged and destroyed, and no parent makes another | The parent's folder has a MAC under its row key. The child checks that, and that it can rename between the folders, before it answers members, and again before it takes a seed |
+| The sweep waits until the history before the split is pruned | That can happen while the child has not run at all | It waits until the split's own epoch is pruned, which takes the child's seal |
+| Each half's feed shows its present keys | "Present" differs between replicas, and from what the cursor assumed | A page goes by the last epoch that it is asked through. The cursor gains the child with the first such page, and never asks through an earlier epoch again |
+| Nothing on sealed checks | Quiet answers from the parent would count as the child's seats | They count only for their own shard |
+| Nothing on a wrong store | A parent's later backup, restored for the child, has the right row key | A last seal of another shard is damage |
+
+## What the simulator found
+
+- **After a second split, the child's pages at its seed's epoch had the first split's strays** (seeds 3000000000149, 264 and 350). Replicas
+  that had swept differed from those that had not. Before its birth, a shard's rows are now its parent's.
+- A corrupt row that a split has given away is never repaired, since nothing reads it. The simulator's "corruption is not repaired" now leaves out such
+  rows. That is the only check that changed, and it is the same for a shard that was never split.
+
+## What is not cured
+
+- If another shard's outage holds up the parent's last seal, moved keys wait until it ends.
+- The child restarts on its seed, which takes 4 peers. Beside a silent liar *and* an outage it waits for one of them. `sign` and `submit` refuse while a replica of the parent is faulty.
+- Until the sweep, a page or a scan passes over the other half's rows. A run of over 190,000 such rows in one index cuts a listing short, and a
+  single group of many gigabytes slows the page that spans it.
+- The collection of dead documents is not suspended. A disk that fills abstains, as any does.
+- The systemd drop-in in the runbook is not run by any test.
