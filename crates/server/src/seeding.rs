@@ -32,10 +32,14 @@ impl SeedWatch {
         Some(SeedWatch { me, parent, row_key, inherited, look_at: Instant::now() })
     }
 
+    pub fn is_waiting(&self, applied: Epoch) -> bool {
+        applied < self.inherited
+    }
+
     /// Whether a store that has `applied` an epoch could take a seed, if it needs one. Else it must copy from its peers.
     pub fn can_take(&self, folder: &DataFolder, applied: Epoch) -> bool {
         let warn = |error: &_| tracing::error!("it cannot take its seed: {error}");
-        applied < self.inherited
+        self.is_waiting(applied)
             && folder.check_parent(self.parent, &self.row_key).inspect_err(warn).is_ok()
     }
 
@@ -47,7 +51,7 @@ impl SeedWatch {
         }
         let (spent, mut ahead): (Vec<_>, Vec<_>) =
             folder.seeds(self.me.shard).into_iter().partition(|seed| seed.applied <= applied);
-        let is_waiting = applied < self.inherited && ahead.is_empty();
+        let is_waiting = self.is_waiting(applied) && ahead.is_empty();
         self.look_at = now + if is_waiting { LOOK_EVERY } else { LOOK_LATER };
         for error in spent.iter().filter_map(|seed| RocksStore::destroy(&seed.path).err()) {
             tracing::warn!(%error, "cannot delete a seed that is of no more use");

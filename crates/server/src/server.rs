@@ -261,7 +261,8 @@ impl Server {
             tracing::info!("stopping, as it was told to");
             return Ok(Some(Ending::Stopped));
         }
-        if self.wants_threads(PARTING, began) && !life.replica.is_retired() {
+        let awaits_seed = self.seed_watch.iter().any(|it| it.is_waiting(life.replica.applied()));
+        if self.wants_threads(PARTING, began) && !life.replica.is_retired() && !awaits_seed {
             let screen = life.replica.screen();
             let left = side_by_side(network, log, screen, |it| self.vote(it, life, governed))?;
             network.put_back(left);

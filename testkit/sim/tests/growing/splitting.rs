@@ -300,7 +300,7 @@ fn a_child_discards_a_store_of_its_parent_from_after_the_split() {
     let image = world.disk_image(victim).with_store_of(&world.disk_image(replica(0, 2)));
     world.roll_back(victim, &image);
     world.settle();
-    assert_eq!(world.count(victim, Event::FullCopy), 1);
+    assert_eq!(world.stored_row(victim, &key_in(&world, PARENT)), None);
 }
 
 #[test]
