@@ -27,6 +27,10 @@ pub fn open_key(charter: &Charter, shard: ShardId, name: &str) -> Key {
     key.expect("some group is in the shard")
 }
 
+fn decoys(charter: &Charter, member: MemberId) -> Vec<Key> {
+    charter.shards().map(|shard| open_key(charter, shard, &format!("decoy{}", member.0))).collect()
+}
+
 /// What is known of a target.
 #[derive(Clone)]
 pub struct Sighting {
@@ -60,7 +64,6 @@ impl Kit {
             read_at: Timestamp::default(),
             reading: None,
         };
-        let decoy = |shard| open_key(&charter, shard, &format!("decoy{}", member.0));
         Kit {
             besieged: charter.locate(&targets[0]).expect("the victim has a shard").shard,
             dice: ChaCha8Rng::seed_from_u64(seed),
@@ -68,7 +71,7 @@ impl Kit {
             volley: Volley::default(),
             session: Session::new(charter.clone(), seed),
             targets: targets.iter().map(unread).collect(),
-            decoys: charter.shards().map(decoy).collect(),
+            decoys: decoys(&charter, member),
             member,
             charter,
         }
@@ -139,6 +142,9 @@ impl Kit {
     pub fn step(&mut self, verifier: &mut Verifier) {
         let step = self.session.step(self.now, verifier);
         self.charter = self.session.charter().clone();
+        if self.decoys.len() < self.charter.shards().len() {
+            self.decoys = decoys(&self.charter, self.member);
+        }
         self.volley.requests.extend(step.requests);
         for (tag, done) in step.done {
             match self.targets.iter_mut().find(|target| target.reading == Some(tag)) {

@@ -87,7 +87,8 @@ impl Gang {
 }
 
 pub(super) enum Command {
-    Mistreat(Submission, Misbehaviour),
+    /// With the chain of charters that it was drafted under.
+    Mistreat(Submission, Misbehaviour, Arc<Charter>),
     Raid(Campaign),
 }
 
@@ -121,7 +122,7 @@ impl Driver {
                 readable = self.endpoint.readable() => readable?.clear_ready(),
                 () = tokio::time::sleep_until(wake) => {}
                 next = commands.recv() => match next {
-                    Some(command) => self.obey(command),
+                    Some(command) => self.obey(command)?,
                     None => return Ok(()),
                 },
             }
@@ -132,9 +133,10 @@ impl Driver {
         self.raiders.iter().map(Raider::next_wake).fold(self.hostile.next_wake(), Timestamp::min)
     }
 
-    fn obey(&mut self, command: Command) {
+    fn obey(&mut self, command: Command) -> Result<()> {
         match command {
-            Command::Mistreat(submission, how) => {
+            Command::Mistreat(submission, how, chain) => {
+                self.follow(chain)?;
                 self.note_attack(submission.header.id());
                 self.hostile.submit(submission, how, wall_clock());
             }
@@ -144,6 +146,17 @@ impl Driver {
                 self.raiders.push(Raider::new(charter, self.member, campaign, seed));
             }
         }
+        Ok(())
+    }
+
+    fn follow(&mut self, chain: Arc<Charter>) -> Result<()> {
+        let now = wall_clock();
+        self.endpoint.get_mut().govern(&chain, now, chain.shared_at(now), &mut Vec::new())?;
+        self.hostile.follow(&chain);
+        if chain.version() > self.verifier.charter().version() {
+            self.verifier.follow(chain);
+        }
+        Ok(())
     }
 
     fn step(&mut self) -> Result<()> {

@@ -165,7 +165,10 @@ impl Generator {
         match drafted {
             Ok(((), submission)) => {
                 self.note_doubt(&submission, reads);
-                self.hostile[&arrival.member].order(Command::Mistreat(submission, how)).await;
+                let chain = self.client(arrival.member).charter().clone();
+                self.hostile[&arrival.member]
+                    .order(Command::Mistreat(submission, how, chain))
+                    .await;
             }
             Err(_) => {
                 self.gang.note_misfire();
