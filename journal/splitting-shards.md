@@ -24,7 +24,20 @@ learners, pages between shards and a second agreement to cut over. So the child 
 - **After a second split, the child's pages at its seed's epoch had the first split's strays** (seeds 3000000000149, 264 and 350). Replicas
   that had swept differed from those that had not. Before its birth, a shard's rows are now its parent's.
 - A corrupt row that a split has given away is never repaired, since nothing reads it. The simulator's "corruption is not repaired" now leaves out such
-  rows. That is the only check that changed, and it is the same for a shard that was never split.
+  rows.
+- The auditor of bills expected a row of an index to name its record's present shard. It now expects the ancestor, and also that the row is written
+  in its record's part. These are the only checks that changed. Neither is weaker for a shard that was never split.
+
+## Measured
+
+`bench --shards 2 --members 24 --rate 300 --seconds 45 --liars mixed --hostile-percent 6 --faults split`, once, on 3 cores:
+
+| | |
+|---|---|
+| Moved keys paused for | 4.9 s |
+| Votes afterwards, as a share of the parent's before | parent 0.65, child 0.46 |
+| Of 13,429 calls | 181 were `unavailable`, and 100 more lacked an earlier stage of their claim. None was unknown |
+| Audit of 13,465 commits | clean |
 
 ## What is not cured
 

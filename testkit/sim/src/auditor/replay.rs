@@ -116,7 +116,7 @@ impl Auditor {
         self.check_charters();
         let committed: Vec<&Case> = self.cases().filter(|case| case.is_committed()).collect();
         committed.iter().for_each(|case| case.check_authority());
-        super::trade::check_trade(&committed);
+        super::trade::check_trade(&committed, self.charter.terms());
 
         // A reader comes after the writers of its own time.
         let writers = committed.iter().filter(|case| !self.is_repeat(case));

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledgerline_protocol::Write;
+use ledgerline_protocol::{Terms, Write};
 
 use super::Case;
 use crate::{CREDIT_LIMIT, trace};
@@ -16,10 +16,10 @@ struct Books {
 }
 
 /// Replays the committed transactions in their serial order.
-pub(super) fn check_trade(committed: &[&Case]) {
+pub(super) fn check_trade(committed: &[&Case], terms: &Terms) {
     let mut books = Books::default();
     for case in committed {
-        books.apply(case);
+        books.apply(case, terms);
         let stamp = trace::stamp(case.header.stamp());
         for (member, balance) in &books.purses {
             assert!(*balance >= -CREDIT_LIMIT, "{stamp} took the purse of {member} to {balance}");
@@ -30,11 +30,11 @@ pub(super) fn check_trade(committed: &[&Case]) {
 }
 
 impl Books {
-    fn apply(&mut self, case: &Case) {
+    fn apply(&mut self, case: &Case, terms: &Terms) {
         let (stamp, mut owed, mut moved) = (trace::stamp(case.header.stamp()), 0, 0);
         let writes =
-            case.parts.iter().flat_map(|(at, part)| part.writes().map(move |it| (at.0, it)));
-        for (shard, (key, write)) in writes {
+            || case.parts.iter().flat_map(|(at, part)| part.writes().map(move |it| (at.0, it)));
+        for (shard, (key, write)) in writes() {
             match (key.as_str().split_once('/').unwrap_or_default(), write) {
                 (("purse", member), Write::Add(amount)) => {
                     *self.purses.entry(member.into()).or_default() += i128::from(*amount);
@@ -48,7 +48,13 @@ impl Books {
                         panic!("{stamp} committed a malformed bill")
                     };
                     let length = char::from(b'A' + serial.len() as u8);
-                    let row = format!("{shard}/{payer}/{length}{serial}/{rest}");
+                    let splits = terms.splits.iter();
+                    let ancestor =
+                        splits.rfold(shard, |at, it| if it.child == at { it.parent } else { at });
+                    let row = format!("{ancestor}/{payer}/{length}{serial}/{rest}");
+                    let is_beside =
+                        writes().any(|(at, it)| at == shard && it.0.as_str().ends_with(&row));
+                    assert!(is_beside, "{stamp} put the row of {key} in another shard");
                     let [amount, serial] =
                         [amount, serial].map(|it| it.parse::<i128>().expect("a number"));
                     let before = self.bills.insert(rest.into(), (serial, row)).map_or(0, |it| it.0);
