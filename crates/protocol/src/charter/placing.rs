@@ -52,7 +52,7 @@ impl Charter {
             return Err(Violation::BadKey);
         }
         let ancestors = match (self.locate_prefix(prefix, None), table.region) {
-            (Ok(location), _) => vec![location.ancestor],
+            (Ok(location), _) => vec![self.ancestor_of(location.ancestor)],
             (_, Some(place)) if place < count => self.shards_in(segments.get(place))?.to_vec(),
             _ if table.everywhere => vec![ShardId(0)],
             (_, None) if table.origin != Origin::Index => self.founding_shards().to_vec(),

@@ -309,7 +309,9 @@ impl<'a> Inspection<'a> {
         if self.finding != Finding::Clear {
             return Ok(None);
         }
-        let found = ledger.confirm(scan, self.cx.owned(None), reach)?;
+        // A reader whose time is before a split has not asked the child.
+        let owned = self.cx.owned(Some(self.cx.charter.epoch_of(self.at)));
+        let found = ledger.confirm(scan, owned, reach)?;
         if found.is_none() {
             self.note(Finding::Stale);
         }

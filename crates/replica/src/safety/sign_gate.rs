@@ -192,8 +192,13 @@ impl Gate {
 
     /// Whether a store that has `applied` an epoch is too far behind the seals to serve from.
     pub fn is_behind(&self, applied: Epoch) -> bool {
-        applied < self.resume_at
-            || (self.is_catching_up && self.hard.sealed > applied + TOLERATED_LAG_EPOCHS)
+        let is_far = self.is_catching_up && self.hard.sealed > applied + TOLERATED_LAG_EPOCHS;
+        (applied < self.resume_at || is_far) && !self.lacks_only_its_parents_seals()
+    }
+
+    /// Such a child goes on saying no. It is fenced, and those seals hold no later change than its birth.
+    fn lacks_only_its_parents_seals(&self) -> bool {
+        self.awaited.is_some_and(|inherited| self.hard.sealed <= inherited)
     }
 
     pub fn hard_state(&self) -> &HardState {
@@ -240,7 +245,8 @@ impl Gate {
 
     /// Says whether a store that has `applied` an epoch has just let us begin to vote.
     pub fn run_from(&mut self, applied: Epoch) -> bool {
-        let begins = self.stage == Stage::Started && applied >= self.resume_at;
+        let begins = self.stage == Stage::Started
+            && (applied >= self.resume_at || self.lacks_only_its_parents_seals());
         if begins {
             self.stage = Stage::Running;
         }

@@ -8,8 +8,8 @@ use ledgerline_commit::Done;
 use ledgerline_protocol::{
     AuditQuery, Batch, Check, Draft, Epoch, FeedQuery, KeyRange, Kind, Message, PageQuery, Party,
     Peer, Phase, Place, Position, Query, ReceiptsQuery, ReplicaId, Request, Said, Scan, SealedIds,
-    Selection, ShardId, Stamp, StartNumber, Statement, Step, TableTerms, Target, Version, Walk,
-    Write, decode, encode, scan_version,
+    Selection, ShardId, Stamp, StartNumber, Statement, Step, TableTerms, Target, Terms, Version,
+    Walk, Write, decode, encode, scan_version,
 };
 use ledgerline_sim::{Fate, Setup, World, ms, raw, replica};
 
@@ -64,9 +64,13 @@ fn a_slow_clock_does_not_let_a_listing_miss_what_a_new_shard_has_saved() {
     assert_eq!((matches!(checked, Done::Checked(Ok(_))), is_committed), (false, false));
 }
 
+fn key_in(world: &World, shard: ShardId) -> String {
+    format!("rec/{}/k", world.group_in(shard, "g"))
+}
+
 /// What no honest party sends in a quiet run, about one `stamp` and its epoch.
 fn questions(world: &World, stamp: Stamp) -> Vec<Message> {
-    let (tag, epoch, key) = (1, world.charter().epoch_of(stamp.ts), "rec/r1/g/k");
+    let (tag, epoch, key) = (1, world.charter().epoch_of(stamp.ts), &*key_in(world, NEW));
     let read = |target, at| Request::Read { tag, query: Query { target, at }, full: true };
     let feed = FeedQuery {
         shard: NEW,
@@ -134,6 +138,15 @@ fn backdated(message: &[u8], late: std::ops::Range<u64>, early: u64) -> Vec<Mess
 
 #[test]
 fn no_message_about_an_earlier_time_stops_a_replica() {
+    backdate_messages(World::open_in);
+}
+
+#[test]
+fn no_message_about_an_earlier_time_stops_either_half_of_a_split() {
+    backdate_messages(|terms| World::split_in(terms, ShardId(0)));
+}
+
+fn backdate_messages(add_shard: fn(&mut Terms) -> ShardId) {
     let (mut world, liar) = (World::new(Setup::default()), replica(1, 0));
     // The last of each kind, for each shard.
     let heard = Rc::new(RefCell::new(BTreeMap::new()));
@@ -146,7 +159,7 @@ fn no_message_about_an_earlier_time_stops_a_replica() {
     });
     world.run_for(ms(300_000));
     let old = write(&mut world, "rec/r0/g/k", "old").stamp();
-    let begins = change(&mut world, ms(200_000), World::open_in);
+    let begins = change(&mut world, ms(200_000), add_shard);
     world.run_for(ms(5_000));
     world.corrupt(liar);
     let (first, victims) = (world.charter().first_epoch(NEW), [replica(0, 1), replica(1, 1)]);
@@ -180,7 +193,7 @@ fn no_message_about_an_earlier_time_stops_a_replica() {
     attack(&mut world);
     assert!(world.now() < begins);
     run_to(&mut world, begins + OPENS_AFTER);
-    let writes = ["rec/r0/g/k", "rec/r1/g/k"].map(|key| (key.into(), Write::Delete)).into();
+    let writes = [ShardId(0), NEW].map(|it| (key_in(&world, it).into(), Write::Delete)).into();
     let across = world.build(AUTHOR, &Draft { writes, ..Draft::default() });
     world.commit(&across);
     world.run_for(ms(5_000));
@@ -188,6 +201,7 @@ fn no_message_about_an_earlier_time_stops_a_replica() {
     world.start(replica(1, 5));
     world.run_for(ms(5_000));
     attack(&mut world);
-    write(&mut world, "rec/r1/g/k", "after");
+    let key = key_in(&world, NEW);
+    write(&mut world, &key, "after");
     assert!(victims.iter().all(|it| world.phase(*it) == Some(Phase::Serving)));
 }

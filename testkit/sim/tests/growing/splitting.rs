@@ -1,14 +1,17 @@
 //! Splitting a shard.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use ledgerline_adversary::Misbehaviour;
 use ledgerline_commit::{Breadth, Done, Goal, ReadError};
 use ledgerline_protocol::{
     Answer, Check, Draft, Epoch, FeedQuery, Key, KeyRange, MemberId, Peer, Phase, Place, Query,
-    Refusal, ReplicaId, Reply, Row, Scan, ShardId, Statement, TableTerms, Target, Timestamp,
-    Timing, Version, Violation, Write, scan_version,
+    Refusal, ReplicaId, Reply, Request, Row, Scan, ShardId, Statement, TableTerms, Target,
+    Timestamp, Timing, Version, Violation, Write, scan_version,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Hardware, Rule, Setup, World, client, ms, replica};
+use ledgerline_sim::{Hardware, Rule, Setup, World, client, ms, raw, replica};
 
 use crate::{AUTHOR, assert_holds, change, run_to, write};
 
@@ -244,6 +247,118 @@ fn each_row_of_an_index_is_listed_by_one_shard_through_two_splits() {
         let listing = Draft { scans, ..Draft::default() };
         assert_eq!((world.check(AUTHOR, &listing), is_saved(&mut world, &listing)), (Ok(()), true));
     }
+}
+
+/// With 24 patients in one ward.
+fn ward() -> World {
+    let mut world =
+        World::new(Setup { tables: TableTerms::from_toml(STAYS).unwrap(), ..Setup::default() });
+    assert!((0..24).all(|it| is_saved(&mut world, &create(&format!("stay/a/p{it:02}")))));
+    world.run_until_sealed(world.now());
+    world
+}
+
+/// Whether `reader` has the parent's half of the ward confirmed as all of it, at its own time.
+fn takes_half_for_all(world: &mut World, reader: MemberId) -> bool {
+    let (scan, rows) = list(world, PARENT);
+    assert!((1..24).contains(&rows.len()));
+    let check = Check::new(world.clock_of(reader), Default::default(), vec![scan]);
+    let ticket = world.start_check(reader, check);
+    let Done::Checked(Ok(cleared)) = world.wait(ticket) else { return false };
+    world.chain_of(reader).placing_at(cleared.at).shards().len() == 1
+}
+
+#[test]
+fn a_slow_clock_does_not_let_a_listing_miss_the_childs_half() {
+    let (mut world, slow) = (ward(), MemberId(5));
+    let begins = split(&mut world);
+    world.inform(slow);
+    world.set_member_clock(slow, -700);
+    run_to(&mut world, begins + ms(100));
+    assert!(!takes_half_for_all(&mut world, slow));
+}
+
+#[test]
+fn a_client_that_lacks_the_link_does_not_take_the_parents_half_for_a_listing() {
+    let (mut world, stale) = (ward(), MemberId(5));
+    world.chain_of(stale);
+    world.drop_if(move |it| {
+        it.to == client(stale) && matches!(it.reply(), Some(Reply::Amendment(_)))
+    });
+    split(&mut world);
+    until_serving(&mut world, CHILD.replicas());
+    assert!(!takes_half_for_all(&mut world, stale));
+}
+
+#[test]
+fn a_feed_of_an_index_that_names_a_child_has_shards_to_ask() {
+    let mut world = ward();
+    split(&mut world);
+    assert!(!world.charter().scope("stay.by_ward/1").unwrap().shards.is_empty());
+}
+
+/// The child's liar shows its peers each of the parent's seals, as if they had fallen behind.
+#[test]
+fn a_parents_old_seals_do_not_keep_its_child_from_saying_no_or_from_starting() {
+    let (mut world, liar) = (filled(Setup::default()), replica(1, 0));
+    world.run_for(ms(100_000));
+    let begins = change(&mut world, ms(10_000), |terms| World::split_in(terms, PARENT));
+    world.corrupt(liar);
+    let [kept, moved] = [PARENT, CHILD].map(|it| key_in(&world, it));
+    let seal = Rc::new(RefCell::new(None));
+    let newest = seal.clone();
+    world.drop_if(move |it| {
+        if let Some(Reply::NewestSeal { seal: Some(seal), .. }) = it.reply() {
+            newest.replace(Some(seal.clone()));
+        }
+        false
+    });
+    let mut restarted = vec![replica(1, 4), replica(1, 5)];
+    while world.now() < begins {
+        world.send(raw(AUTHOR), replica(0, 1), Request::NewestSeal { tag: 1 });
+        world.run_until(|_| seal.borrow().is_some());
+        let seal = seal.take().unwrap();
+        liar.peers().for_each(|peer| world.send(liar, peer, Peer::Seal(*seal.clone())));
+        world.run_for(ms(250));
+        if world.now() > begins - ms(6_000) {
+            restarted.drain(..).for_each(|it| world.restart(it));
+        }
+    }
+    world.take_over(liar);
+    let reports = lose_reports(&mut world);
+    let mut across = create(&moved);
+    across.writes.insert(kept.as_str().into(), Write::Delete);
+    let stalled = world.build(MemberId(4), &across);
+    world.misbehave(&stalled, Misbehaviour::StallEarly);
+    world.run_for(ms(1_000));
+    write(&mut world, &kept, "meanwhile");
+    world.lift(reports);
+    until_serving(&mut world, CHILD.replicas());
+    assert!(world.now() < begins + ms(10_000));
+    assert_holds(&mut world, &moved, "old");
+    write_all(&mut world, "new");
+    world.settle();
+}
+
+#[test]
+fn a_seat_that_goes_back_to_before_its_seed_shows_nothing_stale() {
+    let (mut world, seats) = (filled(Setup::default()), [replica(0, 2), replica(1, 2)]);
+    world.run_for(ms(20_000));
+    let before_the_link = world.disk_image(seats[0]);
+    split(&mut world);
+    let before_the_seed = world.disk_image(seats[1]);
+    until_serving(&mut world, CHILD.replicas());
+    for liar in [replica(0, 0), replica(1, 0)] {
+        world.lie(liar, "mixed".parse().unwrap());
+    }
+    write_all(&mut world, "new");
+    world.roll_back(seats[0], &before_the_link);
+    world.roll_back(seats[1], &before_the_seed);
+    seats.into_iter().for_each(|it| world.start(it));
+    world.run_until(|world| seats.iter().all(|it| world.health(*it).ready));
+    [replica(0, 3), replica(1, 3)].into_iter().for_each(|it| world.crash(it));
+    keys().for_each(|key| assert_holds(&mut world, &key, "new"));
+    world.settle();
 }
 
 #[test]
