@@ -23,6 +23,9 @@ learners, pages between shards and a second agreement to cut over. So the child 
 
 - **After a second split, the child's pages at its seed's epoch had the first split's strays** (seeds 3000000000149, 264 and 350). Replicas
   that had swept differed from those that had not. Before its birth, a shard's rows are now its parent's.
+- **Both halves could wait for each other for good** (seeds 3000000004885, 5622 and 6850). A parent left its seed only when it could report on the
+  child's first epoch. That held a transaction which needed the child's no, and a child that had seen the parent's seals gave none without a seed.
+  Now the seed is left as soon as the epoch before is applied, and such a child goes on saying no.
 - A corrupt row that a split has given away is never repaired, since nothing reads it. The simulator's "corruption is not repaired" now leaves out such
   rows.
 - The auditor of bills expected a row of an index to name its record's present shard. It now expects the ancestor, and also that the row is written

@@ -127,7 +127,8 @@ impl Epochs {
     pub fn report(&mut self, cx: &mut Context, table: &mut Table) {
         let epoch = cx.ledger.applied() + 1;
         let is_ours = epoch >= cx.charter.first_epoch(cx.me.shard);
-        if !(is_ours && self.may_report(cx, table, epoch) && cx.poll_seeds_before(epoch)) {
+        // The seed comes first, since the epoch may hold a transaction that waits for the child.
+        if !(is_ours && cx.poll_seeds_before(epoch) && self.may_report(cx, table, epoch)) {
             return self.early.cut_one(cx, table);
         }
         let report = self.own_report(cx, table);

@@ -134,6 +134,24 @@ fn a_child_without_its_seed_says_no_and_holds_up_no_one() {
 }
 
 #[test]
+fn a_seed_waits_for_no_transaction_that_waits_for_the_child() {
+    let mut world = filled(Setup::default());
+    let begins = split(&mut world);
+    let [kept, moved] = [PARENT, CHILD].map(|it| key_in(&world, it));
+    run_to(&mut world, begins + ms(100));
+    CHILD.replicas().skip(3).for_each(|it| world.kill(it));
+    let mut across = create(&moved);
+    across.writes.insert(kept.as_str().into(), Write::Delete);
+    let stalled = world.build(MemberId(4), &across);
+    world.misbehave(&stalled, Misbehaviour::StallEarly);
+    world.run_for(ms(8_000));
+    let inherited = world.charter().first_epoch(CHILD) - 1;
+    assert_eq!([0, 1].map(|shard| world.health(replica(shard, 0)).applied), [inherited; 2]);
+    CHILD.replicas().skip(3).for_each(|it| world.start(it));
+    world.settle();
+}
+
+#[test]
 fn a_client_that_lacks_the_link_can_neither_read_confirm_nor_write_a_moved_key() {
     let (mut world, stale) = (filled(Setup::default()), MemberId(5));
     let founding = world.chain_of(stale);
