@@ -50,3 +50,14 @@ learners, pages between shards and a second agreement to cut over. So the child 
   single group of many gigabytes slows the page that spans it.
 - The collection of dead documents is not suspended. A disk that fills abstains, as any does.
 - The systemd drop-in in the runbook is not run by any test.
+
+## What remains before this can be merged
+
+1. Build it, and run `make test`. It has not been compiled since its last rebase, and most of the CLI's tests have never run on it.
+2. Run `ledgerline-planted births: splits:`. The author ran none of those rows.
+3. Run 10,000 seeds from 3000000000000 and 3500000000000. Since the last mend 2,800 have passed. The deadlock had shown in only 3 of 8,000.
+4. Run `--faults split` at the main job's size, and count failed calls apart for keys that did not move. The figures above are from before
+   the seed was left earlier, and nothing has yet shown that only moved keys paused.
+5. Time `Charter::locate` before and after. That it is no slower is argued, not measured.
+6. Have the random simulator scan indexes. It does not, and so missed the wrong answer that [the check](splitting-check.md) found.
+7. Say in the runbook that an export of a parent from before the split has the child's keys too.
