@@ -30,8 +30,6 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Upgrading a released consortium to shard verdicts](verdicts-upgrade.md)
 - [Levels, and a retention period that can change](levels.md)
 - [Opening a region](opening-regions.md), and [an independent check of that and of bulk receipts](regions-check.md)
-- [Splitting a shard is built, and left out](splits-left-out.md)
-- [Splitting a shard](splitting-shards.md)
 - [Splitting a shard](splitting-shards.md), and [an independent check of it](splitting-check.md)
 - [Replicas keep outcomes, not evidence](outcomes-not-evidence.md)
 - [The store holds only what is sealed](sealed-store.md)

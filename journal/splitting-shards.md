@@ -61,3 +61,8 @@ learners, pages between shards and a second agreement to cut over. So the child 
 5. Time `Charter::locate` before and after. That it is no slower is argued, not measured.
 6. Have the random simulator scan indexes. It does not, and so missed the wrong answer that [the check](splitting-check.md) found.
 7. Say in the runbook that an export of a parent from before the split has the child's keys too.
+
+## Left out once
+
+In one small run, moved keys paused for 4.9 s, the halves carried 0.65 and 0.46 of the parent's parts, and the audit was clean. But that check found a wrong listing and two other faults, and 3 of 8,000 seeds left a parent and its child waiting
+for each other. All four are mended there. Since then only 2,800 seeds have run, and no planted bug has. That is too little for a change to the read path and the sign gate.
