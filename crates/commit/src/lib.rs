@@ -21,6 +21,7 @@ mod context;
 mod done;
 mod health;
 mod lookup;
+pub mod ov;
 mod read;
 mod session;
 mod task;
