@@ -21,7 +21,6 @@ mod context;
 mod done;
 mod health;
 mod lookup;
-pub mod ov;
 mod read;
 mod session;
 mod task;

@@ -54,7 +54,6 @@ impl Machine {
     fn expire(&self) -> Done {
         match self {
             Machine::Coordinator(coordinator) => {
-                coordinator.trace();
                 Done::Unknown { header: coordinator.header().clone() }
             }
             Machine::Read(read) => Done::Read(Err(read.expire())),

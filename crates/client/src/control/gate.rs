@@ -145,7 +145,7 @@ impl Gate {
         let drift = |it: Sample| now.since(it.at).div_f64(DISTANCE_DRIFT * self.limit.powi(2));
         let known = latest.map_or(FARTHEST, |it| it.distance + drift(it));
         let distance = known.min(FARTHEST).min(took);
-        let queueing = if trip == Trip::Commit || ledgerline_commit::ov::on('t') { COMMIT_QUEUEING } else { QUEUEING };
+        let queueing = if trip == Trip::Commit { COMMIT_QUEUEING } else { QUEUEING };
         let own = Sample { sent_at, at: now, took, distance, queueing };
         // One that a later request has overtaken was not in a queue, but waiting for a key or a silent replica.
         let sample = *latest.insert(latest.filter(|it| it.sent_at > sent_at).unwrap_or(own));

@@ -204,7 +204,7 @@ impl<T> Limit<T> {
 
     fn admit(&mut self, request: T, demand: Demand, now: Timestamp) {
         let (shards, left) = (demand.shards.iter().copied(), demand.decide_by.since(now));
-        if let Some(slow) = shards.clone().find(|it| self.shard(*it).gate.is_slower_than(left, now) || ledgerline_commit::ov::on('s') && demand.trip == Trip::Commit && self.shard(*it).is_overloaded(now) && left / 2 < demand.decide_by.since(demand.send_by))
+        if let Some(slow) = shards.clone().find(|it| self.shard(*it).gate.is_slower_than(left, now))
         {
             return self.ready.push_back((request, Err(Shed(slow))));
         }
@@ -274,23 +274,6 @@ impl<T> Limit<T> {
     /// callers are in taking their results. It counts as a queue, since their threads can be overloaded too.
     pub fn finish(&mut self, permit: Permit, done: Option<&Done>, lag: Duration, now: Timestamp) {
         use Reason::{Abandoned, Closed, Throttled};
-        use ledgerline_commit::ov;
-        let took = now.since(permit.sent_at).as_millis() as u64;
-        let (count, time) = match done {
-            Some(Done::Read(Ok(_))) => ("read", "ms_read"),
-            Some(Done::Committed { held_up: false, .. }) => ("commit", "ms_commit"),
-            Some(Done::Committed { fast: true, .. }) => ("held", "ms_held"),
-            Some(Done::Committed { .. }) => ("slow", "ms_slow"),
-            Some(Done::Aborted { reason: None, .. }) => ("abnone", "ms_abnone"),
-            Some(Done::Aborted { reason: Some(Throttled | Closed | Abandoned), .. }) => ("ablate", "ms_ablate"),
-            Some(Done::Aborted { .. }) => ("abrace", "ms_abrace"),
-            Some(Done::Unknown { .. }) => ("unknown", "ms_unknown"),
-            _ => ("other", "ms_other"),
-        };
-        ov::add(count, 1);
-        ov::add(time, took);
-        ov::max("maxlag", lag.as_millis() as u64);
-        ov::dump(|| "client -".into());
         for (shard, weight) in permit.weights {
             let gate = &mut self.shard(shard).gate;
             let mut time = |took| gate.time(permit.trip, took + lag, permit.sent_at, now);

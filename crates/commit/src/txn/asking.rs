@@ -94,7 +94,7 @@ impl Coordinator {
             let part = participant.part.clone().filter(|part| match heard.refusal {
                 _ if !may_lack_part => false,
                 Some(_) => context.now < self.grace_ends,
-                None => part.bytes() <= RESENT_PART_BYTES && !(crate::ov::on('d') && !heard.lacks && context.health.is_busy(replica, context.now)),
+                None => part.bytes() <= RESENT_PART_BYTES,
             });
             let header = self.header.clone();
             match part {

@@ -80,18 +80,6 @@ impl Coordinator {
         }
     }
 
-    pub fn trace(&self) {
-        let Some(started) = self.started.filter(|_| self.is_author) else { return };
-        let mut text = format!("UNKNOWN had={:?} retries={} outcome={:?}", self.deadline.since(started), self.retries, self.outcome.map(Ground::decision));
-        for it in &self.participants {
-            text += &format!(" | {:?} {:?}", it.shard(), it.tally.seeming_verdict());
-            for heard in &it.seats {
-                text += &format!(" [{:?} {:?} {} {:?}]", heard.acked_at.map(|at| at.since(started).as_millis()), heard.refusal, heard.is_blocked, heard.reasons.0.len());
-            }
-        }
-        crate::ov::line(text);
-    }
-
     pub fn header(&self) -> &Header {
         &self.header
     }
@@ -215,7 +203,7 @@ impl Coordinator {
             self.header.shards().any(|shard| context.health.unreachable_at(shard) >= self.started);
         let held_up = !fast || met_outage || self.participants.iter().any(|it| it.is_obstructed());
         let wait = |it: &Participant| Some((it.shard(), it.wait_for_acks(self.started?)?));
-        let waits = self.participants.iter().filter(|it| !held_up || crate::ov::on('g') && !met_outage && !it.is_obstructed()).filter_map(wait).collect();
+        let waits = self.participants.iter().filter(|_| !held_up).filter_map(wait).collect();
         Done::Committed { proof, fast, held_up, waits }
     }
 

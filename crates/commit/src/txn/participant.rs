@@ -25,8 +25,6 @@ pub(super) struct Heard {
     pub is_not_ready: bool,
     /// It has the part, and was waiting for another transaction.
     pub is_blocked: bool,
-    /// It has said that the part never came.
-    pub lacks: bool,
     /// It held the part when it acked, whatever it had refused before.
     pub is_holding: bool,
 }
@@ -80,7 +78,6 @@ impl Participant {
                 self.tally.offer_receipt(from.seat, receipt, context.verifier);
             }
             Reply::Blocked { .. } => heard.is_blocked = true,
-            Reply::Lacks { .. } => heard.lacks = true,
             Reply::Refused { refusal, .. } => {
                 heard.is_not_ready |= refusal == Refusal::NotReady;
                 if heard.acked_at.is_none() {

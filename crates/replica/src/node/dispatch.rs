@@ -5,7 +5,6 @@ use ledgerline_protocol::{
     Subject, Tag, Verified,
 };
 
-use ledgerline_commit::ov;
 use super::Replica;
 use crate::admit::{SHIFTS_WAITED, Work};
 use crate::agree::equivocation;
@@ -24,9 +23,7 @@ impl<S: Store> Replica<S> {
         for old_key in self.lifecycle.overstaying(&self.cx) {
             inbox.retain(|(from, _)| *from != old_key.into());
         }
-        let t = &mut std::time::Instant::now();
         let batches = self.take_batches(&mut inbox);
-        ov::lap("t_hear", t);
         self.table.warm_for(&self.cx, inbox.iter().map(|(_, message)| message));
         self.prefetcher.exchange(&mut self.cx, &mut inbox);
         self.cx.effects.expect(inbox.len());
@@ -34,38 +31,10 @@ impl<S: Store> Replica<S> {
             self.take_latest_beacons(&mut inbox);
         }
         self.drop_outdated();
-        ov::lap("t_pre", t);
         let mut arrived = inbox.drain(..).map(|(from, message)| (from.party(), (from, message)));
         while let Some((from, message)) = self.cx.next_job(&mut self.messages, &mut arrived) {
-            let name = match &message {
-                Message::Request(Request::Prepare { header, .. }) => {
-                    let age = self.cx.clock.since(header.ts()).as_millis();
-                    if age > 1000 { "prep1s" } else if age > 300 { "prep300" } else { "prep" }
-                }
-                Message::Request(Request::Read { .. }) => "read",
-                Message::Request(Request::Inquire { .. }) => "inq",
-                Message::Request(Request::Decide { .. }) => "decide",
-                Message::Request(Request::DecideRelayed { .. }) => "relayed",
-                Message::Request(_) => "req",
-                Message::Reply(_) => "reply",
-                Message::Peer(it) => match **it {
-                    Peer::Fetch { .. } => "fetch",
-                    Peer::Part { .. } => "part",
-                    Peer::Show { .. } => "show",
-                    Peer::Outcome { .. } => "outcome",
-                    Peer::WantEntries { .. } | Peer::WantHandOver { .. } => "give",
-                    Peer::Entries(_) => "entries",
-                    Peer::WantPage { .. } => "wantpage",
-                    _ => "peer",
-                },
-            };
-            ov::add(name, 1);
-            let is_start = matches!(name, "give" | "entries");
-            if is_start { ov::lap("t_msg", t); }
             self.meter_forgeries(from, message);
-            if is_start { ov::lap("t_hand", t); }
         }
-        ov::lap("t_msg", t);
         drop(arrived);
         self.inbox = inbox;
         // After the parts, so that a peer seldom has to pay for naming one.
@@ -74,7 +43,6 @@ impl<S: Store> Replica<S> {
         for (peer, batch) in batches {
             self.agreement.hear(&mut self.cx, &mut self.table, peer, batch);
         }
-        ov::lap("t_hear", t);
     }
 
     /// Keeps our lease by all that peers have sent, and verifies their batches. Those have budgets of their own, and are never

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use ledgerline_protocol::{Address, Charter, Epoch, Health, Message, Phase, Timestamp};
 
-use ledgerline_commit::ov;
 use crate::admit::Scheduler;
 use crate::agree::{Agreement, equivocation};
 use crate::context::{Context, Finding, Screen, Screened};
@@ -94,7 +93,6 @@ impl<S: Store> Replica<S> {
         let messages = self.inbox.len();
         self.messages
             .make_up_for(self.cx.meter.read_stopwatch().saturating_sub(self.last_tick_ended));
-        let began = std::time::Instant::now();
         self.handle_inbox();
         self.cx.screened = Screened::default();
         self.beat();
@@ -114,28 +112,16 @@ impl<S: Store> Replica<S> {
             self.cx.effects.sync_log();
         }
         self.last_tick_ended = self.cx.meter.read_stopwatch();
-        ov::add("ticks", 1);
-        ov::add("t_all", began.elapsed().as_micros() as u64);
-        ov::max("maxtick", began.elapsed().as_millis() as u64);
-        ov::dump(|| {
-            let h = self.health();
-            let lag = self.cx.now.since(self.cx.charter.end_of(h.applied)).as_millis();
-            let events = h.events.iter().filter(|it| it.1 > 0).map(|(k, v)| format!(" e_{k}={v}"));
-            format!("{} {:?} lag={lag} und={} wait={}", self.cx.me, h.phase, h.undecided, self.cx.wait().as_millis()) + &String::from_iter(events)
-        });
         self.end_tick()
     }
 
     /// The order matters. Each group acts on all that the groups before it have brought about.
     fn work(&mut self, messages: usize) -> Result<(), StoreError> {
-        let t = &mut std::time::Instant::now();
         // Verdicts and outcomes, which release locks.
         self.agreement.step(&mut self.cx, &mut self.table);
         self.resolver.step(&mut self.cx, &mut self.table);
-        ov::lap("t_agree", t);
         self.fire_timers();
         self.step_finishers();
-        ov::lap("t_fin", t);
         // Links arrive just above. Nothing that is signed under a longer chain than ours has counted so far.
         self.cx.levels.require(self.cx.charter.level())?;
 
@@ -146,24 +132,19 @@ impl<S: Store> Replica<S> {
         if epochs.apply_for(cx, table, messages) {
             syncer.cancel_catch_up(cx);
         }
-        ov::lap("t_apply", t);
         if lifecycle.has_probed() {
             syncer.catch_up(cx, table, epochs);
         }
-        ov::lap("t_copy", t);
         lifecycle.step(cx, table, resolver, epochs);
         lifecycle.prove_change(cx, table, resolver);
 
         self.settle();
-        ov::lap("t_vote", t);
 
         // What has to wait until all else is settled.
         let Replica { cx, table, epochs, syncer, .. } = self;
         epochs.announce_changes(cx);
         epochs.report(cx, table);
-        ov::lap("t_report", t);
         table.spill(cx);
-        ov::lap("t_spill", t);
         if !cx.is_starting() {
             syncer.scrub(cx);
             syncer.sweep(cx);

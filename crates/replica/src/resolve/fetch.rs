@@ -109,7 +109,6 @@ impl Resolver {
             let is_overdue =
                 entry.wants_part || cx.clock > entry.stamp.ts + cx.policy.timeouts.urgent() * 2;
             let delay = if is_overdue { Duration::ZERO } else { cx.policy.timeouts.urgent() / 2 };
-            let delay = if ledgerline_commit::ov::on('l') && !entry.wants_part { (entry.stamp.ts + Duration::from_millis(1500)).since(cx.clock) } else { delay };
             cx.timers.set(entry.stamp, Timer::Fetch, cx.now + delay);
         }
     }
@@ -138,7 +137,7 @@ impl Resolver {
             }
         }
         fetch.attempts += 1;
-        cx.timers.set(stamp, Timer::Fetch, cx.now + LONGEST_RETRY.min((RETRY_STEP * fetch.attempts).max(if ledgerline_commit::ov::on('r') { cx.policy.timeouts.urgent() } else { Duration::ZERO })));
+        cx.timers.set(stamp, Timer::Fetch, cx.now + LONGEST_RETRY.min(RETRY_STEP * fetch.attempts));
     }
 
     pub fn on_outcome(

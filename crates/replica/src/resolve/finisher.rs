@@ -184,20 +184,6 @@ impl Resolver {
             }
             return cx.timers.set(stamp, Timer::Finish, stalls_at);
         }
-        if has_verdict
-            && (ledgerline_commit::ov::on('p') && entry.talk.voted_yes_at.is_none() || ledgerline_commit::ov::on('P'))
-            && !std::mem::replace(&mut entry.pending.has_asked_peers, true)
-        {
-            cx.timers.set(stamp, Timer::Finish, cx.now + cx.wait().max(cx.policy.timeouts.idle(0)));
-            return self.fetch(cx, table, stamp);
-        }
-        ledgerline_commit::ov::add(match (has_verdict, entry.talk.voted_yes_at.is_some(), cx.now.since(entry.pending.usage.prepared_at().unwrap_or_default()).as_millis() < 500) {
-            (false, ..) => "f_noverdict",
-            (_, true, true) => "f_voted_urgent",
-            (_, true, false) => "f_voted_idle",
-            (_, false, true) => "f_unvoted_urgent",
-            (_, false, false) => "f_unvoted_idle",
-        }, 1);
         let header = entry.header().clone();
         let deadline = cx.policy.finisher_deadline(&entry.pending.usage, cx.now);
         let stuck_at = cx.policy.stuck_at(&entry.pending.usage, cx.now);

@@ -41,11 +41,6 @@ pub(crate) fn on_prepare(
     part: Arc<Part>,
 ) -> Result<(), Refusal> {
     let handle = vote::on_prepare(cx, table, from, header, part)?;
-    if ledgerline_commit::ov::on('v') && table[handle].talk.asked_at.is_none() && table[handle].state().verdict() == Some(0) && table[handle].talk.said() == Some(crate::safety::rounds::Claim::Ack(0)) && cx.may_speak_of(header.stamp()) {
-        table[handle].talk.asked_at = Some(cx.now);
-        cx.effects.reply_ack(from, header, 0, Default::default(), true);
-        return Ok(());
-    }
     answer(cx, table, handle, from);
     Ok(())
 }
