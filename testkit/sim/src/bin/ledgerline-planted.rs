@@ -1,17 +1,22 @@
 //! Plants each bug of `testkit/sim/planted` in a scratch copy, and checks that it is caught.
+//!
+//! A bug is caught if its check fails in that copy, and passes in a control that lacks only the bug.
 
+use std::collections::BTreeMap;
 use std::fs;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
-use std::process::{Command, ExitCode, Output};
+use std::process::{Command, ExitCode};
 use std::sync::Mutex;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Parser;
 use ledgerline_sim::planted::{self, Bug, repository};
-use ledgerline_sim::random;
 
 /// All that a build needs.
-const SOURCES: [&str; 5] = ["Cargo.toml", "Cargo.lock", "crates", "python", "testkit"];
+const SOURCES: [&str; 6] = [".cargo", "Cargo.toml", "Cargo.lock", "crates", "python", "testkit"];
+
+const SIMULATOR: [&str; 2] = ["--bin", "ledgerline-sim"];
 
 /// Of the first line of a violation, so many characters are shown.
 const VIOLATION_CHARACTERS: usize = 110;
@@ -27,9 +32,12 @@ struct Options {
     /// How many seeds the random simulator gets to catch each.
     #[arg(long, default_value_t = 20_000)]
     seeds: u64,
-    /// How many copies to work on at once. Each is built once, under target/planted.
-    #[arg(long, default_value_t = 1)]
-    jobs: usize,
+    /// How many copies to work on at once.
+    #[arg(long, default_value = "4")]
+    jobs: NonZeroUsize,
+    /// Where the copies and their builds are kept. The next run reuses them.
+    #[arg(long, default_value_os_t = repository().join("target/planted"))]
+    scratch: PathBuf,
 }
 
 fn main() -> Result<ExitCode> {
@@ -39,103 +47,175 @@ fn main() -> Result<ExitCode> {
     bugs.retain(|bug| options.names.is_empty() || is_named(bug));
     bugs.retain(|bug| !options.random || bug.test.is_none());
     ensure!(!bugs.is_empty(), "there is no such bug");
+    // Taking one bug out and putting the next in then rebuilds the same code.
+    bugs.sort_by(|one, other| one.file.cmp(&other.file));
+    let trials = bugs.iter().map(|bug| Trial::of(bug, options.seeds));
+    let trials = trials.collect::<Result<Vec<_>>>()?;
+
+    let control = Scratch(options.scratch.join("control"));
+    control.restore(repository())?;
+    control.build(SIMULATOR)?;
+    let copies = (0..options.jobs.get()).map(|job| control.fork(&job.to_string()));
+    let copies = copies.collect::<Result<Vec<_>>>()?;
 
     println!("| planted bug | caught by | how |\n|---|---|---|");
-    let queue = Mutex::new(bugs.iter());
+    let queue = Mutex::new(trials.iter());
     let next = || queue.lock().expect("no worker panics").next();
-    let work = |job: usize| {
-        let scratch = Scratch(repository().join(format!("target/planted/{job}")));
-        let missed = std::iter::from_fn(next).filter(|bug| {
-            let caught = scratch.try_to_catch(bug, options.seeds);
+    let work = |copy: &Scratch| {
+        let missed = std::iter::from_fn(next).filter(|trial| {
+            let caught = trial.run(copy, &control);
             match &caught {
-                Ok((by, how)) => println!("| {} | {by} | {how} |", bug.name),
-                Err(error) => println!("| {} | **nothing** | {error:#} |", bug.name),
+                Ok((by, how)) => println!("| {} | {by} | {} |", trial.name, brief(how)),
+                Err(error) => println!("| {} | **nothing** | {error:#} |", trial.name),
             }
             caught.is_err()
         });
         missed.count()
     };
     let missed: usize = std::thread::scope(|scope| {
-        let workers: Vec<_> = (0..options.jobs).map(|job| scope.spawn(move || work(job))).collect();
+        let workers: Vec<_> = copies.iter().map(|copy| scope.spawn(move || work(copy))).collect();
         workers.into_iter().map(|worker| worker.join().expect("no worker panics")).sum()
     });
     println!("\n{} of {} were caught.", bugs.len() - missed, bugs.len());
     Ok(if missed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
+/// All that one bug needs from the repository, which may thus be edited during a run.
+struct Trial<'a> {
+    name: &'a str,
+    files: BTreeMap<&'a Path, String>,
+    check: Check<'a>,
+}
+
+enum Check<'a> {
+    Test { binary: String, test: &'a str },
+    Seeds(u64),
+}
+
+impl<'a> Trial<'a> {
+    fn of(bug: &'a Bug, seeds: u64) -> Result<Self> {
+        let check = match &bug.test {
+            Some(test) => Check::Test { binary: binary_with(test)?, test },
+            None => Check::Seeds(seeds),
+        };
+        Ok(Self { name: &bug.name, files: bug.planted()?, check })
+    }
+
+    /// Says what caught the bug, and with which words.
+    fn run(&self, copy: &Scratch, control: &Scratch) -> Result<(String, String)> {
+        copy.restore(&control.0)?;
+        for (file, text) in &self.files {
+            fs::write(copy.0.join(file), text)?;
+        }
+        let (by, violation, in_control) = match &self.check {
+            Check::Test { binary, test } => {
+                let failure = copy.run_test(binary, test)?;
+                let violation = failure.with_context(|| format!("`{test}` does not fail"))?;
+                (format!("`{test}`"), violation, control.run_test(binary, test)?)
+            }
+            Check::Seeds(seeds) => {
+                let failure = copy.simulate(0, *seeds)?;
+                let (seed, violation) = failure.with_context(|| format!("{seeds} seeds pass"))?;
+                (format!("seed {seed}"), violation, control.simulate(seed, 1)?.map(|it| it.1))
+            }
+        };
+        match in_control {
+            Some(violation) => bail!("{by} fails without it too: {}", brief(&violation)),
+            None => Ok((by, violation)),
+        }
+    }
+}
+
+/// A copy of the source, with a build of its own.
 struct Scratch(PathBuf);
 
 impl Scratch {
-    /// Says what caught the bug, and with which words.
-    fn try_to_catch(&self, bug: &Bug, seeds: u64) -> Result<(String, String)> {
-        SOURCES.iter().try_for_each(|source| self.restore(Path::new(source)))?;
-        for (file, text) in bug.planted()? {
-            fs::write(self.0.join(file), text)?;
+    /// A copy beside this one. A new one starts with our build, so dependencies compile only once.
+    fn fork(&self, name: &str) -> Result<Self> {
+        let path = self.0.with_file_name(name);
+        if !path.exists() {
+            // Cargo goes by the times of files, which `fs::copy` does not keep.
+            let status = Command::new("cp").arg("-a").args([&self.0, &path]).status()?;
+            ensure!(status.success(), "could not make {}", path.display());
         }
-        match &bug.test {
-            Some(test) => self.run_test(test),
-            None => self.simulate(seeds),
-        }
+        Ok(Self(path))
     }
 
-    /// Rewrites only the files that differ, so that the build redoes only what it must.
-    fn restore(&self, path: &Path) -> Result<()> {
-        let (original, copy) = (repository().join(path), self.0.join(path));
-        if original.is_dir() {
-            fs::create_dir_all(&copy)?;
-            for entry in fs::read_dir(&copy)? {
-                let name = entry?.file_name();
-                if !original.join(&name).exists() {
-                    let gone = copy.join(name);
-                    fs::remove_file(&gone).or_else(|_| fs::remove_dir_all(&gone))?;
-                }
-            }
-            let mut entries = fs::read_dir(original)?;
-            return entries.try_for_each(|entry| self.restore(&path.join(entry?.file_name())));
-        }
-        let contents = fs::read(original)?;
-        if fs::read(&copy).ok().as_ref() != Some(&contents) {
-            fs::create_dir_all(&self.0)?;
-            fs::write(copy, contents)?;
-        }
+    fn restore(&self, original: &Path) -> Result<()> {
+        fs::create_dir_all(&self.0)?;
+        SOURCES.iter().try_for_each(|source| mirror(&original.join(source), &self.0.join(source)))
+    }
+
+    fn cargo(&self, subcommand: &str, target: [&str; 2]) -> Command {
+        let mut cargo = Command::new(env!("CARGO"));
+        cargo.args([subcommand, "--quiet", "--locked", "--profile", "planted"]);
+        cargo.args(["--target-dir", "target", "--package", "ledgerline-sim"]).args(target);
+        cargo.current_dir(&self.0);
+        cargo
+    }
+
+    fn build(&self, target: [&str; 2]) -> Result<()> {
+        let output = self.cargo("build", target).output()?;
+        let errors = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "it does not compile:\n{errors}");
         Ok(())
     }
 
-    fn cargo(&self, subcommand: &str, arguments: &[&str]) -> Result<Output> {
-        let output = Command::new(env!("CARGO"))
-            .args([subcommand, "--quiet", "--release", "--package", "ledgerline-sim"])
-            .args(arguments)
-            .current_dir(&self.0)
-            .env("CARGO_TARGET_DIR", self.0.join("target"))
-            .env("CARGO_INCREMENTAL", "1")
-            .output()?;
-        let errors = String::from_utf8_lossy(&output.stderr);
-        ensure!(!errors.contains("could not compile"), "it does not compile:\n{errors}");
-        Ok(output)
-    }
-
-    fn simulate(&self, seeds: u64) -> Result<(String, String)> {
-        let arguments = ["--bin", "ledgerline-sim", "--", "--seeds", &seeds.to_string()];
-        let output = String::from_utf8(self.cargo("run", &arguments)?.stdout)?;
-        let Some((seed, violation)) = output.lines().find_map(|line| line.split_once(" FAILED: "))
-        else {
-            bail!("no violation in {seeds} seeds");
-        };
-        let number = seed.trim_start_matches("seed ").parse()?;
-        let control = random::sweep(number..number + 1, 1, 1, |_| {});
-        ensure!(control.failures.is_empty(), "{seed} fails without it too: {}", brief(violation));
-        Ok((seed.to_owned(), brief(violation)))
-    }
-
-    fn run_test(&self, test: &str) -> Result<(String, String)> {
-        let output = self.cargo("test", &["--test", &binary_with(test)?, "--", test])?;
-        let output = String::from_utf8(output.stdout)?;
-        let mut report = output.lines().skip_while(|line| !line.contains("panicked at"));
-        match report.nth(1) {
-            Some(violation) => Ok((format!("`{test}`"), brief(violation))),
-            None => bail!("`{test}` does not fail"),
+    /// The first of so many seeds that fails, and its violation.
+    fn simulate(&self, from: u64, seeds: u64) -> Result<Option<(u64, String)>> {
+        self.build(SIMULATOR)?;
+        let arguments = ["--", "--from", &from.to_string(), "--seeds", &seeds.to_string()];
+        let output = self.cargo("run", SIMULATOR).args(arguments).output()?;
+        let report = String::from_utf8_lossy(&output.stdout);
+        match report.lines().find_map(|line| line.strip_prefix("seed ")?.split_once(" FAILED: ")) {
+            Some((seed, violation)) => Ok(Some((seed.parse()?, violation.to_owned()))),
+            None if report.contains(" and 0 failed") => Ok(None),
+            None => bail!("the simulator gave no result: {}", output.status),
         }
     }
+
+    /// The words that the test fails with, if it does.
+    fn run_test(&self, binary: &str, test: &str) -> Result<Option<String>> {
+        let target = ["--test", binary];
+        self.build(target)?;
+        let only_it = ["--", test, "--skip", &format!("{test}_")];
+        let output = self.cargo("test", target).args(only_it).output()?;
+        failure_in(&String::from_utf8_lossy(&output.stdout)).with_context(|| format!("`{test}`"))
+    }
+}
+
+/// Rewrites only the files that differ, so that the build redoes only what it must.
+fn mirror(original: &Path, copy: &Path) -> Result<()> {
+    if !original.is_dir() {
+        let contents = fs::read(original)?;
+        if fs::read(copy).ok().as_ref() != Some(&contents) {
+            fs::write(copy, contents)?;
+        }
+        return Ok(());
+    }
+    fs::create_dir_all(copy)?;
+    for entry in fs::read_dir(copy)? {
+        let name = entry?.file_name();
+        if !original.join(&name).exists() {
+            let gone = copy.join(name);
+            fs::remove_file(&gone).or_else(|_| fs::remove_dir_all(&gone))?;
+        }
+    }
+    fs::read_dir(original)?.try_for_each(|entry| {
+        let name = entry?.file_name();
+        mirror(&original.join(&name), &copy.join(name))
+    })
+}
+
+/// Reads a test binary's report. Exactly one test must have run to its end.
+fn failure_in(report: &str) -> Result<Option<String>> {
+    if report.contains("test result: ok. 1 passed;") {
+        return Ok(None);
+    }
+    let has_failed = report.contains("test result: FAILED. 0 passed; 1 failed;");
+    ensure!(has_failed, "it was killed, is ignored, or is part of another test's name");
+    let mut panic = report.lines().skip_while(|line| !line.contains("panicked at"));
+    Ok(Some(panic.nth(1).context("it fails without a panic")?.to_owned()))
 }
 
 /// The test binary that holds `test`. To build them all would take most of the time.
@@ -159,4 +239,19 @@ fn holds(path: &Path, text: &str) -> Result<bool> {
 fn brief(violation: &str) -> String {
     let violation = violation.trim_start_matches("assertion `left == right` failed: ");
     violation.replace('|', "/").chars().take(VIOLATION_CHARACTERS).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::failure_in;
+
+    #[test]
+    fn only_one_test_that_ran_to_its_end_gives_a_result() {
+        let read = |end| failure_in(&format!("thread 't' panicked at t.rs:1:1:\ntwo seals\n{end}"));
+        assert_eq!(read("test result: ok. 1 passed; 0 failed;").unwrap(), None);
+        assert_eq!(read("test result: FAILED. 0 passed; 1 failed;").unwrap().unwrap(), "two seals");
+        assert!(read("test result: ok. 0 passed; 0 failed; 1 ignored;").is_err());
+        assert!(read("test result: FAILED. 1 passed; 1 failed;").is_err());
+        assert!(read("").is_err());
+    }
 }
