@@ -231,6 +231,8 @@ fn a_seat_that_was_down_throughout_catches_up_from_an_older_seed_and_from_peers_
         world.start(seat);
         world.run_until(|world| world.health(seat).ready);
         assert_eq!(world.count(seat, Event::FullCopy), 0);
+        let stray = key_in(&world, ShardId(1 - seat.shard.0));
+        assert!(world.stored_row(seat, &stray).is_some(), "{seat} did not begin on the old store");
     }
     world.settle();
 }
