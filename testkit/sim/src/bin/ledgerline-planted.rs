@@ -16,7 +16,9 @@ use ledgerline_sim::planted::{self, Bug, repository};
 /// All that a build needs.
 const SOURCES: [&str; 6] = [".cargo", "Cargo.toml", "Cargo.lock", "crates", "python", "testkit"];
 
-const SIMULATOR: [&str; 2] = ["--bin", "ledgerline-sim"];
+/// Building this test builds the simulator's program too. Built alone, that would get dependencies
+/// with other features than the tests', and so a second build of everything.
+const SIMULATOR_TEST: &str = "simulator";
 
 /// Of the first line of a violation, so many characters are shown.
 const VIOLATION_CHARACTERS: usize = 110;
@@ -54,7 +56,7 @@ fn main() -> Result<ExitCode> {
 
     let control = Scratch(options.scratch.join("control"));
     control.restore(repository())?;
-    control.build(SIMULATOR)?;
+    control.build(SIMULATOR_TEST)?;
     let copies = (0..options.jobs.get()).map(|job| control.fork(&job.to_string()));
     let copies = copies.collect::<Result<Vec<_>>>()?;
 
@@ -146,16 +148,16 @@ impl Scratch {
         SOURCES.iter().try_for_each(|source| mirror(&original.join(source), &self.0.join(source)))
     }
 
-    fn cargo(&self, subcommand: &str, target: [&str; 2]) -> Command {
+    fn cargo(&self, subcommand: &str, binary: &str) -> Command {
         let mut cargo = Command::new(env!("CARGO"));
         cargo.args([subcommand, "--quiet", "--locked", "--profile", "planted"]);
-        cargo.args(["--target-dir", "target", "--package", "ledgerline-sim"]).args(target);
+        cargo.args(["--target-dir", "target", "--package", "ledgerline-sim", "--test", binary]);
         cargo.current_dir(&self.0);
         cargo
     }
 
-    fn build(&self, target: [&str; 2]) -> Result<()> {
-        let output = self.cargo("build", target).output()?;
+    fn build(&self, binary: &str) -> Result<()> {
+        let output = self.cargo("build", binary).output()?;
         let errors = String::from_utf8_lossy(&output.stderr);
         ensure!(output.status.success(), "it does not compile:\n{errors}");
         Ok(())
@@ -163,9 +165,10 @@ impl Scratch {
 
     /// The first of so many seeds that fails, and its violation.
     fn simulate(&self, from: u64, seeds: u64) -> Result<Option<(u64, String)>> {
-        self.build(SIMULATOR)?;
-        let arguments = ["--", "--from", &from.to_string(), "--seeds", &seeds.to_string()];
-        let output = self.cargo("run", SIMULATOR).args(arguments).output()?;
+        self.build(SIMULATOR_TEST)?;
+        let arguments = ["--from", &from.to_string(), "--seeds", &seeds.to_string()];
+        let program = self.0.join("target/planted/ledgerline-sim");
+        let output = Command::new(program).args(arguments).output()?;
         let report = String::from_utf8_lossy(&output.stdout);
         match report.lines().find_map(|line| line.strip_prefix("seed ")?.split_once(" FAILED: ")) {
             Some((seed, violation)) => Ok(Some((seed.parse()?, violation.to_owned()))),
@@ -176,10 +179,9 @@ impl Scratch {
 
     /// The words that the test fails with, if it does.
     fn run_test(&self, binary: &str, test: &str) -> Result<Option<String>> {
-        let target = ["--test", binary];
-        self.build(target)?;
+        self.build(binary)?;
         let only_it = ["--", test, "--skip", &format!("{test}_")];
-        let output = self.cargo("test", target).args(only_it).output()?;
+        let output = self.cargo("test", binary).args(only_it).output()?;
         failure_in(&String::from_utf8_lossy(&output.stdout)).with_context(|| format!("`{test}`"))
     }
 }
