@@ -40,3 +40,45 @@ of both.
 
 The rewrite made one error of its own, which a second reading caught: it took `--hostile-percent 6` for a share of the
 members, when it is a share of the traffic.
+
+## An independent check, as a newcomer
+
+The check began at c775d0dc. It read the README and all of `docs/` before any code, and then followed the pages with that
+commit's programs. The judgements in the first two lists are model-labelled.
+
+### Terms that were used before they were defined
+
+| term | where |
+|---|---|
+| outline, threshold, fingerprint, operator, operator's "seat" | The changelog and the guarantees, long before founding. The glossary had only the seat |
+| shard, replica, grant, rule, index, gateway, mirror | Everywhere. None was in the glossary |
+| 837, 835, 999 | The index, installing and billing, before the page on X12 |
+| offer, enrolment, place, left, link, doubt | The changelog, billing and the known issues |
+| run | It meant a payment run, a run of empty epochs and a benchmark run. "Link", "round" and "room" had two meanings each |
+| skew, clearance, finisher, net | The protocol's first table, stalls and limits |
+| scrub, spill, seed | The changelog and the runbook for splits |
+| stale disk | The guarantees, where it decides what is survived |
+| `$ISSUER`, `$URL`, `$INSURER_URL`, `$HOSPITAL_TOKEN` | Gateway access and claims over HTTP. Only the tests set them |
+
+### Sentences that had to be read twice
+
+| page | sentence |
+|---|---|
+| how it works | "Nearly every rule follows from two facts", with no reason why four of six |
+| guarantees | "Those keep their locks in other shards, and hold up their seals"; "Promises 1 to 3 hold; see below for 4" |
+| transactions | "a prefix that names a patient must continue as far as the insurer"; "only each key's last value, as does the feed" |
+| rules | "It has its table's `read` grants, so put first the segment that gives a member its right"; "so `B9` sorts before `C10`" |
+| snapshots | "Like `--keep`, it replaces only a regular file"; "Up to 16 prefixes of one page each are read at once" |
+| billing | "An older one that is open-ended and began no later does not resume afterwards, unless the new one lay wholly in the past" |
+| secondary | "each line states as much of it as it can hold"; "have an amount in doubt and no share" |
+| X12 | "Those of the claim are beside those of its lines, unless they only repeat their sum, or one kind of share" |
+| privacy | "Its number, if that is below 2³²"; "It keeps claims that are held, open or changed since, with their earlier versions" |
+| sizing | "A replica keeps the most that it has ever needed"; "Buy six alike and keep them close, since beside two faults the slowest sets the pace"; "13 times what commits meanwhile" |
+| splitting | "The child's replicas restart on their copies, which takes five that work"; "neither checks nor exports them" |
+| lost shard | "List what no 835 has told"; "Keys that changed between the two rest on the newer one alone" |
+| limits | "All but the nets apply to each shard separately"; "words and signs in a rule" |
+| protocol | "Statements are in step if no sender knew of a later start of another sender" |
+| charter | "each replica leaves its seat of the child a durable copy"; "the parent's first page that is asked through *E*" |
+| sealed data | "while copying still gains ground"; "each holds its rows against these" |
+| stalls | The table of the quota, whose rows end in "of"; "Replicas are sure of half of each shift" |
+| cryptography | "its owner, and those to whom that has given it" |
