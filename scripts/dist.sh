@@ -32,6 +32,8 @@ lay_out() {
     install -D -m 644 -t "$shared/examples" python/examples/*.*
     install -D -m 644 -t "$shared/crates/mirror" crates/mirror/*.sql
     install -D -m 644 -t "$shared/crates/harbor" crates/harbor/README.md crates/harbor/tables.toml
+    pages=crates/cli/tests/operators/pages
+    install -D -m 644 -t "$shared/$pages" "$pages"/before-*.md
     cp -R README.md ARCHITECTURE.md CHANGELOG.md SECURITY.md LICENSE docs deploy journal "$shared"
     notices >"$shared/THIRD-PARTY-LICENSES"
     mkdir -p "$tree/share/bash-completion/completions"

@@ -155,7 +155,7 @@ fn start(dir: &Path, plan: &Plan) -> anyhow::Result<Cluster> {
     );
     println!("run by {REPLICAS} different members, and any one of them may fail or lie.");
     cluster.start(std::env::current_exe()?)?;
-    cluster.wait_ready()?;
+    playground::wait_ready(&cluster)?;
     let (replicas, seconds) = (cluster.replicas().len(), began.elapsed().as_secs_f64());
     println!("{replicas} replica processes are up, after {seconds:.1} s.");
     Ok(cluster)

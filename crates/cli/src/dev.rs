@@ -73,7 +73,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         charter.terms().members.len(),
         cluster.dir().display(),
     );
-    cluster.wait_ready()?;
+    playground::wait_ready(&cluster)?;
 
     playground::runtime()?.block_on(watch_until_stopped(&mut cluster, arguments.listen, began))?;
     drop(cluster);

@@ -19,12 +19,18 @@ use ledgerline_protocol::{Charter, ReplicaId};
 use serde::Deserialize;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
+use tracing::subscriber::{NoSubscriber, with_default};
 
 use self::settings::Settings;
 use crate::exchange::Exchange;
 use crate::gateway::{bind, gateway};
 
 const WAITING_ORDERS: usize = 16;
+
+/// Logs nothing, since a replica that is still starting refuses connections, and that is no fault.
+pub fn wait_ready(cluster: &Cluster) -> anyhow::Result<()> {
+    Ok(with_default(NoSubscriber::new(), || cluster.wait_ready())?)
+}
 
 /// It stops serving, and settling claims, when it is dropped.
 pub struct Playground {

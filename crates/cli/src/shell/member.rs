@@ -52,7 +52,9 @@ pub struct Membership {
 impl Membership {
     pub async fn connect(&self) -> anyhow::Result<Member> {
         let charter = Arc::new(read_charter(&self.charter).map_err(|error| {
-            let advice = "Start `ledgerline dev` in this folder, or name a charter with --charter.";
+            let advice = if self.charter.exists() {
+"--charter takes the file that `charter found` or `charter fetch` wrote, not an outline or a proposal."
+} else { "Start `ledgerline dev` in this folder, or name a charter with --charter." };
             advised(error, advice)
         })?);
         let name = self.member.as_deref().unwrap_or(DEVELOPMENT_MEMBER);

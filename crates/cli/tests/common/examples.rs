@@ -102,7 +102,13 @@ fn run(script: &str, folder: &Path, variables: &[(&str, &str)]) {
 
 /// Runs all the examples of the document at `path` in the repository, in one shell.
 pub fn check(path: &str, folder: &Path, variables: &[(&str, &str)]) {
-    check_text(path, &read_document(path), folder, variables);
+    check_in_turn(&[path], folder, variables);
+}
+
+/// Like [`check`], for documents that continue one another.
+pub fn check_in_turn(paths: &[&str], folder: &Path, variables: &[(&str, &str)]) {
+    let text = String::from_iter(paths.iter().copied().map(read_document));
+    check_text(&paths.join(" + "), &text, folder, variables);
 }
 
 pub fn read_document(path: &str) -> String {

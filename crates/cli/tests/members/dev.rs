@@ -8,6 +8,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use ledgerline_cluster::Cluster;
 use rustix::process::{Pid, Signal, kill_process};
 
+use crate::common::examples::check_text;
 use crate::common::{BINARY, assert_fails_with, eventually, ledgerline, replica};
 
 struct Dev(Child);
@@ -58,6 +59,18 @@ fn nothing_is_left_after_ctrl_c_and_the_same_cluster_starts_again() {
 
     let _dev = Dev::start(dir.path());
     cluster.wait_ready().unwrap();
+}
+
+#[test]
+fn replicas_that_are_still_starting_cause_no_warning() {
+    let dir = tempfile::tempdir().unwrap();
+    let example = "```console
+$ ledgerline dev --shards 2 --members 8 > log 2>&1 &
+$ until grep -Eqs 'is ready|^error' log; do sleep 0.2; done; head -n 2 log; kill $!; wait
+Starting 12 replicas ...
+The cluster is ready, ...
+```";
+    check_text("a start", example, dir.path(), &[]);
 }
 
 #[test]

@@ -16,8 +16,7 @@ fn check_in_turn(pages: &[&str]) {
     let (cluster, folder) = (TestCluster::start(&plan), tempfile::tempdir().unwrap());
     std::os::unix::fs::symlink(cluster.dir(), folder.path().join("cluster")).unwrap();
     let samples = concat!(env!("CARGO_MANIFEST_DIR"), "/../x12/samples");
-    let text = String::from_iter(pages.iter().copied().map(examples::read_document));
-    examples::check_text(&pages.join(" + "), &text, folder.path(), &[("SAMPLES", samples)]);
+    examples::check_in_turn(pages, folder.path(), &[("SAMPLES", samples)]);
 }
 
 #[test]

@@ -31,7 +31,11 @@ fn follow(pages: &[&str], folder: &Path) -> String {
 #[test]
 fn harbor_is_founded_anew_and_loaded_after_the_loss_of_one_shard_of_two() {
     follow(
-        &["docs/operate/setup/lost-shard.md", "docs/operate/lost-shard.md"],
+        &[
+            "crates/cli/tests/operators/pages/before-a-lost-shard.md",
+            "docs/operate/lost-shard.md",
+            "crates/cli/tests/operators/pages/after-a-lost-shard.md",
+        ],
         tempfile::tempdir().unwrap().path(),
     );
 }
@@ -39,7 +43,7 @@ fn harbor_is_founded_anew_and_loaded_after_the_loss_of_one_shard_of_two() {
 #[test]
 fn a_member_runs_off_and_a_frozen_balance_is_released() {
     follow(
-        &["docs/operate/setup/leaving.md", "docs/operate/leaving.md"],
+        &["crates/cli/tests/operators/pages/before-leaving.md", "docs/operate/leaving.md"],
         tempfile::tempdir().unwrap().path(),
     );
 }

@@ -7,11 +7,15 @@ use crate::common::tools::{repository, succeed};
 
 /// Built in, since a fresh system has no repository.
 const PAGE: &str = include_str!("../../../../docs/start/install.md");
+const BILLING: &str = include_str!("pages/installed-billing.md");
+const WHEEL: &str = "\n## The wheel\n";
 
 fn follow_the_page_without(section: &str) {
     assert!(PAGE.contains(&format!("\n## {section}\n")));
     let sections = PAGE.split("\n## ").filter(|it| !it.starts_with(section));
     let page = Vec::from_iter(sections).join("\n## ");
+    let (before, after) = page.split_once(WHEEL).unwrap();
+    let page = [before, BILLING, WHEEL, after].concat();
 
     let home = tempfile::tempdir().unwrap();
     let dist = std::env::var_os("DIST").map_or_else(|| repository().join("dist"), PathBuf::from);

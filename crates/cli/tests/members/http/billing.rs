@@ -37,7 +37,8 @@ fn variables<'a>(hospital: &'a Gateway, insurer: &'a Gateway) -> [(&'static str,
 #[test]
 fn the_guide_to_the_typed_routes_prints_what_it_shows() {
     let (_cluster, hospital, insurer) = start();
-    examples::check("docs/harbor/http.md", hospital.dir.path(), &variables(&hospital, &insurer));
+    let pages = ["docs/harbor/http.md", "crates/cli/tests/members/pages/more-claims-over-http.md"];
+    examples::check_in_turn(&pages, hospital.dir.path(), &variables(&hospital, &insurer));
 }
 
 #[test]

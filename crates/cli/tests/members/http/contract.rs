@@ -52,7 +52,8 @@ fn the_guide_prints_what_it_shows_and_leaves_no_secret_in_the_log_or_the_metrics
     let cluster = cluster_with_liars();
     let gateway = Gateway::start(&cluster);
     let variables = [("URL", &*gateway.url), ("TOKEN", &*gateway.token)];
-    examples::check("docs/build/http.md", gateway.dir.path(), &variables);
+    let pages = ["docs/build/http.md", "crates/cli/tests/members/pages/more-http.md"];
+    examples::check_in_turn(&pages, gateway.dir.path(), &variables);
 
     gateway.get("/ward-3/is-no-route");
     gateway.post("/v1/commit", &serde_json::json!({"ward-3": "Ada"}));
