@@ -27,6 +27,7 @@ mod scheme;
 mod setup;
 mod trace;
 mod trade;
+mod ward;
 mod world;
 
 pub use dice::Dice;

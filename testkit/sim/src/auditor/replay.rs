@@ -9,7 +9,7 @@ use ledgerline_protocol::{
 };
 
 use super::{Auditor, Case};
-use crate::trace;
+use crate::{trace, ward};
 
 /// The answers that honest clients have believed.
 #[derive(Default)]
@@ -17,7 +17,7 @@ pub struct Observations {
     /// What the versions of counters and of scans stood for.
     totals: BTreeMap<(Key, Digest), i128>,
     scans: BTreeMap<Digest, Vec<Row>>,
-    snapshots: Vec<(Epoch, Target, Answer)>,
+    snapshots: Vec<(Epoch, Read)>,
     checked: Vec<Checked>,
 }
 
@@ -75,9 +75,17 @@ impl Auditor {
             }
             _ => panic!("{query:?} was answered with {answer:?}"),
         }
-        if let Some(epoch) = query.at {
-            self.observations.snapshots.push((epoch, query.target.clone(), answer.clone()));
+        let is_of_listing =
+            matches!(&query.target, Target::Range { range, .. } if ward::is_of_listing(range));
+        if let Some(epoch) = query.at.filter(|_| !is_of_listing) {
+            self.observations.snapshots.push((epoch, as_read(&query.target, answer)));
         }
+    }
+
+    /// Keeps a snapshot's listing, all of whose `scans` have been [answered](Self::answered).
+    pub(crate) fn listed(&mut self, epoch: Epoch, scans: &[Scan]) {
+        let listing = self.as_listing(&Vec::from_iter(scans)).expect("it has been answered");
+        self.observations.snapshots.push((epoch, listing));
     }
 
     /// Keeps a check that has passed for [`replay`](Self::replay).
@@ -130,10 +138,10 @@ impl Auditor {
         order.sort_by_key(|(ts, _)| *ts);
         let (times, order): (Vec<Timestamp>, Vec<Committed>) = order.into_iter().unzip();
 
-        let sealed = self.observations.snapshots.iter().map(|(epoch, target, answer)| Snapshot {
+        let sealed = self.observations.snapshots.iter().map(|(epoch, read)| Snapshot {
             id: epoch.0,
             after: times.partition_point(|ts| *ts < self.charter.end_of(*epoch)),
-            reads: vec![as_read(target, answer)],
+            reads: vec![read.clone()],
         });
         let snapshots: Vec<Snapshot> = sealed.collect();
 
@@ -155,11 +163,25 @@ impl Auditor {
                 Version::Written(stamp) => Held::Record(number(stamp)),
                 Version::Adds(adds) => Held::Counter(*totals.get(&(key.clone(), adds))?),
             };
-            Some(Read::Key(key.to_string(), held))
+            Some(Read::Key(ward::unplaced(key.as_str()), held))
         });
+        let (listed, ranges): (Vec<_>, Vec<_>) =
+            ranges.partition(|it| ward::is_of_listing(&it.range));
         let ranges =
-            ranges.filter_map(|scan| Some(as_range(&scan.range, scans.get(&scan.version)?)));
-        keys.chain(ranges).collect()
+            ranges.iter().filter_map(|scan| Some(as_range(&scan.range, scans.get(&scan.version)?)));
+        keys.chain(ranges).chain(self.as_listing(&listed)).collect()
+    }
+
+    /// Every shard's scan as one read of the whole index, so that a row which is missed or repeated shows.
+    fn as_listing(&self, scans: &[&Scan]) -> Option<Read> {
+        let mut rows = Vec::new();
+        for scan in scans {
+            rows.extend_from_slice(self.observations.scans.get(&scan.version)?);
+        }
+        rows.iter_mut().for_each(|row| row.key = ward::unplaced(row.key.as_str()).into());
+        rows.sort_by(|a, b| a.key.cmp(&b.key));
+        let index = ward::unplaced(scans.first()?.range.prefix.as_str());
+        Some(as_range(&KeyRange::prefix(index), &rows))
     }
 
     fn as_checked(&self, check: &Check) -> Vec<Read> {
@@ -175,7 +197,7 @@ impl Auditor {
                 Write::Delete => serial::Write::Delete,
                 Write::Add(amount) => serial::Write::Add(*amount),
             };
-            Some((item.key.to_string(), write))
+            Some((ward::unplaced(item.key.as_str()), write))
         });
         Committed {
             id: number(case.header.stamp()),
@@ -203,7 +225,7 @@ fn held(entry: &Entry) -> Held {
 fn as_read(target: &Target, answer: &Answer) -> Read {
     match (target, answer) {
         (Target::Key(key) | Target::Turn { key, .. }, Answer::Entry(entry)) => {
-            Read::Key(key.to_string(), held(entry))
+            Read::Key(ward::unplaced(key.as_str()), held(entry))
         }
         (Target::Range { range, .. }, Answer::Rows { rows, more }) => {
             as_range(&covered(range, rows, *more), rows)

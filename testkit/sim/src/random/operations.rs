@@ -16,7 +16,7 @@ use super::trade::{Bill, trades};
 use super::{Action, HONEST_MEMBERS, HOSTILE_MEMBERS, Run};
 use crate::Beginning;
 use crate::auditor::covered;
-use crate::{Ticket, ms};
+use crate::{Ticket, ms, ward};
 
 /// "Within a few seconds", while each shard keeps a connected quorum.
 const PROMISED: Duration = Duration::from_secs(5);
@@ -60,12 +60,16 @@ pub struct Operation {
     pauses: bool,
     /// If it pays one, that makes its draft.
     bill: Option<Bill>,
+    /// Whether it also lists the beds.
+    lists: bool,
+    /// The epoch of a snapshot that is listed.
+    listed_at: Option<Epoch>,
 }
 
 impl Operation {
     fn new(member: MemberId, kind: Kind) -> Operation {
         let (to_read, draft, reading, attempt, unknown) = Default::default();
-        let (beginning, at, pauses, bill) = Default::default();
+        let (beginning, at, pauses, bill, lists, listed_at) = Default::default();
         Operation {
             member,
             kind,
@@ -78,6 +82,8 @@ impl Operation {
             at,
             pauses,
             bill,
+            lists,
+            listed_at,
         }
     }
 
@@ -102,6 +108,9 @@ impl Operation {
                     self.draft.writes.remove(&key);
                 }
                 self.draft.reads.insert(key.clone(), entry.version());
+                if key.as_str().starts_with("bed/") {
+                    self.draft.read(key.clone(), &entry);
+                }
                 self.bill.as_mut().map(|bill| bill.seen.insert(key, entry));
             }
             (Target::Range { range, .. }, Answer::Rows { rows, more }) => {
@@ -128,6 +137,46 @@ impl Run {
         if trades(self.plan.setup.seed) {
             self.pay_bills(spread);
         }
+        if self.splits() {
+            self.do_ward_round(spread);
+        }
+    }
+
+    /// Beds are filled and emptied, and then listed by a writer, a reader or a snapshot.
+    fn do_ward_round(&mut self, spread: Duration) {
+        let lister =
+            self.dice.pick(&[Kind::Honest, Kind::Reader, Kind::Reader, Kind::SnapshotRead]);
+        let listed_within = ms(self.dice.pick(&[0, 100, 400]));
+        for (kind, lists) in [(Kind::Honest, false), (lister, true)] {
+            let mut operation = Operation::new(self.dice.pick(&HONEST_MEMBERS), kind);
+            operation.lists = lists;
+            for _ in 0..if kind == Kind::Honest { self.dice.within(1..=3) } else { 0 } {
+                let (bed, put) = (self.any_key_so_far("bed"), self.any_put());
+                operation.read(&bed);
+                let write = self.dice.weighted(&[(3, put), (1, Write::Delete)]);
+                operation.draft.writes.insert(bed, write);
+            }
+            let delay = self.dice.up_to(if lists { listed_within } else { spread });
+            self.schedule(delay, Action::Begin(Box::new(operation)));
+        }
+    }
+
+    /// What an operation scans for its listing, as a client chooses it.
+    fn listing_of(&mut self, index: usize) -> Vec<Target> {
+        let operation = &mut self.operations[index];
+        if !operation.lists {
+            return Vec::new();
+        }
+        let mut time = self.world.clock_of(operation.member);
+        if operation.kind == Kind::SnapshotRead {
+            self.world.inform(operation.member);
+            let (charter, auditor) = (self.world.charter(), &self.world.auditor);
+            let epoch = charter.shards().map(|it| auditor.sealed(it)).min().unwrap_or_default();
+            (operation.listed_at, time) = (Some(epoch), charter.end_of(epoch - 1));
+        }
+        let chain = self.world.chain_of(operation.member);
+        let whole = |range: KeyRange| Target::Range { range: range.into(), limit: 100 };
+        ward::listing(chain.placing_at(time)).map(whole).collect()
     }
 
     /// Several at once, all from one purse.
@@ -322,20 +371,21 @@ impl Run {
     }
 
     fn attempt(&mut self, index: usize) {
+        let listing = self.listing_of(index);
         let operation = &mut self.operations[index];
         let hasty = ms(self.dice.pick(&[30, 500, 2_000]));
         self.world.set_deadline(operation.member, if self.plan.is_fair { PROMISED } else { hasty });
         operation.draft.scans.clear();
         operation.beginning = self.world.beginning(operation.member);
         operation.at = operation.at.max(self.world.clock_of(operation.member));
-        for mut target in operation.to_read.clone() {
+        for mut target in [operation.to_read.clone(), listing].concat() {
             if let Target::Counter { at, .. } = &mut target {
                 *at = operation.at;
             }
             let shard = target.shard(self.world.charter()).expect("it is valid");
             let sealed = self.world.auditor.sealed(shard) - self.dice.within(0..=1);
             let (at, breadth) = match operation.kind {
-                Kind::SnapshotRead => (Some(sealed), Breadth::Narrow),
+                Kind::SnapshotRead => (operation.listed_at.or(Some(sealed)), Breadth::Narrow),
                 _ => (None, if operation.attempt == 0 { Breadth::Narrow } else { Breadth::Wide }),
             };
             // As a client does, once it has lost a race.
@@ -360,6 +410,12 @@ impl Run {
             operation.draft = bill.draft(operation.attempt);
         }
         let mut ts = self.world.aim(operation.member, operation.attempt);
+        if operation.lists && !self.world.charter().placing_at(ts).terms().splits.is_empty() {
+            self.coverage.add(Path::ListedAfterASplit);
+        }
+        if let Some(epoch) = operation.listed_at {
+            self.world.auditor.listed(epoch, &operation.draft.scans);
+        }
         match operation.kind {
             Kind::Reader => {
                 let Draft { reads, scans, .. } = operation.draft.clone();
@@ -377,6 +433,9 @@ impl Run {
             Kind::FeedRead => self.coverage.add(Path::FeedRead),
             Kind::Honest => {
                 let chain = self.world.chain_of(operation.member);
+                if ward::is_partial(&operation.draft.scans, &chain, ts) {
+                    return;
+                }
                 let submission =
                     operation.draft.build(&chain, operation.member, ts, self.dice.bytes());
                 let Some(submission) = unless_unopened(submission) else { return };

@@ -37,6 +37,7 @@ paths! {
     LevelRaised "client: the level was raised",
     RegionOpened "client: a region was opened",
     ShardSplit "client: a shard was split",
+    ListedAfterASplit "client: an index was listed after a split",
     HostileTransaction "attack: hostile transaction",
     Cheat "attack: transaction that breaks the rules",
     Scheme "attack: attacker's move",
@@ -157,7 +158,9 @@ impl Coverage {
     pub fn unreached(&self, first_seed: u64) -> Vec<&'static str> {
         let undrawn = NOT_BESIDE_AN_OUTAGE.map(|path| Path::NAMES[path as usize]);
         let of_growth = OF_GROWTH.map(|path| Path::NAMES[path as usize]);
-        let of_splits = [Path::NAMES[Path::ShardSplit as usize], Event::Swept.name()];
+        let [split, listed] =
+            [Path::ShardSplit, Path::ListedAfterASplit].map(|path| Path::NAMES[path as usize]);
+        let of_splits = [split, listed, Event::Swept.name()];
         let is_drawn = |name: &&str| match first_seed {
             _ if of_splits.contains(name) => first_seed >= FIRST_SPLITTING_SEED,
             FIRST_GROWING_SEED.. => of_growth.contains(name),

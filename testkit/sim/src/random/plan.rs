@@ -7,10 +7,11 @@ use ledgerline_adversary::LiarKind;
 use ledgerline_protocol::{ReplicaId, Timing};
 
 use super::faults::Fault;
-use super::growth::FIRST_GROWING_SEED;
+use super::growth::{FIRST_GROWING_SEED, FIRST_SPLITTING_SEED};
 use super::paths::Path;
 use super::trade::trades;
 use crate::dice::Dice;
+use crate::ward::ward_tables;
 use crate::{Hardware, Setup, Weather, ms, replica, trade_tables};
 
 /// One seed in so many has a liar and an outage together, and so has every seed from this one to the first that grows.
@@ -80,6 +81,9 @@ impl Plan {
         let mut plan = Plan::draw_any(seed, dice);
         if (OUTAGES_FROM..FIRST_GROWING_SEED).contains(&seed) || seed % OUTAGE_ONE_IN == 3 {
             plan.add_outage(dice);
+        }
+        if seed >= FIRST_SPLITTING_SEED {
+            plan.setup.tables.extend(ward_tables());
         }
         plan
     }

@@ -13,7 +13,7 @@ use ledgerline_protocol::{
 };
 
 use crate::node::{Clock, TICK};
-use crate::{Packet, World, client, hostile, ms, raw};
+use crate::{Packet, World, client, hostile, ms, raw, ward};
 
 /// How long an honest client gives a task, unless it is told otherwise.
 const DEADLINE: Duration = Duration::from_secs(30);
@@ -353,7 +353,8 @@ impl World {
     fn end_task(&mut self, place: usize, tag: Tag, done: Done) {
         let member = self.clients[place].member;
         self.note(|| format!("m{} concludes {}", member.0, crate::trace::in_detail(&done)));
-        let mut stranger = self.verdicts.verifier(self.clients[place].session.charter());
+        let chain = self.clients[place].session.charter().clone();
+        let mut stranger = self.verdicts.verifier(&chain);
         let task = self.clients[place].tasks.get_mut(&tag).expect("it was begun");
         match (&task.asked, &done) {
             (Asked::Settle(header), Done::Committed { proof, .. }) => {
@@ -373,6 +374,8 @@ impl World {
                 Done::Read(Ok(Answer::Changes(page))),
             ) => self.auditor.paged(member, query, page),
             (Asked::Read(query), Done::Read(Ok(answer))) => self.auditor.answered(query, answer),
+            (Asked::Check(check, _), Done::Checked(Ok(cleared)))
+                if ward::is_partial(&check.scans, &chain, cleared.at) => {}
             (Asked::Check(check, began), Done::Checked(Ok(Cleared { at, counters }))) => {
                 self.auditor.cleared(
                     Check { at: *at, ..check.clone() },
