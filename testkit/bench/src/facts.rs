@@ -174,6 +174,8 @@ pub(crate) struct Ending {
     pub end_us: u64,
     pub outcome: Outcome,
     pub attempts: u32,
+    /// Whether it is Harbor's, and uses a key that a split moves.
+    pub is_moved: bool,
     /// What the last attempt saw. Only a trace's history needs it.
     pub reads: Vec<Reading>,
 }

@@ -141,7 +141,17 @@ mod tests {
         let ending = |id| {
             let (due_us, (took_ms, outcome)) = (id * 2_000, ended(id));
             let (start_us, end_us) = (due_us + 500, due_us + took_ms * 1_000);
-            Ending { id, member: 0, due_us, start_us, end_us, outcome, attempts: 1, reads: vec![] }
+            Ending {
+                id,
+                member: 0,
+                due_us,
+                start_us,
+                end_us,
+                outcome,
+                attempts: 1,
+                is_moved: false,
+                reads: vec![],
+            }
         };
         let endings: Vec<Ending> = (0..1_000).map(ending).collect();
         Service::new(endings.iter().collect(), 2 * SECOND_US)

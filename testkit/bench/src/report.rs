@@ -43,6 +43,9 @@ pub struct Report {
     /// What `service` leaves out.
     #[serde(flatten)]
     pub apart: BTreeMap<Apart, Service>,
+    /// After a split: all honest transactions again, as `keys_moved` and `keys_unmoved`.
+    #[serde(flatten)]
+    pub halves: BTreeMap<&'static str, Service>,
     /// Honest transactions that ended as unknown, though every shard had four working replicas.
     pub unknown_with_quorum: usize,
     /// Whether this rate meets the benchmark's conditions.
@@ -112,6 +115,18 @@ fn unknown_with_quorum<'a>(
         outages.iter().any(|outage| outage.start <= end_s && start_s <= outage.end)
     };
     endings.filter(|ending| ending.outcome == Outcome::Unknown && !met_outage(ending)).count()
+}
+
+fn halves<'a>(
+    endings: impl Iterator<Item = &'a Ending>,
+    duration_us: u64,
+) -> BTreeMap<&'static str, Service> {
+    let (moved, unmoved): (Vec<_>, _) = endings.partition(|ending| ending.is_moved);
+    if moved.is_empty() {
+        return BTreeMap::new();
+    }
+    let halves = [("keys_moved", moved), ("keys_unmoved", unmoved)];
+    halves.map(|(name, endings)| (name, Service::new(endings, duration_us))).into()
 }
 
 impl Report {
@@ -187,6 +202,7 @@ impl Report {
             tried: Vec::new(),
             service,
             apart,
+            halves: halves(honest, setting.duration_us),
             unknown_with_quorum,
             backlog,
         }

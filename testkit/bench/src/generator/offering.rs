@@ -106,7 +106,10 @@ impl Generator {
             Work::Harbor(_) | Work::Contend(_) => Vec::new(),
         };
         let attempts = attempts.count.get();
-        let ending = Ending { id, member, due_us, start_us, end_us, outcome, attempts, reads };
+        let is_moved = matches!(&arrival.work, Work::Harbor(task)
+            if task.is_moved(self.client(member).charter(), &self.job.names));
+        let ending =
+            Ending { id, member, due_us, start_us, end_us, outcome, attempts, is_moved, reads };
         self.facts.borrow_mut().endings.push(ending);
     }
 

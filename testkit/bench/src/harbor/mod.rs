@@ -12,7 +12,7 @@ mod tests;
 mod writing;
 
 use ledgerline_client::secrecy::Pseudonyms;
-use ledgerline_harbor::{ClaimId, ContractId, CoverageId};
+use ledgerline_harbor::{ClaimId, ContractId, CoverageId, account_key};
 use ledgerline_protocol::{Charter, Key};
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +65,29 @@ impl Task {
             Stage::Adjudicate { .. } | Stage::Pay => self.claim.provider,
             Stage::Coordinate { secondary } => secondary.payer,
         }
+    }
+
+    /// Whether any of its records is in the child of a split.
+    pub fn is_moved(&self, charter: &Charter, names: &Names) -> bool {
+        let is_moved = |key: &Key| {
+            charter.locate(key).is_ok_and(|it| charter.ancestor_of(it.shard) != it.shard)
+        };
+        !charter.terms().splits.is_empty() && self.groups(names).iter().any(is_moved)
+    }
+
+    /// One key of each group that it uses.
+    fn groups(&self, names: &Names) -> Vec<Key> {
+        let Claim { plan, provider, .. } = self.claim;
+        let accounts = [plan.payer, self.counterparty()].map(|it| account_key(names.member(it)));
+        let mut keys = vec![names.stored_plan(plan).coverage_key()];
+        match self.stage {
+            Stage::Pay | Stage::Coordinate { .. } => keys.extend(accounts),
+            _ => keys.push(names.contract(plan.payer, provider).key()),
+        }
+        if let Stage::Coordinate { secondary } = self.stage {
+            keys.push(names.stored_plan(secondary).coverage_key());
+        }
+        keys
     }
 }
 
