@@ -43,10 +43,7 @@ pub enum Arguments {
         against: Option<PathBuf>,
     },
     /// Write every record and counter in a backup as NDJSON, whoever may read it.
-    Export {
-        /// One backup, or a folder of them for its newest.
-        backup: PathBuf,
-    },
+    Export(export::Exporting),
     /// Export a stopped replica's data folder, with what it has saved since its newest seal.
     Salvage(export::Salvaging),
     /// Make a data folder from a replica's own backup. Started on it, it catches up from its peers.
@@ -69,7 +66,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             let name = backup.path().display();
             backup.check_files().with_context(|| format!("no replica would start from {name}"))?;
         }
-        Arguments::Export { backup } => export::export(&backup)?,
+        Arguments::Export(exporting) => export::export(exporting)?,
         Arguments::Salvage(salvaging) => export::salvage(salvaging)?,
         Arguments::Restore { backup, data } => {
             let backup = open(&backup)?;

@@ -3,12 +3,12 @@
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use ledgerline_gateway::json::Contents;
 use ledgerline_harbor::{Dated, origin};
-use ledgerline_protocol::{Charter, Entry, Epoch, Header, Key, Part, Report, ShardId};
+use ledgerline_protocol::{Charter, Entry, Epoch, Header, Key, Owned, Part, Report, ShardId};
 use ledgerline_replica::{Salvage, SealedCopy};
 use ledgerline_storage::RocksStore;
 use ledgerline_transport::read_charter;
@@ -16,6 +16,18 @@ use serde_json::{Value, json};
 
 use crate::charter::time;
 use crate::output::ascii_json;
+
+#[derive(clap::Args)]
+pub struct Exporting {
+    /// One backup, or a folder of them for its newest.
+    backup: PathBuf,
+    /// For a backup from before a split: write only the keys that this half has now.
+    #[arg(long, value_name = "SHARD", requires = "charter")]
+    half: Option<u16>,
+    /// With --half: the consortium's newest charter.
+    #[arg(long, value_name = "FILE", env = "LEDGERLINE_CHARTER")]
+    charter: Option<PathBuf>,
+}
 
 #[derive(clap::Args)]
 pub struct Salvaging {
@@ -35,13 +47,30 @@ pub struct Salvaging {
     reconcile: PathBuf,
 }
 
-pub fn export(backup: &Path) -> anyhow::Result<()> {
-    let copy = super::opening::open(backup)?.contents()?;
+pub fn export(Exporting { backup, half, charter }: Exporting) -> anyhow::Result<()> {
+    let folder = super::opening::open(&backup)?;
+    let copy = folder.contents()?;
     let Report { shard, epoch, .. } = copy.report();
     ensure!(copy.is_at_seal(), "it holds part of the epoch after {epoch}. Export a backup");
+    let (half, charter) = (half.map(ShardId), half.and(charter).map(read_charter).transpose()?);
+    let mut owned = Owned::ALL;
+    if let Some((half, charter)) = half.zip(charter.as_ref()) {
+        ensure!(folder.owner()?.consortium == charter.consortium(), "it is of another consortium");
+        ensure!(
+            charter.last_split(half).is_some() && charter.sealer(half, epoch) == shard,
+            "by this charter, shard {} is no half of what shard {} was at epoch {epoch}",
+            half.0,
+            shard.0
+        );
+        owned = charter.owned_by(half);
+    }
     let mut out = BufWriter::new(io::stdout().lock());
-    copy.visit_entries(|key, entry| write_entry(&mut out, &copy, &key, entry))?;
+    copy.visit_entries(|key, entry| match owned.has(key.as_str()) {
+        true => write_entry(&mut out, &copy, &key, entry),
+        false => Ok(()),
+    })?;
     out.flush()?;
+    let shard = half.unwrap_or(shard);
     eprintln!("Exported shard {} as of epoch {epoch}, to {}.", shard.0, time(copy.as_of()));
     Ok(())
 }

@@ -20,6 +20,7 @@ mod referees;
 mod regions;
 mod repair;
 mod replica_process;
+mod splitting;
 mod steady_state;
 mod upgrades;
 #[path = "../../../storage/tests/storage/volume.rs"]

@@ -58,7 +58,8 @@ impl Charter {
         self.placing_in(epoch).owned_by(self.sealer(shard, epoch))
     }
 
-    fn owned_by(&self, shard: ShardId) -> Owned<'_> {
+    /// The same under this very version.
+    pub fn owned_by(&self, shard: ShardId) -> Owned<'_> {
         Owned(self.last_split(shard).map(|_| (self, shard)))
     }
 

@@ -1,0 +1,217 @@
+//! What a shard held before it was split, and what becomes of the halves afterwards.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::sync::Arc;
+
+use ledgerline_client::{Client, Error, Listing, Transaction, Verdict};
+use ledgerline_cluster::Plan;
+use ledgerline_protocol::{Charter, Entry, Health, Key, SecretKey, ShardId, TableTerms};
+
+use crate::common::changes::{amend, commit, until_in_force};
+use crate::common::exchange::{Exchange, save, submit, write};
+use crate::common::load::Load;
+use crate::common::{TestCluster, assert_fails_with, ledgerline, patiently, printed_by, replica};
+
+const PARENT: ShardId = ShardId(0);
+const CHILD: ShardId = ShardId(1);
+
+const TABLES: &str = r#"
+[[tables]]
+pattern = "stay/{ward}/{patient}"
+kind = "record"
+group = ["patient"]
+read = ["anyone"]
+write = ["anyone"]
+indexes = { by_ward = "{ward}" }
+
+[[tables]]
+pattern = "purse/{member}"
+kind = "zero-sum"
+group = ["member"]
+read = ["anyone"]
+write = ["{member}"]
+credit = { insurer = 100, hospital = 100 }
+
+[[tables]]
+pattern = "rate/{name}"
+kind = "record"
+group = ["name"]
+everywhere = true
+read = ["anyone"]
+write = ["anyone"]
+"#;
+
+fn start(members: u16) -> TestCluster {
+    let mut plan = Plan::new(1, members);
+    plan.tables.extend(TableTerms::from_toml(TABLES).unwrap());
+    TestCluster::start(&plan)
+}
+
+async fn split(cluster: &mut TestCluster) -> Arc<Charter> {
+    let child = cluster.next_shard(PARENT).unwrap();
+    let chain = commit(cluster, |terms| terms.add_child(PARENT, child.clone())).await;
+    cluster.grow(chain.clone(), None).unwrap();
+    until_in_force(&chain).await;
+    cluster.wait_until_sealed();
+    chain
+}
+
+async fn fill(client: &Client, prefix: &str, count: usize) -> Vec<Key> {
+    let keys = Vec::from_iter((0..count).map(|it| Key::from(format!("{prefix}{it:04}"))));
+    for keys in keys.chunks(200) {
+        write(client, |it| keys.iter().for_each(|key| it.create(key, "old"))).await.unwrap();
+    }
+    keys
+}
+
+async fn assert_sound(client: &Client) {
+    for shard in [PARENT, CHILD] {
+        let audit = patiently(|| client.audit(shard)).await.unwrap();
+        assert!(audit.replicas.iter().all(|(_, it)| *it == Verdict::Sound), "{audit:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn credit_limits_receipts_and_a_table_that_is_kept_everywhere_outlive_a_split() {
+    let mut cluster = start(8);
+    let (exchange, client) = (Exchange::open(&cluster).await, cluster.client(7).await);
+    let payers = futures::future::join_all((0..7).map(|it| cluster.client(it))).await;
+    let purse = |of: &Client| Key::from(format!("purse/{}", of.name()));
+    let pay = async |payer: &Client, amount: i64| {
+        let moves = [(purse(payer), -amount), (purse(&client), amount)];
+        write(payer, |it| moves.iter().for_each(|(key, amount)| it.add(key, *amount))).await
+    };
+    for (number, payer) in (0..).zip(&payers) {
+        pay(payer, 70).await.unwrap();
+        let claim = exchange.claim("r0", &format!("p{number}"), number);
+        exchange.cover(&claim.coverage(), true, 0).await;
+        save(&exchange.hospital, submit(&claim)).await.unwrap();
+    }
+    let (rates, stays) = (fill(&client, "rate/r", 8).await, fill(&client, "stay/a/p", 8).await);
+
+    let chain = split(&mut cluster).await;
+    for keys in [&Vec::from_iter(payers.iter().map(purse)), &rates, &stays] {
+        let halves = BTreeSet::from_iter(keys.iter().map(|it| chain.locate(it).unwrap().shard));
+        assert_eq!(halves, [PARENT, CHILD].into());
+    }
+    for payer in &payers {
+        assert!(matches!(pay(payer, 31).await, Err(Error::Denied(_))));
+        pay(payer, 30).await.unwrap();
+        assert!(matches!(pay(payer, 1).await, Err(Error::Denied(_))));
+    }
+    assert_eq!(patiently(|| client.counter(purse(&client))).await, Ok(700));
+
+    let snapshot = patiently(|| client.snapshot()).await.unwrap();
+    for key in rates.iter().chain(&stays) {
+        let Ok(Entry::Record { stamp, .. }) = snapshot.entry(key).await else { panic!("{key}") };
+        let proof = patiently(|| client.provenance(key, stamp)).await.unwrap();
+        assert!(proof.header.shards().eq([PARENT]));
+    }
+    write(&client, |it| rates.iter().for_each(|key| it.put(key, "new"))).await.unwrap();
+    for key in &rates {
+        assert_eq!(patiently(|| client.get(key)).await, Ok(Some("new".into())));
+    }
+
+    let [database, charter] =
+        [cluster.dir().join("m2.db"), cluster.charter_path()].map(|it| it.display().to_string());
+    let line =
+        ["mirror", &database, "--charter", &charter, "--as=m2", "--once", "--json", "--timeout=2m"];
+    let told: serde_json::Value = serde_json::from_str(&printed_by(&ledgerline(line))).unwrap();
+    assert_eq!([&told["records"], &told["missed_receipts"]], [7, 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_listing_of_several_pages_in_each_half_is_whole_before_the_sweep_and_after() {
+    let mut cluster = start(8);
+    let client = cluster.client(7).await;
+    let (stays, ward) =
+        (fill(&client, "stay/a/p", 2_400).await, Listing::new("stay.by_ward", ["a"]));
+    let assert_whole = async || {
+        let list = async |it: Transaction| it.list(&ward, usize::MAX).await;
+        let present = patiently(|| client.transact(list)).await.unwrap().value;
+        let snapshot = patiently(|| client.snapshot()).await.unwrap();
+        for listed in [present, patiently(|| snapshot.list(&ward, usize::MAX)).await.unwrap()] {
+            assert!(listed.iter().map(|it| &it.key).eq(&stays));
+        }
+        let values = patiently(|| snapshot.get_many(&stays[..100])).await.unwrap();
+        assert_eq!(values, vec![Some("old".into()); 100]);
+    };
+    split(&mut cluster).await;
+    assert_whole().await;
+
+    amend(&cluster, |terms| terms.timing.retention_epochs = 8).await;
+    let has_swept =
+        |it: &Health| it.events.iter().any(|(name, count)| name == "swept" && *count > 0);
+    cluster.wait_for(&cluster.replicas(), has_swept).unwrap();
+    cluster.replicas().into_iter().for_each(|it| cluster.restart(it).unwrap());
+    cluster.wait_until_sealed();
+    assert_whole().await;
+    assert_sound(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn either_half_can_be_exported_from_a_backup_that_is_older_than_the_split() {
+    let mut cluster = start(8);
+    let stays = fill(&cluster.client(7).await, "stay/a/p", 40).await;
+    cluster.wait_until_sealed();
+    let paths =
+        [cluster.data_dir(replica(0, 0)), cluster.dir().join("b"), cluster.dir().join("v2")];
+    let [data, backups, charter] = paths.map(|it| it.display().to_string());
+    let export = |flags: &[&str]| ledgerline([&["backup", "export", &backups], flags].concat());
+    let exported = |flags: &[&str]| {
+        let key = |line: &str| Key::from(line.split('"').nth(3).unwrap());
+        Vec::from_iter(printed_by(&export(flags)).lines().map(key))
+    };
+    crate::common::eventually("a backup has every stay", || {
+        ledgerline(["backup", "take", "--data", &data, "--to", &backups]).status.success()
+            && exported(&[]) == stays
+    });
+
+    let chain = split(&mut cluster).await;
+    fs::write(&charter, chain.to_toml()).unwrap();
+    for (half, number) in [(PARENT, "0"), (CHILD, "1")] {
+        let own = stays.iter().filter(|it| chain.locate(it).unwrap().shard == half);
+        assert!(own.eq(&exported(&["--half", number, "--charter", &charter])));
+    }
+    let founding = cluster.charter_path().display().to_string();
+    for (number, charter) in [("0", &founding), ("2", &charter)] {
+        assert_fails_with(&export(&["--half", number, "--charter", charter]), "is no half of");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it takes six changes to the charter, one after another"]
+async fn a_child_moves_to_other_operators_and_empty_disks_under_load() {
+    let mut cluster = start(12);
+    let load = Load::start(&cluster, 200).await;
+    let stays = fill(&cluster.client(7).await, "stay/a/p", 400).await;
+    split(&mut cluster).await;
+    load.wait_for_more(50);
+    let failed_in_the_split = load.failed();
+    for seat in CHILD.replicas() {
+        let key = SecretKey::generate(rand::fill);
+        let chain = amend(&cluster, |terms| {
+            let successor = &mut terms.shards[1].replicas[seat.seat.index()];
+            successor.operator = format!("m{}", 6 + seat.seat.index());
+            successor.rekey(&key);
+        })
+        .await;
+        cluster.follow(chain.clone());
+        cluster.wait_until_sealed_by(&Vec::from_iter(seat.peers()));
+        cluster.kill(seat).unwrap();
+        let folder = cluster.data_dir(seat);
+        fs::remove_dir_all(&folder).and_then(|()| fs::create_dir(&folder)).unwrap();
+        fs::write(folder.join("charter.toml"), chain.to_toml()).unwrap();
+        cluster.reseat(seat, &key).unwrap();
+        cluster.wait_ready().unwrap();
+        cluster.wait_until_sealed();
+    }
+    assert_eq!(load.failed(), failed_in_the_split);
+    load.audit(&cluster).await.assert_held_by(&cluster, replica(1, 5));
+    let client = cluster.client(7).await;
+    let snapshot = patiently(|| client.snapshot()).await.unwrap();
+    let values = patiently(|| snapshot.get_many(&stays)).await.unwrap();
+    assert_eq!(values, vec![Some("old".into()); stays.len()]);
+    assert_sound(&client).await;
+}
