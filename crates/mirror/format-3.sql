@@ -3,6 +3,9 @@
 -- What the plan before has left to the patient of this line. It is null unless the claim's record says.
 ALTER TABLE lines ADD COLUMN left_cents BIGINT;
 
+-- What the patient owes of this line, and so what is left of it to the next plan. It is null until there is a ruling.
+ALTER TABLE lines ADD COLUMN patient_cents BIGINT;
+
 -- One row for each claim to a plan that is not the patient's first.
 CREATE TABLE later_claims (
     claim             TEXT PRIMARY KEY,

@@ -46,7 +46,7 @@ CREATE TABLE rulings (
     ruled_at           TIMESTAMPTZ NOT NULL,
     approved           BOOLEAN NOT NULL,     -- false if every line is denied
     insurer_owes_cents BIGINT NOT NULL,
-    patient_owes_cents BIGINT NOT NULL,
+    patient_owes_cents BIGINT NOT NULL,      -- the deductible, the coinsurance, and the lines that are denied as PR
     adjustment_cents   BIGINT NOT NULL
 );
 

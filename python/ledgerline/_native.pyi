@@ -192,7 +192,14 @@ class Ruling:
     @property
     def insurer_owes(self) -> int: ...
     @property
-    def patient_owes(self) -> int: ...
+    def patient_owes(self) -> int:
+        """The deductible, the coinsurance, and the lines that are denied as `PR`."""
+    @property
+    def patient_owes_by_line(self) -> list[int]:
+        """The same of each line, which is the `left` of a claim to the next plan."""
+    @property
+    def patient_denied(self) -> int:
+        """As much of `patient_owes` as is for denied lines."""
     @property
     def adjustment(self) -> int:
         """What the insurer has taken off the amount that the contract allows."""

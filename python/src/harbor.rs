@@ -202,18 +202,21 @@ pub struct Ruling {
     approved: bool,
     insurer_owes: Cents,
     patient_owes: Cents,
+    patient_owes_by_line: Vec<Cents>,
+    patient_denied: Cents,
     adjustment: Cents,
     doubts: Vec<String>,
 }
 
-impl From<(rust::Ruling, Vec<String>)> for Ruling {
-    fn from((ruling, doubts): (rust::Ruling, Vec<String>)) -> Ruling {
-        let [insurer_owes, patient_owes, adjustment] = ruling.amounts();
+impl From<(rust::Owed, Vec<String>)> for Ruling {
+    fn from((owed, doubts): (rust::Owed, Vec<String>)) -> Ruling {
         Ruling {
-            approved: ruling != rust::Ruling::Denied,
-            insurer_owes,
-            patient_owes,
-            adjustment,
+            approved: owed.is_approved,
+            insurer_owes: owed.insurer,
+            patient_owes: owed.patient(),
+            patient_owes_by_line: owed.patient_by_line,
+            patient_denied: owed.patient_denied,
+            adjustment: owed.adjustment,
             doubts,
         }
     }

@@ -1,7 +1,7 @@
 //! A claim's story in words, for the shell and the console.
 
 use ledgerline_client::Key;
-use ledgerline_harbor::{Cents, Line, LineRuling, Reason, Ruling, Stage, Story, Version};
+use ledgerline_harbor::{Cents, Group, Line, LineRuling, Owed, Reason, Stage, Story, Version};
 use serde::Serialize;
 
 use crate::money::dollars;
@@ -34,7 +34,7 @@ fn steps_of(story: &Story, version: &Version) -> Vec<Step> {
         let denials = lines.filter_map(|(line, at)| {
             Some(format!("; line {at} denied as {}", line.denial.as_ref()?))
         });
-        let detail = ruling(response.record.ruling()) + &denials.collect::<String>();
+        let detail = ruling(&claim.record.owed(&response.record)) + &denials.collect::<String>();
         add(story.time(response), "Adjudicated", id.response_key(), detail);
     }
     if let Some(payment) = payment {
@@ -72,20 +72,23 @@ pub fn line(line: &Line, ruling: Option<&LineRuling>, reductions: &[(Reason, Cen
     let billed = format!("{} for {}", dollars(line.billed), service(line));
     let Some(ruling) = ruling else { return billed };
     if let Some(reason) = &ruling.denial {
-        return format!("{billed}: denied as {reason}");
+        let owed = reductions.iter().find(|(reason, _)| reason.group() == Group::Patient);
+        let owed = owed.map(|(_, cents)| format!(", patient owes {}", dollars(*cents)));
+        return format!("{billed}: denied as {reason}{}", owed.unwrap_or_default());
     }
     let reductions =
         reductions.iter().map(|(reason, cents)| format!(", {reason} {}", dollars(*cents)));
     format!("{billed}: insurer owes {}{}", dollars(ruling.benefit), reductions.collect::<String>())
 }
 
-pub fn ruling(ruling: Ruling) -> String {
-    let Ruling::Approved { insurer_owes, patient_owes, adjustment } = ruling else {
-        return "denied".into();
-    };
-    let owed = format!("insurer owes {}, patient {}", dollars(insurer_owes), dollars(patient_owes));
-    match adjustment {
-        0 => owed,
-        _ => format!("{owed}, which is {} below the contract", dollars(adjustment)),
+pub fn ruling(owed: &Owed) -> String {
+    let [insurer, patient, below] = [owed.insurer, owed.patient(), owed.adjustment].map(dollars);
+    match (owed.is_approved, owed.patient(), owed.adjustment) {
+        (false, 0, _) => "denied".into(),
+        (false, ..) => format!("denied, patient owes {patient}"),
+        (true, _, 0) => format!("insurer owes {insurer}, patient {patient}"),
+        _ => format!(
+            "insurer owes {insurer}, patient {patient}, which is {below} below the contract"
+        ),
     }
 }

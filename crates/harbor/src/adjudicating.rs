@@ -154,9 +154,18 @@ impl Operation for Adjudicate {
     }
 
     async fn run(&self, transaction: &Transaction) -> Result<Ruling, Error> {
+        Ok(self.respond(transaction).await?.1.ruling())
+    }
+}
+
+impl Adjudicate {
+    pub(crate) async fn respond(
+        &self,
+        transaction: &Transaction,
+    ) -> Result<(Claim, Response), Error> {
         let id = &self.claim.stored(transaction.vault()).await?;
         let coverage = id.coverage();
-        let ((lineage, offer), status, mut plan) = try_join!(
+        let ((mut lineage, offer), status, mut plan) = try_join!(
             async {
                 let lineage = opened_lineage(transaction, id).await?;
                 let key = id.contract().offer_key(lineage[0].record.offer);
@@ -224,7 +233,7 @@ impl Operation for Adjudicate {
             Status { stage, note: self.note.clone() }.to_value(),
         )
         .await?;
-        Ok(ruling)
+        Ok((lineage.swap_remove(0).record, response))
     }
 }
 

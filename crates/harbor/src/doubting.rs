@@ -3,8 +3,7 @@
 use borsh::BorshSerialize;
 use ledgerline_client::{Key, Transaction};
 
-use crate::story::opened_claim;
-use crate::{Adjudicate, Error, Operation, Ruling};
+use crate::{Adjudicate, Error, Operation, Owed};
 
 /// The same request as its [`Adjudicate`], which also gives the claim's [doubts](crate::Claim::doubts).
 #[derive(Clone, Debug, BorshSerialize)]
@@ -13,15 +12,14 @@ pub struct WithDoubts(pub Adjudicate);
 impl Operation for WithDoubts {
     const NAME: &str = Adjudicate::NAME;
 
-    type Output = (Ruling, Vec<String>);
+    type Output = (Owed, Vec<String>);
 
     fn batch_on(&self) -> Option<Key> {
         self.0.batch_on()
     }
 
     async fn run(&self, transaction: &Transaction) -> Result<Self::Output, Error> {
-        let ruling = self.0.run(transaction).await?;
-        let id = self.0.claim.stored(transaction.vault()).await?;
-        Ok((ruling, opened_claim(transaction, &id).await?.record.doubts()))
+        let (claim, response) = self.0.respond(transaction).await?;
+        Ok((claim.owed(&response), claim.doubts()))
     }
 }

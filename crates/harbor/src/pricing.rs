@@ -3,8 +3,12 @@
 #[cfg(test)]
 mod drawn;
 
+use std::cell::LazyCell;
+
 use crate::document::{Shown, shows_other_plan};
-use crate::{Cents, Claim, Deductible, FeeSchedule, Group, Line, LineRuling, Reason, Response};
+use crate::{
+    Cents, Claim, Deductible, FeeSchedule, Group, Line, LineRuling, Reason, Response, Ruling,
+};
 
 /// What the primary insurer pays a secondary one for taking on a patient's balance.
 pub const CROSSOVER_FEE: Cents = 150;
@@ -43,7 +47,44 @@ pub(crate) fn hold_to(left: &[Cents], is_pooled: impl Fn(usize) -> bool, lines: 
     }
 }
 
+/// A ruling as people are told it, which agrees with its 835.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Owed {
+    pub is_approved: bool,
+    pub insurer: Cents,
+    /// What the patient owes of each line, and so what is left of it to the next plan.
+    pub patient_by_line: Vec<Cents>,
+    /// As much of that as is for lines that are denied. The rest is deductible and coinsurance.
+    pub patient_denied: Cents,
+    /// What the insurer has taken off, and no one is to pay.
+    pub adjustment: Cents,
+}
+
+impl Owed {
+    pub fn patient(&self) -> Cents {
+        self.patient_by_line.iter().copied().fold(0, Cents::saturating_add)
+    }
+}
+
 impl Claim {
+    pub fn owed(&self, response: &Response) -> Owed {
+        let ruling = response.ruling();
+        let [insurer, shared, adjustment] = ruling.amounts();
+        // Only a denial needs the document, which is slow to read.
+        let reductions = LazyCell::new(|| self.reductions(response));
+        let of_line = |(place, line): (usize, &LineRuling)| match &line.denial {
+            Some(reason) if reason.group == Group::Patient => {
+                let mut all = reductions.get(place).into_iter().flatten();
+                all.find(|it| it.0 == *reason).map_or(0, |it| it.1)
+            }
+            _ => line.deductible + line.coinsurance,
+        };
+        let patient_by_line = response.lines.iter().enumerate().map(of_line).collect();
+        let is_approved = ruling != Ruling::Denied;
+        let owed = Owed { is_approved, insurer, patient_by_line, patient_denied: 0, adjustment };
+        Owed { patient_denied: owed.patient().saturating_sub(shared), ..owed }
+    }
+
     /// Why each cent of each line is not in its benefit. A line's reductions and its benefit add up to its charge.
     pub fn reductions(&self, response: &Response) -> Vec<Vec<(Reason, Cents)>> {
         let shown = Shown::or_bare(self);

@@ -287,6 +287,7 @@ pub enum Ruling {
     /// The three add up to what the contract allows for the lines that are not denied.
     Approved {
         insurer_owes: Cents,
+        /// The deductible and the coinsurance. [`Claim::owed`] adds the lines that are denied as the patient's.
         patient_owes: Cents,
         /// What the insurer has taken off, and no one is to pay.
         adjustment: Cents,

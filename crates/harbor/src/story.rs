@@ -11,8 +11,8 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use crate::{
-    Cents, Claim, ClaimId, Error, Line, LineRuling, Operation, Payment, Reason, Record, Refunded,
-    Response, Ruling, Stage, Status, Voided, opened, origin,
+    Cents, Claim, ClaimId, Error, Line, LineRuling, Operation, Owed, Payment, Reason, Record,
+    Refunded, Response, Stage, Status, Voided, opened, origin,
 };
 
 /// A record, and the timestamp of the transaction that wrote it.
@@ -211,6 +211,10 @@ impl Version {
         all
     }
 
+    pub fn owed(&self) -> Option<Owed> {
+        Some(self.claim.record.owed(&self.response.as_ref()?.record))
+    }
+
     /// Each line, with its ruling once there is one.
     pub fn lines(&self) -> impl Iterator<Item = (&Line, Option<&LineRuling>)> {
         let rulings = self.response.iter().flat_map(|it| &it.record.lines).map(Some);
@@ -317,6 +321,8 @@ struct LineForm {
     denial: Option<Reason>,
     /// Once there is a ruling, this and the reductions add up to what was billed.
     insurer_owes_cents: Option<u32>,
+    /// Its `PR` reductions: what is left of it to the next plan.
+    patient_owes_cents: Option<u32>,
     reductions: Vec<Reduction>,
 }
 
@@ -332,8 +338,11 @@ struct RulingForm {
     at: Option<String>,
     approved: bool,
     insurer_owes_cents: u32,
-    /// The deductible and the coinsurance.
+    /// The deductible, the coinsurance, and the lines that are denied as `PR`.
     patient_owes_cents: u32,
+    /// As much of that as is for denied lines, if any is.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    patient_denied_cents: Option<u32>,
     /// How far it is below the contract.
     adjustment_cents: u32,
 }
@@ -372,7 +381,7 @@ fn version_form(story: &Story, version: &Version) -> VersionForm {
         submitted_at: story.time(&version.claim),
         billed_cents: claim.billed(),
         lines: line_forms(version),
-        ruling: version.response.as_ref().map(|it| ruling_form(story, it)),
+        ruling: version.response.as_ref().map(|it| ruling_form(story, claim, it)),
         payment: version.payment.as_ref().map(|it| movement(story.time(it), it.record.amount)),
         refund: version.refund.as_ref().map(|it| movement(story.time(it), it.record.total)),
         void: version.void.as_ref().map(|it| movement(story.time(it), it.record.returned)),
@@ -383,11 +392,13 @@ fn version_form(story: &Story, version: &Version) -> VersionForm {
 
 fn line_forms(version: &Version) -> Vec<LineForm> {
     let mut left = version.claim.record.left.iter().flatten().copied();
+    let mut shares = version.owed().into_iter().flat_map(|it| it.patient_by_line);
     let form = |((line, ruling), reductions): ((&Line, Option<&LineRuling>), Vec<_>)| LineForm {
         line: line.clone(),
         left_cents: left.next(),
         denial: ruling.and_then(|ruling| ruling.denial.clone()),
         insurer_owes_cents: ruling.map(|ruling| ruling.benefit),
+        patient_owes_cents: shares.next(),
         reductions: reductions
             .into_iter()
             .map(|(reason, cents)| Reduction { reason, cents })
@@ -396,9 +407,14 @@ fn line_forms(version: &Version) -> Vec<LineForm> {
     version.lines().zip(version.reductions()).map(form).collect()
 }
 
-fn ruling_form(story: &Story, response: &Dated<Response>) -> RulingForm {
-    let ruling = response.record.ruling();
-    let [insurer_owes_cents, patient_owes_cents, adjustment_cents] = ruling.amounts();
-    let (at, approved) = (story.time(response), ruling != Ruling::Denied);
-    RulingForm { at, approved, insurer_owes_cents, patient_owes_cents, adjustment_cents }
+fn ruling_form(story: &Story, claim: &Claim, response: &Dated<Response>) -> RulingForm {
+    let owed = claim.owed(&response.record);
+    RulingForm {
+        at: story.time(response),
+        approved: owed.is_approved,
+        insurer_owes_cents: owed.insurer,
+        patient_owes_cents: owed.patient(),
+        patient_denied_cents: Some(owed.patient_denied).filter(|it| *it > 0),
+        adjustment_cents: owed.adjustment,
+    }
 }

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use ledgerline_client::{Charter, Fields, Key, Snapshot};
 use ledgerline_harbor::{
-    Cents, ClaimId, Dated, Error, Line, LineRuling, Link, Record, Referral, Ruling, Source,
-    Version, is_date, opened, origin,
+    Cents, ClaimId, Dated, Error, Line, LineRuling, Link, Record, Referral, Source, Version,
+    is_date, opened, origin,
 };
 use serde_json::{Value, json};
 
@@ -152,8 +152,10 @@ impl Rows {
         });
         self.add(CLAIMS, row);
         let mut left = claim.left.iter().flatten().copied();
+        let owed = version.owed();
+        let mut shares = owed.iter().flat_map(|it| &it.patient_by_line).copied();
         for ((line, ruling), number) in version.lines().zip(1..) {
-            self.add(LINES, line_row(&key, number, line, left.next(), ruling));
+            self.add(LINES, line_row(&key, number, line, [left.next(), shares.next()], ruling));
         }
         if let place @ 2.. = claim.place_in_order() {
             let doubts =
@@ -161,16 +163,14 @@ impl Rows {
             let row = json!({ "claim": key, "plan_place": place, "left_in_all_cents": claim.left_in_all, "doubts": doubts });
             self.add(LATER_CLAIMS, row);
         }
-        if let Some(response) = &version.response {
-            let ruling = response.record.ruling();
-            let [insurer_owes, patient_owes, adjustment] = ruling.amounts();
+        if let Some((response, owed)) = version.response.as_ref().zip(owed) {
             let row = json!({
                 "claim": key,
                 "ruled_at": response.time(),
-                "approved": ruling != Ruling::Denied,
-                "insurer_owes_cents": insurer_owes,
-                "patient_owes_cents": patient_owes,
-                "adjustment_cents": adjustment,
+                "approved": owed.is_approved,
+                "insurer_owes_cents": owed.insurer,
+                "patient_owes_cents": owed.patient(),
+                "adjustment_cents": owed.adjustment,
             });
             self.add(RULINGS, row);
         }
@@ -256,7 +256,7 @@ fn line_row(
     claim: &str,
     number: u32,
     line: &Line,
-    left: Option<Cents>,
+    [left, patient]: [Option<Cents>; 2],
     ruling: Option<&LineRuling>,
 ) -> Value {
     let denial = ruling.and_then(|it| it.denial.as_ref());
@@ -269,6 +269,7 @@ fn line_row(
         "service_date": line.date.as_deref().filter(|date| is_date(date)),
         "billed_cents": line.billed,
         "left_cents": left,
+        "patient_cents": patient,
         "benefit_cents": ruling.map(|it| it.benefit),
         "deductible_cents": ruling.map(|it| it.deductible),
         "coinsurance_cents": ruling.map(|it| it.coinsurance),

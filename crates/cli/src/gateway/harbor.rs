@@ -17,7 +17,7 @@ use ledgerline_gateway::{
 };
 use ledgerline_harbor::{
     self as harbor, ClaimId, ContractId, CoverageId, Day, Days, Denial, Error, FeeSchedule,
-    Inquire, Line, Operation, Ruling, Stage, StoryForm, WithDoubts, claims_at,
+    Inquire, Line, Operation, Owed, Stage, StoryForm, WithDoubts, claims_at,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -383,7 +383,11 @@ struct Adjudicate {
 struct Ruled {
     approved: bool,
     insurer_owes_cents: u32,
+    /// The deductible, the coinsurance, and the lines that are denied as `PR`.
     patient_owes_cents: u32,
+    /// As much of that as is for denied lines, if any is.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    patient_denied_cents: Option<u32>,
     /// What the earlier plans' figures leave in doubt, if anything. None of it is counted as left.
     #[serde(skip_serializing_if = "Option::is_none")]
     doubts: Option<Vec<String>>,
@@ -398,10 +402,12 @@ async fn adjudicate(
 ) -> Answer<Ruled> {
     let (claim, document) = (claim_id(&asked.claim)?, asked.document.into_bytes());
     let adjudicate = harbor::Adjudicate { claim, denials: asked.deny, document, note: Vec::new() };
-    let ruled = |(ruling, doubts): (Ruling, Vec<String>)| {
-        let doubts = Some(doubts).filter(|it| !it.is_empty());
-        let [insurer_owes_cents, patient_owes_cents, _] = ruling.amounts();
-        Ruled { approved: ruling != Ruling::Denied, insurer_owes_cents, patient_owes_cents, doubts }
+    let ruled = |(owed, doubts): (Owed, Vec<String>)| Ruled {
+        approved: owed.is_approved,
+        insurer_owes_cents: owed.insurer,
+        patient_owes_cents: owed.patient(),
+        patient_denied_cents: Some(owed.patient_denied).filter(|it| *it > 0),
+        doubts: Some(doubts).filter(|it| !it.is_empty()),
     };
     save(&client, &headers, WithDoubts(adjudicate), ruled).await
 }

@@ -363,7 +363,7 @@ impl Clerk<'_> {
         let (key, adjudicate) =
             (claim.response_key(), Adjudicate { denials, ..Adjudicate::new(claim) });
         let tell = |(it, doubts): (_, Vec<_>)| {
-            format!("Adjudicated: {}.{}", ruling(it), in_doubt(&doubts))
+            format!("Adjudicated: {}.{}", ruling(&it), in_doubt(&doubts))
         };
         self.operate(key, WithDoubts(adjudicate), tell).await
     }

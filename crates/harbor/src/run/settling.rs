@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use super::forms::{Handled, Task, Verdict};
 use crate::filing::{TOGETHER, pace};
 use crate::operations::require;
-use crate::{Adjudicate, ClaimId, Error, Obstacles, Operation, Pay, Ruling, Status, WithDoubts};
+use crate::{Adjudicate, ClaimId, Error, Obstacles, Operation, Pay, Status, WithDoubts};
 
 pub(super) const OVER_LIMIT: &str = "it would take the account past its credit limit";
 
@@ -219,8 +219,8 @@ impl Settler {
             (_, doubts) if !doubts.is_empty() => {
                 Verdict::Skipped { reason: format!("in doubt: {}", doubts.join("; ")) }
             }
-            (Ruling::Approved { insurer_owes: cents, .. }, _) => Verdict::Approved { cents },
-            (Ruling::Denied, _) => Verdict::Denied,
+            (owed, _) if owed.is_approved => Verdict::Approved { cents: owed.insurer },
+            _ => Verdict::Denied,
         })
     }
 }

@@ -46,7 +46,7 @@ pub async fn show(member: &Member, id: &ClaimId) -> anyhow::Result<()> {
             );
         }
     }
-    let ruling = version.response.as_ref().map(|it| telling::ruling(it.record.ruling()));
+    let ruling = version.owed().as_ref().map(telling::ruling);
     add("ruling", ruling.or(Some("not yet".into())));
     add("paid", version.payment.as_ref().map(|it| dollars(it.record.amount)).or(Some("no".into())));
     add("refunded", version.refund.as_ref().map(|it| dollars(it.record.total)));

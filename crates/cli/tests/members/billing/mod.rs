@@ -12,6 +12,7 @@ mod keyrings;
 mod life;
 mod lives;
 mod matching;
+mod owed;
 mod places;
 mod plans;
 mod reloading;

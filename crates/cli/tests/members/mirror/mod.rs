@@ -396,6 +396,7 @@ async fn a_mirror_of_format_2_is_converted_and_keeps_what_its_owner_has_added() 
     let mirrors = setting.mirrors(&setting.office.exchange.hospital);
     catch_up_all(&mirrors);
     let as_it_was = r#"DROP TABLE later_claims; ALTER TABLE lines DROP COLUMN left_cents;
+        ALTER TABLE lines DROP COLUMN patient_cents;
         DROP VIEW missed_receipts; DROP TABLE writes; DROP TABLE receipts; DROP TABLE seals; DROP TABLE charter;
         UPDATE mirror SET place = REPLACE(place, '"format":3', '"format":2');
         CREATE VIEW ours AS SELECT claim FROM open_claims UNION SELECT claim FROM lines"#;

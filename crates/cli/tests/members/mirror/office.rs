@@ -167,11 +167,15 @@ impl Expected {
                 format!("{}|{}|{}|{}|{denial}", it.benefit, it.deductible, it.coinsurance, it.adjustment)
             });
             let left = or_null(claim.left.as_ref().map(|left| left[number - 1]));
+            let shares = version.reductions().remove(number - 1).into_iter().filter(|it| it.0.group().code() == "PR");
+            let owed = or_null(ruling.map(|_| shares.map(|it| it.1).sum::<u32>()));
             let (modifiers, date) = (line.modifiers.join(":"), or_null(line.date.as_ref()));
-            self.add("lines", &[&key, &number, &line.procedure, &modifiers, &line.units, &date, &line.billed, &ruled, &left]);
+            self.add("lines", &[&key, &number, &line.procedure, &modifiers, &line.units, &date, &line.billed, &ruled, &left, &owed]);
         }
         if let Some(response) = &version.response {
-            let [insurer, patient, adjustment] = response.record.ruling().amounts();
+            let [insurer, _, adjustment] = response.record.ruling().amounts();
+            let shares = version.reductions().concat().into_iter().filter(|it| it.0.group().code() == "PR");
+            let patient: u32 = shares.map(|it| it.1).sum();
             let approved = u8::from(response.record.lines.iter().any(|line| line.denial.is_none()));
             self.add("rulings", &[&key, &response.time(), &approved, &insurer, &patient, &adjustment]);
         }

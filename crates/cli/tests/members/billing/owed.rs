@@ -1,0 +1,45 @@
+//! What a ruling leaves to the patient is one amount, wherever it is told.
+
+use serde_json::json;
+
+use super::desk::{CLAIM, Desk};
+
+#[test]
+fn a_line_that_is_denied_as_the_patients_is_owed_everywhere_and_is_left_to_the_next_plan() {
+    let desk = Desk::open();
+    desk.said("claim enrol r0 W1001 --coinsurance 20");
+    let lines = "--line 73721=1850 --line 99213=180 --line 00142=70 --as m7";
+    desk.said(&format!("claim submit {CLAIM} {lines}"));
+    let said = desk.said(&format!("claim adjudicate {CLAIM} --deny 2=PR-96 --deny 3=CO-97"));
+    desk.said(&format!("claim pay {CLAIM}"));
+    let [shown, history] = ["show", "history"].map(|it| desk.said(&format!("claim {it} {CLAIM}")));
+    assert!(shown.contains("denied as PR-96, patient owes $180.00"), "{shown}");
+    for said in [said, shown, history] {
+        assert!(said.contains("insurer owes $960.00, patient $420.00"), "{said}");
+    }
+    assert!(desk.remitted("CLP")[0].contains("*2100*960*420*"));
+    let query = "SELECT patient_cents, patient_owes_cents FROM lines JOIN rulings USING (claim) ORDER BY line";
+    assert_eq!(desk.mirrored("m7", query), "24000|42000\n18000|42000\n0|42000");
+    let story = desk.latest(CLAIM);
+    let ruling = ["patient_owes_cents", "patient_denied_cents"].map(|it| &story["ruling"][it]);
+    assert_eq!(ruling, [42_000, 18_000]);
+    assert_eq!([0, 1, 2].map(|it| &story["lines"][it]["patient_owes_cents"]), [24_000, 18_000, 0]);
+
+    desk.said("claim contract m7 73721=1200 99213=180 --as m1");
+    desk.said("claim accept m1 --as m7");
+    desk.said("claim enrol r0 W1001 --as m1");
+    let [paid, denied, by_http] = [1, 2, 3].map(|id| {
+        let claim = format!("claim/r0/W1001/m7/m1/{id}");
+        desk.said(&format!("claim submit {claim} {lines} --left 240 --left 180 --left 0"));
+        claim
+    });
+    let said = desk.said(&format!("claim adjudicate {paid} --as m1"));
+    assert!(said.contains("insurer owes $420.00, patient $0.00"), "{said}");
+    let said = desk.said(&format!("claim deny {denied} PR-204 --as m1"));
+    assert!(said.contains("denied, patient owes $420.00"), "{said}");
+    let asked = json!({ "claim": by_http, "deny": [{ "reason": "PR-204" }] });
+    assert_eq!(
+        desk.gateway("m1").post("/harbor/adjudicate", &asked)["result"],
+        json!({ "approved": false, "insurer_owes_cents": 0, "patient_owes_cents": 42_000, "patient_denied_cents": 42_000 })
+    );
+}
