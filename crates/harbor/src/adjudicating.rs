@@ -210,7 +210,7 @@ impl Adjudicate {
             .map_or_else(|| (self.deny(claim), Taken::new()), |plan| self.rule_alone(&case, plan));
         let remainder = case.shown.remainder.as_ref();
         let eligible = Vec::from_iter(lines.iter().map(LineRuling::eligible));
-        let found = case.shown.shared_out(claim, &eligible);
+        let found = case.shown.shared(claim).map(|it| it.surely_by_line(&eligible));
         if let Some(left) = found.as_ref().or(claim.left.as_ref()) {
             pricing::hold_to(
                 left,

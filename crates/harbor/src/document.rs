@@ -8,7 +8,7 @@ use ledgerline_client::secrecy::Locked;
 use ledgerline_x12::{Remainder, Service, is_room};
 
 use crate::stay::{Stay, Timing};
-use crate::{Cents, Claim, ClaimId, Dated, Day, Error, Line, fhir, x12};
+use crate::{Cents, Claim, ClaimId, Dated, Day, Error, Line, Response, fhir, x12};
 
 /// What a claim and its document say together.
 pub(crate) struct Shown {
@@ -124,14 +124,12 @@ impl Shown {
         }
     }
 
-    /// What is left of each line once so much is `allowed` of it, unless the claim's own `left` settles that.
-    pub fn shared_out(&self, claim: &Claim, allowed: &[Cents]) -> Option<Vec<Cents>> {
-        let Some(left) = &claim.left else {
-            return Some(self.remainder.as_ref()?.by_line(allowed));
-        };
+    /// What the insurer is to divide among the lines, unless the claim's own `left` settles that.
+    pub fn shared(&self, claim: &Claim) -> Option<Remainder> {
+        let Some(left) = &claim.left else { return self.remainder.clone() };
         let in_all = claim.left_in_all?;
         let remainder = self.remainder.clone().unwrap_or_else(|| Remainder::after(left, &[]));
-        Some(remainder.within(left, in_all).by_line(allowed))
+        Some(remainder.within(left, in_all))
     }
 
     /// Checks the newest of a claim's versions as its insurer must. It cannot be rid of an earlier plan, nor
@@ -201,5 +199,18 @@ impl Claim {
     /// What its document leaves in doubt. None of that is counted as left.
     pub fn doubts(&self) -> Vec<String> {
         Shown::or_bare(self).doubts
+    }
+
+    /// The same, and what is in doubt only for the lines that the `response` does not pay.
+    pub(crate) fn doubts_after(&self, response: &Response) -> Vec<String> {
+        let mut shown = Shown::or_bare(self);
+        if response.left.is_some() && response.lines.len() == self.lines.len() {
+            let lines = self.lines.iter().zip(&response.lines).enumerate();
+            let allowed = lines
+                .map(|(at, (line, it))| shown.covered(at, line, it.eligible() + it.adjustment));
+            let allowed = Vec::from_iter(allowed);
+            shown.doubts.extend(shown.shared(self).and_then(|it| it.doubt_beside(&allowed)));
+        }
+        shown.doubts
     }
 }

@@ -20,6 +20,6 @@ impl Operation for WithDoubts {
 
     async fn run(&self, transaction: &Transaction) -> Result<Self::Output, Error> {
         let (claim, response) = self.0.respond(transaction).await?;
-        Ok((claim.owed(&response), claim.doubts()))
+        Ok((claim.owed(&response), claim.doubts_after(&response)))
     }
 }

@@ -94,7 +94,7 @@ impl Claim {
         let unnoted = self
             .left_in_all
             .filter(|_| response.left.is_none() && eligible.len() == self.lines.len());
-        let unnoted = unnoted.and_then(|_| shown.shared_out(self, &eligible));
+        let unnoted = unnoted.and_then(|_| Some(shown.shared(self)?.by_line(&eligible)));
         let left = stated.or(response.left.as_ref()).or(unnoted.as_ref());
         // The first release noted no `left`, and put its adjustment down to other plans. A reversal must say the same.
         let is_of_first_release =

@@ -211,6 +211,12 @@ impl Version {
         all
     }
 
+    /// What its document, and any ruling on it, leave in doubt.
+    pub fn doubts(&self) -> Vec<String> {
+        let claim = &self.claim.record;
+        self.response.as_ref().map_or_else(|| claim.doubts(), |it| claim.doubts_after(&it.record))
+    }
+
     pub fn owed(&self) -> Option<Owed> {
         Some(self.claim.record.owed(&self.response.as_ref()?.record))
     }
@@ -377,7 +383,7 @@ fn version_form(story: &Story, version: &Version) -> VersionForm {
         priced_by: version.id.contract().offer_key(claim.offer).to_string(),
         place: claim.place_in_order(),
         left_in_all_cents: claim.left_in_all,
-        doubts: claim.doubts(),
+        doubts: version.doubts(),
         submitted_at: story.time(&version.claim),
         billed_cents: claim.billed(),
         lines: line_forms(version),

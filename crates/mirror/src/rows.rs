@@ -159,7 +159,7 @@ impl Rows {
         }
         if let place @ 2.. = claim.place_in_order() {
             let doubts =
-                claim.doubts().iter().map(|it| tame(it)).reduce(|all, it| all + "\n" + &it);
+                version.doubts().iter().map(|it| tame(it)).reduce(|all, it| all + "\n" + &it);
             let row = json!({ "claim": key, "plan_place": place, "left_in_all_cents": claim.left_in_all, "doubts": doubts });
             self.add(LATER_CLAIMS, row);
         }

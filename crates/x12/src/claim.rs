@@ -305,6 +305,11 @@ impl Claim {
             check_payee(clm, billing)?;
             let mut remarks = inventory::remarks(&claim, above.0, run)?;
             claim.earlier = earlier(&claim, run, &mut remarks)?;
+            if let Some(EarlierPlans { remainder, .. }) = &mut claim.earlier {
+                for (place, service) in claim.services.iter().enumerate() {
+                    remainder.exclude(place, service.not_covered, service.cents);
+                }
+            }
             let remainder = claim.earlier.as_ref().map(|it| &it.remainder);
             uncover_units(&mut claim.services, &mut remarks);
             claim.findings = Findings::new(&remarks, remainder, &Extent::of(&claim.services));

@@ -4,7 +4,7 @@
 
 use std::cmp::Reverse;
 
-use crate::Kind::{Paid, Sent};
+use crate::Kind::{Owed, Paid, Sent};
 use crate::Report;
 use crate::ruling::{Line, Ruling, doubt};
 
@@ -31,6 +31,10 @@ impl Budget {
         own + room.min(self.pool)
     }
 
+    fn is_bundled(&self, place: usize) -> bool {
+        self.line_at.iter().filter(|it| **it == self.line_at[place]).count() > 1
+    }
+
     /// Returns what the line has no room for.
     fn spend(&mut self, place: usize, wanted: i64) -> i64 {
         let cents = wanted.clamp(0, self.left_of(place));
@@ -51,6 +55,11 @@ pub struct Remainder {
     budgets: Vec<Budget>,
     /// Whether each line is said to be included in another, and so is the last to draw on a pool.
     included: Vec<bool>,
+    /// The most that is for services which none of them covers, and the most that one has left so of no one line.
+    uncovered: i64,
+    unplaced: i64,
+    /// The most that one has left so of each line.
+    uncovered_by_line: Vec<i64>,
     /// What a person should look at. None of it is counted as left.
     pub doubts: Vec<String>,
     /// The one of those for which the claim should not be submitted.
@@ -71,6 +80,9 @@ impl Remainder {
             paid: paid(&rulings),
             budgets,
             included,
+            uncovered: i64::MAX,
+            unplaced: 0,
+            uncovered_by_line: vec![0; charges.len()],
             doubts: vec![],
             flaw: None,
         };
@@ -115,6 +127,12 @@ impl Remainder {
         }
         self.budgets.push(ruling.budget(left));
         self.included = ruling.report.lines.iter().map(|line| line.is_included).collect();
+        let [uncovered, unplaced] = ruling.uncovered(left);
+        (self.uncovered, self.unplaced) =
+            (self.uncovered.min(uncovered), self.unplaced.max(unplaced));
+        for (most, line) in self.uncovered_by_line.iter_mut().zip(&ruling.report.lines) {
+            *most = line[Owed].max(*most);
+        }
         self.cents = self.cents.clamp(0, left);
         // What no line can take is left of none.
         self.cents = self.by_line(&vec![0; self.included.len()]).into_iter().map(i64::from).sum();
@@ -155,6 +173,65 @@ impl Remainder {
         left
     }
 
+    /// The same, but what a plan has not covered, of no one line, goes first where least of it would be paid. It is
+    /// for one service or another, and so cannot move to a line that is covered as a deductible can.
+    pub fn surely_by_line(&self, allowed: &[u32]) -> Vec<u32> {
+        let (mut rest, mut left) = (self.clone(), vec![0; self.included.len()]);
+        let mut unplaced = self.unplaced.min(self.uncovered);
+        while unplaced > 0 {
+            let parts = (0..left.len()).filter_map(|place| {
+                let (own, most) = (rest.own_of(place), i64::from(rest.most_of(place)));
+                let part = (most - own).min(unplaced);
+                let unpaid = own + part - own.max(allowed[place].into());
+                (unpaid > 0).then(|| ((unpaid << 20) / part, part, own, place))
+            });
+            let Some((_, part, own, place)) = parts.max() else { break };
+            // What a bundle has of its own is for all its lines.
+            let own = if self.budgets.iter().any(|it| it.is_bundled(place)) { 0 } else { own };
+            left[place] += rest.take(place, (own + part) as u32);
+            unplaced -= part;
+        }
+        let unused = allowed.iter().zip(&left).map(|(allowed, left)| allowed.saturating_sub(*left));
+        rest.by_line(&Vec::from_iter(unused))
+            .iter()
+            .zip(left)
+            .map(|(more, left)| left + more)
+            .collect()
+    }
+
+    /// What [`surely_by_line`](Self::surely_by_line) does not let be paid.
+    pub fn doubt_beside(&self, allowed: &[u32]) -> Option<String> {
+        let payable = |left: Vec<u32>| -> i64 {
+            left.iter().zip(allowed).map(|(left, allowed)| i64::from(*left.min(allowed))).sum()
+        };
+        let what = "may be for a service that no plan covers, since an earlier one has not said which line it denied";
+        doubt(payable(self.by_line(allowed)) - payable(self.surely_by_line(allowed)), what)
+    }
+
+    /// What is left of the line at `place` with nothing from any pool.
+    fn own_of(&self, place: usize) -> i64 {
+        self.budgets.iter().map(|it| it.lines[it.line_at[place]].own).fold(self.cents, i64::min)
+    }
+
+    /// The hospital says that a `part` of a line's `charge` is not covered. If the earlier plans have left that part, it
+    /// would be paid as if it were of the rest.
+    pub(crate) fn exclude(&mut self, place: usize, part: u32, charge: u32) {
+        let own = self.uncovered_by_line[place];
+        let cents = (own + self.unplaced).min(self.uncovered).min(part.into());
+        if cents > 0
+            && i64::from(self.most_of(place)) - cents < (charge - part).into()
+            && part < charge
+        {
+            let cents = i64::from(self.take(place, cents as u32));
+            (self.uncovered, self.unplaced) =
+                (self.uncovered - cents, self.unplaced - i64::max(cents - own, 0));
+            self.doubts.extend(doubt(
+                cents,
+                &format!("may be for line {}'s SV207, which no plan covers", place + 1),
+            ));
+        }
+    }
+
     /// Whether so much can be `left` of each line: of all at once, unless they are held to so much `in_all`.
     pub fn covers(&self, left: &[u32], in_all: Option<u32>) -> bool {
         let mut rest = self.clone();
@@ -168,9 +245,8 @@ impl Remainder {
     /// Whether the line shares in an amount that a plan has left of several lines, or of the whole claim.
     pub fn is_pooled(&self, place: usize) -> bool {
         self.budgets.last().is_some_and(|budget| {
-            let line = budget.line_at[place];
-            budget.lines[line].room.min(budget.pool) > 0
-                || budget.line_at.iter().filter(|it| **it == line).count() > 1
+            budget.lines[budget.line_at[place]].room.min(budget.pool) > 0
+                || budget.is_bundled(place)
         })
     }
 }

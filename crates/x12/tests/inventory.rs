@@ -211,3 +211,17 @@ fn a_share_that_a_second_plan_puts_down_to_the_first_is_told() {
         assert_eq!(third(second), (Some(0), "clean".into()));
     }
 }
+
+#[test]
+fn a_part_of_a_line_that_no_plan_covers_is_not_left() {
+    let left = |plan: &str, ruling: &str| {
+        let text = text(false, ["", &format!("SBR*P~{plan}"), "", ruling, ""]);
+        let text = text.replacen("SBR*P", "SBR*S", 1).replace("*DA*1~", "*DA*1**30~");
+        let remainder = Claim::from_text(&text).unwrap().earlier.unwrap().remainder;
+        (remainder.cents() / 100, remainder.doubts.concat().contains("line 1's SV207"))
+    };
+    assert_eq!(left("CAS*PR*1*20**96*30~AMT*D*150~", ""), (20, true));
+    assert_eq!(left("AMT*D*150~", "SVD*7*50~CAS*PR*1*20**96*30~"), (20, true));
+    assert_eq!(left("CAS*PR*1*50~AMT*D*150~", ""), (50, false));
+    assert_eq!(left("CAS*PR*204*200~AMT*D*0~", ""), (200, false));
+}

@@ -10,7 +10,7 @@ use serde::Deserialize;
 use super::resource::{Concept, Money};
 use super::response::OUR_ADJUDICATION;
 
-/// An entry has the first of these that any of its codings has, in any system. Those from `noncovered` on are inert.
+/// An entry has the first of these that any of its codings has, in any system. Those after `noncovered` are inert.
 const CATEGORIES: &str = "paidtopatient paidtoprovider benefit eligible eligpercent submitted \
     CO OA PI CR deductible unallocdeduct coinsurance copay memberliability PR discount priorpayerpaid \
     noncovered denialreason innetwork outofnetwork other drugcost tax \
@@ -165,6 +165,12 @@ impl Lists<'_> {
         let is_apart = eligible != Some(share) && (balances || eligible == Some(share + gone));
         figures[Unnamed] -= if is_apart || figures[Unnamed] < sent { 0 } else { sent };
         figures.is_included |= benefit == Some(0) && [share, figures.adjusted()] == [0; 2];
+
+        // What is not covered adds nothing to a share, but says what a part of it is for.
+        let uncovered =
+            (self.of("noncovered").unwrap_or(0) - figures[Owed]).min(figures[Unnamed]).max(0);
+        (figures[Owed], figures[Unnamed]) =
+            (figures[Owed] + uncovered, figures[Unnamed] - uncovered);
 
         let is_twice = |list: &&[Adjudication]| {
             let given = || list.iter().filter(|it| it.amount.is_some());

@@ -72,7 +72,7 @@ impl ClaimResponse {
         if let Some(payment) = payment(version, currency) {
             response["payment"] = payment;
         }
-        let doubts = version.claim.record.doubts();
+        let doubts = version.doubts();
         if !doubts.is_empty() {
             let note = |(text, number): (String, u32)| json!({ "number": number, "type": "display", "text": text });
             response["processNote"] = doubts.into_iter().zip(1..).map(note).collect();

@@ -36,7 +36,7 @@ pub async fn show(member: &Member, id: &ClaimId) -> anyhow::Result<()> {
     let left = claim.left.as_ref().map(|left| Vec::from_iter(left.iter().map(|it| dollars(*it))));
     add("left", left.map(|left| left.join(", ")));
     add("left in all", claim.left_in_all.map(dollars));
-    claim.doubts().iter().for_each(|doubt| add("in doubt", Some(printable(doubt))));
+    version.doubts().iter().for_each(|doubt| add("in doubt", Some(printable(doubt))));
     for (((line, ruling), reductions), number) in version.lines().zip(version.reductions()).zip(1..)
     {
         if claim.lines.len() > 1 || ruling.is_some_and(|ruling| ruling.denial.is_some()) {

@@ -494,3 +494,47 @@ fn a_bundle_is_paid_what_is_left_of_it_and_one_in_doubt_stops_no_other() {
         "20000\n"
     );
 }
+
+/// The first plan gives only sums: a coinsurance of $200, and one line that it does not cover.
+#[test]
+fn what_a_plan_has_not_covered_of_the_whole_claim_is_not_paid_on_another_line() {
+    let desk = Desk::open();
+    let x12 = |batch: &str, uncovered: &str, code: &str| {
+        let claim = format!(
+            "CLM*{batch}*2000***11:B:1*Y*A*Y*Y~SBR*P*18*******CI~CAS*CO*45*850~CAS*PR*2*200~{uncovered}~\
+             AMT*D*800~LX*1~SV1*HC:73721*1850*UN*1***1~LX*2~SV1*HC:{code}*150*UN*1***1"
+        );
+        desk.bill("x12", file(batch, &[&claim]).replace("SBR*P*18*G", "SBR*S*18*G"))
+    };
+    let fhir = |name, shares: &[_], reason: Value| {
+        let mut total = adjudication(&[shares, &[("benefit", 800), ("CO", 850)]].concat());
+        total[0]["reason"] = reason;
+        desk.bill("fhir", after(name, json!({ "total": total })))
+    };
+    let (deny, reason) = (" --deny 2=CO-96", json!({ "coding": [{ "code": "96" }] }));
+    let cases = [
+        (x12("B1", "CAS*PR*96*150", "A9270"), "", 200, true),
+        (x12("B2", "CAS*PR*204*150", "99213"), deny, 200, true),
+        (x12("B3", "CAS*PI*96*150~AMT*EAF*350", "A9270"), "", 200, true),
+        // This plan allows $60 of that line.
+        (x12("B4", "CAS*PR*96*150", "00142"), "", 260, true),
+        (x12("B5", "CAS*PR*96*150", "99213"), "", 350, false),
+        (x12("B6", "CAS*PR*1*150", "A9270"), "", 350, false),
+        (fhir("F1", &[("PR", 150), ("coinsurance", 200)], reason), deny, 200, true),
+        (
+            fhir("F2", &[("noncovered", 150), ("memberliability", 350)], Value::Null),
+            deny,
+            200,
+            true,
+        ),
+    ];
+    for (number, (claim, deny, dollars, is_in_doubt)) in cases.into_iter().enumerate() {
+        let said = desk.said(&format!("claim adjudicate {claim}{deny}"));
+        assert!(
+            said.contains(&format!("insurer owes ${dollars}.00, patient $0.00")),
+            "{number}: {said}"
+        );
+        assert_eq!(said.contains("no plan covers"), is_in_doubt, "{number}: {said}");
+        assert_eq!(desk.latest(&claim)["doubts"] != json!([]), is_in_doubt, "{number}");
+    }
+}
