@@ -47,6 +47,8 @@ struct Case<'a> {
     offer: Offered,
     /// When its first version was submitted.
     billed: SystemTime,
+    /// An undated line is of that time, or of this day if it is earlier.
+    undated_until: Day,
 }
 
 impl Case<'_> {
@@ -67,12 +69,15 @@ impl Case<'_> {
         // A hospital does not know when a claim that has been loaded from another consortium was first billed.
         let written = self.lineage[self.lineage.len() - 1].at;
         let today = [self.billed - MIDNIGHT, self.billed + MIDNIGHT, written].map(Day::of);
-        let is_of_today = || today.into_iter().any(|day| is_stated((day, day)));
+        // A claim that states no days was given its offer by its submission alone.
+        let latest = [Some(self.undated_until), claim.days.is_none().then_some(Day::LAST)];
+        let undated = latest.into_iter().flatten().flat_map(|it| today.map(|day| day.min(it)));
+        let is_undated_stated = || undated.clone().any(|day| is_stated((day, day)));
         // An offer is kept only for what was done before the claim was first billed.
         let is_kept_too_long =
             |(_, last): (Day, Day)| claim.in_force.is_some() && today.iter().all(|day| last > *day);
         !claim.days.is_some_and(is_kept_too_long)
-            && self.shown.days.iter().all(|days| days.map_or_else(is_of_today, is_stated))
+            && self.shown.days.iter().all(|days| days.map_or_else(is_undated_stated, is_stated))
     }
 }
 
@@ -107,7 +112,7 @@ impl Adjudicate {
     /// Prices each line as if this were the patient's only plan.
     fn rule_alone(
         &self,
-        Case { lineage, shown, offer, billed }: &Case,
+        Case { lineage, shown, offer, billed, undated_until }: &Case,
         plan: &mut Plan,
     ) -> (Vec<LineRuling>, Taken) {
         let claim = &lineage[0].record;
@@ -115,7 +120,7 @@ impl Adjudicate {
             (claim.place.or(shown.place).unwrap_or(1), offer.schedule.covered(&claim.lines, shown));
         let (mut lines, mut taken) = (Vec::new(), BTreeMap::new());
         for (number, period) in
-            plan.periods_of(lineage, &shown.days, *billed).into_iter().enumerate()
+            plan.periods_of(lineage, &shown.days, *billed, *undated_until).into_iter().enumerate()
         {
             let line = &claim.lines[number];
             let is_excluded = line.billed > 0 && shown.not_covered[number] == line.billed;
@@ -183,8 +188,9 @@ impl Adjudicate {
         if !is_denied {
             shown.check_patient(transaction.vault(), claim, id).await?;
         }
-        let mut case =
-            Case { lineage: &lineage, shown, offer, billed: lineage[lineage.len() - 1].at };
+        let (billed, undated_until) =
+            (lineage[lineage.len() - 1].at, shown.undated_until(&lineage[1..]));
+        let mut case = Case { lineage: &lineage, shown, offer, billed, undated_until };
         if plan.as_ref().is_some_and(|plan| !plan.is_timeless()) || !case.has_its_offer() {
             case.billed = first_billed(transaction, id, &lineage).await?;
         }

@@ -15,7 +15,7 @@ use ledgerline_client::{Client, Commit, Options, Transaction};
 
 use crate::bill::Purpose;
 use crate::notes::{Name, Note};
-use crate::{ClaimId, Error, Story, Version};
+use crate::{Claim, ClaimId, Day, Error, Story, Version};
 
 /// How many arrivals are noted in one transaction.
 const AT_ONCE: usize = 128;
@@ -227,11 +227,17 @@ impl Mark {
     }
 
     fn of(version: &Version) -> Option<Mark> {
-        Some(Mark::with_edition(version)?.0)
+        Some(Mark::with_edition(&version.claim.record)?.0)
     }
 
-    fn with_edition(version: &Version) -> Option<(Mark, Name)> {
-        borsh::from_slice(&hex::decode(version.claim.record.mark.as_ref()?).ok()?).ok()
+    fn with_edition(claim: &Claim) -> Option<(Mark, Name)> {
+        borsh::from_slice(&hex::decode(claim.mark.as_ref()?).ok()?).ok()
+    }
+
+    /// The `BHT04` of the 837 in which a claim came.
+    pub fn day_of_set(claim: &Claim) -> Option<Day> {
+        let number = Mark::with_edition(claim)?.0.made.set? / 1_000_000;
+        Day(number.try_into().ok()?).to_string().parse().ok()
     }
 
     pub async fn leave(
@@ -307,7 +313,7 @@ impl Entry {
 
     /// Which edition of it made `version`, if any did.
     pub fn edition_in(&self, version: &Version) -> Option<Name> {
-        let (mark, edition) = Mark::with_edition(version)?;
+        let (mark, edition) = Mark::with_edition(&version.claim.record)?;
         (mark.entry.name == self.known.name).then_some(edition)
     }
 

@@ -7,6 +7,7 @@ use ledgerline_client::Vault;
 use ledgerline_client::secrecy::Locked;
 use ledgerline_x12::{Remainder, Service, is_room};
 
+use crate::delivery::Mark;
 use crate::stay::{Stay, Timing};
 use crate::{Cents, Claim, ClaimId, Dated, Day, Error, Line, Response, fhir, x12};
 
@@ -18,6 +19,8 @@ pub(crate) struct Shown {
     pub remainder: Option<Remainder>,
     /// The first and the last day that either gives each line.
     pub days: Vec<Option<(Day, Day)>>,
+    /// The first day on which the document shows that the care had been billed or ruled on.
+    written: Option<Day>,
     /// What the hospital itself says is not covered of each line.
     pub not_covered: Vec<Cents>,
     /// The thousandths of a unit that this is the whole charge for.
@@ -39,6 +42,7 @@ impl Shown {
             place: None,
             remainder: None,
             days,
+            written: None,
             not_covered,
             uncovered_units: vec![0; lines.len()],
             flaw,
@@ -55,7 +59,7 @@ impl Shown {
             shown.widen(&claim.lines, resource.timings(), resource.stay());
             shown.flaw = shown.flaw.or(resource.flaw());
             shown.has_bad_day |= resource.check_days().is_err();
-            shown.doubts = resource.findings.doubts;
+            (shown.written, shown.doubts) = (resource.written, resource.findings.doubts);
             (shown.place, shown.remainder) = (Some(resource.place), resource.remainder);
         } else if x12::passes_for_claim(&claim.document) {
             let sent = x12::shown_by(claim).map_err(|why| Error::Document(why.into()))?;
@@ -67,6 +71,8 @@ impl Shown {
             let stay =
                 [0, 1].map(|end| sent.services.first()?.statement.as_ref()?[end].parse().ok());
             shown.widen(&claim.lines, sent.services.iter().map(timing), stay);
+            let ruled_on = sent.ruled_on.as_ref().and_then(|day| day.parse().ok());
+            shown.written = Mark::day_of_set(claim).into_iter().chain(ruled_on).min();
             shown.not_covered = sent.services.iter().map(|it| it.not_covered).collect();
             shown.uncovered_units =
                 sent.services.iter().map(|it| it.uncovered_thousandths).collect();
@@ -90,6 +96,15 @@ impl Shown {
     /// As much as can be believed of it.
     pub fn or_bare(claim: &Claim) -> Shown {
         Shown::read(claim).unwrap_or_else(|_| Shown::bare(&claim.lines))
+    }
+
+    /// The last day that an undated line can be of, as far as this version or the `earlier` ones show. Care comes before its bill.
+    pub fn undated_until(&self, earlier: &[Dated<Claim>]) -> Day {
+        if !self.days.contains(&None) {
+            return Day::LAST;
+        }
+        let earlier = earlier.iter().filter_map(|it| Shown::or_bare(&it.record).written);
+        earlier.chain(self.written).fold(Day::LAST, Day::min)
     }
 
     /// Adds the days that a document gives each line to its own.

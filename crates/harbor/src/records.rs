@@ -169,7 +169,7 @@ pub struct Claim {
     pub revision: u8,
     /// The hospital's own name for it, such as X12's patient control number.
     pub reference: Option<String>,
-    /// Places it among the entries of the hospital's files, if it came in one. It means nothing to the insurer.
+    /// Places it among the entries of the hospital's files, if it came in one. The insurer reads only that file's day.
     pub mark: Option<String>,
     pub document: Vec<u8>,
     /// Why its body is not known, if it is not. It then has no reference, document, modifiers or dates of lines.

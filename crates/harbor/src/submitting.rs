@@ -70,9 +70,14 @@ impl Submit {
             .map_or_else(|_| (Shown::bare(&claim.lines), false), |it| (it, true));
         shown.check_patient(transaction.vault(), &claim, id).await?;
         let billed = earlier.last().map_or_else(|| Day::of(client.now().date()), day_billed);
-        let days = days(&shown, billed);
+        let undated = billed.min(shown.undated_until(earlier));
+        let days = days(&shown, undated);
         if earlier.is_empty() {
-            require_cover(cover.as_ref().ok_or(Error::Missing(Cover::NAME))?, &shown, billed)?;
+            require_cover(
+                cover.as_ref().ok_or(Error::Missing(Cover::NAME))?,
+                &shown,
+                [undated, billed],
+            )?;
         }
         if contract.agreed == 0 {
             return Err(Error::Missing(Contract::NAME));
@@ -198,7 +203,7 @@ fn require_parties(client: &Client, id: &ClaimId, is_new: bool) -> Result<(), Er
 fn require_cover(
     Dated { at, record }: &Dated<Cover>,
     shown: &Shown,
-    today: Day,
+    [undated, today]: [Day; 2],
 ) -> Result<(), Error> {
     if record.coverage.active {
         return Ok(());
@@ -206,14 +211,14 @@ fn require_cover(
     let last = record.calendar.0.last().map_or_else(|| Day::of(*at), |span| span.last);
     let is_in_time = |days: &Option<(Day, Day)>| match days {
         Some((first, _)) => *first <= last,
-        None => !record.calendar.0.is_empty() && today <= last,
+        None => (undated < today || !record.calendar.0.is_empty()) && undated <= last,
     };
     shown.days.iter().any(is_in_time).then_some(()).ok_or(Error::NotCovered)
 }
 
-/// The first and the last day of a claim, in which a line without one is of the day when it was `billed`.
-fn days(shown: &Shown, billed: Day) -> (Day, Day) {
-    let all = shown.days.iter().map(|days| days.unwrap_or((billed, billed)));
+/// The first and the last day of a claim, in which a line without one is of the day `undated`.
+fn days(shown: &Shown, undated: Day) -> (Day, Day) {
+    let all = shown.days.iter().map(|days| days.unwrap_or((undated, undated)));
     all.reduce(|all, next| (all.0.min(next.0), all.1.max(next.1))).expect("a claim has a line")
 }
 

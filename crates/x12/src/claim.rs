@@ -102,6 +102,8 @@ pub struct Claim {
     pub filing_indicator: String,
     /// `None` if it is to the patient's first plan, or is a void.
     pub earlier: Option<EarlierPlans>,
+    /// The first day on which another plan ruled on it: `DTP*573`.
+    pub ruled_on: Option<String>,
     /// A void has none.
     pub findings: Findings,
     pub currency: Option<String>,
@@ -292,6 +294,11 @@ impl Claim {
             responsibility: policy(1).into(),
             filing_indicator: policy(9).into(),
             earlier: None,
+            ruled_on: run
+                .iter()
+                .filter(|it| it.is("DTP", "573"))
+                .filter_map(|it| date(it.element(3)))
+                .min(),
             findings: Findings::default(),
             currency: find(billing, "CUR", "85").map(|it| it.element(2).into()),
             provider: Party::read(billing, "85", "billing provider", clm)?,

@@ -65,6 +65,9 @@ pub(crate) struct Resource {
     pub place: u8,
     #[serde(skip)]
     pub remainder: Option<Remainder>,
+    /// The first day on which it, or a response that it contains, was `created`.
+    #[serde(skip)]
+    pub written: Option<Day>,
     #[serde(skip)]
     pub findings: Findings,
     #[serde(skip)]
@@ -263,11 +266,14 @@ impl Resource {
             }
         });
         let extent = Extent { stay: self.period(), lines: lines.collect() };
-        let mut remarks = self.remarks(&serde_json::from_slice(document)?, contained);
+        let whole = serde_json::from_slice(document)?;
+        let mut remarks = self.remarks(&whole, contained);
         for (response, report) in self.responses.iter().zip(&reports) {
             remarks.extend(response.remarks(report, wide.iter().sum()));
         }
         self.findings = Findings::new(&remarks, self.remainder.as_ref(), &extent);
+        let dated = contained.iter().filter(|it| it["resourceType"] == "ClaimResponse");
+        self.written = dated.chain([&whole]).filter_map(created).min();
         Ok(())
     }
 
@@ -281,6 +287,12 @@ impl Resource {
         remarks.extend(of_codes(whole, is_correction));
         remarks.extend(of_dates(whole));
         remarks.extend(of_times(whole).filter(|_| is_correction));
+        if !whole["created"].is_null() && created(whole).is_none() {
+            remarks.push(Remark::new(
+                "Claim.created, which is not such as 2030-01-31,",
+                Effect::Dates,
+            ));
+        }
         for Item { sequence, .. } in self.item.iter().filter(|it| it.has_two_charges()) {
             let name = format!("item {sequence}'s unitPrice, which does not come to its net,");
             remarks.push(Remark::new(&name, Effect::Doubt));
@@ -477,6 +489,10 @@ impl Item {
 /// Of FHIR's `date` or `dateTime`, in the time zone in which it is given.
 fn day_of(time: &str) -> Option<Day> {
     time.split('T').next()?.parse().ok()
+}
+
+fn created(resource: &Value) -> Option<Day> {
+    day_of(resource["created"].as_str()?)
 }
 
 impl Quantity {

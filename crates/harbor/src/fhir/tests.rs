@@ -1174,6 +1174,7 @@ fn a_correction_whose_time_cannot_be_read_is_refused() {
     let refusal = |is_correction: bool, field: &str, value: Value| {
         let mut claim = claim();
         claim[field] = value;
+        claim["billablePeriod"] = json!({ "start": "2027-01-04" });
         if is_correction {
             let relationship = response::concept("urn:any", "prior");
             claim["related"] =
@@ -1221,4 +1222,13 @@ fn an_item_that_gives_only_its_end_begins_with_its_claim() {
     claim["billablePeriod"] = json!({ "start": "2026-12-30", "end": "2027-01-02" });
     claim["item"][0]["servicedPeriod"] = json!({ "end": "2027-01-02" });
     assert_eq!(bill(&claim).unwrap().submit.lines[0].date.as_deref(), Some("2026-12-30"));
+}
+
+#[test]
+fn an_undated_claim_is_refused_if_its_created_is_no_day() {
+    for created in ["01/06/2027", "20270106", "2026-12"] {
+        let refusal = changed("/created", json!(created)).unwrap().refusal;
+        assert!(refusal.unwrap().starts_with("Claim.created"), "{created}");
+    }
+    assert_eq!(changed("/created", json!("2027-01-06T09:30")).unwrap().refusal, None);
 }

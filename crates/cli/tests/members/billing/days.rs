@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use ledgerline_harbor::Day;
 use serde_json::{Value, json};
 
-use super::desk::{Desk, file, resource, scan};
+use super::desk::{Desk, file, replacing, resource, scan};
 
 fn claim(patient: &str, id: u8) -> String {
     format!("claim/r0/{patient}/m7/m0/{id}")
@@ -312,4 +312,45 @@ fn a_date_that_is_no_day_does_not_pass_for_today() {
         {\"reference\":null,\"lines\":[[[],\"12/31/2026\"]]}\n";
     desk.write_claim(claim, record).unwrap();
     desk.refuses(&format!("claim adjudicate {claim}"), "line 1 needs a date");
+}
+
+#[test]
+fn an_undated_line_is_no_later_than_its_document_in_either_format() {
+    let desk = Desk::open();
+    desk.said("claim enrol r0 W1001 --coinsurance 50 --from 2021-01-01");
+    agree(&desk, "73721=900 --from 2021-01-01");
+    let created = |name: &str, day: &str| {
+        let mut claim = resource(name, 1850);
+        claim["created"] = day.into();
+        claim
+    };
+    let fhir = |claim: Value| ruled(&desk, &desk.bill("fhir", claim));
+    assert_eq!(fhir(created("A", "2020-12-31T23:30:00-05:00")), ["1200"]);
+    assert_eq!(fhir(created("B", "2021-01-01")), ["450"]);
+    assert_eq!(fhir(created("C", "2990-01-01")), ["450"]);
+
+    // A correction is for the same care, whenever and however it is written.
+    let corrected = desk.bill("fhir", replacing("A", created("A2", "2021-02-01")));
+    assert_eq!(ruled(&desk, &corrected), ["1200"]);
+    desk.said(&format!("claim correct {corrected} 7 --line 73721=1800 --as m7"));
+    assert_eq!(ruled(&desk, &claim("W1001", 7)), ["1200"]);
+
+    let undated =
+        |name| file(name, &[&scan(name, 1, "", 1850).replace("~DTP*472*D8*20270104", "")]);
+    let made = |name, day: &str| {
+        undated(name).replace(&format!("{name}*20270106"), &format!("{name}*{day}"))
+    };
+    assert_eq!(ruled(&desk, &desk.bill("x12", made("X", "20201231"))), ["1200"]);
+    assert!(desk.submit("x12", made("Y", "12312020"))[0]["reason"].to_string().contains("BHT04"));
+
+    // The first plan had ruled on it before the renewal.
+    let mut secondary = created("S", "2021-02-01");
+    let total = [("benefit", 0), ("deductible", 1850)]
+        .map(|(code, value)| json!({ "category": { "coding": [{ "code": code }] }, "amount": { "value": value } }));
+    secondary["contained"] = json!([{ "resourceType": "ClaimResponse", "id": "1", "created": "2020-12-20", "total": total }]);
+    secondary["insurance"] = json!([{ "claimResponse": { "reference": "#1" } }, { "focal": true }]);
+    assert_eq!(fhir(secondary), ["1200"]);
+
+    desk.said("claim enrol r0 W1001 --lapsed --until 2021-06-30");
+    assert_eq!(fhir(created("D", "2021-06-30")), ["450"]);
 }
