@@ -98,6 +98,14 @@ def test_a_plain_claim_is_settled_and_passed_on(
     assert passed.value == 400_00
 
 
+def test_the_patient_owes_a_line_that_is_denied_as_theirs(parties: Parties, name: str) -> None:
+    claim = ClaimId(region="r0", patient=name, provider="m60", payer="m5", id=1)
+    parties.hospital.save(harbor.submit(claim, [Line("73721", 1850_00), Line("99213", 180_00)]))
+    ruling = parties.insurer.save(harbor.adjudicate(claim, deny={2: "PR-96"})).value
+    assert (ruling.patient_owes, ruling.patient_denied) == (580_00, 180_00)
+    assert ruling.patient_owes_by_line == [400_00, 180_00]
+
+
 def test_no_replica_has_a_patients_id_or_document(
     cluster: Cluster, parties: Parties, name: str
 ) -> None:

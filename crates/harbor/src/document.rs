@@ -8,7 +8,7 @@ use ledgerline_client::secrecy::Locked;
 use ledgerline_x12::{Remainder, Service, is_room};
 
 use crate::delivery::Mark;
-use crate::stay::{Stay, Timing};
+use crate::stay::{Stay, Timing, names_a_room};
 use crate::{Cents, Claim, ClaimId, Dated, Day, Error, Line, Response, fhir, x12};
 
 /// What a claim and its document say together.
@@ -80,6 +80,8 @@ impl Shown {
                 (Some(x12::place(&sent)), shown.flaw.or(sent.findings.flaw));
             shown.doubts = sent.findings.doubts;
             shown.remainder = sent.earlier.map(|earlier| earlier.remainder);
+        } else if claim.lines.iter().any(|line| names_a_room(&line.procedure)) {
+            shown.widen(&claim.lines, claim.lines.iter().map(Timing::of), [None; 2]);
         }
         Ok(shown)
     }

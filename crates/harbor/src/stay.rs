@@ -1,6 +1,6 @@
 //! Which days a document's services are of, in whatever format.
 
-use crate::{Day, Units};
+use crate::{Day, Line, Units};
 
 /// What a document says of when a service was given.
 pub(crate) struct Timing {
@@ -8,6 +8,19 @@ pub(crate) struct Timing {
     pub days: [Option<Day>; 2],
     pub is_in_days: bool,
     pub is_room: bool,
+}
+
+impl Timing {
+    /// Of a line that has no document.
+    pub fn of(line: &Line) -> Timing {
+        let day = line.date.as_ref().and_then(|day| day.parse().ok());
+        Timing { days: [day; 2], is_in_days: false, is_room: names_a_room(&line.procedure) }
+    }
+}
+
+/// Whether a code from no stated list is a room's. Only revenue codes have four digits.
+pub(crate) fn names_a_room(code: &str) -> bool {
+    code.len() == 4 && ledgerline_x12::is_room(code)
 }
 
 /// The days that a whole bill is for.

@@ -2,6 +2,7 @@
 
 use jiff::civil::Date;
 
+use crate::remarks::SPAN_CODES;
 use crate::{Effect, Remark, Service, is_room};
 
 /// A day, as a value code counts it.
@@ -29,6 +30,11 @@ pub struct Extent<'a> {
 pub(crate) fn nights([first, last]: [Option<&str>; 2]) -> Option<i64> {
     let day = |text: Option<&str>| text?.get(..10)?.parse::<Date>().ok();
     Some(DAY * i64::from((day(last)? - day(first)?).get_days()))
+}
+
+/// Of an occurrence span with this code, from its first day to its last.
+pub fn of_span(code: &str, days: [Option<&str>; 2]) -> Remark {
+    SPAN_CODES.remark(code, DAY + nights(days).map_or(0, i64::abs))
 }
 
 impl<'a> Extent<'a> {
@@ -79,15 +85,21 @@ impl<'a> Extent<'a> {
     /// Where its lines disagree with its stay, or with each other.
     pub(crate) fn remarks(&self) -> Vec<Remark> {
         let mut remarks = Vec::new();
-        if nights(self.stay).is_some_and(|it| it > 0 && self.payable_days() > it + DAY) {
-            remarks.push(Remark::new(
-                "the claim",
-                Effect::Refused("bills rooms for more days than it is for"),
-            ));
+        let too_many = Effect::Refused("bills rooms for more days than it is for");
+        let outlast = |days, rooms: i64| nights(days).is_some_and(|it| it > 0 && rooms > it + DAY);
+        if outlast(self.stay, self.payable_days()) {
+            remarks.push(Remark::new("the claim", too_many));
         }
         let has_dates = self.lines.iter().any(|it| it.days != [None; 2]);
-        for (Charge { days, .. }, number) in self.lines.iter().zip(1..) {
-            let gap = nights([self.stay[1], days[0]]).max(nights([days[1], self.stay[0]]));
+        for (Charge { days, revenue_code, payable_units, .. }, number) in self.lines.iter().zip(1..)
+        {
+            if revenue_code.is_some_and(is_room)
+                && outlast(*days, i64::from(*payable_units) * DAY / UNIT as i64)
+            {
+                remarks.push(Remark::new(&format!("line {number}"), too_many));
+            }
+            let [first, last] = [days[0].or(days[1]), days[1].or(days[0])];
+            let gap = nights([self.stay[1], last]).max(nights([first, self.stay[0]]));
             if gap > Some(0) {
                 remarks.push(Remark::new(
                     &format!("the claim's period, which line {number} is outside,"),

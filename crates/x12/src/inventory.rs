@@ -4,11 +4,11 @@
 //! not listed for its loop refuses the claim. An element or a code that is not listed is a doubt.
 
 use crate::claim::{loops, until};
-use crate::extent::{DAY, nights};
+use crate::extent::of_span;
 use crate::fault::Code;
 use crate::other_plans::{is_of_a_ruling, is_place};
 use crate::remarks::Effect::*;
-use crate::remarks::{SPAN_CODES, Table, listed};
+use crate::remarks::{Table, listed};
 use crate::values::{date, scaled};
 use crate::{CONDITION_CODES, Claim, Fault, Frequency, Remark, Segment, VALUE_CODES};
 
@@ -66,8 +66,8 @@ const ELEMENTS: [(&str, &[usize]); 6] = [
     ("AMT", &[1, 2]),
 ];
 
-/// The lists of an `HI` that are of diagnoses, procedures, case mixes and events.
-const CLINICAL: &str = "ABK BK ABF BF ABJ BJ APR PR ABN BN BBR BR BBQ BQ CAH BP BO DR BH TC";
+/// The lists of an `HI` that are of diagnoses, case mixes and events.
+const CLINICAL: &str = "ABK BK ABF BF ABJ BJ APR PR ABN BN DR BH TC";
 
 /// Only the first of each is read, so no other may differ from it.
 const SINGLE: &str = "SBR CUR NM1*85 NM1*IL NM1*PR NM1*QC REF*F8";
@@ -141,7 +141,7 @@ fn of_loop(segments: &[Segment], table: Table) -> Result<Vec<Remark>, Fault> {
             let name = if is_qualified { &format!("{id}*{}", segment.element(1)) } else { id };
             remarks.extend(match effect {
                 Owed | Accepted | PaidBefore | CoveredDays | UncoveredDays => {
-                    with_amount(Remark::new(name, effect), segment.element(2))
+                    Remark::new(name, effect).with_amount(scaled(segment.element(2), 2))
                 }
                 _ => Some(Remark::new(name, effect)),
             });
@@ -156,30 +156,20 @@ fn of_loop(segments: &[Segment], table: Table) -> Result<Vec<Remark>, Fault> {
     Ok(remarks)
 }
 
-/// An amount of 0 is how systems say that they have none.
-fn with_amount(mut remark: Remark, text: &str) -> Option<Remark> {
-    match scaled(text, 2) {
-        Some(0) => return None,
-        Some(cents) => remark.cents = cents.into(),
-        None if remark.effect != Inert => remark.effect = Doubt,
-        None => {}
-    }
-    Some(remark)
-}
-
-fn days_in(span: &str) -> i64 {
-    let (first, last) = span.split_once('-').unwrap_or_default();
-    DAY + nights([date(first).as_deref(), date(last).as_deref()]).map_or(0, i64::abs)
-}
-
 fn of_code(element: &str) -> Option<Remark> {
     let [list, code, span, amount] =
         [0, 1, 3, 4].map(|at| element.split(':').nth(at).unwrap_or("").trim());
     match list {
+        "BBR" | "BR" | "BBQ" | "BQ" | "CAH" | "BP" | "BO" => {
+            (!span.is_empty()).then(|| Remark::new("a procedure in an HI", Dates))
+        }
         _ if code.is_empty() || CLINICAL.split(' ').any(|it| it == list) => None,
-        "BE" => with_amount(VALUE_CODES.remark(code, 0), amount),
+        "BE" => VALUE_CODES.remark(code, 0).with_amount(scaled(amount, 2)),
         "BG" => Some(CONDITION_CODES.remark(code, 0)),
-        "BI" => Some(SPAN_CODES.remark(code, days_in(span))),
+        "BI" => {
+            let (first, last) = span.split_once('-').unwrap_or_default();
+            Some(of_span(code, [date(first).as_deref(), date(last).as_deref()]))
+        }
         _ => Some(Remark::new("an HI of an unknown list of codes", Doubt)),
     }
 }

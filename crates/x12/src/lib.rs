@@ -30,7 +30,7 @@ mod writer;
 pub use acknowledgement::acknowledge;
 pub use claim::{ACCOUNT_CHARACTERS, Claim, Found, Frequency, Party, Postal, Service, is_room};
 pub use envelope::{Group, Interchange, Set, read};
-pub use extent::{Charge, Extent};
+pub use extent::{Charge, Extent, of_span};
 pub use fault::{Fault, NotX12};
 pub use figures::{Figures, Kind, PLACES, Report, bundles};
 pub use other_plans::EarlierPlans;

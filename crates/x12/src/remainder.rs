@@ -179,7 +179,7 @@ impl Remainder {
         let (mut rest, mut left) = (self.clone(), vec![0; self.included.len()]);
         let mut unplaced = self.unplaced.min(self.uncovered);
         while unplaced > 0 {
-            let parts = (0..left.len()).filter_map(|place| {
+            let parts = (0..left.len()).filter(|place| left[*place] == 0).filter_map(|place| {
                 let (own, most) = (rest.own_of(place), i64::from(rest.most_of(place)));
                 let part = (most - own).min(unplaced);
                 let unpaid = own + part - own.max(allowed[place].into());

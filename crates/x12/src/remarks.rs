@@ -98,6 +98,19 @@ pub struct Remark {
 }
 
 impl Remark {
+    /// With the amount or the count that a document gives it, which is `None` if that cannot be read.
+    ///
+    /// An amount of 0 is how systems say that they have none. Of covered days, it may mean what it says.
+    pub fn with_amount(self, cents: Option<u32>) -> Option<Remark> {
+        match cents {
+            Some(0) if self.effect != Effect::CoveredDays => None,
+            Some(cents) => Some(Remark { cents: cents.into(), ..self }),
+            None => {
+                (self.effect != Effect::Inert).then_some(Remark { effect: Effect::Doubt, ..self })
+            }
+        }
+    }
+
     pub fn new(name: &str, effect: Effect) -> Remark {
         let name = name.chars().filter(|it| !it.is_control()).take(NAME_CHARACTERS).collect();
         Remark { name, effect, cents: 0 }
@@ -132,7 +145,7 @@ impl Findings {
                 (Effect::ForDenial, None) if extent.asks_for_payment() => {
                     "asks for a denial, and some charges are not marked as not covered"
                 }
-                (Effect::CoveredDays, None) if rooms > *cents => {
+                (Effect::CoveredDays, None) if (1..rooms).contains(cents) => {
                     "covers fewer days than the rooms bill"
                 }
                 (Effect::CoveredDays, _) if rooms <= *cents => continue,

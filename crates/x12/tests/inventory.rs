@@ -225,3 +225,25 @@ fn a_part_of_a_line_that_no_plan_covers_is_not_left() {
     assert_eq!(left("CAS*PR*1*50~AMT*D*150~", ""), (50, false));
     assert_eq!(left("CAS*PR*204*200~AMT*D*0~", ""), (200, false));
 }
+
+#[test]
+fn a_lines_own_days_are_held_against_its_units_and_its_claim() {
+    let room = |claim: &str, units: u8| {
+        let text = text(false, ["", claim, "", "DTP*472*RD8*20261230-20270102~", ""]);
+        verdict(&text.replace("*DA*1~", &format!("*DA*{units}~")))
+    };
+    let month = "DTP*434*RD8*20261215-20270115~";
+    assert_eq!(room(month, 4), "clean");
+    assert!(room(month, 5).starts_with("refused: line 1 bills rooms for more days"));
+    assert!(room("DTP*434*RD8*20270101-20270115~", 3).starts_with("doubt: the claim's period"));
+    assert!(room(&format!("{month}HI*BE:80:::0~"), 3).starts_with("doubt: value code 80"));
+}
+
+#[test]
+fn a_procedures_date_or_a_discharge_refuses_an_undated_line() {
+    for segment in ["HI*BBR:0SRC0J9:D8:20261201~", "DTP*096*D8*20261201~"] {
+        assert!(with(false, 1, segment).contains("dates the care"), "{segment}");
+        assert_eq!(with(false, 1, &format!("DTP*434*D8*20261201~{segment}")), "clean");
+    }
+    assert_eq!(with(false, 1, "HI*BP:33414~"), "clean");
+}

@@ -197,6 +197,11 @@ pub(super) fn map(
     }
     let refusal = refusal.or(is_anothers.then_some(Flaw::OtherPatient));
     let refusal = refusal.map(|flaw| flaw.to_string()).or_else(|| resource.flaw());
+    let refusal = refusal.or_else(|| {
+        let is_undated = !resource.is_cancelled() && lines.iter().any(|it| it.date.is_none());
+        let kind = is_undated.then(|| entries.dating(sent))??;
+        Some(format!("its {kind} dates the care, so each line needs its day of service"))
+    });
     let doubts = resource.findings.doubts;
     let (reference, document) = (Some(reference), document.into_bytes());
     let submit = Submit { reference, document, ..Submit::new(claim, lines) };

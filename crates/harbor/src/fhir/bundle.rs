@@ -64,6 +64,16 @@ impl<'a> Entries<'a> {
         self.entry_for(reference).map(|entry| &entry["resource"])
     }
 
+    /// The type of an entry that a Claim refers to, and that may show when there was care.
+    pub fn dating(self, value: &Value) -> Option<&'a str> {
+        match value {
+            Value::Array(values) => values.iter().find_map(|it| self.dating(it)),
+            Value::Object(fields) => (self.target(value).and_then(super::inventory::dating))
+                .or_else(|| fields.values().find_map(|it| self.dating(it))),
+            _ => None,
+        }
+    }
+
     /// Every server has an `Organization/1`, so a relative reference is never to an entry of another's.
     fn entry_for(self, reference: &Value) -> Option<&'a Value> {
         let mut pieces = reference["reference"].as_str()?.split("/_history/");

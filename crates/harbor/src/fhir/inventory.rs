@@ -3,7 +3,7 @@
 //! The tables have all of R4, and what is inert of R5. A field that is not listed refuses the Claim, since it may be a
 //! misspelt date or amount. FHIR lets no `extension` change what a resource means, so that is inert anywhere.
 
-use ledgerline_x12::{CONDITION_CODES, Effect, Remark, VALUE_CODES};
+use ledgerline_x12::{CONDITION_CODES, Effect, Remark, VALUE_CODES, of_span};
 use serde_json::Value;
 
 use super::resource::cents;
@@ -133,38 +133,75 @@ pub(super) fn admission(info: &Value) -> Option<&Value> {
     all.next().filter(|_| all.next().is_none())
 }
 
-/// Of a date of care that no item goes by.
-pub(super) fn of_dates(claim: &Value) -> Option<Remark> {
-    let mut stays =
-        told(&claim["supportingInfo"], &["admissionperiod", "hospitalized", "discharge"]);
-    let is_visit = |it: &Value| it["resourceType"] == "Encounter" && it["period"].is_object();
-    let name = if stays.any(|it| it["timingPeriod"].is_object() || it["timingDate"].is_string()) {
-        "Claim.supportingInfo"
-    } else if entries(&claim["procedure"]).any(|it| it["date"].is_string()) {
-        "Claim.procedure"
-    } else {
-        entries(&claim["contained"]).any(is_visit).then_some("Encounter.period")?
+/// Resources whose dates are not those of the care. Any other's may be.
+const TIMELESS: &str = "Patient RelatedPerson Person Practitioner PractitionerRole Organization Location \
+    Coverage Contract Account Claim ClaimResponse CoverageEligibilityResponse Condition Device Medication \
+    ServiceRequest MedicationRequest DeviceRequest VisionPrescription";
+
+/// Likewise the categories of a `supportingInfo`.
+const BESIDE_CARE: &[&str] =
+    &["onset", "related", "employmentimpacted", "missingtooth", "prosthesis"];
+
+/// Whether it has a date anywhere but in what describes the record itself.
+fn has_date(value: &Value) -> bool {
+    let is_content = |name: &str| {
+        !["id", "meta", "identifier", "extension", "text", "valueString"].contains(&name)
     };
-    Some(Remark::new(name, Effect::Dates))
+    match value {
+        Value::String(text) => text.split('T').next().is_some_and(crate::is_date),
+        Value::Array(values) => values.iter().any(has_date),
+        Value::Object(fields) => fields.iter().any(|(name, it)| is_content(name) && has_date(it)),
+        _ => false,
+    }
+}
+
+/// The type of a resource that may show when there was care.
+pub(super) fn dating(resource: &Value) -> Option<&str> {
+    let kind = resource["resourceType"].as_str()?;
+    (TIMELESS.split(' ').all(|it| it != kind) && has_date(resource)).then_some(kind)
+}
+
+/// Of a date that no item goes by, unless it is known not to be that of the care.
+pub(super) fn of_dates(claim: &Value) -> Option<Remark> {
+    let info = &claim["supportingInfo"];
+    let dated = |all: &mut dyn Iterator<Item = &Value>| all.filter(|it| has_date(it)).count();
+    let name = if dated(&mut entries(info)) > dated(&mut told(info, BESIDE_CARE)) {
+        "Claim.supportingInfo".into()
+    } else if let Some(field) = ["procedure", "event"].iter().find(|it| has_date(&claim[**it])) {
+        format!("Claim.{field}")
+    } else {
+        format!("its {}", entries(&claim["contained"]).find_map(dating)?)
+    };
+    Some(Remark::new(&name, Effect::Dates))
 }
 
 /// Of the UB-04's codes in a Claim's `supportingInfo`, which mean what they do in an 837.
 pub(super) fn of_codes(claim: &Value, is_correction: bool) -> Vec<Remark> {
     let of_coding = |info: &Value, coding: &Value| {
-        let (system, code) = (coding["system"].as_str()?.to_lowercase(), coding["code"].as_str()?);
-        let list = system.split_once("nubc.org")?.1.replace('-', "");
-        if list.contains("condition") {
+        // Its list may be named by its system, by that system's OID, or by its category.
+        let categories = entries(&info["category"]["coding"]).map(|it| &it["code"]);
+        let names = categories.chain([&coding["system"]]).filter_map(Value::as_str);
+        let names =
+            String::from_iter(names.map(|it| it.to_lowercase().replace(['-', '_'], "") + " "));
+        let is = |name: &str, oid: u8| {
+            names.contains(name) || names.contains(&format!("113883.6.301.{oid} "))
+        };
+        let code = coding["code"].as_str()?;
+        if is("conditioncode", 2) || (names.contains("nubc") && names.contains("condition")) {
             Some(CONDITION_CODES.remark(code, 0))
-        } else if list.contains("valuecode") {
-            let amount = cents(info["valueQuantity"]["value"].as_f64()?).filter(|it| *it > 0)?;
-            Some(VALUE_CODES.remark(code, amount.into()))
+        } else if is("valuecode", 6) {
+            VALUE_CODES
+                .remark(code, 0)
+                .with_amount(info["valueQuantity"]["value"].as_f64().and_then(cents))
+        } else if is("occurrencespan", 8) {
+            Some(of_span(code, ["start", "end"].map(|it| info["timingPeriod"][it].as_str())))
         } else {
             // Its last character is an 837's frequency, unless it gives only the facility.
             let frequency = code.trim_start_matches('0').get(2..)?;
             let is_billed = "1 2 3 4 5 9 X x ".split(' ').any(|it| it == frequency)
                 || (frequency == "7" && is_correction);
             let why = "is not that of a new bill, or of a correction that names its `prior` claim";
-            (list.contains("typeofbill") && !is_billed)
+            (is("typeofbill", 1) && !is_billed)
                 .then(|| Remark::new(&format!("type of bill {code}"), Effect::Refused(why)))
         }
     };

@@ -13,7 +13,7 @@ use super::file::of_times;
 use super::inventory::{CLAIM, RESPONSE, admission, of_codes, of_dates};
 use super::other_plans::{Insurance, Response, responses};
 use crate::lines::whole;
-use crate::stay::Timing;
+use crate::stay::{Timing, names_a_room};
 use crate::{Cents, Claim, Day, LINES, Line, Procedure, Units};
 
 /// The relationships by which one Claim takes the place of another.
@@ -259,7 +259,7 @@ impl Resource {
         let lines = self.item.iter().zip(&charges).map(|(item, charge)| {
             let units = item.units().map_or(0, Units::thousandths);
             Charge {
-                revenue_code: item.revenue.code_where(|_| true),
+                revenue_code: item.revenue_code(),
                 units,
                 payable_units: if *charge > 0 { units } else { 0 },
                 days: item.times(self),
@@ -292,6 +292,10 @@ impl Resource {
                 "Claim.created, which is not such as 2030-01-31,",
                 Effect::Dates,
             ));
+        }
+        for Item { sequence, .. } in self.item.iter().filter(|it| it.has_two_dates()) {
+            let name = format!("item {sequence}'s servicedPeriod");
+            remarks.push(Remark::new(&name, Effect::Refused("is not its servicedDate")));
         }
         for Item { sequence, .. } in self.item.iter().filter(|it| it.has_two_charges()) {
             let name = format!("item {sequence}'s unitPrice, which does not come to its net,");
@@ -327,7 +331,7 @@ impl Resource {
         self.item.iter().map(|item| Timing {
             days: item.times(self).map(|time| day_of(time?)),
             is_in_days: item.quantity.as_ref().is_some_and(Quantity::is_in_days),
-            is_room: item.revenue.code_where(|_| true).is_some_and(is_room),
+            is_room: item.revenue_code().is_some_and(is_room),
         })
     }
 
@@ -458,6 +462,19 @@ impl Item {
             [None, end] if first <= end => [first, end],
             own => own,
         }
+    }
+
+    /// A room may be named by its `productOrService` alone.
+    fn revenue_code(&self) -> Option<&str> {
+        let mut services = self.product_or_service.coding.iter().map(|it| it.code.as_str());
+        let mut revenues = self.revenue.coding.iter().map(|it| it.code.as_str());
+        revenues.find(|it| is_room(it)).or_else(|| services.find(|it| names_a_room(it)))
+    }
+
+    /// Whether it has both of FHIR's forms of a date, and they differ.
+    fn has_two_dates(&self) -> bool {
+        let mut ends = self.serviced_period.iter().flat_map(Period::ends).flatten();
+        self.serviced_date.as_ref().is_some_and(|date| ends.any(|it| day_of(it) != day_of(date)))
     }
 
     fn count(&self) -> f64 {

@@ -1232,3 +1232,70 @@ fn an_undated_claim_is_refused_if_its_created_is_no_day() {
     }
     assert_eq!(changed("/created", json!("2027-01-06T09:30")).unwrap().refusal, None);
 }
+
+#[test]
+fn any_date_that_may_be_of_the_care_refuses_an_undated_item_and_no_dated_one() {
+    let visit =
+        json!({ "resourceType": "Encounter", "id": "1", "period": { "start": "2026-12-01" } });
+    let done = json!({ "resourceType": "Procedure", "performedDateTime": "2026-12-01T09:00:00Z" });
+    let info =
+        json!({ "category": response::concept("urn:any", "visit"), "timingDate": "2026-12-01" });
+    for (field, value) in [
+        ("contained", json!([done])),
+        ("supportingInfo", json!([info])),
+        ("event", json!([{ "whenDateTime": "2026-12-01" }])),
+        ("encounter", json!([{ "reference": "Encounter/1" }])),
+    ] {
+        let mut claim = claim();
+        claim[field] = value;
+        let refusal = |claim: &Value| {
+            let entries = json!([{ "resource": claim }, { "resource": visit }]);
+            bill(&json!({ "resourceType": "Bundle", "entry": entries })).unwrap().refusal
+        };
+        assert!(refusal(&claim).unwrap().contains("dates the care"), "{field}");
+        claim["billablePeriod"] = visit["period"].clone();
+        assert_eq!(refusal(&claim), None, "{field}");
+    }
+    let born = json!([{ "resourceType": "Patient", "birthDate": "1950-01-01" }]);
+    assert_eq!(changed("/contained", born).unwrap().refusal, None);
+}
+
+#[test]
+fn an_item_with_two_different_dates_is_refused() {
+    let mut claim = claim();
+    claim["item"][0]["servicedDate"] = "2027-01-02".into();
+    for (start, is_refused) in [("2026-12-30", true), ("2027-01-02T08:00:00Z", false)] {
+        claim["item"][0]["servicedPeriod"] = json!({ "start": start });
+        assert_eq!(bill(&claim).unwrap().refusal.is_some(), is_refused);
+    }
+}
+
+#[test]
+fn a_code_of_the_ub_04_counts_however_its_list_and_the_room_are_named() {
+    let said = |category, system: &str, code, [field, value]: [Value; 2]| {
+        let mut claim = claim();
+        claim["item"][1]["productOrService"] =
+            response::concept("https://www.nubc.org/CodeSystem/RevenueCodes", "0120");
+        claim["billablePeriod"] = json!({ "start": "2026-12-01", "end": "2026-12-07" });
+        claim["supportingInfo"] = json!([{
+            "category": response::concept("urn:any", category),
+            "code": response::concept(system, code),
+            field.as_str().unwrap(): value,
+        }]);
+        let bill = bill(&claim).unwrap();
+        (bill.refusal.is_some(), bill.doubts.len())
+    };
+    let days = |count| [json!("valueQuantity"), json!({ "value": count })];
+    let nubc = |list| format!("https://www.nubc.org/CodeSystem/{list}");
+    let leave = [json!("timingPeriod"), json!({ "start": "2026-12-02", "end": "2026-12-03" })];
+    assert_eq!(said("info", &nubc("ValueCodes"), "80", days(6)), (false, 0));
+    assert_eq!(said("info", &nubc("ValueCodes"), "80", days(5)), (true, 1));
+    assert_eq!(said("info", &nubc("ValueCodes"), "80", days(0)), (false, 1));
+    assert_eq!(said("value-code", "urn:ours", "80", days(5)), (true, 1));
+    assert_eq!(said("info", "urn:oid:2.16.840.1.113883.6.301.6", "80", days(5)), (true, 1));
+    assert_eq!(
+        said("info", &nubc("ValueCodes"), "14", [json!("valueString"), json!("90")]),
+        (false, 1)
+    );
+    assert_eq!(said("info", &nubc("OccurrenceSpanCodes"), "74", leave), (true, 1));
+}

@@ -354,3 +354,21 @@ fn an_undated_line_is_no_later_than_its_document_in_either_format() {
     desk.said("claim enrol r0 W1001 --lapsed --until 2021-06-30");
     assert_eq!(fhir(created("D", "2021-06-30")), ["450"]);
 }
+
+#[test]
+fn a_rooms_units_are_days_however_it_is_billed() {
+    let desk = Desk::open();
+    desk.said("claim enrol r0 W1001 --lapsed --until 2020-12-31");
+    for (days, expected) in [(2, "3000"), (3, "CO-239")] {
+        let typed = claim("W1001", days);
+        desk.said(&format!("claim submit {typed} --line 0120=6000.00,{days},2020-12-30 --as m7"));
+        let mut stay = resource(&format!("R{days}"), 6000);
+        stay["item"][0]["productOrService"] = json!({ "coding": [{ "system": "https://www.nubc.org/CodeSystem/RevenueCodes", "code": "0120" }] });
+        stay["item"][0]["servicedDate"] = "2020-12-30".into();
+        stay["item"][0]["quantity"] = json!({ "value": days });
+        assert_eq!([ruled(&desk, &typed), ruled(&desk, &desk.bill("fhir", stay))], [[expected]; 2]);
+    }
+    let anaesthesia = claim("W1001", 9);
+    desk.said(&format!("claim submit {anaesthesia} --line 00142=600.00,5,2020-12-30 --as m7"));
+    assert_eq!(ruled(&desk, &anaesthesia), ["300"]);
+}
