@@ -310,3 +310,50 @@ supplement. So only a whole number of units comes off. Refusing a mix of dated a
 
 **Tests.** The sixth pass's change to `drawn.rs` is as strict as before: the doubt is still required exactly, from the drawn history and not from the reader, and no check of an amount changed.
 Two inputs changed now, in `inventory.rs`. Span code 77 over a billed room must refuse a primary claim, where it was a doubt. The claim of usual segments has gained the `DTP*434` that its guide requires.
+
+## The eighth pass: the cause that the others share
+
+**Wherever a document could be read in two ways, the code took one by default, and said nothing.** An unknown field was inert, a missing date was today, and a share of no line
+was of whichever line paid most. Each check found another input that reached a default, and each mend listed that input. So these defaults are now turned round:
+
+| question | the default was | it is |
+|---|---|---|
+| A code that no rule has compared with the claim | passes | a doubt. Only the listed agreements pass |
+| A date that no line goes by, beside an undated FHIR item | inert, but for five listed places | a refusal, but for listed kinds such as a birth or an onset |
+| The day of an undated line | its submission | the earliest day on which any version is shown to have been billed or ruled on |
+| The line of a share that is no deductible, coinsurance or copay | the one that pays most | the one that pays least, and the difference is a doubt |
+| What the patient owes | summed by each interface | `Claim::owed`, from the reductions that the 835 has |
+
+The author of the mends found these, with model-labelled amounts. All but the first three were found by reading, so what came out is what the old code computes, and was not run.
+
+| case | right | came out | now |
+|---|---|---|---|
+| a claim's `PR-96` of $150, for a line that this plan denies too. Likewise `PR-204`, a `PI` within an `AMT*EAF`, and FHIR's `noncovered` | $200 | $350 | $200, with a doubt |
+| a line of $180 denied as `PR-96`, beside $240 of coinsurance | $420 owed | $240 | $420 |
+| a Claim `created` before a renewal, and submitted after it. Likewise an undated 837, by `BHT04` | $1,200 | $450 | $1,200 |
+| that `PR-96`, for a line of which this plan allows $60 | $260 | $350 | $260, with a doubt |
+| a `PR-96` of $30 for just what `SV207` says is not covered | $20 left | $50 | $20, with a doubt |
+| three days of room, typed or named by `productOrService`, and the plan ends after two | `CO-239` | $4,500 | `CO-239` |
+| more days than a line's own range has, or than a claim of one day | unknown | all paid | refused, or a doubt |
+| an undated line beside a Bundle's Encounter, a Procedure, an `event` or an `HI`'s date | unknown | as of today | refused |
+| in FHIR, a span code, a value code with no number, or one named by its category or OID | as in an 837 | ignored | as in an 837 |
+| a line partly outside its claim's days, 0 covered days, or two dates on one item | unknown | paid in silence | a doubt, or refused |
+
+| option | outcome |
+|---|---|
+| Leave nothing for a claim's `PR-96` | Not built. A second plan that covers the service would be underpaid on every such claim |
+| Tie a share to a service only if every earlier plan calls it uncovered | Built, and wrong: a second plan that gave only an `AMT*EAF` untied it. It now stays tied, less what has been settled since |
+| Change the record's `patient_owes` | Not built. Stored rulings and other members' software follow its rule, and a link's balance must equal it. The amount is derived when it is told |
+| Refuse every undated document | Not built. The first release's own examples have none |
+
+**The seventh pass's mends, reviewed.** Its amounts are right. The last five cases above are its own kinds, in spellings that it left open. Its test of usual segments is as strict as
+before: the added `DTP*434` only dates the lines, and the old input's refusal was asserted for `DTP*435`, and now for `DTP*096` too. The span code's change is from a doubt to a refusal,
+and the doubt is still asserted where the rooms leave the days out.
+
+**Variants.** Of 59 respellings of two 837s and a Claim, 35 gave the clean file's rulings, 24 were refused with a cause or a position, and none gave another amount.
+
+**Tests that changed.** The models in `billing/lives.rs` and `mirror/office.rs` now count lines denied as `PR`. The test of `SV207` enrols from 2020, since its undated file is now of its
+`BHT04`. The test of a correction's unreadable time has a dated Claim, since an undated original is now refused too, which another test asserts.
+
+**Still by default.** A share of the whole claim with no reason at all, as from a lone `AMT*EAF`, goes where it can be paid, as a deductible does. `created` is only the latest day that the
+care can have had. A typed correction with no dates is of its claim's first submission, even if that claim had dates.

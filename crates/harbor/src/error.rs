@@ -31,7 +31,7 @@ pub enum Error {
     Document(String),
     #[error("the patient's coverage has lapsed")]
     NotCovered,
-    #[error("the contract has no fee for procedure {0}")]
+    #[error("the offer in force on the claim's days has no fee for procedure {0}")]
     NoFee(Procedure),
     #[error("the contract has no offer in force on {0}")]
     NoOffer(Day),

@@ -16,6 +16,8 @@ pub struct Charge<'a> {
     /// Its units, in thousandths, and those of them that a plan is asked to pay for.
     pub units: u32,
     pub payable_units: u32,
+    /// Whether it says that its units are days.
+    pub is_in_days: bool,
     /// Its first day and its last, each of which begins like `2030-01-31`.
     pub days: [Option<&'a str>; 2],
 }
@@ -47,6 +49,7 @@ impl<'a> Extent<'a> {
             } else {
                 0
             },
+            is_in_days: it.measure == "DA",
             days: [it.date.as_deref(), it.last_date.as_deref()],
         };
         let stay = [0, 1].map(|end| Some(services.first()?.statement.as_ref()?[end].as_str()));
@@ -85,18 +88,29 @@ impl<'a> Extent<'a> {
     /// Where its lines disagree with its stay, or with each other.
     pub(crate) fn remarks(&self) -> Vec<Remark> {
         let mut remarks = Vec::new();
-        let too_many = Effect::Refused("bills rooms for more days than it is for");
-        let outlast = |days, rooms: i64| nights(days).is_some_and(|it| it > 0 && rooms > it + DAY);
-        if outlast(self.stay, self.payable_days()) {
-            remarks.push(Remark::new("the claim", too_many));
-        }
+        // A single day may be only the first.
+        let outlasts = |days, counted: i64, is_room| match nights(days)? {
+            nights if counted <= nights + DAY => None,
+            1.. if is_room => Some(Effect::Refused("bills rooms for more days than it is for")),
+            _ => Some(Effect::Doubt),
+        };
+        let named = |name: &str, effect| match effect {
+            Effect::Doubt => Remark::new(
+                &format!("{name}'s period, which has fewer days than it bills,"),
+                effect,
+            ),
+            _ => Remark::new(name, effect),
+        };
+        remarks.extend(
+            outlasts(self.stay, self.payable_days(), true).map(|it| named("the claim", it)),
+        );
         let has_dates = self.lines.iter().any(|it| it.days != [None; 2]);
-        for (Charge { days, revenue_code, payable_units, .. }, number) in self.lines.iter().zip(1..)
-        {
-            if revenue_code.is_some_and(is_room)
-                && outlast(*days, i64::from(*payable_units) * DAY / UNIT as i64)
-            {
-                remarks.push(Remark::new(&format!("line {number}"), too_many));
+        for (line @ Charge { days, .. }, number) in self.lines.iter().zip(1..) {
+            let is_room = line.revenue_code.is_some_and(is_room);
+            if (is_room || line.is_in_days) && nights(*days) > Some(0) {
+                let effect =
+                    outlasts(*days, i64::from(line.payable_units) * DAY / UNIT as i64, is_room);
+                remarks.extend(effect.map(|it| named(&format!("line {number}"), it)));
             }
             let [first, last] = [days[0].or(days[1]), days[1].or(days[0])];
             let gap = nights([self.stay[1], last]).max(nights([first, self.stay[0]]));

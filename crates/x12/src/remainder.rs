@@ -55,11 +55,10 @@ pub struct Remainder {
     budgets: Vec<Budget>,
     /// Whether each line is said to be included in another, and so is the last to draw on a pool.
     included: Vec<bool>,
-    /// The most that is for services which none of them covers, and the most that one has left so of no one line.
-    uncovered: i64,
+    /// As much of it as is for a service that a plan does not cover, and has not named.
     unplaced: i64,
-    /// The most that one has left so of each line.
-    uncovered_by_line: Vec<i64>,
+    /// What none of them covers of each line.
+    uncovered: Vec<i64>,
     /// What a person should look at. None of it is counted as left.
     pub doubts: Vec<String>,
     /// The one of those for which the claim should not be submitted.
@@ -80,9 +79,8 @@ impl Remainder {
             paid: paid(&rulings),
             budgets,
             included,
-            uncovered: i64::MAX,
             unplaced: 0,
-            uncovered_by_line: vec![0; charges.len()],
+            uncovered: charges.clone(),
             doubts: vec![],
             flaw: None,
         };
@@ -115,7 +113,7 @@ impl Remainder {
     /// Takes the next plan's payments off what was owed, and holds the rest to what it has `left`.
     fn add(&mut self, ruling: &Ruling, left: i64) {
         // The first plan's payments do not come off the charges, since its rate may be above them.
-        let earlier = &mut self.budgets[1..];
+        let (owed, earlier) = (self.cents, &mut self.budgets[1..]);
         if !earlier.is_empty() {
             self.cents -= (ruling.all[Paid] + ruling.all[Sent]).max(0);
         }
@@ -127,13 +125,13 @@ impl Remainder {
         }
         self.budgets.push(ruling.budget(left));
         self.included = ruling.report.lines.iter().map(|line| line.is_included).collect();
-        let [uncovered, unplaced] = ruling.uncovered(left);
-        (self.uncovered, self.unplaced) =
-            (self.uncovered.min(uncovered), self.unplaced.max(unplaced));
-        for (most, line) in self.uncovered_by_line.iter_mut().zip(&ruling.report.lines) {
-            *most = line[Owed].max(*most);
+        for (least, line) in self.uncovered.iter_mut().zip(&ruling.report.lines) {
+            *least = line[Owed].clamp(0, *least);
         }
         self.cents = self.cents.clamp(0, left);
+        // A plan that covers none of what was owed does not tell one service from another.
+        let unplaced = Some(ruling.uncovered(left)).filter(|it| *it < owed).unwrap_or(0);
+        self.unplaced = unplaced.max(self.unplaced - (owed - self.cents));
         // What no line can take is left of none.
         self.cents = self.by_line(&vec![0; self.included.len()]).into_iter().map(i64::from).sum();
     }
@@ -177,7 +175,7 @@ impl Remainder {
     /// for one service or another, and so cannot move to a line that is covered as a deductible can.
     pub fn surely_by_line(&self, allowed: &[u32]) -> Vec<u32> {
         let (mut rest, mut left) = (self.clone(), vec![0; self.included.len()]);
-        let mut unplaced = self.unplaced.min(self.uncovered);
+        let mut unplaced = self.unplaced;
         while unplaced > 0 {
             let parts = (0..left.len()).filter(|place| left[*place] == 0).filter_map(|place| {
                 let (own, most) = (rest.own_of(place), i64::from(rest.most_of(place)));
@@ -216,15 +214,14 @@ impl Remainder {
     /// The hospital says that a `part` of a line's `charge` is not covered. If the earlier plans have left that part, it
     /// would be paid as if it were of the rest.
     pub(crate) fn exclude(&mut self, place: usize, part: u32, charge: u32) {
-        let own = self.uncovered_by_line[place];
-        let cents = (own + self.unplaced).min(self.uncovered).min(part.into());
+        let own = self.uncovered[place];
+        let cents = (own + self.unplaced).min(part.into());
         if cents > 0
             && i64::from(self.most_of(place)) - cents < (charge - part).into()
             && part < charge
         {
             let cents = i64::from(self.take(place, cents as u32));
-            (self.uncovered, self.unplaced) =
-                (self.uncovered - cents, self.unplaced - i64::max(cents - own, 0));
+            self.unplaced -= (cents - own).max(0);
             self.doubts.extend(doubt(
                 cents,
                 &format!("may be for line {}'s SV207, which no plan covers", place + 1),

@@ -154,14 +154,21 @@ impl Findings {
                 (Effect::Dates, _) if extent.has_undated_line() => {
                     "dates the care, so each line needs its day of service"
                 }
-                // After another plan, it may be only that plan that does not cover it.
-                (Effect::Doubt | Effect::UncoveredSpan, _)
-                | (Effect::Accepted, None)
-                | (Effect::ForDenial | Effect::CoveredDays | Effect::UncoveredDays, Some(_)) => {
+                (
+                    Effect::Used
+                    | Effect::Inert
+                    | Effect::Dates
+                    | Effect::Owed
+                    | Effect::PaidBefore,
+                    _,
+                )
+                | (Effect::Accepted, Some(_))
+                | (Effect::ForDenial | Effect::UncoveredDays, None) => continue,
+                // Whatever has not been found to agree. After another plan, it may be only that one that does not cover it.
+                _ => {
                     doubts.insert(format!("{name} may change what is owed, and is not applied"));
                     continue;
                 }
-                _ => continue,
             };
             flaw.get_or_insert_with(|| format!("{name} {why}"));
         }

@@ -211,15 +211,12 @@ impl<'a> Ruling<'a> {
         }
     }
 
-    /// As much of what it has `left` as is for services that it does not cover: in all, and of no one line.
-    pub fn uncovered(&self, left: i64) -> [i64; 2] {
-        let of = |it: Figures, left: i64| {
-            // What is asked beyond a share that the plan states is what it has declined, or left unbound.
-            let unpaid = if it.states_share { self.all[Declined] + self.all[Unbound] } else { 0 };
-            let asked = (left - it.share()).min(unpaid);
-            (it[Owed] + asked.max(0)).min(left).max(0)
-        };
-        [of(self.all, left), of(self.report.own, left - self.of_lines())]
+    /// As much of what it has `left` of no one line as is for services that it does not cover.
+    pub fn uncovered(&self, left: i64) -> i64 {
+        let (own, pool) = (self.report.own, left - self.of_lines());
+        // What is asked beyond a share that the plan states is what it has declined, or left unbound.
+        let unpaid = if own.states_share { self.all[Declined] + self.all[Unbound] } else { 0 };
+        (own[Owed] + (pool - own.share()).min(unpaid).max(0)).min(pool).max(0)
     }
 
     pub fn budget(&self, left: i64) -> Budget {

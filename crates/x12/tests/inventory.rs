@@ -237,6 +237,12 @@ fn a_lines_own_days_are_held_against_its_units_and_its_claim() {
     assert!(room(month, 5).starts_with("refused: line 1 bills rooms for more days"));
     assert!(room("DTP*434*RD8*20270101-20270115~", 3).starts_with("doubt: the claim's period"));
     assert!(room(&format!("{month}HI*BE:80:::0~"), 3).starts_with("doubt: value code 80"));
+
+    let over = |days: &str| text(false, ["", &format!("DTP*434*RD8*20270101-{days}~"), "", "", ""]);
+    let one_day = over("20270101").replace("*DA*1~", "*DA*2~");
+    assert!(verdict(&one_day).starts_with("doubt: the claim's period, which has fewer days"));
+    let no_room = over("20270103").replace("*UN*1~", "*DA*30~");
+    assert!(verdict(&no_room).starts_with("doubt: line 2's period"));
 }
 
 #[test]
@@ -246,4 +252,21 @@ fn a_procedures_date_or_a_discharge_refuses_an_undated_line() {
         assert_eq!(with(false, 1, &format!("DTP*434*D8*20261201~{segment}")), "clean");
     }
     assert_eq!(with(false, 1, "HI*BP:33414~"), "clean");
+}
+
+/// This plan covers only the first of the two lines.
+#[test]
+fn a_share_for_an_uncovered_service_stays_that_through_later_plans() {
+    let left = |first: &str, second: &str| {
+        let text = text(false, ["", &format!("SBR*P~{first}~SBR*S~{second}~"), "", "", ""]);
+        let claim = Claim::from_text(&text.replacen("SBR*P", "SBR*T", 1)).unwrap();
+        claim.earlier.unwrap().remainder.surely_by_line(&[10_000, 0])[0] / 100
+    };
+    let first = "CAS*PR*2*50**96*30~AMT*D*120";
+    assert_eq!(left(first, "CAS*OA*23*120~CAS*PR*2*10**96*30~AMT*D*40"), 10);
+    assert_eq!(left(first, "CAS*OA*23*120~CAS*PR*1*80~AMT*D*0"), 50);
+    assert_eq!(left(first, "AMT*D*0~AMT*EAF*80"), 50);
+    assert_eq!(left(first, "CAS*PR*204*200~AMT*D*0"), 50);
+    assert_eq!(left("CAS*PR*204*200~AMT*D*0", first), 50);
+    assert_eq!(left("CAS*PR*1*80~AMT*D*120", "CAS*OA*23*120~CAS*PR*204*80~AMT*D*0"), 80);
 }

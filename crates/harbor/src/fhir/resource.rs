@@ -262,6 +262,7 @@ impl Resource {
                 revenue_code: item.revenue_code(),
                 units,
                 payable_units: if *charge > 0 { units } else { 0 },
+                is_in_days: item.quantity.as_ref().is_some_and(Quantity::is_in_days),
                 days: item.times(self),
             }
         });

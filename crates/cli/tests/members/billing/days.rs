@@ -296,7 +296,7 @@ fn a_document_whose_date_is_no_day_is_not_priced_as_if_it_had_none() {
 #[test]
 fn a_charge_that_the_hospital_marks_as_not_covered_is_not_paid() {
     let desk = Desk::open();
-    desk.said("claim enrol r0 W1001 --coinsurance 20");
+    desk.said("claim enrol r0 W1001 --coinsurance 20 --from 2020-01-01");
     let stay =
         "CLM*A*2500***11:A:1**A*Y*Y~LX*1~SV2*0120**1600*DA*1**600~LX*2~SV2*0120**900*DA*1**900";
     let claim = desk.bill("x12", file("B1", &[stay]).replace("005010X222A1", "005010X223A2"));

@@ -67,6 +67,8 @@ struct Claim {
     deducted: Cents,
     /// What the insurer and the patient owe, if it has been approved.
     owed: Option<[Cents; 2]>,
+    /// The charges that are denied as the patient's.
+    denied: Cents,
     /// What the hospital still holds of its payment.
     held: Cents,
     is_linked: bool,
@@ -125,7 +127,8 @@ impl Model {
 
     fn file(&mut self, id: &ClaimId, lines: &[Line], offer: usize, replaces: Option<usize>) {
         let (id, lines, enrolment) = (id.clone(), lines.to_vec(), 0);
-        let (stage, (deducted, owed, held, is_linked)) = (Stage::Submitted, Default::default());
+        let (stage, (deducted, owed, denied, held, is_linked)) =
+            (Stage::Submitted, Default::default());
         self.claims.push(Claim {
             id,
             lines,
@@ -135,6 +138,7 @@ impl Model {
             stage,
             deducted,
             owed,
+            denied,
             held,
             is_linked,
         });
@@ -165,7 +169,8 @@ impl Model {
         let stage = if owed.is_some() { Stage::Approved } else { Stage::Denied };
         let deducted = before - terms.remaining;
         self.advices.extend(owed.is_none().then(|| (claim.id.clone(), 4, 0)));
-        self.claims[number] = Claim { stage, owed, deducted, enrolment, ..claim };
+        let denied = claim.lines.iter().zip(denied).filter(|it| *it.1).map(|it| it.0.billed).sum();
+        self.claims[number] = Claim { stage, owed, denied, deducted, enrolment, ..claim };
         Some(owed.map_or(0, |it| it[0]))
     }
 
@@ -433,6 +438,7 @@ impl Trial {
             || model.claims.iter().filter(|it| it.id.payer == member || it.id.provider == member);
         let row = |it: &Claim| {
             let [insurer, patient] = it.owed.unwrap_or_default();
+            let patient = patient + it.denied;
             format!("{}|{}|{insurer}|{patient}|{}\n", it.id.claim_key(), it.stage.word(), it.held)
         };
         let claims = "SELECT claim, stage, COALESCE(insurer_owes_cents, 0), COALESCE(patient_owes_cents, 0),
