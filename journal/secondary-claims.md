@@ -324,7 +324,7 @@ was of whichever line paid most. Each check found another input that reached a d
 | The line of a share that is no deductible, coinsurance or copay | the one that pays most | the one that pays least, and the difference is a doubt |
 | What the patient owes | summed by each interface | `Claim::owed`, from the reductions that the 835 has |
 
-The author of the mends found these, with model-labelled amounts. All but the first three were found by reading, so what came out is what the old code computes, and was not run.
+The author of the mends found these, with model-labelled amounts. The first three were known, and the rest were found by reading. What came out is worked out from the old code, which was not run on them.
 
 | case | right | came out | now |
 |---|---|---|---|
@@ -353,7 +353,7 @@ and the doubt is still asserted where the rooms leave the days out.
 **Variants.** Of 59 respellings of two 837s and a Claim, 35 gave the clean file's rulings, 24 were refused with a cause or a position, and none gave another amount.
 
 **Tests that changed.** The models in `billing/lives.rs` and `mirror/office.rs` now count lines denied as `PR`. The test of `SV207` enrols from 2020, since its undated file is now of its
-`BHT04`. The test of a correction's unreadable time has a dated Claim, since an undated original is now refused too, which another test asserts.
+`BHT04`, and Python's offers start then for the same reason. The test of a correction's unreadable time has a dated Claim, since an undated original is now refused too, which another test asserts.
 
 **Still by default.** A share of the whole claim with no reason at all, as from a lone `AMT*EAF`, goes where it can be paid, as a deductible does. `created` is only the latest day that the
 care can have had. A typed correction with no dates is of its claim's first submission, even if that claim had dates.
