@@ -8,13 +8,13 @@ use std::thread::JoinHandle;
 
 use ledgerline_client::{Listing, Outage, Start};
 use ledgerline_protocol::{
-    Answer, Charter, Entry, Finding, Health, MemberId, Message, Reply, Request, SecretKey, Stamp,
-    Timestamp,
+    Answer, Charter, Entry, Finding, Health, MemberId, Message, Reply, Request, SecretKey, ShardId,
+    ShardTerms, Stamp, Timestamp,
 };
 use ledgerline_transport::{Endpoint, Event};
 
 use super::*;
-use crate::common::changes::{add_findings, amend};
+use crate::common::changes::{add_findings, amend, commit, until_in_force};
 use crate::common::{eventually, ledgerline, patiently, replica};
 
 /// Whoever holds a replica's key and its address, and says what it likes to clients.
@@ -231,4 +231,42 @@ async fn a_feed_that_is_resumed_in_an_outage_waits_for_the_charter_and_loses_not
     cluster.replicas().into_iter().for_each(|replica| cluster.restart(replica).unwrap());
     let change = until("it is back", async || feed.next().await.ok()).await;
     assert_eq!(change.key.as_str(), "rec/r0/g/x");
+}
+
+#[tokio::test]
+async fn so_does_a_feed_whose_cursor_names_a_shard_that_the_file_lacks() {
+    let mut cluster = start(1);
+    let file = cluster.charter().clone();
+    let shard = ShardTerms { region: "r1".into(), ..cluster.next_shard(ShardId(0)).unwrap() };
+    let chain = commit(&cluster, |terms| terms.add_shard(shard.clone())).await;
+    cluster.grow(chain.clone(), None).unwrap();
+    until_in_force(&chain).await;
+    let (client, mut cursors) = (cluster.client(0).await, Vec::new());
+    put(&client, "rec/r1/g/seen", "").await;
+    // The file lacks the second one's region too.
+    for prefix in ["rec", "rec/r1/"] {
+        let mut feed = client.feed(prefix, Start::Oldest).await.unwrap();
+        let change = until("it is sealed", async || feed.next().await.ok()).await;
+        assert_eq!(change.key.as_str(), "rec/r1/g/seen");
+        cursors.push((prefix, feed.cursor()));
+    }
+    put(&client, "rec/r1/g/unseen", "").await;
+    cluster.kill_all().unwrap();
+
+    let resume = async |(prefix, cursor): (&str, ledgerline_client::Cursor)| {
+        let restarted = Client::connect(file.clone(), cluster.member_key(MemberId(0))).await;
+        let (restarted, start) = (restarted.unwrap(), Start::After(cursor.clone()));
+        let mut feed = restarted.feed(prefix, start.clone()).await.unwrap();
+        assert_eq!(restarted.feed("once", start).await.err(), Some(Error::BadCursor));
+        assert_eq!(feed.try_next().await, Err(Outage::TimedOut.into()));
+        assert_eq!(feed.cursor(), cursor);
+        feed
+    };
+    let feeds = futures::future::join_all(cursors.into_iter().map(resume)).await;
+    cluster.replicas().into_iter().for_each(|replica| cluster.restart(replica).unwrap());
+    for mut feed in feeds {
+        let change = until("it is back", async || feed.next().await.ok()).await;
+        assert_eq!(change.key.as_str(), "rec/r1/g/unseen");
+        assert_eq!(until("it has caught up", async || feed.try_next().await.ok()).await, None);
+    }
 }
