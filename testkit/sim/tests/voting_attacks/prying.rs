@@ -32,3 +32,21 @@ fn an_id_from_a_receipt_of_absence_does_not_fetch_anothers_header() {
     // Whoever may read the record has its whole stamp.
     assert!(matches!(ask(theirs.header.ts())[..], [Reply::Receipts { .. }]));
 }
+
+#[test]
+#[should_panic = "it was told"]
+fn nor_does_the_right_guess_at_its_timestamp() {
+    use ledgerline_protocol::{Kind, TableTerms};
+    let table = TableTerms::new("own/{member}/{id}", Kind::Record, &["member"]);
+    let tables = vec![table.read_by(&["{member}"]).written_by(&["anyone"])];
+    let mut world = World::new(Setup { tables, ..Setup::default() });
+    let theirs = world.put(MemberId(6), "own/m5/1", "value");
+    world.commit(&theirs);
+    world.settle();
+    let (stamp, epoch) = (theirs.header.stamp(), world.charter().epoch_of(theirs.header.ts()));
+    let query = ReceiptsQuery { epoch, stamps: vec![stamp] };
+    let told = [Request::FindHeader { tag: 1, stamp }, Request::Receipts { tag: 1, query }]
+        .map(|request| world.ask(raw(MemberId(7)), replica(0, 0), request))
+        .map(|replies| !matches!(replies[..], [Reply::Refused { .. }]));
+    assert_eq!(told, [false; 2], "it was told");
+}
