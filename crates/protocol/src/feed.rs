@@ -81,6 +81,11 @@ pub struct Scope<'a> {
 }
 
 impl Scope<'_> {
+    /// A prefix without the slash that it may end in.
+    pub fn stem(prefix: &str) -> &str {
+        prefix.strip_suffix('/').unwrap_or(prefix)
+    }
+
     pub fn kind(&self) -> Kind {
         self.table.kind
     }

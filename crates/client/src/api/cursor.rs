@@ -37,6 +37,10 @@ impl Cursor {
         self.feed == shorten(feed) && !self.places.is_empty()
     }
 
+    pub(crate) fn is_within(&self, shards: &[ShardId]) -> bool {
+        self.places.keys().all(|it| shards.contains(it))
+    }
+
     /// Gives a place to each of `shards` that was born empty and has none, and returns those. A feed hears of a shard before it
     /// passes that one's birth, so it can be further on only if it began there.
     pub(crate) fn take_in(&mut self, shards: &[ShardId], charter: &Charter) -> Vec<ShardId> {

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use futures::future::{BoxFuture, try_join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use ledgerline_protocol::{
-    Answer, Change, Epoch, FeedPage, FeedQuery, Hasher, Key, Place, Refusal, ShardId, Target,
-    Timestamp,
+    Answer, Change, Epoch, FeedPage, FeedQuery, Hasher, Key, Place, Refusal, Scope, ShardId,
+    Target, Timestamp,
 };
 
 use super::client::Client;
@@ -61,8 +61,8 @@ pub struct Feed {
     warn_at: Instant,
     /// Every shard is known to have sealed this, whatever a later search for its seal finds.
     sealed: Epoch,
-    /// The version of the charter whose shards the cursor has.
-    followed: u32,
+    /// The version of the charter whose shards the cursor has, once the client has one that fits it.
+    followed: Option<u32>,
 }
 
 type Fetched = Result<News, Error>;
@@ -84,21 +84,22 @@ impl Client {
     /// Follows a table (`claim`), the keys that begin with some whole segments (`claim/r0/`), or
     /// one key. It yields only what this member may read, however much else is there.
     pub async fn feed(&self, prefix: &str, start: Start) -> Result<Feed, Error> {
-        let called_at = now();
+        let (called_at, stem) = (now(), Scope::stem(prefix));
+        let feed = (self.charter().consortium(), self.name(), stem);
+        let feed = Hasher::new("feed").with(&feed).finish();
         // No change to the charter moves a table. So a feed that needs no clock can be opened in an
         // outage, and leaves the charter to its first page.
-        let needs_charter = match &start {
+        let needs_charter = match start {
+            // Its shards and its prefix may be newer than this client's charter.
+            Start::After(cursor) if cursor.is_of(feed) => return Ok(Feed::new(self, stem, cursor)),
             Start::Now | Start::Kept => true,
-            Start::After(cursor) => cursor.places.keys().any(|it| !self.charter().has_shard(*it)),
-            Start::Oldest | Start::Since(_) => false,
+            Start::After(_) | Start::Oldest | Start::Since(_) => false,
         };
         if needs_charter || self.charter().scope(prefix).is_err() {
             self.learn_charter(TIMEOUT).await?;
         }
         let charter = self.charter();
         let scope = charter.scope(prefix)?;
-        let feed = (charter.consortium(), self.name(), scope.prefix);
-        let feed = Hasher::new("feed").with(&feed).finish();
         let from = |epoch: Epoch| {
             let place = |shard| Place::start_of(epoch.max(charter.first_epoch(shard)));
             let has_parted = |it: &&ShardId| {
@@ -126,25 +127,9 @@ impl Client {
             Start::Oldest => from(Epoch(1)),
             Start::Kept => from(charter.kept_from(charter.epoch_of(self.now()), RETENTION_MARGIN)),
             Start::Since(time) => from(charter.epoch_of(time)),
-            Start::After(cursor)
-                if cursor.is_of(feed)
-                    && cursor.places.keys().all(|it| scope.shards.contains(it)) =>
-            {
-                cursor
-            }
             Start::After(_) => return Err(Error::BadCursor),
         };
-        Ok(Feed {
-            client: self.clone(),
-            prefix: scope.prefix.into(),
-            idle: cursor.places.keys().copied().collect(),
-            cursor,
-            asking: FuturesUnordered::new(),
-            draining: None,
-            warn_at: Instant::now() + FIRST_WARNING_AFTER,
-            sealed: Epoch(0),
-            followed: 0,
-        })
+        Ok(Feed::new(self, stem, cursor))
     }
 
     /// The next page from a place, if there is a seal as late as `floor`. It goes at least as far as the `query` asks.
@@ -211,6 +196,20 @@ impl Snapshot {
 }
 
 impl Feed {
+    fn new(client: &Client, prefix: &str, cursor: Cursor) -> Feed {
+        Feed {
+            client: client.clone(),
+            prefix: prefix.into(),
+            idle: cursor.places.keys().copied().collect(),
+            cursor,
+            asking: FuturesUnordered::new(),
+            draining: None,
+            warn_at: Instant::now() + FIRST_WARNING_AFTER,
+            sealed: Epoch(0),
+            followed: None,
+        }
+    }
+
     /// Just after the last change that was returned. It also moves on while nothing changes, so
     /// keep it now and then even if the feed is quiet, or it will expire.
     pub fn cursor(&self) -> Cursor {
@@ -226,6 +225,7 @@ impl Feed {
     /// Waits for the next change. Neither an error nor dropping the future loses any: call again.
     /// While a shard's seals are stopped, it says so every 10 seconds, with [`Outage::SealsStopped`].
     pub async fn next(&mut self) -> Result<Change, Error> {
+        self.await_charter().await?;
         let poll = self.client.charter().timing().epoch() / POLLS_PER_EPOCH;
         loop {
             if let Some(change) = self.take_change() {
@@ -248,6 +248,7 @@ impl Feed {
     /// The next change, or `None` once every shard has said that it has sealed no more. If that is
     /// because its seals have stopped, the feed has not caught up, and this is an error.
     pub async fn try_next(&mut self) -> Result<Option<Change>, Error> {
+        self.await_charter().await?;
         // What an earlier call asked may have been answered long ago.
         let (mut asked, mut exhausted, mut stopped) = (Vec::new(), Vec::new(), None);
         loop {
@@ -298,10 +299,25 @@ impl Feed {
         }
     }
 
+    /// Waits until the client has a charter with the prefix, and with each of the cursor's shards.
+    async fn await_charter(&mut self) -> Result<(), Error> {
+        let (client, prefix, cursor) = (&self.client, self.prefix.as_str(), &self.cursor);
+        let fits = || client.charter().scope(prefix).is_ok_and(|it| cursor.is_within(&it.shards));
+        if self.followed.is_some() || fits() {
+            return Ok(());
+        }
+        client.learn_charter(TIMEOUT).await?;
+        if !fits() {
+            // The cursor may be from another client, which heard of a change first.
+            client.newest_charter().await?;
+        }
+        fits().then_some(()).ok_or(Error::BadCursor)
+    }
+
     /// Takes in any shards that the charter has added.
     fn follow_charter(&mut self) {
         let charter = self.client.charter();
-        if std::mem::replace(&mut self.followed, charter.version()) != charter.version() {
+        if self.followed.replace(charter.version()) != Some(charter.version()) {
             let scope =
                 charter.scope(self.prefix.as_str()).expect("no change removes a table or a region");
             self.idle.extend(self.cursor.take_in(&scope.shards, charter));

@@ -45,7 +45,7 @@ impl Charter {
     /// What a feed follows: a table's name, and then any number of its segments, with or without a
     /// slash at the end. Unlike a range, it may span shards.
     pub fn scope<'a>(&'a self, prefix: &'a str) -> Result<Scope<'a>, Violation> {
-        let prefix = prefix.strip_suffix('/').unwrap_or(prefix);
+        let prefix = Scope::stem(prefix);
         let segments = Segments::of(prefix)?;
         let ((_, table), count) = (self.table_of(&segments)?, segments.count());
         if count > table.segments() {
