@@ -7,7 +7,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    AuditQuery, Charter, Check, ClockOffset, Finding, Header, Query, ReceiptsQuery, Refusal,
+    AuditQuery, Charter, Check, ClockOffset, Finding, Header, Key, Query, ReceiptsQuery, Refusal,
     ReplicaId, Reply, Request, ShardId, Stamp, Subject, Submission, Tag, Target, Timestamp,
     TransactionId, Verifier,
 };
@@ -220,8 +220,14 @@ impl Session {
     }
 
     /// Finds the header of a transaction that committed in `shard`. Ends in [`Done::Header`].
-    pub fn find_header(&mut self, shard: ShardId, stamp: Stamp, deadline: Timestamp) -> Tag {
-        self.look_up(shard, Question::Header(stamp), deadline)
+    pub fn find_header(
+        &mut self,
+        shard: ShardId,
+        key: Key,
+        stamp: Stamp,
+        deadline: Timestamp,
+    ) -> Tag {
+        self.look_up(shard, Question::Header(key, stamp), deadline)
     }
 
     /// Fetches `shard`'s receipts of transactions that it has sealed. Ends in [`Done::Receipts`].

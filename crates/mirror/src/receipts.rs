@@ -74,8 +74,8 @@ fn row(stamp: Stamp, pending: Option<String>) -> Value {
     json!({ "transaction_id": stamp.id.to_string(), "saved_at": saved_at, "pending": pending })
 }
 
-pub(crate) fn pending_row(shard: ShardId, stamp: Stamp) -> Value {
-    row(stamp, Some(to_text(&(shard, stamp))))
+pub(crate) fn pending_row(key: &Key, stamp: Stamp) -> Value {
+    row(stamp, Some(to_text(&(key, stamp))))
 }
 
 /// Fetches and stores a batch of pending receipts. Returns how many were missed, or `None` if none was pending.
@@ -84,7 +84,7 @@ pub(crate) async fn keep_some(
     client: &Client,
 ) -> Result<Option<usize>, Error> {
     let pending = connection.texts(PENDING, &[]).await?;
-    let pending: Vec<(ShardId, Stamp)> =
+    let pending: Vec<(Key, Stamp)> =
         pending.iter().map(|it| from_text(it)).collect::<Result<_, _>>()?;
     if pending.is_empty() {
         return Ok(None);

@@ -85,14 +85,14 @@ impl Rows {
 
     /// Notes who wrote what was read. `shown` gives the key of the claim's record in a table, as members know it.
     fn add_writes(&mut self, source: Stamped, id: &ClaimId, shown: impl Fn(&str) -> String) {
-        for (key, shard, stamp) in source.into_stamps() {
+        for (key, stamp) in source.into_stamps() {
             let record = shown(key.as_str().split('/').next().unwrap_or_default());
             let (claim, transaction) = (id.claim_key(), stamp.id.to_string());
             self.add(
                 WRITES,
                 json!({ "claim": claim.as_str(), "record": record, "transaction_id": transaction }),
             );
-            self.add(RECEIPTS, pending_row(shard, stamp));
+            self.add(RECEIPTS, pending_row(&key, stamp));
         }
     }
 

@@ -1,12 +1,12 @@
 //! Reading Harbor's records from a snapshot, and noting which transactions wrote them.
 
-use ledgerline_client::{Charter, Entry, Key, ShardId, Snapshot, Stamp, Value, Vault};
+use ledgerline_client::{Charter, Entry, Key, Snapshot, Stamp, Value, Vault};
 use ledgerline_harbor::{Dated, Error, Source};
 use parking_lot::Mutex;
 
 pub(crate) struct Stamped<'a> {
     snapshot: &'a Snapshot,
-    stamps: Mutex<Vec<(Key, ShardId, Stamp)>>,
+    stamps: Mutex<Vec<(Key, Stamp)>>,
 }
 
 impl Stamped<'_> {
@@ -14,8 +14,8 @@ impl Stamped<'_> {
         Stamped { snapshot, stamps: Mutex::default() }
     }
 
-    /// Each record that was found, with the shard in which it was written.
-    pub fn into_stamps(self) -> Vec<(Key, ShardId, Stamp)> {
+    /// Each record that was found.
+    pub fn into_stamps(self) -> Vec<(Key, Stamp)> {
         self.stamps.into_inner()
     }
 }
@@ -33,9 +33,7 @@ impl Source for Stamped<'_> {
         let Entry::Record { stamp, value } = self.snapshot.entry(&key).await? else {
             return Ok(None);
         };
-        let location = self.snapshot.client().charter().at(stamp.ts).locate(&key);
-        let shard = location.map_err(ledgerline_client::Error::from)?.shard;
-        self.stamps.lock().push((key, shard, stamp));
+        self.stamps.lock().push((key, stamp));
         Ok(Some(Dated { at: stamp.ts.date(), record: value }))
     }
 }

@@ -78,7 +78,7 @@ pub use proof_kind::ProofKind;
 pub use read::{Answer, Entry, Query, Row, Target, scan_version};
 pub use relay::{Garbled, Mac, MacKeys, Macs, Relayed, RelayedAck};
 pub use rules::Violation;
-pub use seal::{Membership, Receipt, Receipts, ReceiptsQuery, Report, Seal, SealedIds};
+pub use seal::{Membership, Receipt, Receipts, ReceiptsQuery, Report, Seal, SealedIds, Sought};
 pub use shared::{Net, Shared, Transfer};
 pub use signing::{Signature, SignedRoot, SignedTree, Signer};
 pub use starting::{

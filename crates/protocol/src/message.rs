@@ -10,7 +10,7 @@ use crate::lists::{ALL_REPLICAS, EVENTS};
 use crate::quorum::REPLICAS;
 use crate::{
     Amendment, Answer, AuditAnswer, AuditQuery, Check, Contradiction, Digest, Entry, Epoch,
-    Evidence, Finding, Garbled, Header, Levels, Macs, Part, Peer, Query, Receipt, Receipts,
+    Evidence, Finding, Garbled, Header, Key, Levels, Macs, Part, Peer, Query, Receipt, Receipts,
     ReceiptsQuery, Relayed, ReplicaId, Seal, Seat, ShardId, Signed, Stamp, Timestamp,
     TransactionId, Verdict, Viewpoint, Violation,
 };
@@ -76,9 +76,10 @@ pub enum Request {
         header: Header,
         evidence: Evidence,
     },
-    /// Asks for the header of a committed transaction, such as a record's writer.
+    /// Asks for the header of the writer of this version of a record, which the asker may read.
     FindHeader {
         tag: Tag,
+        key: Key,
         stamp: Stamp,
     },
     /// Asks for the newest seal that the replica can serve a snapshot at.

@@ -7,8 +7,8 @@ use crate::lists::RECEIPTS;
 use crate::merkle::{Arity, Path, Tree};
 use crate::quorum::{OVERLAP, VOUCH};
 use crate::{
-    Decision, Digest, Epoch, Final, Hasher, Header, Invalid, ShardId, Signatures, Stamp, Statement,
-    Tally, TransactionId, Verified, Verifier, format6,
+    Decision, Digest, Epoch, Final, Hasher, Header, Invalid, Key, ShardId, Signatures, Stamp,
+    Statement, Tally, TransactionId, Verified, Verifier, format6,
 };
 
 /// The transactions that committed in one epoch of one shard.
@@ -151,9 +151,27 @@ impl Receipt {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReceiptsQuery {
     pub epoch: Epoch,
-    /// Ids would not do. Anyone can list those, from receipts of absence, and a header shows who wrote when.
     #[borsh(deserialize_with = "at_most::<RECEIPTS, _>")]
-    pub stamps: Vec<Stamp>,
+    pub sought: Vec<Sought>,
+}
+
+/// A transaction, named in a way that shows the asker's right to its header. A stamp would not do: anyone can
+/// list ids from receipts of absence, and guess their timestamps.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Sought {
+    /// The writer of this version of a record, which the asker may read.
+    Writer { key: Key, stamp: Stamp },
+    /// One whose header the asker has.
+    Known(Header),
+}
+
+impl Sought {
+    pub fn stamp(&self) -> Stamp {
+        match self {
+            Sought::Writer { stamp, .. } => *stamp,
+            Sought::Known(header) => header.stamp(),
+        }
+    }
 }
 
 /// The receipts of committed transactions that share a seal, with their headers.
@@ -179,7 +197,7 @@ impl Receipts {
         verifier: &mut Verifier,
     ) -> Result<Verified<Receipts>, Invalid> {
         let stamps = self.committed.iter().map(|(header, _)| header.stamp());
-        if self.seal.report.shard != shard || !stamps.eq(query.stamps.iter().copied()) {
+        if self.seal.report.shard != shard || !stamps.eq(query.sought.iter().map(Sought::stamp)) {
             return Err(Invalid::Mismatch);
         }
         self.each().try_for_each(|(header, receipt)| receipt.verify(header, verifier).map(drop))?;

@@ -9,8 +9,8 @@ use ledgerline_protocol::{
     Header, Heading, Health, Holding, Item, KeyRange, Lack, Level, Levels, Listed, Message, Page,
     PageQuery, Part, Peer, Phase, Place, Position, Query, Quiet, Reached, Reason, Reasons,
     ReceiptsQuery, Refusal, Reply, Request, Rest, Row, Said, Scan, Seal, Seat, Selection, ShardId,
-    Show, Signed, Statement, Step, Stranded, Subject, Tallies, Target, Version, Violation, Walk,
-    Watermark, Welcome,
+    Show, Signed, Sought, Statement, Step, Stranded, Subject, Tallies, Target, Version, Violation,
+    Walk, Watermark, Welcome,
 };
 
 use crate::{
@@ -73,6 +73,8 @@ fn requests() -> Named<Request> {
     let reads = [("note/r0/m0/1".into(), Version::Written(stamp))].into();
     let scans = vec![Scan { range: range(), version: Digest([3; 32]) }];
     let check = Check { counters: vec!["acct/m0/main".into()], ..Check::new(TS, reads, scans) };
+    let sought =
+        vec![Sought::Writer { key: "note/r0/m0/1".into(), stamp }, Sought::Known(header.clone())];
     vec![
         ("read-key", read(Target::Key("note/r0/m0/1".into()), None)),
         ("read-range", read(Target::Range { range: range().into(), limit: 10 }, Some(Epoch(2)))),
@@ -86,7 +88,10 @@ fn requests() -> Named<Request> {
         ("decide-verdicts", decide(yes)),
         ("decide-vouched", decide(outcomes(header, shard, Abort, 2))),
         ("decide-sealed", decide(Evidence::Sealed(receipt(header, shard, Abort)))),
-        ("find-header", Request::FindHeader { tag: 2, stamp: header.stamp() }),
+        (
+            "find-header",
+            Request::FindHeader { tag: 2, key: "note/r0/m0/1".into(), stamp: header.stamp() },
+        ),
         ("newest-seal", Request::NewestSeal { tag: 3 }),
         ("health", Request::Health { tag: 4 }),
         ("audit-reports", audit(AuditQuery::Reports { through: Epoch(3) })),
@@ -96,10 +101,7 @@ fn requests() -> Named<Request> {
         ("amendment", Request::Amendment { version: 2 }),
         (
             "receipts",
-            Request::Receipts {
-                tag: 7,
-                query: ReceiptsQuery { epoch: Epoch(3), stamps: vec![stamp] },
-            },
+            Request::Receipts { tag: 7, query: ReceiptsQuery { epoch: Epoch(3), sought } },
         ),
     ]
 }

@@ -34,12 +34,14 @@ impl Client {
         self.finish(header, Goal::Receipts, deadline).await
     }
 
-    /// The proof of the transaction that wrote the version of `key` with this `stamp`.
+    /// The proof of the transaction that wrote the version of `key` with this `stamp`, for its author or a
+    /// member that may read `key`. If that version was replaced within its own epoch, only the author can count
+    /// on finding it once the epoch is sealed.
     pub async fn provenance(&self, key: &Key, stamp: Stamp) -> Result<Verified<Proof>, Error> {
         let deadline = now() + TIMEOUT;
         self.link().learn_charter_by(deadline).await?;
-        let shard = self.charter().placing_at(stamp.ts).locate(key)?.shard;
-        let header = self.link().find_header(shard, stamp, deadline).await;
+        let shard = self.link().written_in(key, stamp)?;
+        let header = self.link().find_header(key, stamp, deadline).await;
         let epoch = self.charter().epoch_of(stamp.ts);
         if header == Err(Refusal::NotKept.into())
             && self.has_expired(epoch, self.newest_epoch(shard).await?)

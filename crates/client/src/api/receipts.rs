@@ -6,8 +6,8 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use ledgerline_commit::{Done, ReadError};
 use ledgerline_protocol::lists::RECEIPTS;
 use ledgerline_protocol::{
-    Header, Proof, Receipt, Receipts, ReceiptsQuery, Refusal, ShardId, ShardProof, Stamp, Verified,
-    Verifier,
+    Header, Key, Proof, Receipt, Receipts, ReceiptsQuery, Refusal, ShardId, ShardProof, Sought,
+    Stamp, Verified, Verifier,
 };
 
 use super::client::Client;
@@ -21,17 +21,27 @@ const QUERIES_AT_ONCE: usize = 16;
 type Shares = BTreeMap<(ShardId, Stamp), (Header, Receipt)>;
 
 impl Client {
-    /// The [receipts](Self::receipt) of sealed transactions, each named by the shard and the stamp of a record that it
-    /// wrote. `None` is for one that replicas no longer keep. It takes one question for each shard, epoch and 64 transactions.
+    /// The [receipts](Self::receipt) of sealed transactions, each named by the key and the stamp of a record that this
+    /// member has read in a snapshot. `None` is for one that replicas no longer keep. It takes one question for each
+    /// shard, epoch and 64 transactions, and one that is wrongly named makes all of its question `None`.
     pub async fn receipts(
         &self,
-        written: &[(ShardId, Stamp)],
+        written: &[(Key, Stamp)],
     ) -> Result<Vec<Option<Verified<Proof>>>, Error> {
         self.learn_charter(TIMEOUT).await?;
-        let mut shares = self.fetch_shares(written.to_vec()).await?;
-        let touched =
-            shares.values().flat_map(|(it, _)| it.shards().map(|shard| (shard, it.stamp())));
-        let elsewhere = touched.filter(|share| !shares.contains_key(share)).collect();
+        let (mut named, mut writers) = (Vec::new(), Vec::new());
+        for (key, stamp) in written.iter().cloned() {
+            let shard = self.link().written_in(&key, stamp)?;
+            named.push((shard, stamp));
+            writers.push((shard, Sought::Writer { key, stamp }));
+        }
+        let mut shares = self.fetch_shares(writers).await?;
+        // In their other shards they may have written nothing that this member may read.
+        let touched = shares.values().flat_map(|(it, _)| it.shards().map(move |shard| (shard, it)));
+        let elsewhere = touched
+            .filter(|(shard, header)| !shares.contains_key(&(*shard, header.stamp())))
+            .map(|(shard, header)| (shard, Sought::Known(header.clone())))
+            .collect();
         shares.extend(self.fetch_shares(elsewhere).await?);
 
         let assemble = |named: &(ShardId, Stamp)| {
@@ -44,21 +54,22 @@ impl Client {
         let mut verifier = Verifier::new(self.charter().clone(), rand::random());
         let mut verify =
             |proof: Proof| proof.verify(&mut verifier).or(Err(Refusal::Invalid.into()));
-        written.iter().map(|named| assemble(named).map(&mut verify).transpose()).collect()
+        named.iter().map(|named| assemble(named).map(&mut verify).transpose()).collect()
     }
 
     /// Leaves out those that are no longer kept.
-    async fn fetch_shares(&self, wanted: Vec<(ShardId, Stamp)>) -> Result<Shares, Error> {
+    async fn fetch_shares(&self, wanted: Vec<(ShardId, Sought)>) -> Result<Shares, Error> {
         let mut by_seal = BTreeMap::<_, Vec<_>>::new();
-        for (shard, stamp) in wanted {
-            by_seal.entry((self.charter().epoch_of(stamp.ts), shard)).or_default().push(stamp);
+        for (shard, sought) in wanted {
+            let epoch = self.charter().epoch_of(sought.stamp().ts);
+            by_seal.entry((epoch, shard)).or_default().push(sought);
         }
         let mut queries = Vec::new();
-        for ((epoch, shard), stamps) in by_seal {
-            let ask = |stamps: &[_]| {
-                self.ask_receipts(shard, ReceiptsQuery { epoch, stamps: stamps.into() })
+        for ((epoch, shard), sought) in by_seal {
+            let ask = |sought: &[_]| {
+                self.ask_receipts(shard, ReceiptsQuery { epoch, sought: sought.into() })
             };
-            queries.extend(stamps.chunks(RECEIPTS).map(ask));
+            queries.extend(sought.chunks(RECEIPTS).map(ask));
         }
         let mut answers = stream::iter(queries).buffer_unordered(QUERIES_AT_ONCE);
         let mut shares = Shares::new();

@@ -156,14 +156,20 @@ impl Link {
         Ok(RangeRead { range, rows, more })
     }
 
-    /// The header of a transaction that committed in `shard`.
+    /// The shard in which the version of `key` with this `stamp` was written.
+    pub fn written_in(&self, key: &Key, stamp: Stamp) -> Result<ShardId, Error> {
+        Ok(self.charter().placing_at(stamp.ts).locate(key)?.shard)
+    }
+
+    /// The header of the transaction that wrote `key` with this `stamp`.
     pub async fn find_header(
         &self,
-        shard: ShardId,
+        key: &Key,
         stamp: Stamp,
         deadline: Timestamp,
     ) -> Result<Header, Error> {
-        match self.driver().ask(move |session| session.find_header(shard, stamp, deadline)).await? {
+        let (shard, key) = (self.written_in(key, stamp)?, key.clone());
+        match self.driver().ask(move |it| it.find_header(shard, key, stamp, deadline)).await? {
             Done::Header(header) => Ok(header?),
             _ => unreachable!("a search for a header ends with one"),
         }
@@ -176,11 +182,8 @@ impl Link {
         stamp: Stamp,
         deadline: Timestamp,
     ) -> Option<Verified<Proof>> {
-        let (shard, deadline) = (
-            self.charter().placing_at(stamp.ts).locate(key).ok()?.shard,
-            deadline.min(now() + TIMEOUT),
-        );
-        let header = self.find_header(shard, stamp, deadline).await.ok()?;
+        let deadline = deadline.min(now() + TIMEOUT);
+        let header = self.find_header(key, stamp, deadline).await.ok()?;
         match self.driver().ask(move |session| session.finish(header, Goal::Proof, deadline)).await
         {
             Ok(Done::Committed { proof, .. }) => proof,

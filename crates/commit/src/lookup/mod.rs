@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::{FAULTS, OVERLAP, REPLICAS, RESPONSIVE, VOUCH};
 use ledgerline_protocol::{
-    AuditQuery, Receipts, ReceiptsQuery, Refusal, ReplicaId, Reply, Request, Seal, Seat, ShardId,
-    Stamp, Tag, Timestamp,
+    AuditQuery, Key, Receipts, ReceiptsQuery, Refusal, ReplicaId, Reply, Request, Seal, Seat,
+    ShardId, Stamp, Tag, Timestamp,
 };
 
 pub(crate) use self::follower::Follower;
@@ -22,7 +22,7 @@ const QUORUM_LOOKED_FOR_EVERY: Duration = Duration::from_millis(25);
 pub(crate) enum Question {
     /// The answer proves itself, so replicas are asked one at a time.
     Receipts(ReceiptsQuery),
-    Header(Stamp),
+    Header(Key, Stamp),
     NewestSeal,
     Quorum,
     Health(Seat),
@@ -33,7 +33,7 @@ impl Question {
     pub fn failed(&self, error: ReadError) -> Done {
         match self {
             Question::Receipts(_) => Done::Receipts(Err(error)),
-            Question::Header(_) => Done::Header(Err(error)),
+            Question::Header(..) => Done::Header(Err(error)),
             Question::NewestSeal => Done::Seal(Err(error)),
             Question::Quorum => Done::Quorum(false),
             Question::Audit(..) => Done::Audit(Err(error)),
@@ -85,7 +85,9 @@ impl Lookup {
             _ if from.shard != self.shard => {}
             (_, Reply::Refused { refusal, .. }) => self.refusals[from.seat.index()] = Some(refusal),
             // The stamp holds the header's hash, so one replica's word is enough.
-            (&Question::Header(stamp), Reply::Header { header, .. }) if header.stamp() == stamp => {
+            (&Question::Header(_, stamp), Reply::Header { header, .. })
+                if header.stamp() == stamp =>
+            {
                 self.found = Some(Done::Header(Ok(header)));
             }
             (&Question::Health(seat), Reply::Health { health, .. }) if seat == from.seat => {
@@ -146,8 +148,8 @@ impl Lookup {
                 {
                     context.send(replica, Request::Receipts { tag, query: query.clone() });
                 }
-                Question::Header(stamp) => {
-                    context.send(replica, Request::FindHeader { tag, stamp })
+                Question::Header(ref key, stamp) => {
+                    context.send(replica, Request::FindHeader { tag, key: key.clone(), stamp })
                 }
                 Question::NewestSeal => context.send(replica, Request::NewestSeal { tag }),
                 Question::Health(seat) if seat == replica.seat => {

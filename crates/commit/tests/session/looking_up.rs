@@ -2,8 +2,8 @@
 
 use ledgerline_commit::{Done, ReadError};
 use ledgerline_protocol::{
-    Draft, Epoch, ReceiptsQuery, Refusal, Reply, Request, Seal, SealedIds, ShardId, Statement,
-    Subject, Version,
+    Draft, Epoch, ReceiptsQuery, Refusal, Reply, Request, Seal, SealedIds, ShardId, Sought,
+    Statement, Subject, Version,
 };
 use ledgerline_samples::{INSURER, build, receipts, signatures};
 
@@ -58,7 +58,12 @@ fn a_header_is_believed_only_if_it_has_the_stamp() {
     let reads = [("note/r0/m0/1".into(), Version::Absent)].into();
     let (right, wrong) =
         (script.header.clone(), build(INSURER, &Draft { reads, ..Draft::default() }));
-    let tag = script.session.find_header(ShardId(0), right.stamp(), script.deadline());
+    let tag = script.session.find_header(
+        ShardId(0),
+        "note/r0/m0/1".into(),
+        right.stamp(),
+        script.deadline(),
+    );
     script.step();
     script.say(0, &FIVE, |_| Reply::Header { tag, header: wrong.header.clone() });
     script.run(1_000);
@@ -71,7 +76,12 @@ fn a_header_is_believed_only_if_it_has_the_stamp() {
 fn a_header_is_said_to_be_no_longer_kept_only_on_the_word_of_four() {
     for (seats, error) in [(3, ReadError::Unavailable), (4, ReadError::Refused(Refusal::NotKept))] {
         let mut script = Script::idle();
-        let tag = script.session.find_header(ShardId(0), script.header.stamp(), script.deadline());
+        let tag = script.session.find_header(
+            ShardId(0),
+            "note/r0/m0/1".into(),
+            script.header.stamp(),
+            script.deadline(),
+        );
         script.step();
         let (subject, refusal) = (Subject::Tag(tag), Refusal::NotKept);
         script.say(0, &ALL[..seats], |_| Reply::Refused { subject, refusal });
@@ -85,7 +95,8 @@ fn receipts_are_asked_of_one_replica_after_another_until_some_verify() {
     let mut script = Script::idle();
     let header = script.header.clone();
     let right = receipts(&header, ShardId(0));
-    let query = ReceiptsQuery { epoch: right.seal.report.epoch, stamps: vec![header.stamp()] };
+    let sought = vec![Sought::Writer { key: "note/r0/m0/1".into(), stamp: header.stamp() }];
+    let query = ReceiptsQuery { epoch: right.seal.report.epoch, sought };
     let tag = script.session.receipts(ShardId(0), query, script.deadline());
     let asked =
         |script: &Script| script.asked(0, |it| matches!(it, Request::Receipts { .. })).len();

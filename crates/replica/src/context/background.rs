@@ -10,6 +10,7 @@ use std::time::Duration;
 use ledgerline_protocol::{Address, Epoch, Header, Party, ReceiptsQuery, Refusal, SealedIds, Tag};
 
 use super::Context;
+use crate::epoch::{Candidate, Writers};
 use crate::io::{Lane, Snapshot, Store};
 use crate::state::page_format::Cut;
 
@@ -33,14 +34,14 @@ pub(crate) enum Finding {
     Header {
         from: Address,
         tag: Tag,
-        header: Option<Header>,
+        found: Option<Candidate>,
     },
     /// All that committed in the epoch of a query, with the headers in the order of their ids.
     Receipts {
         from: Address,
         tag: Tag,
         query: ReceiptsQuery,
-        read: (SealedIds, Vec<Header>),
+        read: (SealedIds, Vec<Header>, Writers),
     },
 }
 

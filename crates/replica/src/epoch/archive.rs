@@ -1,30 +1,26 @@
 //! What is kept of sealed epochs: answering from it, and pruning it.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use ledgerline_protocol::quorum::OVERLAP;
 use ledgerline_protocol::{
     Address, Epoch, Header, Message, Party, Receipt, Refusal, Reply, Request, Seal, SealedIds,
-    Seat, ShardId, Stamp, Subject, Tag, Timestamp, TransactionId,
+    Seat, ShardId, Timestamp, TransactionId,
 };
 
 use super::Epochs;
+use super::headers::read_headers;
 use crate::context::{Context, Finding};
 use crate::io::Event;
 use crate::safety::vote_rules::Lock;
-use crate::state::schema;
-use crate::table::{Entry, Table};
+use crate::table::Entry;
 
 /// Epochs whose Merkle trees are kept in memory.
 const REMEMBERED_EPOCHS: usize = 8;
 
 /// The most questions of one party's that wait for epochs to be read back.
 const RECALL_QUESTIONS: usize = 256;
-
-/// What it costs to read and hash one header, in bytes of reading.
-pub(super) const HEADER_WORK_BYTES: usize = 512;
 
 /// History is pruned in steps of this fraction of the retention period.
 const PRUNING_STEPS: u64 = 16;
@@ -66,56 +62,6 @@ impl Archive {
     }
 }
 
-pub(crate) fn on_find_header(
-    cx: &mut Context,
-    table: &mut Table,
-    from: Address,
-    tag: Tag,
-    stamp: Stamp,
-) -> Result<(), Refusal> {
-    let committed = table.load(cx, stamp).map(|it| &table[it]).filter(|it| it.is_committed());
-    if let Some(header) = committed.map(|known| known.header().clone()) {
-        send_header(cx, from, tag, Some(header));
-        return Ok(());
-    }
-    let epoch = cx.epoch_of(stamp);
-    read_headers(cx, from, epoch, move |headers| {
-        let header = headers.into_iter().find(|header| header.stamp() == stamp);
-        Finding::Header { from, tag, header }
-    })
-}
-
-pub(crate) fn send_header(cx: &mut Context, to: Address, tag: Tag, header: Option<Header>) {
-    let not_kept = Reply::Refused { subject: Subject::Tag(tag), refusal: Refusal::NotKept };
-    cx.effects.reply(to, header.map_or(not_kept, |header| Reply::Header { tag, header }));
-}
-
-/// A row that does not decode is left out, and then the rest do not match their seal.
-pub(super) fn read_headers(
-    cx: &mut Context,
-    from: Address,
-    epoch: Epoch,
-    conclude: impl FnOnce(Vec<Header>) -> Finding + Send + 'static,
-) -> Result<(), Refusal> {
-    if epoch > cx.ledger.applied() {
-        return Err(Refusal::NotApplied);
-    }
-    if epoch < cx.ledger.metadata().oldest.max(Epoch(1)) {
-        return Err(Refusal::NotKept);
-    }
-    let applied = cx.ledger.applied();
-    cx.read_in_background(from.party(), applied, move |snapshot| {
-        let (mut all, mut loaded_bytes) = (Vec::new(), 0);
-        snapshot.scan(&schema::history(epoch, 1), &schema::history(epoch + 1, 0), &mut |_, row| {
-            all.extend(schema::headers_of_slice(row).into_iter().flatten());
-            loaded_bytes += row.len();
-            ControlFlow::Continue(())
-        });
-        let work_bytes = (1 + all.len()) * HEADER_WORK_BYTES + loaded_bytes;
-        (conclude(all), work_bytes)
-    })
-}
-
 impl Epochs {
     pub fn answer_from_seal(
         &mut self,
@@ -134,7 +80,8 @@ impl Epochs {
             return Err(Refusal::Throttled);
         }
         if !self.archive.recalling.contains_key(&epoch) {
-            read_headers(cx, from, epoch, move |headers| {
+            let wants_writers = |_: &[Header]| false;
+            read_headers(cx, from, epoch, wants_writers, move |headers, _| {
                 Finding::Ids(epoch, SealedIds::new(headers.iter().map(Header::id)))
             })?;
         }

@@ -4,6 +4,7 @@ mod apply;
 mod archive;
 mod beacon;
 mod elders;
+mod headers;
 mod receipts;
 mod seal;
 mod slices;
@@ -14,7 +15,7 @@ use ledgerline_protocol::{Epoch, Seal, Timestamp};
 
 use crate::context::Context;
 pub(crate) use apply::check_chain;
-pub(crate) use archive::{on_find_header, send_header};
+pub(crate) use headers::{Candidate, Writers, on_find_header, send_header};
 pub(crate) use seal::{SEALS_AHEAD, on_list};
 
 #[derive(Default)]

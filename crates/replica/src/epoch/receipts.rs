@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 
 use ledgerline_protocol::{
     Address, Epoch, Header, Membership, Receipts, ReceiptsQuery, Refusal, Reply, Seal, SealedIds,
-    Subject, Tag,
+    Sought, Subject, Tag,
 };
 
-use super::archive::{HEADER_WORK_BYTES, read_headers};
+use super::headers::{Candidate, Writers, read_headers};
 use crate::context::{Context, Finding};
 
 /// Epochs whose headers are kept in memory, once someone has asked about them.
@@ -24,6 +24,7 @@ struct SealedEpoch {
     ids: SealedIds,
     /// In the order of their ids.
     headers: Vec<Header>,
+    writers: Writers,
 }
 
 impl ReceiptCache {
@@ -35,15 +36,16 @@ impl ReceiptCache {
         query: ReceiptsQuery,
     ) -> Result<(), Refusal> {
         cx.require_work_budget(from)?;
-        cx.spend_work(from.party(), (1 + query.stamps.len()) * RECEIPT_WORK_BYTES);
+        cx.spend_work(from.party(), (1 + query.sought.len()) * RECEIPT_WORK_BYTES);
         if self.get(query.epoch).is_some() {
             self.answer(cx, from, tag, &query);
             return Ok(());
         }
-        read_headers(cx, from, query.epoch, move |mut headers| {
+        let wants_writers = |_: &[Header]| true;
+        read_headers(cx, from, query.epoch, wants_writers, move |mut headers, writers| {
             headers.sort_unstable_by_key(Header::id);
             let ids = SealedIds::new(headers.iter().map(Header::id));
-            Finding::Receipts { from, tag, query, read: (ids, headers) }
+            Finding::Receipts { from, tag, query, read: (ids, headers, writers) }
         })
     }
 
@@ -54,13 +56,13 @@ impl ReceiptCache {
         from: Address,
         tag: Tag,
         query: &ReceiptsQuery,
-        (ids, headers): (SealedIds, Vec<Header>),
+        (ids, headers, writers): (SealedIds, Vec<Header>, Writers),
     ) {
         if self.get(query.epoch).is_none()
             && let Some(seal) = cx.ledger.seal_of(query.epoch).filter(|it| ids.matches(&it.report))
         {
             self.0.truncate(CACHED_EPOCHS - 1);
-            self.0.push_front(SealedEpoch { seal, ids, headers });
+            self.0.push_front(SealedEpoch { seal, ids, headers, writers });
         }
         self.answer(cx, from, tag, query);
     }
@@ -70,26 +72,28 @@ impl ReceiptCache {
     }
 
     fn answer(&self, cx: &mut Context, to: Address, tag: Tag, query: &ReceiptsQuery) {
-        let epoch = self.get(query.epoch);
-        let reply = match epoch.and_then(|epoch| epoch.receipts(query)) {
+        let reply = match self.get(query.epoch).and_then(|epoch| epoch.receipts(cx, to, query)) {
             Some(receipts) => Reply::Receipts { tag, receipts: Box::new(receipts) },
-            None => {
-                // The cache must not make it cheaper to guess at a stamp.
-                let headers = epoch.map_or(0, |epoch| epoch.headers.len());
-                cx.spend_work(to.party(), headers * HEADER_WORK_BYTES);
-                Reply::Refused { subject: Subject::Tag(tag), refusal: Refusal::NotKept }
-            }
+            None => Reply::Refused { subject: Subject::Tag(tag), refusal: Refusal::NotKept },
         };
         cx.effects.reply(to, reply);
     }
 }
 
 impl SealedEpoch {
-    fn receipts(&self, query: &ReceiptsQuery) -> Option<Receipts> {
-        let committed = query.stamps.iter().map(|stamp| {
+    fn receipts(&self, cx: &Context, asker: Address, query: &ReceiptsQuery) -> Option<Receipts> {
+        let committed = query.sought.iter().map(|sought| {
+            let stamp = sought.stamp();
             let Membership::In(path) = self.ids.membership(stamp.id) else { return None };
-            let header = &self.headers[path.index as usize];
-            (header.ts() == stamp.ts).then(|| (header.clone(), path))
+            let header = match sought {
+                Sought::Known(header) => header.clone(),
+                Sought::Writer { key, .. } => {
+                    let header = self.headers[path.index as usize].clone();
+                    let has_put_key = self.writers.has(key, &header);
+                    Candidate { header, key: key.clone(), has_put_key }.header_for(cx, asker)?
+                }
+            };
+            (header.ts() == stamp.ts).then_some((header, path))
         });
         Some(Receipts { seal: self.seal.clone(), committed: committed.collect::<Option<_>>()? })
     }

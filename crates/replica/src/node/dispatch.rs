@@ -153,8 +153,8 @@ impl<S: Store> Replica<S> {
             Request::Withdraw { header } => {
                 self.guarded(from, &header, |cx, table| vote::on_withdraw(cx, table, from, &header))
             }
-            Request::FindHeader { tag, stamp } => {
-                (Subject::Tag(tag), epoch::on_find_header(cx, table, from, tag, stamp))
+            Request::FindHeader { tag, key, stamp } => {
+                (Subject::Tag(tag), epoch::on_find_header(cx, table, from, tag, key, stamp))
             }
             Request::Receipts { tag, query } => {
                 (Subject::Tag(tag), self.epochs.receipts.on_query(cx, from, tag, query))

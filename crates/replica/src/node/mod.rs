@@ -190,7 +190,7 @@ impl<S: Store> Replica<S> {
                 }
                 Finding::Strays(strays) => syncer.on_strays(cx, strays),
                 Finding::Ids(epoch, ids) => epochs.on_recalled(cx, epoch, ids),
-                Finding::Header { from, tag, header } => epoch::send_header(cx, from, tag, header),
+                Finding::Header { from, tag, found } => epoch::send_header(cx, from, tag, found),
             }
         }
     }

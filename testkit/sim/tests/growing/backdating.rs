@@ -8,8 +8,8 @@ use ledgerline_commit::Done;
 use ledgerline_protocol::{
     AuditQuery, Batch, Check, Draft, Epoch, FeedQuery, KeyRange, Kind, Message, PageQuery, Party,
     Peer, Phase, Place, Position, Query, ReceiptsQuery, ReplicaId, Request, Said, Scan, SealedIds,
-    Selection, ShardId, Stamp, StartNumber, Statement, Step, TableTerms, Target, Terms, Version,
-    Walk, Write, decode, encode, scan_version,
+    Selection, ShardId, Sought, Stamp, StartNumber, Statement, Step, TableTerms, Target, Terms,
+    Version, Walk, Write, decode, encode, scan_version,
 };
 use ledgerline_sim::{Fate, Setup, World, ms, raw, replica};
 
@@ -83,6 +83,7 @@ fn questions(world: &World, stamp: Stamp) -> Vec<Message> {
         Request::Audit { tag, query: AuditQuery::Page { walk, number: 0, at: epoch } }
     };
     let check = Check::new(stamp.ts, [(key.into(), Version::Absent)].into(), Vec::new());
+    let sought = vec![Sought::Writer { key: key.into(), stamp }];
     let requests = [
         read(Target::Key(key.into()), Some(epoch)),
         read(Target::Changes(feed.into()), None),
@@ -91,8 +92,8 @@ fn questions(world: &World, stamp: Stamp) -> Vec<Message> {
         page(Some(Epoch(0))),
         Request::Audit { tag, query: AuditQuery::Reports { through: epoch } },
         Request::Check { tag, round: 0, check: check.into() },
-        Request::FindHeader { tag, stamp },
-        Request::Receipts { tag, query: ReceiptsQuery { epoch, stamps: vec![stamp] } },
+        Request::FindHeader { tag, key: key.into(), stamp },
+        Request::Receipts { tag, query: ReceiptsQuery { epoch, sought } },
     ];
     let query = PageQuery { at: epoch, selection: Selection::Data { after: None } };
     let of_peers = [

@@ -32,7 +32,8 @@ fn members_that_ask_about_all_that_is_spilled_do_not_bring_it_all_into_memory() 
     let (mut world, headers) = with_spilled_commits(120);
     let [_, r, ..] = cast();
     for (member, header) in (0..6).map(MemberId).cycle().zip(&headers) {
-        world.send(raw(member), r, Request::FindHeader { tag: 1, stamp: header.stamp() });
+        let (key, stamp) = (KEY.into(), header.stamp());
+        world.send(raw(member), r, Request::FindHeader { tag: 1, key, stamp });
     }
     world.run_for(ms(20));
     assert_eq!(world.inbox(raw(MemberId(0))).len(), 20, "each is answered");

@@ -148,7 +148,8 @@ fn a_member_pays_for_all_the_history_that_its_questions_load() {
     world.run_until_sealed(headers[11].ts());
     let before = world.instance(r).store().scanned_bytes();
     for _ in 0..1_000 {
-        world.send(raw(OTHER), r, Request::FindHeader { tag: 1, stamp: headers[0].stamp() });
+        let (key, stamp) = (KEY.into(), headers[0].stamp());
+        world.send(raw(OTHER), r, Request::FindHeader { tag: 1, key, stamp });
         world.run_for(ms(1));
     }
     let megabytes = (world.instance(r).store().scanned_bytes() - before) >> 20;

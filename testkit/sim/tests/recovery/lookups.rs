@@ -19,7 +19,7 @@ fn looking_for_a_header_does_not_make_a_client_refuse_calls_for_want_of_a_quorum
     world.run_until(|world| shard.replicas().all(|it| world.count(it, Event::FurtherSlice) > 0));
 
     let mut session = Session::new(world.charter().clone(), 0);
-    session.find_header(shard, first.header.stamp(), world.now() + ms(5_000));
+    session.find_header(shard, "rec/r0/g/x".into(), first.header.stamp(), world.now() + ms(5_000));
     for (to, request) in session.step(world.now(), &mut world.verifier()).requests {
         let replies = world.ask(raw(MemberId(0)), to, request);
         replies.into_iter().for_each(|reply| session.receive(to, reply));

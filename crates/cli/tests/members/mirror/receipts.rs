@@ -5,12 +5,12 @@ use std::path::Path;
 use ledgerline_client::{Entry, SecretKey};
 use ledgerline_cluster::Plan;
 use ledgerline_harbor::{ClaimId, stored_key};
-use ledgerline_protocol::{Phase, Timing};
+use ledgerline_protocol::{Phase, ShardId, Timing};
 use serde_json::Value;
 
 use super::databases::query;
 use super::{Mirror, Setting, catch_up_all, outlast_the_retention_period, plan};
-use crate::common::changes::amend;
+use crate::common::changes::{amend, commit, until_in_force};
 use crate::common::exchange::{Exchange, adjudicate, pay, save, submit};
 use crate::common::{assert_fails_with, eventually, ledgerline, patiently, printed_by, replica};
 
@@ -106,6 +106,41 @@ async fn receipts_from_before_and_after_keys_rotate_verify_once_the_consortium_i
     }
     let founding = cluster.charter_path().display().to_string();
     assert_fails_with(&verify(&writers[2][0][1], &founding), "not valid");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_gets_the_receipts_of_claims_that_a_split_has_moved() {
+    let mut setting = Setting::start(&plan(8)).await;
+    let mirrors = [&setting.office.exchange.hospital, &setting.office.exchange.insurer];
+    let mirrors = mirrors.map(|member| setting.mirrors(member)).concat();
+    let Setting { cluster, office, folder, .. } = &mut setting;
+    let (exchange, parent, child) = (&office.exchange, ShardId(1), ShardId(2));
+    let claims = Vec::from_iter((0..48).map(|id| exchange.claim("r1", &format!("p{id}"), id)));
+    let (before, after) = claims.split_at(24);
+    for claim in before {
+        settle(exchange, claim).await;
+    }
+    let shard = cluster.next_shard(parent).unwrap();
+    let chain = commit(cluster, |terms| terms.add_child(parent, shard.clone())).await;
+    cluster.grow(chain.clone(), None).unwrap();
+    until_in_force(&chain).await;
+    for claim in after {
+        settle(exchange, claim).await;
+    }
+    let is_in_child = |claim: &ClaimId| {
+        let stored = exchange.stored_claim("r1", &claim.patient, claim.id).claim_key();
+        chain.locate(&stored).unwrap().shard == child
+    };
+    assert!(before.iter().any(is_in_child) && after.iter().any(is_in_child));
+
+    catch_up_all(&mirrors);
+    for mirror in &mirrors {
+        assert_eq!(mirror.without_receipts(), [""; 0]);
+        for claim in &claims {
+            let told = mirror.take_out(claim, folder.path());
+            assert_eq!(Vec::from_iter(told.iter().map(|it| &it["receipt"])), ["kept"; 4]);
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

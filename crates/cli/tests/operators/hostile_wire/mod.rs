@@ -62,9 +62,10 @@ fn requests(cluster: &TestCluster) -> Vec<Request> {
     let draft = Draft { writes, ..Draft::default() };
     let submission = draft.build(cluster.charter(), HOSTILE, SystemTime::now().into(), [0; 32]);
     let Submission { header, mut parts } = submission.unwrap();
+    let query = Query { target: Target::Key(key.clone()), at: None };
     vec![
-        Request::Read { tag: 1, query: Query { target: Target::Key(key), at: None }, full: true },
-        Request::FindHeader { tag: 2, stamp: header.stamp() },
+        Request::Read { tag: 1, query, full: true },
+        Request::FindHeader { tag: 2, key, stamp: header.stamp() },
         Request::NewestSeal { tag: 3 },
         Request::Health { tag: 4 },
         Request::Inquire { header: header.clone() },
