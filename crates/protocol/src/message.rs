@@ -148,11 +148,10 @@ pub enum Reply {
     Lacks {
         id: TransactionId,
     },
-    /// The transaction `id` is waiting for, or was refused because of, one that anyone may finish. Or
-    /// else it is waiting for the end of a pause.
+    /// The transaction `id` is waiting for, or was refused because of, an undecided one, which is not
+    /// named. Or else it is waiting for the end of a pause.
     Blocked {
         id: TransactionId,
-        by: Option<Header>,
     },
     Sealed {
         id: TransactionId,

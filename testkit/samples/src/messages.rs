@@ -161,7 +161,7 @@ fn replies() -> Named<Reply> {
         ("verdict", Reply::Verdict { stamp, verdict: no, reasons: Reasons(reasons) }),
         ("outcome", Reply::Outcome(Box::new(said(Statement::Outcome { stamp, decision: Abort })))),
         ("lacks", Reply::Lacks { id: stamp.id }),
-        ("blocked", Reply::Blocked { id: stamp.id, by: Some(header.clone()) }),
+        ("blocked", Reply::Blocked { id: stamp.id }),
         ("sealed", Reply::Sealed { id: stamp.id, receipt: receipt(header, ShardId(0), Commit) }),
         ("header", Reply::Header { tag: 2, header: header.clone() }),
         ("newest-seal", Reply::NewestSeal { tag: 3, seal: Some(Box::new(seal())) }),

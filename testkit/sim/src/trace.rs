@@ -132,7 +132,7 @@ fn reply(reply: &Reply) -> String {
             )
         }
         Reply::Outcome(signed) => statement(&signed.statement),
-        Reply::Blocked { id, by: Some(by) } => format!("{:?} is blocked by {}", id.0, header(by)),
+        Reply::Blocked { id } => format!("{:?} is blocked", id.0),
         Reply::Sealed { id, receipt } => {
             format!("{:?} is sealed in epoch {}", id.0, receipt.seal.report.epoch)
         }

@@ -446,7 +446,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_commit_that_waits_for_a_key_gives_its_permit_to_others() {
-        let blocked = |_| Reply::Blocked { id: payment().header.id(), by: None };
+        let blocked = |_| Reply::Blocked { id: payment().header.id() };
         assert_makes_way(|session| session.commit(payment(), now() + LONG), blocked);
     }
 }

@@ -194,7 +194,7 @@ fn what_the_honest_replicas_vote_for_is_saved() {
             said.reasons = Reasons(from.peers().map(|it| (it.seat, Reason::StaleRead)).collect());
             match dice.below(16) {
                 0 => return dice.refusal(Subject::Transaction(id)),
-                1 => return Reply::Blocked { id, by: None },
+                1 => return Reply::Blocked { id },
                 2 => return Reply::Garbled { id, signers: Garbled(from.peers().collect()) },
                 3 => {
                     let mut receipt = receipt(&header, from.shard, decision);

@@ -203,10 +203,10 @@ fn a_replica_that_signs_both_outcomes_is_accused_once() {
 #[test]
 fn only_what_is_missing_is_sent_again_and_ever_less_often() {
     let mut script = Script::author();
-    let (id, by) = (script.header.id(), script.header.clone());
+    let id = script.header.id();
     script.commits(1, &FOUR);
     script.commits(0, &[0, 1, 2]);
-    script.say(0, &[3], |_| Reply::Blocked { id, by: Some(by.clone()) });
+    script.say(0, &[3], |_| Reply::Blocked { id });
     script.clear();
     script.run(150);
     assert_eq!(script.asked(0, is_prepare), [4, 5]);

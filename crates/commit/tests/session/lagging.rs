@@ -79,7 +79,7 @@ fn a_read_or_a_commit_that_waits_for_a_key_is_no_load_but_not_on_one_replicas_wo
     let query = Query { target: Target::Key("note/r0/m0/1".into()), at: None };
     let tag = script.session.read(query, Breadth::Wide, script.deadline());
     script.step();
-    for kept in [Reply::Parked { tag }, Reply::Blocked { id: script.header.id(), by: None }] {
+    for kept in [Reply::Parked { tag }, Reply::Blocked { id: script.header.id() }] {
         script.say(0, &[0], |_| kept.clone());
         assert_eq!(idle(&mut script), []);
         script.say(0, &[1], |_| kept.clone());

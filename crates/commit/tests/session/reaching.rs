@@ -128,8 +128,8 @@ fn a_commit_says_if_an_outage_or_a_rival_held_it_up_but_not_on_one_replicas_word
     };
     let blocked_at = |seats: &'static [u64]| {
         move |script: &mut Script| {
-            let (id, by) = (script.header.id(), script.header.clone());
-            script.say(0, seats, |_| Reply::Blocked { id, by: Some(by.clone()) });
+            let id = script.header.id();
+            script.say(0, seats, |_| Reply::Blocked { id });
         }
     };
     assert!(!is_held_up(&|script| script.run(500)));
@@ -161,8 +161,8 @@ fn a_commit_says_how_long_it_waited_for_each_shard() {
 
     // It waited for a rival, which tells nothing of the load.
     let mut script = Script::author();
-    let (id, by) = (script.header.id(), script.header.clone());
-    script.say(0, &ALL, |_| Reply::Blocked { id, by: Some(by.clone()) });
+    let id = script.header.id();
+    script.say(0, &ALL, |_| Reply::Blocked { id });
     script.run(500);
     (0..2).for_each(|shard| script.commits(shard, &FOUR));
     assert_eq!(waits(&mut script), []);

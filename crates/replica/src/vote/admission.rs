@@ -61,5 +61,5 @@ pub(super) fn admit(cx: &mut Context, table: &mut Table, case: Case) -> Result<(
 
     cx.policy
         .let_add(header.stamp(), part, cx.clock)
-        .inspect_err(|_| waiting::say_blocked(cx, &table[handle], None))
+        .inspect_err(|_| waiting::say_blocked(cx, &table[handle]))
 }

@@ -150,17 +150,18 @@ fn hasten_all_before(cx: &mut Context, table: &mut Table, Case { part, .. }: Cas
     holders.into_iter().for_each(|holder| table.hasten_once_stalled(cx, holder));
 }
 
-/// Names the undecided transaction that is in this one's way, and sees that it gets finished.
+/// Says that an undecided transaction is in this one's way, and sees that it gets finished.
 pub(super) fn note_blocked(cx: &mut Context, table: &mut Table, handle: Handle, blocker: Stamp) {
     let is_undecided = |lock| matches!(lock, Lock::Prepared | Lock::Queued);
-    let Some(by) = table.get(blocker).filter(|it| is_undecided(it.lock)) else { return };
-    say_blocked(cx, &table[handle], by.header.as_ref());
-    table.hasten(cx, blocker, true);
+    if table.get(blocker).is_some_and(|it| is_undecided(it.lock)) {
+        say_blocked(cx, &table[handle]);
+        table.hasten(cx, blocker, true);
+    }
 }
 
 /// Tells its author that we have the part, and why there is no yes vote.
-pub(super) fn say_blocked(cx: &mut Context, entry: &Entry, by: Option<&Header>) {
+pub(super) fn say_blocked(cx: &mut Context, entry: &Entry) {
     for asker in entry.askers.iter().filter(|asker| matches!(asker, Address::Member { .. })) {
-        cx.effects.reply(asker, Reply::Blocked { id: entry.stamp.id, by: by.cloned() });
+        cx.effects.reply(asker, Reply::Blocked { id: entry.stamp.id });
     }
 }

@@ -44,8 +44,7 @@ impl Tactic for Forge {
                 if wire.one_in(ATTACK_ONE_IN) {
                     impersonate(wire, real);
                     derail(wire, header);
-                    let by = Some(fakes::header(wire, header.ts()));
-                    wire.reply(from, Reply::Blocked { id: header.id(), by });
+                    wire.reply(from, Reply::Blocked { id: header.id() });
                     wire.say(
                         from,
                         Statement::Outcome { stamp: header.stamp(), decision: Decision::Abort },

@@ -2,8 +2,8 @@
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Draft, Header, Kind, MemberId, Membership, ReceiptsQuery, Reply, Request, Sought, Stamp,
-    TableTerms, Timestamp, Version, Write,
+    Draft, Header, Kind, MemberId, Membership, ReceiptsQuery, Reply, Request, ShardId, Sought,
+    Stamp, TableTerms, Timestamp, Version, Write, encode,
 };
 use ledgerline_sim::{Setup, World, raw, replica};
 
@@ -124,5 +124,22 @@ fn a_record_deleted_within_its_epoch_leaves_receipts_for_the_author_and_whoever_
         assert_eq!(told, [Some(header.clone()), Some(header.clone())]);
         let known = vec![Sought::Known(header.clone())];
         assert_eq!(header_in(ask_receipts(&mut world, READER, known)), Some(header));
+    }
+}
+
+#[test]
+fn whoever_waits_for_a_key_is_not_told_who_holds_it() {
+    let mut world = world();
+    world.leave_undecided();
+    let holder = world.build(AUTHOR, &put(READERS_KEY));
+    world.prepare(&holder, ShardId(0).replicas());
+    let probe = world.build(SPY, &put(READERS_KEY));
+    world.prepare(&probe, ShardId(0).replicas());
+
+    let replies = Vec::from_iter(world.inbox(raw(SPY)).iter().filter_map(|it| it.reply()));
+    assert!(replies.iter().any(|it| matches!(it, Reply::Blocked { .. })), "{replies:?}");
+    let heard = encode(&replies);
+    for secret in [encode(&holder.header), encode(&holder.header.id())] {
+        assert!(!heard.windows(secret.len()).any(|it| it == secret));
     }
 }
