@@ -7,11 +7,13 @@ use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
-use ledgerline_protocol::{Address, Epoch, Header, Party, ReceiptsQuery, Refusal, SealedIds, Tag};
+use ledgerline_protocol::{
+    Address, Epoch, Header, Key, Party, ReceiptsQuery, Refusal, SealedIds, Tag,
+};
 
 use super::Context;
-use crate::epoch::{Candidate, Writers};
 use crate::io::{Lane, Snapshot, Store};
+use crate::state::Writers;
 use crate::state::page_format::Cut;
 
 /// The pages that a replica which is catching up has on their way.
@@ -34,7 +36,9 @@ pub(crate) enum Finding {
     Header {
         from: Address,
         tag: Tag,
-        found: Option<Candidate>,
+        header: Option<Header>,
+        /// The key that the asker named, if this transaction put it.
+        put: Option<Key>,
     },
     /// All that committed in the epoch of a query, with the headers in the order of their ids.
     Receipts {

@@ -3,48 +3,25 @@
 use std::ops::ControlFlow;
 
 use ledgerline_protocol::{
-    Address, Digest, Epoch, Hasher, Header, Key, Refusal, Reply, Stamp, Subject, Tag, Write,
+    Address, Epoch, Header, Key, Refusal, Reply, Stamp, Subject, Tag, Write,
 };
 
 use crate::context::{Context, Finding};
-use crate::state::schema;
+use crate::state::{Writers, schema};
 use crate::table::Table;
 
 /// What it costs to read and hash one header, and one key, in bytes of reading.
 const HEADER_WORK_BYTES: usize = 512;
 const KEY_WORK_BYTES: usize = 256;
 
-/// Which transaction last put each record, in each of some slices. It is a sorted list of hashes, so that a
-/// long key takes no more room than a short one.
-pub(crate) struct Writers(Vec<Digest>);
-
-impl Writers {
-    fn hash(key: &Key, writer: &Header) -> Digest {
-        Hasher::new("writer").with(&(key, writer.id())).finish()
-    }
-
-    pub fn has(&self, key: &Key, writer: &Header) -> bool {
-        self.0.binary_search(&Writers::hash(key, writer)).is_ok()
-    }
-}
-
-/// A transaction that someone has named as the writer of `key`.
-pub(crate) struct Candidate {
-    pub header: Header,
-    pub key: Key,
-    pub has_put_key: bool,
-}
-
-impl Candidate {
-    /// A header shows who wrote when. It is for its author, and for those who may read a record that it put.
-    /// Anyone else is answered as if there were no such transaction, or a guess at its time could be confirmed.
-    pub fn header_for(self, cx: &Context, asker: Address) -> Option<Header> {
-        let Address::Member { member, .. } = asker else { return None };
-        let charter = cx.charter.at(cx.now);
-        let terms = charter.in_good_standing(member)?;
-        let may_read = charter.locate(&self.key).is_ok_and(|it| it.may_look_up(terms));
-        (self.header.author() == member || self.has_put_key && may_read).then_some(self.header)
-    }
+/// A header shows who wrote when. It is for its author, and for whoever may read a record that it `put`. Anyone
+/// else is answered as if there were no such transaction, or a guess at its timestamp could be confirmed.
+pub(super) fn may_see(cx: &Context, asker: Address, header: &Header, put: Option<&Key>) -> bool {
+    let Address::Member { member, .. } = asker else { return false };
+    let charter = cx.charter.at(cx.now);
+    let Some(terms) = charter.in_good_standing(member) else { return false };
+    let may_read = |key| charter.locate(key).is_ok_and(|it| it.may_look_up(terms));
+    header.author() == member || put.is_some_and(may_read)
 }
 
 pub(crate) fn on_find_header(
@@ -57,10 +34,9 @@ pub(crate) fn on_find_header(
 ) -> Result<(), Refusal> {
     if let Some(entry) = table.load(cx, stamp).map(|it| &table[it]).filter(|it| it.is_committed()) {
         let write = entry.committed_part().and_then(|part| part.item(&key)?.write.as_ref());
-        let has_put_key = matches!(write, Some(Write::Put(_)));
-        let candidate = Candidate { header: entry.header().clone(), key: key.clone(), has_put_key };
-        if let Some(header) = candidate.header_for(cx, from) {
-            cx.effects.reply(from, Reply::Header { tag, header });
+        let put = matches!(write, Some(Write::Put(_))).then_some(&key);
+        if may_see(cx, from, entry.header(), put) {
+            cx.effects.reply(from, Reply::Header { tag, header: entry.header().clone() });
             return Ok(());
         }
     }
@@ -69,15 +45,20 @@ pub(crate) fn on_find_header(
     let epoch = cx.epoch_of(stamp);
     read_headers(cx, from, epoch, is_its_slice, move |headers, writers| {
         let header = headers.into_iter().find(|header| header.stamp() == stamp);
-        let found =
-            header.map(|header| Candidate { has_put_key: writers.has(&key, &header), header, key });
-        Finding::Header { from, tag, found }
+        let put = Some(key).filter(|key| header.as_ref().is_some_and(|it| writers.has(key, it)));
+        Finding::Header { from, tag, header, put }
     })
 }
 
-pub(crate) fn send_header(cx: &mut Context, to: Address, tag: Tag, found: Option<Candidate>) {
+pub(crate) fn send_header(
+    cx: &mut Context,
+    to: Address,
+    tag: Tag,
+    header: Option<Header>,
+    put: Option<Key>,
+) {
     let not_kept = Reply::Refused { subject: Subject::Tag(tag), refusal: Refusal::NotKept };
-    let header = found.and_then(|it| it.header_for(cx, to));
+    let header = header.filter(|it| may_see(cx, to, it, put.as_ref()));
     cx.effects.reply(to, header.map_or(not_kept, |header| Reply::Header { tag, header }));
 }
 
@@ -98,21 +79,17 @@ pub(super) fn read_headers(
     }
     let applied = cx.ledger.applied();
     cx.read_in_background(from.party(), applied, move |snapshot| {
-        let (mut all, mut writers, mut work_bytes) = (Vec::new(), Vec::new(), HEADER_WORK_BYTES);
+        let (mut all, mut writers, mut work_bytes) =
+            (Vec::new(), Writers::default(), HEADER_WORK_BYTES);
         snapshot.scan(&schema::history(epoch, 1), &schema::history(epoch + 1, 0), &mut |_, row| {
             let headers = schema::headers_of_slice(row).unwrap_or_default();
             work_bytes += row.len() + headers.len() * HEADER_WORK_BYTES;
             if wants_writers(&headers) {
-                for (key, place) in schema::last_puts_of_slice(row).into_iter().flatten() {
-                    let writer = place.and_then(|place| headers.get(place));
-                    writers.extend(writer.map(|writer| Writers::hash(&key, writer)));
-                    work_bytes += KEY_WORK_BYTES;
-                }
+                work_bytes += writers.add_slice(row) * KEY_WORK_BYTES;
             }
             all.extend(headers);
             ControlFlow::Continue(())
         });
-        writers.sort_unstable();
-        (conclude(all, Writers(writers)), work_bytes)
+        (conclude(all, writers), work_bytes)
     })
 }

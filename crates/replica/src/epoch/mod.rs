@@ -15,7 +15,7 @@ use ledgerline_protocol::{Epoch, Seal, Timestamp};
 
 use crate::context::Context;
 pub(crate) use apply::check_chain;
-pub(crate) use headers::{Candidate, Writers, on_find_header, send_header};
+pub(crate) use headers::{on_find_header, send_header};
 pub(crate) use seal::{SEALS_AHEAD, on_list};
 
 #[derive(Default)]

@@ -7,8 +7,9 @@ use ledgerline_protocol::{
     Sought, Subject, Tag,
 };
 
-use super::headers::{Candidate, Writers, read_headers};
+use super::headers::{may_see, read_headers};
 use crate::context::{Context, Finding};
+use crate::state::Writers;
 
 /// Epochs whose headers are kept in memory, once someone has asked about them.
 const CACHED_EPOCHS: usize = 8;
@@ -85,15 +86,14 @@ impl SealedEpoch {
         let committed = query.sought.iter().map(|sought| {
             let stamp = sought.stamp();
             let Membership::In(path) = self.ids.membership(stamp.id) else { return None };
-            let header = match sought {
-                Sought::Known(header) => header.clone(),
+            let header = &self.headers[path.index as usize];
+            let is_entitled = match sought {
+                Sought::Known(_) => true,
                 Sought::Writer { key, .. } => {
-                    let header = self.headers[path.index as usize].clone();
-                    let has_put_key = self.writers.has(key, &header);
-                    Candidate { header, key: key.clone(), has_put_key }.header_for(cx, asker)?
+                    may_see(cx, asker, header, self.writers.has(key, header).then_some(key))
                 }
             };
-            (header.ts() == stamp.ts).then_some((header, path))
+            (is_entitled && header.ts() == stamp.ts).then(|| (header.clone(), path))
         });
         Some(Receipts { seal: self.seal.clone(), committed: committed.collect::<Option<_>>()? })
     }

@@ -190,7 +190,9 @@ impl<S: Store> Replica<S> {
                 }
                 Finding::Strays(strays) => syncer.on_strays(cx, strays),
                 Finding::Ids(epoch, ids) => epochs.on_recalled(cx, epoch, ids),
-                Finding::Header { from, tag, found } => epoch::send_header(cx, from, tag, found),
+                Finding::Header { from, tag, header, put } => {
+                    epoch::send_header(cx, from, tag, header, put)
+                }
             }
         }
     }

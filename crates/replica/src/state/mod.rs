@@ -23,6 +23,7 @@ mod subtotals;
 mod undo;
 mod unsealed;
 mod warm;
+mod writers;
 
 pub(crate) use holders::Handle;
 pub(crate) use key_table::KeyTable;
@@ -32,3 +33,4 @@ pub(crate) use recent::{LastWrite, Watermarks};
 pub use room::DiskUse;
 pub(crate) use scratch::ScratchRows;
 pub(crate) use warm::{Warming, touch, warm};
+pub(crate) use writers::Writers;

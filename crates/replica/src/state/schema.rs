@@ -10,7 +10,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::{
     Digest, Entry, Epoch, Hasher, Header, Key, Owned, ReplicaId, Seal, Selection, Stamp, Timestamp,
-    Value, Version, Write, decode_stored, encode, limits,
+    Value, Version, Write, encode, limits,
 };
 
 use super::recent::Watermarks;
@@ -450,16 +450,6 @@ pub(crate) fn headers_of_slice(row: &[u8]) -> Option<Vec<Header>> {
         rest = rest.get(length.into()..)?;
     }
     Vec::deserialize(&mut rest).ok()
-}
-
-/// Each key of an encoded [`History::Slice`], with the place of its last writer if that one put a record.
-pub(crate) fn last_puts_of_slice(row: &[u8]) -> Option<impl Iterator<Item = (Key, Option<usize>)>> {
-    let History::Slice { keys, written, .. } = decode_stored(row).ok()? else { return None };
-    let place = |written| match written {
-        Written::Put { by, .. } => Some(by.into()),
-        Written::Deleted | Written::Added(_) => None,
-    };
-    Some(keys.into_iter().zip(written.into_iter().map(place)))
 }
 
 /// How far the store has come. It changes in the same batch as the rows that it describes.
