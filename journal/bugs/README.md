@@ -169,4 +169,4 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [143. One of four that has missed a commit refuses its readers](143-missed-by-one-of-four.md) (**open**)
 - [144. A crowd can make the newest seal older than 4.5 s](144-seals-behind-a-flood.md) (**open**)
 - [145. At 150 ms, readers that wait for each other can keep a write out for over 2 s](145-queued-readers-at-150-ms.md) (**open**)
-- [146. A member can guess its way to another's header](146-guessed-headers.md) (**open**)
+- [146. A member can guess its way to another's header](146-guessed-headers.md)
