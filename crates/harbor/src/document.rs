@@ -7,8 +7,9 @@ use ledgerline_client::Vault;
 use ledgerline_client::secrecy::Locked;
 use ledgerline_x12::{Remainder, Service, is_room};
 
-use crate::stay::{Stay, Timing};
-use crate::{Cents, Claim, ClaimId, Dated, Day, Error, Line, fhir, x12};
+use crate::delivery::Mark;
+use crate::stay::{Stay, Timing, names_a_room};
+use crate::{Cents, Claim, ClaimId, Dated, Day, Error, Line, Response, fhir, x12};
 
 /// What a claim and its document say together.
 pub(crate) struct Shown {
@@ -18,6 +19,8 @@ pub(crate) struct Shown {
     pub remainder: Option<Remainder>,
     /// The first and the last day that either gives each line.
     pub days: Vec<Option<(Day, Day)>>,
+    /// The first day on which the document shows that the care had been billed or ruled on.
+    written: Option<Day>,
     /// What the hospital itself says is not covered of each line.
     pub not_covered: Vec<Cents>,
     /// The thousandths of a unit that this is the whole charge for.
@@ -39,6 +42,7 @@ impl Shown {
             place: None,
             remainder: None,
             days,
+            written: None,
             not_covered,
             uncovered_units: vec![0; lines.len()],
             flaw,
@@ -55,7 +59,7 @@ impl Shown {
             shown.widen(&claim.lines, resource.timings(), resource.stay());
             shown.flaw = shown.flaw.or(resource.flaw());
             shown.has_bad_day |= resource.check_days().is_err();
-            shown.doubts = resource.findings.doubts;
+            (shown.written, shown.doubts) = (resource.written, resource.findings.doubts);
             (shown.place, shown.remainder) = (Some(resource.place), resource.remainder);
         } else if x12::passes_for_claim(&claim.document) {
             let sent = x12::shown_by(claim).map_err(|why| Error::Document(why.into()))?;
@@ -67,6 +71,8 @@ impl Shown {
             let stay =
                 [0, 1].map(|end| sent.services.first()?.statement.as_ref()?[end].parse().ok());
             shown.widen(&claim.lines, sent.services.iter().map(timing), stay);
+            let ruled_on = sent.ruled_on.as_ref().and_then(|day| day.parse().ok());
+            shown.written = Mark::day_of_set(claim).into_iter().chain(ruled_on).min();
             shown.not_covered = sent.services.iter().map(|it| it.not_covered).collect();
             shown.uncovered_units =
                 sent.services.iter().map(|it| it.uncovered_thousandths).collect();
@@ -74,6 +80,8 @@ impl Shown {
                 (Some(x12::place(&sent)), shown.flaw.or(sent.findings.flaw));
             shown.doubts = sent.findings.doubts;
             shown.remainder = sent.earlier.map(|earlier| earlier.remainder);
+        } else if claim.lines.iter().any(|line| names_a_room(&line.procedure)) {
+            shown.widen(&claim.lines, claim.lines.iter().map(Timing::of), [None; 2]);
         }
         Ok(shown)
     }
@@ -90,6 +98,15 @@ impl Shown {
     /// As much as can be believed of it.
     pub fn or_bare(claim: &Claim) -> Shown {
         Shown::read(claim).unwrap_or_else(|_| Shown::bare(&claim.lines))
+    }
+
+    /// The last day that an undated line can be of, as far as this version or the `earlier` ones show. Care comes before its bill.
+    pub fn undated_until(&self, earlier: &[Dated<Claim>]) -> Day {
+        if !self.days.contains(&None) {
+            return Day::LAST;
+        }
+        let earlier = earlier.iter().filter_map(|it| Shown::or_bare(&it.record).written);
+        earlier.chain(self.written).fold(Day::LAST, Day::min)
     }
 
     /// Adds the days that a document gives each line to its own.
@@ -124,14 +141,12 @@ impl Shown {
         }
     }
 
-    /// What is left of each line once so much is `allowed` of it, unless the claim's own `left` settles that.
-    pub fn shared_out(&self, claim: &Claim, allowed: &[Cents]) -> Option<Vec<Cents>> {
-        let Some(left) = &claim.left else {
-            return Some(self.remainder.as_ref()?.by_line(allowed));
-        };
+    /// What the insurer is to divide among the lines, unless the claim's own `left` settles that.
+    pub fn shared(&self, claim: &Claim) -> Option<Remainder> {
+        let Some(left) = &claim.left else { return self.remainder.clone() };
         let in_all = claim.left_in_all?;
         let remainder = self.remainder.clone().unwrap_or_else(|| Remainder::after(left, &[]));
-        Some(remainder.within(left, in_all).by_line(allowed))
+        Some(remainder.within(left, in_all))
     }
 
     /// Checks the newest of a claim's versions as its insurer must. It cannot be rid of an earlier plan, nor
@@ -201,5 +216,18 @@ impl Claim {
     /// What its document leaves in doubt. None of that is counted as left.
     pub fn doubts(&self) -> Vec<String> {
         Shown::or_bare(self).doubts
+    }
+
+    /// The same, and what is in doubt only for the lines that the `response` does not pay.
+    pub(crate) fn doubts_after(&self, response: &Response) -> Vec<String> {
+        let mut shown = Shown::or_bare(self);
+        if response.left.is_some() && response.lines.len() == self.lines.len() {
+            let lines = self.lines.iter().zip(&response.lines).enumerate();
+            let allowed = lines
+                .map(|(at, (line, it))| shown.covered(at, line, it.eligible() + it.adjustment));
+            let allowed = Vec::from_iter(allowed);
+            shown.doubts.extend(shown.shared(self).and_then(|it| it.doubt_beside(&allowed)));
+        }
+        shown.doubts
     }
 }

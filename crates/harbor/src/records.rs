@@ -169,7 +169,7 @@ pub struct Claim {
     pub revision: u8,
     /// The hospital's own name for it, such as X12's patient control number.
     pub reference: Option<String>,
-    /// Places it among the entries of the hospital's files, if it came in one. It means nothing to the insurer.
+    /// Places it among the entries of the hospital's files, if it came in one. The insurer reads only that file's day.
     pub mark: Option<String>,
     pub document: Vec<u8>,
     /// Why its body is not known, if it is not. It then has no reference, document, modifiers or dates of lines.
@@ -287,6 +287,7 @@ pub enum Ruling {
     /// The three add up to what the contract allows for the lines that are not denied.
     Approved {
         insurer_owes: Cents,
+        /// The deductible and the coinsurance. [`Claim::owed`] adds the lines that are denied as the patient's.
         patient_owes: Cents,
         /// What the insurer has taken off, and no one is to pay.
         adjustment: Cents,

@@ -10,7 +10,7 @@ use crate::lists::{ALL_REPLICAS, EVENTS};
 use crate::quorum::REPLICAS;
 use crate::{
     Amendment, Answer, AuditAnswer, AuditQuery, Check, Contradiction, Digest, Entry, Epoch,
-    Evidence, Finding, Garbled, Header, Levels, Macs, Part, Peer, Query, Receipt, Receipts,
+    Evidence, Finding, Garbled, Header, Key, Levels, Macs, Part, Peer, Query, Receipt, Receipts,
     ReceiptsQuery, Relayed, ReplicaId, Seal, Seat, ShardId, Signed, Stamp, Timestamp,
     TransactionId, Verdict, Viewpoint, Violation,
 };
@@ -76,9 +76,10 @@ pub enum Request {
         header: Header,
         evidence: Evidence,
     },
-    /// Asks for the header of a committed transaction, such as a record's writer.
+    /// Asks for the header of the writer of this version of a record, which the asker may read.
     FindHeader {
         tag: Tag,
+        key: Key,
         stamp: Stamp,
     },
     /// Asks for the newest seal that the replica can serve a snapshot at.
@@ -147,11 +148,10 @@ pub enum Reply {
     Lacks {
         id: TransactionId,
     },
-    /// The transaction `id` is waiting for, or was refused because of, one that anyone may finish. Or
-    /// else it is waiting for the end of a pause.
+    /// The transaction `id` is waiting for, or was refused because of, an undecided one, which is not
+    /// named. Or else it is waiting for the end of a pause.
     Blocked {
         id: TransactionId,
-        by: Option<Header>,
     },
     Sealed {
         id: TransactionId,

@@ -102,6 +102,8 @@ pub struct Claim {
     pub filing_indicator: String,
     /// `None` if it is to the patient's first plan, or is a void.
     pub earlier: Option<EarlierPlans>,
+    /// The first day on which another plan ruled on it: `DTP*573`.
+    pub ruled_on: Option<String>,
     /// A void has none.
     pub findings: Findings,
     pub currency: Option<String>,
@@ -292,6 +294,11 @@ impl Claim {
             responsibility: policy(1).into(),
             filing_indicator: policy(9).into(),
             earlier: None,
+            ruled_on: run
+                .iter()
+                .filter(|it| it.is("DTP", "573"))
+                .filter_map(|it| date(it.element(3)))
+                .min(),
             findings: Findings::default(),
             currency: find(billing, "CUR", "85").map(|it| it.element(2).into()),
             provider: Party::read(billing, "85", "billing provider", clm)?,
@@ -305,6 +312,11 @@ impl Claim {
             check_payee(clm, billing)?;
             let mut remarks = inventory::remarks(&claim, above.0, run)?;
             claim.earlier = earlier(&claim, run, &mut remarks)?;
+            if let Some(EarlierPlans { remainder, .. }) = &mut claim.earlier {
+                for (place, service) in claim.services.iter().enumerate() {
+                    remainder.exclude(place, service.not_covered, service.cents);
+                }
+            }
             let remainder = claim.earlier.as_ref().map(|it| &it.remainder);
             uncover_units(&mut claim.services, &mut remarks);
             claim.findings = Findings::new(&remarks, remainder, &Extent::of(&claim.services));

@@ -2,6 +2,7 @@
 
 use jiff::civil::Date;
 
+use crate::remarks::SPAN_CODES;
 use crate::{Effect, Remark, Service, is_room};
 
 /// A day, as a value code counts it.
@@ -15,6 +16,8 @@ pub struct Charge<'a> {
     /// Its units, in thousandths, and those of them that a plan is asked to pay for.
     pub units: u32,
     pub payable_units: u32,
+    /// Whether it says that its units are days.
+    pub is_in_days: bool,
     /// Its first day and its last, each of which begins like `2030-01-31`.
     pub days: [Option<&'a str>; 2],
 }
@@ -31,6 +34,11 @@ pub(crate) fn nights([first, last]: [Option<&str>; 2]) -> Option<i64> {
     Some(DAY * i64::from((day(last)? - day(first)?).get_days()))
 }
 
+/// Of an occurrence span with this code, from its first day to its last.
+pub fn of_span(code: &str, days: [Option<&str>; 2]) -> Remark {
+    SPAN_CODES.remark(code, DAY + nights(days).map_or(0, i64::abs))
+}
+
 impl<'a> Extent<'a> {
     pub(crate) fn of(services: &'a [Service]) -> Extent<'a> {
         let line = |it: &'a Service| Charge {
@@ -41,6 +49,7 @@ impl<'a> Extent<'a> {
             } else {
                 0
             },
+            is_in_days: it.measure == "DA",
             days: [it.date.as_deref(), it.last_date.as_deref()],
         };
         let stay = [0, 1].map(|end| Some(services.first()?.statement.as_ref()?[end].as_str()));
@@ -79,15 +88,32 @@ impl<'a> Extent<'a> {
     /// Where its lines disagree with its stay, or with each other.
     pub(crate) fn remarks(&self) -> Vec<Remark> {
         let mut remarks = Vec::new();
-        if nights(self.stay).is_some_and(|it| it > 0 && self.payable_days() > it + DAY) {
-            remarks.push(Remark::new(
-                "the claim",
-                Effect::Refused("bills rooms for more days than it is for"),
-            ));
-        }
+        // A single day may be only the first.
+        let outlasts = |days, counted: i64, is_room| match nights(days)? {
+            nights if counted <= nights + DAY => None,
+            1.. if is_room => Some(Effect::Refused("bills rooms for more days than it is for")),
+            _ => Some(Effect::Doubt),
+        };
+        let named = |name: &str, effect| match effect {
+            Effect::Doubt => Remark::new(
+                &format!("{name}'s period, which has fewer days than it bills,"),
+                effect,
+            ),
+            _ => Remark::new(name, effect),
+        };
+        remarks.extend(
+            outlasts(self.stay, self.payable_days(), true).map(|it| named("the claim", it)),
+        );
         let has_dates = self.lines.iter().any(|it| it.days != [None; 2]);
-        for (Charge { days, .. }, number) in self.lines.iter().zip(1..) {
-            let gap = nights([self.stay[1], days[0]]).max(nights([days[1], self.stay[0]]));
+        for (line @ Charge { days, .. }, number) in self.lines.iter().zip(1..) {
+            let is_room = line.revenue_code.is_some_and(is_room);
+            if (is_room || line.is_in_days) && nights(*days) > Some(0) {
+                let effect =
+                    outlasts(*days, i64::from(line.payable_units) * DAY / UNIT as i64, is_room);
+                remarks.extend(effect.map(|it| named(&format!("line {number}"), it)));
+            }
+            let [first, last] = [days[0].or(days[1]), days[1].or(days[0])];
+            let gap = nights([self.stay[1], last]).max(nights([first, self.stay[0]]));
             if gap > Some(0) {
                 remarks.push(Remark::new(
                     &format!("the claim's period, which line {number} is outside,"),

@@ -211,6 +211,14 @@ impl<'a> Ruling<'a> {
         }
     }
 
+    /// As much of what it has `left` of no one line as is for services that it does not cover.
+    pub fn uncovered(&self, left: i64) -> i64 {
+        let (own, pool) = (self.report.own, left - self.of_lines());
+        // What is asked beyond a share that the plan states is what it has declined, or left unbound.
+        let unpaid = if own.states_share { self.all[Declined] + self.all[Unbound] } else { 0 };
+        (own[Owed] + (pool - own.share()).min(unpaid).max(0)).min(pool).max(0)
+    }
+
     pub fn budget(&self, left: i64) -> Budget {
         let pool = (left - self.of_lines()).max(0);
         let takes_unbound = left > self.most();

@@ -211,3 +211,62 @@ fn a_share_that_a_second_plan_puts_down_to_the_first_is_told() {
         assert_eq!(third(second), (Some(0), "clean".into()));
     }
 }
+
+#[test]
+fn a_part_of_a_line_that_no_plan_covers_is_not_left() {
+    let left = |plan: &str, ruling: &str| {
+        let text = text(false, ["", &format!("SBR*P~{plan}"), "", ruling, ""]);
+        let text = text.replacen("SBR*P", "SBR*S", 1).replace("*DA*1~", "*DA*1**30~");
+        let remainder = Claim::from_text(&text).unwrap().earlier.unwrap().remainder;
+        (remainder.cents() / 100, remainder.doubts.concat().contains("line 1's SV207"))
+    };
+    assert_eq!(left("CAS*PR*1*20**96*30~AMT*D*150~", ""), (20, true));
+    assert_eq!(left("AMT*D*150~", "SVD*7*50~CAS*PR*1*20**96*30~"), (20, true));
+    assert_eq!(left("CAS*PR*1*50~AMT*D*150~", ""), (50, false));
+    assert_eq!(left("CAS*PR*204*200~AMT*D*0~", ""), (200, false));
+}
+
+#[test]
+fn a_lines_own_days_are_held_against_its_units_and_its_claim() {
+    let room = |claim: &str, units: u8| {
+        let text = text(false, ["", claim, "", "DTP*472*RD8*20261230-20270102~", ""]);
+        verdict(&text.replace("*DA*1~", &format!("*DA*{units}~")))
+    };
+    let month = "DTP*434*RD8*20261215-20270115~";
+    assert_eq!(room(month, 4), "clean");
+    assert!(room(month, 5).starts_with("refused: line 1 bills rooms for more days"));
+    assert!(room("DTP*434*RD8*20270101-20270115~", 3).starts_with("doubt: the claim's period"));
+    assert!(room(&format!("{month}HI*BE:80:::0~"), 3).starts_with("doubt: value code 80"));
+
+    let over = |days: &str| text(false, ["", &format!("DTP*434*RD8*20270101-{days}~"), "", "", ""]);
+    let one_day = over("20270101").replace("*DA*1~", "*DA*2~");
+    assert!(verdict(&one_day).starts_with("doubt: the claim's period, which has fewer days"));
+    let no_room = over("20270103").replace("*UN*1~", "*DA*30~");
+    assert!(verdict(&no_room).starts_with("doubt: line 2's period"));
+}
+
+#[test]
+fn a_procedures_date_or_a_discharge_refuses_an_undated_line() {
+    for segment in ["HI*BBR:0SRC0J9:D8:20261201~", "DTP*096*D8*20261201~"] {
+        assert!(with(false, 1, segment).contains("dates the care"), "{segment}");
+        assert_eq!(with(false, 1, &format!("DTP*434*D8*20261201~{segment}")), "clean");
+    }
+    assert_eq!(with(false, 1, "HI*BP:33414~"), "clean");
+}
+
+/// This plan covers only the first of the two lines.
+#[test]
+fn a_share_for_an_uncovered_service_stays_that_through_later_plans() {
+    let left = |first: &str, second: &str| {
+        let text = text(false, ["", &format!("SBR*P~{first}~SBR*S~{second}~"), "", "", ""]);
+        let claim = Claim::from_text(&text.replacen("SBR*P", "SBR*T", 1)).unwrap();
+        claim.earlier.unwrap().remainder.surely_by_line(&[10_000, 0])[0] / 100
+    };
+    let first = "CAS*PR*2*50**96*30~AMT*D*120";
+    assert_eq!(left(first, "CAS*OA*23*120~CAS*PR*2*10**96*30~AMT*D*40"), 10);
+    assert_eq!(left(first, "CAS*OA*23*120~CAS*PR*1*80~AMT*D*0"), 50);
+    assert_eq!(left(first, "AMT*D*0~AMT*EAF*80"), 50);
+    assert_eq!(left(first, "CAS*PR*204*200~AMT*D*0"), 50);
+    assert_eq!(left("CAS*PR*204*200~AMT*D*0", first), 50);
+    assert_eq!(left("CAS*PR*1*80~AMT*D*120", "CAS*OA*23*120~CAS*PR*204*80~AMT*D*0"), 80);
+}

@@ -13,7 +13,7 @@ use super::file::of_times;
 use super::inventory::{CLAIM, RESPONSE, admission, of_codes, of_dates};
 use super::other_plans::{Insurance, Response, responses};
 use crate::lines::whole;
-use crate::stay::Timing;
+use crate::stay::{Timing, names_a_room};
 use crate::{Cents, Claim, Day, LINES, Line, Procedure, Units};
 
 /// The relationships by which one Claim takes the place of another.
@@ -65,6 +65,9 @@ pub(crate) struct Resource {
     pub place: u8,
     #[serde(skip)]
     pub remainder: Option<Remainder>,
+    /// The first day on which it, or a response that it contains, was `created`.
+    #[serde(skip)]
+    pub written: Option<Day>,
     #[serde(skip)]
     pub findings: Findings,
     #[serde(skip)]
@@ -256,18 +259,22 @@ impl Resource {
         let lines = self.item.iter().zip(&charges).map(|(item, charge)| {
             let units = item.units().map_or(0, Units::thousandths);
             Charge {
-                revenue_code: item.revenue.code_where(|_| true),
+                revenue_code: item.revenue_code(),
                 units,
                 payable_units: if *charge > 0 { units } else { 0 },
+                is_in_days: item.quantity.as_ref().is_some_and(Quantity::is_in_days),
                 days: item.times(self),
             }
         });
         let extent = Extent { stay: self.period(), lines: lines.collect() };
-        let mut remarks = self.remarks(&serde_json::from_slice(document)?, contained);
+        let whole = serde_json::from_slice(document)?;
+        let mut remarks = self.remarks(&whole, contained);
         for (response, report) in self.responses.iter().zip(&reports) {
             remarks.extend(response.remarks(report, wide.iter().sum()));
         }
         self.findings = Findings::new(&remarks, self.remainder.as_ref(), &extent);
+        let dated = contained.iter().filter(|it| it["resourceType"] == "ClaimResponse");
+        self.written = dated.chain([&whole]).filter_map(created).min();
         Ok(())
     }
 
@@ -281,6 +288,16 @@ impl Resource {
         remarks.extend(of_codes(whole, is_correction));
         remarks.extend(of_dates(whole));
         remarks.extend(of_times(whole).filter(|_| is_correction));
+        if !whole["created"].is_null() && created(whole).is_none() {
+            remarks.push(Remark::new(
+                "Claim.created, which is not such as 2030-01-31,",
+                Effect::Dates,
+            ));
+        }
+        for Item { sequence, .. } in self.item.iter().filter(|it| it.has_two_dates()) {
+            let name = format!("item {sequence}'s servicedPeriod");
+            remarks.push(Remark::new(&name, Effect::Refused("is not its servicedDate")));
+        }
         for Item { sequence, .. } in self.item.iter().filter(|it| it.has_two_charges()) {
             let name = format!("item {sequence}'s unitPrice, which does not come to its net,");
             remarks.push(Remark::new(&name, Effect::Doubt));
@@ -315,7 +332,7 @@ impl Resource {
         self.item.iter().map(|item| Timing {
             days: item.times(self).map(|time| day_of(time?)),
             is_in_days: item.quantity.as_ref().is_some_and(Quantity::is_in_days),
-            is_room: item.revenue.code_where(|_| true).is_some_and(is_room),
+            is_room: item.revenue_code().is_some_and(is_room),
         })
     }
 
@@ -448,6 +465,19 @@ impl Item {
         }
     }
 
+    /// A room may be named by its `productOrService` alone.
+    fn revenue_code(&self) -> Option<&str> {
+        let mut services = self.product_or_service.coding.iter().map(|it| it.code.as_str());
+        let mut revenues = self.revenue.coding.iter().map(|it| it.code.as_str());
+        revenues.find(|it| is_room(it)).or_else(|| services.find(|it| names_a_room(it)))
+    }
+
+    /// Whether it has both of FHIR's forms of a date, and they differ.
+    fn has_two_dates(&self) -> bool {
+        let mut ends = self.serviced_period.iter().flat_map(Period::ends).flatten();
+        self.serviced_date.as_ref().is_some_and(|date| ends.any(|it| day_of(it) != day_of(date)))
+    }
+
     fn count(&self) -> f64 {
         self.quantity.as_ref().map_or(1.0, |quantity| quantity.value)
     }
@@ -477,6 +507,10 @@ impl Item {
 /// Of FHIR's `date` or `dateTime`, in the time zone in which it is given.
 fn day_of(time: &str) -> Option<Day> {
     time.split('T').next()?.parse().ok()
+}
+
+fn created(resource: &Value) -> Option<Day> {
+    day_of(resource["created"].as_str()?)
 }
 
 impl Quantity {

@@ -7,10 +7,13 @@ use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
-use ledgerline_protocol::{Address, Epoch, Header, Party, ReceiptsQuery, Refusal, SealedIds, Tag};
+use ledgerline_protocol::{
+    Address, Epoch, Header, Key, Party, ReceiptsQuery, Refusal, SealedIds, Tag,
+};
 
 use super::Context;
 use crate::io::{Lane, Snapshot, Store};
+use crate::state::Writers;
 use crate::state::page_format::Cut;
 
 /// The pages that a replica which is catching up has on their way.
@@ -34,13 +37,15 @@ pub(crate) enum Finding {
         from: Address,
         tag: Tag,
         header: Option<Header>,
+        /// The key that the asker named, if this transaction put it.
+        put: Option<Key>,
     },
     /// All that committed in the epoch of a query, with the headers in the order of their ids.
     Receipts {
         from: Address,
         tag: Tag,
         query: ReceiptsQuery,
-        read: (SealedIds, Vec<Header>),
+        read: (SealedIds, Vec<Header>, Writers),
     },
 }
 

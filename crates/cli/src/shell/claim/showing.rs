@@ -36,7 +36,7 @@ pub async fn show(member: &Member, id: &ClaimId) -> anyhow::Result<()> {
     let left = claim.left.as_ref().map(|left| Vec::from_iter(left.iter().map(|it| dollars(*it))));
     add("left", left.map(|left| left.join(", ")));
     add("left in all", claim.left_in_all.map(dollars));
-    claim.doubts().iter().for_each(|doubt| add("in doubt", Some(printable(doubt))));
+    version.doubts().iter().for_each(|doubt| add("in doubt", Some(printable(doubt))));
     for (((line, ruling), reductions), number) in version.lines().zip(version.reductions()).zip(1..)
     {
         if claim.lines.len() > 1 || ruling.is_some_and(|ruling| ruling.denial.is_some()) {
@@ -46,7 +46,7 @@ pub async fn show(member: &Member, id: &ClaimId) -> anyhow::Result<()> {
             );
         }
     }
-    let ruling = version.response.as_ref().map(|it| telling::ruling(it.record.ruling()));
+    let ruling = version.owed().as_ref().map(telling::ruling);
     add("ruling", ruling.or(Some("not yet".into())));
     add("paid", version.payment.as_ref().map(|it| dollars(it.record.amount)).or(Some("no".into())));
     add("refunded", version.refund.as_ref().map(|it| dollars(it.record.total)));
