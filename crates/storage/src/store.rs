@@ -71,7 +71,7 @@ const COLD_READERS: (usize, usize) = (32, 4);
 const WARM_READERS: (usize, usize) = (3, 64);
 
 /// Threads for the background reads of each lane. A rebuilding peer keeps up to 16 pages waiting at a replica, and
-/// each waits for its documents one by one.
+/// each waits for its documents one by one. From memory they would crowd out the vote, so they have a merge's priority.
 const READERS_FOR_PEERS: usize = 16;
 const READERS_FOR_OTHERS: usize = 6;
 
@@ -348,7 +348,8 @@ impl RocksStore {
             space: Cell::default(),
             flusher: Flusher::start(flush).map_err(failed)?,
             row_readers: Readers::new("store-rows", COLD_READERS.0),
-            readers_for_peers: Readers::new("store-pages", READERS_FOR_PEERS),
+            readers_for_peers: Readers::new("store-pages", READERS_FOR_PEERS)
+                .nicer_by(options::MERGING_NICENESS),
             readers_for_others: Readers::new("store-reads", READERS_FOR_OTHERS),
             surveyor: Readers::new("store-surveys", 1),
         };

@@ -1,12 +1,15 @@
 //! Ways in which being busy once made a replica busier still.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
     Draft, Header, Kind, MemberId, Peer, Phase, Query, Refusal, Reply, Request, ShardId, Stamp,
     TableTerms, Target, Write,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Hardware, Setup, World, ms, raw, replica};
+use ledgerline_sim::{Fate, Hardware, Setup, World, ms, raw, replica};
 
 const SHARD: ShardId = ShardId(0);
 const AUTHOR: MemberId = MemberId(6);
@@ -130,5 +133,48 @@ fn cold_rows_are_fetched_together_for_those_who_may_read_them() {
     assert_eq!(waves_for(AUTHOR, |it| format!("rec/r0/g/{it}"), 200), 0, "they are at hand");
     assert_eq!(waves_for(OTHER, |it| format!("own/m6/{it}"), 200), 0);
     assert_ne!(waves_for(AUTHOR, |it| format!("own/m6/{it}"), 200), 0);
+    world.settle();
+}
+
+/// Saves a hundred transactions in two shards, and waits until they are sealed.
+fn save_across(world: &mut World) {
+    for number in 0..100 {
+        let write = |shard| (format!("rec/r{shard}/g/{number}").into(), Write::Put("saved".into()));
+        let draft = Draft { writes: [0, 1].map(write).into(), ..Draft::default() };
+        let submission = world.build(AUTHOR, &draft);
+        assert!(matches!(world.commit(&submission), Done::Committed { .. }));
+        world.run_for(ms(20));
+    }
+    world.run_for(ms(5_000));
+}
+
+/// Peers are read before members, so it has the verdicts long before the author's parts and outcomes.
+#[test]
+fn a_replica_that_is_behind_with_a_members_messages_asks_no_other_shard() {
+    let (mut world, slow) = (World::new(Setup { shards: 2, ..Setup::default() }), replica(0, 0));
+    world.rule(move |it| match it.is_to(slow) && !it.is_between_replicas() {
+        true => Fate::Delay(ms(1_500)),
+        false => Fate::Pass,
+    });
+    save_across(&mut world);
+    assert_eq!([Event::FinisherStarted, Event::CaughtUp].map(|it| world.count(slow, it)), [0, 0]);
+    world.settle();
+}
+
+#[test]
+fn a_replica_that_is_slow_to_read_its_peers_answers_is_sent_each_part_once() {
+    let (mut world, slow) = (World::new(Setup { shards: 2, ..Setup::default() }), replica(0, 0));
+    let parts = Rc::new(Cell::new(0));
+    let counted = parts.clone();
+    world.rule(move |it| {
+        counted.set(counted.get() + usize::from(matches!(it.peer(), Some(Peer::Part { .. }))));
+        match it.is_to(slow) {
+            true => Fate::Delay(ms(if it.is_between_replicas() { 300 } else { 1_500 })),
+            false => Fate::Pass,
+        }
+    });
+    world.run_for(ms(2_000));
+    save_across(&mut world);
+    assert!(parts.get() <= 100, "{} parts for 100 transactions", parts.get());
     world.settle();
 }

@@ -115,6 +115,14 @@ impl Shard {
         self.lines[Stage::New as usize].has_overflowed && !self.gate.is_stalled(now)
     }
 
+    /// Whether a commit might be left without its outcome. In an overload the replicas' own waits are longer
+    /// too, so it needs twice the time that its call has kept.
+    fn is_too_slow_for(&self, demand: &Demand, now: Timestamp) -> bool {
+        let (left, kept) = (demand.decide_by.since(now), demand.decide_by.since(demand.send_by));
+        self.gate.is_slower_than(left, now)
+            || demand.trip == Trip::Commit && self.is_overloaded(now) && left / 2 < kept
+    }
+
     fn next(&mut self) -> Option<Id> {
         let [new, begun, retrying] = &mut self.lines;
         begun.next().or_else(|| {
@@ -203,8 +211,8 @@ impl<T> Limit<T> {
     }
 
     fn admit(&mut self, request: T, demand: Demand, now: Timestamp) {
-        let (shards, left) = (demand.shards.iter().copied(), demand.decide_by.since(now));
-        if let Some(slow) = shards.clone().find(|it| self.shard(*it).gate.is_slower_than(left, now))
+        let shards = demand.shards.iter().copied();
+        if let Some(slow) = shards.clone().find(|it| self.shard(*it).is_too_slow_for(&demand, now))
         {
             return self.ready.push_back((request, Err(Shed(slow))));
         }

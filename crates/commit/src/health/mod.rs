@@ -170,10 +170,15 @@ impl HealthRecords {
         };
     }
 
-    /// Notes that a request to `replica` has timed out. One that has answered others meanwhile is only
-    /// busy, and to take it for absent would have its shard probed, and taken for short of replicas.
+    /// Whether `replica` has answered other requests while one timed out.
+    pub fn is_busy(&mut self, replica: ReplicaId, now: Timestamp) -> bool {
+        now.since(self.record(replica).heard_at) < self.retry_after(replica.shard, 0)
+    }
+
+    /// Notes that a request to `replica` has timed out. To take a busy one for absent would have its shard
+    /// probed, and taken for short of replicas.
     pub fn missed(&mut self, replica: ReplicaId, now: Timestamp) {
-        if now.since(self.record(replica).heard_at) >= self.retry_after(replica.shard, 0) {
+        if !self.is_busy(replica, now) {
             self.record(replica).probes.get_or_insert(0);
         }
         self.need(replica.shard, now);

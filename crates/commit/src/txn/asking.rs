@@ -1,6 +1,6 @@
 //! What to ask of whom, at first and whenever the answers are overdue.
 
-use ledgerline_protocol::{ReplicaId, Request, Timestamp};
+use ledgerline_protocol::{Header, ReplicaId, Request, Timestamp};
 
 use super::Coordinator;
 use super::participant::Participant;
@@ -63,11 +63,13 @@ impl Coordinator {
         self.retry_later(context);
     }
 
-    fn ask_again(&self, context: &mut Context) {
+    fn ask_again(&mut self, context: &mut Context) {
         let Some(ground) = self.outcome else {
-            let is_asked = |it: &&Participant| self.retries >= THOROUGH_RETRY || lacks_verdict(it);
-            let asked = self.participants.iter().filter(is_asked);
-            return asked.for_each(|participant| self.ask_for_verdict(participant, context));
+            let is_asked =
+                |it: &&mut Participant| self.retries >= THOROUGH_RETRY || lacks_verdict(it);
+            let asked = self.participants.iter_mut().filter(is_asked);
+            return asked
+                .for_each(|it| ask_for_verdict(&self.header, self.grace_ends, it, context));
         };
         // One that has no verdict to show can sign the outcome, once it has heard of it.
         for replica in self.unproven() {
@@ -86,27 +88,6 @@ impl Coordinator {
         }
     }
 
-    /// An inquiry brings the verdict, or the acks of a later round.
-    fn ask_for_verdict(&self, participant: &Participant, context: &mut Context) {
-        for (replica, heard) in participant.shard().replicas().zip(&participant.seats) {
-            let may_lack_part =
-                lacks_verdict(participant) && heard.acked_at.is_none() && !heard.is_blocked;
-            let part = participant.part.clone().filter(|part| match heard.refusal {
-                _ if !may_lack_part => false,
-                Some(_) => context.now < self.grace_ends,
-                None => part.bytes() <= RESENT_PART_BYTES,
-            });
-            let header = self.header.clone();
-            match part {
-                Some(part) => context.send(replica, Request::Prepare { header, part }),
-                None => context.send(replica, Request::Inquire { header }),
-            }
-            if may_lack_part {
-                context.health.missed(replica, context.now);
-            }
-        }
-    }
-
     /// Each replica answers with its ack or the verdict, the outcome, or a receipt.
     pub(super) fn ask_for_proof(&self, context: &mut Context) {
         for replica in self.unproven() {
@@ -117,6 +98,35 @@ impl Coordinator {
     fn unproven(&self) -> impl Iterator<Item = ReplicaId> {
         let participants = self.participants.iter().filter(|it| !self.can_prove(it));
         participants.flat_map(|participant| participant.shard().replicas())
+    }
+}
+
+/// An inquiry brings the verdict, or the acks of a later round. A busy replica most likely has the part in its
+/// queue, and copies of all that is overdue would keep that queue long. So it is only asked whether it lacks it.
+fn ask_for_verdict(
+    header: &Header,
+    grace_ends: Timestamp,
+    participant: &mut Participant,
+    context: &mut Context,
+) {
+    let is_open = lacks_verdict(participant);
+    for (replica, heard) in participant.shard().replicas().zip(&mut participant.seats) {
+        let may_lack_part = is_open && heard.acked_at.is_none() && !heard.is_blocked;
+        let part = participant.part.clone().filter(|part| match heard.refusal {
+            _ if !may_lack_part => false,
+            Some(_) => context.now < grace_ends,
+            None => part.bytes() <= RESENT_PART_BYTES,
+        });
+        let is_busy = heard.refusal.is_none() && context.health.is_busy(replica, context.now);
+        heard.is_offered_part = part.is_some() && is_busy;
+        let header = header.clone();
+        match part.filter(|_| !is_busy) {
+            Some(part) => context.send(replica, Request::Prepare { header, part }),
+            None => context.send(replica, Request::Inquire { header }),
+        }
+        if may_lack_part {
+            context.health.missed(replica, context.now);
+        }
     }
 }
 

@@ -25,6 +25,8 @@ pub(super) struct Heard {
     pub is_not_ready: bool,
     /// It has the part, and was waiting for another transaction.
     pub is_blocked: bool,
+    /// It gets the part again if it says that it lacks it.
+    pub is_offered_part: bool,
     /// It held the part when it acked, whatever it had refused before.
     pub is_holding: bool,
 }
@@ -78,6 +80,10 @@ impl Participant {
                 self.tally.offer_receipt(from.seat, receipt, context.verifier);
             }
             Reply::Blocked { .. } => heard.is_blocked = true,
+            Reply::Lacks { .. } if std::mem::take(&mut heard.is_offered_part) => {
+                let part = self.part.clone().expect("only its author offers it");
+                context.send(from, Request::Prepare { header: header.clone(), part });
+            }
             Reply::Refused { refusal, .. } => {
                 heard.is_not_ready |= refusal == Refusal::NotReady;
                 if heard.acked_at.is_none() {

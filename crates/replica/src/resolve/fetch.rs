@@ -17,7 +17,8 @@ use crate::safety::vote_rules::Lock;
 use crate::table::{Entry, Table, Talk};
 use crate::vote;
 
-/// Attempts are this far apart at first, and further each time.
+/// Attempts are this far apart at first, and further each time. None is made before the last could have been
+/// answered, or a replica that is behind would be sent everything several times.
 const RETRY_STEP: Duration = Duration::from_millis(30);
 const LONGEST_RETRY: Duration = Duration::from_millis(500);
 
@@ -137,7 +138,8 @@ impl Resolver {
             }
         }
         fetch.attempts += 1;
-        cx.timers.set(stamp, Timer::Fetch, cx.now + LONGEST_RETRY.min(RETRY_STEP * fetch.attempts));
+        let pause = LONGEST_RETRY.min(RETRY_STEP * fetch.attempts);
+        cx.timers.set(stamp, Timer::Fetch, cx.now + pause.max(cx.policy.timeouts.urgent()));
     }
 
     pub fn on_outcome(

@@ -184,6 +184,12 @@ impl Resolver {
             }
             return cx.timers.set(stamp, Timer::Finish, stalls_at);
         }
+        // Without our vote, it has honest voters that finish it. We are probably behind, and they have the outcome.
+        let is_bystander = has_verdict && entry.talk.voted_yes_at.is_none();
+        if is_bystander && !std::mem::replace(&mut entry.pending.has_asked_peers, true) {
+            cx.timers.set(stamp, Timer::Finish, cx.now + cx.policy.timeouts.idle(0));
+            return self.fetch(cx, table, stamp);
+        }
         let header = entry.header().clone();
         let deadline = cx.policy.finisher_deadline(&entry.pending.usage, cx.now);
         let stuck_at = cx.policy.stuck_at(&entry.pending.usage, cx.now);

@@ -40,6 +40,8 @@ pub(crate) struct Pending {
     pub ending: Ending,
     /// Whether our turn to finish it has come before our shard's verdict.
     pub awaits_verdict: bool,
+    /// Whether we have asked our peers for its outcome, in place of finishing it.
+    pub has_asked_peers: bool,
     /// Who has sent our finishers an ack or a verdict, unverified. This serves only to tell operators.
     pub answered: BTreeSet<ReplicaId>,
 }

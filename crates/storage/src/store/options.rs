@@ -40,7 +40,7 @@ pub const BACKGROUND_JOBS: i32 = 3;
 
 /// A merge gets a tenth of a processor that the vote wants too. With the least priority it could fall behind for good,
 /// and would hold RocksDB's lock for longer when it is interrupted.
-const MERGING_NICENESS: i32 = 10;
+pub const MERGING_NICENESS: i32 = 10;
 
 /// Two options that have no setter.
 ///

@@ -42,12 +42,19 @@ impl Shared {
 pub struct Readers {
     name: &'static str,
     most: usize,
+    niceness: i32,
     shared: Arc<Shared>,
 }
 
 impl Readers {
     pub fn new(name: &'static str, most: usize) -> Readers {
-        Readers { name, most, shared: Arc::default() }
+        Readers { name, most, niceness: 0, shared: Arc::default() }
+    }
+
+    /// Has its threads give way to the others of the process, where the system allows that.
+    pub fn nicer_by(mut self, niceness: i32) -> Readers {
+        self.niceness = niceness;
+        self
     }
 
     /// If no thread can be had at all, the caller does the jobs itself.
@@ -55,8 +62,11 @@ impl Readers {
         let mut state = self.shared.lock();
         for job in jobs {
             if state.idle <= state.jobs.len() && state.threads.len() < self.most {
-                let shared = Arc::clone(&self.shared);
-                let work = move || std::iter::from_fn(|| shared.next_job()).for_each(|job| job());
+                let (shared, niceness) = (Arc::clone(&self.shared), self.niceness);
+                let work = move || {
+                    let _ = rustix::process::nice(niceness);
+                    std::iter::from_fn(|| shared.next_job()).for_each(|job| job());
+                };
                 state.threads.extend(thread::Builder::new().name(self.name.into()).spawn(work));
             }
             if state.threads.is_empty() { job() } else { state.jobs.push_back(Box::new(job)) }

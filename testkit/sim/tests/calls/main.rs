@@ -12,7 +12,7 @@ use ledgerline_protocol::{
     Draft, MemberId, Message, Request, ShardId, Submission, Timestamp, Version,
 };
 use ledgerline_sim::{Fate, Setup, Weather, World, ms, raw, replica};
-use rand::RngExt;
+use rand::{RngExt, SeedableRng};
 
 use crate::calling::{Calls, Ended};
 
@@ -138,4 +138,49 @@ fn three_times_the_rate_that_holds_leaves_nothing_unknown_and_is_soon_over() {
 #[test]
 fn so_does_an_overload_by_many_members() {
     overload(60);
+}
+
+/// Here peers' votes queue behind the parts too, so a round that has to be given up takes a second or two. Only four
+/// replicas work, and one never gets one part in twenty. They slow down in every fourth second, and so take 212 a second.
+fn uneven_overload(seed: u64) {
+    let mut calls = calls(1, 8, 2);
+    calls.random = SeedableRng::seed_from_u64(seed);
+    calls.world.crash(replica(0, 4));
+    let (now, mut free_at) =
+        (Rc::new(Cell::new(calls.world.now())), BTreeMap::<_, Timestamp>::new());
+    let clock = now.clone();
+    calls.world.rule(move |packet| {
+        let work = match &packet.message {
+            Message::Reply(_) => return Fate::Pass,
+            Message::Request(Request::Prepare { header, .. }) => {
+                if packet.is_to(replica(0, 3)) && header.id().0.0[0] < 13 {
+                    return Fate::Drop;
+                }
+                ms(if (clock.get().0 / 1_000_000).is_multiple_of(4) { 10 } else { 4 })
+            }
+            _ => ms(0),
+        };
+        let free_at = free_at.entry(packet.to).or_default();
+        *free_at = clock.get().max(*free_at) + work;
+        Fate::Delay(free_at.since(clock.get()))
+    });
+    for time in 0..27_000 {
+        let per_s = if time < 2_000 { 200 } else { 600 };
+        if time < 22_000 && calls.random.random_ratio(per_s, 1_000) {
+            let [member, record] = [8, 300].map(|count| calls.random.random_range(0..count));
+            calls.start(member, [format!("rec/r0/shared/{record}")]);
+        }
+        now.set(calls.world.now());
+        calls.tick();
+    }
+    let ended = calls.finish();
+    let unknown = errors(&ended).iter().filter(|it| matches!(it, Error::Unknown { .. })).count();
+    let saved_per_s = (ended.len() - errors(&ended).len()) / 22;
+    println!("{saved_per_s} saved a second, and {unknown} unknown");
+    assert!(unknown == 0 && saved_per_s >= 180);
+}
+
+#[test]
+fn an_overload_that_stretches_the_replicas_waits_leaves_nothing_unknown() {
+    (0..2).for_each(uneven_overload);
 }

@@ -257,6 +257,25 @@ fn a_commit_is_sent_only_with_as_much_time_as_the_last_answer_took() {
 }
 
 #[test]
+fn while_calls_are_shed_a_commit_needs_twice_the_time_that_was_kept_for_it() {
+    for (is_shedding, sending_ms, is_sent) in
+        [(false, 10, true), (true, 1_400, false), (true, 1_600, true)]
+    {
+        let mut bench = Bench::overloaded();
+        bench.call_with(&[0], |it| it.send_by = it.send_by - ms(2_700));
+        bench.call(&[0]);
+        bench.pass(if is_shedding { 200 } else { 100 });
+        let send_by = bench.now + ms(sending_ms);
+        let commit = bench.call_with(&[0], |it| {
+            (it.trip, it.stage) = (Trip::Commit, Stage::Begun);
+            (it.send_by, it.decide_by) = (send_by, send_by + ms(1_500));
+        });
+        bench.end(None);
+        assert_eq!((bench.is_sent(commit), bench.shed.contains(&commit)), (is_sent, !is_sent));
+    }
+}
+
+#[test]
 fn large_requests_count_by_their_bytes_even_behind_a_long_line_of_small_ones() {
     let mut bench = Bench::new();
     (0..100).for_each(|_| _ = bench.call(&[0]));
