@@ -16,9 +16,9 @@ pub enum Done {
         proof: Option<Verified<Proof>>,
         /// Whether every shard's verdict was of round 0.
         fast: bool,
-        /// It waited for another transaction, an outage or a later round.
+        /// It waited for another transaction, an outage or a later round, so its time says nothing of the load.
         held_up: bool,
-        /// How long it waited for each shard's verdict, unless it met an outage, or waited there for another transaction.
+        /// How long it waited for each shard's verdict, unless it was `held_up`.
         waits: Vec<(ShardId, Duration)>,
     },
     /// It certainly has no effect, and never will.

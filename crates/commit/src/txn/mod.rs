@@ -203,9 +203,7 @@ impl Coordinator {
             self.header.shards().any(|shard| context.health.unreachable_at(shard) >= self.started);
         let held_up = !fast || met_outage || self.participants.iter().any(|it| it.is_obstructed());
         let wait = |it: &Participant| Some((it.shard(), it.wait_for_acks(self.started?)?));
-        // Later rounds count. In an overload they are many, and the slowest.
-        let timed = self.participants.iter().filter(|it| !met_outage && !it.is_obstructed());
-        let waits = timed.filter_map(wait).collect();
+        let waits = self.participants.iter().filter(|_| !held_up).filter_map(wait).collect();
         Done::Committed { proof, fast, held_up, waits }
     }
 
