@@ -139,3 +139,8 @@ the commits' target, as they did at 61372c0a. That test of a busy host sends onl
 The failure no longer ends in a collapse, but 4 cores do not hold through it. Calls were shed for 5 s soon after the replicas came back, and for 3 s later. On one machine, too, the worst seconds are those just after a return.
 
 **What to try next.** Find what a returning replica costs its peers. Take copying and the spill off the voting thread. And have replicas refuse parts when they are behind, since a client's one target cannot serve both a busy host and a real overload.
+
+## Before the whole fleet
+
+**The question.** How fast does an emptied replica rebuild under load, when it has cores of its own? And do 8 cores hold the share through a failure for 120 s, and not only for 60?
+One machine cannot give twelve replicas that. The same run rehearses the steps for 96 machines.
