@@ -82,3 +82,22 @@ commit's programs. The judgements in the first two lists are model-labelled.
 | sealed data | "while copying still gains ground"; "each holds its rows against these" |
 | stalls | The table of the quota, whose rows end in "of"; "Replicas are sure of half of each shift" |
 | cryptography | "its owner, and those to whom that has given it" |
+
+### The walk
+
+It went from a first claim through proofs, a run, a secondary claim, X12, FHIR and HTTP on a development cluster. Six
+members then founded a consortium, billed on it, mirrored it, and restored a backup. Last, a consortium was founded and
+billed with the first release's programs, and upgraded by the guide. No amount was wrong, and nothing was lost. The walk
+left out systemd, the Debian package, PostgreSQL and Python.
+
+| found | done |
+|---|---|
+| **While the upgrade's amendment was pending, `claim submit` was denied.** Harbor chose its fields by the newest charter, and not by the one in force. The check for a member that is expelled or running off did the same, so it refused claims up to a week early. The tests of both had waited for the amendment to take effect | Both now go by the charter in force. `claims_are_billed_and_settled_while_the_amendment_is_pending` covers them |
+| Step 3 of the upgrade failed, because nothing had made `exports/` | The guide makes it |
+| The guide did not say that encryption begins only when the amendment takes effect | It does |
+| The page on claims over HTTP could not be followed. Its hospital, `m7`, is an insurer on a default cluster, and nothing set its variables | It starts its own cluster and gateways |
+| `ledgerline dev` reuses its folder, and no page said how to get the "new cluster" that six of them ask for. On a used one, the X12 sample is priced by an older offer | The index says how |
+| The consortium of the page on founding cannot bill, and the default credit limits were given nowhere | The page says both |
+| `ledgerline dev` began with up to ten warnings that it could not dial replicas that were still starting | They are gone |
+| An outline given as `--charter` got the advice to start `ledgerline dev` | The message says what a charter file is |
+| With two replicas down, `status` says `over its limit`, although the shard commits | The page on monitoring explains the column |

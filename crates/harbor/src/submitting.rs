@@ -183,7 +183,7 @@ impl Operation for Submit {
 
 /// No one could rule on a claim to an insurer that has been expelled. One that is running off settles what is open.
 pub(crate) fn require_member(client: &Client, name: &str, is_new: bool) -> Result<(), Error> {
-    let charter = client.charter();
+    let charter = client.charter().at(client.now());
     match charter.member_named(name) {
         Some(member) if charter.in_good_standing(member).is_none() => {
             Err(Error::Expelled(name.into()))

@@ -20,9 +20,9 @@ pub fn claims_tables(with_pseudonyms: bool) -> Vec<TableTerms> {
     TableTerms::from_toml(&text).expect("Harbor's tables are well-formed")
 }
 
-/// Whether the client's charter has a field, which one that has yet to be amended may lack.
+/// Whether the charter in force has a field, which one that has yet to be amended may lack.
 pub(crate) fn declares(client: &Client, table: &str, field: &str) -> bool {
-    let charter = client.charter();
+    let charter = client.charter().at(client.now());
     charter.terms().tables.iter().any(|it| it.name() == table && it.fields.contains_key(field))
 }
 

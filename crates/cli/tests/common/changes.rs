@@ -33,12 +33,22 @@ pub async fn until_in_force(chain: &Charter) {
 
 /// Commits a change, and returns some seconds before it is in force.
 pub async fn commit(cluster: &TestCluster, edit: impl Fn(&mut Terms)) -> Arc<Charter> {
+    commit_ahead(cluster, 2, edit).await
+}
+
+/// Commits a change that takes effect so many `epochs` later than it could.
+pub async fn commit_ahead(
+    cluster: &TestCluster,
+    epochs: u64,
+    edit: impl Fn(&mut Terms),
+) -> Arc<Charter> {
     let (client, deadline) = (cluster.client(4).await, now() + PATIENCE);
     client.learn_charter(PATIENCE).await.unwrap();
     let before = client.charter().version();
     while client.charter().version() == before {
         let charter = client.charter();
-        let mut terms = charter.successor(charter.epoch_of(now()) + charter.notice_epochs() + 2);
+        let mut terms =
+            charter.successor(charter.epoch_of(now()) + charter.notice_epochs() + epochs);
         edit(&mut terms);
         let mut proposal = Proposal::new(terms);
         let signers = 0..charter.terms().threshold;

@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 
 use super::desk::Desk;
 use crate::common::TestCluster;
-use crate::common::changes::amend;
+use crate::common::changes::{amend, commit_ahead};
 use crate::common::exchange::write;
 
 const SECONDARY: &str = include_str!("stored/secondary.837");
@@ -124,6 +124,20 @@ async fn stored_claims_are_settled_before_the_charter_is_amended() {
     desk.said("claim accept m0 --as m7");
     let dated = desk.run("claim contract m7 73721=800 --from 2030-01-01");
     assert!(String::from_utf8_lossy(&dated.stderr).contains("must be amended"), "{dated:?}");
+}
+
+/// The amendment brings new fields, and has the insurer run off. Neither counts until it is in force.
+#[tokio::test(flavor = "multi_thread")]
+async fn claims_are_billed_and_settled_while_the_amendment_is_pending() {
+    let desk = stored().await;
+    let tables = [ledgerline_harbor::claims_tables(false), ledgerline_client::secrecy_tables(true)];
+    commit_ahead(&desk.cluster, 86_400, |terms| {
+        terms.tables = tables.concat();
+        terms.running_off.push("m0".into());
+    })
+    .await;
+    settle_all(&desk);
+    desk.said("claim contract m7 73721=800");
 }
 
 #[tokio::test(flavor = "multi_thread")]
