@@ -1,7 +1,7 @@
 # The runs of the check from outside
 
 [The check](../testkit/promises/README.md) grew from 15 promises to 43. These are its runs, oldest first. The early ones were of a version that
-committed on five votes, and the last three sections have those of shard verdicts.
+committed on five votes, and those of shard verdicts begin at [that heading](#shard-verdicts).
 
 ## What it had found
 
@@ -371,6 +371,61 @@ that one party can undo the other's erasure; that bug 137 is worse on a busy mac
 The same eight runs, side by side on 4 cores each, with seeds from 1270001 at de8d4213 and from 1380001 at a6524d85. Each time seven passed, and no call was lost, wrong or forbidden.
 
 **The run that opens regions failed both times,** on 2 and 3 `Unavailable` errors that a client process raised just after it had restarted. By our reading, it was reopening a feed with a cursor that names a new shard, and with a charter file that does not.
-That needs the newer charter, which could not be had in time, where other feeds can be opened in an outage. We have not confirmed that, and it is not mended.
+That needs the newer charter, which could not be had in time, where other feeds can be opened in an outage. The next section confirms that, and has the mend.
 
 At a6524d85 `ledgerline-promises` also passed on 2 cores. Six sweeps of 3,000 new seeds were given 36 s each. Four passed, and two did not end in that time.
+
+## Splits, and the second check made again
+
+The adapted second check had been lost, so an independent check made it again from the first release's copy, the manual and this page. It read the source only for
+the names of flags and files, and for the libraries' interfaces. All its runs are back, with the rules for four replicas. These are new:
+
+- **Splits,** by the runbook, beside a liar and deserters. A child shares its parent's disk, so one power cut strikes both. Power is cut to one machine, or to all six, within 5 s of the split.
+  *Growth* opens a region and then splits a shard, and *splits* splits twice. In both, clients keep the founding charter. *Upgrade* now also splits a shard that the first release wrote.
+- **Listings under load.** A snapshot's index must have, once each, exactly the claims that were submitted before it. A full run has 266 to 418 of them.
+- **Exports** of every shard are searched for documents and patients' ids, as the disks are. No two may have the same claim.
+- **Both parties erase** a patient, and a power cut strikes each folder up to 0.3 s into its conversion.
+
+The runs were made one at a time, on 5 cores of a machine with 50 to 150 runnable threads. Each had 200 s of load unless it says otherwise.
+
+| commit | run | seed | calls | result |
+|---|---|---|---|---|
+| `c775d0dc` | disks | 1500001 | | **did not start:** the check's trace was malformed |
+| | disks, 25 s | 1500001 | 6,486 | passed |
+| | growth, 130 s | 1500008 | 20,287 | **failed:** 3 feeds could not be reopened. 42 more findings were the check's mistakes |
+| | splits, 120 s | 1500009 | 18,201 | passed |
+| | upgrade | 1500005 | 36,358 | **failed:** 1 feed could not be reopened |
+| | network, and full disks | 1500004 | 51,260 | **failed as a test:** it called its own marker forged |
+| | distant | 1500003 | 31,143 | passed |
+| | rotations | 1500002 | 45,722 | passed. One snapshot had expired, which it does not judge |
+| | ours, `--liar mixed` | 1500007 | | **did not start:** its Python lacked the package |
+| | ours, `--liar mixed` | 1500007 | 35,167 | passed |
+| `1834847f` | growth | 1500008 | 31,343 | passed |
+| | disks | 1500001 | 52,002 | passed |
+| | ours | 1500006 | 38,227 | passed |
+| | upgrade | 1500005 | 37,382 | passed |
+| | network, and full disks | 1500004 | 51,378 | passed |
+| | no fault, 25 s, and 23 anomalies planted in the record | 1500010 | 17,696 | passed, and all 23 were found |
+| | a control: all six disks of a shard put back | 1500011 | 1,515 | failed, as it must: 839 lost writes |
+
+Of the 472,652 calls outside the control, none was lost, wrong or forbidden, and no search found a document or an id. The newest seal beside a quorum was at most 3.2 s old. No run was near the highest rate that holds.
+
+**The feeds.** The earlier guess was right. Python's `feed` itself raised `Unavailable`, in a restarted client whose cursor named a shard that its charter file lacked,
+while every replica was without power. `1834847f` has the mend, and both seeds then passed. A seed does not fix the timing, so the mend's test is the better evidence.
+
+**The splits.** In the five that were measured, the first call on a moved key was saved 3.9 to 4.2 s after the split, and once 7.4 s, when all six machines lost power 1.9 s in.
+Where no more than one machine did, the 41 calls on unmoved keys of their own took at most 0.19 s. For 10 s the check lets a call on its own keys fail only if a later proof shows that one of them moved.
+It lets any contended call be refused in that time, since it does not record all of such a call's keys. None may be late or unknown.
+
+### The check's own mistakes
+
+| what it did | the mend |
+|---|---|
+| It used a new region up to 0.64 s before it opened, and complained of 27 denials, one of them twice. `charter propose` prints that time in whole seconds | It adds the founding's fraction of a second |
+| It complained that 14 snapshots had no such region | That is accepted only of a snapshot from before the opening |
+| Its mark that the deserters had begun was named like a list, so a follower read it as one | Another name |
+| Its thief named a real patient, so its own client refused before any replica was asked. No run failed for that | It names the pseudonym |
+| All keys of a caller's own were in one group, so a split moved none of them | They are in 64 |
+
+**What it does not show.** Its thief has a doctored charter, which cannot follow a change, so after one only our own check tests authority. No theft is tried on a child.
+No split was made beside a silent liar or at a distance, and none lived to its sweep. Neither check guesses at headers.
