@@ -471,3 +471,39 @@ fn a_seat_with_no_seed_copies_none_of_the_strays_of_an_earlier_split() {
         [CHILD, seedless.shard].map(|it| world.stored_row(seedless, &key_in(&world, it)).is_some());
     assert_eq!(has, [false, true]);
 }
+
+/// Seat 1 withholds every page, and seat 2 is away for longer than history is kept. So the 3 copies that are left
+/// after one loss are all needed.
+fn with_no_copy_to_spare() -> World {
+    let timing = Timing { retention_epochs: 2, ..Timing::default() };
+    let mut world = filled(Setup { timing, ..Setup::default() });
+    world.lie(replica(0, 1), "abort".parse().unwrap());
+    world.run_until_sealed(world.now());
+    world.kill(replica(0, 2));
+    write_all(&mut world, "missed");
+    world.run_for(ms(30_000));
+    world
+}
+
+/// Loses the disk of a parent's seat `before` it has left its seed, and of a child's `after` it has taken its own.
+fn lose_disks_around_a_split(before: Option<ReplicaId>, after: Option<ReplicaId>) {
+    let mut world = with_no_copy_to_spare();
+    let begins = split(&mut world);
+    world.lie(replica(1, 1), "abort".parse().unwrap());
+    run_to(&mut world, begins);
+    world.crash(replica(1, 2));
+    for lost in before.iter() {
+        world.wipe(*lost);
+        world.crash(CHILD.replica(lost.seat));
+    }
+    world.run_for(ms(10_000));
+    after.iter().for_each(|lost| world.wipe(*lost));
+    world.settle();
+    keys().for_each(|key| assert_holds(&mut world, &key, "missed"));
+}
+
+#[test]
+fn beside_a_liar_and_a_long_absence_a_child_outlives_one_lost_disk_of_either_half() {
+    lose_disks_around_a_split(Some(replica(0, 4)), None);
+    lose_disks_around_a_split(None, Some(replica(1, 3)));
+}
