@@ -20,4 +20,4 @@ were adapted, with no effect on such a shard: a read may go to any shard of its 
 The waits of 2.5 s in `growing/opening.rs` drop only the promise that a new shard commits in its first moment. Each write still has one attempt.
 
 **Only read:** the sweep on RocksDB, credit limits (but for the random seeds), and `backup salvage`. An export of a parent's backup from before the split has
-the child's keys too, so it must not be loaded beside the child's. No page says so.
+the child's keys too, so it must not be loaded beside the child's. [Since then](splitting-shards.md) it has gained `--half`, and the first two have tests.

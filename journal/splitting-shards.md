@@ -31,16 +31,55 @@ learners, pages between shards and a second agreement to cut over. So the child 
 - The auditor of bills expected a row of an index to name its record's present shard. It now expects the ancestor, and also that the row is written
   in its record's part. These are the only checks that changed. Neither is weaker for a shard that was never split.
 
+## Left out once, and what it took to keep it
+
+Splitting was first left out. [A check](splitting-check.md) had found a wrong listing and two other faults, and 3 of 8,000 seeds a deadlock.
+All four were mended, but only 2,800 seeds and no planted bug had run since. That was too little for a change to the read path and the sign gate.
+The seeds named on this page replay only before the simulator gained its listings, which changed what they draw.
+
+| done since | result |
+|---|---|
+| A second independent reading of the whole change | No wrong answer. A consortium that never splits gains one file in each data folder, `row-check` |
+| The planted bugs of births and splits | 24 of 25 were caught. The other's test was blunt, and now catches it |
+| 10,000 seeds from each of 3000006000000 and 3500006000000 | One stall, below |
+| The random simulator lists an index, in writers, readers and snapshots. The auditor takes all shards' scans as one read, with no regard to where rows belong | With the check's wrong listing put back, seed 3000000000077 fails. With the other half's rows showing, 3 of the first 6 do |
+| Tests on real processes, in `operators/splitting.rs` | Credit limits, provenance, a mirror's receipts and a table kept everywhere outlive a split. A listing of 2,400 rows is whole before and after the sweep. Under load, the child moves to six other operators' empty disks with no failed call |
+| An export of a backup from before the split has both halves' keys | A warning would have left no way to restore one half. `backup export --half` writes either |
+
+**The stall, seed 3500006009292.** One seat lied, and one was away for longer than history is kept. A third lost its parent's store before it had
+left a seed, and a fourth its child's disk before the third had copied. That left 2 honest copies, and a full copy takes 3. These are two bad disks at
+once, which the simulator had counted as one in each shard. In a script, a shard that was never split stalls in the same state, and a child recovers
+from either loss alone. So the simulator now counts a parent's lost disk in the child too, until that seat of the child has reported. A seed that
+stayed in the parent's folder would have passed the seed, but the two folders are on one real disk.
+
 ## Measured
 
-`bench --shards 2 --members 24 --rate 300 --seconds 45 --liars mixed --hostile-percent 6 --faults split`, once, on 3 cores:
+`bench --shards 2 --members 340 --seconds 45 --liars mixed --hostile-percent 6 --faults split`, once at each rate, on 4 cores of a busy machine.
+The parent's liar lies in the child too. Without a split, 800 a second held for 20 s, and 1,100 did not hold.
 
-| | |
-|---|---|
-| Moved keys paused for | 4.9 s |
-| Votes afterwards, as a share of the parent's before | parent 0.65, child 0.46 |
-| Of 13,429 calls | 181 were `unavailable`, and 100 more lacked an earlier stage of their claim. None was unknown |
-| Audit of 13,465 commits | clean |
+| | 600 a second | 800 a second |
+|---|---|---|
+| Moved keys paused for | 5.2 s | 5.1 s |
+| Votes of parent and child, as shares of the parent's before | 0.63, 0.60 | 0.56, 0.50 |
+| Calls on moved keys | 10,572 | 13,960 |
+| of which unavailable, conflicts, or lacking an earlier stage | 528, 2, 313 | 878, 4, 559 |
+| Other calls, with all that ended before the link | 16,342 | 22,007 |
+| of which unavailable, conflicts, or lacking an earlier stage | 0, 0, 24 | 51, 1, 68 |
+| Their longest | 2.6 s | 3.9 s |
+| Their worst p99 of a second while moved keys paused | 0.29 s | 0.98 s |
+| The same while the calls that had waited drained | 1.5 s | 1.9 s |
+| Unknown outcomes, and violations | none | none |
+
+The other calls' longest wait, and their failures at 800, came as the link arrived, about 5 s before the split. All 340 clients then check it on the
+same 4 cores. `--faults amend`, which splits nothing, held calls up for 2.4 s at 600 a second. The shares add up to more than 1, since a part
+with keys in both halves becomes two.
+
+`Charter::locate` in nanoseconds: the best of 200 passes over 10,000 keys, in three alternating runs that agreed within 4 ns.
+
+| | before this change | no split | 1 split | 16 splits |
+|---|---|---|---|---|
+| A record | 116 | 120 | 124 | 140 |
+| A row of an index, which after a split needs its record's hash | 49 | 51 | 122 | 131 |
 
 ## What is not cured
 
@@ -50,19 +89,4 @@ learners, pages between shards and a second agreement to cut over. So the child 
   single group of many gigabytes slows the page that spans it.
 - The collection of dead documents is not suspended. A disk that fills abstains, as any does.
 - The systemd drop-in in the runbook is not run by any test.
-
-## What remains before this can be merged
-
-1. Build it, and run `make test`. It has not been compiled since its last rebase, and most of the CLI's tests have never run on it.
-2. Run `ledgerline-planted births: splits:`. The author ran none of those rows.
-3. Run 10,000 seeds from 3000000000000 and 3500000000000. Since the last mend 2,800 have passed. The deadlock had shown in only 3 of 8,000.
-4. Run `--faults split` at the main job's size, and count failed calls apart for keys that did not move. The figures above are from before
-   the seed was left earlier, and nothing has yet shown that only moved keys paused.
-5. Time `Charter::locate` before and after. That it is no slower is argued, not measured.
-6. Have the random simulator scan indexes. It does not, and so missed the wrong answer that [the check](splitting-check.md) found.
-7. Say in the runbook that an export of a parent from before the split has the child's keys too.
-
-## Left out once
-
-In one small run, moved keys paused for 4.9 s, the halves carried 0.65 and 0.46 of the parent's parts, and the audit was clean. But that check found a wrong listing and two other faults, and 3 of 8,000 seeds left a parent and its child waiting
-for each other. All four are mended there. Since then only 2,800 seeds have run, and no planted bug has. That is too little for a change to the read path and the sign gate.
+- No store of more than some tens of megabytes has been split, and none on separate machines. A seed links every file, so a large one will take longer.
