@@ -20,6 +20,9 @@ pub struct Bug {
     pub replace: String,
     /// The test in `testkit/sim/tests` that must fail. Without one, the random simulator must.
     pub test: Option<String>,
+    /// The seed that the random simulator begins at.
+    #[serde(default)]
+    pub from: u64,
     /// Further edits, where a defence has a second line behind it.
     #[serde(default)]
     pub also: Vec<Edit>,

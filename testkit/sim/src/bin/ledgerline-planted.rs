@@ -7,7 +7,7 @@ use std::fs;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Parser;
@@ -60,6 +60,9 @@ fn main() -> Result<ExitCode> {
     let copies = (0..options.jobs.get()).map(|job| control.fork(&job.to_string()));
     let copies = copies.collect::<Result<Vec<_>>>()?;
 
+    let tests = bugs.iter().filter_map(|bug| Some((bug.test.as_deref()?, OnceLock::new())));
+    let control = Control { copy: control, tests: tests.collect() };
+
     println!("| planted bug | caught by | how |\n|---|---|---|");
     let queue = Mutex::new(trials.iter());
     let next = || queue.lock().expect("no worker panics").next();
@@ -91,40 +94,54 @@ struct Trial<'a> {
 
 enum Check<'a> {
     Test { binary: String, test: &'a str },
-    Seeds(u64),
+    Seeds { from: u64, seeds: u64 },
 }
 
 impl<'a> Trial<'a> {
     fn of(bug: &'a Bug, seeds: u64) -> Result<Self> {
         let check = match &bug.test {
             Some(test) => Check::Test { binary: binary_with(test)?, test },
-            None => Check::Seeds(seeds),
+            None => Check::Seeds { from: bug.from, seeds },
         };
         Ok(Self { name: &bug.name, files: bug.planted()?, check })
     }
 
     /// Says what caught the bug, and with which words.
-    fn run(&self, copy: &Scratch, control: &Scratch) -> Result<(String, String)> {
-        copy.restore(&control.0)?;
+    fn run(&self, copy: &Scratch, control: &Control) -> Result<(String, String)> {
+        copy.restore(&control.copy.0)?;
         for (file, text) in &self.files {
             fs::write(copy.0.join(file), text)?;
         }
-        let (by, violation, in_control) = match &self.check {
+        match &self.check {
             Check::Test { binary, test } => {
                 let failure = copy.run_test(binary, test)?;
                 let violation = failure.with_context(|| format!("`{test}` does not fail"))?;
-                (format!("`{test}`"), violation, control.run_test(binary, test)?)
+                ensure!(control.passes(binary, test), "`{test}` does not pass without it either");
+                Ok((format!("`{test}`"), violation))
             }
-            Check::Seeds(seeds) => {
-                let failure = copy.simulate(0, *seeds)?;
+            Check::Seeds { from, seeds } => {
+                let failure = copy.simulate(*from, *seeds)?;
                 let (seed, violation) = failure.with_context(|| format!("{seeds} seeds pass"))?;
-                (format!("seed {seed}"), violation, control.simulate(seed, 1)?.map(|it| it.1))
+                ensure!(
+                    control.copy.simulate(seed, 1)?.is_none(),
+                    "seed {seed} fails without it too"
+                );
+                Ok((format!("seed {seed}"), violation))
             }
-        };
-        match in_control {
-            Some(violation) => bail!("{by} fails without it too: {}", brief(&violation)),
-            None => Ok((by, violation)),
         }
+    }
+}
+
+/// The copy with no bug in it.
+struct Control<'a> {
+    copy: Scratch,
+    /// Whether each test passes. It runs once, however many bugs name it.
+    tests: BTreeMap<&'a str, OnceLock<bool>>,
+}
+
+impl Control<'_> {
+    fn passes(&self, binary: &str, test: &str) -> bool {
+        *self.tests[test].get_or_init(|| matches!(self.copy.run_test(binary, test), Ok(None)))
     }
 }
 

@@ -47,19 +47,21 @@ fn stamps_that_are_far_ahead_or_sealed_are_dropped() {
     }
 }
 
-/// The author's link to A is slow, so every part is named to it by a peer first.
+/// The author's link to A is slow, so every part is named to it first by a peer, and always by the same one.
 #[test]
 fn a_peer_whose_votes_overtake_the_parts_never_runs_out_of_budget() {
     let (mut world, a) = (World::new(Setup { members: 100, ..Setup::default() }), cast()[2]);
+    let nearest = cast()[3];
     world.rule(move |packet| match packet.request() {
         Some(Request::Prepare { .. }) if packet.is_to(a) => Fate::Delay(ms(10)),
+        None if packet.is_to(a) && !packet.is_from(nearest) => Fate::Delay(ms(5)),
         _ => Fate::Pass,
     });
     for number in 0..16_000 {
         let write = world.put(MemberId(number % 100), &format!("rec/r0/g/{number}"), "");
         world.start_commit(&write);
         if number % 100 == 99 {
-            world.run_for(ms(10));
+            world.run_for(ms(2));
         }
     }
     world.run_for(ms(100));

@@ -551,6 +551,22 @@ fn attack_43_junk_fills_the_room_for_parts() {
     }
 }
 
+/// The quota lets each member have one part of 2,500 keys, and together these weigh more than the shared room.
+#[test]
+fn a_crowd_with_one_large_part_each_leaves_a_member_its_own_room() {
+    let mut world = World::new(Setup { members: 540, ..Setup::default() });
+    let ts = world.now() + ms(450);
+    for member in 20..540 {
+        let request = junk(&mut world, MemberId(member), 2_500, ts);
+        seats(0).into_iter().for_each(|to| world.send(raw(MemberId(member)), to, request.clone()));
+    }
+    world.run_for(ms(10));
+    let began = world.now();
+    world.run(HONEST, draft([], [(X, Write::Put(vec![0; limits::VALUE_BYTES].into()))]));
+    assert!(world.now() < began + ms(50), "it waited {:?} for room", world.now().since(began));
+    world.settle();
+}
+
 #[test]
 fn attack_43_junk_that_is_dated_ahead_takes_the_room_of_what_commits() {
     let mut world = World::new(Setup { members: 340, ..Setup::default() });
@@ -705,7 +721,21 @@ fn attack_47_a_pause_passes_for_a_round_trip_and_a_crowd_deserts_as_it_ends() {
     desert_after_a_pause(true, 1);
 }
 
-fn desert_after_a_pause(ends_just_before_a_close: bool, floods: u32) {
+#[test]
+fn votes_that_are_lost_just_after_a_pause_are_repeated_within_seconds() {
+    let mut world = after_a_pause(false);
+    world.run_for(ms(50));
+    let stalled = world.put(ATTACKER, X, "unheard");
+    let lost = world.drop_if(|packet| packet.peer().is_some());
+    world.prepare(&stalled, seats(0));
+    world.lift(lost);
+    let began = world.now();
+    world.run_until(|world| world.outcome(&stalled.header).is_some());
+    assert!(world.now() < began + ms(1_500), "it took {:?}", world.now().since(began));
+    world.settle();
+}
+
+fn after_a_pause(ends_just_before_a_close: bool) -> World {
     let mut world = with_a_crowd(1);
     let answers = world.hold_if(|packet| matches!(packet.peer(), Some(Peer::Echo(_))));
     world.run_for(ms(300));
@@ -717,6 +747,11 @@ fn desert_after_a_pause(ends_just_before_a_close: bool, floods: u32) {
     }
     world.lift(answers);
     seats(0).into_iter().for_each(|replica| world.resume(replica));
+    world
+}
+
+fn desert_after_a_pause(ends_just_before_a_close: bool, floods: u32) {
+    let mut world = after_a_pause(ends_just_before_a_close);
     for _ in 0..floods {
         world.run_for(ms(50));
         let ts = oldest_open(&world);

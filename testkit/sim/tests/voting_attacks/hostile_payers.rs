@@ -164,6 +164,30 @@ fn a_liar_that_clears_a_reader_only_once_does_not_let_later_adds_pass_it() {
     world.settle();
 }
 
+/// The add waits for the pause in one shard, and meanwhile holds a key in the other.
+#[test]
+fn an_add_that_waits_for_a_pause_gives_way_to_the_finishers_of_another_shard() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let (at, counters) = (next_pause(&mut world, 250).begins, [balance(&world, 0)]);
+    run_to(&mut world, at - ms(20));
+    start_reading(&mut world, at, &counters);
+    let awaited = world.build_at(RIVAL, &payment(&world, 0, 1), at);
+    let stalled = awaited.header.stamp();
+    world.withhold(move |_, claim| claim.stamp() == Some(stalled));
+    world.start_commit(&awaited);
+    run_to(&mut world, at + ms(10));
+
+    let (key, payer) = ("rec/r1/g/x", world.account(ATTACKER, ShardId(0)));
+    let (debit, credit) = ((payer.as_str(), Write::Add(-1)), (counters[0].as_str(), Write::Add(1)));
+    let add = world.build(ATTACKER, &draft([], [debit, credit, (key, put("held"))]));
+    world.start_commit(&add);
+    world.run_for(ms(10));
+    let began = world.now();
+    world.run(HONEST, draft([], [(key, put("genuine"))]));
+    assert!(world.now() < began + ms(50), "it took {:?}", world.now().since(began));
+    world.settle();
+}
+
 /// The four that have cleared the reader would be enough to commit a later add.
 #[test]
 fn a_pause_is_kept_open_even_where_the_stalled_add_is_not_held() {
@@ -171,12 +195,16 @@ fn a_pause_is_kept_open_even_where_the_stalled_add_is_not_held() {
     world.take_over(liar);
     let (at, counters) = (next_pause(&mut world, 250).begins, [balance(&world, 0)]);
     run_to(&mut world, at - ms(20));
-    let (reader, held) = (start_reading(&mut world, at, &counters), hold_finishers(&mut world));
+    let reader = start_reading(&mut world, at, &counters);
     let hidden = world.build_at(RIVAL, &payment(&world, 0, 1), at);
+    let stalled = hidden.header.stamp();
+    let held = world.withhold(move |_, claim| claim.stamp() == Some(stalled));
     // So that the rest are no quorum.
     [holder, other].into_iter().for_each(|to| world.send(raw(RIVAL), to, prepare(&hidden)));
     let later = world.build_at(RIVAL, &payment(&world, 0, 1), at + ms(20));
     world.start_commit(&later);
+    run_to(&mut world, at + ms(300));
+    world.back(liar, &later.header, 0, liar.peers());
     run_to(&mut world, at + ms(500));
     world.lift(held);
     assert_eq!(totals(world.wait(reader)), Ok(vec![0]));

@@ -232,9 +232,28 @@ fn abort_unheard(world: &mut World, header: &Header, withdrawn: &[ReplicaId]) {
     world.run_for(ms(10));
 }
 
+/// They would fetch it by themselves, but only after a wait of 20 ms.
+#[test]
+fn a_part_that_is_in_the_way_is_offered_to_the_three_that_lack_it() {
+    let (mut world, [reached @ .., _, _, _]) = one_shard();
+    let partial = world.put(ATTACKER, X, "shown to three");
+    reached.into_iter().for_each(|to| world.send(raw(ATTACKER), to, prepare(&partial)));
+    world.run_for(ms(1));
+    let began = world.now();
+    world.run(HONEST, draft([], [(X, put("genuine"))]));
+    assert!(world.now() < began + ms(30), "it took {:?}", world.now().since(began));
+    world.settle();
+}
+
 /// The reader chooses when it lets go, and does so just too late for the write's yes votes to be heard.
 #[test]
 fn a_write_that_is_aborted_just_as_its_turn_comes_keeps_its_place() {
+    abort_as_its_turn_comes(ms(160));
+    // This one has not waited for long enough to have its key reserved already.
+    abort_as_its_turn_comes(ms(20));
+}
+
+fn abort_as_its_turn_comes(wait: Duration) {
     let (mut world, [reached @ .., lacker, liar]) = one_shard();
     world.take_over(liar);
     hold_finishers(&mut world);
@@ -243,7 +262,7 @@ fn a_write_that_is_aborted_just_as_its_turn_comes_keeps_its_place() {
     world.prepare(&reader, seats(0));
     let write = world.put(HONEST, X, "genuine");
     world.prepare(&write, reached);
-    world.run_for(ms(160));
+    world.run_for(wait);
     world.decide(&reader.header);
     assert!(reached.iter().all(|it| world.vote(*it, &write.header).is_some_and(|it| it != Abort)));
 
