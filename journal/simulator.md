@@ -77,3 +77,46 @@ ran up its debt only in its last round, and tried nothing afterwards. Both had g
 At 206373e it happened again: 179 of 181 were caught. `an_outage_does_not_use_up_the_retention_period` no longer notices history being pruned too fast, and `a_copied_seal_is_kept_only_with_good_signatures` no longer notices
 the check taken out. The rules for pruning and for copying had just changed. The first watched only one step of pruning, which now stops at what the peers' beacons have claimed; it now also watches three. The second had relied on the liar
 being asked first for history, and an empty page of data now took that turn. It now lets no seal through by another way until the liar has forged some, and asserts that it has.
+
+## Running every planted bug
+
+On the new protocol the table had never been run whole. It did 31 rows in 12 minutes on 8 cores, up to 186 CPU-seconds a
+row, nearly all of it in the optimizer. Nor did it check that a row's test passes without the bug.
+
+The copies now have a profile of their own: dependencies at level 3, our crates incremental, and no link-time
+optimization. These are CPU-seconds, from one run each on a busy machine:
+
+| our crates at | an edit in the replica | a line added in the protocol | 8 scripts | 6 seeds |
+|---|---|---|---|---|
+| level 0 | 5.7 | 12.7 | 15.9 | 8.9 |
+| level 1 (chosen) | 4.9 | 70.7 | 3.6 | 2.1 |
+
+Level 0 wins on short scripts in new copies: 16 CPU-minutes against 29 for the 25 rows on births and splits. But five rows
+in six edit the replica, and some need 2,000 seeds. Three more things cost time:
+
+- The simulator's program and its tests got dependencies with different features, so each copy built everything twice. Both now come from one build.
+- Each copy compiled the dependencies again, for up to 10 CPU-minutes. A new one now starts as a copy of the control.
+- Six rows named a test of 2,000 seeds, and each ran it again as its control, for over 10 CPU-minutes. A control now runs
+  once. Those rows now name the first trading seed, so that their control is the one seed that failed.
+
+**The first whole run, at f578caab,** took 36 minutes and 321 CPU-minutes, or 44 CPU-seconds a row, before that last change.
+Of 438 rows, 425 were caught. Three more failed their test, but we stopped their controls. The slowest random row was
+`two peers are believed about a record`, at seed 2182. Ten were not caught, nor was the first below in a run just before.
+None showed a fault in the shipped code.
+
+| row | why it was not caught | now |
+|---|---|---|
+| a parent catches up without leaving a seed | The seat replayed all history instead, which is no full copy | The test looks for a stray that only the seed has |
+| a reader does not keep a long pause open | The script stalled the later add too, and that had only three votes | It stalls one add, and the liar backs the other |
+| no room is a member's own | The quota now refuses 31 of attack 43's 34 parts | A new test fills the room from 520 members. The row leaves the quota alone |
+| any long wait is a stall | It did not compile | The row is mended |
+| a pause counts as a round trip | Attack 47 looks only after 4 s | A new test times a repeat: 1.1 s, and 2.1 s with the bug |
+| a peer pays for stamps that prove real | The test sent no more than the budget | It sends five times as fast, through one peer |
+| marks are lost in a restart | The fence of each start refuses the same write | The row removes both. The test passes with either alone |
+| a write that the liar aborts as its turn comes loses its place | After so long a wait the write keeps its place anyway | The test also tries a wait of 20 ms |
+| a part that three replicas lack holds its keys for a whole wait | Attack 44 stays within its limit | A new test times one such part: 24 ms, and 40 ms with the bug |
+| three votes are a certificate | The edit came after an early return on fewer than four | It comes before |
+| finishers wait for a part that is held back | Attack 28 has no pause, and only a pause holds a part back in this way | A new test has one |
+
+The logged bound on readers' marks, `marked_through`, may thus be needless beside the fence. It stays, since no one has
+proved that.
