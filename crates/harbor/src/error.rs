@@ -62,7 +62,7 @@ pub enum Error {
     Expelled(String),
     #[error("{0} is running off, and has no new claims")]
     RunningOff(String),
-    #[error("the claim is {found:?}, and this needs it {needed:?}")]
+    #[error("the claim is {found:?}, and must be {needed:?} for this")]
     WrongStage { found: Stage, needed: Stage },
     #[error("the latest offer is number {0}")]
     OtherOffer(OfferNumber),

@@ -50,6 +50,7 @@ enum Action {
         offer: Option<OfferNumber>,
     },
     /// As an insurer: start, renew or end a patient's plan.
+    #[command(alias = "enroll")]
     Enrol {
         region: String,
         patient: String,
@@ -381,7 +382,7 @@ impl Clerk<'_> {
             words => say(words),
         };
         let saved = self.saving.save(self.member, operation.request(), work, tell).await;
-        saved.map_err(|error| self.member.explain(error, [key.as_str()]))
+        saved.map_err(|error| self.member.explain_write(error, key.as_str()))
     }
 }
 

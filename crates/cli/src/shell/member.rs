@@ -151,6 +151,17 @@ impl Member {
         }
     }
 
+    /// The same for an operation that writes `key`. The wrong party is often stopped sooner, at some other key that
+    /// it may not read, and needs to hear who may write this one.
+    pub fn explain_write(&self, error: anyhow::Error, key: &str) -> anyhow::Error {
+        match error.downcast_ref::<Error>() {
+            Some(Error::Denied(Violation::MayNotRead)) => {
+                Failure::of(&error).advise(self.rules(Violation::MayNotWrite, [key])).into()
+            }
+            _ => self.explain(error, [key]),
+        }
+    }
+
     fn rules<'a>(&self, violation: Violation, keys: impl IntoIterator<Item = &'a str>) -> String {
         let first_segment = |key: &'a str| key.split('/').next().unwrap_or_default();
         let named: Vec<&str> = keys.into_iter().map(first_segment).collect();

@@ -32,6 +32,8 @@ fn each_mistake_has_its_exit_code_and_says_what_to_do() {
         ("put once/r0/g/1 second --create", 4, "once/r0/g/1 is taken"),
         ("txn expect once/r0/g/1 absent put rec/r0/g/2 x", 4, "once/r0/g/1 has changed"),
         ("put once/r0/g/2 x", 5, "put --create"),
+        ("claim adjudicate claim/r0/p/m7/m0/1 --as m7", 5, "written by: insurer {payer}"),
+        ("claim enroll r9 p", 5, "no such region"),
         ("get beds/1", 5, "rec/{region}/{group}/{id}"),
         ("scan rec/r0", 5, "a prefix must name {group}"),
         ("txn add acct/m7/a -1 add acct/m0/a 1", 5, "You are insurer m0."),
