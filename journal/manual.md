@@ -101,3 +101,22 @@ left out systemd, the Debian package, PostgreSQL and Python.
 | `ledgerline dev` began with up to ten warnings that it could not dial replicas that were still starting | They are gone |
 | An outline given as `--charter` got the advice to start `ledgerline dev` | The message says what a charter file is |
 | With two replicas down, `status` says `over its limit`, although the shard commits | The page on monitoring explains the column |
+| A hospital that adjudicated was told that it may not read a key "read by: hospital" | A claim's commands say who may write their record |
+| "The contract has no fee", just after an offer with that fee was accepted, because the claim's days fell under an older one | The message now points to the claim's days |
+| `claim pay` of a claim that does not exist says "there is no such response" | Left, since Python callers may match it. Its advice is right |
+
+### Length
+
+The aim of 35,000 words was missed. `docs/` went from 44,000 to about 42,000 by `wc -w`. Of those, 8,300 are code, 2,600
+are the bars of tables and other punctuation, and 31,100 are prose.
+
+| change | words, about |
+|---|---|
+| The two pages that only staged a test, and examples that checked more than they taught, moved to `pages/` beside the tests. Every command still runs | −1,900 |
+| Two tables on earlier plans moved to `crates/harbor/README.md` | −200 |
+| Cut: flags that `--help` lists, and tables of rate limits, disk reserves and store timings that the code or the journal has | −500 |
+| Added: definitions, missing steps, riddles written out, and others' new facts | +700 |
+
+The first guess was that much was still said twice. Little was. What remains to cut is the safety arguments and the
+promises' sources, or the billing pages' cautions. Moving `internals/` out of `docs/` would meet the number, and help no
+reader.

@@ -56,7 +56,11 @@ fn a_consortium_grows() {
 
 #[test]
 fn a_shard_is_split() {
-    let pages = ["docs/operate/founding.md", "docs/operate/splitting.md"];
+    let pages = [
+        "docs/operate/founding.md",
+        "docs/operate/splitting.md",
+        "crates/cli/tests/operators/pages/after-a-split.md",
+    ];
     follow(&pages, tempfile::tempdir().unwrap().path());
 }
 

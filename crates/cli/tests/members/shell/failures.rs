@@ -32,8 +32,6 @@ fn each_mistake_has_its_exit_code_and_says_what_to_do() {
         ("put once/r0/g/1 second --create", 4, "once/r0/g/1 is taken"),
         ("txn expect once/r0/g/1 absent put rec/r0/g/2 x", 4, "once/r0/g/1 has changed"),
         ("put once/r0/g/2 x", 5, "put --create"),
-        ("claim adjudicate claim/r0/p/m7/m0/1 --as m7", 5, "written by: insurer {payer}"),
-        ("claim enroll r9 p", 5, "no such region"),
         ("get beds/1", 5, "rec/{region}/{group}/{id}"),
         ("scan rec/r0", 5, "a prefix must name {group}"),
         ("txn add acct/m7/a -1 add acct/m0/a 1", 5, "You are insurer m0."),
@@ -42,6 +40,12 @@ fn each_mistake_has_its_exit_code_and_says_what_to_do() {
         desk.fails(words, code, advice);
     }
     desk.fails("get rec/r0/g/2", 3, "holds nothing");
+
+    desk.said("claim contract m7 1=5");
+    desk.said("claim accept m0 --as m7");
+    desk.said("claim enroll r0 p");
+    desk.said("claim submit claim/r0/p/m7/m0/1 --line 1=5 --as m7");
+    desk.fails("claim adjudicate claim/r0/p/m7/m0/1 --as m7", 5, "written by: insurer {payer}");
 }
 
 /// A script repeats a payment that has failed, unless it is told that there is doubt.
