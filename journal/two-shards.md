@@ -145,3 +145,5 @@ The failure no longer ends in a collapse, but 4 cores do not hold through it. Ca
 **The question.** How fast does an emptied replica rebuild under load, when it has cores of its own? And do 8 cores hold the share through a failure for 120 s, and not only for 60?
 One machine cannot give twelve replicas that. The same run rehearses the steps for 96 machines.
 And does a shard keep 75% of its rate for ten minutes with a store of ten times a replica's memory? That takes 20 GB for each replica, which the one machine's disk does not have.
+
+**The next question.** On saturated cores of one machine, the changes against an overload lost to their parent, though they won in one pair of runs on VMs. Which is better where replicas have machines of their own?
