@@ -98,6 +98,10 @@ impl Cadence {
             let pressure = wait().saturating_sub(FREE_WAIT).div_duration_f64(SATURATED_WAIT);
             (self.sampled, self.by_wait) = (began, self.longest.mul_f64(pressure.min(1.0)));
         }
+        static FLOOR: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
+            Duration::from_millis(std::env::var("X_FLOOR").map_or(0, |it| it.parse().unwrap()))
+        });
+        self.by_wait = self.by_wait.max((self.by_rate / 2).min(*FLOOR));
         began + self.by_wait.min(self.by_rate)
     }
 
