@@ -98,7 +98,10 @@ impl Cadence {
             let pressure = wait().saturating_sub(FREE_WAIT).div_duration_f64(SATURATED_WAIT);
             (self.sampled, self.by_wait) = (began, self.longest.mul_f64(pressure.min(1.0)));
         }
-        began + self.by_wait.min(self.by_rate)
+        static TIMES: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
+            std::env::var("X_GATHER").map_or(1, |it| it.parse().unwrap())
+        });
+        began + self.by_wait.min(self.by_rate * *TIMES)
     }
 
     /// How long it is worth delaying a message to save a write, however few there are.
