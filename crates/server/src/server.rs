@@ -91,13 +91,8 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
     disk.folder().keep_row_check(&config.key.row_key())?;
     let seed_watch = SeedWatch::new(disk.folder(), &config, me);
     let mac_keys = Arc::new(MacKeys::new(config.charter.clone(), me, &config.key));
-    let (stop, cadence) = (
-        StopSignal::listen().map_err(ServerError::Signal)?,
-        Cadence::new(
-            std::env::var("X_TICK")
-                .map_or(LONGEST_TICK, |it| Duration::from_millis(it.parse().unwrap())),
-        ),
-    );
+    let (stop, cadence) =
+        (StopSignal::listen().map_err(ServerError::Signal)?, Cadence::new(LONGEST_TICK));
     let (load, clock) = (Load::new(), Clock::default());
     let mut server = Server {
         config,

@@ -98,10 +98,7 @@ impl Cadence {
             let pressure = wait().saturating_sub(FREE_WAIT).div_duration_f64(SATURATED_WAIT);
             (self.sampled, self.by_wait) = (began, self.longest.mul_f64(pressure.min(1.0)));
         }
-        static TIMES: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
-            std::env::var("X_GATHER").map_or(1, |it| it.parse().unwrap())
-        });
-        began + self.by_wait.min(self.by_rate * *TIMES)
+        began + self.by_wait.min(self.by_rate)
     }
 
     /// How long it is worth delaying a message to save a write, however few there are.

@@ -198,7 +198,6 @@ impl Job {
         }
         clients.sort_by_key(|client| Reverse(*client));
 
-        let wanted: usize = std::env::var("X_SLICES").map_or(wanted, |it| it.parse().unwrap());
         let mut slices = vec![(0, 0); wanted.max(clients.len().div_ceil(most_clients))];
         let mut homes = BTreeMap::<Member, Vec<usize>>::new();
         for (traffic, member) in clients {

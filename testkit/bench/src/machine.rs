@@ -25,11 +25,7 @@ pub(crate) fn deal_out(processes: &[u32]) {
     if processes.len() <= cores.len() || !cores.len().is_multiple_of(GROUP_CORES) {
         return;
     }
-    for (process, group) in processes.iter().zip(
-        cores
-            .chunks(std::env::var("X_GROUP").map_or(GROUP_CORES, |it| it.parse().unwrap()))
-            .cycle(),
-    ) {
+    for (process, group) in processes.iter().zip(cores.chunks(GROUP_CORES).cycle()) {
         let mut set = CpuSet::new();
         group.iter().for_each(|core| set.set(*core));
         // It may have been killed by now, and one that stays unplaced is only slower.
