@@ -3,7 +3,7 @@
 [Shard verdicts](verdicts-speed.md) left processors as the limit. The replica, the store, the wire and the client were then each made cheaper, and Harbor began to [encrypt](secrecy.md).
 This page has every run of the whole on one VM of 32 cores, an AMD EPYC without AVX-512. Each section had a fresh VM, so compare runs only within one.
 
-**8,000 a second holds under attack, and 10,000 held in one run of two. We wanted 17,000, and the processors are full at about 11,000 to 12,500.**
+**In [the last sitting](#5f2b8df4-against-f4d92c9), 9,000 a second held under attack, and 10,000 in two runs of three. We wanted 17,000, and the processors are full at about 11,000 to 12,500.**
 
 ## Method
 
@@ -128,7 +128,7 @@ The two took turns, old first. The old one has no encryption. Runs are of 30 s, 
 
 ## Not measured
 
-A search for the highest rate; the figure without batches, which took in under 1% of calls; Python; `make matrix`; and 5b92dd3 by turns with these.
+A search for the highest rate; the figure without batches, which took in under 1% of calls; Python; and `make matrix`.
 
 ## With sorted runs, the census and a shared quota
 
@@ -148,3 +148,117 @@ Runs of 30 s on 32 cores without AVX-512, by turns with the older commit. No aud
 | de8d4213 | one member, 12,000 | 719973 (20%) | 83.8 | none | 1,575 + 330 |
 
 **On one machine, those changes gained nothing that shows.** They are aimed at a replica with five times the parts. Every run through a failure had its worst seconds at 16 to 18, just after the return. We did not find out why.
+
+## c775d0dc against the baseline, 5b92dd3
+
+Local, at 9,000 a second for 30 s, by turns, old first. Each commit runs its own benchmark: the baseline's has five attacks where there are now eleven, and no encryption.
+Under 1% was stolen, no audit found a violation, and no outcome was unknown.
+
+| commit | seed | saved | p50, ms | p99, ms | CPU, µs | KB | verified | holds |
+|---|---|---|---|---|---|---|---|---|
+| 5b92dd3 | 248519 | 64.8% | 7,558 | none | 4,512 + 1,101 | 85 | 71 | no |
+| | 554474 | 73.8% | 7,154 | none | 3,990 + 919 | 83 | 68 | no |
+| | 979919 | 70.2% | 7,430 | none | 4,204 + 979 | 84 | 70 | no |
+| c775d0dc | 502150 | 99.992% | 105 | 454 | 2,011 + 1,103 | 39 | 10.5 | no |
+| | 921030 | 99.995% | 87 | 207 | 1,943 + 1,164 | 37 | 10.8 | **yes** |
+| | 254516 | 99.997% | 84 | 587 | 1,884 + 1,140 | 40 | 10.5 | no |
+
+The disk itself took 55 to 58 KB for each of the baseline's transactions, and about 40 for the new code's. **9,000 held in only one run of three here.** We did not find what slowed the other two.
+
+## A third search, by cause
+
+**We looked for one more change worth 5%, found none, and changed nothing.**
+
+### What a transaction takes
+
+The counts are the whole machine's during the load, at 5f2b8df4. The floor is [the bare program](less-for-each-part.md) with the same sockets, log and signatures, and no rules, store, conflicts or attackers.
+It was measured earlier at 35,000 a second, where far more transactions share each tick and each write.
+
+| for each transaction | at 8,000 | at 9,000 | at 10,000 | the floor |
+|---|---|---|---|---|
+| CPU, µs | 3,290 | 3,020 | 2,830 | about 570 |
+| verifications, by clients + replicas | 7.1 + 4.9 | 6.8 + 4.0 | 6.5 + 3.5 | 4.8 + 0.6 |
+| packets | 60 | 56 | 52 | about 28 |
+| flushes of the disk | 0.47 | 0.38 | 0.33 | 0.135 syncs |
+| KB written | 39 | 39 | 37 | 14 to 16 |
+| context switches | 11.1 | 8.7 | 6.8 | |
+| page faults | 0.02 | 0.02 | 0.02 | |
+
+**So it is five times the floor, and 17,000 needs about 1,750 µs.** Packets and syncs are about twice the floor's, and fall as the rate rises. But the kernel has only a quarter of the time, so they are not most of the gap.
+One profile, of two shards at 700 a second on 3 shared cores of a Xeon with AVX-512, has these shares:
+
+| kernel | Ed25519 | copying and comparing | allocator | TLS and ciphers | SHA-256 | RocksDB | LZ4 | all else |
+|---|---|---|---|---|---|---|---|---|
+| 22% | 11% | 8% | 6% | 4.5% | 3% | 3% | 1.4% | 41% |
+
+No module in the last column has over 4%, and no caller of the allocator over 0.3%. Page faults are gone already. Another hash or cipher could not give 5% even if it were free, so we tried none.
+In one replica's store the tables were as large as the blob files. RocksDB's compression is still untried: f4d92c9 is built without it, and could not read such tables.
+
+### Profile-guided optimization
+
+We guessed that a flat profile, with four processes to a core, meant time spent on fetching instructions. So our crates, rustls, tokio and the curve were built with a profile of the benchmark, and one codegen unit.
+The profile had no values, such as the targets of indirect calls. Local, at 10,500 for 30 s, by turns, on the code of c775d0dc:
+
+| build | seed | saved | p50, ms | p99, ms | CPU, µs | stolen | holds |
+|---|---|---|---|---|---|---|---|
+| plain | 847592 | 88.8% | 262 | none | 2,170 + 1,021 | 5% | no |
+| | 508594 | 99.992% | 123 | 411 | 1,728 + 981 | 0 | no |
+| | 429743 | 99.994% | 121 | 333 | 1,783 + 1,014 | 0 | no |
+| guided | 548088 | 82.5% | 559 | none | 2,109 + 1,095 | 10% | no |
+| | 141460 | 99.989% | 110 | 297 | 1,692 + 981 | 0 | no |
+| | 481948 | 99.993% | 105 | 246 | 1,721 + 1,010 | 0 | **yes** |
+
+In the two quiet pairs it took 2% less CPU, and its median was 12% lower. The first understates it, since [the cadence](cadence.md) spends a saving on latency.
+It added 7 minutes to a build of 4, and needs a cluster to run during the build. Not kept. LTO, at 2 to 4% in two earlier trials, was not tried again.
+
+### A wrong guess: that the generators are the limit
+
+In those quiet runs a write to the disk took 0.2 to 0.5 ms, in slow seconds as in others. But a generator of small members ran for up to 49% of the time, and waited for a core for nearly all the rest.
+A replica was runnable for about half of the time. So we took the tail for the rig's, and gave small members 30 generators where they had about 14.
+We also let a small member's replies gather for eight times as long. Commit 82df11d4 has the switches, which were run on c775d0dc. Local, at 11,000 for 15 s, by turns, with up to 2% stolen:
+
+| | seeds | saved, % | p50, ms | p99, ms | CPU, µs |
+|---|---|---|---|---|---|
+| as it is | 648766, 256671, 719366 | 96.2, 99.98, 99.98 | 353, 139, 153 | none, 384, 487 | 3,040; 2,789; 2,749 |
+| more generators for small members | 550417, 63040, 432515 | 94.6, 99.84, 99.79 | 355, 203, 194 | none, 1,224, 871 | 2,997; 2,863; 2,876 |
+| `--generators 40`, which divides large members further too | 654816, 406692, 62651 | 98.8, 96.6, 99.58 | 211, 324, 252 | none, none, 1,642 | 2,802; 2,974; 2,839 |
+| longer gathering | 589253, 782580, 419024 | 99.98, 99.97, 99.97 | 131, 210, 131 | 399, 633, 363 | 2,725; 2,784; 2,763 |
+| more for small members, and longer gathering | 581654, 132096, 849579 | 98.3, 97.8, 99.88 | 257, 295, 164 | none, none, 725 | 2,855; 2,887; 2,745 |
+| those two, and ticks of 28 ms | 969482, 969803, 362601 | 99.96, 98.9, 99.96 | 192, 259, 161 | 713, none, 542 | 2,757; 2,809; 2,743 |
+
+None held, and more generators did no good: the cores were over 92% busy either way. Longer gathering may gain a little, but its median CPU is only 1% lower, which is inside the noise. Nothing was kept.
+
+## 5f2b8df4 against f4d92c9
+
+Runs of 30 s on one VM. Each of the old commit's runs was followed by three of the new one's. No audit found a violation. The old one's first run left 332 outcomes unknown, and no other run left any.
+Under 1% was stolen, except where a seed says.
+
+| setting | offered | commit | seed | saved | p50, ms | p99, ms | worst second, ms | CPU, µs | KB | holds |
+|---|---|---|---|---|---|---|---|---|---|---|
+| local | 9,000 | f4d92c9 | 480115 | 78.2% | 496 | none | none | 3,116 + 1,267 | 34.9 | no |
+| | | | 952768 | 87.3% | 463 | none | none | 2,655 + 1,246 | 33.5 | no |
+| | | | 877372 | 89.5% | 369 | none | none | 2,564 + 1,244 | 33.7 | no |
+| | 8,000 | 5f2b8df4 | 82835 | 99.992% | 73 | 159 | 233 | 2,056 + 1,243 | 39.8 | **yes** |
+| | | | 679204 | 99.990% | 72 | 157 | 197 | 2,079 + 1,233 | 39.8 | **yes** |
+| | | | 991625 | 99.993% | 74 | 158 | 201 | 2,037 + 1,225 | 38.5 | **yes** |
+| | 9,000 | | 133866 | 99.995% | 81 | 175 | 204 | 1,868 + 1,151 | 38.9 | **yes** |
+| | | | 971002 | 99.993% | 81 | 169 | 203 | 1,860 + 1,145 | 38.8 | **yes** |
+| | | | 95432 | 99.995% | 90 | 193 | 249 | 1,903 + 1,136 | 38.7 | **yes** |
+| | 10,000 | | 377232 | 99.996% | 103 | 268 | 388 | 1,787 + 1,053 | 37.5 | no |
+| | | | 338400 | 99.994% | 94 | 228 | 366 | 1,738 + 1,072 | 36.4 | **yes** |
+| | | | 969913 | 99.996% | 99 | 235 | 328 | 1,764 + 1,062 | 36.3 | **yes** |
+| failure | 6,750 | f4d92c9 | 337980 | 98.5% | 209 | none | none | 2,459 + 1,395 | 30.8 | no |
+| | | | 588251 | 97.3% | 226 | none | none | 2,561 + 1,417 | 31.3 | no |
+| | | | 120730 | 97.7% | 229 | none | none | 2,590 + 1,413 | 31.4 | no |
+| | | 5f2b8df4 | 851089 | 99.994% | 55 | 240 | 475 | 2,181 + 1,334 | 39.3 | **yes** |
+| | | | 20413 | 99.991% | 53 | 192 | 384 | 2,127 + 1,314 | 39.7 | **yes** |
+| | | | 553036 | 99.991% | 54 | 373 | 896 | 2,179 + 1,327 | 39.3 | no |
+| distance | 6,750 | | 634769 | 99.990% | 237 | 393 | 462 | 2,339 + 1,346 | 36.3 | **yes** |
+| | | | 980766 | 99.966% | 235 | 400 | 486 | 2,337 + 1,341 | 37.7 | **yes** |
+| | | | 299792 | 99.976% | 233 | 406 | 456 | 2,333 + 1,360 | 37.7 | **yes** |
+| one member | 12,000 | | 812857 (1%) | all | 112 | 245 | 321 | 1,861 + 304 | 26.1 | **yes** |
+| | | | 730158 | all | 79 | 174 | 219 | 1,803 + 326 | 26.2 | **yes** |
+| | | | 317380 (2%) | all | 134 | 259 | 305 | 1,869 + 302 | 26.1 | no |
+
+One member had held 12,000 in three runs of three at 147b37d7, with a p50 of 68 to 72 ms and a p99 of 158, 201 and 139. That was another VM, and the two were not run by turns, so we do not know whether the code got slower.
+One member far from its shards was not run again, and we did not search for a rate that holds through a failure every time.
