@@ -39,3 +39,6 @@ Without the damage all were saved. We take that for this bug, but have not trace
 **With [a permit for each request](../permits-for-requests.md).** The reserve is gone, and with it the test that was expected to fail. Six overloads on 4 cores left no outcome unknown. The runs on 32 cores and with damaged disks have not been repeated.
 
 **On separate machines** an overload left 390 of 720,000 unknown, and far more with a longer queue of commits. [Two shards](../two-shards.md#overload-a-failure-and-a-rebuild) has the runs.
+
+**Traced, and still open.** Another run collapsed, and left 34,259 unknown. Parts that some replicas refuse for quota end only by timers, finishers pile up behind them, and the timers grow to 6 s.
+[What feeds an overload](../feeding-an-overload.md) has the trace, five changes that did not cure it, and what to try next.

@@ -47,3 +47,5 @@ Every wait is 6 round trips, and a replica that lacked a part waited up to two o
 With two shards on those six cores, beside 102 deserters, the longest pause was 0.48, 0.99, 0.68 and 1.08 s. Before, it was 0.52, 0.54 and 1.36 s.
 
 **Test.** `a_crowd_cannot_slow_the_rate_at_which_a_peer_pays` and `a_part_that_most_replicas_lack_as_its_epoch_closes_holds_no_seal_for_a_wait`. What is left has none, since it depends on the processors.
+
+Honest members that reach their quotas in [an overload](../feeding-an-overload.md) hold up the seals too, and for longer.
