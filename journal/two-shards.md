@@ -146,4 +146,36 @@ The failure no longer ends in a collapse, but 4 cores do not hold through it. Ca
 One machine cannot give twelve replicas that. The same run rehearses the steps for 96 machines.
 And does a shard keep 75% of its rate for ten minutes with a store of ten times a replica's memory? That takes 20 GB for each replica, which the one machine's disk does not have.
 
+One run each at c775d0dc, with 8 cores, on one ledger and in this order.
+
+| | seed | saved | p50, ms | p99, ms | audit |
+|---|---|---|---|---|---|
+| 10,400 for 120 s beside a silent liar, with one more replica of each shard dead for 12 s | 9101 | 99.999% | 68 | 229 | clean |
+| 2,000 for 130 s on 1.2 million claims of 10 KB, beside a silent liar, with one replica of each shard emptied | 9102 | all | 26 | 91 | clean |
+| 7,800 for 600 s beside a mixed liar, with 1.3 GB for each replica and its page cache, and `--cache-mib 128` | 9103 | all but 4 | 64 | 140 | **not finished** |
+
+**The failure held.** Its worst second had a p99 of 873 ms, and the returning replicas served after 16 and 20 s.
+
+**The rebuilds took 78 and 90 s,** from an empty folder to serving. The stores had been 8,503 and 11,639 MiB, which gives 114 and 135 MB/s. But the second was probably in the middle of a merge, since its peers had under 10,000 afterwards.
+With the first one's size it would be 99.
+
+**The large store showed no decay.** By the minute, the median second's p99 went from 152 ms to 109. The stores grew from about 10 GB to 17, which is from 7 to 13 times memory; the disks allowed no more. Three things weaken that run:
+
+- Both liars were killed for want of memory, at 1.2 GB, within the first five minutes. From then on they were only silent. Honest replicas stayed under 1.04 GB.
+- The run mostly reads claims that it wrote itself, so it says little of reads of old data.
+- Seven of the 24 generators could not read their keys back before their snapshots expired, so the benchmark reported 7 violations. The six that we could read in full were of that kind, and the seventh began alike. The audit should take a new snapshot when one expires, and does not.
+
+## An overload, with and without the changes against it
+
 **The next question.** On saturated cores of one machine, the changes against an overload lost to their parent, though they won in one pair of runs on VMs. Which is better where replicas have machines of their own?
+
+**Neither.** These took turns on the same VMs of 8 cores, at 20,000 a second for 25 s. Each cell has what was saved a second, and the unknown outcomes. Every audit was clean.
+
+| seed | c775d0dc, without | 75d09200, with | 8a97be86, which also counts later rounds in the client's limit |
+|---|---|---|---|
+| 9401 | 14,632; 0 | 14,552; 13 | 15,576; 2 |
+| 9402 | 11,865; 99 | 16,059; 0 | 15,184; 15 |
+| 9403 | 16,321; 0 | 8,679; 242 | 16,369; 0 |
+
+Each of the first two began to collapse once. [The changes](feeding-an-overload.md) stay, since their tests count less work and the last checks were all made with them, but no gain is shown.
+The third never collapsed, here or in its one earlier trial. Four runs do not prove that, and it breaks two tests of deliberate rules, so it is the first thing to look at again.
