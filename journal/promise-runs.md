@@ -429,3 +429,52 @@ It lets any contended call be refused in that time, since it does not record all
 
 **What it does not show.** Its thief has a doctored charter, which cannot follow a change, so after one only our own check tests authority. No theft is tried on a child.
 No split was made beside a silent liar or at a distance, and none lived to its sweep. Neither check guesses at headers.
+
+## After the changes for overload
+
+The eight runs were made once at `75d09200`, side by side on 4 cores each. **Five passed, and three failed on progress.** Of their 321,522 calls, none was lost, wrong or forbidden.
+
+| run | seed | calls | result |
+|---|---|---|---|
+| disks | 1600001 | 51,092 | passed |
+| rotations | 1600002 | 46,684 | passed |
+| distant | 1600003 | 31,473 | passed |
+| network, and full disks | 1600004 | 51,292 | passed |
+| upgrade | 1600005 | 36,593 | **failed:** 1 unknown outcome and 11 shed calls, beside a quorum |
+| ours | 1600006 | 38,506 | **failed:** 1 shed call, of 17,689 beside a quorum |
+| ours, `--liar mixed` | 1600007 | 34,955 | passed |
+| growth | 1600008 | 30,927 | **failed:** 1 unknown outcome, at a split |
+
+The failures break B7, and the last one D102. None was traced, mended or run again. The records show this much:
+
+- **Upgrade.** The unknown call began 1.5 s after all 18 replicas were serving again after a power cut. Its third attempt had 1.8 s. About 3 s after that call began, another client shed 11 calls as overloaded, while a change of keys was being made.
+- **Ours.** A contended call was shed after 0.67 s. It began 2.8 s after every replica had been killed. Over the run, replicas waited for a core twice as long as they ran.
+- **Growth.** The call began 0.2 s into the split's pause, and one machine lost power 1.6 s later, beside the liar. Its fourth attempt had 0.7 s. The child may have had fewer than four working replicas then, but D102 allows no unknown outcome.
+
+The runs of the previous section had no such failure. They came before `5f2b8df4` changed when a client sheds, but they also had other seeds and ran one at a time. So we cannot say whether that change is the cause.
+
+In the second check, all 2,093 calls on keys of their own beside four replicas were saved, and the newest seal beside a quorum was at most 3.5 s old. The first moved key was saved 4.0 and 4.1 s after the two splits.
+
+### The tests that changed since `9518c5ca`
+
+An independent check read these changes. It built nothing, and did not replay the failed seed.
+
+| change | finding |
+|---|---|
+| `cc4126a5`: a parent's lost disk counts in its child | **The simulator draws fewer faults, and the stall of seed 3500006009292 is not mended.** The rule is sound, since the child's only copy for that seat is on the parent's disk, and it ends sooner than the runbook's. But the seed had one lost disk in each shard, which the guarantees and the list allowed. The runbook counted the halves as one, but named only liars until the seed failed. The guarantees now say so too, and D101 is kept only in part |
+| `prying.rs` | Stricter: both requests, before and after the seal, with a right guess answered exactly like a wrong one |
+| `held_up.rs` and `hindering.rs` | The same bounds, on the same loads from the store. Their askers are now refused, so "each is answered" counts refusals, and the first no longer fetches a spilled header |
+| The forging liar, and the sessions' tests | The false header in `Blocked` went with that field |
+| Three scripts in `7219898b`, and one in `8f63254e` | Their assertions stay, and their inputs or checks are harder |
+| The planted row "marks are lost in a restart" | **Weaker:** it now removes two defences, so nothing tests the first alone |
+| Six planted rows on trade | **Looser:** they have 20,000 seeds in which to be caught, where they named a test of about 2,000. That test stays |
+| Other planted rows, and their runner | Rows that moved to new tests left the old tests in place. None was deleted. The runner now demands that a test passes without its bug |
+| The overload's tests | Only additions |
+| The auditor | It takes a listing as one read, and checks that an index's row is beside its record. It lets a read go to any shard of the same ancestor, and ignores the other half's rows in a store. Without a split it is as strict as before |
+| `grow_under_load` | As strict for a region. Its new case of a split allows any failed call, on unmoved keys too |
+| Billing | Two tests now begin a plan or an offer in 2020, and one dates its claim, because an undated line now takes its document's date. The changelog says so. The models add denied lines to what a patient owes. No assertion was removed |
+| Examples that moved beside the tests | Every shell command is still there, and a test names each new page. Three commands of setting up now discard their output |
+| The second check, against its first release's copy | Stricter on refusals, on seals beside four replicas, and on listings. It excuses moved keys, and contended calls, from being refused for 10 s at a split, and does not watch a child's seals in that time. It also accepts a biller's clean exit in the last 2 s, and syncs a disk that it has put back |
+
+**Bug 146.** We found no way left to another member's header, but for the stranded ones that `Health` names. The privacy page said that listed ids show nothing else.
+They are listed by shard and epoch, so they show each transaction's epoch and shards, though not its author. The page now says so, and D106 is kept only in part.
