@@ -27,8 +27,7 @@ class Parties:
         return bill
 
     def agree(self, fees: dict[str, int]) -> None:
-        terms = harbor.offer(payer="m5", provider="m60", fees=fees, from_="2020-01-01")
-        offer = self.insurer.save(terms).value
+        offer = self.insurer.save(harbor.offer(payer="m5", provider="m60", fees=fees)).value
         accept = harbor.accept(payer="m5", provider="m60", offer=offer)
         assert self.hospital.save(accept).value == fees
 

@@ -22,7 +22,7 @@ pub fn steps(story: &Story) -> Vec<Step> {
 }
 
 fn steps_of(story: &Story, version: &Version) -> Vec<Step> {
-    let Version { id, claim, status, response, payment, refund, void } = version;
+    let Version { id, claim, status, response, payment, refund, void, .. } = version;
     let (payer, provider, mut steps) = (&id.payer, &id.provider, Vec::new());
     let mut add =
         |at, title, key: Key, detail| steps.push(Step { at, title, detail, key: key.to_string() });

@@ -10,13 +10,13 @@ use ledgerline_client::{Key, Transaction};
 use crate::amending::reverse_from;
 use crate::contracts::Offered;
 use crate::days::MIDNIGHT;
-use crate::document::Shown;
+use crate::document::{Shown, other_days};
 use crate::operations::{expect, require};
 use crate::plan::{Plan, Uncovered};
 use crate::story::{opened_claim, opened_lineage};
 use crate::{
-    Cents, Claim, ClaimId, Dated, Day, Denial, Error, FeeSchedule, Group, LineRuling, Operation,
-    Reason, Record, Response, Ruling, Stage, Status, bodies, origin, pricing,
+    Cents, Claim, ClaimId, Contract, Dated, Day, Denial, Error, FeeSchedule, Group, LineRuling,
+    Operation, Reason, Record, Response, Ruling, Stage, Status, bodies, origin, pricing,
 };
 
 /// X12's reason codes.
@@ -47,8 +47,6 @@ struct Case<'a> {
     offer: Offered,
     /// When its first version was submitted.
     billed: SystemTime,
-    /// An undated line is of that time, or of this day if it is earlier.
-    undated_until: Day,
 }
 
 impl Case<'_> {
@@ -69,15 +67,37 @@ impl Case<'_> {
         // A hospital does not know when a claim that has been loaded from another consortium was first billed.
         let written = self.lineage[self.lineage.len() - 1].at;
         let today = [self.billed - MIDNIGHT, self.billed + MIDNIGHT, written].map(Day::of);
-        // A claim that states no days was given its offer by its submission alone.
-        let latest = [Some(self.undated_until), claim.days.is_none().then_some(Day::LAST)];
-        let undated = latest.into_iter().flatten().flat_map(|it| today.map(|day| day.min(it)));
-        let is_undated_stated = || undated.clone().any(|day| is_stated((day, day)));
+        let is_of_today = || today.into_iter().any(|day| is_stated((day, day)));
         // An offer is kept only for what was done before the claim was first billed.
         let is_kept_too_long =
             |(_, last): (Day, Day)| claim.in_force.is_some() && today.iter().all(|day| last > *day);
         !claim.days.is_some_and(is_kept_too_long)
-            && self.shown.days.iter().all(|days| days.map_or_else(is_undated_stated, is_stated))
+            && self.shown.days.iter().all(|days| days.map_or_else(is_of_today, is_stated))
+    }
+
+    /// The first of its [`other_days`] on which an undated line would have another enrolment or fee.
+    async fn day_in_doubt(
+        &self,
+        transaction: &Transaction,
+        id: &ClaimId,
+        plan: &Plan,
+    ) -> Result<Option<Day>, Error> {
+        let Case { lineage, shown, offer, billed } = self;
+        let periods = |days: &[_]| plan.periods_of(lineage, days, *billed);
+        for day in other_days(lineage) {
+            let days = Vec::from_iter(shown.days.iter().map(|it| it.or(Some((day, day)))));
+            let contract: Contract = require(transaction, id.contract().key()).await?;
+            let Ok(other) = contract.offer_for((day, day)) else { return Ok(Some(day)) };
+            let fees: FeeSchedule = require(transaction, id.contract().offer_key(other)).await?;
+            let is_repriced =
+                lineage[0].record.lines.iter().zip(&shown.days).any(|(line, days)| {
+                    days.is_none() && fees.allowed(line) != offer.schedule.allowed(line)
+                });
+            if is_repriced || periods(&days) != periods(&shown.days) {
+                return Ok(Some(day));
+            }
+        }
+        Ok(None)
     }
 }
 
@@ -112,7 +132,7 @@ impl Adjudicate {
     /// Prices each line as if this were the patient's only plan.
     fn rule_alone(
         &self,
-        Case { lineage, shown, offer, billed, undated_until }: &Case,
+        Case { lineage, shown, offer, billed }: &Case,
         plan: &mut Plan,
     ) -> (Vec<LineRuling>, Taken) {
         let claim = &lineage[0].record;
@@ -120,7 +140,7 @@ impl Adjudicate {
             (claim.place.or(shown.place).unwrap_or(1), offer.schedule.covered(&claim.lines, shown));
         let (mut lines, mut taken) = (Vec::new(), BTreeMap::new());
         for (number, period) in
-            plan.periods_of(lineage, &shown.days, *billed, *undated_until).into_iter().enumerate()
+            plan.periods_of(lineage, &shown.days, *billed).into_iter().enumerate()
         {
             let line = &claim.lines[number];
             let is_excluded = line.billed > 0 && shown.not_covered[number] == line.billed;
@@ -164,10 +184,11 @@ impl Operation for Adjudicate {
 }
 
 impl Adjudicate {
+    /// Also gives any day that an undated line may be of, and that would have priced it otherwise.
     pub(crate) async fn respond(
         &self,
         transaction: &Transaction,
-    ) -> Result<(Claim, Response), Error> {
+    ) -> Result<(Claim, Response, Option<Day>), Error> {
         let id = &self.claim.stored(transaction.vault()).await?;
         let coverage = id.coverage();
         let ((mut lineage, offer), status, mut plan) = try_join!(
@@ -188,9 +209,8 @@ impl Adjudicate {
         if !is_denied {
             shown.check_patient(transaction.vault(), claim, id).await?;
         }
-        let (billed, undated_until) =
-            (lineage[lineage.len() - 1].at, shown.undated_until(&lineage[1..]));
-        let mut case = Case { lineage: &lineage, shown, offer, billed, undated_until };
+        let mut case =
+            Case { lineage: &lineage, shown, offer, billed: lineage[lineage.len() - 1].at };
         if plan.as_ref().is_some_and(|plan| !plan.is_timeless()) || !case.has_its_offer() {
             case.billed = first_billed(transaction, id, &lineage).await?;
         }
@@ -207,6 +227,10 @@ impl Adjudicate {
         {
             return Err(Error::Document(flaw.clone()));
         }
+        let other_day = match &plan {
+            Some(plan) if !is_denied => case.day_in_doubt(transaction, id, plan).await?,
+            _ => None,
+        };
         if let Some(earlier) = claim.replaces {
             reverse_from(transaction, id.numbered(earlier), plan.as_mut(), case.billed).await?;
         }
@@ -239,7 +263,7 @@ impl Adjudicate {
             Status { stage, note: self.note.clone() }.to_value(),
         )
         .await?;
-        Ok((lineage.swap_remove(0).record, response))
+        Ok((lineage.swap_remove(0).record, response, other_day))
     }
 }
 

@@ -3,6 +3,8 @@
 //! A hospital can write a claim without our mapping. So a document that passes for an 837 or a FHIR
 //! Claim must be one that the mapping accepts, and must show what the claim bills. Any other is not read.
 
+use std::collections::BTreeSet;
+
 use ledgerline_client::Vault;
 use ledgerline_client::secrecy::Locked;
 use ledgerline_x12::{Remainder, Service, is_room};
@@ -100,15 +102,6 @@ impl Shown {
         Shown::read(claim).unwrap_or_else(|_| Shown::bare(&claim.lines))
     }
 
-    /// The last day that an undated line can be of, as far as this version or the `earlier` ones show. Care comes before its bill.
-    pub fn undated_until(&self, earlier: &[Dated<Claim>]) -> Day {
-        if !self.days.contains(&None) {
-            return Day::LAST;
-        }
-        let earlier = earlier.iter().filter_map(|it| Shown::or_bare(&it.record).written);
-        earlier.chain(self.written).fold(Day::LAST, Day::min)
-    }
-
     /// Adds the days that a document gives each line to its own.
     fn widen(
         &mut self,
@@ -178,6 +171,27 @@ impl Shown {
     }
 }
 
+/// The days, besides that of its first submission, to which a claim's versions point for an undated line of the newest:
+/// those that an earlier version gave, and any earlier day on which one was written or ruled on.
+pub(crate) fn other_days(lineage: &[Dated<Claim>]) -> BTreeSet<Day> {
+    if lineage[0].record.lines.iter().all(|line| line.date.is_some()) {
+        return BTreeSet::new();
+    }
+    let all = Vec::from_iter(lineage.iter().map(|it| Shown::or_bare(&it.record)));
+    if !all[0].days.contains(&None) {
+        return BTreeSet::new();
+    }
+    let billed = || Day::of(lineage[lineage.len() - 1].at);
+    let written = all.iter().filter_map(|it| it.written).filter(|day| *day < billed());
+    let given = all[1..].iter().flat_map(|it| it.days.iter().flatten()).map(|days| days.0);
+    written.chain(given.filter(|day| *day != billed())).collect()
+}
+
+/// What is told of one of those.
+pub(crate) fn doubt_of_day(day: Day) -> String {
+    format!("an undated line is priced as of the claim's first submission, but may be of {day}")
+}
+
 /// The place that these versions of a claim have given its plan, if any has.
 pub(crate) fn place_of(versions: &[Dated<Claim>]) -> Option<u8> {
     versions
@@ -226,7 +240,9 @@ impl Claim {
             let allowed = lines
                 .map(|(at, (line, it))| shown.covered(at, line, it.eligible() + it.adjustment));
             let allowed = Vec::from_iter(allowed);
-            shown.doubts.extend(shown.shared(self).and_then(|it| it.doubt_beside(&allowed)));
+            shown
+                .doubts
+                .extend(shown.shared(self).iter().flat_map(|it| it.doubts_beside(&allowed)));
         }
         shown.doubts
     }

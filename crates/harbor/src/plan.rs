@@ -210,15 +210,13 @@ impl Plan {
 
     /// The enrolment of each line of the newest of a claim's versions, whose lines have these `days`.
     ///
-    /// A line without a day is of the time when the claim was first `billed`, or of `undated_until` if that is
-    /// earlier. So that a correction cannot add such lines after the end, no more of a service is covered than was
-    /// billed before it.
+    /// A line without a day is of the time when the claim was first `billed`. So that a correction cannot add
+    /// such lines after the end, no more of a service is covered than was billed before it.
     pub fn periods_of(
         &self,
         lineage: &[Dated<Claim>],
         days: &[Option<(Day, Day)>],
         billed: SystemTime,
-        undated_until: Day,
     ) -> Vec<Result<usize, Uncovered>> {
         let (first, later) = lineage.split_last().expect("a claim is in its own lineage");
         let covered = later.iter().find(|it| self.at(micros(it.at)).is_some()).unwrap_or(first);
@@ -233,9 +231,6 @@ impl Plan {
         let period = |(line, days): (&Line, &Option<(Day, Day)>)| match days {
             Some(days) => self.over(*days, billed),
             None if is_added(line) => Err(Uncovered::Ended),
-            None if undated_until < Day::of(billed) => {
-                self.over((undated_until, undated_until), billed)
-            }
             None => self.at(micros(billed)).ok_or_else(|| self.why_not_at(micros(billed))),
         };
         lineage[0].record.lines.iter().zip(days).map(period).collect()

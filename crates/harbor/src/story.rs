@@ -10,8 +10,9 @@ use ledgerline_client::{Charter, Entry, Key, Snapshot, Transaction, Vault};
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use crate::document::{doubt_of_day, other_days};
 use crate::{
-    Cents, Claim, ClaimId, Error, Line, LineRuling, Operation, Owed, Payment, Reason, Record,
+    Cents, Claim, ClaimId, Day, Error, Line, LineRuling, Operation, Owed, Payment, Reason, Record,
     Refunded, Response, Stage, Status, Voided, opened, origin,
 };
 
@@ -145,6 +146,8 @@ pub struct Version {
     pub payment: Option<Dated<Payment>>,
     pub refund: Option<Dated<Refunded>>,
     pub void: Option<Dated<Voided>>,
+    /// A day that an undated line may be of, other than the one which prices it.
+    pub other_day: Option<Day>,
 }
 
 impl Version {
@@ -166,6 +169,13 @@ impl Version {
             other::<Voided>(source, id.void_key()),
         )?;
         let status = status.ok_or(Error::Missing(Claim::NAME))?;
+        let is_undated = claim.record.lines.iter().any(|line| line.date.is_none());
+        let other_day = match claim.record.replaces {
+            Some(_) if is_undated && claim.record.unopened.is_none() => {
+                other_days(&opened_lineage(source, &id).await?).pop_first()
+            }
+            _ => other_days(std::slice::from_ref(&claim)).pop_first(),
+        };
         let later = void.as_mut().and_then(|void| void.record.replaced_by.as_mut());
         for number in claim.record.replaces.iter_mut().chain(later) {
             *number = id.numbered(*number).revealed(vault).await?.id;
@@ -178,6 +188,7 @@ impl Version {
             payment,
             refund,
             void,
+            other_day,
         })
     }
 
@@ -214,7 +225,12 @@ impl Version {
     /// What its document, and any ruling on it, leave in doubt.
     pub fn doubts(&self) -> Vec<String> {
         let claim = &self.claim.record;
-        self.response.as_ref().map_or_else(|| claim.doubts(), |it| claim.doubts_after(&it.record))
+        let mut doubts = self
+            .response
+            .as_ref()
+            .map_or_else(|| claim.doubts(), |it| claim.doubts_after(&it.record));
+        doubts.extend(self.other_day.map(doubt_of_day));
+        doubts
     }
 
     pub fn owed(&self) -> Option<Owed> {

@@ -70,14 +70,9 @@ impl Submit {
             .map_or_else(|_| (Shown::bare(&claim.lines), false), |it| (it, true));
         shown.check_patient(transaction.vault(), &claim, id).await?;
         let billed = earlier.last().map_or_else(|| Day::of(client.now().date()), day_billed);
-        let undated = billed.min(shown.undated_until(earlier));
-        let days = days(&shown, undated);
+        let days = days(&shown, billed);
         if earlier.is_empty() {
-            require_cover(
-                cover.as_ref().ok_or(Error::Missing(Cover::NAME))?,
-                &shown,
-                [undated, billed],
-            )?;
+            require_cover(cover.as_ref().ok_or(Error::Missing(Cover::NAME))?, &shown, billed)?;
         }
         if contract.agreed == 0 {
             return Err(Error::Missing(Contract::NAME));
@@ -203,7 +198,7 @@ fn require_parties(client: &Client, id: &ClaimId, is_new: bool) -> Result<(), Er
 fn require_cover(
     Dated { at, record }: &Dated<Cover>,
     shown: &Shown,
-    [undated, today]: [Day; 2],
+    today: Day,
 ) -> Result<(), Error> {
     if record.coverage.active {
         return Ok(());
@@ -211,14 +206,14 @@ fn require_cover(
     let last = record.calendar.0.last().map_or_else(|| Day::of(*at), |span| span.last);
     let is_in_time = |days: &Option<(Day, Day)>| match days {
         Some((first, _)) => *first <= last,
-        None => (undated < today || !record.calendar.0.is_empty()) && undated <= last,
+        None => !record.calendar.0.is_empty() && today <= last,
     };
     shown.days.iter().any(is_in_time).then_some(()).ok_or(Error::NotCovered)
 }
 
-/// The first and the last day of a claim, in which a line without one is of the day `undated`.
-fn days(shown: &Shown, undated: Day) -> (Day, Day) {
-    let all = shown.days.iter().map(|days| days.unwrap_or((undated, undated)));
+/// The first and the last day of a claim, in which a line without one is of the day when it was `billed`.
+fn days(shown: &Shown, billed: Day) -> (Day, Day) {
+    let all = shown.days.iter().map(|days| days.unwrap_or((billed, billed)));
     all.reduce(|all, next| (all.0.min(next.0), all.1.max(next.1))).expect("a claim has a line")
 }
 

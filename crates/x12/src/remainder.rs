@@ -57,6 +57,8 @@ pub struct Remainder {
     included: Vec<bool>,
     /// As much of it as is for a service that a plan does not cover, and has not named.
     unplaced: i64,
+    /// As much of it as has neither a line nor a reason, and so may be that too.
+    unnamed: i64,
     /// What none of them covers of each line.
     uncovered: Vec<i64>,
     /// What a person should look at. None of it is counted as left.
@@ -80,6 +82,7 @@ impl Remainder {
             budgets,
             included,
             unplaced: 0,
+            unnamed: 0,
             uncovered: charges.clone(),
             doubts: vec![],
             flaw: None,
@@ -132,6 +135,8 @@ impl Remainder {
         // A plan that covers none of what was owed does not tell one service from another.
         let unplaced = Some(ruling.uncovered(left)).filter(|it| *it < owed).unwrap_or(0);
         self.unplaced = unplaced.max(self.unplaced - (owed - self.cents));
+        let unnamed = Some(ruling.unnamed(left)).filter(|it| *it < owed).unwrap_or(0);
+        self.unnamed = unnamed.max(self.unnamed - (owed - self.cents));
         // What no line can take is left of none.
         self.cents = self.by_line(&vec![0; self.included.len()]).into_iter().map(i64::from).sum();
     }
@@ -197,13 +202,22 @@ impl Remainder {
             .collect()
     }
 
-    /// What [`surely_by_line`](Self::surely_by_line) does not let be paid.
-    pub fn doubt_beside(&self, allowed: &[u32]) -> Option<String> {
+    /// What [`surely_by_line`](Self::surely_by_line) does not let be paid, and what it lets be paid for want of a reason.
+    pub fn doubts_beside(&self, allowed: &[u32]) -> Vec<String> {
         let payable = |left: Vec<u32>| -> i64 {
             left.iter().zip(allowed).map(|(left, allowed)| i64::from(*left.min(allowed))).sum()
         };
-        let what = "may be for a service that no plan covers, since an earlier one has not said which line it denied";
-        doubt(payable(self.by_line(allowed)) - payable(self.surely_by_line(allowed)), what)
+        let (mut least, mut unnamed) = (self.clone(), self.unnamed.min(self.cents) as u32);
+        for place in (0..allowed.len()).filter(|at| allowed[*at] == 0 && !self.included[*at]) {
+            let own = least.own_of(place) as u32;
+            unnamed -= least.take(place, own.saturating_add(unnamed)).saturating_sub(own);
+        }
+        let paid = payable(self.surely_by_line(allowed));
+        let risked = (paid - payable(least.surely_by_line(allowed))).min(self.unnamed);
+        let unpaid = "may be for a service that no plan covers, since an earlier one has not said which line it denied";
+        let unsure = "counts as left of the covered lines, but may be for another, since an earlier plan gives no reason for it";
+        let all = [doubt(payable(self.by_line(allowed)) - paid, unpaid), doubt(risked, unsure)];
+        all.into_iter().flatten().collect()
     }
 
     /// What is left of the line at `place` with nothing from any pool.

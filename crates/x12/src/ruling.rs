@@ -219,6 +219,11 @@ impl<'a> Ruling<'a> {
         (own[Owed] + (pool - own.share()).min(unpaid).max(0)).min(pool).max(0)
     }
 
+    /// As much of what it has `left` of no one line as has no reason.
+    pub fn unnamed(&self, left: i64) -> i64 {
+        (left - self.of_lines() - self.report.own.cost_sharing() - self.uncovered(left)).max(0)
+    }
+
     pub fn budget(&self, left: i64) -> Budget {
         let pool = (left - self.of_lines()).max(0);
         let takes_unbound = left > self.most();

@@ -43,6 +43,7 @@ fn denied(claim: Claim) -> Version {
     let lines =
         vec![LineRuling::denied("CO-50".parse().expect("it is a reason")); claim.lines.len()];
     Version {
+        other_day: None,
         id: ClaimId::from_key(&"claim/r0/ada/m1/m0/1".into()).expect("it is a key"),
         claim: dated(claim),
         status: dated(Status { stage: Stage::Denied, note: Vec::new() }),

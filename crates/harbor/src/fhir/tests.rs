@@ -19,7 +19,16 @@ fn dated<R>(record: R) -> Dated<R> {
 fn submitted(bill: Bill) -> Version {
     let status = dated(Status { stage: Stage::Submitted, note: Vec::new() });
     let (id, claim) = (bill.id().clone(), dated(bill.submit.draft()));
-    Version { id, claim, status, response: None, payment: None, refund: None, void: None }
+    Version {
+        id,
+        claim,
+        status,
+        response: None,
+        payment: None,
+        refund: None,
+        void: None,
+        other_day: None,
+    }
 }
 
 fn directory() -> Directory {

@@ -296,7 +296,7 @@ fn a_document_whose_date_is_no_day_is_not_priced_as_if_it_had_none() {
 #[test]
 fn a_charge_that_the_hospital_marks_as_not_covered_is_not_paid() {
     let desk = Desk::open();
-    desk.said("claim enrol r0 W1001 --coinsurance 20 --from 2020-01-01");
+    desk.said("claim enrol r0 W1001 --coinsurance 20");
     let stay =
         "CLM*A*2500***11:A:1**A*Y*Y~LX*1~SV2*0120**1600*DA*1**600~LX*2~SV2*0120**900*DA*1**900";
     let claim = desk.bill("x12", file("B1", &[stay]).replace("005010X222A1", "005010X223A2"));
@@ -315,7 +315,7 @@ fn a_date_that_is_no_day_does_not_pass_for_today() {
 }
 
 #[test]
-fn an_undated_line_is_no_later_than_its_document_in_either_format() {
+fn an_undated_line_is_of_its_submission_and_an_older_document_is_a_doubt() {
     let desk = Desk::open();
     desk.said("claim enrol r0 W1001 --coinsurance 50 --from 2021-01-01");
     agree(&desk, "73721=900 --from 2021-01-01");
@@ -324,23 +324,39 @@ fn an_undated_line_is_no_later_than_its_document_in_either_format() {
         claim["created"] = day.into();
         claim
     };
-    let fhir = |claim: Value| ruled(&desk, &desk.bill("fhir", claim));
-    assert_eq!(fhir(created("A", "2020-12-31T23:30:00-05:00")), ["1200"]);
-    assert_eq!(fhir(created("B", "2021-01-01")), ["450"]);
-    assert_eq!(fhir(created("C", "2990-01-01")), ["450"]);
+    // Each is priced as of today. Gives the day that is in doubt.
+    let doubted = |claim: &str| {
+        let said = desk.said(&format!("claim adjudicate {claim}"));
+        assert!(said.contains("insurer owes $450.00, patient $450.00"), "{said}");
+        let day = |said: &str| Some(said.split_once("may be of ")?.1[..10].to_owned());
+        for command in ["claim", "fhir"] {
+            assert_eq!(day(&desk.said(&format!("{command} show {claim} --as m7"))), day(&said));
+        }
+        day(&said).unwrap_or_default()
+    };
+    let fhir = |claim: Value| doubted(&desk.bill("fhir", claim));
+    assert_eq!(fhir(created("A", "2020-12-31T23:30:00-05:00")), "2020-12-31");
+    assert_eq!(fhir(created("C", "2990-01-01")), "");
+    let alike = desk.bill("fhir", created("B", "2021-01-01"));
+    let said = desk.said(&format!("claim adjudicate {alike}"));
+    assert!(said.contains("insurer owes $450.00") && !said.contains("in doubt"), "{said}");
 
     // A correction is for the same care, whenever and however it is written.
     let corrected = desk.bill("fhir", replacing("A", created("A2", "2021-02-01")));
-    assert_eq!(ruled(&desk, &corrected), ["1200"]);
+    assert_eq!(doubted(&corrected), "2020-12-31");
     desk.said(&format!("claim correct {corrected} 7 --line 73721=1800 --as m7"));
-    assert_eq!(ruled(&desk, &claim("W1001", 7)), ["1200"]);
+    assert_eq!(doubted(&claim("W1001", 7)), "2020-12-31");
+    let dated = claim("W1001", 8);
+    desk.said(&format!("claim submit {dated} --line 73721=1850,1,2020-12-30 --as m7"));
+    desk.said(&format!("claim correct {dated} 9 --line 73721=1800 --as m7"));
+    assert_eq!(doubted(&claim("W1001", 9)), "2020-12-30");
 
     let undated =
         |name| file(name, &[&scan(name, 1, "", 1850).replace("~DTP*472*D8*20270104", "")]);
     let made = |name, day: &str| {
         undated(name).replace(&format!("{name}*20270106"), &format!("{name}*{day}"))
     };
-    assert_eq!(ruled(&desk, &desk.bill("x12", made("X", "20201231"))), ["1200"]);
+    assert_eq!(doubted(&desk.bill("x12", made("X", "20201231"))), "2020-12-31");
     assert!(desk.submit("x12", made("Y", "12312020"))[0]["reason"].to_string().contains("BHT04"));
 
     // The first plan had ruled on it before the renewal.
@@ -349,10 +365,17 @@ fn an_undated_line_is_no_later_than_its_document_in_either_format() {
         .map(|(code, value)| json!({ "category": { "coding": [{ "code": code }] }, "amount": { "value": value } }));
     secondary["contained"] = json!([{ "resourceType": "ClaimResponse", "id": "1", "created": "2020-12-20", "total": total }]);
     secondary["insurance"] = json!([{ "claimResponse": { "reference": "#1" } }, { "focal": true }]);
-    assert_eq!(fhir(secondary), ["1200"]);
+    assert_eq!(fhir(secondary), "2020-12-20");
+
+    // Only the fee differs, and then only the enrolment.
+    agree(&desk, "73721=700 --from 2021-03-01 --until 2021-03-31");
+    assert_eq!(fhir(created("F", "2021-03-05")), "2021-03-05");
+    desk.said("claim enrol r0 W1001 --from 2021-04-01 --until 2021-04-30");
+    assert_eq!(fhir(created("E", "2021-04-05")), "2021-04-05");
 
     desk.said("claim enrol r0 W1001 --lapsed --until 2021-06-30");
-    assert_eq!(fhir(created("D", "2021-06-30")), ["450"]);
+    let refusal = json!(desk.submit("x12", made("D", "20210630"))).to_string();
+    assert!(refusal.contains("lapsed"), "{refusal}");
 }
 
 #[test]

@@ -538,3 +538,27 @@ fn what_a_plan_has_not_covered_of_the_whole_claim_is_not_paid_on_another_line() 
         assert_eq!(desk.latest(&claim)["doubts"] != json!([]), is_in_doubt, "{number}");
     }
 }
+
+#[test]
+fn a_share_with_no_line_and_no_reason_is_a_doubt_beside_a_line_that_is_not_covered() {
+    let desk = Desk::open();
+    let x12 = |batch: &str, share: &str, code: &str| {
+        let claim = format!(
+            "CLM*{batch}*2000***11:B:1*Y*A*Y*Y~SBR*P*18*******CI~{share}~\
+             LX*1~SV1*HC:73721*1850*UN*1***1~LX*2~SV1*HC:{code}*150*UN*1***1"
+        );
+        desk.bill("x12", file(batch, &[&claim]).replace("SBR*P*18*G", "SBR*S*18*G"))
+    };
+    let total = adjudication(&[("benefit", 800), ("CO", 850), ("memberliability", 350)]);
+    for (claim, deny, is_in_doubt) in [
+        (x12("B1", "AMT*D*800~AMT*EAF*350", "A9270"), "", true),
+        (x12("B2", "AMT*D*800~AMT*EAF*350", "00142"), "", false),
+        (x12("B3", "CAS*CO*45*850~CAS*PR*1*350~AMT*D*800", "A9270"), "", false),
+        (desk.bill("fhir", after("F", json!({ "total": total }))), " --deny 2=CO-96", true),
+    ] {
+        let said = desk.said(&format!("claim adjudicate {claim}{deny}"));
+        assert!(said.contains("insurer owes $350.00, patient $0.00"), "{said}");
+        assert_eq!(said.contains("in doubt: $150.00 counts as left"), is_in_doubt, "{said}");
+        assert_eq!(desk.latest(&claim)["doubts"] != json!([]), is_in_doubt);
+    }
+}
