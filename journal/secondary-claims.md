@@ -357,3 +357,34 @@ and the doubt is still asserted where the rooms leave the days out.
 
 **Still by default.** A share of the whole claim with no reason at all, as from a lone `AMT*EAF`, goes where it can be paid, as a deductible does. `created` is only the latest day that the
 care can have had. A typed correction with no dates is of its claim's first submission, even if that claim had dates.
+
+## The ninth pass: an independent check of the eighth
+
+It used a `dev` cluster and the manual, and read the code only afterwards. It then made the mends itself, so no one else has reviewed them. Its amounts are model-labelled.
+
+**Random chains.** A calculation of its own priced 132 chains of up to three plans, over three offers and three enrolments each, with units and denials. They had 584 rulings, 301 corrections
+and 66 voids: 130 rulings on typed claims, 125 on HTTP's, 226 on 837s and 103 on FHIR Claims. No amount differed. All 951 claims in the 835s balanced, and the 120 chains that were
+not refused closed at 0. Eleven were refused for giving two insurers one FHIR identifier. One was refused for a plan that left nothing but a `CO-26`.
+
+**Chosen cases.** Of 34 submissions, these were wrong or silent:
+
+| case | right | came out | now |
+|---|---|---|---|
+| an undated 837 or Claim made in 2014, under a plan for this year | $1,200 | denied | $1,200, with a doubt |
+| the same, after a fee is cut today | $900 | $1,200 | $900, with a doubt |
+| the same, after a renewal with a deductible of $1,000 | $200 | $1,200 | $200, with a doubt |
+| the same, after the plan has ended | nothing | $1,200 | denied with a doubt, or refused if it has lapsed |
+| an undated correction of a claim dated before a renewal | $200, by the rule for undated lines | $200 in place of $1,200, in silence | $200, with a doubt |
+| a lone `AMT*EAF`, `memberliability` or bare `PR` of $500, beside a $500 line that has no fee | unknown | $500, in silence | $500, with a doubt |
+
+The first four came from the eighth pass's rule for undated lines, which is withdrawn: such a line is of the day of submission.
+
+| option | outcome |
+|---|---|
+| Let an undated correction inherit its claim's days | Not built. Its lines need not match the old ones, and the rule for undated lines would have an exception |
+| Show the doubt about a day only where the terms differ | Built for `adjudicate` and runs. A hospital cannot read the enrolments, so `claim show` and the ClaimResponse always name the day |
+| Pay nothing of a share that has no reason | Not built. It is usually a deductible, which would be underpaid beside every unpriced line |
+
+**The eighth pass's changes to tests.** The models in `lives.rs` and `office.rs` still compare every amount exactly. `office.rs` now takes the patient's from the product's own reductions, but
+`lives.rs` and `owed.rs` work it out for themselves. `mirror/mod.rs` only drops a new column, to make a mirror of format 2. The unreadable-time test keeps its assertions, and its old input's
+refusal is asserted. The tests of `SV207` and of Python were weaker: their dates had been moved to fit the wrong rule. Both have their old inputs again.
