@@ -495,6 +495,12 @@ fn a_bundle_is_paid_what_is_left_of_it_and_one_in_doubt_stops_no_other() {
     );
 }
 
+/// An undated file that is older than today always has a doubt about its day.
+fn doubts_more_than_its_day(desk: &Desk, claim: &str) -> bool {
+    let is_of_day = |it: &Value| it.as_str().unwrap().starts_with("an undated line is priced");
+    !desk.latest(claim)["doubts"].as_array().unwrap().iter().all(is_of_day)
+}
+
 /// The first plan gives only sums: a coinsurance of $200, and one line that it does not cover.
 #[test]
 fn what_a_plan_has_not_covered_of_the_whole_claim_is_not_paid_on_another_line() {
@@ -535,7 +541,7 @@ fn what_a_plan_has_not_covered_of_the_whole_claim_is_not_paid_on_another_line() 
             "{number}: {said}"
         );
         assert_eq!(said.contains("no plan covers"), is_in_doubt, "{number}: {said}");
-        assert_eq!(desk.latest(&claim)["doubts"] != json!([]), is_in_doubt, "{number}");
+        assert_eq!(doubts_more_than_its_day(&desk, &claim), is_in_doubt, "{number}");
     }
 }
 
@@ -559,6 +565,6 @@ fn a_share_with_no_line_and_no_reason_is_a_doubt_beside_a_line_that_is_not_cover
         let said = desk.said(&format!("claim adjudicate {claim}{deny}"));
         assert!(said.contains("insurer owes $350.00, patient $0.00"), "{said}");
         assert_eq!(said.contains("in doubt: $150.00 counts as left"), is_in_doubt, "{said}");
-        assert_eq!(desk.latest(&claim)["doubts"] != json!([]), is_in_doubt);
+        assert_eq!(doubts_more_than_its_day(&desk, &claim), is_in_doubt);
     }
 }
