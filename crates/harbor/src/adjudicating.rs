@@ -10,7 +10,7 @@ use ledgerline_client::{Key, Transaction};
 use crate::amending::reverse_from;
 use crate::contracts::Offered;
 use crate::days::MIDNIGHT;
-use crate::document::{Shown, other_days};
+use crate::document::{Shown, doubt_of_day, other_days};
 use crate::operations::{expect, require};
 use crate::plan::{Plan, Uncovered};
 use crate::story::{opened_claim, opened_lineage};
@@ -72,7 +72,11 @@ impl Case<'_> {
         let is_kept_too_long =
             |(_, last): (Day, Day)| claim.in_force.is_some() && today.iter().all(|day| last > *day);
         !claim.days.is_some_and(is_kept_too_long)
-            && self.shown.days.iter().all(|days| days.map_or_else(is_of_today, is_stated))
+            && self
+                .shown
+                .offered_days(claim)
+                .iter()
+                .all(|days| days.map_or_else(is_of_today, is_stated))
     }
 
     /// The first of its [`other_days`] on which an undated line would have another enrolment or fee.
@@ -184,11 +188,11 @@ impl Operation for Adjudicate {
 }
 
 impl Adjudicate {
-    /// Also gives any day that an undated line may be of, and that would have priced it otherwise.
+    /// Also gives the doubts that take more than the claim and the response to find.
     pub(crate) async fn respond(
         &self,
         transaction: &Transaction,
-    ) -> Result<(Claim, Response, Option<Day>), Error> {
+    ) -> Result<(Claim, Response, Vec<String>), Error> {
         let id = &self.claim.stored(transaction.vault()).await?;
         let coverage = id.coverage();
         let ((mut lineage, offer), status, mut plan) = try_join!(
@@ -206,8 +210,9 @@ impl Adjudicate {
         // To deny a claim takes no belief in its document.
         let is_denied = (1..=claim.lines.len()).all(|line| self.denial_of(line).is_some());
         let shown = if is_denied { Shown::or_bare(claim) } else { Shown::checked(&lineage)? };
+        let mut doubts = Vec::new();
         if !is_denied {
-            shown.check_patient(transaction.vault(), claim, id).await?;
+            doubts.extend(shown.doubt_of_patient(transaction.vault(), claim, id).await?);
         }
         let mut case =
             Case { lineage: &lineage, shown, offer, billed: lineage[lineage.len() - 1].at };
@@ -263,7 +268,8 @@ impl Adjudicate {
             Status { stage, note: self.note.clone() }.to_value(),
         )
         .await?;
-        Ok((lineage.swap_remove(0).record, response, other_day))
+        doubts.extend(other_day.map(doubt_of_day));
+        Ok((lineage.swap_remove(0).record, response, doubts))
     }
 }
 

@@ -59,11 +59,6 @@ impl Day {
         Day::of(self.start() + DAY).max(Day(self.0.saturating_add(1)))
     }
 
-    /// The last of so many `thousandths` of days from this one on.
-    pub(crate) fn lasting(self, thousandths: u32) -> Day {
-        Day::of(self.start() + DAY * (thousandths.saturating_sub(1) / 1_000))
-    }
-
     fn previous(self) -> Day {
         let before = Day(self.0.saturating_sub(1));
         if self.start() > SystemTime::UNIX_EPOCH { Day::of(self.start() - DAY) } else { before }

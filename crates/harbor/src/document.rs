@@ -2,15 +2,15 @@
 //!
 //! A hospital can write a claim without our mapping. So a document that passes for an 837 or a FHIR
 //! Claim must be one that the mapping accepts, and must show what the claim bills. Any other is not read.
+//! But an earlier release may have stored it, so what only a later mapping refuses is no more than a doubt here.
 
 use std::collections::BTreeSet;
 
 use ledgerline_client::Vault;
 use ledgerline_client::secrecy::Locked;
-use ledgerline_x12::{Remainder, Service, is_room};
+use ledgerline_x12::{Charge, Extent, Findings, Remainder, Room};
 
 use crate::delivery::Mark;
-use crate::stay::{Stay, Timing, names_a_room};
 use crate::{Cents, Claim, ClaimId, Dated, Day, Error, Line, Response, fhir, x12};
 
 /// What a claim and its document say together.
@@ -21,6 +21,8 @@ pub(crate) struct Shown {
     pub remainder: Option<Remainder>,
     /// The first and the last day that either gives each line.
     pub days: Vec<Option<(Day, Day)>>,
+    /// The kind of room that each line bills, if any.
+    pub rooms: Vec<Option<Room>>,
     /// The first day on which the document shows that the care had been billed or ruled on.
     written: Option<Day>,
     /// What the hospital itself says is not covered of each line.
@@ -44,6 +46,7 @@ impl Shown {
             place: None,
             remainder: None,
             days,
+            rooms: vec![None; lines.len()],
             written: None,
             not_covered,
             uncovered_units: vec![0; lines.len()],
@@ -56,36 +59,56 @@ impl Shown {
     pub fn read(claim: &Claim) -> Result<Shown, Error> {
         claim.require_opened()?;
         let mut shown = Shown::bare(&claim.lines);
-        if fhir::passes_for_claim(&claim.document) {
+        let procedures = Line::procedures(&claim.lines);
+        let findings = if fhir::passes_for_claim(&claim.document) {
             let resource = fhir::shown_by(claim).map_err(Error::Document)?;
-            shown.widen(&claim.lines, resource.timings(), resource.stay());
-            shown.flaw = shown.flaw.or(resource.flaw());
+            let findings = resource.findings(procedures);
             shown.has_bad_day |= resource.check_days().is_err();
-            (shown.written, shown.doubts) = (resource.written, resource.findings.doubts);
+            shown.written = resource.written;
             (shown.place, shown.remainder) = (Some(resource.place), resource.remainder);
+            findings
         } else if x12::passes_for_claim(&claim.document) {
             let sent = x12::shown_by(claim).map_err(|why| Error::Document(why.into()))?;
-            let timing = |service: &Service| Timing {
-                days: [&service.date, &service.last_date].map(|day| day.as_ref()?.parse().ok()),
-                is_in_days: service.measure == "DA",
-                is_room: service.revenue_code.as_deref().is_some_and(is_room),
-            };
-            let stay =
-                [0, 1].map(|end| sent.services.first()?.statement.as_ref()?[end].parse().ok());
-            shown.widen(&claim.lines, sent.services.iter().map(timing), stay);
+            let findings = sent.findings(procedures);
             let ruled_on = sent.ruled_on.as_ref().and_then(|day| day.parse().ok());
             shown.written = Mark::day_of_set(claim).into_iter().chain(ruled_on).min();
             shown.not_covered = sent.services.iter().map(|it| it.not_covered).collect();
             shown.uncovered_units =
                 sent.services.iter().map(|it| it.uncovered_thousandths).collect();
-            (shown.place, shown.flaw) =
-                (Some(x12::place(&sent)), shown.flaw.or(sent.findings.flaw));
-            shown.doubts = sent.findings.doubts;
+            shown.place = Some(x12::place(&sent));
             shown.remainder = sent.earlier.map(|earlier| earlier.remainder);
-        } else if claim.lines.iter().any(|line| names_a_room(&line.procedure)) {
-            shown.widen(&claim.lines, claim.lines.iter().map(Timing::of), [None; 2]);
+            findings
+        } else if claim.lines.iter().any(|line| Room::named(&line.procedure).is_some()) {
+            let extent =
+                Extent { lines: claim.lines.iter().map(charge).collect(), ..Extent::default() };
+            let Findings { days, rooms, .. } = Findings::new(&[], None, extent, procedures);
+            Findings { days, rooms, ..Findings::default() }
+        } else {
+            return Ok(shown);
+        };
+        shown.add(findings);
+        if shown.offered_days(claim) != shown.days {
+            let doubt = "its rooms reach beyond the days that it states, where another offer may price them";
+            shown.doubts.push(doubt.into());
         }
         Ok(shown)
+    }
+
+    /// Its lines' days, as far as the `claim` must have stated them to get its offer. An earlier release may have
+    /// counted fewer for a stay.
+    pub fn offered_days(&self, claim: &Claim) -> Vec<Option<(Day, Day)>> {
+        let has_rooms = self.rooms.iter().any(Option::is_some);
+        let Some((from, until)) = claim.days.filter(|_| has_rooms) else {
+            return self.days.clone();
+        };
+        let within = |(days, line): (&Option<(Day, Day)>, &Line)| {
+            let date = line.date.as_ref().and_then(|it| it.parse().ok());
+            days.map(|(first, last)| match date.is_some_and(|it| (from..=until).contains(&it)) {
+                true => (first.clamp(from, until), last.clamp(from, until)),
+                false => (first, last),
+            })
+        };
+        self.days.iter().zip(&claim.lines).map(within).collect()
     }
 
     /// What the contract has `allowed` of the `line` at this `place`, without what the hospital says is not covered.
@@ -102,23 +125,19 @@ impl Shown {
         Shown::read(claim).unwrap_or_else(|_| Shown::bare(&claim.lines))
     }
 
-    /// Adds the days that a document gives each line to its own.
-    fn widen(
-        &mut self,
-        lines: &[Line],
-        timings: impl Iterator<Item = Timing>,
-        stay: [Option<Day>; 2],
-    ) {
-        let services = Vec::from_iter(timings.zip(lines.iter().map(|line| line.units)));
-        let stay = Stay::new(stay, &services);
-        for (days, service) in self.days.iter_mut().zip(&services) {
+    /// Adds the days that a document gives each line to its own, and what is amiss with it.
+    fn add(&mut self, found: Findings) {
+        let day = |text: &String| text.parse().unwrap_or(Day::FIRST);
+        for ((own, given), days) in self.days.iter_mut().zip(&found.dates).zip(&found.days) {
             // A date that only repeats the document's means what that does.
-            days.take_if(|(day, _)| Some(*day) == service.0.days[0]);
-            for day in stay.days_of(service) {
-                let (first, last) = days.unwrap_or((day, day));
-                *days = Some((first.min(day), last.max(day)));
+            own.take_if(|(date, _)| Some(*date) == given.as_ref().map(day));
+            for day in days.iter().flatten().map(day) {
+                let (first, last) = own.unwrap_or((day, day));
+                *own = Some((first.min(day), last.max(day)));
             }
         }
+        self.flaw = self.flaw.take().or(found.flaw);
+        (self.rooms, self.doubts) = (found.rooms, found.doubts);
     }
 
     /// Checks that the earlier plans' rulings are for the patient of the claim with this `id`.
@@ -131,6 +150,22 @@ impl Shown {
         match self.remainder {
             Some(_) => fhir::check_patient(&claim.document, &id.clone().revealed(vault).await?),
             None => Ok(()),
+        }
+    }
+
+    /// The same of a stored claim. The first release's mapping wrote a mark and no place, and left a response with its
+    /// own plan's name for the patient. Only the hospital knows who that is, so this gives a doubt.
+    pub async fn doubt_of_patient(
+        &self,
+        vault: Vault<'_>,
+        claim: &Claim,
+        id: &ClaimId,
+    ) -> Result<Option<String>, Error> {
+        match self.check_patient(vault, claim, id).await {
+            Err(Error::Document(_)) if claim.place.is_none() && claim.mark.is_some() => {
+                Ok(Some("an earlier plan's response has another name for its patient, who is taken to be this claim's".into()))
+            }
+            checked => checked.map(|()| None),
         }
     }
 
@@ -169,6 +204,12 @@ impl Shown {
         };
         Err(Error::Document(why.into()))
     }
+}
+
+/// Of a line that has no document.
+fn charge(line: &Line) -> Charge<'_> {
+    let (units, days) = (line.units.thousandths(), [line.date.as_deref(); 2]);
+    Charge { room: None, units, payable_units: units, is_in_days: false, days }
 }
 
 /// The days, besides that of its first submission, to which a claim's versions point for an undated line of the newest:

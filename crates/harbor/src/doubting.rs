@@ -3,7 +3,6 @@
 use borsh::BorshSerialize;
 use ledgerline_client::{Key, Transaction};
 
-use crate::document::doubt_of_day;
 use crate::{Adjudicate, Error, Operation, Owed};
 
 /// The same request as its [`Adjudicate`], which also gives the claim's [doubts](crate::Claim::doubts).
@@ -20,9 +19,9 @@ impl Operation for WithDoubts {
     }
 
     async fn run(&self, transaction: &Transaction) -> Result<Self::Output, Error> {
-        let (claim, response, other_day) = self.0.respond(transaction).await?;
+        let (claim, response, others) = self.0.respond(transaction).await?;
         let mut doubts = claim.doubts_after(&response);
-        doubts.extend(other_day.map(doubt_of_day));
+        doubts.extend(others);
         Ok((claim.owed(&response), doubts))
     }
 }

@@ -3,23 +3,28 @@
 //! Each item of a Claim becomes a line, and the resource becomes the claim's document.
 
 mod adjudication;
+mod admission;
 mod bill;
 mod bundle;
 mod case;
 mod file;
 mod inventory;
 mod other_plans;
+mod parties;
+mod procedure;
+mod purpose;
 mod resource;
 mod response;
 mod served;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use bill::check_patient;
-pub use bill::{Flaw, is_claim, patient_named};
+pub use bill::{Flaw, is_claim};
 pub(crate) use bill::{id_of, is_copy, is_correction, is_same, without_system};
 pub use case::{Action, Settle};
 pub use file::{File, Receive, Rejected, read, read_all};
+pub(crate) use parties::check_patient;
+pub use parties::patient_named;
 #[cfg(test)]
 pub(crate) use resource::Resource;
 pub(crate) use resource::{passes_for_claim, shown_by, shows_other_plan};

@@ -35,7 +35,6 @@ mod pseudonyms;
 mod records;
 pub mod run;
 mod sealed;
-mod stay;
 mod story;
 mod submitting;
 mod tables;

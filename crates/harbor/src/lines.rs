@@ -61,6 +61,10 @@ impl Line {
         self.modifiers.iter().fold(self.procedure.clone(), |text, next| text + ":" + next)
     }
 
+    pub(crate) fn procedures(lines: &[Line]) -> impl Iterator<Item = &str> {
+        lines.iter().map(|line| line.procedure.as_str())
+    }
+
     fn flaw(&self) -> Option<&'static str> {
         if !is_code(&self.procedure) {
             Some("a procedure of 1 to 16 letters, digits, dots and dashes")

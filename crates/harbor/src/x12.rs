@@ -124,7 +124,8 @@ fn bill(claim: &Claim, entry: Entry, directory: &Directory) -> Result<Bill, Unma
     let (reference, document) = (Some(account.to_owned()), claim.text.clone().into_bytes());
     let submit = Submit { reference, document, ..Submit::new(id, lines) };
     let edition = entry.edition(&entry.arrival, &purpose);
-    let Findings { doubts, flaw: refusal } = claim.findings.clone();
+    let Findings { doubts, refusal, .. } = claim.findings(Line::procedures(&submit.lines));
+    let refusal = refusal.or_else(|| objection(claim, &submit.claim, directory));
     Ok(Bill {
         submit,
         purpose,
@@ -137,6 +138,26 @@ fn bill(claim: &Claim, entry: Entry, directory: &Directory) -> Result<Bill, Unma
         doubts,
         copy_of: None,
     })
+}
+
+/// What else a claim names as its payee, its patient or its plan, that the `directory` does not take for those of `id`.
+fn objection(claim: &Claim, id: &ClaimId, directory: &Directory) -> Option<String> {
+    let is = |key: &String, member: &String| directory.members.get(key) == Some(member);
+    if let Some(other) = claim.payees.iter().find(|it| !is(it, &id.provider)) {
+        let why = "only the billing provider can be paid, and the directory's members";
+        return Some(format!("NM1*87: {why} do not list `{other}` as that"));
+    }
+    if claim.earlier.iter().flat_map(|it| &it.namesakes).any(|it| is(it, &id.payer)) {
+        return Some("an earlier plan has the billed one's insurer, member id and group".into());
+    }
+    let own = &claim.dependant.as_ref()?.id;
+    let is_patient = match directory.patient_at(&id.payer, own).or(directory.patients.get(own)) {
+        _ if own.is_empty() || *own == claim.subscriber.id => true,
+        Some(listed) => (&listed.region, &listed.id) == (&id.region, &id.patient),
+        None => *own == id.patient,
+    };
+    let why = "the patient has a member id, so the directory's patients must list";
+    (!is_patient).then(|| format!("NM1*QC: {why} `{}|{own}`", id.payer))
 }
 
 /// The place of the plan that is billed. The first is 1.
@@ -193,7 +214,7 @@ fn patient(
     }
 }
 
-/// A dependant has no id in an 837, and twins share a birthday, so it takes the first name too.
+/// A dependant seldom has an id in an 837, and twins share a birthday, so it takes the first name too.
 /// Each must be listed, so that no name becomes part of a key.
 fn dependant_of(
     id: &str,
@@ -203,7 +224,8 @@ fn dependant_of(
 ) -> Result<Patient, Unmapped> {
     let (born, name) = (dependant.born.as_deref(), dependant.first_name.to_uppercase());
     let key = format!("{id}|{}|{name}", born.unwrap_or_default());
-    let listed = directory.patient_at(payer, &key).or(directory.patients.get(&key));
+    let own = directory.patient_at(payer, &dependant.id).filter(|_| dependant.id != id);
+    let listed = own.or(directory.patient_at(payer, &key)).or(directory.patients.get(&key));
     listed.cloned().ok_or(unlisted(dependant, "patients", &key))
 }
 

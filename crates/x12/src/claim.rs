@@ -10,10 +10,11 @@
 
 use crate::extent::{Extent, uncover_units};
 use crate::fault::{Code, Wrong};
+use crate::hierarchy::Above;
 use crate::other_plans::earlier;
 use crate::segment::TERMINATOR;
 use crate::values::{date, dollars, scaled};
-use crate::{EarlierPlans, Fault, Findings, Segment, inventory};
+use crate::{EarlierPlans, Fault, Findings, Remark, Segment, inventory};
 
 /// The most in a patient control number.
 pub const ACCOUNT_CHARACTERS: usize = 38;
@@ -99,15 +100,21 @@ pub struct Claim {
     pub facility: (String, String),
     /// `P` if this payer is the primary one, `S` if the secondary, and so on.
     pub responsibility: String,
+    /// The number of the policy's group: `SBR03`.
+    pub(crate) group: String,
     pub filing_indicator: String,
     /// `None` if it is to the patient's first plan, or is a void.
     pub earlier: Option<EarlierPlans>,
     /// The first day on which another plan ruled on it: `DTP*573`.
     pub ruled_on: Option<String>,
-    /// A void has none.
-    pub findings: Findings,
+    /// The days of the admission and of the discharge, as far as it shows them.
+    pub(crate) admission: [Option<String>; 2],
+    /// What else it says, for [`Claim::findings`].
+    pub(crate) remarks: Vec<Remark>,
     pub currency: Option<String>,
     pub provider: Party,
+    /// The ids that `NM1*87` gives for whoever is to be paid, but for the provider's own.
+    pub payees: Vec<String>,
     pub payer: Party,
     pub subscriber: Party,
     /// The patient, if that is not the subscriber.
@@ -141,51 +148,6 @@ pub struct Service {
     pub statement: Option<[String; 2]>,
     /// What the billing system calls the line.
     pub control_number: Option<String>,
-}
-
-/// The levels that a claim is under, each from its `HL` on.
-#[derive(Clone, Copy, Default)]
-struct Above<'a>([&'a [Segment]; 3]);
-
-const LEVELS: [&str; 3] = ["20", "22", "23"];
-
-impl<'a> Above<'a> {
-    fn enter(&mut self, level: &'a [Segment]) {
-        let Some(depth) = LEVELS.iter().position(|code| *code == level[0].element(3)) else {
-            return *self = Above::default();
-        };
-        self.0[depth..].fill(&[]);
-        self.0[depth] = level;
-    }
-
-    /// A level that names another parent than the one before it is under none, so that no claim goes
-    /// to the wrong subscriber.
-    fn linked(mut self) -> Above<'a> {
-        for depth in 1..LEVELS.len() {
-            if let ([parent, ..], [child, ..]) = (self.0[depth - 1], self.0[depth])
-                && parent.element(1) != child.element(2)
-            {
-                self.0[..depth].fill(&[]);
-            }
-        }
-        self
-    }
-}
-
-pub(crate) fn find_all(kind: Kind, body: &[Segment]) -> Vec<Found> {
-    let (mut above, mut found) = (Above::default(), Vec::new());
-    for run in body.chunk_by(|_, next| !["HL", "CLM"].contains(&next.id())) {
-        match run[0].id() {
-            "HL" => above.enter(run),
-            "CLM" => found.push(Found {
-                position: run[0].position,
-                account: run[0].element(1).to_owned(),
-                claim: Claim::new(kind, above.linked(), run),
-            }),
-            _ => {}
-        }
-    }
-    found
 }
 
 pub(crate) fn find<'a>(segments: &'a [Segment], id: &str, qualifier: &str) -> Option<&'a Segment> {
@@ -272,7 +234,7 @@ impl Party {
 }
 
 impl Claim {
-    fn new(kind: Kind, above: Above, run: &[Segment]) -> Result<Claim, Fault> {
+    pub(crate) fn new(kind: Kind, above: Above, run: &[Segment]) -> Result<Claim, Fault> {
         let (clm, Above([billing, insured, patient])) = (&run[0], above);
         let account = required(clm, 1, "the patient control number")?;
         if account.chars().count() > ACCOUNT_CHARACTERS {
@@ -290,8 +252,10 @@ impl Claim {
             account,
             frequency,
             original: find(own, "REF", "F8").map(|it| required(it, 2, "the number")).transpose()?,
+            admission: admission(own, &facility.1, statement.as_ref()),
             facility,
             responsibility: policy(1).into(),
+            group: policy(3).into(),
             filing_indicator: policy(9).into(),
             earlier: None,
             ruled_on: run
@@ -299,7 +263,8 @@ impl Claim {
                 .filter(|it| it.is("DTP", "573"))
                 .filter_map(|it| date(it.element(3)))
                 .min(),
-            findings: Findings::default(),
+            remarks: Vec::new(),
+            payees: Vec::new(),
             currency: find(billing, "CUR", "85").map(|it| it.element(2).into()),
             provider: Party::read(billing, "85", "billing provider", clm)?,
             subscriber: Party::read(insured, "IL", "subscriber", clm)?,
@@ -309,7 +274,7 @@ impl Claim {
             text,
         };
         if frequency != Frequency::Void {
-            check_payee(clm, billing)?;
+            claim.payees = payees(clm, billing, &claim.provider)?;
             let mut remarks = inventory::remarks(&claim, above.0, run)?;
             claim.earlier = earlier(&claim, run, &mut remarks)?;
             if let Some(EarlierPlans { remainder, .. }) = &mut claim.earlier {
@@ -317,14 +282,25 @@ impl Claim {
                     remainder.exclude(place, service.not_covered, service.cents);
                 }
             }
-            let remainder = claim.earlier.as_ref().map(|it| &it.remainder);
             uncover_units(&mut claim.services, &mut remarks);
-            claim.findings = Findings::new(&remarks, remainder, &Extent::of(&claim.services));
+            claim.remarks = remarks;
         }
         Ok(claim)
     }
 
-    /// Reads what [`Claim::text`] holds.
+    /// Its lines' days, and what is amiss with it, once its lines have been given these `procedures`. A void has neither.
+    pub fn findings<'a>(&self, procedures: impl IntoIterator<Item = &'a str>) -> Findings {
+        if self.frequency == Frequency::Void {
+            return Findings::default();
+        }
+        let admission = self.admission.each_ref().map(Option::as_deref);
+        let extent = Extent { admission, ..Extent::of(&self.services) };
+        let remainder = self.earlier.as_ref().map(|it| &it.remainder);
+        Findings::new(&self.remarks, remainder, extent, procedures)
+    }
+
+    /// Reads what [`Claim::text`] holds. Any release may have stored that, so this must never get stricter: a new check
+    /// is an [objection](crate::Effect::Objection).
     pub fn from_text(text: &str) -> Option<Claim> {
         let pieces = text.split_terminator(TERMINATOR).zip(1..);
         let segments: Vec<Segment> = pieces.map(|(text, at)| Segment::new(at, text)).collect();
@@ -355,15 +331,35 @@ fn text_of(Above(levels): Above, run: &[Segment]) -> Result<String, Fault> {
     Ok(text)
 }
 
-/// Only the billing provider has an account to be paid into.
-fn check_payee(clm: &Segment, billing: &[Segment]) -> Result<(), Fault> {
+/// Only the billing provider has an account to be paid into. Gives the other ids that must be its too.
+fn payees(clm: &Segment, billing: &[Segment], provider: &Party) -> Result<Vec<String>, Fault> {
     if let Some(plan) = find(billing, "NM1", "PE") {
         return Err(plan.wrong(1, Wrong::Value, "only the billing provider can be paid"));
     }
-    match clm.element(8) {
-        "N" => Err(clm.wrong(8, Wrong::Value, "the benefits must be assigned to the provider")),
-        _ => Ok(()),
+    if clm.element(8) == "N" {
+        return Err(clm.wrong(8, Wrong::Value, "the benefits must be assigned to the provider"));
     }
+    let own = loops(billing, "NM1").filter(|it| it[0].is("NM1", "87")).flatten();
+    let ids = own.map(|it| match it.id() {
+        "NM1" => it.element(9),
+        "REF" if it.element(1) == "EI" => it.element(2),
+        _ => "",
+    });
+    let is_other = |id: &&str| !["", &provider.id, &provider.tax_id].contains(id);
+    Ok(ids.filter(is_other).map(str::to_owned).collect())
+}
+
+/// A `statement` ends with the discharge if the patient's status says so, or else if that has an hour. But an interim
+/// bill or a late charge may be for only some of the stay.
+fn admission(own: &[Segment], code: &str, statement: Option<&[String; 2]>) -> [Option<String>; 2] {
+    let day = |qualifier| date(find(own, "DTP", qualifier)?.element(3).get(..8)?);
+    let status = own.iter().find(|it| it.id() == "CL1").map(|it| it.element(3).parse::<u8>());
+    let has_left = match status {
+        Some(Ok(status)) => !matches!(status, 0 | 9 | 30..=39),
+        _ => find(own, "DTP", "096").is_some(),
+    };
+    let end = statement.filter(|_| has_left && !["2", "3", "5"].contains(&code));
+    [day("435"), day("096").or(end.map(|[_, last]| last.clone()))]
 }
 
 fn frequency(clm: &Segment) -> Result<(Frequency, (String, String)), Fault> {
@@ -414,11 +410,6 @@ fn services(
     } else {
         Ok(services)
     }
-}
-
-/// Whether it is for room and board, whose units are days, whatever they are called.
-pub fn is_room(revenue_code: &str) -> bool {
-    matches!(revenue_code.parse(), Ok(100..=219u16))
 }
 
 impl Service {

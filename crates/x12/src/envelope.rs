@@ -6,10 +6,10 @@
 use std::iter::Peekable;
 use std::vec;
 
-use crate::claim::{self, Found, Kind};
+use crate::claim::{Found, Kind};
 use crate::fault::Code;
 use crate::values::date;
-use crate::{Fault, NotX12, Segment, segment};
+use crate::{Effect, Fault, NotX12, Remark, Segment, hierarchy, segment};
 
 #[derive(Debug)]
 pub struct Interchange {
@@ -41,9 +41,9 @@ pub struct Set {
 }
 
 impl Interchange {
-    /// Whether its sender has marked it as test data, which must move no money.
+    /// Whether its sender has marked it as test data, or as only for information. That must move no money.
     pub fn is_test(&self) -> bool {
-        self.header.element(15) == "T"
+        ["T", "I"].iter().any(|it| self.header.element(15).eq_ignore_ascii_case(it))
     }
 
     pub fn sets(&self) -> impl Iterator<Item = &Set> {
@@ -137,7 +137,7 @@ fn set(group: &Segment, header: Segment, segments: &mut Segments) -> Set {
     let version = [header.element(3), group.element(8)].into_iter().find(|it| !it.is_empty());
     let kind = Kind::of_version(version.unwrap_or_default()).filter(|_| header.element(1) == "837");
     let beginning = body.iter().find(|segment| segment.id() == "BHT");
-    let mut claims = claim::find_all(kind.unwrap_or(Kind::Professional), &body);
+    let mut claims = hierarchy::find_all(kind.unwrap_or(Kind::Professional), &body);
 
     let (count, fault) =
         (body.len() + 2, |at: &Segment, reason: &str| at.fault(Code::Other, reason));
@@ -165,14 +165,14 @@ fn set(group: &Segment, header: Segment, segments: &mut Segments) -> Set {
     let made = beginning.and_then(made);
     // A time that cannot be read would let an old replacement undo a newer one, and hide that an undated line is older.
     if made.is_none() && beginning.is_some_and(|it| !it.element(4).is_empty()) {
-        let why = "BHT04 and BHT05 order a claim's versions and are held against its undated lines, so they must be such as 20300131 and 0930";
+        let why = "order a claim's versions and are held against its undated lines, so they must be such as 20300131 and 0930";
         let sound = claims.iter_mut().flat_map(|found| &mut found.claim);
         let is_undated = |it: &crate::Claim| it.services.iter().any(|line| line.date.is_none());
         for claim in sound.filter(|it| match it.frequency {
             crate::Frequency::Original => is_undated(it),
             frequency => frequency == crate::Frequency::Replacement,
         }) {
-            claim.findings.flaw = Some(why.into());
+            claim.remarks.insert(0, Remark::new("BHT04 and BHT05", Effect::Refused(why)));
         }
     }
     let beginning = beginning.map(Segment::to_string).unwrap_or_default();

@@ -6,13 +6,14 @@
 use crate::claim::{loops, until};
 use crate::extent::of_span;
 use crate::fault::Code;
+use crate::hierarchy::{SELF, strays};
 use crate::other_plans::{is_of_a_ruling, is_place};
 use crate::remarks::Effect::*;
 use crate::remarks::{Table, listed};
 use crate::values::{date, scaled};
 use crate::{CONDITION_CODES, Claim, Fault, Frequency, Remark, Segment, VALUE_CODES};
 
-/// Parties, references, notes and clinical facts.
+/// References, notes and clinical facts. `hierarchy` holds the segments that name a party to their places.
 const ANYWHERE: Table = &[
     (Inert, "HL NM1 N2 N3 N4 REF PER PRV PAT DMG NTE K3 PWK CL1 OI MOA MIA"),
     (Inert, "CR1 CR2 CR3 CR5 CR6 CR7 CRC HSD MEA LIN CTP LQ FRM"),
@@ -107,11 +108,11 @@ pub(crate) fn remarks(
     remarks.extend(of_lines);
 
     for name in SINGLE.split(' ') {
-        let all = levels.into_iter().flatten().chain(own).filter(|it| it.is_named(name));
-        if all.clone().zip(all.skip(1)).any(|(one, next)| one.to_string() != next.to_string()) {
+        if differ(levels.into_iter().flatten().chain(own), name) {
             remarks.push(Remark::new(name, Refused("is given twice")));
         }
     }
+    remarks.extend(of_parties(claim, levels, run));
     if !is_place(&claim.responsibility) {
         remarks.push(Remark::new("SBR01", Refused("must be P, S, T, A to H, or U")));
     }
@@ -122,6 +123,35 @@ pub(crate) fn remarks(
         remarks.push(Remark::new("REF*F8 in a claim that replaces none", Doubt));
     }
     Ok(remarks)
+}
+
+/// Where a claim gives its patient, its payee or its stay in two ways.
+fn of_parties(claim: &Claim, levels: [&[Segment]; 3], run: &[Segment]) -> Vec<Remark> {
+    let ([_, insured, patient], own) = (levels, until(run, &["LX", "SBR"]));
+    let is_of_another = |it: &Segment| it.id() == "SBR" && !["", SELF].contains(&it.element(2));
+    let twice = [(patient, "DMG"), (own, "DTP*435"), (own, "DTP*096"), (own, "CL1")];
+    let twice = twice.map(|(all, name)| (differ(all.iter(), name), name, "is given twice"));
+    let all = [
+        (strays(run).next().is_some(), "the claim", "has a party whose HL is missing"),
+        (
+            claim.dependant.is_none() && insured.iter().any(is_of_another),
+            "SBR02",
+            "says that the patient is not the subscriber, so the patient needs a level (HL 23)",
+        ),
+        (
+            !["", "Y", "W"].iter().any(|it| run[0].element(8).eq_ignore_ascii_case(it)),
+            "CLM08",
+            "must be Y or W, since only the provider can be paid",
+        ),
+    ];
+    let found = all.into_iter().chain(twice).filter(|(is_so, ..)| *is_so);
+    found.map(|(_, name, why)| Remark::new(name, Objection(why))).collect()
+}
+
+/// Whether two of the `segments` with this `name` say different things.
+fn differ<'a>(segments: impl Iterator<Item = &'a Segment>, name: &str) -> bool {
+    let mut texts = segments.filter(|it| it.is_named(name)).map(Segment::to_string);
+    texts.next().is_some_and(|first| texts.any(|it| it != first))
 }
 
 fn of_loop(segments: &[Segment], table: Table) -> Result<Vec<Remark>, Fault> {

@@ -7,7 +7,7 @@
 //! |---|---|---|
 //! | `segment` | segments, by each interchange's own delimiters | the file, only if it is not X12 at all |
 //! | `envelope` | [`Interchange`]s of [`Group`]s of [`Set`]s | the set or the group whose envelope is wrong |
-//! | `claim` | a [`Claim`] or a [`Fault`] for each `CLM` | that claim |
+//! | `hierarchy`, `claim` | a [`Claim`] or a [`Fault`] for each `CLM` | that claim |
 //!
 //! It checks what bears on who is billed, for whom and for how much. `inventory` lists what else a claim may hold.
 
@@ -17,6 +17,7 @@ mod envelope;
 mod extent;
 mod fault;
 mod figures;
+mod hierarchy;
 mod inventory;
 mod other_plans;
 mod remainder;
@@ -24,13 +25,14 @@ mod remarks;
 mod remittance;
 mod ruling;
 mod segment;
+mod stay;
 mod values;
 mod writer;
 
 pub use acknowledgement::acknowledge;
-pub use claim::{ACCOUNT_CHARACTERS, Claim, Found, Frequency, Party, Postal, Service, is_room};
+pub use claim::{ACCOUNT_CHARACTERS, Claim, Found, Frequency, Party, Postal, Service};
 pub use envelope::{Group, Interchange, Set, read};
-pub use extent::{Charge, Extent, of_span};
+pub use extent::{Charge, Extent, Room, of_span};
 pub use fault::{Fault, NotX12};
 pub use figures::{Figures, Kind, PLACES, Report, bundles};
 pub use other_plans::EarlierPlans;

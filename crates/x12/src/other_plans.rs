@@ -29,6 +29,8 @@ const UNKNOWN: [&str; 2] = ["U", ""];
 pub struct EarlierPlans {
     /// The id of each one's payer, which is empty if it is not given.
     pub payers: Vec<String>,
+    /// Those of them under which the subscriber has the member id and the group of the billed plan.
+    pub namesakes: Vec<String>,
     pub remainder: Remainder,
 }
 
@@ -83,8 +85,18 @@ pub(crate) fn earlier(
         let why = "is given twice on a line that does not balance";
         remarks.push(Remark::new("an earlier plan's ruling", Effect::Refused(why)));
     }
+    let places = BTreeSet::from_iter(placed.iter().filter_map(|it| it.place()).chain([own]));
+    if places.len() <= placed.len() {
+        remarks.push(Remark::new("SBR01", Effect::Objection("gives two plans the same place")));
+    }
     let payers = earlier.iter().map(|plan| plan.payer.to_owned()).collect();
-    Ok((own > 0).then(|| EarlierPlans { payers, remainder: Remainder::after(&charges, &reports) }))
+    let alike = earlier.iter().filter(|plan| {
+        let member = find(plan.own, "NM1", "IL").map(|it| it.element(9));
+        member == Some(&claim.subscriber.id) && plan.own[0].element(3) == claim.group
+    });
+    let namesakes = alike.map(|plan| plan.payer.to_owned()).collect();
+    let remainder = (own > 0).then(|| Remainder::after(&charges, &reports));
+    Ok(remainder.map(|remainder| EarlierPlans { payers, namesakes, remainder }))
 }
 
 /// Rulings that are alike may be of equal parts of a line, but only a balance of their `sum` shows that.

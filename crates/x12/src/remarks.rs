@@ -3,10 +3,15 @@
 //! Each format has an inventory of what it may hold. Whatever is neither priced nor known to be inert there becomes a
 //! [`Remark`], so nothing is passed over in silence. A remark never changes an amount: it passes, is a doubt, or refuses
 //! the claim.
+//!
+//! An insurer reads each stored document again, and an earlier release may have accepted it. So the flaws, for which it
+//! prices nothing, are a closed list. Any new check is an [`Effect::Objection`].
 
 use std::collections::BTreeSet;
 
-use crate::{Extent, Remainder};
+use crate::extent::day;
+use crate::stay::Stay;
+use crate::{Charge, Extent, Remainder, Room};
 
 /// The most doubts that are told of one claim, and the most characters of a name that they quote.
 const DOUBTS: usize = 16;
@@ -20,7 +25,10 @@ pub enum Effect {
     Inert,
     /// Only a person can tell whether it changes them.
     Doubt,
+    /// It is a flaw: the claim is neither billed nor priced.
     Refused(&'static str),
+    /// The claim is not billed. In one that is already stored, it is a doubt.
+    Objection(&'static str),
     /// It gives the most that the earlier plans can have left.
     Owed,
     /// It gives what the hospital accepts in full, from the earlier plans and the patient together.
@@ -90,7 +98,7 @@ impl Codes {
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Remark {
     name: String,
     pub(crate) effect: Effect,
@@ -117,26 +125,58 @@ impl Remark {
     }
 }
 
-/// What is amiss with a claim that can be read.
+/// The days of a claim that can be read, and what is amiss with it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Findings {
+    /// The date that each line is given, and the first day and the last that it therefore has, as `2030-01-31`.
+    pub dates: Vec<Option<String>>,
+    pub days: Vec<Option<[String; 2]>>,
+    pub rooms: Vec<Option<Room>>,
     /// What a person should look at. None of it is counted as left.
     pub doubts: Vec<String>,
-    /// The one of those for which it is not to be billed.
+    /// The one of those for which it is not to be priced.
     pub flaw: Option<String>,
+    /// The one for which it is not to be billed: its flaw, or else an objection.
+    pub refusal: Option<String>,
 }
 
 impl Findings {
-    /// Holds `remarks` against what the earlier plans have left, and against the `extent` of the lines.
-    pub fn new(remarks: &[Remark], remainder: Option<&Remainder>, extent: &Extent) -> Findings {
+    /// Holds `remarks` against what the earlier plans have left, and against the `extent` of the lines, which are
+    /// priced as these `procedures`.
+    pub fn new<'a>(
+        remarks: &[Remark],
+        remainder: Option<&Remainder>,
+        mut extent: Extent,
+        procedures: impl IntoIterator<Item = &'a str>,
+    ) -> Findings {
+        let as_written = Findings::of(remarks, remainder, &extent);
+        for (line, procedure) in extent.lines.iter_mut().zip(procedures) {
+            line.room = line.room.or(Room::named(procedure));
+        }
+        if extent.lines.iter().map(|it| &it.room).eq(&as_written.rooms) {
+            return as_written;
+        }
+        // What only a directory's code for a room brings to light is an objection.
+        let found = Findings::of(remarks, remainder, &extent);
+        Findings { flaw: as_written.flaw.and(found.flaw), ..found }
+    }
+
+    fn of(remarks: &[Remark], remainder: Option<&Remainder>, extent: &Extent) -> Findings {
+        let stay = Stay::of(extent);
+        let days = stay.days();
+        let of_days = [extent.remarks(), stay.remarks(&days)].concat();
         let counts_covered = remarks.iter().any(|it| it.effect == Effect::CoveredDays);
         let (rooms, unpayable) = (extent.payable_days(), extent.unpayable_days());
         let are_left_out = |days: i64| unpayable >= days || (counts_covered && rooms > 0);
         let (left, paid) = remainder.map_or((0, 0), |it| (i64::from(it.cents()), it.paid));
-        let (mut doubts, mut flaw) = (BTreeSet::new(), None);
-        for Remark { name, effect, cents } in remarks.iter().chain(&extent.remarks()) {
+        let (mut doubts, mut objections, mut flaw) = (BTreeSet::new(), Vec::new(), None);
+        for Remark { name, effect, cents } in remarks.iter().chain(&of_days) {
             let why = match (*effect, remainder) {
                 (Effect::Refused(why), _) => why,
+                (Effect::Objection(why), _) => {
+                    objections.push(format!("{name} {why}"));
+                    continue;
+                }
                 (Effect::Owed, _) if left > *cents => LEAVES_LESS,
                 (Effect::Accepted, _) if left > (cents - paid).max(0) => LEAVES_LESS,
                 (Effect::PaidBefore, _) if *cents > paid => {
@@ -173,8 +213,19 @@ impl Findings {
             flaw.get_or_insert_with(|| format!("{name} {why}"));
         }
         let of_plans = remainder.into_iter().flat_map(|it| it.doubts.clone());
-        let doubts = of_plans.chain(flaw.clone()).chain(doubts.into_iter().take(DOUBTS)).collect();
-        Findings { doubts, flaw: flaw.or_else(|| remainder?.flaw.clone()) }
+        let objection = objections.first().cloned();
+        let grave = flaw.clone().map_or(objections, |flaw| vec![flaw]);
+        let doubts = of_plans.chain(grave.into_iter().chain(doubts).take(DOUBTS)).collect();
+        let flaw = flaw.or_else(|| remainder?.flaw.clone());
+        let date = |line: &Charge| Some(day(line.days[0].or(line.days[1]))?.to_string());
+        Findings {
+            dates: extent.lines.iter().map(date).collect(),
+            days: days.iter().map(|it| it.map(|days| days.map(|day| day.to_string()))).collect(),
+            rooms: extent.lines.iter().map(|it| it.room).collect(),
+            doubts,
+            refusal: flaw.clone().or(objection),
+            flaw,
+        }
     }
 }
 

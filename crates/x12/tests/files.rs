@@ -508,7 +508,7 @@ fn a_share_is_not_cut_down_because_its_plans_rate_is_above_the_charges() {
     assert_eq!(left("S", "SBR*P~", lines), Some((90, vec![40, 50])));
     for place in ["s", "2"] {
         assert!(
-            Claim::from_text(&claim_with(place, "", ["", ""])).unwrap().findings.flaw.is_some()
+            Claim::from_text(&claim_with(place, "", ["", ""])).unwrap().findings([]).flaw.is_some()
         );
     }
 }
@@ -734,8 +734,9 @@ fn a_line_may_be_priced_above_its_charge_if_the_claims_own_adjustments_make_it_b
 
 #[test]
 fn a_replacement_whose_time_cannot_be_read_is_refused() {
-    let flaw =
-        |file: &str, time| claims(file.replace("20270106*0930*CH", time)).remove(0).findings.flaw;
+    let flaw = |file: &str, time| {
+        claims(file.replace("20270106*0930*CH", time)).remove(0).findings([]).flaw
+    };
     for time in ["01062027*0930*CH", "270106*0930*CH", "20270106*930*CH"] {
         assert!(flaw(CORRECTIONS, time).unwrap().starts_with("BHT04 and BHT05"));
         assert_eq!(flaw(PROFESSIONAL, time), None);

@@ -19,9 +19,10 @@ fn text(is_secondary: bool, [above, claim, plan, line, ruling]: [&str; 5]) -> St
 }
 
 fn verdict(text: &str) -> String {
-    match Claim::from_text(text).map(|claim| claim.findings) {
+    match Claim::from_text(text).map(|claim| claim.findings([])) {
         None => "refused".into(),
         Some(Findings { flaw: Some(why), .. }) => format!("refused: {why}"),
+        Some(Findings { refusal: Some(why), .. }) => format!("objection: {why}"),
         Some(Findings { doubts, .. }) if doubts.is_empty() => "clean".into(),
         Some(Findings { doubts, .. }) => format!("doubt: {}", doubts.join("; ")),
     }

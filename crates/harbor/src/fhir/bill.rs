@@ -1,18 +1,21 @@
 //! The hospital's side: from a Claim resource to a [`Bill`].
 
-use ledgerline_x12::PLACES;
+use ledgerline_x12::{Findings, PLACES};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::admission::add_stay;
 use super::bundle::Entries;
 use super::file::{content_of, replaces_another};
-use super::resource::{Concept, Identifier, Item, Reference, Resource};
+use super::parties::{foreign_responses, is_another, member, name_of_patient, objection, patient};
+use super::procedure::procedure;
+use super::resource::{Identifier, Reference, Resource};
 use super::response::KEYS;
 use super::served::{claim_named, claim_resource, claim_summary, number_in, resource_id};
 use crate::bill::{Earlier, Purpose};
 use crate::delivery::Entry;
 use crate::notes::Name;
-use crate::{Bill, ClaimId, Directory, LINES, Line, Patient, Procedure, Submit, Version};
+use crate::{Bill, ClaimId, Directory, LINES, Line, Patient, Submit, Version};
 
 /// The systems of identifiers that need no directory: a name in the charter, and `REGION/PATIENT`.
 pub(super) const MEMBERS: &str = "urn:ledgerline:member";
@@ -20,18 +23,6 @@ pub(super) const PATIENTS: &str = "urn:ledgerline:patient";
 
 /// The most entries in a Bundle, since each reference is looked for among them all.
 pub(super) const ENTRIES: usize = 2_000;
-
-/// A code of one of these is a procedure as it stands.
-const STANDARD_SYSTEMS: [&str; 5] = [
-    "http://www.ama-assn.org/go/cpt",
-    "https://www.cms.gov/Medicare/Coding/HCPCSReleaseCodeSets",
-    "http://www.cms.gov/Medicare/Coding/HCPCSReleaseCodeSets",
-    "https://www.nubc.org/CodeSystem/RevenueCodes",
-    "http://www.ada.org/cdt",
-];
-
-/// The ends of the systems by which FHIR says that there is no code.
-const NO_CODE: [&str; 2] = ["/data-absent-reason", "/v3-NullFlavor"];
 
 /// What is wrong with a resource. Only [`Flaw::Json`] can quote a patient's data.
 #[derive(Debug, thiserror::Error)]
@@ -66,6 +57,12 @@ pub enum Flaw {
     Contained(&'static str),
     #[error("the productOrService of item {0} is not in the directory")]
     UnlistedCode(u16),
+    #[error(
+        "the revenue code of item {0} is not of the NUBC's system, and is not in the directory"
+    )]
+    UnlistedRevenue(u16),
+    #[error("item {0} has codes for two procedures, unless the directory lists both as one")]
+    TwoCodes(u16),
     #[error("item {0} needs a quantity above 0, with at most three decimal places")]
     Quantity(u16),
     #[error("item {0} must be counted exactly, and in units or days, since a fee is for a unit")]
@@ -170,11 +167,15 @@ pub(super) fn map(
         return Err(Flaw::Currency(other.to_owned()));
     }
 
-    let provider = look_up(|name| member_named(name, directory), "provider", &resource.provider)?;
-    let payer = look_up(|name| member_named(name, directory), "insurer", &resource.insurer)?;
+    let provider = member("provider", &resource.provider, directory)?;
+    let payer = member("insurer", &resource.insurer, directory)?;
     let Patient { region, id: patient } = patient(&resource.patient, &payer, directory)?;
-    let line = |item: &Item| item.line(procedure(directory, item)?, &resource);
-    let lines: Vec<Line> = resource.item.iter().map(line).collect::<Result<_, _>>()?;
+    let (mut lines, mut of_codes) = (Vec::new(), None);
+    for item in &resource.item {
+        let (procedure, objection) = procedure(directory, item)?;
+        lines.push(item.line(procedure, &resource)?);
+        of_codes = of_codes.or(objection);
+    }
 
     let reference = resource.name().ok_or(Flaw::Nameless)?;
     let name = Name::of(&reference);
@@ -195,14 +196,22 @@ pub(super) fn map(
         contained.filter(|it| it["id"] == id).for_each(|it| it["patient"] = own.clone());
         document = said.to_string();
     }
-    let refusal = refusal.or(is_anothers.then_some(Flaw::OtherPatient));
-    let refusal = refusal.map(|flaw| flaw.to_string()).or_else(|| resource.flaw());
+    let mut findings = resource.findings(Line::procedures(&lines));
+    // Nor has it the Bundle, whose Encounter may tell which days the rooms have.
+    if findings.rooms.iter().any(Option::is_some) && add_stay(&mut said, sent, entries) {
+        document = said.to_string();
+        findings = Resource::read(document.as_bytes())?.0.findings(Line::procedures(&lines));
+    }
+    let Findings { doubts, refusal: found, .. } = findings;
+    let refusal = refusal.or(is_anothers.then_some(Flaw::OtherPatient)).or(of_codes);
+    let refusal = refusal.map(|flaw| flaw.to_string()).or(found);
+    let refusal = refusal
+        .or_else(|| objection(sent, entries, &resource, &claim, directory).map(String::from));
     let refusal = refusal.or_else(|| {
         let is_undated = !resource.is_cancelled() && lines.iter().any(|it| it.date.is_none());
         let kind = is_undated.then(|| entries.dating(sent))??;
         Some(format!("its {kind} dates the care, so each line needs its day of service"))
     });
-    let doubts = resource.findings.doubts;
     let (reference, document) = (Some(reference), document.into_bytes());
     let submit = Submit { reference, document, ..Submit::new(claim, lines) };
     Ok(Bill {
@@ -265,105 +274,6 @@ fn copy_of(resource: &Resource, like: &ClaimId) -> Option<ClaimId> {
     names.filter_map(|name| served_as(&name, like)).next()
 }
 
-/// What is listed for this insurer in particular counts before what is listed for any.
-fn patient(reference: &Reference, payer: &str, directory: &Directory) -> Result<Patient, Flaw> {
-    match look_up(|name| directory.patient_at(payer, name).cloned(), "patient", reference) {
-        Err(Flaw::Unlisted(_)) => {
-            look_up(|name| patient_named(name, payer, directory), "patient", reference)
-        }
-        found => found,
-    }
-}
-
-fn name_of_patient(claim: &ClaimId) -> String {
-    format!("{}/{}", claim.region, claim.patient)
-}
-
-/// The ids of the responses that are for another patient than the `claim`, as far as names alone tell. One that does
-/// not give the ledger's name for its patient is for the patient of its Claim.
-fn foreign_responses<'a>(resource: &'a Resource, claim: &ClaimId) -> Vec<&'a str> {
-    let (own, unlisted) = (name_of_patient(claim), Directory::default());
-    let is_own =
-        |it: &Reference| it.names().filter_map(|it| Some(value_in(PATIENTS, &it)? == own)).max();
-    let foreign = resource.responses.iter().filter(|response| {
-        let patient = response.patient.as_ref().unwrap_or(&resource.patient);
-        let is_unlike = is_another(patient, &resource.patient, &unlisted);
-        is_own(patient).or(is_unlike.then_some(false)).or(is_own(&resource.patient)) == Some(false)
-    });
-    foreign.map(|response| response.id.as_str()).collect()
-}
-
-/// The hospital and the insurer both make this check, whichever way the document has come.
-pub(crate) fn check_patient(document: &[u8], claim: &ClaimId) -> Result<(), crate::Error> {
-    match Resource::parse(document) {
-        Ok(it) if !foreign_responses(&it, claim).is_empty() => {
-            Err(crate::Error::Document(Flaw::OtherPatient.to_string()))
-        }
-        _ => Ok(()),
-    }
-}
-
-/// Whether two references are known to be to different patients. Each insurer may have its own name for one, so
-/// only names of the same kind, or that the directory lists, can tell.
-fn is_another(one: &Reference, other: &Reference, directory: &Directory) -> bool {
-    // A literal reference has no system, and may be on any server and of any version.
-    let names = |it: &Reference| {
-        let literal =
-            it.reference.as_deref().and_then(|it| it.rsplit_once("Patient/")?.1.split('/').next());
-        let identifiers = it.identifier.iter().chain(&it.aliases).filter(|it| it.system.is_some());
-        let identifiers = identifiers.filter_map(|it| Some((it.system.clone(), it.token()?)));
-        Vec::from_iter(literal.map(|id| (None, id.to_owned())).into_iter().chain(identifiers))
-    };
-    let listed = |it: &Reference| {
-        let payers = || directory.members.values().map(String::as_str).chain([""]);
-        let at_any =
-            |name: String| payers().filter_map(move |payer| patient_named(&name, payer, directory));
-        Vec::from_iter(it.names().flat_map(at_any))
-    };
-    let ([names, others], [listed, also]) = ([one, other].map(names), [one, other].map(listed));
-    let is_same =
-        names.iter().any(|it| others.contains(it)) || listed.iter().any(|it| also.contains(it));
-    let is_alike = names.iter().any(|(system, _)| others.iter().any(|it| it.0 == *system));
-    !is_same && (is_alike || !(listed.is_empty() || also.is_empty()))
-}
-
-/// As in an 837, an item is priced by its revenue code only if it has no other.
-fn procedure(directory: &Directory, item: &Item) -> Result<Procedure, Flaw> {
-    let listed =
-        |it: &Concept| it.names().find_map(|name| directory.procedures.get(&name).cloned());
-    let (service, revenue) = (&item.product_or_service, &item.revenue);
-    let standard =
-        STANDARD_SYSTEMS.iter().find_map(|system| service.code_where(|it| it == Some(system)));
-    let is_code =
-        |system: Option<&str>| system.is_none_or(|it| !NO_CODE.iter().any(|end| it.ends_with(end)));
-    let code = match service.code_where(is_code) {
-        Some(_) => standard.map(String::from),
-        None => listed(revenue).or(revenue.code_where(is_code).map(String::from)),
-    };
-    listed(service).or(code).ok_or(Flaw::UnlistedCode(item.sequence.get()))
-}
-
 pub(super) fn value_in<'a>(system: &str, token: &'a str) -> Option<&'a str> {
     token.strip_prefix(system)?.strip_prefix('|')
-}
-
-fn member_named(name: &str, directory: &Directory) -> Option<String> {
-    directory.members.get(name).cloned().or_else(|| Some(value_in(MEMBERS, name)?.into()))
-}
-
-/// Whom a literal reference stands for, or an identifier as `system|value`, at this insurer.
-pub fn patient_named(name: &str, payer: &str, directory: &Directory) -> Option<Patient> {
-    let own = value_in(PATIENTS, name).and_then(|value| value.split_once('/'));
-    let own = own.map(|(region, id)| Patient { region: region.into(), id: id.into() });
-    directory.patient_at(payer, name).or(directory.patients.get(name)).cloned().or(own)
-}
-
-fn look_up<T: PartialEq>(
-    find: impl Fn(&str) -> Option<T>,
-    role: &'static str,
-    reference: &Reference,
-) -> Result<T, Flaw> {
-    let mut found = reference.names().filter_map(|name| find(&name));
-    let first = found.next().ok_or(Flaw::Unlisted(role))?;
-    found.all(|other| other == first).then_some(first).ok_or(Flaw::Ambiguous(role))
 }

@@ -1,6 +1,10 @@
 //! Taking the Claims out of a Bundle, so that each means the same by itself.
 
+use std::collections::BTreeSet;
+
 use serde_json::{Value, json};
+
+use super::inventory::entries;
 
 const PARTIES: [&str; 4] = ["Patient", "Organization", "Practitioner", "PractitionerRole"];
 
@@ -13,11 +17,13 @@ pub(super) struct Entries<'a> {
     all: &'a [Value],
     /// The server that the Claim's relative references are to, if its entry says.
     base: Option<&'a str>,
+    /// Whether they are seen from a resource on another server than the Claim's.
+    is_abroad: bool,
 }
 
 impl<'a> Entries<'a> {
     pub fn of(bundle: &'a Value) -> Entries<'a> {
-        Entries { all: bundle["entry"].as_array().map_or(&[], Vec::as_slice), base: None }
+        Entries { all: bundle["entry"].as_array().map_or(&[], Vec::as_slice), ..Entries::default() }
     }
 
     /// As the one at `place` sees them.
@@ -64,6 +70,40 @@ impl<'a> Entries<'a> {
         self.entry_for(reference).map(|entry| &entry["resource"])
     }
 
+    /// The same, or what the `holder` contains. With it come the holder and the entries for its own references.
+    pub fn find(
+        self,
+        reference: &Value,
+        holder: &'a Value,
+    ) -> Option<(&'a Value, &'a Value, Entries<'a>)> {
+        let Some(entry) = self.entry_for(reference) else {
+            return Some((contained_in(holder, reference)?, holder, self));
+        };
+        let is_abroad = self.base.zip(base_of(entry)).is_some_and(|(own, its)| own != its);
+        let beside = Entries { base: base_of(entry).or(self.base), is_abroad, ..self };
+        Some((&entry["resource"], &entry["resource"], beside))
+    }
+
+    /// [Finds](Self::find) each Encounter that a Claim or its items refer to.
+    pub fn encounters(
+        self,
+        claim: &'a Value,
+    ) -> impl Iterator<Item = (&'a Value, &'a Value, Entries<'a>)> {
+        let mut seen = BTreeSet::new();
+        let all = entries(&claim["item"]).chain([claim]).flat_map(|it| entries(&it["encounter"]));
+        all.filter(move |it| seen.insert(it["reference"].as_str()))
+            .filter_map(move |it| self.find(it, claim))
+    }
+
+    /// A literal reference as the Claim would give it. One to a contained resource names no one.
+    pub fn name_for(self, reference: String) -> Option<String> {
+        match self.base.filter(|_| self.is_abroad && !reference.contains(':')) {
+            _ if reference.starts_with('#') => None,
+            Some(base) => Some(format!("{base}{reference}")),
+            None => Some(reference),
+        }
+    }
+
     /// The type of an entry that a Claim refers to, and that may show when there was care.
     pub fn dating(self, value: &Value) -> Option<&'a str> {
         match value {
@@ -78,12 +118,15 @@ impl<'a> Entries<'a> {
     fn entry_for(self, reference: &Value) -> Option<&'a Value> {
         let mut pieces = reference["reference"].as_str()?.split("/_history/");
         let (wanted, version) = (pieces.next()?, pieces.next());
+        let local = wanted.split_once('/');
         let is_near = |entry| self.base.zip(base_of(entry)).is_none_or(|(own, its)| own == its);
         let mut found = self.all.iter().filter(|entry| {
             let (url, resource) = (entry["fullUrl"].as_str(), &entry["resource"]);
             let is_named = url == Some(wanted)
                 || self.base.and_then(|base| url?.strip_prefix(base)) == Some(wanted)
-                || (local_name(resource).is_some_and(|it| it == wanted) && is_near(entry));
+                || (local.is_some_and(|(kind, id)| {
+                    resource["id"] == id && resource["resourceType"] == kind
+                }) && is_near(entry));
             let its = || resource["meta"]["versionId"].as_str();
             is_named && version.is_none_or(|version| its().is_none_or(|it| it == version))
         });

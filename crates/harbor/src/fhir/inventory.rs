@@ -23,8 +23,8 @@ const QUANTITY: Fields =
 
 pub(super) const CLAIM: Fields = Fields {
     used: "resourceType identifier contained status use patient provider insurer created meta \
-        supportingInfo",
-    inert: "language text type subType enterer priority fundsReserve prescription referral facility \
+        supportingInfo type subType",
+    inert: "language text enterer priority fundsReserve prescription referral facility \
         originalPrescription careTeam diagnosis procedure accident \
         traceNumber encounter event diagnosisRelatedGroup patientPaid",
     nested: &[
@@ -117,20 +117,21 @@ pub(super) fn is_modified(value: &Value) -> bool {
     }
 }
 
-fn entries(list: &Value) -> impl Iterator<Item = &Value> {
+pub(super) fn entries(list: &Value) -> impl Iterator<Item = &Value> {
     list.as_array().into_iter().flatten()
 }
 
 /// The entries of a `supportingInfo` that have one of these `categories`.
-fn told<'a>(info: &'a Value, categories: &'static [&str]) -> impl Iterator<Item = &'a Value> {
+pub(super) fn told<'a>(
+    info: &'a Value,
+    categories: &'static [&str],
+) -> impl Iterator<Item = &'a Value> {
     let is_wanted = |coding: &Value| categories.iter().any(|it| coding["code"] == *it);
     entries(info).filter(move |it| entries(&it["category"]["coding"]).any(is_wanted))
 }
 
-/// The period of the admission in a `supportingInfo`, if it has only one.
-pub(super) fn admission(info: &Value) -> Option<&Value> {
-    let mut all = told(info, &["admissionperiod"]).filter_map(|it| it.get("timingPeriod"));
-    all.next().filter(|_| all.next().is_none())
+pub(super) fn ends(period: &Value) -> [Option<&str>; 2] {
+    ["start", "end"].map(|it| period[it].as_str())
 }
 
 /// Resources whose dates are not those of the care. Any other's may be.
@@ -175,34 +176,31 @@ pub(super) fn of_dates(claim: &Value) -> Option<Remark> {
     Some(Remark::new(&name, Effect::Dates))
 }
 
+/// Tells whether a `coding` in an entry of `supportingInfo` is of the UB-04's list with a name and a number.
+/// That list may be named by its system, by that system's OID, or by the entry's category.
+pub(super) fn list_of(info: &Value, coding: &Value) -> impl Fn(&str, u8) -> bool + use<> {
+    let categories = entries(&info["category"]["coding"]).map(|it| &it["code"]);
+    let names = categories.chain([&coding["system"]]).filter_map(Value::as_str);
+    let names = String::from_iter(names.map(|it| it.to_lowercase().replace(['-', '_'], "") + " "));
+    move |name, oid| {
+        names.contains(name)
+            || names.contains(&format!("113883.6.301.{oid} "))
+            || (name == "conditioncode" && names.contains("nubc") && names.contains("condition"))
+    }
+}
+
 /// Of the UB-04's codes in a Claim's `supportingInfo`, which mean what they do in an 837.
-pub(super) fn of_codes(claim: &Value, is_correction: bool) -> Vec<Remark> {
+pub(super) fn of_codes(claim: &Value) -> Vec<Remark> {
     let of_coding = |info: &Value, coding: &Value| {
-        // Its list may be named by its system, by that system's OID, or by its category.
-        let categories = entries(&info["category"]["coding"]).map(|it| &it["code"]);
-        let names = categories.chain([&coding["system"]]).filter_map(Value::as_str);
-        let names =
-            String::from_iter(names.map(|it| it.to_lowercase().replace(['-', '_'], "") + " "));
-        let is = |name: &str, oid: u8| {
-            names.contains(name) || names.contains(&format!("113883.6.301.{oid} "))
-        };
-        let code = coding["code"].as_str()?;
-        if is("conditioncode", 2) || (names.contains("nubc") && names.contains("condition")) {
+        let (is, code) = (list_of(info, coding), coding["code"].as_str()?);
+        if is("conditioncode", 2) {
             Some(CONDITION_CODES.remark(code, 0))
         } else if is("valuecode", 6) {
             VALUE_CODES
                 .remark(code, 0)
                 .with_amount(info["valueQuantity"]["value"].as_f64().and_then(cents))
-        } else if is("occurrencespan", 8) {
-            Some(of_span(code, ["start", "end"].map(|it| info["timingPeriod"][it].as_str())))
         } else {
-            // Its last character is an 837's frequency, unless it gives only the facility.
-            let frequency = code.trim_start_matches('0').get(2..)?;
-            let is_billed = "1 2 3 4 5 9 X x ".split(' ').any(|it| it == frequency)
-                || (frequency == "7" && is_correction);
-            let why = "is not that of a new bill, or of a correction that names its `prior` claim";
-            (is("typeofbill", 1) && !is_billed)
-                .then(|| Remark::new(&format!("type of bill {code}"), Effect::Refused(why)))
+            is("occurrencespan", 8).then(|| of_span(code, ends(&info["timingPeriod"])))
         }
     };
     entries(&claim["supportingInfo"])

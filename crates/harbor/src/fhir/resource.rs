@@ -3,17 +3,19 @@
 use std::collections::BTreeSet;
 use std::num::NonZeroU16;
 
-use ledgerline_x12::{Charge, Effect, Extent, Findings, Remainder, Remark, is_room};
+use ledgerline_x12::{Charge, Effect, Extent, Findings, Remainder, Remark, Room};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Value, json};
 
 use super::Flaw;
+use super::admission::{admission, stay};
+use super::bundle::Entries;
 use super::file::of_times;
-use super::inventory::{CLAIM, RESPONSE, admission, of_codes, of_dates};
+use super::inventory::{CLAIM, RESPONSE, of_codes, of_dates};
 use super::other_plans::{Insurance, Response, responses};
+use super::purpose;
 use crate::lines::whole;
-use crate::stay::{Timing, names_a_room};
 use crate::{Cents, Claim, Day, LINES, Line, Procedure, Units};
 
 /// The relationships by which one Claim takes the place of another.
@@ -68,8 +70,15 @@ pub(crate) struct Resource {
     /// The first day on which it, or a response that it contains, was `created`.
     #[serde(skip)]
     pub written: Option<Day>,
+    /// The kind of facility and the frequency code in its type of bill, as an 837 gives them.
     #[serde(skip)]
-    pub findings: Findings,
+    pub facility: Option<(String, String)>,
+    /// When the patient was admitted and discharged, as far as it says.
+    #[serde(skip)]
+    admission: [Option<String>; 2],
+    /// What else it says, for [`Resource::findings`].
+    #[serde(skip)]
+    remarks: Vec<Remark>,
     #[serde(skip)]
     pub(super) responses: Vec<Response>,
 }
@@ -256,26 +265,43 @@ impl Resource {
             responses.iter().map(|it| it.report(self, &wide)).collect::<Result<Vec<_>, _>>()?;
         self.remainder = (!reports.is_empty()).then(|| Remainder::after(&charges, &reports));
         (self.place, self.responses) = (1 + reports.len() as u8, responses);
-        let lines = self.item.iter().zip(&charges).map(|(item, charge)| {
-            let units = item.units().map_or(0, Units::thousandths);
-            Charge {
-                revenue_code: item.revenue_code(),
-                units,
-                payable_units: if *charge > 0 { units } else { 0 },
-                is_in_days: item.quantity.as_ref().is_some_and(Quantity::is_in_days),
-                days: item.times(self),
-            }
-        });
-        let extent = Extent { stay: self.period(), lines: lines.collect() };
         let whole = serde_json::from_slice(document)?;
         let mut remarks = self.remarks(&whole, contained);
         for (response, report) in self.responses.iter().zip(&reports) {
             remarks.extend(response.remarks(report, wide.iter().sum()));
         }
-        self.findings = Findings::new(&remarks, self.remainder.as_ref(), &extent);
+        (self.remarks, self.facility) = (remarks, purpose::facility(&whole));
+        self.admission = stay(&whole, Entries::default()).map(|it| it.map(str::to_owned));
+        // The patient of an interim bill is still there at its end.
+        self.admission[1]
+            .take_if(|_| matches!(&self.facility, Some((_, it)) if it == "2" || it == "3"));
         let dated = contained.iter().filter(|it| it["resourceType"] == "ClaimResponse");
         self.written = dated.chain([&whole]).filter_map(created).min();
         Ok(())
+    }
+
+    /// Its items' days, and what is amiss with it, once they have been given these `procedures`.
+    pub fn findings<'a>(&self, procedures: impl IntoIterator<Item = &'a str>) -> Findings {
+        if self.is_cancelled() {
+            return Findings::default();
+        }
+        let lines = self.item.iter().map(|item| {
+            let units = item.units().map_or(0, Units::thousandths);
+            Charge {
+                room: item.room(),
+                units,
+                payable_units: if item.billed().is_ok_and(|it| it > 0) { units } else { 0 },
+                is_in_days: item.quantity.as_ref().is_some_and(Quantity::is_in_days),
+                days: item.times(self),
+            }
+        });
+        let admission = self.admission.each_ref().map(Option::as_deref);
+        let extent = Extent { period: self.period(), admission, lines: lines.collect() };
+        let found = Findings::new(&self.remarks, self.remainder.as_ref(), extent, procedures);
+        match self.check_days().map_err(|flaw| Some(flaw.to_string())) {
+            Ok(()) => found,
+            Err(flaw) => Findings { refusal: flaw.clone(), flaw, ..found },
+        }
     }
 
     fn remarks(&self, whole: &Value, contained: &[Value]) -> Vec<Remark> {
@@ -285,7 +311,8 @@ impl Resource {
             remarks.extend(sent.and_then(|it| RESPONSE.remark(it)));
         }
         let is_correction = self.prior().is_ok_and(|names| !names.is_empty());
-        remarks.extend(of_codes(whole, is_correction));
+        remarks.extend(of_codes(whole));
+        remarks.extend(purpose::remarks(whole, is_correction));
         remarks.extend(of_dates(whole));
         remarks.extend(of_times(whole).filter(|_| is_correction));
         if !whole["created"].is_null() && created(whole).is_none() {
@@ -328,27 +355,8 @@ impl Resource {
         shown.eq(lines.iter().map(|line| Some((line.billed, line.units))))
     }
 
-    pub fn timings(&self) -> impl Iterator<Item = Timing> {
-        self.item.iter().map(|item| Timing {
-            days: item.times(self).map(|time| day_of(time?)),
-            is_in_days: item.quantity.as_ref().is_some_and(Quantity::is_in_days),
-            is_room: item.revenue_code().is_some_and(is_room),
-        })
-    }
-
-    /// The first day and the last of its `billablePeriod`.
-    pub fn stay(&self) -> [Option<Day>; 2] {
-        self.period().map(|time| day_of(time?))
-    }
-
     fn period(&self) -> [Option<&str>; 2] {
         self.billable_period.as_ref().map_or([None; 2], Period::ends)
-    }
-
-    /// Why it is not to be billed, though it can be read.
-    pub fn flaw(&self) -> Option<String> {
-        let of_days = self.check_days().err().map(|flaw| flaw.to_string());
-        of_days.or_else(|| self.findings.flaw.clone())
     }
 
     /// Every date that an item goes by must be a day, since its price and its cover depend on that.
@@ -466,10 +474,9 @@ impl Item {
     }
 
     /// A room may be named by its `productOrService` alone.
-    fn revenue_code(&self) -> Option<&str> {
-        let mut services = self.product_or_service.coding.iter().map(|it| it.code.as_str());
-        let mut revenues = self.revenue.coding.iter().map(|it| it.code.as_str());
-        revenues.find(|it| is_room(it)).or_else(|| services.find(|it| names_a_room(it)))
+    fn room(&self) -> Option<Room> {
+        let by_revenue = self.revenue.codings().find_map(|(_, code)| Room::of(code));
+        by_revenue.or(self.product_or_service.codings().find_map(|(_, code)| Room::named(code)))
     }
 
     /// Whether it has both of FHIR's forms of a date, and they differ.
@@ -613,10 +620,15 @@ impl Concept {
     }
 
     pub fn code_where(&self, is_wanted: impl Fn(Option<&str>) -> bool) -> Option<&str> {
-        Some(&self.coding.iter().find(|coding| is_wanted(coding.system.as_deref()))?.code)
+        Some(self.codings().find(|(system, _)| is_wanted(*system))?.1)
+    }
+
+    /// The system and the code of each.
+    pub fn codings(&self) -> impl Iterator<Item = (Option<&str>, &str)> {
+        self.coding.iter().map(|coding| (coding.system.as_deref(), coding.code.as_str()))
     }
 
     pub fn names(&self) -> impl Iterator<Item = String> {
-        self.coding.iter().map(|coding| token(coding.system.as_deref(), &coding.code))
+        self.codings().map(|(system, code)| token(system, code))
     }
 }

@@ -1,3 +1,5 @@
+mod facts;
+
 use std::time::SystemTime;
 
 use serde_json::{Value, json};
@@ -1142,7 +1144,8 @@ fn left_and_doubts(response: Value) -> (u32, String) {
     let mut claim = after(response);
     claim["item"][1]["unitPrice"] = Value::Null;
     let resource = Resource::parse(claim.to_string().as_bytes()).unwrap();
-    (resource.remainder.unwrap().cents() / 100, resource.findings.doubts.join("; "))
+    let doubts = resource.findings([]).doubts.join("; ");
+    (resource.remainder.unwrap().cents() / 100, doubts)
 }
 
 #[test]

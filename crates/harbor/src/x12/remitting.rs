@@ -124,8 +124,9 @@ fn advice(version: &Version, sent: Option<Claim>, decision: Decision) -> Advice 
         Paid { service, submitted, adjustments: reductions.into_iter().map(adjustment).collect() }
     };
     let services = record.lines.iter().zip(version.reductions()).enumerate().map(paid).collect();
-    let Claim { facility, filing_indicator, subscriber, dependant, .. } = sent
-        .unwrap_or_else(|| Claim { subscriber: parties::named(&id.patient), ..Claim::default() });
+    let subscriber = sent.as_ref().map(|it| it.subscriber.clone());
+    let subscriber = subscriber.unwrap_or_else(|| parties::named(&id.patient));
+    let Claim { facility, filing_indicator, dependant, .. } = sent.unwrap_or_default();
     Advice {
         decision,
         account: account(record).unwrap_or(id.id.to_string()),
