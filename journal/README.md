@@ -138,6 +138,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [One request for each idempotency key](one-request-for-a-key.md)
 - [Secondary claims: the cap as a record](secondary-claims.md)
 - [Pricing by the day of service](dates-of-service.md)
+- [One value for each fact of a document](one-value-for-each-fact.md)
 - [Growing a charter without changing its bytes](optional-fields.md)
 - [Members who leave](leaving.md)
 - [Clauses that have no effect](idle-clauses.md)

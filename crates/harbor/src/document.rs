@@ -81,8 +81,8 @@ impl Shown {
         } else if claim.lines.iter().any(|line| Room::named(&line.procedure).is_some()) {
             let extent =
                 Extent { lines: claim.lines.iter().map(charge).collect(), ..Extent::default() };
-            let Findings { days, rooms, .. } = Findings::new(&[], None, extent, procedures);
-            Findings { days, rooms, ..Findings::default() }
+            let Findings { dates, days, rooms, .. } = Findings::new(&[], None, extent, procedures);
+            Findings { dates, days, rooms, ..Findings::default() }
         } else {
             return Ok(shown);
         };

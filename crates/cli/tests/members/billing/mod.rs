@@ -6,6 +6,7 @@ mod days;
 mod desk;
 mod drawn;
 mod exports;
+mod facts;
 mod filing;
 mod hang_ups;
 mod keyrings;

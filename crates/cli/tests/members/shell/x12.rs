@@ -191,7 +191,7 @@ fn a_bad_claim_is_rejected_with_its_position_and_its_reason_and_the_rest_go_in()
     desk.submit(&stay);
     let spoilt = [
         (stay.replace("4650", "4651"), "CLM02: the total is not that of the lines, 4650"),
-        (stay.replace("DA*2", "DA*3"), "a different claim with this identifier"),
+        (stay.replace("DA*2", "DA*1"), "a different claim with this identifier"),
         (
             stay.replace("H-2001", "H2").replace("W1001", "W404"),
             "no such coverage: m0 has not enrolled `W404` in r0",
