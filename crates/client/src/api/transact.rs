@@ -1,11 +1,11 @@
 //! The calls that run a closure as a transaction.
 
-use ledgerline_protocol::{Entry, Key, Submission, Value, encode};
+use ledgerline_protocol::{Entry, Key, Submission, Value, Violation, encode};
 
 use super::client::Client;
 use super::transaction::Transaction;
 use crate::attempt::{Options, Saved, View};
-use crate::control::{Demand, Trip};
+use crate::control::{Demand, Setback, Trip};
 use crate::error::{Error, Outage};
 use crate::link::{Call, Commit, QUORUM_AWAITED_FOR};
 use crate::time::{TIMEOUT, now};
@@ -108,14 +108,27 @@ impl Client {
         let bytes = submission.parts.iter().map(|(_, part)| part.bytes()).sum();
         let demand = Demand { bytes, decide_by, ..call.demand(Trip::Commit, shards, send_by) };
         loop {
-            let submission = submission.clone();
-            let sent = link.send(&call, demand.clone(), |_, _| Ok(submission)).await;
-            match sent.map_err(|setback| setback.error) {
+            let copy = submission.clone();
+            let sent = link.send(&call, demand.clone(), |_, _| Ok(copy)).await;
+            match sent.map_err(|setback| self.explain(setback, &submission)) {
                 // Nothing was sent, and an idle client may not have noticed that the shard is back.
                 Err(Error::Unavailable(Outage::NoQuorum(shard)))
                     if call.await_quorum(shard, awaited_until).await => {}
                 result => return result.map_err(|error| error.named(self.charter())),
             }
+        }
+    }
+
+    /// Replicas give up a part that is late, perhaps before two have judged it. That is no conflict, and if it
+    /// breaks a rule its author must not be told to try again.
+    fn explain(&self, setback: Setback, sent: &Submission) -> Error {
+        if !setback.was_not_judged() {
+            return setback.error;
+        }
+        match (sent.check(self.charter()), setback.error) {
+            (Ok(()), Error::Conflict) => Outage::TimedOut.into(),
+            (Ok(()) | Err(Violation::Outdated), error) => error,
+            (Err(violation), _) => violation.into(),
         }
     }
 }

@@ -48,6 +48,13 @@ impl Setback {
         matches!(self.reason, Some(Reason::StaleRead | Reason::Overtaken))
     }
 
+    /// Whether it was aborted for want of time or budget, with no two replicas agreeing on a fault of its own.
+    pub fn was_not_judged(&self) -> bool {
+        use Reason::{Abandoned, Closed, Throttled};
+        self.source == Source::Votes
+            && matches!(self.reason, None | Some(Abandoned | Closed | Throttled))
+    }
+
     pub fn aborted(sent: &Submission, reason: Option<Reason>, refusal: Option<Refusal>) -> Setback {
         let error = match (reason, refusal) {
             // The replicas that said so are also telling us of the new charter.

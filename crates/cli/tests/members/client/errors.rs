@@ -534,3 +534,25 @@ async fn a_debit_that_is_made_as_its_limit_changes_is_not_called_an_overdraft() 
     };
     assert_eq!(tokio::join!(amend(&cluster, lower_limit), pay).1, Ok(()));
 }
+
+#[tokio::test]
+async fn a_draft_that_comes_too_late_to_be_judged_is_no_conflict_and_is_denied_if_it_breaks_a_rule()
+{
+    let cluster = start(1);
+    let client = cluster.client(0).await;
+    let mut drafts = Vec::new();
+    for (credit, expected) in
+        [(1, Error::from(Outage::TimedOut)), (2, Violation::Unbalanced.into())]
+    {
+        let transfer = |transaction: Transaction| async move {
+            transaction.add("acct/m0/main", -1);
+            transaction.add("acct/m1/main", credit);
+            Ok::<_, Error>(())
+        };
+        drafts.push((patiently(|| client.draft(transfer)).await.unwrap().1, expected));
+    }
+    cluster.wait_until_sealed();
+    for (late, expected) in drafts {
+        assert_eq!(client.submit(late).await.err(), Some(expected));
+    }
+}
