@@ -166,8 +166,14 @@ fn kill_again_and_again(mirror: &Mirror, seed: u64) {
         assert!(lines >= had, "it has lost rows");
         loading += u32::from(!is_complete && lines > 0);
         complete += u32::from(is_complete);
-        // Lives are about as long as it takes to get anywhere, however fast the machine is.
-        (life, had) = (if lines > had { life / 1.5 } else { f64::min(life * 1.5, 2.0) }, lines);
+        // Lives are about as long as it takes to get anywhere, however fast the machine is. On a slow one
+        // that loads fewer claims than the office adds, so in the end they grow until it has caught up.
+        life = match lines > had {
+            _ if !is_complete && loading >= 30 => life * 1.5,
+            true => life / 1.5,
+            false => f64::min(life * 1.5, 2.0),
+        };
+        had = lines;
     }
 }
 
