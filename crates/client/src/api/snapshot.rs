@@ -63,10 +63,9 @@ impl Snapshot {
 
     /// The first `limit` records in `range`, in the order of their keys.
     pub async fn scan(&self, range: KeyRange, limit: usize) -> Result<Vec<(Key, Value)>, Error> {
-        let (mut records, mut rest, reading) = (Vec::new(), Some(range), self.reading());
+        let (mut records, mut rest) = (Vec::new(), Some(range));
         while let Some(range) = rest.take().filter(|_| records.len() < limit) {
-            let wanted = limit - records.len();
-            let found = self.client.link().fetch_range(range.clone(), wanted, &reading).await?;
+            let found = self.read_range(range.clone(), limit - records.len()).await?;
             rest = found.rest_of(range);
             records.extend(found.rows.into_iter().map(|row| (row.key, row.value)));
         }

@@ -136,3 +136,20 @@ async fn an_outcome_that_has_expired_is_called_so_within_the_timeout() {
     assert_eq!(client.outcome(&header).await, Err(Error::Expired(Expiry::Transaction)));
     assert!(began.elapsed() < Duration::from_secs(5), "{:?}", began.elapsed());
 }
+
+#[tokio::test]
+async fn a_scan_of_a_snapshot_may_take_longer_than_any_one_of_its_pages_may() {
+    let cluster = start(1);
+    let (client, rows) = (cluster.client(0).await, ledgerline_client::limits::SCAN_ROWS + 500);
+    for first in (0..rows).step_by(500) {
+        let puts = |it: &Transaction| {
+            (first..first + 500).for_each(|n| it.put(format!("rec/r0/g/{n}"), ""))
+        };
+        write(&client, patient(), puts).await.unwrap();
+    }
+    let snapshot = snapshot_after(&client, put(&client, "rec/r0/last/x", "").await.at).await;
+    let mut scan = std::pin::pin!(snapshot.scan(KeyRange::prefix("rec/r0/g/"), usize::MAX));
+    assert!(futures::poll!(&mut scan).is_pending());
+    tokio::time::sleep(Options::default().timeout).await;
+    assert_eq!(scan.await.map(|found| found.len()), Ok(rows));
+}
