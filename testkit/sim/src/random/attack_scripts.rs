@@ -156,7 +156,9 @@ impl Run {
         let reads = [(key.clone(), Version::Absent)].into();
         let writes = [(key.clone(), self.any_put())].into();
         let author = self.dice.pick(&HOSTILE_MEMBERS);
-        let submission = self.world.build(author, &Draft { reads, writes, ..Draft::default() });
+        let (draft, ts) = (Draft { reads, writes, ..Draft::default() }, self.world.now() + ms(2));
+        // Its region may be announced, and not yet open.
+        let Ok(submission) = self.world.try_build_at(author, &draft, ts) else { return };
         self.offer(&submission, &voters);
         let (header, stamp, confidants) =
             (submission.header.clone(), submission.header.stamp(), voters.clone());
