@@ -42,3 +42,5 @@ Without the damage all were saved. We take that for this bug, but have not trace
 
 **Traced, and still open.** Another run collapsed, and left 34,259 unknown. Parts that some replicas refuse for quota end only by timers, finishers pile up behind them, and the timers grow to 6 s.
 [What feeds an overload](../feeding-an-overload.md) has the trace, five changes that did not cure it, and what to try next.
+
+**Test of what is left.** `three_times_the_rate_that_holds_leaves_nothing_unknown_among_340_members` is expected to fail. So many members overload a shard with one call each, which no one's own limit can prevent. It does not show the collapse at the quotas.

@@ -49,3 +49,5 @@ With two shards on those six cores, beside 102 deserters, the longest pause was 
 **Test.** `a_crowd_cannot_slow_the_rate_at_which_a_peer_pays` and `a_part_that_most_replicas_lack_as_its_epoch_closes_holds_no_seal_for_a_wait`. What is left has none, since it depends on the processors.
 
 Honest members that reach their quotas in [an overload](../feeding-an-overload.md) hold up the seals too, and for longer.
+
+We tried again for a test that is expected to fail. With a round trip of 400 ms, a silent liar, and 12,000 or 40,000 parts that were each sent to only two or three replicas, the simulator's newest seal was at most 3.8 s old. Its replicas take no time.

@@ -186,3 +186,10 @@ a second, through power cuts that lost unsynced writes, kills, and full, frozen 
 | The same seed, without either | 21 | 20,275 | none | all |
 
 No test in the project strikes a replica while its stages are apart, since that takes a load which a small machine cannot offer.
+
+## Two more that did not show
+
+| what had been noted | finding |
+|---|---|
+| A replica that was 11 s behind said that it was serving | That is its phase, in which it still votes. It is not ready, which is what `/readyz`, `status` and the console go by. `one_that_is_slow_to_copy_does_not_say_that_it_is_ready` checks that |
+| By estimate, made-up parts in a liar's hand-over hold a starter's reports back for 5 to 10 s | With 20,000 such parts in the simulator, its first report came after 2.5 s. That counts no processor time. `made_up_parts_in_a_hand_over_do_not_hold_a_starters_reports_back` checks it |

@@ -1,3 +1,5 @@
+import asyncio
+import os
 import shutil
 import signal
 from collections.abc import Iterator
@@ -6,7 +8,7 @@ from pathlib import Path
 import pytest
 from clusters import PATIENCE, Cluster, eventually, running
 
-from ledgerline import AlreadySaved, Transaction, Unavailable, Unknown
+from ledgerline import AlreadySaved, Transaction, Unavailable, Unknown, aio
 
 
 @pytest.fixture
@@ -47,3 +49,30 @@ def test_an_unknown_is_not_run_again_and_is_told_apart_from_unavailable(
     except AlreadySaved:
         assert was_saved
     assert client.get(key) == b"1"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 172")
+def test_a_call_to_a_healthy_shard_does_not_queue_behind_an_outage(tmp_path: Path) -> None:
+    async def put(client: aio.Client, key: str) -> None:
+        async def work(transaction: aio.Transaction) -> None:
+            transaction.put(key, "x")
+
+        await client.transact(work)
+
+    async def ended_before_it(cluster: Cluster) -> int:
+        client = cluster.aio_client("m50")
+        stuck = [asyncio.create_task(put(client, f"rec/r1/g{it}/x")) for it in range(5_000)]
+        healthy = asyncio.create_task(put(client, "rec/r0/g/x"))
+        await asyncio.wait([healthy])
+        ended = sum(call.done() for call in stuck)
+        await asyncio.gather(healthy, *stuck, return_exceptions=True)
+        return ended
+
+    with running(tmp_path / "cluster", shards=2) as cluster:
+        paused = [int(it.read_text().split()[0]) for it in cluster.folder.glob("run/s1-*.pid")]
+        for pid in paused:
+            os.kill(pid, signal.SIGSTOP)
+        ended = asyncio.run(ended_before_it(cluster))
+        cluster.signal_replicas(signal.SIGCONT)
+    shutil.rmtree(cluster.folder / "data")
+    assert ended == 0

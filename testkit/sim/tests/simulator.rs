@@ -56,6 +56,21 @@ fn four_decide_although_the_one_that_knows_the_outcome_spills_it() {
     }
 }
 
+#[test]
+fn an_attack_on_a_region_that_has_yet_to_open_is_left_out() {
+    random::run(2_000_917_003_662, false);
+}
+
+#[test]
+#[should_panic(expected = "bug 157:")]
+fn a_replica_whose_flush_takes_four_epochs_catches_up() {
+    let seed = 1_500_917_000_464;
+    if let Some(failure) = random::sweep(seed..seed + 1, 1, 1, |_| {}).failures.first() {
+        assert!(!failure.violation.contains("CatchingUp"), "bug 157: {failure}");
+        panic!("{failure}");
+    }
+}
+
 /// A long sweep fails unless these are reached, and only one seed in a thousand tries.
 #[test]
 fn a_seed_that_crowds_the_locks_reaches_their_limits() {

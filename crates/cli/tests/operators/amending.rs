@@ -393,3 +393,19 @@ async fn submit_names_the_pending_replacement_that_outlasted_its_notice() {
     assert!(said.contains(&format!("not saved: {}", Outage::Succession)), "{said}");
     assert_eq!(output.status.code(), Some(5));
 }
+
+#[tokio::test]
+#[should_panic(expected = "bug 178:")]
+async fn a_replica_that_restarts_before_its_new_address_is_due_listens_at_the_old_one() {
+    let (mut cluster, moving) = (TestCluster::start(&Plan::new(1, 8)), replica(0, 0));
+    let new = cluster.next_shard(moving.shard).unwrap().replicas[0].address.clone();
+    let edit = |terms: &mut Terms| terms.shards[0].replicas[0].address = new.clone();
+    crate::common::changes::commit_ahead(&cluster, 3_600, edit).await;
+    cluster.wait_for(&[moving], |health| health.charter == 2).unwrap();
+    cluster.kill(moving).unwrap();
+    let earlier = cluster.log(moving).len();
+    cluster.restart(moving).unwrap();
+    let log = || cluster.log(moving).split_off(earlier);
+    eventually("it listens", || log().contains("listening"));
+    assert!(log().contains(&cluster.charter().replica(moving).address), "bug 178: {}", log());
+}

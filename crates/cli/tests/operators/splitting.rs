@@ -7,8 +7,9 @@ use std::sync::Arc;
 use ledgerline_client::{Client, Error, Listing, Transaction, Verdict};
 use ledgerline_cluster::Plan;
 use ledgerline_protocol::{Charter, Entry, Health, Key, SecretKey, ShardId, TableTerms};
+use ledgerline_storage::DataFolder;
 
-use crate::common::changes::{amend, commit, until_in_force};
+use crate::common::changes::{amend, commit, commit_ahead, until_in_force};
 use crate::common::exchange::{Exchange, save, submit, write};
 use crate::common::load::Load;
 use crate::common::{TestCluster, assert_fails_with, ledgerline, patiently, printed_by, replica};
@@ -214,4 +215,23 @@ async fn a_child_moves_to_other_operators_and_empty_disks_under_load() {
     let values = patiently(|| snapshot.get_many(&stays)).await.unwrap();
     assert_eq!(values, vec![Some("old".into()); stays.len()]);
     assert_sound(&client).await;
+}
+
+/// Each seat that cannot is one fewer of the three sources that the rest of the child needs.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "bug 231:")]
+async fn a_childs_replica_that_loses_its_disk_during_the_notice_can_still_take_its_seed() {
+    let (mut cluster, victim) = (start(8), replica(1, 0));
+    let child = cluster.next_shard(PARENT).unwrap();
+    let chain = commit_ahead(&cluster, 3_600, |it| it.add_child(PARENT, child.clone())).await;
+    cluster.grow(chain.clone(), None).unwrap();
+    cluster.kill(victim).unwrap();
+    fs::remove_dir_all(cluster.data_dir(victim)).unwrap();
+    fs::create_dir(cluster.data_dir(victim)).unwrap();
+    fs::write(DataFolder::charter_in(&cluster.data_dir(victim)), chain.to_toml()).unwrap();
+    cluster.restart(victim).unwrap();
+    // It may also refuse to start until it is told where its parent is.
+    let runs = cluster.wait_for(&[victim], |_| true).is_ok();
+    let has_parent = DataFolder::open(&cluster.data_dir(victim)).unwrap().has_parent();
+    assert!(has_parent || !runs, "bug 231: it runs with no way to its seed");
 }

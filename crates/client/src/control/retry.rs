@@ -262,6 +262,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "bug 149:")]
+    fn one_that_has_spent_most_of_its_time_in_an_outage_blames_that() {
+        let down = outage(Outage::NoQuorum(ShardId(0)));
+        let attempts = [(3_950, down.clone()), (50, aborted(Some(Reason::StaleRead)))];
+        assert_eq!(after(&attempts, false).cause(), down.error, "bug 149: the last race is blamed");
+    }
+
+    #[test]
     fn rivals_are_not_blamed_for_a_lost_quorum_or_for_a_commit_that_is_never_answered() {
         let (lost, down) = (aborted(Some(Reason::StaleRead)), outage(Outage::NoQuorum(ShardId(0))));
         for failure in [down.clone(), Setback::unanswered()] {

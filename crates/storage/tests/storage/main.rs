@@ -4,5 +4,6 @@ mod common;
 mod damaged_manifest;
 mod log;
 mod model;
+mod repair;
 mod store;
 mod volume;

@@ -15,12 +15,13 @@ use ledgerline_sim::{Ticket, World, ms};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-/// It updates its first key, and writes the others without reading them.
+/// It `updates` so many of its first keys, and writes the others without reading them.
 struct Call {
     member: MemberId,
     keys: Vec<Key>,
     retry: Retry,
-    read: Option<Version>,
+    updates: usize,
+    read: Vec<Version>,
     waited_for_key: bool,
     /// In its member's queue at the first key.
     place: Option<u64>,
@@ -56,6 +57,15 @@ impl Calls {
     }
 
     pub fn start(&mut self, member: u16, keys: impl IntoIterator<Item = String>) {
+        self.start_updating(1, member, keys);
+    }
+
+    pub fn start_updating(
+        &mut self,
+        updates: usize,
+        member: u16,
+        keys: impl IntoIterator<Item = String>,
+    ) {
         let (member, now) = (MemberId(member), self.world.now());
         let shards = self.world.charter().shards().len();
         self.clients.entry(member).or_insert_with(|| (Limit::new(shards), Queues::default()));
@@ -67,7 +77,8 @@ impl Calls {
             member,
             keys,
             retry,
-            read: None,
+            updates,
+            read: Vec::new(),
             waited_for_key: false,
             place: None,
             stage: Stage::BeginsAt(now),
@@ -103,7 +114,7 @@ impl Calls {
         let done = match &mut call.stage {
             Stage::BeginsAt(time) if *time <= now => {
                 call.retry.begin(now);
-                call.read = None;
+                call.read.clear();
                 return self.request(number, Trip::Read);
             }
             Stage::Sent(ticket, permit, _) => {
@@ -123,7 +134,10 @@ impl Calls {
         limit.finish(permit, Some(&done), Duration::ZERO, now);
         match done {
             Done::Read(Ok(Answer::Entry(entry))) => {
-                call.read = Some(entry.version());
+                call.read.push(entry.version());
+                if call.read.len() < call.updates {
+                    return self.request(number, Trip::Read);
+                }
                 let place = *call.place.get_or_insert_with(|| queues.join(&call.keys[0], number));
                 match queues.waiting(&call.keys[0], place) {
                     None => self.request(number, Trip::Commit),
@@ -148,7 +162,7 @@ impl Calls {
         if now >= deadlines.sending {
             return self.recover(number, Error::from(Outage::Late).into());
         }
-        let keys = if is_commit { &call.keys } else { &call.keys[..1] };
+        let keys = if is_commit { &call.keys } else { &call.keys[call.read.len()..][..1] };
         let demand = Demand {
             caller: Caller::default(),
             call: number,
@@ -171,18 +185,20 @@ impl Calls {
     }
 
     fn send(&mut self, number: u64, permit: Permit) {
-        let Call { member, keys, retry, read, stage, .. } = self.open.get_mut(&number).unwrap();
-        let key = keys[0].clone();
-        let deadline =
-            if read.is_some() { retry.deadlines.outcome } else { retry.deadlines.sending };
+        let Call { member, keys, retry, updates, read, stage, .. } =
+            self.open.get_mut(&number).unwrap();
+        let has_read = read.len() == *updates;
+        let deadline = if has_read { retry.deadlines.outcome } else { retry.deadlines.sending };
         self.world.set_deadline(*member, deadline.since(self.world.now()));
-        *stage = if let Some(version) = *read {
+        *stage = if has_read {
+            let reads = keys.iter().cloned().zip(read.iter().copied()).collect();
             let writes = keys.iter().map(|key| (key.clone(), Write::Put("new".into()))).collect();
-            let draft = Draft { reads: [(key, version)].into(), writes, ..Draft::default() };
+            let draft = Draft { reads, writes, ..Draft::default() };
             let ts = self.world.aim(*member, retry.overtaken);
             let submission = self.world.build_at(*member, &draft, ts);
             Stage::Sent(self.world.start_commit(&submission), permit, Some(submission))
         } else {
+            let key = keys[read.len()].clone();
             let target = match retry.breadth {
                 Breadth::Narrow => Target::Key(key),
                 Breadth::Wide => Target::Turn { key, since: retry.called_at },

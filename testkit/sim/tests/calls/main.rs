@@ -1,6 +1,10 @@
 //! What callers are told at a distance, through stalls, at busy records and in an overload.
 
 mod calling;
+mod delays;
+mod narrow_links;
+mod rivals;
+mod surges;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;

@@ -486,7 +486,7 @@ fn with_no_copy_to_spare() -> World {
 }
 
 /// Loses the disk of a parent's seat `before` it has left its seed, and of a child's `after` it has taken its own.
-fn lose_disks_around_a_split(before: Option<ReplicaId>, after: Option<ReplicaId>) {
+fn lose_disks_around_a_split(before: Option<ReplicaId>, after: Option<ReplicaId>) -> World {
     let mut world = with_no_copy_to_spare();
     let begins = split(&mut world);
     world.lie(replica(1, 1), "abort".parse().unwrap());
@@ -498,12 +498,28 @@ fn lose_disks_around_a_split(before: Option<ReplicaId>, after: Option<ReplicaId>
     }
     world.run_for(ms(10_000));
     after.iter().for_each(|lost| world.wipe(*lost));
+    world
+}
+
+fn assert_has_what_was_missed(mut world: World) {
     world.settle();
     keys().for_each(|key| assert_holds(&mut world, &key, "missed"));
 }
 
 #[test]
 fn beside_a_liar_and_a_long_absence_a_child_outlives_one_lost_disk_of_either_half() {
-    lose_disks_around_a_split(Some(replica(0, 4)), None);
-    lose_disks_around_a_split(None, Some(replica(1, 3)));
+    assert_has_what_was_missed(lose_disks_around_a_split(Some(replica(0, 4)), None));
+    assert_has_what_was_missed(lose_disks_around_a_split(None, Some(replica(1, 3))));
+}
+
+#[test]
+#[should_panic(expected = "bug 159:")]
+fn and_it_outlives_one_of_each() {
+    let mut world = lose_disks_around_a_split(Some(replica(0, 4)), Some(replica(1, 3)));
+    world.heal();
+    let serves = |world: &World, it| world.is_faulty(it) || world.phase(it) == Some(Phase::Serving);
+    let has_recovered =
+        world.run_within(ms(120_000), |world| CHILD.replicas().all(|it| serves(world, it)));
+    assert!(has_recovered, "bug 159: the child has stopped for good");
+    assert_has_what_was_missed(world);
 }

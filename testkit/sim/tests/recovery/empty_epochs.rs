@@ -9,7 +9,7 @@ use ledgerline_sim::{Packet, Rule, Setup, World, ms};
 use crate::script::*;
 
 /// Cuts every replica's power for so many epochs, and returns the last epoch that is over.
-fn black_out(world: &mut World, epochs: u64) -> Epoch {
+pub fn black_out(world: &mut World, epochs: u64) -> Epoch {
     let running = Vec::from_iter(cast().into_iter().filter(|it| world.is_running(*it)));
     running.iter().for_each(|replica| world.crash(*replica));
     world.run_for(ms(1_000 * epochs));
@@ -17,7 +17,7 @@ fn black_out(world: &mut World, epochs: u64) -> Epoch {
     world.charter().epoch_of(world.now()) - 1
 }
 
-fn have_applied(world: &World, replicas: &[ReplicaId], epoch: Epoch) -> bool {
+pub fn have_applied(world: &World, replicas: &[ReplicaId], epoch: Epoch) -> bool {
     replicas.iter().all(|replica| world.health(*replica).applied >= epoch)
 }
 
@@ -29,7 +29,7 @@ fn reported(packet: &Packet) -> Option<Epoch> {
 }
 
 /// Loses every report but those on `kept`, so that a run is sealed only in its middle.
-fn drop_reports_but_on(world: &mut World, kept: Epoch) -> Rule {
+pub fn drop_reports_but_on(world: &mut World, kept: Epoch) -> Rule {
     world.drop_if(move |packet| reported(packet).is_some_and(|epoch| epoch != kept))
 }
 

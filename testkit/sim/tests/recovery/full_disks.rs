@@ -1,11 +1,14 @@
-//! What a shard still does when its disks have no room for new data.
+//! What fills a shard's disks, and what it still does when they have no room for new data.
+
+use std::ops::ControlFlow;
 
 use ledgerline_adversary::LiarKind;
 use ledgerline_commit::Done;
-use ledgerline_protocol::{Draft, Entry, Reason, Write};
-use ledgerline_replica::Event;
-use ledgerline_sim::{World, ms};
+use ledgerline_protocol::{Draft, Entry, Reason, ReplicaId, Write};
+use ledgerline_replica::{Event, Store};
+use ledgerline_sim::{Setup, World, ms};
 
+use crate::empty_epochs::{black_out, have_applied};
 use crate::script::*;
 
 fn write(world: &mut World, write: Write) -> Done {
@@ -52,4 +55,58 @@ fn a_full_replica_stops_no_write_beside_a_liar_and_stores_what_it_was_outvoted_o
     assert_eq!(world.stored_row(r, KEY), world.stored_row(other, KEY));
     assert_eq!(value_at(&mut world, r, KEY).as_deref(), Some("outvoted"));
     world.settle();
+}
+
+fn stored_bytes(world: &World, replica: ReplicaId) -> u64 {
+    let mut bytes = 0;
+    world.instance(replica).store().scan(None, b"", b"\xff", &mut |key, value| {
+        bytes += (key.len() + value.len()) as u64;
+        ControlFlow::Continue(())
+    });
+    bytes
+}
+
+#[test]
+#[should_panic(expected = "bug 151:")]
+fn an_idle_log_stops_growing_while_seals_are_held_up() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    hold_up_seals(&mut world);
+    let [early, late] = [30_000, 120_000].map(|idle_ms| {
+        world.run_for(ms(idle_ms));
+        world.log_bytes(cast()[0])
+    });
+    assert!(late <= 2 * early, "bug 151: the log has grown from {early} bytes to {late}");
+}
+
+#[test]
+#[should_panic(expected = "bug 152:")]
+fn sealing_the_time_of_an_outage_fits_in_the_room_that_is_left() {
+    const ROOM: u64 = 1 << 20;
+    let mut world = with_a_sealed_record();
+    let before = stored_bytes(&world, cast()[0]);
+    let last = black_out(&mut world, 3_600);
+    cast().into_iter().for_each(|replica| world.leave_room(replica, ROOM));
+    world.run_until(|world| have_applied(world, &cast(), last));
+    let added = stored_bytes(&world, cast()[0]) - before;
+    assert!(added <= ROOM, "bug 152: an hour's empty seals took {added} bytes");
+}
+
+#[test]
+#[should_panic(expected = "bug 160:")]
+fn a_member_that_writes_until_it_is_refused_leaves_room_for_others() {
+    const DISK: u64 = 8 << 20;
+    let mut world = World::new(Setup::default());
+    for number in 0.. {
+        for replica in cast() {
+            world.leave_room(replica, DISK.saturating_sub(stored_bytes(&world, replica)));
+        }
+        let filler = world.put(AUTHOR, &format!("rec/r0/filler/{number}"), &"x".repeat(500_000));
+        if !matches!(world.commit(&filler), Done::Committed { .. }) {
+            break;
+        }
+        world.run_until_sealed(filler.header.ts());
+    }
+    let small = world.put(OTHER, KEY, "small");
+    let done = world.commit(&small);
+    assert!(matches!(done, Done::Committed { .. }), "bug 160: {done:?}");
 }

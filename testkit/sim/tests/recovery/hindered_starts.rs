@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Draft, Handed, Holding, Listed, MemberId, Message, Peer, Phase, Reached, Request, StartNumber,
-    Submission, Timestamp, Write,
+    Draft, Handed, Header, Holding, Listed, MemberId, Message, Peer, Phase, Reached, Request,
+    StartNumber, Submission, Timestamp, Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, Setup, Weather, World, ms, raw};
@@ -195,4 +195,37 @@ fn a_lying_old_key_cannot_leave_its_successor_abstaining_for_good() {
     let write = world.put(AUTHOR, KEY, "saved");
     world.prepare(&write, [r, a, b, l]);
     assert_eq!(world.outcome(&write.header), Some(Commit));
+}
+
+#[test]
+fn made_up_parts_in_a_hand_over_do_not_hold_a_starters_reports_back() {
+    let (mut world, [l, r, .., d]) = (World::new(Setup::default()), cast());
+    let fakes = (0..20_000).map(|number| world.put(AUTHOR, &format!("rec/r0/g/{number}"), ""));
+    let mut fakes = Vec::from_iter(fakes.map(|it| (it.header, it.parts[0].1.clone())));
+    let last = fakes[0].0.clone();
+    world.corrupt(l);
+    fakes.sort_by_key(|(header, _)| header.stamp());
+    rewrite_peer_from(&mut world, l, move |peer| match peer {
+        Peer::HandOver(page) => page.listed.extend(fakes.iter().map(|(header, _)| Listed {
+            stamp: header.stamp(),
+            holding: Holding::Committed,
+            reached: Reached::Verdict,
+        })),
+        Peer::Entries(entries) => {
+            let hand = |it: &(Header, _)| Handed {
+                stamp: it.0.stamp(),
+                part: Some(Clone::clone(it)),
+                quorum: None,
+            };
+            entries.handed = fakes.iter().map(hand).collect();
+        }
+        _ => {}
+    });
+    world.drop_if(move |it| it.is_from(d) && matches!(it.peer(), Some(Peer::HandOver(_))));
+    let began = world.now();
+    world.restart(r);
+    world.run_until(|world| has_reported(world, r, &last));
+    let took = world.now().since(began);
+    assert_eq!(world.count(r, Event::HandedOver), 20_000);
+    assert!(took <= ms(4_500), "its first report took {took:?}");
 }

@@ -586,6 +586,14 @@ fn a_shard_survives_one_lost_disk_in_a_rotation_while_a_replica_is_behind_all_th
     lose_disks_while_far_behind(with_a_short_history(), &cast()[5..], &cast()[2..3], &cast()[..1]);
 }
 
+#[test]
+#[should_panic(expected = "bug 159:")]
+fn and_it_survives_two() {
+    let mut world = with_a_short_history();
+    strand_and_lose_disks(&mut world, &cast()[5..], &cast()[2..3], &cast()[..2]);
+    assert!(world.run_within(ms(120_000), all_serve), "bug 159: the shard has stopped for good");
+}
+
 /// A second lost disk makes three faults, and leaves two sources for a copy that takes three.
 #[test]
 fn with_two_lost_disks_it_stops_and_two_others_keep_the_data() {

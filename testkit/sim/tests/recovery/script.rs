@@ -105,6 +105,19 @@ pub fn save(world: &mut World, key: &str, value: &str) -> Header {
     submission.header
 }
 
+/// Whether a write of [`KEY`] that is tried every second gets through.
+pub fn saves_within_a_minute(world: &mut World) -> bool {
+    let deadline = world.now() + ms(60_000);
+    while world.now() < deadline {
+        let submission = world.put(AUTHOR, KEY, "at last");
+        if matches!(world.commit(&submission), Done::Committed { .. }) {
+            return true;
+        }
+        world.run_for(ms(1_000));
+    }
+    false
+}
+
 #[track_caller]
 pub fn assert_saved(done: &Done) {
     assert!(matches!(done, Done::Committed { proof: Some(_), .. }), "{done:?}");

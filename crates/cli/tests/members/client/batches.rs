@@ -566,3 +566,39 @@ async fn a_balance_that_each_call_checks_is_never_overdrawn() {
     let refused = results.iter().filter(|it| matches!(it, Err(Error::BadCursor))).count();
     assert_eq!((refused, client.counter("acct/m0/main").await), (50, Ok(-150)));
 }
+
+#[tokio::test]
+#[should_panic(expected = "bug 167:")]
+async fn calls_that_debit_an_account_with_a_credit_limit_share_a_batch() {
+    let cluster = start(1);
+    let line = Line::held(&cluster.client(0).await).await;
+    let pay = |transaction: &Transaction| {
+        transaction.add("account/m0", -1);
+        transaction.add("account/m2", 1);
+    };
+    let mut calls = Vec::new();
+    for _ in 0..10 {
+        calls.push(line.add(batched(), counting_and(pay)).await);
+    }
+    line.gate.add_permits(1);
+    let sizes =
+        join_all(calls).await.into_iter().map(|it| it.unwrap().unwrap().expect_commit().calls);
+    assert!(sizes.max() > Some(1), "bug 167: each went alone");
+}
+
+#[tokio::test]
+#[should_panic(expected = "bug 230:")]
+async fn calls_that_break_a_rule_do_not_cut_the_batch_around_them_in_pieces() {
+    let cluster = start(1);
+    let line = Line::held(&cluster.client(0).await).await;
+    let mut good = Vec::new();
+    for _ in 0..10 {
+        good.extend(line.counters(3).await);
+        line.add(batched(), counting_and(|it| it.put("rec/nowhere/g/x", ""))).await;
+    }
+    line.gate.add_permits(1);
+    let sizes =
+        join_all(good).await.into_iter().map(|it| it.unwrap().unwrap().expect_commit().calls);
+    let largest = sizes.max().unwrap();
+    assert!(largest >= 30, "bug 230: the largest batch has {largest} calls");
+}

@@ -226,20 +226,30 @@ fn a_distant_shard_that_stands_still_for_a_second_has_nothing_shed() {
 }
 
 /// The delay is not of this client's making: it is the same however much is sent.
-#[test]
-fn a_shard_on_a_busy_host_has_nothing_shed() {
+fn shed_on_a_busy_host(delays_ms: [u64; 4]) -> usize {
     let mut bench = Bench::new();
     for time in 0..20_000 {
         if time % 20 == 0 {
             bench.call(&[0]);
         }
         bench.pass(1);
-        let delay = ms(if time < 1_000 { 2 } else { [150, 600, 200, 250][time / 500 % 4] });
+        let delay = ms(if time < 1_000 { 2 } else { delays_ms[time / 500 % 4] });
         while bench.sent.front().is_some_and(|(_, it)| it.sent_at + delay <= bench.now) {
             bench.answer();
         }
     }
-    assert_eq!(bench.shed, [0; 0]);
+    bench.shed.len()
+}
+
+#[test]
+fn a_shard_on_a_busy_host_has_nothing_shed() {
+    assert_eq!(shed_on_a_busy_host([150, 600, 200, 250]), 0);
+}
+
+#[test]
+#[should_panic(expected = "bug 171:")]
+fn nor_has_one_on_a_busier_host() {
+    assert_eq!(shed_on_a_busy_host([300, 700, 400, 500]), 0, "bug 171: calls are shed");
 }
 
 #[test]

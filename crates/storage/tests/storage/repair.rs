@@ -1,0 +1,94 @@
+//! What a replica needs of its disk in order to be refilled by its peers.
+
+use std::fs;
+use std::path::Path;
+
+use ledgerline_protocol::{ConsortiumId, Epoch, SecretKey};
+use ledgerline_replica::{Change, Store, StoreError};
+use ledgerline_storage::{DataFolder, Owner, RocksStore};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tempfile::TempDir;
+
+use crate::common::{Image, eventually};
+use crate::model::row_key;
+use crate::volume;
+
+/// Writes so many megabytes of documents, and flushes them.
+fn fill(store: &mut RocksStore, mib: u64) -> Result<(), StoreError> {
+    let mut random = StdRng::seed_from_u64(0);
+    let document = |row| {
+        let mut value = vec![0; 64 << 10];
+        random.fill(&mut value[..]);
+        Change::Put { key: format!("d{row:05}").into(), value }
+    };
+    store.write((0..16 * mib).map(document).collect());
+    flush(store)
+}
+
+fn flush(store: &mut RocksStore) -> Result<(), StoreError> {
+    let epoch = store.durable().unwrap_or(Epoch(0)) + 1;
+    store.pin(epoch);
+    store.unpin(epoch);
+    store.flush();
+    eventually(|| store.durable() == Some(epoch) || store.check().is_err());
+    store.check()
+}
+
+fn filled(directory: &Path, mib: u64) -> RocksStore {
+    let mut store = RocksStore::open(directory, row_key()).unwrap();
+    fill(&mut store, mib).unwrap();
+    store
+}
+
+#[test]
+#[should_panic(expected = "bug 153:")]
+fn a_store_that_takes_over_half_of_its_disk_can_be_emptied_and_copied_again() {
+    assert!(volume::has_own_mounts(), "bug 153: it has failed with mounts of its own");
+    let directory = TempDir::new().unwrap();
+    volume::mount(directory.path(), 64);
+    let mut store = filled(directory.path(), 40);
+    store.write(vec![Change::DeleteRange { from: b"d".into(), before: b"e".into() }]);
+    let copied = flush(&mut store).and_then(|()| fill(&mut store, 40));
+    assert!(copied.is_ok(), "bug 153: {copied:?}");
+}
+
+/// A folder in its place makes every read of it fail, as a bad sector would.
+#[test]
+#[should_panic(expected = "bug 162:")]
+fn a_file_that_cannot_be_read_is_damage() {
+    let directory = TempDir::new().unwrap();
+    drop(filled(directory.path(), 4));
+    let blobs = directory.path().join(&Image::take(directory.path()).names(".blob")[0]);
+    fs::remove_file(&blobs).and_then(|()| fs::create_dir(&blobs)).unwrap();
+    let read = RocksStore::open(&directory, row_key()).and_then(|store| {
+        store.get(None, b"d00000");
+        store.check()
+    });
+    assert!(matches!(read, Err(StoreError::Damaged(_))), "bug 162: {read:?}");
+}
+
+#[test]
+#[should_panic(expected = "bug 163:")]
+fn a_store_on_a_volume_of_its_own_can_be_destroyed() {
+    assert!(volume::has_own_mounts(), "bug 163: it has failed with mounts of its own");
+    let directory = TempDir::new().unwrap();
+    let store = directory.path().join("store");
+    volume::mount(&store, 64);
+    drop(filled(&store, 4));
+    let destroyed = RocksStore::destroy(&store);
+    assert!(destroyed.is_ok(), "bug 163: {destroyed:?}");
+    assert_eq!(RocksStore::open(&store, row_key()).unwrap().get(None, b"d00000"), None);
+}
+
+#[test]
+#[should_panic(expected = "bug 164:")]
+fn a_folder_that_has_lost_its_owners_file_is_still_its_owners() {
+    let directory = TempDir::new().unwrap();
+    let owner = Owner { consortium: ConsortiumId([1; 16]), replica: "s0-0".parse().unwrap() };
+    DataFolder::found(directory.path(), owner, &SecretKey::from_seed([1; 32])).unwrap();
+    let name = format!("owner-s0-0-of-{}", "01".repeat(16));
+    fs::remove_file(directory.path().join(name)).unwrap();
+    let refusal = DataFolder::lock(directory.path(), owner).err();
+    assert!(refusal.is_none(), "bug 164: {refusal:?}");
+}

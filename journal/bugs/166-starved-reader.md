@@ -1,0 +1,12 @@
+# 166. A few honest writers make a record unreadable
+
+**Open.** No fix has been tried yet.
+
+**How it showed.** An independent check of a record of clients' calls had four members put one record in a loop, 230
+times a second in all. All 23 reads of it ended as conflicts, as did 12 of 15 scans of a group that was written so, and
+3 of 3 updates.
+
+**Cause.** After stale checks a reader asks for a vote, but on versions that it read with no lock. Only writes keep a
+place, and a put that has read nothing takes no turn.
+
+**Test.** `four_members_that_keep_putting_a_record_starve_no_one_who_reads_it` is expected to fail.

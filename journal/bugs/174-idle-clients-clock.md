@@ -1,0 +1,11 @@
+# 174. A client whose clock has gained while it was idle gets an unknown outcome
+
+**Open.** No fix has been tried yet.
+
+**How it showed.** An independent check of the core let an idle client's clock gain 7 s. Its next call took the whole
+timeout and ended as unknown. So did a call after all the replicas' clocks had stepped back by 8 s.
+
+**Cause.** `urgent_check` asks for the time again after 30 s, but does not wait for the answer. Replicas refuse both the
+part and its withdrawal as too far ahead.
+
+**Test.** `a_clock_that_has_gained_while_its_client_was_idle_is_corrected_before_it_is_used` is expected to fail.

@@ -1,0 +1,67 @@
+//! Answers that come later than they used to, from a shard that is all but idle.
+
+use std::ops::Range;
+
+use ledgerline_protocol::{Phase, ShardId};
+use ledgerline_sim::{Fate, Setup, Weather, World, ms, replica};
+
+use crate::calling::Calls;
+use crate::errors;
+
+/// One member makes 50 calls a second, on keys of their own.
+fn offer(calls: &mut Calls, milliseconds: Range<u32>) {
+    for time in milliseconds {
+        if time % 20 == 0 {
+            calls.start(0, [format!("rec/r0/own/{time}")]);
+        }
+        calls.tick();
+    }
+}
+
+fn failures(world: World, change: impl FnOnce(&mut World)) -> usize {
+    let mut calls = Calls::new(world);
+    offer(&mut calls, 0..2_000);
+    change(&mut calls.world);
+    offer(&mut calls, 2_000..20_000);
+    errors(&calls.finish()).len()
+}
+
+#[test]
+#[should_panic(expected = "bug 171:")]
+fn no_call_is_shed_once_a_quorum_needs_clocks_that_are_behind_by_less_than_the_skew() {
+    let [agreeing, apart] = [0, -240].map(|offset_ms| {
+        let mut world = World::new(Setup::default());
+        (0..2).for_each(|seat| world.set_clock(replica(0, seat), offset_ms));
+        world.run_for(ms(2_000));
+        failures(world, |world| world.kill(replica(0, 2)))
+    });
+    assert_eq!(agreeing, 0);
+    assert_eq!(apart, 0, "bug 171: the skew is taken for a queue");
+}
+
+#[test]
+#[should_panic(expected = "bug 171:")]
+fn nor_once_the_route_has_become_longer() {
+    let longer = Weather { latency: ms(100), ..Weather::default() };
+    let failed = failures(World::new(Setup::default()), |world| world.set_weather(longer));
+    assert_eq!(failed, 0, "bug 171: the distance is taken for a queue");
+}
+
+/// Each then takes 300 ms to answer for a while, as one does whose caches are cold and whose machine is busy.
+#[test]
+#[should_panic(expected = "bug 173:")]
+fn nor_just_after_every_replica_has_restarted() {
+    let mut calls = Calls::new(World::new(Setup::default()));
+    offer(&mut calls, 0..2_000);
+    ShardId(0).replicas().for_each(|it| calls.world.restart(it));
+    let slowness =
+        calls.world.rule(|it| if it.reply().is_some() { Fate::Delay(ms(300)) } else { Fate::Pass });
+    offer(&mut calls, 2_000..4_000);
+    assert!(ShardId(0).replicas().all(|it| calls.world.phase(it) == Some(Phase::Serving)));
+    let served_at = calls.world.now();
+    offer(&mut calls, 4_000..7_000);
+    calls.world.lift(slowness);
+    let mut ended = calls.finish();
+    ended.retain(|call| call.called_at >= served_at);
+    assert_eq!(errors(&ended).len(), 0, "bug 173: calls failed beside all six");
+}
