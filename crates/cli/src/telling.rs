@@ -29,12 +29,12 @@ fn steps_of(story: &Story, version: &Version) -> Vec<Step> {
     let title = if claim.record.replaces.is_some() { "Corrected" } else { "Submitted" };
     let detail = format!("{} billed for {}", dollars(claim.record.billed()), services(version));
     add(story.time(claim), title, id.claim_key(), detail);
-    if let Some(response) = response {
+    if let Some((response, owed)) = response.as_ref().zip(version.owed()) {
         let lines = response.record.lines.iter().zip(1..);
         let denials = lines.filter_map(|(line, at)| {
             Some(format!("; line {at} denied as {}", line.denial.as_ref()?))
         });
-        let detail = ruling(&claim.record.owed(&response.record)) + &denials.collect::<String>();
+        let detail = ruling(&owed) + &denials.collect::<String>();
         add(story.time(response), "Adjudicated", id.response_key(), detail);
     }
     if let Some(payment) = payment {
@@ -83,8 +83,9 @@ pub fn line(line: &Line, ruling: Option<&LineRuling>, reductions: &[(Reason, Cen
 
 pub fn ruling(owed: &Owed) -> String {
     let [insurer, patient, below] = [owed.insurer, owed.patient(), owed.adjustment].map(dollars);
+    let patient = if owed.knows_patients_share { patient } else { "an unknown amount".into() };
     match (owed.is_approved, owed.patient(), owed.adjustment) {
-        (false, 0, _) => "denied".into(),
+        (false, 0, _) if owed.knows_patients_share => "denied".into(),
         (false, ..) => format!("denied, patient owes {patient}"),
         (true, _, 0) => format!("insurer owes {insurer}, patient {patient}"),
         _ => format!(

@@ -70,4 +70,4 @@ pub use ledgerline_protocol::{
 pub use ledgerline_secrecy as secrecy;
 pub use ledgerline_transport::{FileError, read_charter, read_key};
 pub use link::{Commit, RangeRead, on_behalf_of};
-pub use vault::{SETTLING, Vault, VaultError, secrecy_tables};
+pub use vault::{Draft, NotSaved, SETTLING, Vault, VaultError, secrecy_tables};

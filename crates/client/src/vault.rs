@@ -1,22 +1,25 @@
 //! Encrypting records so that two members can open them, and no replica can. `docs/internals/cryptography.md` is the guide.
 
+mod changing;
+mod gifts;
+mod history;
 mod holding;
 mod naming;
+mod recovery;
 mod rotation;
 
 use std::time::{Duration, Instant};
 
+use futures::future::BoxFuture;
 use futures::try_join;
 use ledgerline_protocol::{Charter, Key, Kind, PublicKey, TableTerms, Value, Violation};
 use ledgerline_secrecy::{CipherKey, Context, Envelope, Locked, Published};
 
+pub use changing::{Draft, NotSaved};
 pub use rotation::SETTLING;
 
-use crate::attempt::holding::{NAME_KEYS, has_table};
+use crate::attempt::holding::{CIPHER_KEYS, NAME_KEYS, has_table};
 use crate::{Client, Error, Options, Transaction};
-
-/// Where each member lists its public keys.
-const CIPHER_KEYS: &str = "cipherkey";
 
 /// For how long a client goes on encrypting to the key that it has last seen published.
 const FRESH_FOR: Duration = Duration::from_secs(600);
@@ -75,16 +78,15 @@ impl<'a> Vault<'a> {
         has_table(self.client.charter().at(self.client.now()), CIPHER_KEYS)
     }
 
-    /// Whether it has had that since its founding.
-    pub fn has_always_encrypted(self) -> bool {
-        self.client.charter().chain().all(|charter| has_table(charter, CIPHER_KEYS))
-    }
-
     /// A body for this member and the context's peer, under the newest key of each.
     pub async fn encrypt(self, context: Context<'_>, text: &[u8]) -> Result<Vec<u8>, VaultError> {
         let pair = try_join!(self.current(self.client.name()), self.current(context.peer))?;
         match self.keys().encrypt(pair.into(), context, text) {
-            Err(Locked::Missing) => Ok(self.reload().encrypt(pair.into(), context, text)?),
+            Err(Locked::Missing) => {}
+            body => return Ok(body?),
+        }
+        match self.reload().encrypt(pair.into(), context, text) {
+            Err(Locked::Missing) => Err(self.unless_unreadable(Locked::Missing).into()),
             body => Ok(body?),
         }
     }
@@ -95,12 +97,18 @@ impl<'a> Vault<'a> {
             text => return Ok(text?),
         };
         let text = keys.open(context, body);
-        // Its author must not be able to stop this member by naming a key that never was.
+        // Its author must not be able to stop this member by naming a key that never was, or is yet to take over.
         if let (Err(Locked::Missing), Some(envelope)) = (&text, Envelope::parse(body)) {
-            let all = Box::pin(self.all_keys_of(self.client.name())).await?;
-            if all.iter().all(|ours| keys.pair_with(*ours, context.peer, &envelope).is_none()) {
-                return Err(Locked::Garbled.into());
-            }
+            let (name, identity) = (self.member(), self.identity());
+            let published = Box::pin(self.published(name)).await?.generations;
+            let earlier = self.charter_keys(name).into_iter().take_while(|it| *it != identity);
+            let mut all = earlier.chain(published.iter().map(|it| it.key));
+            return Err(
+                match all.any(|it| keys.pair_with(it, context.peer, &envelope).is_some()) {
+                    true => self.unless_unreadable(Locked::Missing).into(),
+                    false => Locked::Garbled.into(),
+                },
+            );
         }
         Ok(text?)
     }
@@ -120,6 +128,12 @@ impl<'a> Vault<'a> {
         keys
     }
 
+    /// The one that is in force.
+    fn signing_key(self, member: &str) -> Result<PublicKey, Error> {
+        let charter = self.client.charter().at(self.client.now());
+        Ok(charter.member(charter.member_named(member).ok_or(Violation::BadKey)?).key)
+    }
+
     /// Those of a member's key files, oldest first.
     pub fn charter_keys(self, member: &str) -> Vec<CipherKey> {
         self.signing_keys(member).iter().map(|key| CipherKey::of_signing_key(&key.0)).collect()
@@ -131,8 +145,7 @@ impl<'a> Vault<'a> {
         if self.transaction.is_none() {
             Box::pin(self.client.learn_charter(Options::default().timeout)).await?;
         }
-        let charter = self.client.charter().at(self.client.now());
-        let signing = charter.member(charter.member_named(member).ok_or(Violation::BadKey)?).key;
+        let signing = self.signing_key(member)?;
         let known = || self.client.holding().current.lock();
         if let Some((at, signer, key)) = known().get(member)
             && at.elapsed() < FRESH_FOR
@@ -148,8 +161,21 @@ impl<'a> Vault<'a> {
     }
 
     async fn published(self, member: &str) -> Result<Published, Error> {
-        let list = if self.encrypts() { self.peek(list_of(member)).await? } else { None };
-        Ok(Published::decode(list.as_deref().unwrap_or_default()))
+        if !self.encrypts() {
+            return Ok(Published::default());
+        }
+        // This has a transaction wait out an outage by its own timeout. But two replicas that lag could answer it.
+        if let Some(transaction) = self.transaction {
+            transaction.peek(list_of(member)).await?;
+        }
+        let list = self.read_apart(&[list_of(member)]).await?;
+        Ok(Published::decode(list[0].as_deref().unwrap_or_default()))
+    }
+
+    /// Reads in a transaction of its own, and so sees all that was saved before.
+    fn read_apart(self, keys: &[Key]) -> BoxFuture<'a, Result<Vec<Option<Value>>, Error>> {
+        let keys = keys.to_vec();
+        Box::pin(async move { self.client.get_many(&keys).await })
     }
 
     async fn peek(self, key: Key) -> Result<Option<Value>, Error> {

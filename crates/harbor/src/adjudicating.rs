@@ -207,6 +207,7 @@ impl Adjudicate {
         expect(&status, Stage::Submitted)?;
         let claim = &lineage[0].record;
         self.check_denials(claim)?;
+        claim.require_not_lost()?;
         // To deny a claim takes no belief in its document.
         let is_denied = (1..=claim.lines.len()).all(|line| self.denial_of(line).is_some());
         let shown = if is_denied { Shown::or_bare(claim) } else { Shown::checked(&lineage)? };

@@ -5,10 +5,12 @@
 
 use std::borrow::Cow;
 
-use ledgerline_client::secrecy::{Binding, Context, Envelope, Level, Locked, Secret};
+use ledgerline_client::secrecy::{
+    Binding, Context, Envelope, Kept, Keys, Level, Locked, Pair, Secret,
+};
 use ledgerline_client::{Fields, Key, Transaction, Value, Vault, VaultError, Violation};
 
-use crate::{Coverage, Deductible, Error, Record};
+use crate::{Coverage, Deductible, Error, Record, Response};
 
 /// A record, cut where its encryption begins.
 pub struct Split<'a> {
@@ -36,8 +38,34 @@ impl<'a> Split<'a> {
         Envelope::is_marked(&self.body)
     }
 
+    pub(crate) fn is_in_the_clear(&self) -> bool {
+        !self.is_encrypted() && !self.body.trim_ascii().is_empty()
+    }
+
+    /// Those of `keys` that open it, widest first.
+    pub(crate) fn keys_in(&self, keys: &Keys) -> Vec<Kept> {
+        let context = self.context(&keys.keyring().member);
+        context.and_then(|it| keys.keys_of(it, &self.body).ok()).unwrap_or_default()
+    }
+
+    /// Whether it is a ruling's, and says only what was left of each line. Amounts are never erased.
+    pub(crate) fn has_only_amounts(&self, keys: &Keys) -> bool {
+        let ruling = || {
+            let body = keys.open(self.context(&keys.keyring().member)?, &self.body).ok()?;
+            let value = [self.binding.clear, &body].concat();
+            Response::from_value(&value)
+                .filter(|it| it.document.is_empty() && *it.to_value() == value)
+        };
+        self.binding.key.split('/').next() == Some(Response::NAME) && ruling().is_some()
+    }
+
+    /// The two keys that it is encrypted between, whether or not it opens.
+    pub(crate) fn pair_in(&self, keys: &Keys) -> Option<Pair> {
+        keys.pair_of(self.context(&keys.keyring().member)?.peer, &Envelope::parse(&self.body)?).ok()
+    }
+
     /// `None` unless `member` is one of those that it is for.
-    pub(crate) fn context(&self, member: &str) -> Option<Context<'a>> {
+    fn context(&self, member: &str) -> Option<Context<'a>> {
         let (subject, parties) = match Vec::from_iter(self.binding.key.split('/'))[..] {
             [_, _, patient, payer] => (patient, [payer, payer]),
             [_, _, patient, provider, payer, _] => (patient, [provider, payer]),

@@ -7,6 +7,7 @@ use ledgerline_client::{Fields, Key, Transaction, Value, Vault};
 use ledgerline_x12::PLACES;
 
 use crate::plan::{Period, Plan, Terms, micros};
+use crate::pseudonyms::require_hidden;
 use crate::{
     Calendar, Coverage, CoverageId, Day, Days, Deductible, Error, Operation, Record, Split,
     encrypted_details,
@@ -143,11 +144,17 @@ impl Operation for Enrol {
         if !self.coverage.active && (self.days.from.is_some() || self.place.is_some()) {
             return Err(Error::Ending);
         }
+        let require_hidden = || require_hidden(vault, &self.plan.payer, &self.plan.patient);
+        if self.coverage.active {
+            require_hidden().await?;
+        }
         let id = &self.plan.stored(vault).await?;
         let mut plan = match Plan::read(transaction, id).await {
             Ok(Some(plan)) => plan,
             // Enrolling anew is how an insurer mends a record that its own software has spoilt.
-            Ok(None) | Err(Error::Malformed(_)) => Plan::new(id),
+            Ok(None) | Err(Error::Malformed(_)) => {
+                require_hidden().await.map(|()| Plan::new(id))?
+            }
             Err(error) => return Err(error),
         };
         let is_changed = match self.coverage.active {

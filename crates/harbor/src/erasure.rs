@@ -1,21 +1,31 @@
 //! Erasing records by destroying their keys. `docs/harbor/privacy.md` is the guide.
 //!
 //! A secret opens much, so before it is destroyed, the narrower keys of all that must stay are derived from it. That goes
-//! through all of the member's claims. Only this member's keyring changes: the other party must do the same.
+//! through all of the member's claims. What cannot be listed is kept whole, or else the erasure is refused. Only this
+//! member's keyring changes: the other party must do the same.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+mod memory;
+mod narrowing;
+mod recovering;
+mod rows;
 
-use futures::future::try_join_all;
-use ledgerline_client::secrecy::{CipherKey, Kept, Keyring, Keys, Level, Reach};
-use ledgerline_client::{Client, Key, Listed, Listing, SETTLING, Snapshot, Value};
+use std::collections::BTreeSet;
+use std::time::Duration;
 
+use ledgerline_client::secrecy::{CipherKey, Level, Locked};
+use ledgerline_client::{Charter, Client, Draft, Key, SETTLING, Snapshot, Timestamp, Value};
+
+pub use memory::Hold;
+pub use narrowing::Survivors;
+pub use recovering::{Checked, check_recovery};
+
+use crate::listing::is_insurer;
 use crate::{
-    Claim, ClaimId, Day, Error, Record, Split, Stage, claims_at, links, reference, refunds,
+    Coverage, Day, Error, HOSPITAL, INSURER, Record, Split, reference, snapshot_after, tables,
 };
-
-/// So many claims are read at once, from one snapshot.
-const PAGE: usize = 128;
+use memory::{Change, Memory, Scope, Target};
+use narrowing::Narrowing;
+use rows::{Kind, Records, Row, Rows};
 
 /// An insurer's patient, by the id that the insurer has given.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,21 +34,9 @@ pub struct Enrollee {
     pub patient: String,
 }
 
-/// What no erasure may reach.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Hold {
-    /// All dealings with another member.
-    Member(String),
-    Patient(Enrollee),
-}
-
-impl Hold {
-    /// As a keyring has it.
-    pub fn to_text(&self) -> String {
-        match self {
-            Hold::Member(name) => name.clone(),
-            Hold::Patient(Enrollee { payer, patient }) => format!("{payer}/{patient}"),
-        }
+impl Enrollee {
+    fn require_insurer(&self, client: &Client) -> Result<(), Error> {
+        has_been(client, &self.payer, INSURER).then_some(()).ok_or(Error::Missing(INSURER))
     }
 }
 
@@ -49,11 +47,21 @@ pub enum Erase {
     Patient(Enrollee),
 }
 
+/// What else an erasure may destroy.
+#[derive(Clone, Debug, Default)]
+pub struct Consent {
+    /// A claim that is still being sent under a key that has only just been retired.
+    pub is_hasty: bool,
+    /// Whatever these tables, whose records cannot be listed, have under the same keys. `coverage` stands for
+    /// the details of enrolments.
+    pub tables: Vec<String>,
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum NotErased {
     #[error(transparent)]
     Harbor(#[from] Error),
-    #[error("a hold covers some of this patient's claims")]
+    #[error("a hold covers some of this patient's records")]
     Held,
     #[error("one of this patient's claims is still to be ruled on, paid or reversed")]
     Open,
@@ -61,6 +69,15 @@ pub enum NotErased {
     InUse,
     #[error("a key was retired under {} minutes ago, so clients may still be encrypting to it", SETTLING.as_secs() / 60)]
     Unsettled,
+    #[error(
+        "other applications' tables may have records under the same keys, which it cannot find to keep. If they have \
+         none that you need, add `--including {}`", .0.join(",")
+    )]
+    OtherTables(Vec<String>),
+    #[error(
+        "a hold was lost with a keyring, so its enrolment cannot be found to keep: place it again"
+    )]
+    NamelessHold,
 }
 
 impl From<ledgerline_client::Error> for NotErased {
@@ -69,247 +86,196 @@ impl From<ledgerline_client::Error> for NotErased {
     }
 }
 
-/// Nothing is erased until the `keyring` has replaced every copy of the old one.
+/// Nothing is erased until the `draft` has replaced every copy of the keyring.
 pub struct Erasure {
-    pub keyring: Keyring,
+    pub draft: Draft,
     /// How many of the member's keys it destroys, wholly or in part.
     pub keys: usize,
-    /// Whether it leaves anything that it should erase, because that is under the key file's own secret.
-    pub spares_key_file: bool,
-    /// Whether some of what it should erase was stored in the clear. Of a period, whether some may have been.
-    pub spares_clear: bool,
+    pub survivors: Survivors,
+    /// Whether the details of the patient's enrolment still open.
+    pub spares_enrolment: bool,
+    /// Whether it leaves what the member may have had in another role, and cannot list now.
+    pub spares_other_role: bool,
     /// How many records under those keys a period's erasure keeps, because their claims are held, open or not yet due.
     pub kept: usize,
     /// Whether one of those keys is that of a former key file, which must be destroyed too.
     pub is_in_old_key_file: bool,
 }
 
-/// A claim or a link, as an index lists it.
-struct Row {
-    id: ClaimId,
-    /// The other member that its bodies are for.
-    peer: String,
-    is_link: bool,
-    is_open: bool,
-    /// It begins with the time of its last change.
-    place: String,
-}
+/// A member's retired keys, oldest first, each with when the next took over.
+type Retired = [(CipherKey, Timestamp)];
 
 impl Erase {
-    /// It takes account of all that was saved before `snapshot`. Unless it is `hasty`, it refuses a key that was only just retired.
-    pub async fn plan(&self, snapshot: Snapshot, hasty: bool) -> Result<Erasure, NotErased> {
-        let client = snapshot.client().clone();
-        let vault = client.vault();
-        vault.next_keyring().await.map_err(Error::from)?;
-        let mut survey = Survey::new(snapshot).await?;
-        let retired = BTreeMap::from_iter(vault.retired().await?);
-        let mut erased = BTreeSet::new();
-        let mut doomed: BTreeSet<CipherKey> = match self {
-            Erase::Before(day) => retired
-                .iter()
-                .filter(|(_, at)| at.date() < day.start())
-                .map(|(key, _)| *key)
-                .collect(),
-            Erase::Patient(enrollee) => {
-                erased = survey.keys_that_open(enrollee).await?;
-                erased.iter().map(|it| it.pair.ours).collect()
-            }
-        };
-        let spares_key_file = doomed.remove(&vault.identity())
-            || (retired.is_empty() && matches!(self, Erase::Before(_)));
-        for key in &doomed {
-            let at = *retired.get(key).ok_or(NotErased::InUse)?;
-            if !hasty && client.now() < at + SETTLING {
-                return Err(NotErased::Unsettled);
-            }
+    /// It takes account of all that was saved before `snapshot`.
+    pub async fn plan(&self, snapshot: Snapshot, consent: &Consent) -> Result<Erasure, NotErased> {
+        let (client, vault) = (snapshot.client(), snapshot.client().vault());
+        let mut draft = vault.draft().await.map_err(Error::from)?;
+        if draft.keyring.names().is_none_or(|it| it.private.is_none()) {
+            return Err(Error::Locked(Locked::NoDigestKey).into());
         }
-        let spares_clear = match self {
-            Erase::Before(_) => !vault.has_always_encrypted(),
-            Erase::Patient(_) => survey.has_met_clear,
-        };
-        let (records, wider) = match self {
-            _ if doomed.is_empty() => (Vec::new(), Vec::new()),
+        let (memory, retired) = (Memory::of(vault, &draft).await?, vault.retired().await?);
+        let (mut rows, mut enrolment) = (Rows::since(snapshot.clone()), Vec::new());
+        let mut scope = match self {
             Erase::Before(day) => {
-                let records = survey.keys_not_due(*day, &doomed).await?;
-                (records, survey.in_common_with(|member| survey.holds.contains(member)).await?)
+                // An index has whole seconds, and no claim may become due while the records are gone through.
+                let began = snapshot.as_of().date() + Duration::from_secs(1);
+                rows = Rows::since(snapshot_after(client, began).await?);
+                let before =
+                    day.to_string().min(humantime::format_rfc3339_seconds(began).to_string());
+                let due = retired.iter().filter(|(_, at)| at.date() < day.start());
+                let members = client.charter().terms().members.iter().map(|it| it.name.clone());
+                let members =
+                    members.filter(|it| !memory.is_held(it) && !memory.is_held(client.name()));
+                Scope {
+                    keys: due.map(|(key, _)| *key).collect(),
+                    peers: members
+                        .filter(|it| it != client.name() || consent.has_enrolments())
+                        .collect(),
+                    target: Target::Period { before, held: memory.holds.clone() },
+                    as_insurer: is_insurer(client),
+                }
             }
-            Erase::Patient(_) => (Vec::new(), survey.keys_but(&erased).await?),
+            Erase::Patient(enrollee @ Enrollee { payer, patient }) => {
+                enrollee.require_insurer(client)?;
+                let patient = reference(vault, payer, patient).await?;
+                let name = format!("{payer}/{patient}");
+                if memory.is_held(&name) || memory.is_held(payer) {
+                    return Err(NotErased::Held);
+                }
+                if payer == client.name() && is_insurer(client) {
+                    enrolment = rows.enrolments(&patient).await?;
+                }
+                let target = Target::Patient { payer: payer.clone(), tag: memory.tag(&name)? };
+                let details = if consent.has_enrolments() { enrolment.clone() } else { Vec::new() };
+                scope_of_patient(client, &memory, &mut rows, &retired, target, details).await?
+            }
         };
-        let (kept, all) = (records.len(), records.into_iter().chain(wider));
+        scope.keys.remove(&vault.identity());
+        let spares_other_role = spare_other_role(client, &retired, &mut scope);
+        consent.check(client, &memory, &retired, &scope)?;
+
+        let scopes = std::slice::from_ref(&scope);
+        let survivors =
+            Narrowing::apply(vault, &memory, scopes, &mut rows, &mut draft.keyring).await?;
+        if memory.erasures.iter().all(|(_, earlier)| *earlier != scope) {
+            Change::Erase(scope.clone()).note_in(&mut draft);
+        }
+        let after = vault.keys_with(draft.keyring.clone());
+        let mut details = enrolment.iter().map(|(key, value)| Split::of(key, value));
+        let kept = draft.keyring.kept.iter().filter(|it| {
+            matches!(self, Erase::Before(_))
+                && it.reach.level == Level::Record
+                && scope.covers(&it.reach.pair)
+        });
         Ok(Erasure {
-            keyring: vault.without(&doomed, all).await.map_err(Error::from)?,
-            keys: doomed.len(),
-            spares_key_file,
-            spares_clear,
-            kept,
+            keys: scope.keys.len(),
+            survivors,
+            spares_enrolment: details
+                .any(|it| it.is_in_the_clear() || !it.keys_in(&after).is_empty()),
+            spares_other_role,
+            kept: kept.count(),
             is_in_old_key_file: vault
                 .charter_keys(client.name())
                 .iter()
-                .any(|it| doomed.contains(it)),
+                .any(|it| scope.keys.contains(it)),
+            draft,
         })
     }
 }
 
-struct Survey {
-    snapshot: Snapshot,
-    keys: Arc<Keys>,
-    /// As the keyring has them, but with patients in their stored form.
-    holds: BTreeSet<String>,
-    /// Whether any body that it has read so far is not encrypted.
-    has_met_clear: bool,
+/// It has every key that was retired since the patient's first record. A note that has been replaced may be under any.
+async fn scope_of_patient(
+    client: &Client,
+    memory: &Memory,
+    rows: &mut Rows,
+    retired: &Retired,
+    target: Target,
+    mut found: Vec<(Key, Value)>,
+) -> Result<Scope, NotErased> {
+    let (keys, peers) = Default::default();
+    let mut scope = Scope { keys, peers, target, as_insurer: is_insurer(client) };
+    let take = |row: &Row, records: Records| {
+        found.extend(records.own);
+        match row.kind {
+            _ if row.holds().any(|it| memory.is_held(&it)) => Err(NotErased::Held),
+            Kind::Open => Err(NotErased::Open),
+            _ => Ok(()),
+        }
+    };
+    rows.each(|row| memory.is_target(&scope, row), take).await?;
+    let (keys, identity) = (client.vault().keys(), client.vault().identity());
+    for pair in found.iter().filter_map(|(key, value)| Split::of(key, value).pair_in(&keys)) {
+        let since = retired.iter().map(|(key, _)| *key).skip_while(|key| *key != pair.ours);
+        scope.keys.extend(since);
+        if !scope.keys.contains(&pair.ours) && pair.ours != identity {
+            return Err(NotErased::InUse);
+        }
+        scope.peers.insert(pair.peer);
+    }
+    Ok(scope)
 }
 
-impl Row {
-    fn of(Listed { place, key }: &Listed, is_open: bool, member: &str) -> Option<Row> {
-        let link = ClaimId::from_link_key(key).map(|(id, secondary)| (secondary.to_owned(), id));
-        let is_link = link.is_some();
-        let (other, id) =
-            link.or_else(|| ClaimId::from_key(key).map(|id| (id.provider.clone(), id)))?;
-        let peer = if id.payer == member { other } else { id.payer.clone() };
-        Some(Row { id, peer, is_link, is_open, place: place.clone() })
-    }
+fn has_role(charter: &Charter, member: &str, role: &str) -> bool {
+    charter.member_named(member).is_some_and(|it| charter.member(it).role == role)
+}
 
-    fn is_among(&self, holds: &BTreeSet<String>) -> bool {
-        let ClaimId { payer, provider, patient, .. } = &self.id;
-        [&self.peer, payer, provider, &format!("{payer}/{patient}")]
-            .iter()
-            .any(|it| holds.contains(*it))
+fn has_been(client: &Client, member: &str, role: &str) -> bool {
+    client.charter().chain().any(|charter| has_role(charter, member, role))
+}
+
+/// Takes out of `scope` whatever may open the claims of a role that the member no longer has, and says whether
+/// some of its target may be among those.
+fn spare_other_role(client: &Client, retired: &Retired, scope: &mut Scope) -> bool {
+    let (charter, name) = (client.charter().at(client.now()), client.name());
+    let other = if scope.as_insurer { HOSPITAL } else { INSURER };
+    let ever_since = charter.chain().take_while(|it| !has_role(it, name, other)).last();
+    let until = ever_since.map_or(Timestamp(u64::MAX), Charter::begins);
+    let starts = [Timestamp(0)].into_iter().chain(retired.iter().map(|(_, at)| *at));
+    let used = retired.iter().zip(starts).filter(|(_, start)| *start < until);
+    let used = BTreeSet::from_iter(used.map(|((key, _), _)| *key));
+    let is_touched = !scope.keys.is_disjoint(&used);
+    match scope.as_insurer {
+        true => {
+            scope.peers.retain(|it| !is_touched || it == name || !has_been(client, it, INSURER))
+        }
+        false => scope.keys.retain(|key| !used.contains(key)),
+    }
+    match &scope.target {
+        Target::Patient { payer, .. } => until.0 > 0 && (payer == name) != scope.as_insurer,
+        Target::Period { .. } => is_touched,
     }
 }
 
-impl Survey {
-    async fn new(snapshot: Snapshot) -> Result<Survey, Error> {
-        let vault = snapshot.client().vault();
-        let (keys, mut holds) = (vault.reload(), BTreeSet::new());
-        for hold in &keys.keyring().holds {
-            holds.insert(match hold.split_once('/') {
-                Some((payer, patient)) => {
-                    format!("{payer}/{}", reference(vault, payer, patient).await?)
-                }
-                None => hold.clone(),
-            });
-        }
-        Ok(Survey { snapshot, keys, holds, has_met_clear: false })
+impl Consent {
+    fn has_enrolments(&self) -> bool {
+        self.tables.iter().any(|it| it == Coverage::NAME)
     }
 
-    /// At every level, those that open any of a patient's records.
-    async fn keys_that_open(&mut self, enrollee: &Enrollee) -> Result<BTreeSet<Reach>, NotErased> {
-        let Enrollee { payer, patient } = enrollee;
-        let patient = reference(self.snapshot.client().vault(), payer, patient).await?;
-        let (holds, mut found) = (self.holds.clone(), BTreeSet::new());
-        let is_wanted = |row: &Row| match row.id.payer == *payer && row.id.patient == patient {
-            true if row.is_among(&holds) => Err(NotErased::Held),
-            true if row.is_open => Err(NotErased::Open),
-            is_theirs => Ok(is_theirs),
-        };
-        // Enrolments cannot be listed, so the key of their details could not be kept for every other patient.
-        let member = self.snapshot.client().name().to_owned();
-        let note = |keys: Vec<Kept>| {
-            found.extend(keys.into_iter().map(|it| it.reach).filter(|it| it.pair.peer != member))
-        };
-        self.each_body(is_wanted, note).await?;
-        Ok(found)
-    }
-
-    /// For every other record, the widest key that is not to be `erased`. So too for every pair of keys that has no claim.
-    async fn keys_but(&mut self, erased: &BTreeSet<Reach>) -> Result<Vec<Kept>, NotErased> {
-        let mut kept = BTreeMap::new();
-        let spared = |it: Kept| (!erased.contains(&it.reach)).then(|| (it.reach.clone(), it));
-        self.each_body(|_| Ok(true), |keys| kept.extend(keys.into_iter().find_map(spared))).await?;
-        kept.extend(self.in_common_with(|_| true).await?.into_iter().filter_map(spared));
-        Ok(kept.into_values().collect())
-    }
-
-    /// The widest keys that are left of all dealings with some members, those of other applications too.
-    async fn in_common_with(&self, is_wanted: impl Fn(&str) -> bool) -> Result<Vec<Kept>, Error> {
-        let (client, mut all) = (self.snapshot.client(), Vec::new());
-        for member in client.charter().terms().members.iter().filter(|it| is_wanted(&it.name)) {
-            let theirs = client.vault().all_keys_of(&member.name).await?;
-            all.extend(self.keys.in_common_with(&member.name, &theirs));
-        }
-        Ok(all)
-    }
-
-    /// The key of each record of the claims that are open, held, or have changed since `day` began.
-    async fn keys_not_due(
-        &mut self,
-        day: Day,
-        doomed: &BTreeSet<CipherKey>,
-    ) -> Result<Vec<Kept>, NotErased> {
-        let (holds, day, mut kept) = (self.holds.clone(), day.to_string(), BTreeMap::new());
-        let is_wanted = |row: &Row| Ok(row.is_open || row.place >= day || row.is_among(&holds));
-        let keep = |mut keys: Vec<Kept>| {
-            let key = keys.pop().filter(|it| doomed.contains(&it.reach.pair.ours));
-            kept.extend(key.map(|it| (it.reach.clone(), it)))
-        };
-        self.each_body(is_wanted, keep).await?;
-        Ok(kept.into_values().collect())
-    }
-
-    /// Gives the keys that open each body of the rows that are wanted, widest first.
-    ///
-    /// A claim moves only to a later stage, so in this order none is missed, although each page has a newer snapshot.
-    async fn each_body(
-        &mut self,
-        is_wanted: impl Fn(&Row) -> Result<bool, NotErased>,
-        mut take: impl FnMut(Vec<Kept>),
-    ) -> Result<(), NotErased> {
-        let client = self.snapshot.client().clone();
-        for (mut listing, is_open) in listings(&client) {
-            loop {
-                let newer = client.snapshot().await?;
-                if newer.epoch() > self.snapshot.epoch() {
-                    self.snapshot = newer;
-                }
-                let (page, mut wanted) = (self.snapshot.list(&listing, PAGE).await?, Vec::new());
-                for row in page.iter().filter_map(|it| Row::of(it, is_open, client.name())) {
-                    wanted.extend(is_wanted(&row)?.then(|| self.records(row)));
-                }
-                for (key, value) in try_join_all(wanted).await?.iter().flatten() {
-                    let split = Split::of(key, value);
-                    self.has_met_clear |= !split.is_encrypted() && !split.body.is_empty();
-                    let at = |level| {
-                        self.keys.key_of(split.context(client.name())?, &split.body, level).ok()
-                    };
-                    take(Level::ALL.into_iter().filter_map(at).collect());
-                }
-                let Some(last) = page.get(PAGE - 1) else { break };
-                listing.after = Some(last.place.clone());
-            }
-        }
-        Ok(())
-    }
-
-    /// Of a claim, that is with its earlier versions, and for an insurer with its patient's enrolment.
-    async fn records(
+    fn check(
         &self,
-        Row { id, peer, is_link, .. }: Row,
-    ) -> Result<Vec<(Key, Value)>, Error> {
-        let (member, plan, mut all) = (self.snapshot.client().name(), id.coverage(), Vec::new());
-        let mut read = async |keys: &[Key]| {
-            let values = self.snapshot.get_many(keys).await?;
-            all.extend(
-                keys.iter().zip(&values).filter_map(|(key, it)| Some((key.clone(), it.clone()?))),
-            );
-            Ok::<_, Error>(values)
-        };
-        if is_link {
-            read(&[id.link_key(if id.payer == member { &peer } else { member })]).await?;
-        } else if id.payer == member {
-            read(&[plan.coverage_key(), plan.deductible_key()]).await?;
+        client: &Client,
+        memory: &Memory,
+        retired: &Retired,
+        scope: &Scope,
+    ) -> Result<(), NotErased> {
+        let is_unsettled =
+            |(key, at): &_| scope.keys.contains(key) && client.now().since(*at) < SETTLING;
+        let known = Vec::from_iter(
+            tables().iter().map(|it| it.name().to_owned()).chain(self.tables.clone()),
+        );
+        let all = client.charter().terms().tables.iter().filter(|it| !it.kind.is_counter());
+        let others =
+            Vec::from_iter(all.map(|it| it.name().to_owned()).filter(|it| !known.contains(it)));
+        if scope.keys.is_empty() {
+            Ok(())
+        } else if !self.is_hasty && retired.iter().any(is_unsettled) {
+            Err(NotErased::Unsettled)
+        } else if !others.is_empty() {
+            Err(NotErased::OtherTables(others))
+        } else if self.has_enrolments() && memory.nameless_holds() > 0 {
+            Err(NotErased::NamelessHold)
+        } else {
+            Ok(())
         }
-        let mut next = (!is_link).then_some(id);
-        while let Some(id) = next {
-            let claim = read(&id.keys()).await?.swap_remove(0);
-            next = claim.and_then(|it| Claim::from_value(&it)?.replaces).map(|it| id.numbered(it));
-        }
-        Ok(all)
     }
-}
-
-/// Each with whether its claims are open.
-fn listings(client: &Client) -> impl Iterator<Item = (Listing, bool)> {
-    let is_open = |stage| matches!(stage, Stage::Submitted | Stage::Approved | Stage::Voided);
-    let others = [refunds(client)].into_iter().chain(links(client)).map(|listing| (listing, false));
-    Stage::ALL.map(|stage| (claims_at(client, stage), is_open(stage))).into_iter().chain(others)
 }

@@ -38,6 +38,7 @@ mod sealed;
 mod story;
 mod submitting;
 mod tables;
+mod unknown;
 pub mod x12;
 
 pub use adjudicating::{Adjudicate, price};
@@ -50,7 +51,9 @@ pub use delivery::Delivery;
 pub use directory::{Directory, Organization, Patient};
 pub use doubting::WithDoubts;
 pub use enrolment::Enrol;
-pub use erasure::{Enrollee, Erase, Erasure, Hold, NotErased};
+pub use erasure::{
+    Checked, Consent, Enrollee, Erase, Erasure, Hold, NotErased, Survivors, check_recovery,
+};
 pub use error::Error;
 pub use filing::Filing;
 pub use inbox::{Arrival, Inbox};

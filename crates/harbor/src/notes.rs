@@ -73,23 +73,33 @@ pub(crate) enum Note<'a> {
 }
 
 impl Note<'_> {
-    fn place(self, transaction: &Transaction) -> Result<(Key, Option<PrivateKey>), Error> {
-        let private = transaction.vault().private_key().map_err(Error::Locked)?;
+    fn key(self, transaction: &Transaction, private: Option<&PrivateKey>) -> Key {
         let Name(name) = Name::of_all(&self);
-        let name = hex::encode(private.as_ref().map_or(name, |key| key.digest(&name)));
-        let hospital = transaction.client().name();
-        Ok((format!("{IDEMPOTENCY_TABLE}/{hospital}/claim-{name}").into(), private))
+        let name = hex::encode(private.map_or(name, |key| key.digest(&name)));
+        format!("{IDEMPOTENCY_TABLE}/{}/claim-{name}", transaction.client().name()).into()
+    }
+
+    /// What it says, under whichever digest key it was written. That is nothing if it does not open.
+    async fn find(self, transaction: &Transaction) -> Result<Option<Vec<u8>>, Error> {
+        let all = transaction.vault().digest_keys().await?;
+        if all.is_empty() {
+            return Ok(transaction.get(self.key(transaction, None)).await?.map(|it| it.to_vec()));
+        }
+        for private in &all {
+            let key = self.key(transaction, Some(private));
+            if let Some(value) = transaction.get(&key).await? {
+                return Ok(Some(private.open(key.as_str(), &value).unwrap_or_default()));
+            }
+        }
+        Ok(None)
     }
 
     pub async fn read<T: BorshDeserialize>(
         self,
         transaction: &Transaction,
     ) -> Result<Option<T>, Error> {
-        let (key, private) = self.place(transaction)?;
-        let Some(value) = transaction.get(&key).await? else { return Ok(None) };
-        let bytes =
-            private.map_or_else(|| Some(value.to_vec()), |it| it.open(key.as_str(), &value));
-        bytes.and_then(|it| borsh::from_slice(&it).ok()).map(Some).ok_or(Error::Malformed("note"))
+        let Some(bytes) = self.find(transaction).await? else { return Ok(None) };
+        borsh::from_slice(&bytes).map(Some).map_err(|_| Error::Malformed("note"))
     }
 
     pub fn write(
@@ -97,11 +107,11 @@ impl Note<'_> {
         transaction: &Transaction,
         value: &impl BorshSerialize,
     ) -> Result<(), Error> {
-        match self.place(transaction)? {
-            (key, Some(private)) => {
-                transaction.create(&key, private.encrypt(key.as_str(), encode(value)))
-            }
-            (key, None) => transaction.create(key, encode(value)),
+        let private = transaction.vault().private_key().map_err(Error::Locked)?;
+        let key = self.key(transaction, private.as_ref());
+        match private {
+            Some(private) => transaction.create(&key, private.encrypt(key.as_str(), encode(value))),
+            None => transaction.create(key, encode(value)),
         }
         Ok(())
     }
@@ -112,7 +122,7 @@ impl Note<'_> {
         transaction: &Transaction,
         value: impl BorshSerialize,
     ) -> Result<(), Error> {
-        match transaction.get(self.place(transaction)?.0).await? {
+        match self.find(transaction).await? {
             Some(_) => Ok(()),
             None => self.write(transaction, &value),
         }

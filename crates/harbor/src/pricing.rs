@@ -58,6 +58,8 @@ pub struct Owed {
     pub patient_denied: Cents,
     /// What the insurer has taken off, and no one is to pay.
     pub adjustment: Cents,
+    /// If not, a body that says what is owed of a denied line does not open, and the patient's figures must not be told.
+    pub knows_patients_share: bool,
 }
 
 impl Owed {
@@ -81,7 +83,14 @@ impl Claim {
         };
         let patient_by_line = response.lines.iter().enumerate().map(of_line).collect();
         let is_approved = ruling != Ruling::Denied;
-        let owed = Owed { is_approved, insurer, patient_by_line, patient_denied: 0, adjustment };
+        let owed = Owed {
+            is_approved,
+            insurer,
+            patient_by_line,
+            patient_denied: 0,
+            adjustment,
+            knows_patients_share: true,
+        };
         Owed { patient_denied: owed.patient().saturating_sub(shared), ..owed }
     }
 

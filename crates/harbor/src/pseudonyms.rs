@@ -36,6 +36,22 @@ pub(crate) fn is_stored(vault: Vault, patient: &str) -> bool {
     !vault.hides_names() || is_pseudonym(patient)
 }
 
+/// Refuses a real id that only has the form of a pseudonym, and so would be stored as it is.
+pub(crate) async fn require_hidden(
+    vault: Vault<'_>,
+    payer: &str,
+    patient: &str,
+) -> Result<(), Error> {
+    let key = match vault.hides_names() && is_pseudonym(patient) {
+        true => vault.pseudonyms(payer).await?,
+        false => None,
+    };
+    match key.is_some_and(|key| key.reveal(patient).is_none()) {
+        true => Err(denied(Violation::RealName)),
+        false => Ok(()),
+    }
+}
+
 /// What a patient is called, and the key that tells, if this member has it.
 async fn reveal(
     vault: Vault<'_>,

@@ -1,12 +1,14 @@
 //! All that has happened to a claim. It is made from the records that the rules protect, and never
 //! stored, so it cannot disagree with them.
 
+use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use borsh::BorshSerialize;
 use futures::try_join;
 use ledgerline_client::secrecy::Locked;
 use ledgerline_client::{Charter, Entry, Key, Snapshot, Transaction, Vault};
+use parking_lot::Mutex;
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -148,6 +150,8 @@ pub struct Version {
     pub void: Option<Dated<Voided>>,
     /// A day that an undated line may be of, other than the one which prices it.
     pub other_day: Option<Day>,
+    /// The table of each of its other records whose body does not open, with the reason.
+    pub unopened: BTreeMap<&'static str, Locked>,
 }
 
 impl Version {
@@ -156,17 +160,21 @@ impl Version {
         async fn other<R: Record>(
             source: &impl Source,
             key: Key,
+            unopened: &Mutex<BTreeMap<&'static str, Locked>>,
         ) -> Result<Option<Dated<R>>, Error> {
-            Ok(find_opened(source, key).await?.map(|(record, _)| record))
+            let Some((record, why)) = find_opened(source, key).await? else { return Ok(None) };
+            unopened.lock().extend(why.map(|why| (R::NAME, why)));
+            Ok(Some(record))
         }
+        let unopened = Mutex::default();
         let (vault, id) = (source.vault(), id.stored(source.vault()).await?);
         let (mut claim, status, response, payment, refund, mut void) = try_join!(
             opened_claim(source, &id),
-            other(source, id.status_key()),
-            other(source, id.response_key()),
-            other(source, id.payment_key()),
-            other(source, id.refund_key()),
-            other::<Voided>(source, id.void_key()),
+            other(source, id.status_key(), &unopened),
+            other(source, id.response_key(), &unopened),
+            other(source, id.payment_key(), &unopened),
+            other(source, id.refund_key(), &unopened),
+            other::<Voided>(source, id.void_key(), &unopened),
         )?;
         let status = status.ok_or(Error::Missing(Claim::NAME))?;
         let is_undated = claim.record.lines.iter().any(|line| line.date.is_none());
@@ -189,6 +197,7 @@ impl Version {
             refund,
             void,
             other_day,
+            unopened: unopened.into_inner(),
         })
     }
 
@@ -214,8 +223,8 @@ impl Version {
         Some(self.id.numbered(self.void.as_ref()?.record.replaced_by?))
     }
 
-    /// Why each cent of each line is not paid. The lists are empty until there is a ruling.
-    pub fn reductions(&self) -> Vec<Vec<(Reason, Cents)>> {
+    /// Why each cent of each line is not paid, by the bodies that open. The lists are empty until there is a ruling.
+    pub(crate) fn all_reductions(&self) -> Vec<Vec<(Reason, Cents)>> {
         let claim = &self.claim.record;
         let mut all = self.response.as_ref().map_or(Vec::new(), |it| claim.reductions(&it.record));
         all.resize(claim.lines.len(), Vec::new());
@@ -234,7 +243,8 @@ impl Version {
     }
 
     pub fn owed(&self) -> Option<Owed> {
-        Some(self.claim.record.owed(&self.response.as_ref()?.record))
+        let owed = self.claim.record.owed(&self.response.as_ref()?.record);
+        Some(Owed { knows_patients_share: self.knows_patients_share(), ..owed })
     }
 
     /// Each line, with its ruling once there is one.
@@ -341,7 +351,7 @@ struct LineForm {
     left_cents: Option<u32>,
     #[schema(value_type = Option<String>)]
     denial: Option<Reason>,
-    /// Once there is a ruling, this and the reductions add up to what was billed.
+    /// Once there is a ruling, this and the reductions add up to what was billed, unless a body does not open.
     insurer_owes_cents: Option<u32>,
     /// Its `PR` reductions: what is left of it to the next plan.
     patient_owes_cents: Option<u32>,
@@ -360,8 +370,9 @@ struct RulingForm {
     at: Option<String>,
     approved: bool,
     insurer_owes_cents: u32,
-    /// The deductible, the coinsurance, and the lines that are denied as `PR`.
-    patient_owes_cents: u32,
+    /// The deductible, the coinsurance, and the lines that are denied as `PR`. It is null if only a body that does
+    /// not open could tell.
+    patient_owes_cents: Option<u32>,
     /// As much of that as is for denied lines, if any is.
     #[serde(skip_serializing_if = "Option::is_none")]
     patient_denied_cents: Option<u32>,
@@ -403,7 +414,7 @@ fn version_form(story: &Story, version: &Version) -> VersionForm {
         submitted_at: story.time(&version.claim),
         billed_cents: claim.billed(),
         lines: line_forms(version),
-        ruling: version.response.as_ref().map(|it| ruling_form(story, claim, it)),
+        ruling: version.response.as_ref().zip(version.owed()).map(|it| ruling_form(story, it)),
         payment: version.payment.as_ref().map(|it| movement(story.time(it), it.record.amount)),
         refund: version.refund.as_ref().map(|it| movement(story.time(it), it.record.total)),
         void: version.void.as_ref().map(|it| movement(story.time(it), it.record.returned)),
@@ -414,13 +425,13 @@ fn version_form(story: &Story, version: &Version) -> VersionForm {
 
 fn line_forms(version: &Version) -> Vec<LineForm> {
     let mut left = version.claim.record.left.iter().flatten().copied();
-    let mut shares = version.owed().into_iter().flat_map(|it| it.patient_by_line);
+    let mut shares = version.patients_shares().into_iter();
     let form = |((line, ruling), reductions): ((&Line, Option<&LineRuling>), Vec<_>)| LineForm {
         line: line.clone(),
         left_cents: left.next(),
         denial: ruling.and_then(|ruling| ruling.denial.clone()),
         insurer_owes_cents: ruling.map(|ruling| ruling.benefit),
-        patient_owes_cents: shares.next(),
+        patient_owes_cents: shares.next().flatten(),
         reductions: reductions
             .into_iter()
             .map(|(reason, cents)| Reduction { reason, cents })
@@ -429,14 +440,14 @@ fn line_forms(version: &Version) -> Vec<LineForm> {
     version.lines().zip(version.reductions()).map(form).collect()
 }
 
-fn ruling_form(story: &Story, claim: &Claim, response: &Dated<Response>) -> RulingForm {
-    let owed = claim.owed(&response.record);
+fn ruling_form(story: &Story, (response, owed): (&Dated<Response>, Owed)) -> RulingForm {
     RulingForm {
         at: story.time(response),
         approved: owed.is_approved,
         insurer_owes_cents: owed.insurer,
-        patient_owes_cents: owed.patient(),
-        patient_denied_cents: Some(owed.patient_denied).filter(|it| *it > 0),
+        patient_owes_cents: owed.knows_patients_share.then(|| owed.patient()),
+        patient_denied_cents: Some(owed.patient_denied)
+            .filter(|it| *it > 0 && owed.knows_patients_share),
         adjustment_cents: owed.adjustment,
     }
 }

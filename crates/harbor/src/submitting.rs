@@ -9,6 +9,7 @@ use crate::contracts::Offered;
 use crate::document::{self, Shown};
 use crate::enrolment::Cover;
 use crate::operations::require;
+use crate::pseudonyms::require_hidden;
 use crate::tables::declares;
 use crate::{
     Cents, Claim, ClaimId, Contract, Dated, Day, Error, FeeSchedule, Line, OfferNumber, Operation,
@@ -61,6 +62,9 @@ impl Submit {
         let client = transaction.client();
         require_parties(client, &self.claim, earlier.is_empty())?;
         Line::check_all(&claim.lines)?;
+        if earlier.is_empty() {
+            require_hidden(transaction.vault(), &self.claim.payer, &self.claim.patient).await?;
+        }
         let id = &self.claim.stored(transaction.vault()).await?;
         let (cover, contract) = try_join!(
             story::find::<Cover>(transaction, id.coverage().coverage_key()),

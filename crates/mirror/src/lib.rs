@@ -6,6 +6,7 @@
 
 mod backlog;
 mod database;
+mod locked;
 mod place;
 mod postgres;
 mod receipts;
@@ -105,6 +106,8 @@ pub struct Mirror {
     largest_batch: usize,
     /// How many records it has loaded since it last fetched receipts, unless the last step was complete.
     loaded: Option<usize>,
+    /// The edition of the keyring with which the last step began.
+    keyring: Option<u64>,
     /// A step takes it, and gives it back only with no transaction open.
     connection: Option<Connection>,
 }
@@ -123,6 +126,7 @@ impl Mirror {
             batch,
             largest_batch: batch,
             loaded: None,
+            keyring: None,
             connection: None,
         };
         mirror.connection = Some(mirror.connect().await?);
@@ -197,11 +201,16 @@ impl Mirror {
     }
 
     async fn advance(
-        &self,
+        &mut self,
         connection: &mut Connection,
         mut place: Place,
         snapshot: &Snapshot,
     ) -> Result<Progress, Error> {
+        let keyring = Some(self.client.vault().keys().keyring().edition);
+        if keyring != self.keyring && locked::take_outdated(connection, self.client.vault()).await?
+        {
+            place.backlog.add_since(&self.client, Timestamp(0));
+        }
         let mut changed = self.follow(snapshot, place.epoch()).await?.unwrap_or_else(|| {
             place.backlog.add_since(&self.client, self.client.charter().end_of(place.epoch()));
             Vec::new()
@@ -220,6 +229,7 @@ impl Mirror {
         let (as_of, complete) = (snapshot.as_of(), place.backlog.is_empty());
         let progress = Progress { as_of, complete, records: subjects.len() };
         place.commit(connection, snapshot.epoch(), progress, balance.try_into().ok()).await?;
+        self.keyring = keyring;
         Ok(progress)
     }
 

@@ -3,7 +3,7 @@
 //! Other members wrote these records. No value that passes Harbor's rules may be one that a database refuses, or
 //! its author could stop this member's mirror for good.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use ledgerline_client::{Charter, Fields, Key, Snapshot};
 use ledgerline_harbor::{
@@ -13,6 +13,7 @@ use ledgerline_harbor::{
 use serde_json::{Value, json};
 
 use crate::database::{Connection, IfTaken, Table};
+use crate::locked;
 use crate::receipts::{RECEIPTS, pending_row};
 use crate::stamps::Stamped;
 
@@ -56,15 +57,13 @@ impl Rows {
             Err(Error::Locked(why)) if why.is_ours_to_mend() => {
                 return Err(crate::Error::Locked(why));
             }
-            Err(flaw) => rows.add_unreadable(subject, Some(flaw)),
+            Err(flaw) => rows.add_unreadable(subject.as_str(), flaw.to_string()),
         }
         Ok(rows)
     }
 
-    fn add_unreadable(&mut self, record: &Key, why: Option<impl ToString>) {
-        if let Some(why) = why {
-            self.add(UNREADABLE, json!({ "record": record.as_str(), "why": why.to_string() }));
-        }
+    fn add_unreadable(&mut self, record: &str, why: String) {
+        self.add(UNREADABLE, json!({ "record": record, "why": why }));
     }
 
     pub fn merge(mut self, other: Rows) -> Rows {
@@ -75,7 +74,12 @@ impl Rows {
     }
 
     pub async fn store(self, connection: &mut Connection) -> Result<(), crate::Error> {
-        for (table, rows) in self.0 {
+        for (table, mut rows) in self.0 {
+            // One record's stored key can be what another's is revealed as, and PostgreSQL takes no key twice at once.
+            let mut keys = HashSet::new();
+            rows.retain(|row| {
+                keys.insert(Vec::from_iter(table.key.split(", ").map(|it| row[it].clone())))
+            });
             let if_taken =
                 if matches!(table, WRITES | RECEIPTS) { IfTaken::Skip } else { IfTaken::Update };
             connection.insert(table, &rows, if_taken).await?;
@@ -112,7 +116,9 @@ impl Rows {
                     None => None,
                 };
             let id = id.revealed(vault).await?;
-            self.add_unreadable(&id.link_key(secondary), unopened);
+            if let Some(why) = unopened {
+                self.add_unreadable(id.link_key(secondary).as_str(), locked::why(vault, why));
+            }
             self.add_writes(source, &id, |_| id.link_key(secondary).to_string());
             return self
                 .add_link(member, &id, secondary, &Dated { at: link.at, record }, referral)
@@ -121,9 +127,13 @@ impl Rows {
         let id = ClaimId::from_stored(vault, subject).await?.ok_or(Error::Malformed("key"))?;
         let mut version = Version::read(&source, id).await?;
         let claim = version.id.claim_key();
-        self.add_writes(source, &version.id, |table| claim.as_str().replacen("claim", table, 1));
+        let shown = |table: &str| claim.as_str().replacen("claim", table, 1);
+        self.add_writes(source, &version.id, shown);
         date_loaded_records(&mut version, snapshot.client().charter());
-        self.add_unreadable(&version.id.claim_key(), version.claim.record.unopened);
+        let of_claim = version.claim.record.unopened.map(|why| ("claim", why));
+        for (table, why) in version.unopened.clone().into_iter().chain(of_claim) {
+            self.add_unreadable(&shown(table), locked::why(vault, why));
+        }
         self.add_claim(&version);
         movements(&version).for_each(|movement| self.add_movement(member, &version.id, movement));
         Ok(())
@@ -152,10 +162,13 @@ impl Rows {
         });
         self.add(CLAIMS, row);
         let mut left = claim.left.iter().flatten().copied();
-        let owed = version.owed();
-        let mut shares = owed.iter().flat_map(|it| &it.patient_by_line).copied();
+        let owed = version.owed().filter(|it| it.knows_patients_share);
+        let mut shares = version.patients_shares().into_iter();
         for ((line, ruling), number) in version.lines().zip(1..) {
-            self.add(LINES, line_row(&key, number, line, [left.next(), shares.next()], ruling));
+            self.add(
+                LINES,
+                line_row(&key, number, line, [left.next(), shares.next().flatten()], ruling),
+            );
         }
         if let place @ 2.. = claim.place_in_order() {
             let doubts =

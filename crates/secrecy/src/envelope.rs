@@ -92,8 +92,12 @@ impl<'a> Envelope<'a> {
     }
 
     /// GCM alone lets an author make one body that two keys open, to different texts. The commitment admits one.
+    pub(crate) fn admits(&self, record: &Secret) -> bool {
+        verify_slices_are_equal(commitment(record).expose(), self.commitment).is_ok()
+    }
+
     pub fn open(&self, record: &Secret, binding: Binding) -> Option<Vec<u8>> {
-        verify_slices_are_equal(commitment(record).expose(), self.commitment).ok()?;
+        self.admits(record).then_some(())?;
         let (header, encrypted) = self.bytes.split_at(HEADER_BYTES);
         let mut text = encrypted.to_vec();
         let padded =

@@ -1,14 +1,10 @@
-//! The file in which a member keeps every secret that its key file does not give.
+//! Every secret of a member's that its key file does not give.
 
-use std::collections::BTreeSet;
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use zeroize::Zeroizing;
 
-use crate::{CipherKey, Lasting, Secret};
+use crate::{CipherKey, Names, Pseudonyms, Secret};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -25,6 +21,20 @@ pub struct Keyring {
     pub kept: Vec<Kept>,
     /// What must not be erased, in the application's own terms.
     pub holds: BTreeSet<String>,
+}
+
+/// What no rotation or erasure takes away. Every release passes over fields here that it does not know.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Lasting {
+    #[serde(flatten)]
+    pub names: Names,
+    /// Other members' pseudonym keys, where they have given back one that the ledger does not give.
+    pub given: BTreeMap<String, Pseudonyms>,
+    /// The keys that are gone by a loss, each with the peers from whom nothing more is awaited.
+    lost: BTreeMap<CipherKey, BTreeSet<String>>,
+    /// The keys that are gone by an erasure, so that all which should be left of them is here.
+    erased: BTreeSet<CipherKey>,
 }
 
 /// One key of ours, and one of a peer's.
@@ -53,13 +63,13 @@ impl Level {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Reach {
     pub pair: Pair,
-    pub(crate) level: Level,
+    pub level: Level,
     /// The subject, or a digest of the record's key and salt.
-    pub(crate) of: String,
+    pub of: String,
 }
 
 /// A derived key that is held in place of a secret.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Kept {
     pub reach: Reach,
     pub(crate) secret: Secret,
@@ -69,25 +79,6 @@ impl Kept {
     pub fn secret(&self) -> &Secret {
         &self.secret
     }
-
-    pub fn encode_all(all: &[Kept]) -> Zeroizing<Vec<u8>> {
-        serde_json::to_vec(all).expect("it has no maps").into()
-    }
-
-    pub fn decode_all(bytes: &[u8]) -> Option<Vec<Kept>> {
-        serde_json::from_slice(bytes).ok()
-    }
-}
-
-/// None quotes the file.
-#[derive(Debug, thiserror::Error)]
-pub enum KeyringError {
-    #[error("cannot use the keyring {}: {}", .0.display(), .1)]
-    File(PathBuf, io::Error),
-    #[error("{} is not a keyring, or is damaged at line {}", .0.display(), .1)]
-    Damaged(PathBuf, usize),
-    #[error("{} is the keyring of {}", .0.display(), .1)]
-    Anothers(PathBuf, String),
 }
 
 impl Keyring {
@@ -95,72 +86,79 @@ impl Keyring {
         Keyring { member: member.into(), ..Keyring::default() }
     }
 
-    /// Where the keyring that goes with a key file is, unless it is said to be elsewhere.
-    pub fn beside(key_file: &Path) -> PathBuf {
-        key_file.with_extension("keyring")
+    /// `None` leaves them to the key file.
+    pub fn names(&self) -> Option<&Names> {
+        self.lasting.as_ref().map(|it| &it.names)
     }
 
-    /// A member that has never rotated has no such file, and an empty keyring.
-    pub fn read(path: &Path, member: &str) -> Result<Keyring, KeyringError> {
-        let bytes = match fs::read(path) {
-            Ok(bytes) => Zeroizing::new(bytes),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                return Ok(Keyring::new(member));
-            }
-            Err(error) => return Err(KeyringError::File(path.into(), error)),
-        };
-        match serde_json::from_slice::<Keyring>(&bytes) {
-            Ok(keyring) if keyring.member == member => Ok(keyring),
-            Ok(keyring) => Err(KeyringError::Anothers(path.into(), keyring.member)),
-            Err(error) => Err(KeyringError::Damaged(path.into(), error.line())),
-        }
+    pub fn given_by(&self, owner: &str) -> Option<&Pseudonyms> {
+        self.lasting.as_ref()?.given.get(owner)
     }
 
-    /// Replaces the file whole, with one that only its owner can read, and returns once that is on the disk.
-    /// It follows a link, or the secrets that it has forgotten would stay behind that. For the same reason it
-    /// removes whatever an interrupted write has left.
-    pub fn write(&self, path: &Path) -> Result<(), KeyringError> {
-        let write = || {
-            let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
-            let folder = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-            let draft = format!(".{}.draft-", path.file_name().unwrap_or_default().display());
-            for entry in fs::read_dir(folder)? {
-                let entry = entry?;
-                if entry.file_name().to_string_lossy().starts_with(&draft) {
-                    fs::remove_file(entry.path())?;
-                }
-            }
-            let mut file = tempfile::NamedTempFile::with_prefix_in(draft, folder)?;
-            file.write_all(&Zeroizing::new(serde_json::to_vec_pretty(self)?))?;
-            file.as_file().sync_all()?;
-            file.persist(&path)?;
-            File::open(folder)?.sync_all()
-        };
-        write().map_err(|error| KeyringError::File(path.into(), error))
+    pub fn lasting_mut(&mut self) -> &mut Lasting {
+        self.lasting.get_or_insert_default()
     }
 
     /// Destroys the secrets of `keys`, and all that came from them but for `kept`.
     pub fn forget(&mut self, keys: &BTreeSet<CipherKey>, kept: impl IntoIterator<Item = Kept>) {
-        self.secrets.retain(|secret| !keys.contains(&secret.public()));
+        let destroyed = self.secrets.extract_if(.., |secret| keys.contains(&secret.public()));
+        let destroyed = Vec::from_iter(destroyed.map(|secret| secret.public()));
+        self.lasting_mut().erased.extend(destroyed);
         self.kept.retain(|it| !keys.contains(&it.reach.pair.ours));
         self.gone.extend(keys);
         self.keep(kept.into_iter().filter(|it| keys.contains(&it.reach.pair.ours)));
     }
 
-    /// Takes in what `peer` has [shared](crate::Keys::shared_with). That can replace no key, nor add one for another peer.
-    pub fn recover(&mut self, peer: &str, shared: Vec<Kept>) -> usize {
-        let (before, gone) = (self.kept.len(), self.gone.clone());
-        self.keep(
-            shared
-                .into_iter()
-                .filter(|it| it.reach.pair.peer == peer && gone.contains(&it.reach.pair.ours)),
-        );
+    /// Notes that the secrets of `keys` are lost. Other members may give back what they opened.
+    pub fn lose(&mut self, keys: &BTreeSet<CipherKey>) {
+        let ourselves = BTreeSet::from([self.member.clone()]);
+        self.gone.extend(keys);
+        self.lasting_mut().lost.extend(keys.iter().map(|key| (*key, ourselves.clone())));
+    }
+
+    /// Adds the secret of a former key file, unless that has been erased.
+    pub fn take_in(&mut self, secret: &Secret) {
+        let (key, lasting) = (secret.public(), self.lasting_mut());
+        if !lasting.erased.contains(&key) {
+            lasting.lost.remove(&key);
+            self.gone.remove(&key);
+            self.secrets.push(secret.clone());
+        }
+    }
+
+    /// Takes in what `peer` has [shared](crate::Keys::shared_with). That can replace no key, nor add one for another
+    /// peer, nor for a secret that this keyring has erased.
+    pub fn recover(&mut self, peer: &str, mut shared: Vec<Kept>) -> usize {
+        let before = self.kept.len();
+        let is_erased = |key| self.lasting.as_ref().is_some_and(|it| it.erased.contains(&key));
+        shared.retain(|Kept { reach: Reach { pair, .. }, .. }| {
+            pair.peer == peer && self.gone.contains(&pair.ours) && !is_erased(pair.ours)
+        });
+        self.keep(shared);
+        self.stop_awaiting(peer);
         self.kept.len() - before
     }
 
+    /// Has what is still lost of the dealings with `peer` count as erased.
+    pub fn stop_awaiting(&mut self, peer: &str) {
+        for settled in self.lasting.iter_mut().flat_map(|it| it.lost.values_mut()) {
+            settled.insert(peer.into());
+        }
+    }
+
+    /// Whether its key is lost, and the peer has yet to give it back.
+    pub(crate) fn awaits(&self, pair: &Pair) -> bool {
+        let settled = self.lasting.as_ref().and_then(|it| it.lost.get(&pair.ours));
+        settled.is_some_and(|peers| !peers.contains(&pair.peer))
+    }
+
+    /// Two keys with one reach both stay, since a peer may have given back a false one.
     pub(crate) fn keep(&mut self, more: impl IntoIterator<Item = Kept>) {
+        fn order(it: &Kept) -> (&Reach, &[u8; 32]) {
+            (&it.reach, it.secret.expose())
+        }
         self.kept.extend(more);
-        self.kept.sort_by(|one, other| one.reach.cmp(&other.reach));
-        self.kept.dedup_by(|one, other| one.reach == other.reach);
+        self.kept.sort_by(|one, other| order(one).cmp(&order(other)));
+        self.kept.dedup();
     }
 }

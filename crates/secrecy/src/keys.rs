@@ -30,6 +30,11 @@ pub enum Locked {
     #[error("its key has been destroyed, or given up as lost")]
     Erased,
     #[error(
+        "its key is lost: get it back from the other party with `ledgerline keys recover`, or else run \
+         `ledgerline keys give-up MEMBER`"
+    )]
+    Lost,
+    #[error(
         "this client lacks one of its member's keys: give it the newest keyring, or if that is lost, run \
          `ledgerline keys rotate --lost`"
     )]
@@ -41,15 +46,32 @@ pub enum Locked {
     Replaced,
     #[error(
         "another copy of the keyring has been changed since this one: use that, or if it is lost, run \
-         `ledgerline keys rotate --lost`, and repeat its holds and erasures"
+         `ledgerline keys rotate --lost`"
     )]
     Outdated,
+    #[error(
+        "this client cannot read its keyring, or that is a link to a file which is not there: restore the file, or \
+         if it is lost, remove what is left of it"
+    )]
+    Unreadable,
+    #[error(
+        "the key of the patients' pseudonyms is lost: get it back from the other party to a contract with \
+         `ledgerline keys recover`, or from your former key file with `ledgerline keys rotate --old-key FILE`"
+    )]
+    NoPseudonymKey,
+    #[error(
+        "the key by which the member knows its earlier requests is lost: get it back from the first key file with \
+         `ledgerline keys rotate --old-key FILE`, or if that is gone, see `ledgerline keys give-up --help`"
+    )]
+    NoDigestKey,
 }
 
 impl Locked {
-    /// Whether this member can mend it. Nothing should be concluded about the record until it has.
+    /// Whether it is this client that must be mended, whatever the record. Nothing should be concluded until it is.
+    ///
+    /// An author can bring about any of the others, so they must hold up no other record.
     pub fn is_ours_to_mend(self) -> bool {
-        matches!(self, Locked::Missing | Locked::Replaced | Locked::Outdated)
+        !matches!(self, Locked::Garbled | Locked::Erased | Locked::Lost)
     }
 }
 
@@ -91,9 +113,8 @@ impl Keys {
     /// [`Locked::Missing`] says only that the body names a key that is not here. Its author may have made that up.
     pub fn open(&self, context: Context, body: &[u8]) -> Result<Vec<u8>, Locked> {
         let envelope = Envelope::parse(body).ok_or(Locked::Garbled)?;
-        let pair = self.pair_of(context.peer, &envelope)?;
-        let (_, record) = self.descend(&pair, context, &envelope, Level::Record)?;
-        envelope.open(&record, context.binding).ok_or(Locked::Garbled)
+        let keys = self.descend(&self.pair_of(context.peer, &envelope)?, context, &envelope)?;
+        keys.last().and_then(|(_, key)| envelope.open(key, context.binding)).ok_or(Locked::Garbled)
     }
 
     /// The keys that a body is encrypted between, if it names `ours` as this member's.
@@ -102,8 +123,10 @@ impl Keys {
         Some(Pair { peer: peer.into(), ours, theirs })
     }
 
+    /// The keys that a body is encrypted between.
+    ///
     /// A thief may have published a key that begins as another does. So of those that are gone, one that has left something wins.
-    fn pair_of(&self, peer: &str, envelope: &Envelope) -> Result<Pair, Locked> {
+    pub fn pair_of(&self, peer: &str, envelope: &Envelope) -> Result<Pair, Locked> {
         let Keyring { kept, gone, .. } = &self.keyring;
         let named = |ours: &CipherKey| self.pair_with(*ours, peer, envelope);
         let is_kept = |pair: &Pair| kept.binary_search_by(|it| it.reach.pair.cmp(pair)).is_ok();
@@ -111,13 +134,19 @@ impl Keys {
         held.or_else(|| gone.iter().filter_map(named).max_by_key(is_kept)).ok_or(Locked::Missing)
     }
 
-    /// The key at `level` that opens a body, or the widest below it that is left.
-    pub fn key_of(&self, context: Context, body: &[u8], level: Level) -> Result<Kept, Locked> {
+    /// The keys that are left of those which open a body, widest first. The last is the record's.
+    pub fn keys_of(&self, context: Context, body: &[u8]) -> Result<Vec<Kept>, Locked> {
         let envelope = Envelope::parse(body).ok_or(Locked::Garbled)?;
         let pair = self.pair_of(context.peer, &envelope)?;
-        let (level, secret) = self.descend(&pair, context, &envelope, level)?;
-        let of = name(level, context, &envelope);
-        Ok(Kept { reach: Reach { pair, level, of }, secret })
+        let kept =
+            |(level, secret)| Kept { reach: reach(&pair, level, context, &envelope), secret };
+        Ok(self.descend(&pair, context, &envelope)?.into_iter().map(kept).collect())
+    }
+
+    /// The key at `level` that opens a body, or the widest below it that is left.
+    pub fn key_of(&self, context: Context, body: &[u8], level: Level) -> Result<Kept, Locked> {
+        let found = self.keys_of(context, body)?.into_iter().find(|it| it.reach.level >= level);
+        Ok(found.expect("no level is below a record's"))
     }
 
     /// Every key that is left of those that this member has in common with `peer`, whose keys are `theirs`.
@@ -145,41 +174,43 @@ impl Keys {
         self.in_common_with(peer, theirs).into_iter().map(turned).collect()
     }
 
-    /// From the widest key that is here, down to `wanted`.
+    /// From the widest key here that fits the body, down to the record's.
     fn descend(
         &self,
         pair: &Pair,
         context: Context,
         envelope: &Envelope,
-        wanted: Level,
-    ) -> Result<(Level, Secret), Locked> {
-        let (mut level, mut secret) = match self.agree(pair) {
-            Err(Locked::Missing) => self.kept(pair, context, envelope)?,
-            agreed => (Level::Pair, agreed?),
+    ) -> Result<Vec<(Level, Secret)>, Locked> {
+        let below = |(level, secret): &(Level, Secret)| match level {
+            Level::Pair => Some((Level::Subject, of_subject(secret, context))),
+            Level::Subject => Some((Level::Record, of_record(secret, envelope.salt, context))),
+            Level::Record => None,
         };
-        if level == Level::Pair && wanted > level {
-            (level, secret) = (Level::Subject, of_subject(&secret, context));
-        }
-        if level == Level::Subject && wanted > level {
-            (level, secret) = (Level::Record, of_record(&secret, envelope.salt, context));
-        }
-        Ok((level, secret))
+        let if_it_fits = |widest| {
+            let keys = Vec::from_iter(std::iter::successors(Some(widest), below));
+            envelope.admits(&keys.last()?.1).then_some(keys)
+        };
+        let widest = match self.agree(pair) {
+            Err(Locked::Missing) => self.kept(pair, context, envelope),
+            agreed => vec![(Level::Pair, agreed?)],
+        };
+        let why = match widest.is_empty() {
+            true if self.keyring.awaits(pair) => Locked::Lost,
+            true => Locked::Erased,
+            false => Locked::Garbled,
+        };
+        widest.into_iter().find_map(if_it_fits).ok_or(why)
     }
 
-    fn kept(
-        &self,
-        pair: &Pair,
-        context: Context,
-        envelope: &Envelope,
-    ) -> Result<(Level, Secret), Locked> {
-        let Keyring { kept, gone, .. } = &self.keyring;
-        let find = |level| {
-            let reach = Reach { pair: pair.clone(), level, of: name(level, context, envelope) };
-            let place = kept.binary_search_by(|it| it.reach.cmp(&reach)).ok()?;
-            Some((level, kept[place].secret.clone()))
+    /// All the kept keys that are said to open a body, widest first.
+    fn kept(&self, pair: &Pair, context: Context, envelope: &Envelope) -> Vec<(Level, Secret)> {
+        let kept = &self.keyring.kept;
+        let at = |level| {
+            let reach = reach(pair, level, context, envelope);
+            let rest = &kept[kept.partition_point(|it| it.reach < reach)..];
+            rest.iter().take_while(move |it| it.reach == reach)
         };
-        let why = if gone.contains(&pair.ours) { Locked::Erased } else { Locked::Missing };
-        Level::ALL.into_iter().find_map(find).ok_or(why)
+        Level::ALL.into_iter().flat_map(at).map(|it| (it.reach.level, it.secret.clone())).collect()
     }
 
     fn agree(&self, pair: &Pair) -> Result<Secret, Locked> {
@@ -215,13 +246,14 @@ fn of_record(subject: &Secret, salt: &Salt, context: Context) -> Secret {
     subject.derive("record", [salt, context.binding.key.as_bytes()])
 }
 
-fn name(level: Level, context: Context, envelope: &Envelope) -> String {
-    match level {
+fn reach(pair: &Pair, level: Level, context: Context, envelope: &Envelope) -> Reach {
+    let of = match level {
         Level::Pair => String::new(),
         Level::Subject => context.subject.into(),
         // Not its commitment, which an author could copy into another record to have the wrong key kept.
         Level::Record => {
             hex::encode(digest(&SHA256, &[envelope.salt, context.binding.key.as_bytes()].concat()))
         }
-    }
+    };
+    Reach { pair: pair.clone(), level, of }
 }

@@ -12,17 +12,23 @@
 //! Nothing here reads the ledger. The client does that, and applications use this through it.
 
 mod envelope;
+mod file;
+mod history;
 mod keyring;
 mod keys;
-mod lasting;
+mod names;
 mod published;
+mod returned;
 mod secret;
 #[cfg(test)]
 mod tests;
 
 pub use envelope::{Binding, Envelope};
-pub use keyring::{Kept, Keyring, KeyringError, Level, Pair, Reach};
+pub use file::{KeyringError, KeyringPlace};
+pub use history::{History, Revision};
+pub use keyring::{Kept, Keyring, Lasting, Level, Pair, Reach};
 pub use keys::{Context, Keys, Locked};
-pub use lasting::{Lasting, PrivateKey, Pseudonyms, is_pseudonym};
+pub use names::{Fingerprint, Names, PrivateKey, Pseudonyms, is_pseudonym};
 pub use published::{Generation, Published};
+pub use returned::Returned;
 pub use secret::{CipherKey, Secret};

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};
+use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::digest::{SHA512, digest};
 use aws_lc_rs::hkdf::{HKDF_SHA256, Prk, Salt};
 use curve25519_dalek::edwards::CompressedEdwardsY;
@@ -69,6 +70,12 @@ fn expand(from: &Prk, label: &str, [first, last]: [&[u8]; 2]) -> Secret {
     let filled = from.expand(&info, HKDF_SHA256).and_then(|it| it.fill(&mut secret.0));
     filled.expect("it is as long as a digest");
     secret
+}
+
+impl PartialEq for Secret {
+    fn eq(&self, other: &Secret) -> bool {
+        verify_slices_are_equal(&self.0, &other.0).is_ok()
+    }
 }
 
 impl Drop for Secret {

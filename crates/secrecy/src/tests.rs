@@ -1,5 +1,6 @@
 use std::collections::BTreeSet;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 
@@ -135,7 +136,7 @@ fn a_list_of_keys_counts_only_as_its_members_present_key_signed_it() {
 
 #[test]
 fn only_its_own_key_reverses_a_pseudonym() {
-    let [ours, rivals] = [1, 2].map(|it| Lasting::of(&secret(it)).pseudonyms);
+    let [ours, rivals] = [1, 2].map(|it| Names::of(&secret(it)).pseudonyms.unwrap());
     for name in (1..40).map(|length| "é".repeat(length / 2) + &"w".repeat(length % 2)) {
         let pseudonym = ours.hide(&name).unwrap();
         assert!(is_pseudonym(&pseudonym) && !is_pseudonym(&name));
@@ -147,7 +148,7 @@ fn only_its_own_key_reverses_a_pseudonym() {
 
 #[test]
 fn large_numbers_are_permuted_among_themselves() {
-    let (key, mut seen) = (Lasting::of(&secret(1)).pseudonyms, BTreeSet::new());
+    let (key, mut seen) = (Names::of(&secret(1)).pseudonyms.unwrap(), BTreeSet::new());
     for number in (1 << 32..).take(500).chain([u64::MAX]) {
         for scope in ["ada", "bob"] {
             let hidden = key.hide_number(scope, number);
@@ -158,14 +159,37 @@ fn large_numbers_are_permuted_among_themselves() {
     assert_eq!(key.hide_number("ada", u32::MAX.into()), u64::from(u32::MAX));
 }
 
+fn write(keyring: &Keyring, path: &Path) {
+    let place = KeyringPlace::of(path);
+    place.install(&place.write_draft(keyring).unwrap()).unwrap();
+}
+
+#[test]
+fn a_first_keyring_goes_where_its_link_points_and_later_ones_keep_its_owner_and_mode() {
+    let folder = tempfile::tempdir().unwrap();
+    let [safe, path, link] = ["safe", "safe/keyring", "link"].map(|name| folder.path().join(name));
+    std::fs::create_dir(safe).unwrap();
+    std::os::unix::fs::symlink("safe/keyring", &link).unwrap();
+    write(&Keyring::new("alder"), &link);
+    assert!(link.is_symlink() && path.is_file());
+
+    // Only root can give it away.
+    let _ = std::os::unix::fs::chown(&path, Some(1), Some(1));
+    std::fs::set_permissions(&path, PermissionsExt::from_mode(0o640)).unwrap();
+    let access = || path.metadata().map(|it| (it.uid(), it.gid(), it.mode())).unwrap();
+    let before = access();
+    write(member("alder", 2).keyring(), &link);
+    assert_eq!(access(), before);
+}
+
 #[test]
 fn a_keyring_is_private_and_is_replaced_behind_its_link() {
     let folder = tempfile::tempdir().unwrap();
     let [path, link] = ["keyring", "link"].map(|name| folder.path().join(name));
     assert!(Keyring::read(&path, "alder").unwrap().secrets.is_empty());
-    Keyring::new("alder").write(&path).unwrap();
+    write(&Keyring::new("alder"), &path);
     std::os::unix::fs::symlink(&path, &link).unwrap();
-    member("alder", 2).keyring().write(&link).unwrap();
+    write(member("alder", 2).keyring(), &link);
     assert_eq!(Keyring::read(&path, "alder").unwrap().secrets[0].public(), secret(2).public());
     assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
     assert!(matches!(Keyring::read(&path, "birch"), Err(KeyringError::Anothers(..))));
@@ -178,7 +202,7 @@ fn writing_a_keyring_removes_what_an_interrupted_write_has_left() {
     let folder = tempfile::tempdir().unwrap();
     let [ours, anothers] = [".a.draft-x1", ".b.draft-x1"].map(|name| folder.path().join(name));
     [&ours, &anothers].iter().for_each(|path| std::fs::write(path, "secrets").unwrap());
-    Keyring::new("alder").write(&folder.path().join("a")).unwrap();
+    write(&Keyring::new("alder"), &folder.path().join("a"));
     assert_eq!([ours.exists(), anothers.exists()], [false, true]);
 }
 

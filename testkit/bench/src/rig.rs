@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use ledgerline_client::secrecy::{Lasting, Pseudonyms, Secret};
+use ledgerline_client::secrecy::{Names, Pseudonyms, Secret};
 use ledgerline_client::{MemberId, hides_names};
 use ledgerline_cluster::{Cluster, Plan};
 use ledgerline_harbor::{INSURER, keep_contracts_everywhere};
@@ -80,7 +80,7 @@ impl Rig {
         let cluster = self.cluster.borrow();
         let secret =
             |member| Secret::of_signing_seed(cluster.member_key(MemberId(member)).expose_seed());
-        (0..members as u16).map(|member| Lasting::of(&secret(member)).pseudonyms).collect()
+        (0..members as u16).filter_map(|member| Names::of(&secret(member)).pseudonyms).collect()
     }
 
     /// Starts nothing yet.

@@ -1,13 +1,15 @@
 //! `ledgerline keys`: a member's keyring. `docs/harbor/keyrings.md` and `docs/harbor/privacy.md` are the guides.
 
-use std::fs::{self, File};
+mod forgetting;
+
+use std::fs;
 use std::path::PathBuf;
 
-use anyhow::{Context, bail, ensure};
-use ledgerline_client::secrecy::Keyring;
-use ledgerline_client::{Timestamp, VaultError, read_key};
+use anyhow::{Context, ensure};
+use ledgerline_client::secrecy::{KeyringPlace, Locked};
+use ledgerline_client::{Draft, NotSaved, Timestamp, VaultError, read_key};
 use ledgerline_gateway::json::date;
-use ledgerline_harbor::{Day, Enrollee, Erase, Erasure, Hold, NotErased, reference};
+use ledgerline_harbor::{Enrollee, Hold, INSURER, check_recovery};
 use serde_json::json;
 
 use super::member::Member;
@@ -54,18 +56,14 @@ enum Action {
         peer: String,
         file: PathBuf,
     },
+    /// Accept that lost keys will not come back.
+    GiveUp(GivenUp),
     /// Keep from erasure all dealings with a member, or the claims of one of an insurer's patients.
     Hold(Held),
     /// End a hold.
     Release(Held),
     /// Erase claims for good, by destroying their keys. The other party must do so too.
-    Forget {
-        #[command(flatten)]
-        what: Forgotten,
-        /// Go ahead although a key has only just been retired. A claim that is still sent under it cannot be opened.
-        #[arg(long)]
-        without_waiting: bool,
-    },
+    Forget(forgetting::Arguments),
 }
 
 #[derive(clap::Args)]
@@ -77,13 +75,14 @@ struct Held {
 
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
-struct Forgotten {
-    /// The claims that were closed before this day, under keys that were retired before it.
-    #[arg(long, value_name = "YYYY-MM-DD")]
-    before: Option<Day>,
-    /// All the claims of one patient.
-    #[arg(long, num_args = 2, value_names = ["INSURER", "PATIENT"], action = clap::ArgAction::Set)]
-    patient: Option<Vec<String>>,
+struct GivenUp {
+    /// Count as erased whatever is lost of your dealings with this member, which has not given the keys back.
+    #[arg(value_name = "MEMBER")]
+    peer: Option<String>,
+    /// Go on without your first key file. No earlier request is then known by its idempotency key, so one that is
+    /// repeated IS SAVED AGAIN: first make sure that no program will. Place your holds again afterwards.
+    #[arg(long)]
+    first_key: bool,
 }
 
 pub fn failed(error: VaultError) -> anyhow::Error {
@@ -94,14 +93,21 @@ pub fn failed(error: VaultError) -> anyhow::Error {
 }
 
 pub async fn run(member: &Member, Arguments { action }: Arguments) -> anyhow::Result<()> {
-    let (vault, _turn) = (member.client.vault(), take_turn(member)?);
+    let (vault, place) = (member.client.vault(), KeyringPlace::of(&member.keyring));
+    let _turn = place.take_turn()?;
+    member.client.learn_charter(member.timeout).await?;
     vault.use_keyring(&member.keyring)?;
     ensure!(vault.encrypts(), "the charter must first be amended to have the table cipherkey");
+    if vault.finish_saving(&place).await.map_err(not_saved)? {
+        let words =
+            "Finished a change that had been interrupted. Replace every other copy of the keyring.";
+        tell(member, words.into(), json!({ "finished": true }))?;
+    }
     match action {
         Action::Show => show(member).await,
         Action::Rotate { prepare, old_key, lost } => {
             let old_keys = old_key.iter().map(read_key).collect::<Result<Vec<_>, _>>()?;
-            save(member, &vault.rotated(&old_keys, lost).await.map_err(failed)?).await?;
+            save_recovery(member, vault.rotated(&old_keys, lost).await.map_err(failed)?).await?;
             let path = member.keyring.display();
             let words =
                 format!("Added a secret to {path}. Back it up, and give it to all your clients.");
@@ -120,47 +126,83 @@ pub async fn run(member: &Member, Arguments { action }: Arguments) -> anyhow::Re
             let given =
                 fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
             let recovered = vault.recovered(&peer, &given).await.map_err(failed);
-            let (keyring, keys) =
+            let (draft, keys) =
                 recovered.with_context(|| format!("cannot take that in as {peer}'s"))?;
-            save(member, &keyring).await?;
+            save_recovery(member, draft).await?;
             tell(
                 member,
                 format!("Recovered {}.", count(keys as u64, "key")),
                 json!({ "recovered": keys }),
             )
         }
+        Action::GiveUp(GivenUp { peer: Some(peer), .. }) => {
+            require_member(member, &peer)?;
+            let mut draft = vault.draft().await.map_err(failed)?;
+            draft.keyring.stop_awaiting(&peer);
+            save(member, &draft).await
+        }
+        Action::GiveUp(_) => {
+            let draft = vault.without_first_key().await.map_err(failed)?;
+            save_recovery(member, draft.context("the keyring lacks nothing that can be given up")?)
+                .await
+        }
         Action::Hold(held) => {
-            let (hold, mut keyring) = held.beside_keyring(member).await?;
-            keyring.holds.insert(hold);
-            save(member, &keyring).await
+            save(member, &held.hold(member)?.placed(vault).await.map_err(advised)?).await
         }
         Action::Release(held) => {
-            let (hold, mut keyring) = held.beside_keyring(member).await?;
-            ensure!(keyring.holds.remove(&hold), "there is no such hold");
-            save(member, &keyring).await
+            save(member, &held.hold(member)?.released(vault).await.map_err(advised)?).await
         }
-        Action::Forget { what, without_waiting } => forget(member, what, without_waiting).await,
+        Action::Forget(arguments) => forgetting::run(member, arguments).await,
     }
 }
 
-async fn save(member: &Member, keyring: &Keyring) -> anyhow::Result<()> {
-    keyring.write(&member.keyring)?;
-    let noted = member.patiently(async || member.client.vault().note_edition().await).await;
-    noted.map_err(|error| {
-        let detail = format!("the keyring has changed, but the ledger may not know that: {error}");
-        Failure::new(Exit::Unknown, detail)
-            .advise("Replace every other copy of it, and run `ledgerline keys publish`.")
-            .into()
-    })
+async fn save(member: &Member, draft: &Draft) -> anyhow::Result<()> {
+    let place = KeyringPlace::of(&member.keyring);
+    member.client.vault().save(draft, &place, member.options()).await.map_err(not_saved)
 }
 
-/// Two commands at once would each write the keyring without the other's change.
-fn take_turn(member: &Member) -> anyhow::Result<File> {
-    let path =
-        fs::canonicalize(&member.keyring).or_else(|_| std::path::absolute(&member.keyring))?;
-    let folder = path.parent().unwrap_or(&path);
-    let locked = File::open(folder).and_then(|folder| folder.lock().map(|()| folder));
-    locked.with_context(|| format!("cannot lock {}", folder.display()))
+fn not_saved(error: NotSaved) -> anyhow::Error {
+    match error {
+        NotSaved::Ledger(error) => error.into(),
+        NotSaved::Unfinished(_) => Failure::new(Exit::Unknown, error.to_string())
+            .advise("Run the same command again, on this machine.")
+            .into(),
+        error => error.into(),
+    }
+}
+
+/// Saves a draft that may have regained keys, and warns of what is still amiss.
+async fn save_recovery(member: &Member, mut draft: Draft) -> anyhow::Result<()> {
+    let vault = member.client.vault();
+    let checked = check_recovery(vault, &mut draft).await.map_err(advised)?;
+    save(member, &draft).await?;
+    let [before, after] =
+        [draft.before.keyring(), &draft.keyring].map(|it| it.names().cloned().unwrap_or_default());
+    let is_insurer = member.charter().member(member.client.member()).role == INSURER;
+    if after.private.is_none() {
+        tracing::warn!("{}", Locked::NoDigestKey);
+    }
+    if after.pseudonyms.is_none() && is_insurer && vault.hides_names() {
+        tracing::warn!("{}", Locked::NoPseudonymKey);
+    }
+    if before.pseudonyms.is_some() && before.pseudonyms != after.pseudonyms {
+        tracing::warn!(
+            "your first pseudonyms are back, so repeat any enrolment that was made or ended without them, and \
+             `give-back` to any hospital that had its first offer meanwhile"
+        );
+    }
+    if draft.disowns_changes() {
+        tracing::warn!(
+            "the holds and erasures since this copy may be a thief's, so repeat any that were yours"
+        );
+    }
+    if checked.unrepeated_erasures > 0 {
+        tracing::warn!("what you erased when you had another role may open again");
+    }
+    if checked.has_dropped_pseudonyms {
+        tracing::warn!("left out a key of pseudonyms that fits none of your claims to that member");
+    }
+    Ok(())
 }
 
 fn require_member(member: &Member, name: &str) -> anyhow::Result<()> {
@@ -173,17 +215,12 @@ fn tell(member: &Member, words: String, json: serde_json::Value) -> anyhow::Resu
 }
 
 impl Held {
-    async fn beside_keyring(self, member: &Member) -> anyhow::Result<(String, Keyring)> {
-        let (Held { peer, patient }, vault) = (self, member.client.vault());
-        require_member(member, &peer)?;
-        let hold = match patient {
-            Some(patient) => {
-                reference(vault, &peer, &patient).await.map_err(advised)?;
-                Hold::Patient(Enrollee { payer: peer, patient })
-            }
-            None => Hold::Member(peer),
-        };
-        Ok((hold.to_text(), vault.next_keyring().await.map_err(failed)?))
+    fn hold(self, member: &Member) -> anyhow::Result<Hold> {
+        require_member(member, &self.peer)?;
+        Ok(match self.patient {
+            Some(patient) => Hold::Patient(Enrollee { payer: self.peer, patient }),
+            None => Hold::Member(self.peer),
+        })
     }
 }
 
@@ -210,52 +247,15 @@ async fn show(member: &Member) -> anyhow::Result<()> {
     }
     let hold =
         |it: &String| tell(member, format!("hold on {}", printable(it)), json!({ "hold": it }));
-    keys.keyring().holds.iter().try_for_each(hold)
-}
-
-async fn forget(member: &Member, what: Forgotten, hasty: bool) -> anyhow::Result<()> {
-    let erase = match (what.before, what.patient.as_deref()) {
-        (Some(day), _) => Erase::Before(day),
-        (_, Some([payer, patient])) => {
-            require_member(member, payer)?;
-            Erase::Patient(Enrollee { payer: payer.clone(), patient: patient.clone() })
+    keys.keyring().holds.iter().try_for_each(hold)?;
+    match Hold::count_nameless(vault).await {
+        // Only the newest copy can tell.
+        Ok(0) | Err(ledgerline_harbor::Error::Locked(_)) => Ok(()),
+        Ok(number) => {
+            let words =
+                format!("{} from a lost keyring, still in force", count(number as u64, "hold"));
+            tell(member, words, json!({ "nameless_holds": number }))
         }
-        _ => bail!("--patient takes an insurer and a patient"),
-    };
-    let sealed = member.sealed(&Vec::from_iter(member.charter().shards())).await?;
-    let planned = erase.plan(member.client.snapshot_at(sealed), hasty).await;
-    let Erasure { keyring, keys, spares_key_file, spares_clear, kept, is_in_old_key_file } =
-        planned.map_err(|error| match error {
-            NotErased::Harbor(error) => advised(error),
-            refusal => Failure::other(format!("nothing is erased: {refusal}")).into(),
-        })?;
-    if keys > 0 {
-        save(member, &keyring).await?;
+        Err(error) => Err(advised(error)),
     }
-    let mut words = match keys {
-        0 => "Nothing is erased: no key in the keyring opens any of that.".into(),
-        _ => format!(
-            "Erased, under {}. Now replace every other copy of the keyring.",
-            count(keys as u64, "key")
-        ),
-    };
-    if is_in_old_key_file {
-        words += "\nDestroy every copy of your former key file too, which opens some of it.";
-    }
-    if kept > 0 {
-        let kept = count(kept as u64, "record");
-        words +=
-            &format!("\nKept {kept}, of claims that are held, open, or changed since that day.");
-    }
-    if spares_clear {
-        words += "\nWhat was stored in the clear is still there, and cannot be erased.";
-    }
-    if spares_key_file {
-        words += "\nWhat was encrypted before your first rotation still opens with your key file: see docs/harbor/privacy.md.";
-    }
-    let json = json!({
-        "keys": keys, "kept": kept, "in_old_key_file": is_in_old_key_file,
-        "spares_clear": spares_clear, "spares_key_file": spares_key_file,
-    });
-    tell(member, words, json)
 }

@@ -1,7 +1,7 @@
 //! Running Harbor's operations, and what to advise when one fails.
 
 use ledgerline_client::Transaction;
-use ledgerline_harbor::{Contract, Coverage, Error, Operation, Record};
+use ledgerline_harbor::{Contract, Coverage, Error, INSURER, Operation, Record};
 
 use super::member::Member;
 use crate::failure::{Exit, Failure};
@@ -32,6 +32,7 @@ pub fn advised(error: Error) -> anyhow::Error {
             Exit::NotFound,
             "The insurer must first run `ledgerline claim contract`, and the hospital `claim accept`.",
         ),
+        Error::Missing(INSURER | "hold") => (Exit::Other, ""),
         Error::Missing(_) => (Exit::NotFound, "A claim is submitted, adjudicated, and then paid."),
         Error::Document(_) => {
             (Exit::Other, "Have the hospital correct it, or deny it with `claim deny CLAIM CO-16`.")

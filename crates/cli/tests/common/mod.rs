@@ -55,9 +55,13 @@ impl TestCluster {
     /// Another consortium, of the same members with the same keys.
     pub fn founded_again(&self, plan: &Plan) -> TestCluster {
         let keys = (0..plan.members).map(|member| self.member_key(MemberId(member)).clone());
+        TestCluster::founded_by(keys.collect(), plan)
+    }
+
+    pub fn founded_by(keys: Vec<ledgerline_protocol::SecretKey>, plan: &Plan) -> TestCluster {
         let dir = tempfile::tempdir().unwrap();
         TestCluster {
-            cluster: Cluster::create_for(&dir, plan, keys.collect()).unwrap(),
+            cluster: Cluster::create_for(&dir, plan, keys).unwrap(),
             client_levels: Levels::BUILT,
             _dir: dir,
         }

@@ -41,15 +41,23 @@ impl Client {
     /// Like [`transact`](Self::transact), with an idempotency key, another timeout, or in a batch.
     pub async fn transact_with<T, E, Work>(
         &self,
-        options: Options,
+        mut options: Options,
         mut work: impl FnMut(Transaction) -> Work,
     ) -> Result<Saved<T>, E>
     where
         Work: Future<Output = Result<T, E>>,
         E: From<Error>,
     {
-        let options = self.vault().with_key_hidden(options)?;
+        if options.idempotency_key.is_some() {
+            Box::pin(self.vault().hide_key(&mut options)).await?;
+        }
         self.0.transact(&options, |view| work(Transaction::new(view))).await
+    }
+
+    /// Reads records as a transaction of its own, without asking the vault, which calls it.
+    pub(crate) async fn get_many(&self, keys: &[Key]) -> Result<Vec<Option<Value>>, Error> {
+        let read = |view| async move { Transaction::new(view).get_many(keys).await };
+        Ok(self.0.transact(&Options::default(), read).await?.value)
     }
 
     /// Reads one record, as a transaction of its own.

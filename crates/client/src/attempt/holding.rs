@@ -2,13 +2,16 @@
 
 use std::collections::HashMap;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use foldhash::fast::RandomState;
 use ledgerline_protocol::{Charter, MemberId, PublicKey, SecretKey};
-use ledgerline_secrecy::{CipherKey, Keyring, Keys, Lasting, Pseudonyms, Secret};
+use ledgerline_secrecy::{CipherKey, Keyring, Keys, Names, Pseudonyms, Secret};
 use parking_lot::Mutex;
+
+/// Where each member lists its public keys.
+pub(crate) const CIPHER_KEYS: &str = "cipherkey";
 
 /// Where a member gives another the key of its pseudonyms.
 pub(crate) const NAME_KEYS: &str = "namekey";
@@ -18,6 +21,12 @@ pub fn hides_names(charter: &Charter) -> bool {
     charter.chain().last().is_some_and(|founding| has_table(founding, NAME_KEYS))
 }
 
+/// Whether a consortium began with another's records, for which someone else wrote its members' lists of keys.
+pub(crate) fn was_loaded(charter: &Charter) -> bool {
+    let mut founding = charter.chain().last().into_iter().flat_map(|it| &it.terms().tables);
+    founding.any(|table| table.name() == CIPHER_KEYS && table.write != ["{member}"])
+}
+
 pub(crate) fn has_table(charter: &Charter, name: &str) -> bool {
     charter.terms().tables.iter().rev().any(|table| table.name() == name)
 }
@@ -25,8 +34,8 @@ pub(crate) fn has_table(charter: &Charter, name: &str) -> bool {
 pub(crate) struct Holding {
     /// What the key file gives.
     pub identity: Secret,
-    /// Unless that is not the member's first key.
-    pub lasting: Option<Lasting>,
+    /// Those of the key file, unless that is not the member's first. Where it [`was_loaded`], the charter cannot tell.
+    pub names: OnceLock<Option<Names>>,
     pub hides_names: bool,
     pub loaded: Mutex<Loaded>,
     /// Each member's newest key, with when it was read, and the signing key that it had then.
@@ -37,6 +46,8 @@ pub(crate) struct Holding {
 pub(crate) struct Loaded {
     pub keys: Arc<Keys>,
     pub file: Option<(PathBuf, Edition)>,
+    /// Whether the last read failed, or found a link to nothing.
+    pub is_unreadable: bool,
     pub checked: Instant,
 }
 
@@ -50,9 +61,13 @@ impl Holding {
         let is_first = joining.is_some_and(|it| it.member(member).key == key.public());
         let keys = Keys::new(&identity, Keyring::new(&charter.member(member).name)).into();
         Holding {
-            lasting: is_first.then(|| Lasting::of(&identity)),
+            names: match is_first && was_loaded(charter) {
+                true => OnceLock::new(),
+                false => is_first.then(|| Names::of(&identity)).into(),
+            },
             hides_names: hides_names(charter),
-            loaded: Loaded { keys, file: None, checked: Instant::now() }.into(),
+            loaded: Loaded { keys, file: None, is_unreadable: false, checked: Instant::now() }
+                .into(),
             current: Mutex::default(),
             given: Mutex::default(),
             identity,

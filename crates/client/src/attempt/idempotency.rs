@@ -19,11 +19,15 @@ pub(crate) struct Idempotency {
     stated: Option<Value>,
 }
 
+pub(crate) fn idempotency_record(member: &str, key: &[u8]) -> Key {
+    let hash = Hasher::new("idempotency key").with(key).finish();
+    format!("{IDEMPOTENCY_TABLE}/{member}/{hash}").into()
+}
+
 impl Idempotency {
     pub fn of(options: &Options, member: &str) -> Option<Idempotency> {
         let secret = options.idempotency_key.clone()?;
-        let hash = Hasher::new("idempotency key").with(&secret).finish();
-        let record = format!("{IDEMPOTENCY_TABLE}/{member}/{hash}").into();
+        let record = idempotency_record(member, &secret);
         let stated = options.request.as_ref().map(|request| digest(&secret, request));
         Some(Idempotency { record, secret, stated })
     }

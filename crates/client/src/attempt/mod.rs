@@ -18,6 +18,7 @@ mod tickets;
 mod view;
 
 pub use calling::Saved;
+pub(crate) use idempotency::idempotency_record;
 pub(crate) use member::Member;
 pub use options::Options;
 pub(crate) use view::View;

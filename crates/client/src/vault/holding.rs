@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ledgerline_secrecy::{Keyring, KeyringError, Keys, Lasting, Locked};
+use ledgerline_secrecy::{Keyring, KeyringError, Keys, Locked};
 
 use super::Vault;
 use crate::attempt::holding::{Edition, Loaded};
@@ -25,13 +25,21 @@ impl Vault<'_> {
         self.load(&mut self.client.holding().loaded.lock(), path)
     }
 
+    /// A file that cannot be read may have erased any secret, so then only what is never erased is kept.
     fn load(self, loaded: &mut Loaded, path: PathBuf) -> Result<(), KeyringError> {
-        let (holding, edition) = (self.client.holding(), edition(&path));
-        let keyring = Keyring::read(&path, self.client.name());
+        let (name, edition) = (self.client.name(), edition(&path));
+        let (keyring, result) = match Keyring::read(&path, name) {
+            Ok(keyring) => (keyring, Ok(())),
+            Err(error) => {
+                let lasting = loaded.keys.keyring().lasting.clone();
+                (Keyring { lasting, ..Keyring::new(name) }, Err(error))
+            }
+        };
+        loaded.is_unreadable = result.is_err() || (edition.is_none() && path.is_symlink());
         loaded.file = Some((path, edition));
-        loaded.keys = Keys::new(&holding.identity, keyring?).into();
-        holding.current.lock().remove(self.client.name());
-        Ok(())
+        loaded.keys = self.keys_with(keyring).into();
+        self.client.holding().current.lock().remove(name);
+        result
     }
 
     pub fn keys(self) -> Arc<Keys> {
@@ -43,22 +51,30 @@ impl Vault<'_> {
         self.keys_checked_within(Duration::ZERO)
     }
 
+    /// What it would have with another keyring.
+    pub fn keys_with(self, keyring: Keyring) -> Keys {
+        Keys::new(&self.client.holding().identity, keyring)
+    }
+
     fn keys_checked_within(self, age: Duration) -> Arc<Keys> {
         let mut loaded = self.client.holding().loaded.lock();
         if let Some((path, known)) = &loaded.file
             && loaded.checked.elapsed() >= age
         {
-            let changed = (edition(path) != *known).then(|| path.clone());
-            if let Some(Err(error)) = changed.map(|path| self.load(&mut loaded, path)) {
-                tracing::warn!(%error, "going on with the keyring as it was");
+            let has_failed = loaded.is_unreadable;
+            let changed = (has_failed || edition(path) != *known).then(|| path.clone());
+            if let Some(Err(error)) = changed.map(|path| self.load(&mut loaded, path))
+                && !has_failed
+            {
+                tracing::warn!(%error, "going on without the keyring's secrets until it can be read");
             }
             loaded.checked = Instant::now();
         }
         loaded.keys.clone()
     }
 
-    pub(super) fn lasting(self) -> Result<Lasting, Locked> {
-        let kept = self.keys().keyring().lasting.clone();
-        kept.or_else(|| self.client.holding().lasting.clone()).ok_or(Locked::Replaced)
+    /// What seems to be lacking may well be in a file that cannot be read.
+    pub(super) fn unless_unreadable(self, why: Locked) -> Locked {
+        if self.client.holding().loaded.lock().is_unreadable { Locked::Unreadable } else { why }
     }
 }

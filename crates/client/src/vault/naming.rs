@@ -1,9 +1,14 @@
-//! Keeping names out of records' keys.
+//! Keeping names out of records' keys. A client has its member's true keys for that, or refuses what needs them.
 
-use ledgerline_protocol::Key;
-use ledgerline_secrecy::{Binding, Context, Locked, PrivateKey, Pseudonyms, Secret};
+use std::time::SystemTime;
 
-use super::{NAME_KEYS, Vault, VaultError};
+use ledgerline_protocol::{Key, Timestamp};
+use ledgerline_secrecy::{
+    Binding, CipherKey, Context, Locked, Names, PrivateKey, Pseudonyms, Published, Secret,
+};
+
+use super::{NAME_KEYS, Vault, VaultError, list_of};
+use crate::attempt::idempotency_record;
 use crate::{Error, Options, Transaction};
 
 pub(super) fn gift_of(owner: &str, holder: &str) -> Key {
@@ -14,39 +19,108 @@ pub(super) fn context<'a>(peer: &'a str, gift: &'a Key) -> Context<'a> {
     Context { peer, subject: NAME_KEYS, binding: Binding { key: gift.as_str(), clear: &[] } }
 }
 
-impl Vault<'_> {
+impl<'a> Vault<'a> {
     /// See [`hides_names`](crate::hides_names).
     pub fn hides_names(self) -> bool {
         self.client.holding().hides_names
     }
 
-    /// `None` unless the consortium [hides names](Self::hides_names).
+    /// `None` unless that is the member's first key file.
+    pub(super) async fn names_of_key_file(self) -> Result<Option<&'a Names>, Error> {
+        let holding = self.client.holding();
+        if holding.names.get().is_none() {
+            let names = Names::of(&holding.identity);
+            let is_first = Box::pin(self.had_before_loading(&names)).await?;
+            holding.names.get_or_init(|| is_first.then_some(names));
+        }
+        Ok(holding.names.get().and_then(Option::as_ref))
+    }
+
+    /// Whether the member went by these `names` in the consortium that this one was loaded from.
+    async fn had_before_loading(self, names: &Names) -> Result<bool, Error> {
+        if let Some(last) = self.history().await?.0.last_with_digest_keys() {
+            return Ok(
+                last.digest_keys == Vec::from_iter(names.digest_keys().map(|it| it.fingerprint()))
+            );
+        }
+        // With no history, an earlier file shows as a third key in the list, or as a gift under a key that is in none.
+        let list = self.read_apart(&[list_of(self.member())]).await?;
+        let listed = Published::decode(list[0].as_deref().unwrap_or_default()).generations;
+        let mut keys = vec![self.identity()];
+        keys.extend(listed.iter().map(|it| it.key));
+        keys.dedup();
+        Ok(keys.len() <= 2 && !self.gifts_under(&keys).await?.contains(&false))
+    }
+
+    /// Finds out whether the key file gives the member's names, if there is no keyring to give them.
+    async fn learn_names(self) -> Result<(), Error> {
+        if self.client.holding().names.get().is_none() && self.keys().keyring().lasting.is_none() {
+            self.names_of_key_file().await?;
+        }
+        Ok(())
+    }
+
+    fn of_names<T>(self, take: impl FnOnce(&Names) -> Result<T, Locked>) -> Result<T, Locked> {
+        let (keys, of_file) = (self.keys(), self.client.holding().names.get());
+        let names = keys.keyring().names().or(of_file.and_then(Option::as_ref));
+        take(names.ok_or_else(|| self.unless_unreadable(Locked::Replaced))?)
+    }
+
+    /// The key that names what the member notes from now on, and then any other under which it may have noted
+    /// something. There are none unless the consortium [hides names](Self::hides_names).
+    pub async fn digest_keys(self) -> Result<Vec<PrivateKey>, VaultError> {
+        if !self.hides_names() {
+            return Ok(Vec::new());
+        }
+        self.learn_names().await?;
+        Ok(self.of_names(|names| match names.private {
+            Some(_) => Ok(names.digest_keys().cloned().collect()),
+            None => Err(Locked::NoDigestKey),
+        })?)
+    }
+
+    /// The first of the [`digest_keys`](Self::digest_keys), for a caller that has asked for those before.
     pub fn private_key(self) -> Result<Option<PrivateKey>, Locked> {
-        self.hides_names().then(|| Ok(self.lasting()?.private)).transpose()
+        let key = || self.of_names(|names| names.private.clone().ok_or(Locked::NoDigestKey));
+        self.hides_names().then(key).transpose()
+    }
+
+    /// When the member gave up a digest key. What it noted before then cannot be found.
+    pub fn remembers_since(self) -> SystemTime {
+        Timestamp(self.keys().keyring().names().map_or(0, |it| it.remembers_since)).date()
     }
 
     /// An idempotency key is often a claim's or an invoice's number, which its plain digest would give away.
-    pub(crate) fn with_key_hidden(self, mut options: Options) -> Result<Options, Error> {
-        if let Some(key) = &mut options.idempotency_key
-            && let Some(private) =
-                self.private_key().map_err(|why| Error::Setup(why.to_string()))?
-        {
-            *key = private.digest(key).into();
+    pub(crate) async fn hide_key(self, options: &mut Options) -> Result<(), Error> {
+        let Some(key) = &mut options.idempotency_key else { return Ok(()) };
+        let all = self.digest_keys().await.map_err(|error| match error {
+            VaultError::Ledger(error) => error,
+            VaultError::Locked(why) => Error::Setup(why.to_string()),
+        })?;
+        let mut digests = all.iter().map(|it| it.digest(key));
+        let Some(mut chosen) = digests.next() else { return Ok(()) };
+        for other in digests {
+            if self.read_apart(&[idempotency_record(self.member(), &other)]).await?[0].is_some() {
+                chosen = other;
+            }
         }
-        Ok(options)
+        *key = chosen.into();
+        Ok(())
     }
 
     pub fn own_pseudonyms(self) -> Result<Pseudonyms, Locked> {
-        Ok(self.lasting()?.pseudonyms)
+        self.of_names(|names| names.pseudonyms.clone().ok_or(Locked::NoPseudonymKey))
     }
 
     /// The key of `owner`'s pseudonyms, if that is this member or has [given](Transaction::give_pseudonyms) it.
     pub async fn pseudonyms(self, owner: &str) -> Result<Option<Pseudonyms>, VaultError> {
         if owner == self.client.name() {
+            self.learn_names().await?;
             return Ok(Some(self.own_pseudonyms()?));
         }
         let given = || self.client.holding().given.lock();
-        let known = given().get(owner).cloned();
+        let known = self.keys().keyring().given_by(owner).cloned();
+        let known = known.or_else(|| given().get(owner).cloned());
         if known.is_some() || self.client.charter().member_named(owner).is_none() {
             return Ok(known);
         }
@@ -62,18 +136,30 @@ impl Vault<'_> {
             (body, _) => body,
         };
         let Some(body) = body else { return Ok(None) };
-        let secret = Secret::from_bytes(&self.open(context(peer, &gift), &body).await?);
-        Ok(Some(Pseudonyms(secret.ok_or(Locked::Garbled)?)))
+        match self.open(context(peer, &gift), &body).await {
+            Ok(text) => Ok(Some(Pseudonyms(Secret::from_bytes(&text).ok_or(Locked::Garbled)?))),
+            Err(VaultError::Locked(Locked::Lost | Locked::Erased)) => {
+                Err(Locked::NoPseudonymKey.into())
+            }
+            Err(error) => Err(error),
+        }
     }
 }
 
 impl Transaction {
     /// Lets `holder` make and reverse this member's pseudonyms, for good.
+    ///
+    /// It is encrypted between their key files, so that no loss of a keyring reaches it.
     pub async fn give_pseudonyms(&self, holder: &str) -> Result<(), VaultError> {
         let (vault, gift) = (self.vault(), gift_of(self.client().name(), holder));
         if self.get(&gift).await?.is_none() {
+            vault.learn_names().await?;
             let Pseudonyms(secret) = vault.own_pseudonyms()?;
-            self.create(&gift, vault.encrypt(context(holder, &gift), secret.expose()).await?);
+            let pair = [vault.identity(), CipherKey::of_signing_key(&vault.signing_key(holder)?.0)];
+            self.create(
+                &gift,
+                vault.keys().encrypt(pair, context(holder, &gift), secret.expose())?,
+            );
         }
         Ok(())
     }

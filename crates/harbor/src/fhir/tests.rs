@@ -30,6 +30,7 @@ fn submitted(bill: Bill) -> Version {
         refund: None,
         void: None,
         other_day: None,
+        unopened: Default::default(),
     }
 }
 

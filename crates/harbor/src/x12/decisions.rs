@@ -62,6 +62,7 @@ impl Period {
                 let decided =
                     self.sealed.read(|it| async move { decided(&it, id, decision).await });
                 let decided = decided.await?.filter(|(_, at)| self.times.contains(at));
+                decided.iter().try_for_each(|(version, _)| version.require_remittable())?;
                 Ok::<_, Error>(Vec::from_iter(decided.map(|(it, at)| keep(&it, decision, at))))
             };
             let (snapshot, mut ids) = (self.sealed.snapshot(), Vec::new());

@@ -123,7 +123,8 @@ fn advice(version: &Version, sent: Option<Claim>, decision: Decision) -> Advice 
         };
         Paid { service, submitted, adjustments: reductions.into_iter().map(adjustment).collect() }
     };
-    let services = record.lines.iter().zip(version.reductions()).enumerate().map(paid).collect();
+    let services =
+        record.lines.iter().zip(version.all_reductions()).enumerate().map(paid).collect();
     let subscriber = sent.as_ref().map(|it| it.subscriber.clone());
     let subscriber = subscriber.unwrap_or_else(|| parties::named(&id.patient));
     let Claim { facility, filing_indicator, dependant, .. } = sent.unwrap_or_default();

@@ -1,14 +1,24 @@
 //! Rotating keys, losing them and destroying them, beside claims at every stage.
 
-use std::fs;
+mod copies;
+mod drawn;
+mod erasures;
+mod losses;
 
+use std::fs;
+use std::path::PathBuf;
+
+use ledgerline_client::Client;
 use ledgerline_client::secrecy::{Binding, Context, Locked};
+use ledgerline_cluster::Plan;
+use ledgerline_harbor::{Coverage, CoverageId, Deductible, Enrol};
 use ledgerline_protocol::SecretKey;
 use serde_json::Value;
 
 use super::desk::{Desk, file, scan};
 use crate::common::changes::amend;
-use crate::common::replica;
+use crate::common::exchange::save;
+use crate::common::{TestCluster, replica};
 
 /// Submits a claim whose document is its own name, such as `ada/m7/m0/1`, and takes it through the insurer's `steps`.
 fn bill(desk: &Desk, name: &str, steps: &[&str]) {
@@ -35,12 +45,61 @@ fn opened<'a>(desk: &Desk, member: &str, names: &[&'a str]) -> Vec<&'a str> {
 fn recover(desk: &Desk, member: &str, from: &str) {
     desk.said(&format!("keys rotate --lost --as {member}"));
     desk.refuses(&format!("keys give-back {member} given --to 00 --as {from}"), "not the key");
-    desk.said(&format!(
-        "keys give-back {member} given --to {} --as {from}",
-        current_key(desk, member)
-    ));
+    give_back(desk, member, from);
     desk.refuses(&format!("keys recover {from} given --as m1"), "cannot take that in");
+}
+
+/// Leaves the file as `given`.
+fn give_back(desk: &Desk, member: &str, from: &str) {
+    let key = current_key(desk, member);
+    desk.said(&format!("keys give-back {member} given --to {key} --as {from}"));
     desk.said(&format!("keys recover {from} given --as {member}"));
+}
+
+fn key_path(desk: &Desk, name: &str) -> PathBuf {
+    desk.cluster.dir().join("keys").join(name)
+}
+
+fn edit_keyring(desk: &Desk, member: &str, edit: impl FnOnce(&mut Value)) {
+    let path = key_path(desk, &format!("{member}.keyring"));
+    let mut keyring = fs::read_to_string(&path).unwrap().parse().unwrap();
+    edit(&mut keyring);
+    fs::write(path, keyring.to_string()).unwrap();
+}
+
+/// Leaves a `keys` command as if it had been killed once the ledger had decided it.
+fn interrupted(desk: &Desk, member: &str, words: &str) {
+    let (path, mut edition) = (key_path(desk, &format!("{member}.keyring")), 0);
+    let before = fs::read(&path).unwrap();
+    edit_keyring(desk, member, |keyring| edition = keyring["edition"].as_u64().unwrap());
+    desk.said(&format!("keys {words} --as {member}"));
+    let revision =
+        desk.said(&format!("get request/{member}/keyring-{edition} --raw --as {member}"));
+    let draft = revision.parse::<Value>().unwrap()["draft"].as_str().unwrap().to_owned();
+    fs::rename(&path, key_path(desk, &format!(".{member}.keyring.draft-{draft}"))).unwrap();
+    fs::write(path, before).unwrap();
+}
+
+async fn client_of(desk: &Desk, member: u16) -> Client {
+    let client = desk.cluster.client(member).await;
+    client.vault().use_keyring(key_path(desk, &format!("m{member}.keyring"))).unwrap();
+    client
+}
+
+async fn enrol_with_details(desk: &Desk, patient: &str) {
+    let enrol = Enrol {
+        plan: CoverageId { region: "r0".into(), patient: patient.into(), payer: "m0".into() },
+        coverage: Coverage { active: true, details: "an address".into() },
+        deductible: Deductible { remaining: 0, coinsurance_percent: 0, details: Vec::new() },
+        days: Default::default(),
+        place: None,
+    };
+    save(&client_of(desk, 0).await, enrol).await.unwrap();
+    assert!(has_details(desk, patient));
+}
+
+fn has_details(desk: &Desk, patient: &str) -> bool {
+    desk.run(&format!("get coverage/r0/{patient}/m0 --open --raw")).stdout.ends_with(b"an address")
 }
 
 /// Leaves the old file as `MEMBER.old`.
@@ -113,7 +172,9 @@ async fn members_whose_keys_are_replaced_go_on_by_the_old_files_and_repeat_nothi
 
     // What was under the first key file can now be erased, and the pseudonyms outlast that.
     for member in ["m0", "m7"] {
-        let forget = format!("keys forget --before 2999-01-01 --without-waiting --as {member}");
+        let forget = format!(
+            "keys forget --before 2999-01-01 --without-waiting --including rec,once --as {member}"
+        );
         assert!(desk.said(&forget).contains("your former key file"));
         assert!(opened(&desk, member, &["W1001/m7/m0/1"]).is_empty());
     }
@@ -127,15 +188,19 @@ async fn a_member_that_has_lost_every_secret_gets_all_back_from_the_other_party(
         let claim = desk.bill("x12", &sent);
         replace_keys(&desk, [number, 6]).await;
         recover(&desk, member, other);
+        desk.said(&format!("keys give-up --first-key --as {member}"));
         assert_eq!(desk.submit("x12", &sent)[0]["result"], "repeated");
         desk.settle(&claim);
         assert_books_agree(&desk, 900);
     }
 }
 
-/// With a second hospital, more patients, and a keyring for everyone.
+/// With a second hospital, more patients, a keyring for everyone, and no other application.
 fn busy_desk() -> Desk {
-    let desk = Desk::beside(crate::common::TestCluster::start(&Default::default()));
+    let desk = Desk::beside(TestCluster::start(&Plan {
+        tables: ledgerline_harbor::tables(),
+        ..Plan::default()
+    }));
     rotate_all(&desk);
     for hospital in ["m6", "m7"] {
         desk.said(&format!("claim contract {hospital} 73721=1200"));

@@ -232,6 +232,27 @@ async fn a_rival_that_knows_the_range_of_ids_finds_no_enrollee() {
     desk.said("get coverage/r0/W1001/m0 --as m7");
 }
 
+#[test]
+fn a_real_id_that_has_the_form_of_a_pseudonym_is_refused() {
+    let (desk, patient) = (Desk::open(), "~Kq7Zp2Xw9Lm4Tr8Vb3Hn6A");
+    for command in [
+        format!("claim enrol r0 {patient}"),
+        format!("claim enrol r0 {patient} --lapsed"),
+        format!("claim submit claim/r0/{patient}/m7/m0/1 --line 73721=1 --as m7"),
+    ] {
+        desk.refuses(&command, "a key has a real name");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 228:")]
+fn a_hospital_that_was_only_offered_a_contract_cannot_name_a_patient() {
+    let desk = Desk::open();
+    desk.said("claim contract m6 73721=1");
+    let found = desk.run("get coverage/r0/W1001/m0 --as m6");
+    assert!(!found.status.success(), "bug 228: it has the key of all that insurer's pseudonyms");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_body_that_does_not_open_is_never_priced_and_stops_nothing_else() {
     let desk = Desk::open();

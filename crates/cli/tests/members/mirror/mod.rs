@@ -285,6 +285,26 @@ async fn it_follows_through_outages_of_the_ledger_and_of_its_database_and_beside
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_stored_key_that_another_is_revealed_as_does_not_stop_it() {
+    let (setting, name) = (Setting::start(&plan(8)).await, format!("~{}", "x".repeat(24)));
+    let exchange = &setting.office.exchange;
+    let garbled = b"procedures=7 units=1000 charges=1 offer=1 replaces=none revision=0\n\xffLL\x01";
+    let file = |cheat: &Transaction| {
+        for patient in [&name, &exchange.stored_claim("r0", &name, 1).patient] {
+            cheat.create(format!("claim/r0/{patient}/m2/m0/1"), garbled.to_vec());
+            cheat.create(format!("status/r0/{patient}/m2/m0/1"), "stage=submitted");
+        }
+    };
+    write(&exchange.hospital, file).await.unwrap();
+    let mirrors = setting.mirrors(&exchange.insurer);
+    catch_up_all(&mirrors);
+    for mirror in mirrors {
+        let listed = query(&mirror.database, "SELECT record FROM unreadable").unwrap();
+        assert_eq!(listed, [format!("claim/r0/{name}/m2/m0/1")]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn nothing_that_another_member_writes_can_stop_it() {
     // Without these rules, there can also be claims that Harbor cannot read.
     let mut plan = plan(8);

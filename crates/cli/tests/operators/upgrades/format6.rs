@@ -327,8 +327,8 @@ fn its_own_outline_turns_encryption_on_and_claims_in_the_clear_are_still_settled
     assert!(consortium.says("scan claim/r0/ada/m2/m0").contains(&claim(4)));
     consortium.says("mirror mirror.db --once");
     assert_eq!(consortium.payments_mirrored(), "7");
-    let erased = consortium.says("keys forget --before 2999-01-01 --without-waiting");
-    assert!(erased.contains("in the clear is still there"), "{erased}");
+    let erased = consortium.run("ledgerline keys forget --before 2999-01-01 --without-waiting");
+    assert_fails_with(&erased, "records in the clear");
 
     fs::write(
         consortium.path("outline.toml"),

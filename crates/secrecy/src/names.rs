@@ -13,24 +13,65 @@ const LARGE: u64 = 1 << 32;
 /// As many as FF1 has.
 const ROUNDS: u8 = 10;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Lasting {
-    pub pseudonyms: Pseudonyms,
-    pub private: PrivateKey,
+/// A key that is `None` has been lost. No other may take its place unasked, since that would name other records.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Names {
+    pub pseudonyms: Option<Pseudonyms>,
+    pub private: Option<PrivateKey>,
+    /// Further digest keys under which the member may have noted something.
+    pub others: Vec<PrivateKey>,
+    /// When it gave up a digest key, in microseconds since 1970.
+    pub remembers_since: u64,
 }
 
-impl Lasting {
+/// Tells a key from any other, and gives nothing of it away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint(#[serde(with = "hex")] [u8; 32]);
+
+fn fingerprint(secret: &Secret) -> Fingerprint {
+    Fingerprint(*secret.derive("fingerprint", [&[], &[]]).expose())
+}
+
+impl Names {
     /// They come from the secret of a member's first key file, so that all its clients have the same.
-    pub fn of(identity: &Secret) -> Lasting {
-        Lasting {
-            pseudonyms: Pseudonyms(identity.derive("pseudonyms", [&[], &[]])),
-            private: PrivateKey(identity.derive("private", [&[], &[]])),
+    pub fn of(identity: &Secret) -> Names {
+        Names {
+            pseudonyms: Some(Pseudonyms(identity.derive("pseudonyms", [&[], &[]]))),
+            private: Some(PrivateKey(identity.derive("private", [&[], &[]]))),
+            ..Names::default()
         }
+    }
+
+    /// The one in use comes first.
+    pub fn digest_keys(&self) -> impl Iterator<Item = &PrivateKey> {
+        self.private.iter().chain(&self.others)
+    }
+
+    pub fn also_look_under(&mut self, keys: impl IntoIterator<Item = PrivateKey>) {
+        for key in keys {
+            if self.digest_keys().all(|it| *it != key) {
+                self.others.push(key);
+            }
+        }
+    }
+
+    /// Finds the `wanted` keys among its own and those `at_hand`. It then uses the first, unless any is missing.
+    pub fn restore_digest_keys(
+        &mut self,
+        wanted: &[Fingerprint],
+        at_hand: impl IntoIterator<Item = PrivateKey>,
+    ) {
+        self.also_look_under(at_hand.into_iter().filter(|it| wanted.contains(&it.fingerprint())));
+        self.others.extend(self.private.take());
+        let place = |it: &Fingerprint| self.others.iter().position(|key| key.fingerprint() == *it);
+        let places: Option<Vec<usize>> = wanted.iter().map(place).collect();
+        self.private = places.and_then(|places| Some(self.others.remove(*places.first()?)));
     }
 }
 
 /// Turns one member's names into pseudonyms and back. Its owner gives it to those who must use those names.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pseudonyms(pub Secret);
 
 /// Whether it has the form of one, under any key.
@@ -44,6 +85,10 @@ fn wrapped_in(text: &str) -> Option<Vec<u8>> {
 }
 
 impl Pseudonyms {
+    pub fn fingerprint(&self) -> Fingerprint {
+        fingerprint(&self.0)
+    }
+
     /// `~`, and then the name under AES key wrap with padding (RFC 5649). An empty name has none.
     pub fn hide(&self, name: &str) -> Option<String> {
         let mut room = vec![0; name.len().next_multiple_of(8) + 15];
@@ -95,10 +140,14 @@ impl Pseudonyms {
 }
 
 /// Names and encrypts what a member notes for itself. It is given to no one.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PrivateKey(Secret);
 
 impl PrivateKey {
+    pub fn fingerprint(&self) -> Fingerprint {
+        fingerprint(&self.0)
+    }
+
     /// A digest against which no one else can test a guess.
     pub fn digest(&self, bytes: &[u8]) -> [u8; 32] {
         *self.0.derive("digest", [&[], bytes]).expose()

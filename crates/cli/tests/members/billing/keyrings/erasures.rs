@@ -1,0 +1,157 @@
+//! An erasure destroys only what was named, and succeeds only if none of that still opens.
+
+use std::fs;
+
+use ledgerline_client::secrecy::{Binding, Context};
+use ledgerline_harbor::{Adjudicate, ClaimId, Denial, Refund};
+use serde_json::json;
+
+use super::{
+    SETTLE, bill, busy_desk, client_of, enrol_with_details, has_details, opened, rotate_all,
+};
+use crate::billing::desk::{Desk, file};
+use crate::common::changes::amend;
+use crate::common::exchange::save;
+
+const FORGET_ALL: &str = "keys forget --before 2999-01-01 --without-waiting";
+
+fn forget(patient: &str) -> String {
+    format!("keys forget --patient m0 {patient} --without-waiting")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn other_applications_records_go_only_with_consent_and_what_the_key_file_opens_is_a_failure()
+{
+    let (desk, names) = (Desk::open(), ["W1001/m7/m0/1", "W1001/m7/m0/2"]);
+    bill(&desk, names[0], SETTLE);
+    desk.refuses(FORGET_ALL, "1 record under your key file");
+    desk.said("keys rotate");
+    bill(&desk, names[1], SETTLE);
+    let client = client_of(&desk, 0).await;
+    let binding = Binding { key: "rec/r0/orders/1", clear: b"" };
+    let context = Context { peer: "m7", subject: "crates", binding };
+    let order = client.vault().encrypt(context, b"two").await.unwrap();
+    desk.said("keys rotate");
+
+    for command in [&forget("W1001"), FORGET_ALL] {
+        desk.refuses(command, "--including rec,once");
+    }
+    assert_eq!(client.vault().reload().open(context, &order), Ok(b"two".into()));
+    desk.refuses(&(forget("W1001") + " --including rec,once"), "1 record under your key file");
+    assert_eq!(opened(&desk, "m0", &names), names[..1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_details_of_enrolments_go_only_with_consent_and_never_under_a_hold() {
+    let (desk, patients) = (busy_desk(), ["ada", "bob", "cy"]);
+    for patient in patients {
+        enrol_with_details(&desk, patient).await;
+    }
+    for command in ["keys hold m0 bob", "keys rotate", FORGET_ALL] {
+        desk.said(command);
+    }
+    desk.refuses(&forget("ada"), "the details of the patient's enrolment");
+    desk.refuses(&(forget("bob") + " --including coverage"), "a hold covers");
+    assert_eq!(patients.map(|it| has_details(&desk, it)), [true; 3]);
+    bill(&desk, "cy/m7/m0/1", SETTLE);
+    desk.said(&(forget("ada") + " --including coverage"));
+    assert_eq!(patients.map(|it| has_details(&desk, it)), [false, true, true]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn erasing_a_patient_reaches_a_note_that_has_been_replaced() {
+    let desk = busy_desk();
+    bill(&desk, "ada/m7/m0/1", SETTLE);
+    rotate_all(&desk);
+    let hospital = client_of(&desk, 7).await;
+    let claim = ClaimId::from_key(&"claim/r0/ada/m7/m0/1".into()).unwrap();
+    let key = claim.stored(hospital.vault()).await.unwrap().refund_key();
+    save(&hospital, Refund { claim, amount: 1, note: "for Ada".into() }).await.unwrap();
+    let replaced = hospital.get(&key).await.unwrap().unwrap();
+    for command in ["claim refund claim/r0/ada/m7/m0/1 0.01", "keys rotate", &forget("ada")] {
+        desk.said(&format!("{command} --as m7"));
+    }
+    hospital.vault().reload();
+    assert!(ledgerline_harbor::opened(hospital.vault(), &key, replaced).await.unwrap().1.is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hold_names_an_insurer_and_outlasts_a_change_of_role() {
+    let (desk, held) = (busy_desk(), ["ada/m7/m0/1"]);
+    bill(&desk, held[0], SETTLE);
+    desk.refuses(
+        &format!("keys hold m7 {}", desk.said("claim reference m0 ada").trim()),
+        "no such insurer",
+    );
+    desk.said("keys hold m0 ada");
+    desk.said("keys rotate");
+    amend(&desk.cluster, |terms| terms.members[0].role = "hospital".into()).await;
+    desk.refuses(FORGET_ALL, "another role");
+    amend(&desk.cluster, |terms| terms.members[0].role = "insurer".into()).await;
+    assert_eq!(opened(&desk, "m0", &held), held);
+}
+
+/// The first plan has left $20 of line 1, $30 of line 2, and $120 of the claim as a whole.
+const SECONDARY: &str = "*2250***11:B:1*Y*A*Y*Y~HI*ABK:M25562~SBR*P*18*******CI~CAS*PR*96*120~AMT*D*2080~OI***Y***Y~\
+    NM1*IL*1*X*Y****MI*Z9~NM1*PR*2*PLAN*****PI*99999~\
+    LX*1~SV1*HC:99213*400*UN*1***1~DTP*472*D8*20270104~SVD*99999*380*HC:99213**1~CAS*PR*2*20~DTP*573*D8*20270105~\
+    LX*2~SV1*HC:73721*1850*UN*1***1~DTP*472*D8*20270104~SVD*99999*1820*HC:73721**1~CAS*PR*2*30~DTP*573*D8*20270105";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_patient_owes_stays_the_same_after_an_erasure_or_is_unknown() {
+    let desk = busy_desk();
+    for command in ["contract m7 73721=1200 99213=150", "accept m0 --as m7", "enrol r0 W1001"] {
+        desk.said(&format!("claim {command}"));
+    }
+    let (insurer, mut claims) = (client_of(&desk, 0).await, Vec::new());
+    for (account, document) in [("S1", ""), ("S2", "a letter")] {
+        let sent = file(account, &[&format!("CLM*{account}{SECONDARY}")]);
+        claims.push(desk.bill("x12", sent.replacen("SBR*P*18", "SBR*S*18", 1)));
+        let claim = ClaimId::from_key(&claims.last().unwrap().as_str().into()).unwrap();
+        let denial = |(line, reason): (_, &str)| Denial {
+            line: Some(line),
+            reason: reason.parse().unwrap(),
+        };
+        let denials = [(1, "PR-96"), (2, "CO-50")].map(denial).into();
+        save(&insurer, Adjudicate { denials, document: document.into(), ..Adjudicate::new(claim) })
+            .await
+            .unwrap();
+    }
+    let owed = || {
+        json!(Vec::from_iter(
+            claims.iter().map(|it| desk.latest(it)["ruling"]["patient_owes_cents"].take())
+        ))
+    };
+    assert_eq!(owed(), json!([2000, 2000]));
+    desk.said("keys rotate --as m7");
+    desk.said(&(forget("W1001") + " --as m7"));
+    assert_eq!(owed(), json!([2000, null]));
+    desk.refuses("x12 remit out --as m7", "has been destroyed");
+    let query = "SELECT patient_owes_cents, (SELECT count(*) FROM unreadable WHERE record LIKE 'response/%') FROM rulings";
+    assert_eq!(desk.mirrored("m7", query), "2000|1");
+}
+
+#[test]
+fn no_recovery_brings_back_what_was_erased_or_drops_a_hold() {
+    let (desk, names) = (busy_desk(), ["ada/m7/m0/1", "bob/m7/m0/1", "cy/m7/m0/1"]);
+    let keyring = super::key_path(&desk, "m7.keyring");
+    names.iter().for_each(|name| bill(&desk, name, SETTLE));
+    fs::remove_file(&keyring).unwrap();
+    super::recover(&desk, "m7", "m0");
+    let backup = fs::read(&keyring).unwrap();
+    for command in [&forget("ada"), "keys hold m0 cy", "keys recover m0 given"] {
+        desk.said(&format!("{command} --as m7"));
+    }
+    assert_eq!(opened(&desk, "m7", &names), names[1..]);
+
+    fs::write(&keyring, backup).unwrap();
+    desk.said("keys rotate --lost --as m7");
+    assert_eq!(opened(&desk, "m7", &names), names[1..]);
+    assert!(desk.said("keys show --as m7").contains("1 hold from a lost keyring"));
+    desk.said(&format!("{FORGET_ALL} --as m7"));
+    fs::remove_file(&keyring).unwrap();
+    super::recover(&desk, "m7", "m0");
+    assert_eq!(opened(&desk, "m7", &names), names[2..]);
+    desk.said("keys release m0 cy --as m7");
+    assert!(!desk.said("keys show --as m7").contains("hold"));
+}

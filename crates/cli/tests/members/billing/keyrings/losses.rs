@@ -1,0 +1,213 @@
+//! A member that has lost a key refuses what needs it, until it has the true one again.
+
+use std::fs;
+
+use ledgerline_client::secrecy::{Binding, Context, Names, Secret};
+use ledgerline_cluster::Plan;
+use serde_json::{Value, json};
+
+use super::{
+    SETTLE, bill, busy_desk, client_of, edit_keyring, enrol_with_details, give_back, key_path,
+    opened, replace_keys,
+};
+use crate::billing::desk::{Desk, file, scan};
+use crate::common::TestCluster;
+use crate::common::changes::amend;
+use crate::common::exchange::write;
+
+const NO_DIGEST_KEY: &str = "knows its earlier requests is lost";
+const NO_PSEUDONYM_KEY: &str = "pseudonyms is lost";
+
+fn payment(invoice: u8) -> String {
+    format!("txn add account/m0 -500 add account/m7 500 --idempotency-key invoice-{invoice}")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_is_saved_under_a_made_up_key_and_the_first_key_file_restores_the_true_ones() {
+    let desk = Desk::open();
+    desk.said(&payment(1));
+    replace_keys(&desk, [0, 6]).await;
+    for _ in ["before it had a keyring", "and after"] {
+        desk.said("keys rotate --lost");
+        desk.refuses(&payment(1), NO_DIGEST_KEY);
+        for step in ["enrol r0 ada", "enrol r0 W1001 --lapsed", "contract m5 73721=1"] {
+            desk.refuses(&format!("claim {step}"), NO_PSEUDONYM_KEY);
+        }
+        desk.said("keys rotate --old-key cluster/keys/m0.old");
+        assert!(desk.said(&payment(1)).contains("Already saved"));
+        desk.said("get coverage/r0/W1001/m0");
+        fs::remove_file(key_path(&desk, "m0.keyring")).unwrap();
+    }
+
+    // Giving the first file up replaces no pseudonyms that a hospital has, and holds through another loss.
+    desk.said("keys rotate --lost");
+    desk.said("keys give-up --first-key");
+    desk.refuses("claim enrol r0 ada", NO_PSEUDONYM_KEY);
+    desk.said(&payment(2));
+    fs::remove_file(key_path(&desk, "m0.keyring")).unwrap();
+    desk.said("keys rotate --lost");
+    give_back(&desk, "m0", "m7");
+    bill(&desk, "W1001/m7/m0/1", SETTLE);
+    assert!(desk.said(&payment(2)).contains("Already saved"));
+    desk.said("keys rotate --old-key cluster/keys/m0.old");
+    assert!([1, 2].iter().all(|it| desk.said(&payment(*it)).contains("Already saved")));
+    assert_eq!(desk.balance(), 1100);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_keyring_with_made_up_keys_goes_on_working_and_can_be_mended() {
+    let desk = Desk::open();
+    desk.said(&payment(1));
+    replace_keys(&desk, [0, 6]).await;
+    let [old, new] = ["m0.old", "m0.key"].map(|name| {
+        Secret::of_signing_seed(
+            ledgerline_client::read_key(key_path(&desk, name)).unwrap().expose_seed(),
+        )
+    });
+    // What `rotate --lost` wrote in the first release that had keyrings.
+    let Names { pseudonyms, private, .. } = Names::of(&new);
+    let keyring = json!({
+        "member": "m0", "edition": 1, "lasting": { "pseudonyms": pseudonyms, "private": private },
+        "secrets": [Secret::generate()], "gone": [old.public()], "kept": [], "holds": [],
+    });
+    fs::write(key_path(&desk, "m0.keyring"), keyring.to_string()).unwrap();
+    for command in
+        ["keys publish", &payment(2), "claim contract m5 73721=1", "claim accept m0 --as m5"]
+    {
+        desk.said(command);
+    }
+
+    give_back(&desk, "m0", "m7");
+    give_back(&desk, "m0", "m5");
+    give_back(&desk, "m5", "m0");
+    ["W1001/m7/m0/1", "W1001/m5/m0/1"].iter().for_each(|name| bill(&desk, name, SETTLE));
+    desk.said("keys rotate --old-key cluster/keys/m0.old");
+    assert!([1, 2].iter().all(|it| desk.said(&payment(*it)).contains("Already saved")));
+
+    // That release refuses a keyring with any other field.
+    let fields = |keyring: &Value| Vec::from_iter(keyring.as_object().unwrap().keys().cloned());
+    edit_keyring(&desk, "m0", |written| assert_eq!(fields(written), fields(&keyring)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_loaded_consortium_does_not_take_a_later_key_file_for_the_first() {
+    let old = Desk::open();
+    let gift = old.cluster.client(0).await.get("namekey/m0/m7").await.unwrap().unwrap();
+    replace_keys(&old, [0, 7]).await;
+    old.said("keys rotate --old-key cluster/keys/m0.old");
+    (0..2).for_each(|_| drop(old.said("keys rotate --as m1")));
+    let mut plan = Plan::default();
+    let lists = plan.tables.iter().position(|it| it.name() == "cipherkey").unwrap();
+    let grants = std::mem::replace(&mut plan.tables[lists].write, vec!["anyone".into()]);
+    let keys = (0..8)
+        .map(|it| ledgerline_client::read_key(key_path(&old, &format!("m{it}.key"))).unwrap());
+    let new = Desk::beside(TestCluster::founded_by(keys.collect(), &plan));
+    let load = |record: &str| {
+        let member = record.split('/').nth(1).unwrap();
+        let value = old.said(&format!("get {record} --raw --as {member}"));
+        new.said(&format!("txn create {record} {} --as {member}", value.trim()));
+    };
+    ["cipherkey/m0", "cipherkey/m1"].into_iter().for_each(load);
+    amend(&new.cluster, |terms| terms.tables[lists].write = grants.clone()).await;
+    new.refuses(&payment(1), "has been replaced");
+    ["request/m0/keyring-0", "request/m1/keyring-1"].into_iter().for_each(load);
+    new.refuses(&payment(1), "has been replaced");
+    new.said("claim enrol r0 ada --idempotency-key once --as m1");
+    new.said("keys rotate --lost");
+    new.refuses(&payment(1), NO_DIGEST_KEY);
+    new.said(&format!("keys rotate --old-key {}", key_path(&old, "m0.old").display()));
+    assert_eq!(new.said("claim reference m0 ada"), old.said("claim reference m0 ada"));
+    new.said(&payment(1));
+
+    // This member has never had a keyring, so only its gift shows that it had another key.
+    write(&new.cluster.client(0).await, |it| it.create("namekey/m0/m7", gift.clone()))
+        .await
+        .unwrap();
+    new.refuses("put rec/r0/a/b c --idempotency-key once --as m7", "has been replaced");
+    let rotate = |name| format!("keys rotate --old-key {} --as m7", key_path(&old, name).display());
+    new.refuses(&rotate("m0.old"), "not the key of any member");
+    new.said(&rotate("m7.old"));
+    assert_eq!(new.said("claim reference m0 ada --as m7"), old.said("claim reference m0 ada"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn billing_goes_on_when_both_parties_have_lost_their_keyrings() {
+    let desk = busy_desk();
+    bill(&desk, "ada/m7/m0/1", SETTLE);
+    // The first release that had pseudonyms gave their key under the parties' newest secrets.
+    desk.said("keys rotate --as m5");
+    let (insurer, key) = (client_of(&desk, 0).await, "namekey/m0/m5");
+    let context = Context { peer: "m5", subject: "namekey", binding: Binding { key, clear: b"" } };
+    let secret = insurer.vault().own_pseudonyms().unwrap().0;
+    let gift = insurer.vault().encrypt(context, secret.expose()).await.unwrap();
+    write(&insurer, |it| it.create(key, gift.clone())).await.unwrap();
+    desk.said("claim contract m5 73721=1");
+    desk.said("claim accept m0 --as m5");
+
+    for member in ["m0", "m5", "m7"] {
+        fs::remove_file(key_path(&desk, &format!("{member}.keyring"))).unwrap();
+    }
+    desk.said("claim refund claim/r0/ada/m7/m0/1 0.25 --as m7");
+    desk.said("claim void claim/r0/ada/m7/m0/1 --as m7");
+    ["m0", "m5", "m7"]
+        .iter()
+        .for_each(|it| drop(desk.said(&format!("keys rotate --lost --as {it}"))));
+    bill(&desk, "bob/m7/m0/1", SETTLE);
+    desk.refuses("claim reference m0 bob --as m5", NO_PSEUDONYM_KEY);
+    give_back(&desk, "m5", "m0");
+    bill(&desk, "bob/m5/m0/1", SETTLE);
+}
+
+#[test]
+fn what_is_lost_is_neither_remitted_nor_denied_and_a_mirror_reads_it_again_once_it_is_back() {
+    let desk = busy_desk();
+    desk.said("claim enrol r0 W1001");
+    desk.settle(&desk.bill("x12", file("B1", &[&scan("A1", 1, "", 9)])));
+    bill(&desk, "ada/m6/m0/1", &[]);
+    fs::remove_file(key_path(&desk, "m0.keyring")).unwrap();
+    desk.said("keys rotate --lost");
+    let deny = "claim deny claim/r0/ada/m6/m0/1 CO-16";
+    ["x12 remit out", deny].iter().for_each(|it| desk.refuses(it, "its key is lost"));
+    let query = "SELECT count(*), max(reference), (SELECT count(*) FROM unreadable) FROM claims";
+    assert_eq!(desk.mirrored("m0", query), "2||2");
+
+    give_back(&desk, "m0", "m7");
+    assert_eq!(desk.mirrored("m0", query), "2|A1|1");
+    assert!(desk.remitted("CLP")[0].starts_with("CLP*A1*"));
+    desk.said("keys give-up m6");
+    desk.said(deny);
+}
+
+#[test]
+fn a_false_key_that_is_given_back_hides_and_destroys_nothing() {
+    let (desk, held) = (busy_desk(), ["ada/m7/m0/1"]);
+    let [theirs, ours] = ["m0", "m7"].map(|member| super::current_key(&desk, member));
+    bill(&desk, held[0], SETTLE);
+    let forget = "keys forget --before 2999-01-01 --without-waiting --as m7";
+    for command in ["keys rotate", "keys rotate --as m7", "keys hold m0 ada --as m7", forget] {
+        desk.said(command);
+    }
+    // An earlier release's keyring does not say which keys it has erased.
+    edit_keyring(&desk, "m7", |keyring| keyring["lasting"]["erased"] = json!([]));
+    edit_keyring(&desk, "m0", |keyring| {
+        let reach = json!({ "pair": { "peer": "m7", "ours": theirs, "theirs": ours }, "level": "pair", "of": "" });
+        keyring["secrets"].as_array_mut().unwrap().remove(0);
+        keyring["gone"] = json!([theirs]);
+        keyring["kept"] = json!([{ "reach": reach, "secret": Secret::generate() }]);
+        keyring["lasting"]["pseudonyms"] = json!(Secret::generate());
+    });
+    give_back(&desk, "m7", "m0");
+    assert_eq!(opened(&desk, "m7", &held), held);
+    desk.said(forget);
+    assert_eq!(opened(&desk, "m7", &held), held);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "bug 227:")]
+async fn an_enrolments_details_outlast_a_lost_keyring() {
+    let desk = busy_desk();
+    enrol_with_details(&desk, "ada").await;
+    fs::remove_file(key_path(&desk, "m0.keyring")).unwrap();
+    super::recover(&desk, "m0", "m7");
+    assert!(super::has_details(&desk, "ada"), "bug 227: no one can give their key back");
+}

@@ -1,0 +1,159 @@
+//! Replacing a keyring, atomically across crashes and machines.
+//!
+//! The new file is first written as a draft. One transaction then raises the ledger's edition, if that is still the one
+//! which the draft began from, and names the draft in a write-once record. That decides the change, and the draft then
+//! takes the keyring's place.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use ledgerline_secrecy::{
+    CipherKey, History, Keyring, KeyringError, KeyringPlace, Keys, Locked, Published, Revision,
+};
+
+use super::history::revision_of;
+use super::{Vault, VaultError, list_of};
+use crate::{Error, Options, Transaction};
+
+/// The next edition of a keyring. Nothing has changed until it is [saved](Vault::save).
+pub struct Draft {
+    pub keyring: Keyring,
+    /// What the ledger is to remember of this change, in the application's own terms. It is encrypted.
+    pub note: Option<Vec<u8>>,
+    /// The copy that it began from.
+    pub before: Arc<Keys>,
+    pub(super) history: History,
+    pub(super) list: Published,
+    pub(super) disowns_after: Option<u64>,
+    /// The member's keys that the copy neither has nor knows to be gone.
+    pub(super) missing: BTreeSet<CipherKey>,
+    /// Of its record in the history.
+    number: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum NotSaved {
+    #[error(transparent)]
+    Ledger(#[from] Error),
+    #[error(transparent)]
+    File(#[from] KeyringError),
+    #[error("{}", Locked::Outdated)]
+    Outdated,
+    /// [`Vault::finish_saving`] settles it.
+    #[error("the change may have been decided, but the keyring is yet to be replaced: {0}")]
+    Unfinished(Box<NotSaved>),
+}
+
+impl Draft {
+    /// The notes of earlier changes, oldest first, each with its edition.
+    pub fn earlier_notes(&self) -> Vec<(u64, Vec<u8>)> {
+        self.keyring.names().map_or(Vec::new(), |names| self.history.notes(names))
+    }
+
+    /// Whether the ledger has yet to hear of the copy, so that older ones still pass for the newest.
+    pub fn is_ahead(&self) -> bool {
+        self.before.keyring().edition > self.list.edition
+    }
+
+    /// Whether it sets aside the changes since the copy, because a thief may have made them.
+    pub fn disowns_changes(&self) -> bool {
+        self.disowns_after.is_some()
+    }
+
+    pub(super) fn is_outdated(&self) -> bool {
+        self.before.keyring().edition < self.list.edition
+    }
+}
+
+impl Vault<'_> {
+    /// As yet unchanged. It will replace every other copy, so this one must be the newest.
+    pub async fn draft(self) -> Result<Draft, VaultError> {
+        let draft = self.draft_of_any_copy().await?;
+        self.require_newest(&draft)?;
+        Ok(draft)
+    }
+
+    pub(super) fn require_newest(self, draft: &Draft) -> Result<(), Locked> {
+        match draft.is_outdated() {
+            _ if !draft.missing.is_empty() => Err(self.unless_unreadable(Locked::Missing)),
+            true => Err(self.unless_unreadable(Locked::Outdated)),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) async fn draft_of_any_copy(self) -> Result<Draft, Error> {
+        let (before, name) = (self.reload(), self.client.name());
+        // In this order, a change that comes between the two makes the draft outdated.
+        let list = self.published(name).await?;
+        let (history, number) = self.history().await?;
+        let mut keyring = before.keyring().clone();
+        if keyring.lasting.is_none()
+            && let Some(names) = self.names_of_key_file().await?
+        {
+            keyring.lasting_mut().names = names.clone();
+        }
+        // The charter may have a key that has yet to take over.
+        let earlier = self.charter_keys(name).into_iter().take_while(|it| *it != self.identity());
+        let all = earlier.chain(list.generations.iter().map(|it| it.key));
+        let missing = all.filter(|key| !before.holds(key) && !keyring.gone.contains(key)).collect();
+        keyring.edition = keyring.edition.max(list.edition).saturating_add(1);
+        Ok(Draft {
+            keyring,
+            note: None,
+            before,
+            history,
+            list,
+            disowns_after: None,
+            missing,
+            number,
+        })
+    }
+
+    /// Of all the drafts that began from one edition, at most one is ever saved.
+    pub async fn save(
+        self,
+        draft: &Draft,
+        place: &KeyringPlace,
+        options: Options,
+    ) -> Result<(), NotSaved> {
+        let (name, file) = (self.client.name(), place.write_draft(&draft.keyring)?);
+        let mut revision = Revision::of(&draft.keyring, file.clone(), draft.note.clone());
+        revision.disowns_after = draft.disowns_after;
+        let (record, revision) = (&revision_of(name, draft.number), &revision);
+        let work = |transaction: Transaction| async move {
+            let found = transaction.get_many([&list_of(name), record]).await?;
+            let mut list = Published::decode(found[0].as_deref().unwrap_or_default());
+            if list.edition != draft.list.edition || found[1].is_some() {
+                return Err(NotSaved::Outdated);
+            }
+            list.edition = revision.edition;
+            transaction.put(list_of(name), list.encode());
+            transaction.create(record, revision.encode());
+            Ok(())
+        };
+        let unfinished = |why: NotSaved| NotSaved::Unfinished(why.into());
+        match self.client.transact_with(options, work).await {
+            Ok(_) => place.install(&file).map_err(|error| unfinished(error.into()))?,
+            Err(why @ NotSaved::Ledger(Error::Unknown { .. })) => return Err(unfinished(why)),
+            Err(why) => return Err(place.discard(&file).map_or_else(NotSaved::File, |()| why)),
+        }
+        self.reload();
+        Ok(())
+    }
+
+    /// Finishes a change that was decided and then interrupted, and says whether there was one.
+    ///
+    /// Any other draft stays until the next change, since its transaction may still be saved.
+    pub async fn finish_saving(self, place: &KeyringPlace) -> Result<bool, NotSaved> {
+        let (drafts, edition) = (place.drafts()?, self.reload().keyring().edition);
+        if drafts.is_empty() {
+            return Ok(false);
+        }
+        let (history, _) = self.history().await?;
+        let decided =
+            history.last().filter(|it| it.edition > edition && drafts.contains(&it.draft));
+        decided.iter().try_for_each(|it| place.install(&it.draft))?;
+        self.reload();
+        Ok(decided.is_some())
+    }
+}

@@ -1,0 +1,166 @@
+//! Getting back what was lost: from key files, and from other members.
+//!
+//! A member's [`Names`] come from its first key file. Those of a later file are *stand-ins*. A keyring has one if its
+//! member has given the first file up, or if an earlier release made one unasked.
+
+use ledgerline_secrecy::{
+    Binding, Context, Locked, Names, PrivateKey, Pseudonyms, Returned, Secret,
+};
+
+use super::{Draft, Vault, VaultError};
+use crate::Error;
+use crate::attempt::holding::was_loaded;
+
+/// Of the keys that one member hands back to another.
+fn returned(peer: &str) -> Context<'_> {
+    Context { peer, subject: "returned keys", binding: Binding { key: "", clear: &[] } }
+}
+
+impl<'a> Vault<'a> {
+    fn secrets_at_hand<'b>(self, draft: &'b Draft) -> impl Iterator<Item = &'b Secret>
+    where
+        'a: 'b,
+    {
+        draft.keyring.secrets.iter().chain([&self.client.holding().identity])
+    }
+
+    fn stand_ins(self, draft: &Draft) -> Vec<Names> {
+        let later = self.charter_keys(self.member()).split_off(1);
+        self.secrets_at_hand(draft)
+            .filter(|it| later.contains(&it.public()))
+            .map(Names::of)
+            .collect()
+    }
+
+    fn is_stand_in(self, draft: &Draft, key: &Pseudonyms) -> bool {
+        self.stand_ins(draft).iter().any(|it| it.pseudonyms.as_ref() == Some(key))
+    }
+
+    /// Gives `draft` the keys that name things, as far as its own secrets and these `old` key files have them.
+    pub(super) async fn restore_names(
+        self,
+        draft: &mut Draft,
+        old: &[Secret],
+    ) -> Result<(), Error> {
+        let secrets = Vec::from_iter(self.secrets_at_hand(draft).chain(old).cloned());
+        let noted = draft.history.last_with_digest_keys().cloned();
+        let first = match was_loaded(self.client.charter()) {
+            false => secrets.iter().find(|it| it.public() == self.charter_keys(self.member())[0]),
+            true if noted.is_some() => None,
+            // Neither the charter nor the history says which file was the first, so the member does.
+            true => {
+                if draft.before.keyring().lasting.is_none() && !old.is_empty() {
+                    draft.keyring.lasting_mut().names = Names::default();
+                }
+                let listed = &draft.list.generations;
+                old.iter()
+                    .min_by_key(|it| listed.iter().position(|listed| listed.key == it.public()))
+            }
+        };
+        let first = first.map(Names::of).unwrap_or_default();
+        let at_hand = Vec::from_iter(secrets.iter().map(Names::of));
+        let (stand_ins, pseudonyms) = (self.stand_ins(draft), draft.history.pseudonyms());
+
+        let names = &mut draft.keyring.lasting_mut().names;
+        match noted {
+            Some(noted) => {
+                names.restore_digest_keys(&noted.digest_keys, digest_keys(at_hand.clone()));
+                names.remembers_since = noted.remembers_since;
+            }
+            None if names.private.is_none() => {
+                names.private.clone_from(&first.private);
+                // The lost keyring was an earlier release's.
+                names.also_look_under(digest_keys(stand_ins).filter(|_| draft.list.edition > 0));
+            }
+            None => {}
+        }
+        names.also_look_under(first.private);
+        if names.pseudonyms.is_none() {
+            let mut all = at_hand.into_iter().filter_map(|it| it.pseudonyms);
+            names.pseudonyms = all.find(|it| Some(it.fingerprint()) == pseudonyms);
+        }
+        match first.pseudonyms {
+            Some(key) => self.adopt(draft, key).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Makes `key` that of the member's pseudonyms, if it has none, or only a stand-in that it has not always used.
+    async fn adopt(self, draft: &mut Draft, key: Pseudonyms) -> Result<(), Error> {
+        if let Some(present) = draft.keyring.names().and_then(|it| it.pseudonyms.as_ref()) {
+            let keys = self.keys_with(draft.keyring.clone());
+            if !self.is_stand_in(draft, present)
+                || self.is_stand_in(draft, &key)
+                || self.gifts(true).await?.iter().all(|it| it.open(&keys).as_ref() == Some(present))
+            {
+                return Ok(());
+            }
+        }
+        draft.keyring.lasting_mut().names.pseudonyms = Some(key);
+        Ok(())
+    }
+
+    /// With new keys in place of those that only a lost key file had, or `None` if it needs none.
+    ///
+    /// No earlier request is then known by its idempotency key. A pseudonym key that another member has is not replaced.
+    pub async fn without_first_key(self) -> Result<Option<Draft>, VaultError> {
+        let (mut draft, gifts) = (self.draft().await?, self.gifts(true).await?);
+        let (new, names) =
+            (Names::of(&self.client.holding().identity), &mut draft.keyring.lasting_mut().names);
+        let needs_pseudonyms = names.pseudonyms.is_none() && gifts.is_empty();
+        if needs_pseudonyms {
+            names.pseudonyms = new.pseudonyms;
+        }
+        if names.private.is_some() {
+            return Ok(needs_pseudonyms.then_some(draft));
+        }
+        let others = std::mem::take(&mut names.others);
+        (names.private, names.remembers_since) = (new.private, self.client.now().0);
+        names.also_look_under(others);
+        Ok(Some(draft))
+    }
+
+    /// All the keys that this member has in common with `peer`, encrypted to that one's [current](Self::current) key.
+    pub async fn give_back(self, peer: &str) -> Result<Vec<u8>, VaultError> {
+        // An older copy may have keys that have been erased since.
+        let (keys, name) = (self.draft().await?.before, self.member());
+        let theirs = self.gift(peer, name).await?.and_then(|it| it.open(&keys));
+        let all = Returned {
+            shared: keys.shared_with(peer, &self.all_keys_of(peer).await?),
+            givers_pseudonyms: self.gift(name, peer).await?.and(self.own_pseudonyms().ok()),
+            takers_pseudonyms: keys.keyring().given_by(peer).cloned().or(theirs),
+        };
+        self.encrypt(returned(peer), &all.encode()).await
+    }
+
+    /// With what `peer` has [given back](Self::give_back), and how many keys that adds.
+    pub async fn recovered(self, peer: &str, given: &[u8]) -> Result<(Draft, usize), VaultError> {
+        let given =
+            Returned::decode(&self.open(returned(peer), given).await?).ok_or(Locked::Garbled)?;
+        let (mut draft, name) = (self.draft().await?, self.member());
+        let count = draft.keyring.recover(peer, given.shared);
+        let keys = self.keys_with(draft.keyring.clone());
+        if let Some((gift, key)) = self.gift(peer, name).await?.zip(given.givers_pseudonyms)
+            && draft.keyring.given_by(peer).or(gift.open(&keys).as_ref()) != Some(&key)
+        {
+            draft.keyring.lasting_mut().given.insert(peer.into(), key);
+        }
+
+        // The peer cannot forge the key of this member's own pseudonyms: a record of the member's must bear it out.
+        let (gifts, noted) = (self.gifts(true).await?, draft.history.pseudonyms());
+        let in_gift = gifts.iter().find(|it| it.peer == peer).and_then(|it| it.open(&keys));
+        let in_first_gift = gifts.iter().min_by_key(|it| it.at).and_then(|it| it.open(&keys));
+        let is_noted = |key: &Pseudonyms| Some(key.fingerprint()) == noted;
+        let has_one = draft.keyring.names().is_some_and(|it| it.pseudonyms.is_some());
+        let is_likely = |key: &_| (noted.is_none() || has_one) && !self.is_stand_in(&draft, key);
+        let in_gift = in_gift.filter(|key| is_noted(key) || is_likely(key));
+        if let Some(key) = in_gift.or(given.takers_pseudonyms.filter(is_noted)).or(in_first_gift) {
+            self.adopt(&mut draft, key).await?;
+        }
+        Ok((draft, count))
+    }
+}
+
+fn digest_keys(all: Vec<Names>) -> impl Iterator<Item = PrivateKey> {
+    all.into_iter().filter_map(|it| it.private)
+}

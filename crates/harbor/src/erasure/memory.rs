@@ -1,0 +1,190 @@
+//! The holds and erasures that the ledger remembers for a member, so that they outlast a lost keyring.
+//!
+//! They are kept in no region, so they name a patient only by a keyed digest.
+
+use std::collections::BTreeSet;
+
+use ledgerline_client::secrecy::{CipherKey, Level, Locked, Pair, PrivateKey, Reach};
+use ledgerline_client::{Draft, Vault};
+use serde::{Deserialize, Serialize};
+
+use super::Enrollee;
+use super::rows::{Kind, Row};
+use crate::{Error, reference};
+
+/// What no erasure may reach.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Hold {
+    /// All dealings with another member.
+    Member(String),
+    Patient(Enrollee),
+}
+
+/// The keyed digest of a member's name, or of `INSURER/PATIENT` in its stored form.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Tag(#[serde(with = "hex")] [u8; 32]);
+
+/// The note on one change of a keyring.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Change {
+    Hold(Tag),
+    Release(Vec<Tag>),
+    Erase(Scope),
+}
+
+/// What one erasure destroys: the bodies of its `target` that are between one of its `keys` and one of its `peers`.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Scope {
+    pub keys: BTreeSet<CipherKey>,
+    pub peers: BTreeSet<String>,
+    pub target: Target,
+    /// The member's role decides which claims it can list.
+    pub as_insurer: bool,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) enum Target {
+    Patient { payer: String, tag: Tag },
+    Period { before: String, held: BTreeSet<Tag> },
+}
+
+impl Change {
+    pub fn note_in(&self, draft: &mut Draft) {
+        draft.note = Some(serde_json::to_vec(self).expect("it has no maps"));
+    }
+}
+
+impl Scope {
+    pub fn covers(&self, pair: &Pair) -> bool {
+        self.keys.contains(&pair.ours) && self.peers.contains(&pair.peer)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Memory {
+    digest_keys: Vec<PrivateKey>,
+    pub holds: BTreeSet<Tag>,
+    /// Those of the `holds` that the keyring has too, in their stored form.
+    pub named_holds: Vec<String>,
+    /// Each with the edition that made it.
+    pub erasures: Vec<(u64, Scope)>,
+}
+
+impl Memory {
+    /// What the ledger has.
+    pub fn noted(draft: &Draft) -> Memory {
+        let names = draft.keyring.names().into_iter();
+        let digest_keys = names.flat_map(|it| it.digest_keys()).cloned().collect();
+        let mut memory = Memory { digest_keys, ..Memory::default() };
+        for (edition, note) in draft.earlier_notes() {
+            match serde_json::from_slice(&note) {
+                Ok(Change::Hold(tag)) => memory.holds.extend([tag]),
+                Ok(Change::Release(tags)) => memory.holds.retain(|it| !tags.contains(it)),
+                Ok(Change::Erase(scope)) => memory.erasures.push((edition, scope)),
+                // It is another application's.
+                Err(_) => {}
+            }
+        }
+        memory
+    }
+
+    /// The same, with the keyring's holds.
+    pub async fn of(vault: Vault<'_>, draft: &Draft) -> Result<Memory, Error> {
+        let mut memory = Memory::noted(draft);
+        for hold in &draft.keyring.holds {
+            let stored = stored(vault, hold).await?;
+            memory.holds.extend(Vec::from_iter(memory.tags(&stored)));
+            memory.named_holds.push(stored);
+        }
+        Ok(memory)
+    }
+
+    fn tags(&self, name: &str) -> impl Iterator<Item = Tag> {
+        let text = format!("held or erased: {name}");
+        self.digest_keys.iter().map(move |key| Tag(key.digest(text.as_bytes())))
+    }
+
+    pub fn tag(&self, name: &str) -> Result<Tag, Error> {
+        self.tags(name).next().ok_or(Error::Locked(Locked::NoDigestKey))
+    }
+
+    pub fn is_held(&self, name: &str) -> bool {
+        self.tags(name).any(|it| self.holds.contains(&it))
+    }
+
+    /// How many holds were placed in a keyring that has been lost, so that only their digests are left.
+    pub fn nameless_holds(&self) -> usize {
+        let named = BTreeSet::from_iter(self.named_holds.iter().flat_map(|it| self.tags(it)));
+        self.holds.difference(&named).count()
+    }
+
+    fn is_patient(&self, scope: &Scope, patient: &str) -> bool {
+        let Target::Patient { payer, tag } = &scope.target else { return false };
+        self.tags(&format!("{payer}/{patient}")).any(|it| it == *tag)
+    }
+
+    pub fn is_target(&self, scope: &Scope, row: &Row) -> bool {
+        match &scope.target {
+            Target::Patient { payer, .. } => {
+                row.id.payer == *payer && self.is_patient(scope, &row.id.patient)
+            }
+            Target::Period { before, held } => {
+                let is_held = |name: String| self.tags(&name).any(|it| held.contains(&it));
+                row.kind != Kind::Open && row.place < *before && !row.holds().any(is_held)
+            }
+        }
+    }
+
+    /// Whether a key can be seen, without reading any record, to open nothing that `scope` destroys.
+    pub fn spares(&self, scope: &Scope, reach: &Reach) -> bool {
+        let is_of_a_patient = matches!(scope.target, Target::Patient { .. });
+        !scope.covers(&reach.pair)
+            || (is_of_a_patient
+                && reach.level == Level::Subject
+                && !self.is_patient(scope, &reach.of))
+    }
+}
+
+async fn stored(vault: Vault<'_>, hold: &str) -> Result<String, Error> {
+    Ok(match hold.split_once('/') {
+        Some((payer, patient)) => format!("{payer}/{}", reference(vault, payer, patient).await?),
+        None => hold.into(),
+    })
+}
+
+impl Hold {
+    /// As a keyring has it.
+    fn to_text(&self) -> String {
+        match self {
+            Hold::Member(name) => name.clone(),
+            Hold::Patient(Enrollee { payer, patient }) => format!("{payer}/{patient}"),
+        }
+    }
+
+    pub async fn placed(&self, vault: Vault<'_>) -> Result<Draft, Error> {
+        if let Hold::Patient(enrollee) = self {
+            enrollee.require_insurer(vault.client())?;
+        }
+        let (mut draft, stored) = (vault.draft().await?, stored(vault, &self.to_text()).await?);
+        if let Ok(tag) = Memory::noted(&draft).tag(&stored) {
+            Change::Hold(tag).note_in(&mut draft);
+        }
+        draft.keyring.holds.insert(self.to_text());
+        Ok(draft)
+    }
+
+    pub async fn released(&self, vault: Vault<'_>) -> Result<Draft, Error> {
+        let (mut draft, stored) = (vault.draft().await?, stored(vault, &self.to_text()).await?);
+        let memory = Memory::noted(&draft);
+        if !draft.keyring.holds.remove(&self.to_text()) && !memory.is_held(&stored) {
+            return Err(Error::Missing("hold"));
+        }
+        Change::Release(memory.tags(&stored).collect()).note_in(&mut draft);
+        Ok(draft)
+    }
+
+    /// How many holds are in force whose names were lost with a keyring.
+    pub async fn count_nameless(vault: Vault<'_>) -> Result<usize, Error> {
+        Ok(Memory::of(vault, &vault.draft().await?).await?.nameless_holds())
+    }
+}

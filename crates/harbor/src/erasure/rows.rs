@@ -1,0 +1,147 @@
+//! Going through all of a member's claims and links, and reading their records.
+
+use futures::future::try_join_all;
+use ledgerline_client::{Client, Key, Listed, Listing, Snapshot, Value};
+
+use crate::sealed::Renewed;
+use crate::{Claim, ClaimId, CoverageId, Error, Record, Stage, claims_at, links, refunds};
+
+/// So many claims are read at once, from one snapshot.
+const PAGE: usize = 128;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Kind {
+    /// A claim that is still to be ruled on, paid or reversed.
+    Open,
+    Closed,
+    /// Its claim has a row as well.
+    Refund,
+    Link,
+}
+
+/// What an index lists.
+pub(super) struct Row {
+    pub id: ClaimId,
+    /// The other member that its bodies are for.
+    pub peer: String,
+    pub kind: Kind,
+    /// It begins with the time of its last change.
+    pub place: String,
+}
+
+/// The records of a row.
+#[derive(Default)]
+pub(super) struct Records {
+    pub own: Vec<(Key, Value)>,
+    /// Those of its `earlier` versions, and for an insurer those of its patient's enrolment.
+    pub related: Vec<(Key, Value)>,
+    pub earlier: Vec<ClaimId>,
+}
+
+impl Row {
+    fn of(Listed { place, key }: &Listed, kind: Kind, member: &str) -> Option<Row> {
+        let link = ClaimId::from_link_key(key).map(|(id, secondary)| (secondary.to_owned(), id));
+        let (other, id) =
+            link.or_else(|| ClaimId::from_key(key).map(|id| (id.provider.clone(), id)))?;
+        let peer = if id.payer == member { other } else { id.payer.clone() };
+        Some(Row { id, peer, kind, place: place.clone() })
+    }
+
+    /// Each hold that would cover it, in its stored form.
+    pub fn holds(&self) -> impl Iterator<Item = String> {
+        let ClaimId { payer, provider, patient, .. } = &self.id;
+        let parties = [&self.peer, payer, provider].into_iter();
+        parties.flat_map(move |party| [party.clone(), format!("{party}/{patient}")])
+    }
+}
+
+pub(super) struct Rows(Snapshot);
+
+impl Rows {
+    pub fn since(snapshot: Snapshot) -> Rows {
+        Rows(snapshot)
+    }
+
+    async fn newest(&mut self) -> Result<Renewed, Error> {
+        let newer = self.0.client().snapshot().await?;
+        if newer.epoch() > self.0.epoch() {
+            self.0 = newer;
+        }
+        Ok(Renewed::new(self.0.clone()))
+    }
+
+    /// A claim moves only to a later stage, so in this order none is missed, although each page has a newer snapshot.
+    pub async fn each<E: From<Error>>(
+        &mut self,
+        is_wanted: impl Fn(&Row) -> bool,
+        mut take: impl FnMut(&Row, Records) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let client = self.0.client().clone();
+        for (mut listing, kind) in listings(&client) {
+            loop {
+                let sealed = self.newest().await?;
+                let page = sealed.take(&mut listing, PAGE).await?;
+                let rows = page.iter().filter_map(|it| Row::of(it, kind, client.name()));
+                let rows = Vec::from_iter(rows.filter(&is_wanted));
+                let reads = rows.iter().map(|row| sealed.read(move |it| records(it, row)));
+                let all = try_join_all(reads).await?;
+                rows.iter().zip(all).try_for_each(|(row, records)| take(row, records))?;
+                if page.len() < PAGE {
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The records of one of this insurer's patients, by the stored name, in every region.
+    pub async fn enrolments(&mut self, patient: &str) -> Result<Vec<(Key, Value)>, Error> {
+        let snapshot = self.newest().await?.snapshot();
+        let client = snapshot.client();
+        let keys = client.charter().at(snapshot.as_of()).regions().flat_map(|region| {
+            let [region, patient, payer] = [region, patient, client.name()].map(String::from);
+            let plan = CoverageId { region, patient, payer };
+            [plan.coverage_key(), plan.deductible_key()]
+        });
+        present(&snapshot, &Vec::from_iter(keys)).await
+    }
+}
+
+async fn present(snapshot: &Snapshot, keys: &[Key]) -> Result<Vec<(Key, Value)>, Error> {
+    let values = snapshot.get_many(keys).await?;
+    Ok(keys.iter().zip(values).filter_map(|(key, value)| Some((key.clone(), value?))).collect())
+}
+
+async fn records(snapshot: Snapshot, Row { id, peer, kind, .. }: &Row) -> Result<Records, Error> {
+    let (member, mut all) = (snapshot.client().name(), Records::default());
+    if *kind == Kind::Link {
+        let key = id.link_key(if id.payer == member { peer } else { member });
+        return Ok(Records { own: present(&snapshot, &[key]).await?, ..all });
+    }
+    if id.payer == member {
+        let plan = id.coverage();
+        all.related = present(&snapshot, &[plan.coverage_key(), plan.deductible_key()]).await?;
+    }
+    let replaced = |records: &[(Key, Value)]| {
+        Some(id.numbered(Claim::from_value(&records.first()?.1)?.replaces?))
+    };
+    all.own = present(&snapshot, &id.keys()).await?;
+    let mut next = replaced(&all.own);
+    while let Some(id) = next {
+        let records = present(&snapshot, &id.keys()).await?;
+        next = replaced(&records);
+        all.related.extend(records);
+        all.earlier.push(id);
+    }
+    Ok(all)
+}
+
+fn listings(client: &Client) -> impl Iterator<Item = (Listing, Kind)> {
+    let kind = |stage| match stage {
+        Stage::Submitted | Stage::Approved | Stage::Voided => Kind::Open,
+        _ => Kind::Closed,
+    };
+    let claims = Stage::ALL.map(|stage| (claims_at(client, stage), kind(stage)));
+    let links = links(client).into_iter().map(|listing| (listing, Kind::Link));
+    claims.into_iter().chain([(refunds(client), Kind::Refund)]).chain(links)
+}
