@@ -279,7 +279,8 @@ impl<'a> Rehearsal<'a> {
         match (used.read, self.draft.held.get(used.key)) {
             (Some(Version::Absent), _) => Ok(None),
             (Some(Version::Written(stamp)), Some(value)) => {
-                Ok(Some((stamp.ts, used.location.fields_of(value).ok_or(Violation::Fields)?)))
+                let line = if used.location.has_fields() { Fields::quote(value).0 } else { "" };
+                Ok(Some((stamp.ts, used.location.fields_of_line(line, stamp.ts, self.charter))))
             }
             _ => Err(Violation::Unquoted),
         }

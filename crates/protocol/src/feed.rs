@@ -90,6 +90,11 @@ impl Scope<'_> {
         self.table.kind
     }
 
+    /// Whether there could be a key in the scope that `member` may read.
+    pub fn is_open_to(&self, member: &MemberTerms) -> bool {
+        self.table.may_read_under(self.prefix, member)
+    }
+
     /// Whether a valid key is in the scope and `member` may read it. This runs on every key that an
     /// epoch wrote, so it neither hashes nor allocates.
     pub fn shows(&self, key: &str, member: &MemberTerms) -> bool {

@@ -77,8 +77,8 @@ impl Target {
             }
         };
         let may = |asker| match self {
-            Target::Key(_) | Target::Turn { .. } => location.may_look_up(asker),
-            _ => location.may_read(asker),
+            Target::Range { .. } => location.may_read(asker),
+            _ => location.may_look_up(asker),
         };
         Ok((location.shard, asker.is_some_and(may)))
     }

@@ -13,8 +13,8 @@ use crate::amendment::check_change;
 use crate::shared::View;
 use crate::table::{Consequences, Location, Origin, Records, Writer};
 use crate::{
-    Charter, Fields, Header, Item, Kind, MemberTerms, Part, RuleId, ShardId, Steps, TableId,
-    Timestamp, Version, Write, limits,
+    Charter, Fields, Header, IDEMPOTENCY_TABLE, Item, Kind, Level, MemberTerms, Part, RuleId,
+    ShardId, Steps, TableId, Timestamp, Version, Write, limits,
 };
 
 /// Most parts have no more, and are checked without allocating.
@@ -179,7 +179,10 @@ impl View<'_> {
                 listed.push((item, location));
             }
         }
-        require(listed.len() <= limits::PART_KEYS, Violation::TooLarge)?;
+        // Its author does not choose the shard of an idempotency key.
+        let is_keyed = charter.level() >= Level::SECOND
+            && listed.iter().any(|(_, location)| location.table.name == IDEMPOTENCY_TABLE);
+        require(listed.len() <= limits::PART_KEYS + usize::from(is_keyed), Violation::TooLarge)?;
 
         let (mut sums, mut copies) = (BTreeMap::<TableId, i128>::new(), Vec::new());
         for (Item { key, write, .. }, location) in &listed {
@@ -216,7 +219,7 @@ impl View<'_> {
 impl Records for View<'_> {
     fn before(&self, key: &str) -> Result<Option<(Timestamp, Fields<'_>)>, Violation> {
         let (item, location) = self.item(key).ok_or(Violation::Unquoted)?;
-        item.found(location)
+        item.found(location, self.writer.charter)
     }
 
     fn after(&self, key: &str) -> Result<Option<Fields<'_>>, Violation> {
@@ -231,7 +234,7 @@ impl Records for View<'_> {
         match &item.write {
             Some(Write::Put(value)) => location.fields_of(value).map(Some).ok_or(Violation::Fields),
             Some(Write::Delete) => Ok(None),
-            _ => Ok(item.found(location)?.map(|(_, fields)| fields)),
+            _ => Ok(item.found(location, self.writer.charter)?.map(|(_, fields)| fields)),
         }
     }
 }
@@ -241,11 +244,12 @@ impl Item {
     pub(crate) fn found(
         &self,
         location: &Location,
+        charter: &Charter,
     ) -> Result<Option<(Timestamp, Fields<'_>)>, Violation> {
         match (self.read, self.quote.as_deref()) {
             (Some(Version::Absent), _) => Ok(None),
             (Some(Version::Written(stamp)), Some(quote)) => {
-                Ok(Some((stamp.ts, location.fields_of_line(quote))))
+                Ok(Some((stamp.ts, location.fields_of_line(quote, stamp.ts, charter))))
             }
             (Some(Version::Written(stamp)), None) if !location.has_fields() => {
                 Ok(Some((stamp.ts, Fields(""))))

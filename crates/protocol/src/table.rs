@@ -101,6 +101,13 @@ struct Grant {
     segment: Option<usize>,
 }
 
+impl Grant {
+    fn includes(&self, other: &Grant) -> bool {
+        (self.role.is_none() || self.role == other.role)
+            && (self.segment.is_none() || self.segment == other.segment)
+    }
+}
+
 fn is_granted(grants: &[Grant], segments: &Segments, member: &MemberTerms) -> bool {
     grants.iter().any(|grant| {
         grant.role.as_ref().is_none_or(|role| *role == member.role)
@@ -143,6 +150,21 @@ pub(crate) fn compile(
 impl Table {
     pub fn may_read(&self, segments: &Segments, member: &MemberTerms) -> bool {
         is_granted(&self.read, segments, member)
+    }
+
+    /// Whether `member` may read any key that begins with these whole segments.
+    pub fn may_read_under(&self, prefix: &str, member: &MemberTerms) -> bool {
+        self.read.iter().any(|grant| {
+            let named = grant.segment.and_then(|place| prefix.split('/').nth(place));
+            grant.role.as_ref().is_none_or(|role| *role == member.role)
+                && named.is_none_or(|name| name == member.name)
+        })
+    }
+
+    /// The places among the grants to write of those whose holders may not read what they write.
+    fn blind_writers(&self) -> impl Iterator<Item = usize> {
+        let may_see = |it: &Grant| self.read.iter().chain(&self.look_up).any(|by| by.includes(it));
+        (0..self.write.len()).filter(move |place| !may_see(&self.write[*place]))
     }
 
     /// Refuses a real name where the pattern asks for a pseudonym. Clients place every key before they send

@@ -106,6 +106,7 @@ impl Topology {
         let members = members.iter().enumerate().map(member).collect();
         Terms {
             founded: SystemTime::now().into(),
+            level: ledgerline_protocol::Levels::BUILT.newest,
             timing: self.timing,
             tables: self.tables.clone(),
             ..Terms::founding(ConsortiumId(rand::random()), shards, members)

@@ -9,8 +9,8 @@ use ledgerline_harbor::origin::LOADER;
 use ledgerline_harbor::{admit_auditors, claims_tables};
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    Charter, CharterError, ConsortiumId, Level, MemberTerms, ReplicaTerms, ShardTerms, Split,
-    TableTerms, Terms, Timestamp, Timing,
+    Charter, CharterError, ConsortiumId, Level, Levels, MemberTerms, ReplicaTerms, ShardTerms,
+    Split, TableTerms, Terms, Timestamp, Timing,
 };
 use serde::Deserialize;
 
@@ -29,8 +29,8 @@ struct Outline {
     expelled: Vec<String>,
     #[serde(default)]
     running_off: Vec<String>,
-    #[serde(default)]
-    level: Level,
+    /// A consortium is founded at the newest, unless this says otherwise.
+    level: Option<Level>,
     #[serde(default)]
     timing: Timing,
     /// Whether Harbor's tables come before `tables`.
@@ -226,7 +226,7 @@ impl Outline {
             expelled: self.expelled,
             running_off: if self.loading { Vec::new() } else { self.running_off },
             succeeds: None,
-            level: self.level,
+            level: self.level.or(current.map(Charter::level)).unwrap_or(Levels::BUILT.newest),
             births: Vec::new(),
             splits: splits.filter(|_| current.is_some()).collect(),
             founded,

@@ -31,6 +31,10 @@ impl Level {
     /// That of a charter which names none.
     pub const FIRST: Level = Level(1);
 
+    /// Only members have credit. Text that was stored as a body never counts as fields. A transaction's idempotency
+    /// record is not among its [`PART_KEYS`](crate::limits::PART_KEYS), and tells creates from puts.
+    pub const SECOND: Level = Level(2);
+
     /// Stands for the next level in tests, and is in no release's [`Levels::BUILT`]. It cuts the history
     /// into other slices, which changes the stored rows, the pages that peers compare, and the signed reports.
     #[doc(hidden)]
@@ -64,7 +68,7 @@ pub struct Levels {
 
 impl Levels {
     /// Those of this build.
-    pub const BUILT: Levels = Levels { oldest: Level::FIRST, newest: Level::FIRST };
+    pub const BUILT: Levels = Levels { oldest: Level::FIRST, newest: Level::SECOND };
 
     /// Those of this build while a test has it play the next one.
     #[doc(hidden)]

@@ -45,6 +45,7 @@ pub(super) struct Credit {
     /// The segment that names the account's owner.
     owner: usize,
     limits: BTreeMap<String, u64>,
+    hides_balance: bool,
 }
 
 impl Credit {
@@ -69,13 +70,19 @@ impl Credit {
                 Err("the grants to write must name one segment, which is the owner, or else a role"
                     .into())
             }
-            Some(owner) => Ok(Some(Credit { owner, limits: terms.credit.clone() })),
+            Some(owner) => {
+                let hides_balance = table.blind_writers().next().is_some();
+                Ok(Some(Credit { owner, limits: terms.credit.clone(), hides_balance }))
+            }
         }
     }
 
     fn limit(&self, charter: &Charter, owner: &str) -> i128 {
         let role = || Some(&charter.member(charter.member_named(owner)?).role);
-        self.limits.get(owner).or_else(|| self.limits.get(role()?)).map_or(0, |it| (*it).into())
+        // Or a key that is named after a role would have that role's limit.
+        let by_name =
+            self.limits.get(owner).filter(|_| charter.level().is_first() || role().is_some());
+        by_name.or_else(|| self.limits.get(role()?)).map_or(0, |it| (*it).into())
     }
 }
 
@@ -116,6 +123,8 @@ pub struct CreditLine {
     pub round: Key,
     /// The key of the counter of all that was ever taken from it.
     pub debits: Key,
+    /// Whether some who may debit it, and so may read its rounds, may not read it. A round then states no headroom.
+    pub hides_balance: bool,
     /// The highest limit that any version of the charter has given it.
     highest: i128,
 }
@@ -123,7 +132,7 @@ pub struct CreditLine {
 impl Location<'_> {
     /// If this is an account with a credit limit, that limit under `charter`.
     pub fn credit_line(&self, charter: &Charter) -> Option<CreditLine> {
-        self.table.declared.credit.as_ref()?;
+        let hides_balance = self.table.declared.credit.as_ref()?.hides_balance;
         let limit = |charter: &Charter| {
             let credit =
                 charter.tables().get(usize::from(self.table_id.0))?.declared.credit.as_ref();
@@ -138,6 +147,7 @@ impl Location<'_> {
             limit: limit(charter)?,
             round: servant(".round"),
             debits: servant(".debits"),
+            hides_balance,
             highest: charter.chain().filter_map(limit).max()?,
         })
     }

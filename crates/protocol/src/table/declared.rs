@@ -14,7 +14,7 @@ use super::parse::Names;
 use super::{
     Fields, Index, Kind, Location, Mistake, Origin, Steps, Table, TableTerms, TransferTerms,
 };
-use crate::{Charter, Hasher, Key, MemberTerms, Timestamp, Value, Violation, Write, limits};
+use crate::{Charter, Hasher, Key, Level, MemberTerms, Timestamp, Value, Violation, Write, limits};
 
 /// Stands for a rule's name in a vote. [`Charter::rule`] gives the name back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -366,20 +366,34 @@ impl Transfer {
     }
 }
 
-impl Location<'_> {
+impl Table {
     /// Where no field is required, a value that begins with none has none.
     fn is_all_body(&self, value: &[u8]) -> bool {
-        self.table.fields.iter().all(|field| field.optional && !field.begins(value))
+        self.fields.iter().all(|field| field.optional && !field.begins(value))
     }
+}
 
-    /// What rules see of a value here.
+impl Location<'_> {
+    /// What rules see of a value that is being written here.
     pub(crate) fn fields_of<'a>(&self, value: &'a [u8]) -> Option<Fields<'a>> {
-        if self.is_all_body(value) { Some(Fields("")) } else { Fields::of(value) }
+        if self.table.is_all_body(value) { Some(Fields("")) } else { Fields::of(value) }
     }
 
-    /// The same, given a quote of it.
-    pub(crate) fn fields_of_line<'a>(&self, line: &'a str) -> Fields<'a> {
-        Fields(if self.is_all_body(line.as_bytes()) { "" } else { line })
+    /// What they see under `charter` of a record that was `written` earlier, given a quote of it. What was all body
+    /// then has met no rule, whatever fields its table has gained since.
+    pub(crate) fn fields_of_line<'a>(
+        &self,
+        line: &'a str,
+        written: Timestamp,
+        charter: &Charter,
+    ) -> Fields<'a> {
+        let as_it_was = || charter.at(written).tables().get(usize::from(self.table_id.0));
+        let was_body = || {
+            charter.level() >= Level::SECOND
+                && self.table.fields.iter().all(|field| field.optional)
+                && as_it_was().is_none_or(|table| table.is_all_body(line.as_bytes()))
+        };
+        Fields(if self.table.is_all_body(line.as_bytes()) || was_body() { "" } else { line })
     }
 
     pub(crate) fn has_fields(&self) -> bool {

@@ -1,4 +1,4 @@
-//! Clauses that can have no effect. Whoever signs one is misled, so tools refuse to add it.
+//! Clauses that can have no effect, or not the one that they state. Whoever signs one is misled, so tools refuse to add it.
 //!
 //! They do not make a charter invalid, since charters that were signed with them must still be read.
 
@@ -41,8 +41,21 @@ fn idle_clauses(charter: &Charter) -> Vec<Idle<'_>> {
         idle_grants(terms, table, &mut note);
         idle_conditions(terms, table, &mut note);
         idle_limits(terms, table, charter, &mut note);
+        found.extend(blind_debtors(terms, table));
     }
     found
+}
+
+/// Whether a debit fits its limit shows the balance, so a right to debit cannot be kept apart from one to read.
+fn blind_debtors<'a>(terms: &'a TableTerms, table: &Table) -> impl Iterator<Item = Idle<'a>> {
+    table.blind_writers().filter(|_| !terms.credit.is_empty()).map(|place| {
+        let text = &terms.write[place];
+        let why = format!(
+            "whoever may debit an account within a credit limit can learn its balance, so \"{text}\" must be in \
+             `read` or `look_up` too"
+        );
+        (terms.pattern.as_str(), text.clone(), at(&["write"])(why))
+    })
 }
 
 fn name_of(clause: &[&str], text: &str) -> String {
@@ -52,13 +65,6 @@ fn name_of(clause: &[&str], text: &str) -> String {
         ["changes", _] => format!("\"{text}\""),
         ["rules", _] => "all or part of it".into(),
         _ => "it".into(),
-    }
-}
-
-impl Grant {
-    fn includes(&self, other: &Grant) -> bool {
-        (self.role.is_none() || self.role == other.role)
-            && (self.segment.is_none() || self.segment == other.segment)
     }
 }
 

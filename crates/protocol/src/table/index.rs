@@ -172,7 +172,7 @@ impl Charter {
         value: &[u8],
     ) -> Result<Vec<Key>, Violation> {
         let location = self.locate(key)?;
-        let fields = location.fields_of_line(Fields::quote(value).as_str());
+        let fields = location.fields_of_line(Fields::quote(value).as_str(), written, self);
         let indexes = location.table.declared.indexes.iter();
         let written = Written::at(written);
         Ok(indexes.map(|index| index.row(&location, &written, fields)).collect())

@@ -63,7 +63,10 @@ fn the_same_clauses_pass_where_they_bind() {
             "record",
             "fields.n = 'word'; consults = { b = 't/{n}', c = 't/{b.n}' }; rules.r = 'exists c'",
         ),
-        ("zero-sum", "write = ['{a}', 'insurer']; credit = { hospital = 5 }"),
+        (
+            "zero-sum",
+            "write = ['{a}', 'insurer']; look_up = ['insurer']; credit = { hospital = 5 }",
+        ),
     ] {
         assert_eq!(terms_with(kind, clauses).require_effect(None), Ok(()), "{clauses}");
     }

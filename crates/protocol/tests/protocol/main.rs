@@ -21,5 +21,6 @@ mod optional;
 mod peer_batches;
 mod relay;
 mod rules;
+mod second_level;
 mod signatures;
 mod wire;
