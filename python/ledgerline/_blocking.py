@@ -1,6 +1,6 @@
 """The client for threads. It waits without the interpreter's lock, and Ctrl-C interrupts it."""
 
-import inspect
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable
 from contextlib import closing
 from typing import TypeVar
@@ -13,6 +13,7 @@ from ledgerline._common import (
     BaseTransaction,
     Saved,
     Start,
+    finished,
 )
 from ledgerline._native import Call, Change, Feed, Operation, Proof
 
@@ -24,8 +25,10 @@ def _wait(call: Call[T]) -> T:
         return call.wait()
 
 
-class _Reader:
-    _native: _native.Transaction | _native.Snapshot
+class _Reader(ABC):
+    @property
+    @abstractmethod
+    def _native(self) -> _native.Transaction | _native.Snapshot: ...
 
     def get(self, key: str) -> bytes | None:
         """Reads a record."""
@@ -47,8 +50,6 @@ class _Reader:
 class Transaction(BaseTransaction, _Reader):
     """One attempt at a transaction. It reads its own writes, which stay here until the end."""
 
-    _native: _native.Transaction
-
     def get_for_update(self, key: str) -> bytes | None:
         """Reads a record that is about to be written, taking turns with others who update it."""
         return _wait(self._native.get_for_update(key))
@@ -60,8 +61,6 @@ class Transaction(BaseTransaction, _Reader):
 
 class Snapshot(BaseSnapshot, _Reader):
     """The whole database a few seconds ago. It can be read for about a minute."""
-
-    _native: _native.Snapshot
 
     def by_index(
         self,
@@ -105,7 +104,7 @@ class Client(BaseClient):
         with Attempts[T](self, idempotency_key, request, timeout, batch_on, prove) as attempts:
             while isinstance(step := attempts.call.wait(), _native.Transaction):
                 try:
-                    attempts.value = _finished(function(Transaction(attempts.begin(step))))
+                    attempts.value = finished(function(Transaction(attempts.begin(step))))
                 except Exception as error:
                     attempts.end(error)
                 else:
@@ -142,7 +141,9 @@ class Client(BaseClient):
 
     def feed(self, prefix: str, start: Start = "now") -> Feed[Change]:
         """Each change that this member may read under a table or a prefix, exactly once."""
-        return self._native.feed(prefix, start)
+        feed = self._native.feed(prefix, start)
+        feed._open()
+        return feed
 
     def outcome(self, header: bytes) -> Proof | None:
         """A transaction's proof, or `None` if it is aborted for good. It may raise `Unknown`."""
@@ -151,11 +152,3 @@ class Client(BaseClient):
     def receipt(self, header: bytes) -> Proof | None:
         """Like `outcome`, but the proof is made of the shards' seals. It takes a few seconds."""
         return _wait(self._native.outcome(header, True))
-
-
-def _finished(value: T) -> T:
-    """A coroutine or a generator has not run yet, and would use up its idempotency key."""
-    if inspect.iscoroutine(value) or inspect.isgenerator(value):
-        value.close()
-        raise TypeError("the function has not run to its end: for async, use ledgerline.aio")
-    return value

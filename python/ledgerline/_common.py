@@ -1,15 +1,19 @@
 """What the blocking and the asyncio classes share: all that never waits."""
 
+import inspect
 import os
 import weakref
-from contextlib import AbstractContextManager
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, contextmanager
+from contextvars import ContextVar
 from dataclasses import dataclass
 from datetime import datetime
 from types import TracebackType
-from typing import Generic, TypeVar
+from typing import Generic, Self, TypeVar
 
 from ledgerline import _native
 from ledgerline._native import Charter, Proof
+from ledgerline._native import Transaction as NativeTransaction
 
 T = TypeVar("T")
 
@@ -35,6 +39,22 @@ class Saved(Generic[T]):
 
 def _as_bytes(value: bytes | str) -> bytes:
     return value.encode() if isinstance(value, str) else value
+
+
+def awaited(value: T) -> T:
+    """What is still to be awaited has not run yet, and would use up its idempotency key."""
+    if not inspect.isawaitable(value):
+        return value
+    if inspect.iscoroutine(value):
+        value.close()
+    raise TypeError("the function has not run to its end: await it, with ledgerline.aio")
+
+
+def finished(value: T) -> T:
+    """Nor has a generator function."""
+    if inspect.isgenerator(value) or inspect.isasyncgen(value):
+        raise TypeError("the function has not run to its end: it must not yield")
+    return awaited(value)
 
 
 class BaseClient:
@@ -80,10 +100,10 @@ class Attempts(AbstractContextManager["Attempts[T]"], Generic[T]):
         key, stated = (None if it is None else _as_bytes(it) for it in (idempotency_key, request))
         self.call = client._native.transact(key, stated, timeout, batch_on, prove)
         self._count = 0
-        self._attempt: _native.Transaction | None = None
+        self._attempt: NativeTransaction | None = None
         self._error: Exception | None = None
 
-    def begin(self, attempt: _native.Transaction) -> _native.Transaction:
+    def begin(self, attempt: NativeTransaction) -> NativeTransaction:
         self._count += 1
         self._attempt = attempt
         return attempt
@@ -107,9 +127,42 @@ class Attempts(AbstractContextManager["Attempts[T]"], Generic[T]):
             self._attempt.end(False)
 
 
+@dataclass
+class _Piece:
+    """A function that has joined a transaction."""
+
+    outer: NativeTransaction
+    inner: NativeTransaction
+
+
+# Those within which this code is running, outermost first. So what such a function does is part
+# of its piece, even through a handle that it was not passed.
+_pieces = ContextVar[tuple[_Piece, ...]]("pieces", default=())
+
+
 class BaseTransaction:
-    def __init__(self, native: _native.Transaction) -> None:
-        self._native = native
+    def __init__(self, native: NativeTransaction) -> None:
+        self._piece = _Piece(native, native)
+
+    @property
+    def _native(self) -> NativeTransaction:
+        native = self._piece.inner
+        for piece in _pieces.get():
+            native = piece.inner if native is piece.outer else native
+        return native
+
+    @contextmanager
+    def _joined(self, inner: NativeTransaction) -> Iterator[Self]:
+        """Gives the handle of a piece. Once that is kept, it stands for this transaction."""
+        joined = type(self)(inner)
+        piece = joined._piece = _Piece(self._native, inner)
+        token = _pieces.set((*_pieces.get(), piece))
+        try:
+            yield joined
+            piece.inner = piece.outer
+        finally:
+            inner.end(False)
+            _pieces.reset(token)
 
     def put(self, key: str, value: bytes | str) -> None:
         """Writes a record, whatever the key holds. Text is stored as UTF-8."""
@@ -129,7 +182,11 @@ class BaseTransaction:
 
 class BaseSnapshot:
     def __init__(self, native: _native.Snapshot) -> None:
-        self._native = native
+        self._snapshot = native
+
+    @property
+    def _native(self) -> _native.Snapshot:
+        return self._snapshot
 
     @property
     def as_of(self) -> datetime:

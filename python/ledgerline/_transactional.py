@@ -6,7 +6,8 @@ from collections.abc import Callable, Coroutine
 from typing import Any, Concatenate, ParamSpec, TypeVar, overload
 
 from ledgerline import aio
-from ledgerline._blocking import Client, Transaction
+from ledgerline._blocking import Client, Transaction, _wait
+from ledgerline._common import awaited
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -28,19 +29,26 @@ def transactional(function: Callable[..., Any]) -> Callable[..., Any]:
     """Lets a function whose first parameter is a transaction be called with a client instead.
 
     With a client, it runs through `Client.transact` and returns once it is saved. With a
-    transaction it is simply part of that one, so such functions compose.
+    transaction it is part of that one, so such functions compose. Those that are started together
+    run one after another, and one that raises has written nothing.
     """
 
     def blocking(target: Client | Transaction, /, *args: Any, **kwargs: Any) -> Any:
         if isinstance(target, Transaction):
-            return function(target, *args, **kwargs)
+            with target._joined(_wait(target._native.nest())) as piece:
+                value = function(piece, *args, **kwargs)
+                _wait(piece._native.keep())
+            return value
         if not isinstance(target, Client):
             raise TypeError("the first argument must be a ledgerline.Client or Transaction")
         return target.transact(lambda it: function(it, *args, **kwargs)).value
 
     async def awaiting(target: aio.Client | aio.Transaction, /, *args: Any, **kwargs: Any) -> Any:
         if isinstance(target, aio.Transaction):
-            return await function(target, *args, **kwargs)
+            with target._joined(await aio._wait(target._native.nest())) as piece:
+                value = awaited(await function(piece, *args, **kwargs))
+                await aio._wait(piece._native.keep())
+            return value
         if not isinstance(target, aio.Client):
             raise TypeError("the first argument must be a ledgerline.aio.Client or Transaction")
         return (await target.transact(lambda it: function(it, *args, **kwargs))).value

@@ -1,5 +1,6 @@
 """The client for asyncio. It uses no thread for a call, and any call can be cancelled."""
 
+from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable, Iterable
 from contextlib import closing
 from typing import Generic, Self, TypeVar
@@ -13,6 +14,7 @@ from ledgerline._common import (
     BaseTransaction,
     Saved,
     Start,
+    awaited,
 )
 from ledgerline._native import Call, Change, Operation, Proof
 
@@ -26,8 +28,10 @@ async def _wait(call: Call[T]) -> T:
         return await result_of(call)
 
 
-class _Reader:
-    _native: _native.Transaction | _native.Snapshot
+class _Reader(ABC):
+    @property
+    @abstractmethod
+    def _native(self) -> _native.Transaction | _native.Snapshot: ...
 
     async def get(self, key: str) -> bytes | None:
         """Reads a record."""
@@ -51,8 +55,6 @@ class _Reader:
 class Transaction(BaseTransaction, _Reader):
     """One attempt at a transaction. It reads its own writes, which stay here until the end."""
 
-    _native: _native.Transaction
-
     async def get_for_update(self, key: str) -> bytes | None:
         """Reads a record that is about to be written, taking turns with others who update it."""
         return await _wait(self._native.get_for_update(key))
@@ -64,8 +66,6 @@ class Transaction(BaseTransaction, _Reader):
 
 class Snapshot(BaseSnapshot, _Reader):
     """The whole database a few seconds ago. It can be read for about a minute."""
-
-    _native: _native.Snapshot
 
     async def by_index(
         self,
@@ -90,6 +90,7 @@ class Feed(Generic[T]):
         """Just after the last item that was returned. Pass it as `start` to resume from there.
 
         It also moves on while nothing changes, so keep it now and then, or it will expire.
+        Before the first `next`, it may have to wait for the replicas.
         """
         return self._native.cursor
 
@@ -136,7 +137,7 @@ class Client(BaseClient):
         with Attempts[T](self, idempotency_key, request, timeout, batch_on, prove) as attempts:
             while isinstance(step := await result_of(attempts.call), _native.Transaction):
                 try:
-                    attempts.value = await function(Transaction(attempts.begin(step)))
+                    attempts.value = awaited(await function(Transaction(attempts.begin(step))))
                 except Exception as error:
                     attempts.end(error)
                 else:

@@ -95,7 +95,14 @@ impl Call {
 
     /// Drops the work now. A traceback can keep the object alive for long after.
     fn close(&mut self) {
-        *self.results() = stream::empty().boxed();
+        let results = std::mem::replace(self.results(), stream::empty().boxed());
+        self.runtime.release(results);
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        self.close();
     }
 }
 

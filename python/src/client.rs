@@ -5,12 +5,14 @@ use std::time::{Duration, SystemTime};
 
 use ledgerline_client::{self as rust, Key, Options, Outcome, Pace, Value};
 use ledgerline_harbor::run::Run;
+use ledgerline_harbor::{Error, stored_key};
 use ledgerline_protocol::{Header, decode};
 use pyo3::prelude::*;
 
 use crate::call::Call;
 use crate::error::{Failure, invalid};
 use crate::feed::{Feed, Start};
+use crate::naming::{stored_keys, stored_range};
 use crate::proof::{Charter, Proof, time_of};
 use crate::runtime::Runtime;
 use crate::transaction;
@@ -32,18 +34,25 @@ impl Client {
     fn in_turn<T, Read>(&self, read: impl Fn(rust::Client) -> Read + Send + 'static) -> Call
     where
         T: for<'py> IntoPyObject<'py> + Send + 'static,
-        Read: Future<Output = Result<T, rust::Error>> + Send,
+        Read: Future<Output = Result<T, Error>> + Send,
     {
         let (pace, client) = (self.pace.clone(), self.client.clone());
         Call::new(self.runtime, async move {
             loop {
                 let turn = pace.turn_unless_stuck().await?;
                 let found = Box::pin(read(client.clone())).await;
-                if transaction::is_over(turn, found.as_ref().err()) {
+                let error = if let Err(Error::Ledger(error)) = &found { Some(error) } else { None };
+                if transaction::is_over(turn, error) {
                     return Ok(found?);
                 }
             }
         })
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        self.runtime.release((self.client.clone(), self.pace.clone()));
     }
 }
 
@@ -71,18 +80,17 @@ impl Client {
         self.client.clock_offset().0 as f64 / 1e6
     }
 
-    fn get(&self, key: &str) -> PyResult<Call> {
-        let key = self.runtime.key(self.client.vault(), key)?;
-        Ok(self.in_turn(move |client| {
+    fn get(&self, key: String) -> Call {
+        self.in_turn(move |client| {
             let key = key.clone();
-            async move { Ok(client.get(key).await?.map(bytes)) }
-        }))
+            async move { Ok(client.get(stored_key(client.vault(), &key).await?).await?.map(bytes)) }
+        })
     }
 
     fn counter(&self, key: String) -> Call {
         self.in_turn(move |client| {
             let key = key.clone();
-            async move { client.counter(key).await }
+            async move { Ok(client.counter(key).await?) }
         })
     }
 
@@ -135,15 +143,12 @@ impl Client {
         }))
     }
 
-    fn feed(&self, py: Python<'_>, prefix: &str, start: Start) -> Result<Feed, Failure> {
-        let start = start.parse()?;
-        let prefix = self.runtime.key(self.client.vault(), prefix)?;
-        py.detach(|| Feed::of_changes(self, prefix.as_str(), start))
+    fn feed(&self, prefix: String, start: Start) -> Result<Feed, Failure> {
+        Feed::new(self, Some(prefix), start.parse()?)
     }
 
-    fn inbox(&self, py: Python<'_>, start: Start) -> Result<Feed, Failure> {
-        let start = start.parse()?;
-        py.detach(|| Feed::of_claims(self, start))
+    fn inbox(&self, start: Start) -> Result<Feed, Failure> {
+        Feed::new(self, None, start.parse()?)
     }
 
     fn flush(&self, py: Python<'_>) {
@@ -160,22 +165,32 @@ pub struct Snapshot {
     snapshot: rust::Snapshot,
 }
 
+impl Drop for Snapshot {
+    fn drop(&mut self) {
+        self.runtime.release(self.snapshot.clone());
+    }
+}
+
 #[pymethods]
 impl Snapshot {
     fn as_of(&self) -> SystemTime {
         time_of(self.snapshot.as_of())
     }
 
-    fn get(&self, key: &str) -> PyResult<Call> {
+    fn get(&self, key: String) -> Call {
         let snapshot = self.snapshot.clone();
-        let key = self.runtime.key(snapshot.client().vault(), key)?;
-        Ok(Call::new(self.runtime, async move { Ok(snapshot.get(key).await?.map(bytes)) }))
+        Call::new(self.runtime, async move {
+            let key = stored_key(snapshot.client().vault(), &key).await?;
+            Ok(snapshot.get(key).await?.map(bytes))
+        })
     }
 
-    fn get_many(&self, keys: Vec<String>) -> PyResult<Call> {
+    fn get_many(&self, keys: Vec<String>) -> Call {
         let snapshot = self.snapshot.clone();
-        let keys = self.runtime.keys(snapshot.client().vault(), &keys)?;
-        Ok(Call::new(self.runtime, async move { Ok(values(snapshot.get_many(keys).await?)) }))
+        Call::new(self.runtime, async move {
+            let keys = stored_keys(snapshot.client().vault(), &keys).await?;
+            Ok(values(snapshot.get_many(keys).await?))
+        })
     }
 
     fn counter(&self, key: String) -> Call {
@@ -183,10 +198,12 @@ impl Snapshot {
         Call::new(self.runtime, async move { Ok(snapshot.counter(key).await?) })
     }
 
-    fn scan(&self, prefix: String, after: Option<String>, limit: usize) -> PyResult<Call> {
+    fn scan(&self, prefix: String, after: Option<String>, limit: usize) -> Call {
         let snapshot = self.snapshot.clone();
-        let range = self.runtime.range(snapshot.client().vault(), &prefix, after)?;
-        Ok(Call::new(self.runtime, async move { Ok(rows(snapshot.scan(range, limit).await?)) }))
+        Call::new(self.runtime, async move {
+            let range = stored_range(snapshot.client().vault(), &prefix, after).await?;
+            Ok(rows(snapshot.scan(range, limit).await?))
+        })
     }
 
     fn by_index(

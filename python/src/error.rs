@@ -56,7 +56,9 @@ impl From<Error> for Failure {
             Error::Unknown { header, .. } => Unknown::new_err((message, encode(&header))),
             Error::CursorExpired => CursorExpired::new_err(message),
             Error::Expired(_) => Expired::new_err(message),
-            Error::BadCursor | Error::RequestUnstated => PyValueError::new_err(message),
+            Error::BadCursor | Error::RequestUnstated | Error::EmptyIdempotencyKey => {
+                PyValueError::new_err(message)
+            }
         })
     }
 }

@@ -1,10 +1,11 @@
 //! The change feed, and Harbor's inbox.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
+use futures::FutureExt;
 use ledgerline_client as rust;
-use ledgerline_harbor::Inbox;
+use ledgerline_harbor::{Inbox, stored_key};
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use tokio::sync::{Mutex, OwnedMutexGuard};
@@ -24,7 +25,7 @@ pub enum Start {
 impl Start {
     pub fn parse(self) -> Result<rust::Start, Failure> {
         Ok(match self {
-            Start::Text(text) if text == "now" => rust::Start::Now,
+            Start::Text(text) if text == "now" => rust::Start::AsAt(Instant::now()),
             Start::Text(text) if text == "oldest" => rust::Start::Oldest,
             Start::Text(text) if text == "kept" => rust::Start::Kept,
             Start::Text(cursor) => rust::Start::After(cursor.parse()?),
@@ -75,19 +76,36 @@ impl Source {
 }
 
 struct State {
-    source: Source,
+    client: rust::Client,
+    /// The inbox has none.
+    prefix: Option<String>,
+    start: rust::Start,
+    /// Opening it may need the replicas, and then waits for a call that can wait.
+    source: Option<Source>,
     /// An item that Python has yet to take, and the cursor from before it. A signal's handler may
     /// raise an exception between its arrival and its taking.
     arrived: Option<(Reply, rust::Cursor)>,
 }
 
 impl State {
-    async fn await_item(&mut self, timeout: Duration) -> Result<(), Failure> {
-        let before = self.source.cursor();
-        if self.arrived.is_none()
-            && let Ok(item) = tokio::time::timeout(timeout, self.source.next()).await
-        {
-            self.arrived = Some((item?, before));
+    async fn open(&mut self) -> Result<&mut Source, Failure> {
+        let (client, start) = (&self.client, self.start.clone());
+        let source = match (self.source.take(), &self.prefix) {
+            (Some(source), _) => source,
+            (None, Some(prefix)) => {
+                let prefix = stored_key(client.vault(), prefix).await?;
+                Source::Changes(client.feed(prefix.as_str(), start).await?)
+            }
+            (None, None) => Source::Claims(Inbox::open(client, start).await?),
+        };
+        Ok(self.source.insert(source))
+    }
+
+    async fn await_item(&mut self) -> Result<(), Failure> {
+        if self.arrived.is_none() {
+            let source = self.open().await?;
+            let before = source.cursor();
+            self.arrived = Some((source.next().await?, before));
         }
         Ok(())
     }
@@ -101,21 +119,24 @@ pub struct Feed {
     state: Arc<Mutex<State>>,
 }
 
-/// Opening either kind asks no one, unless it needs the time or a table that the client has yet to learn.
-/// So it holds up an event loop for a few round trips at most, or in an outage for five seconds.
+impl Drop for Feed {
+    fn drop(&mut self) {
+        self.runtime.release(self.state.clone());
+    }
+}
+
 impl Feed {
-    pub fn of_changes(client: &Client, prefix: &str, start: rust::Start) -> Result<Feed, Failure> {
-        let feed = client.runtime.tokio()?.block_on(client.client.feed(prefix, start))?;
-        Ok(Feed::new(client, Source::Changes(feed)))
-    }
-
-    pub fn of_claims(client: &Client, start: rust::Start) -> Result<Feed, Failure> {
-        let inbox = client.runtime.tokio()?.block_on(Inbox::open(&client.client, start))?;
-        Ok(Feed::new(client, Source::Claims(inbox)))
-    }
-
-    fn new(client: &Client, source: Source) -> Feed {
-        Feed { runtime: client.runtime, state: Arc::new(State { source, arrived: None }.into()) }
+    /// It waits for no one, and fails only for what is known at once.
+    pub fn new(
+        client: &Client,
+        prefix: Option<String>,
+        start: rust::Start,
+    ) -> Result<Feed, Failure> {
+        let (runtime, client) = (client.runtime, client.client.clone());
+        let mut state = State { client, prefix, start, source: None, arrived: None };
+        let _inside = runtime.tokio()?.enter();
+        state.open().now_or_never().transpose()?;
+        Ok(Feed { runtime, state: Arc::new(state.into()) })
     }
 
     fn state(&self) -> PyResult<OwnedMutexGuard<State>> {
@@ -130,8 +151,10 @@ impl Feed {
     ///
     /// It also moves on while nothing changes, so keep it now and then, or it will expire.
     #[getter]
-    fn cursor(&self) -> PyResult<String> {
-        let State { source, arrived } = &*self.state()?;
+    fn cursor(&self, py: Python<'_>) -> PyResult<String> {
+        self._open(py)?;
+        let State { source, arrived, .. } = &*self.state()?;
+        let source = source.as_ref().expect("it has just been opened");
         Ok(arrived.as_ref().map_or_else(|| source.cursor(), |(_, it)| it.clone()).to_string())
     }
 
@@ -150,11 +173,22 @@ impl Feed {
         self.next(py, None)
     }
 
+    /// Blocks until it is open.
+    fn _open(&self, py: Python<'_>) -> PyResult<()> {
+        let mut state = self.state()?;
+        if state.source.is_none() {
+            Call::new(self.runtime, async move { state.open().await.map(drop) }).wait(py)?;
+        }
+        Ok(())
+    }
+
     /// Ends once there is an item to take, or the time is up.
     fn _await_item(&self, timeout: Option<f64>) -> PyResult<Call> {
         let timeout = timeout.map_or(Ok(Duration::MAX), Duration::try_from_secs_f64);
         let (timeout, mut state) = (timeout.map_err(invalid)?, self.state()?);
-        Ok(Call::new(self.runtime, async move { state.await_item(timeout).await }))
+        Ok(Call::new(self.runtime, async move {
+            tokio::time::timeout(timeout, state.await_item()).await.unwrap_or(Ok(()))
+        }))
     }
 
     fn _take_item(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {

@@ -3,6 +3,7 @@
 //! No Rust thread ever runs Python code or takes its lock. A [`call::Call`] moves only while a
 //! Python thread polls it, and even a transaction's function is run by Python, on request.
 
+mod attempt;
 mod call;
 mod client;
 mod error;
@@ -18,6 +19,7 @@ mod transaction;
 mod _native {
     #[pymodule_export]
     use crate::{
+        attempt::Transaction,
         call::{Bell, Call},
         client::{Client, Snapshot},
         feed::{Change, Feed},
@@ -28,6 +30,5 @@ mod _native {
         },
         naming::{reference, revealed},
         proof::{Charter, Proof, verify},
-        transaction::Transaction,
     };
 }

@@ -27,6 +27,14 @@ impl Runtime {
         Ok(*latest.insert(Runtime { tokio, process: std::process::id() }))
     }
 
+    /// Drops something that uses this runtime, unless that is a parent process's. Its locks may then be held by
+    /// threads that this process lacks.
+    pub fn release<T>(self, user: T) {
+        if self.process != std::process::id() {
+            std::mem::forget(user);
+        }
+    }
+
     pub fn tokio(self) -> PyResult<&'static tokio::runtime::Runtime> {
         let forked = || PyRuntimeError::new_err("a client does not survive a fork: make a new one");
         (self.process == std::process::id()).then_some(self.tokio).ok_or_else(forked)

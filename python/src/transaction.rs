@@ -1,18 +1,14 @@
 //! Lending the attempts of the Rust client's own retry loop to Python.
 
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::task::Poll;
 
 use futures::channel::{mpsc, oneshot};
 use futures::{FutureExt, SinkExt, StreamExt, stream};
-use ledgerline_client::{self as rust, Key, Options, Pace, Turn};
-use pyo3::exceptions::PyRuntimeError;
-use pyo3::prelude::*;
+use ledgerline_client::{self as rust, Options, Pace, Turn};
 
+use crate::attempt::{Ending, Handle, Transaction};
 use crate::call::{Call, Reply};
-use crate::client::{bytes, rows, values};
 use crate::error::Failure;
-use crate::harbor::Operation;
 use crate::proof::Proof;
 use crate::runtime::Runtime;
 
@@ -20,6 +16,16 @@ enum Stop {
     /// Python's function raised, and Python has kept the exception.
     Raised,
     Ledger(rust::Error),
+    Harbor(ledgerline_harbor::Error),
+}
+
+impl From<ledgerline_harbor::Error> for Stop {
+    fn from(error: ledgerline_harbor::Error) -> Stop {
+        match error {
+            ledgerline_harbor::Error::Ledger(error) => Stop::Ledger(error),
+            error => Stop::Harbor(error),
+        }
+    }
 }
 
 impl From<rust::Error> for Stop {
@@ -52,9 +58,10 @@ pub fn transact(
         let mut lender = lender.clone();
         async move {
             let (verdict, returned) = oneshot::channel();
-            let attempt = Mutex::new(Some(Attempt { transaction, verdict }));
-            lender.send(Transaction { runtime, attempt }).await.map_err(|_| Stop::Raised)?;
-            (returned.await == Ok(true)).then_some(()).ok_or(Stop::Raised)
+            let handle = Handle::new(transaction);
+            let lent = Transaction::new(runtime, handle.clone(), Ending::Verdict(verdict));
+            lender.send(lent).await.map_err(|_| Stop::Raised)?;
+            if returned.await == Ok(true) { Ok(handle.settle().await?) } else { Err(Stop::Raised) }
         }
     };
     let run = async move {
@@ -77,6 +84,7 @@ pub fn transact(
             }
             Err(Stop::Raised) => Ok(Reply::of(None::<Proof>)),
             Err(Stop::Ledger(error)) => Err(Failure::from(error)),
+            Err(Stop::Harbor(error)) => Err(Failure::from(error)),
         }
     };
     let mut end = run.boxed().into_stream();
@@ -85,93 +93,4 @@ pub fn transact(
         ready => ready,
     });
     Call::many(runtime, results)
-}
-
-#[pyclass(module = "ledgerline._native", frozen)]
-pub struct Transaction {
-    runtime: Runtime,
-    /// `None` once it is over, so that a late write is an error and does not just vanish.
-    attempt: Mutex<Option<Attempt>>,
-}
-
-struct Attempt {
-    transaction: rust::Transaction,
-    verdict: oneshot::Sender<bool>,
-}
-
-impl Transaction {
-    fn attempt(&self) -> MutexGuard<'_, Option<Attempt>> {
-        self.attempt.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    /// With a key as the ledger has it.
-    fn open_at(&self, key: &str) -> PyResult<(rust::Transaction, Key)> {
-        let transaction = self.open()?;
-        let key = self.runtime.key(transaction.vault(), key)?;
-        Ok((transaction, key))
-    }
-
-    fn open(&self) -> PyResult<rust::Transaction> {
-        let transaction = self.attempt().as_ref().map(|attempt| attempt.transaction.clone());
-        transaction.ok_or_else(|| PyRuntimeError::new_err("this transaction's function has ended"))
-    }
-}
-
-#[pymethods]
-impl Transaction {
-    fn get(&self, key: String) -> PyResult<Call> {
-        let (transaction, key) = self.open_at(&key)?;
-        Ok(Call::new(self.runtime, async move { Ok(transaction.get(key).await?.map(bytes)) }))
-    }
-
-    fn get_for_update(&self, key: String) -> PyResult<Call> {
-        let (transaction, key) = self.open_at(&key)?;
-        let read = async move { Ok(transaction.get_for_update(key).await?.map(bytes)) };
-        Ok(Call::new(self.runtime, read))
-    }
-
-    fn get_many(&self, keys: Vec<String>) -> PyResult<Call> {
-        let transaction = self.open()?;
-        let keys = self.runtime.keys(transaction.vault(), &keys)?;
-        Ok(Call::new(self.runtime, async move { Ok(values(transaction.get_many(keys).await?)) }))
-    }
-
-    fn counter(&self, key: String) -> PyResult<Call> {
-        let transaction = self.open()?;
-        Ok(Call::new(self.runtime, async move { Ok(transaction.counter(key).await?) }))
-    }
-
-    fn scan(&self, prefix: String, after: Option<String>, limit: usize) -> PyResult<Call> {
-        let transaction = self.open()?;
-        let range = self.runtime.range(transaction.vault(), &prefix, after)?;
-        Ok(Call::new(self.runtime, async move { Ok(rows(transaction.scan(range, limit).await?)) }))
-    }
-
-    fn run(&self, operation: &Operation) -> PyResult<Call> {
-        Ok(Call::many(self.runtime, operation.run(self.open()?).into_stream()))
-    }
-
-    fn put(&self, key: &str, value: &[u8]) -> PyResult<()> {
-        self.open_at(key).map(|(transaction, key)| transaction.put(key, value))
-    }
-
-    fn create(&self, key: &str, value: &[u8]) -> PyResult<()> {
-        self.open_at(key).map(|(transaction, key)| transaction.create(key, value))
-    }
-
-    fn delete(&self, key: &str) -> PyResult<()> {
-        self.open_at(key).map(|(transaction, key)| transaction.delete(key))
-    }
-
-    fn add(&self, key: &str, amount: i64) -> PyResult<()> {
-        self.open().map(|transaction| transaction.add(key, amount))
-    }
-
-    /// Gives the attempt back, to be committed only if its function returned.
-    fn end(&self, returned: bool) {
-        if let Some(attempt) = self.attempt().take() {
-            // No one is listening if the call has been closed, and then nothing is committed.
-            let _ = attempt.verdict.send(returned);
-        }
-    }
 }

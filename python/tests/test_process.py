@@ -108,3 +108,27 @@ a, b, child = held[0].transact(lambda it: it.get_many(keys), timeout={PATIENCE})
 assert len(child) == 12 and len(a + b) == len(saved)
 """
     subprocess.run(script(cluster, body), timeout=4 * PATIENCE, check=True)
+
+
+def test_a_forked_child_can_drop_a_feed_that_its_parent_has_waited_on(
+    cluster: Cluster, name: str
+) -> None:
+    body = f"""
+import os, signal, threading
+client = connect()
+feed = client.feed("rec/r0/{name}/")
+feed.next(0.5)
+
+def work():
+    while True:
+        client.transact(lambda it: it.get("rec/r0/{name}/x"), timeout={PATIENCE})
+
+threading.Thread(target=work, daemon=True).start()
+for _ in range(500):
+    if os.fork() == 0:
+        signal.alarm({PATIENCE})
+        del feed
+        os._exit(0)
+    assert os.wait()[1] == 0
+"""
+    subprocess.run(script(cluster, body), timeout=4 * PATIENCE, check=True)

@@ -106,9 +106,10 @@ impl Failure {
             Error::KeyReused { .. } => {
                 advised(Exit::Conflict, "Nothing was written. Give each request a key of its own.")
             }
-            Error::Denied(_) | Error::BrokenRule { .. } | Error::RequestUnstated => {
-                advised(Exit::Denied, "")
-            }
+            Error::Denied(_)
+            | Error::BrokenRule { .. }
+            | Error::RequestUnstated
+            | Error::EmptyIdempotencyKey => advised(Exit::Denied, ""),
             Error::Stranger => advised(Exit::Denied, "Check that --key and --charter go together."),
             Error::Unavailable(Outage::TooOld(_)) => {
                 advised(Exit::Unavailable, "See docs/operate/rolling-upgrades.md.")

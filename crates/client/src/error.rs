@@ -40,6 +40,10 @@ pub enum Error {
     #[error("a transaction that reads needs a `request` beside its idempotency key")]
     RequestUnstated,
 
+    /// It is what a blank field or an unset variable gives, so it would stand for unrelated requests.
+    #[error("the idempotency key is empty")]
+    EmptyIdempotencyKey,
+
     /// It is safe to try again later.
     #[error("unavailable: {0}")]
     Unavailable(Outage),

@@ -52,6 +52,7 @@ pub use api::client::Client;
 pub use api::cursor::Cursor;
 pub use api::feed::{Feed, Start};
 pub use api::listing::{Listed, Listing};
+pub use api::nested::Nested;
 pub use api::outcome::Outcome;
 pub use api::pace::{Pace, Turn, in_parallel, worker_threads};
 pub use api::snapshot::Snapshot;

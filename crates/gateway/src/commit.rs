@@ -28,7 +28,8 @@ use crate::{Body, Problem, ProblemType, Scope, note_transaction};
     ]
 })))]
 pub struct Commit {
-    /// The keys that the writes rest on, with the versions that were read.
+    /// The keys that the writes rest on, with the versions that were read. They need the scope
+    /// `ledgerline.read` too.
     #[serde(default)]
     #[schema(max_items = 1000)]
     reads: Vec<Read>,
@@ -146,8 +147,8 @@ pub async fn commit(
     at_most(limits::PART_KEYS, "reads", &commit.reads)?;
     at_most(limits::PART_SCANS, "scans", &commit.scans)?;
     at_most(limits::PART_KEYS, "writes", &commit.writes)?;
-    // Whether a range is empty, asked again and again, spells out its keys.
-    if !commit.scans.is_empty() {
+    // Whether a condition holds says what is stored.
+    if !(commit.reads.is_empty() && commit.scans.is_empty()) {
         caller.may(Scope::Read)?;
     }
     let written = commit.writes.iter_mut().map(|write| {

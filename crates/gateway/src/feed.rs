@@ -105,8 +105,13 @@ pub async fn feed(
         (None, Beginning::Kept) => Start::Kept,
     };
     shared.as_stored(vec![&mut subscription.prefix]).await?;
+    let mut feed = shared.client.feed(&subscription.prefix, start).await?;
+    if subscription.once {
+        let (now, charter) = (shared.client.learn_time().await?, shared.client.charter());
+        feed.stop_after(charter.epoch_of(now + charter.timing().skew()));
+    }
     let subscriber = Subscriber {
-        feed: shared.client.feed(&subscription.prefix, start).await?,
+        feed,
         client: shared.client.clone(),
         peer,
         once: subscription.once,

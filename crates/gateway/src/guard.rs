@@ -27,7 +27,7 @@ tokio::task_local! {
     /// In a detached handler: it is alive for as long as someone waits for the answer.
     static CALLER: Weak<()>;
 
-    /// In the handler of a write: it is there if the caller may not read.
+    /// In the handler of a read or a write: it is there if the caller may not read.
     static PARTS_KEY: Option<Arc<PartsKey>>;
 }
 
@@ -61,7 +61,8 @@ pub async fn admit(
         Scope::Monitor => Ok(holding(handler.await, permit).await),
         Scope::Read => {
             let handler = async {
-                within_room(&shared, &caller.subject, handler.await).await.into_response()
+                let response = PARTS_KEY.scope(None, handler).await;
+                within_room(&shared, &caller.subject, response).await.into_response()
             };
             Ok(holding(logged(&shared, &visit, scope, handler).await, permit).await)
         }
@@ -139,7 +140,7 @@ pub fn expect_caller() -> Result<(), Error> {
     Ok(())
 }
 
-/// For a route of another scope that also shows records.
+/// Whether the answer may hold anything stored, beyond what the request itself has done.
 pub fn caller_may_read() -> bool {
     PARTS_KEY.try_with(Option::is_none).unwrap_or(false)
 }

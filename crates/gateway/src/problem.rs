@@ -116,7 +116,8 @@ impl From<Error> for Problem {
             Error::Denied(_)
             | Error::BrokenRule { .. }
             | Error::Stranger
-            | Error::RequestUnstated => of_type(ProblemType::Denied),
+            | Error::RequestUnstated
+            | Error::EmptyIdempotencyKey => of_type(ProblemType::Denied),
             Error::Unavailable(Outage::Refused(Refusal::NotKept)) => {
                 Problem::new(ProblemType::NotKept, Refusal::NotKept.to_string())
             }

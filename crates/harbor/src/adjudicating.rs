@@ -182,7 +182,7 @@ impl Operation for Adjudicate {
         Some(self.claim.coverage().deductible_key())
     }
 
-    async fn run(&self, transaction: &Transaction) -> Result<Ruling, Error> {
+    async fn perform(&self, transaction: &Transaction) -> Result<Ruling, Error> {
         Ok(self.respond(transaction).await?.1.ruling())
     }
 }

@@ -31,7 +31,7 @@ impl Operation for Void {
 
     type Output = Cents;
 
-    async fn run(&self, transaction: &Transaction) -> Result<Cents, Error> {
+    async fn perform(&self, transaction: &Transaction) -> Result<Cents, Error> {
         withdraw(transaction, &self.claim.stored(transaction.vault()).await?, None, &self.note)
             .await
     }
@@ -58,7 +58,7 @@ impl Operation for Correct {
 
     type Output = Corrected;
 
-    async fn run(&self, transaction: &Transaction) -> Result<Corrected, Error> {
+    async fn perform(&self, transaction: &Transaction) -> Result<Corrected, Error> {
         let Correct { replaces, with } = self;
         let id = with.claim.numbered(*replaces).stored(transaction.vault()).await?;
         let earlier = opened_lineage(transaction, &id).await?;
@@ -115,7 +115,7 @@ impl Operation for Reverse {
         Some(self.claim.coverage().deductible_key())
     }
 
-    async fn run(&self, transaction: &Transaction) -> Result<Cents, Error> {
+    async fn perform(&self, transaction: &Transaction) -> Result<Cents, Error> {
         let id = &self.claim.stored(transaction.vault()).await?;
         let coverage = id.coverage();
         let (status, mut plan, lineage) = try_join!(

@@ -412,7 +412,7 @@ impl Operation for Bill {
 
     type Output = Billed;
 
-    async fn run(&self, transaction: &Transaction) -> Result<Billed, Error> {
+    async fn perform(&self, transaction: &Transaction) -> Result<Billed, Error> {
         // In a transaction of its own, since that note must stand even if this bill is refused.
         self.entry.delivery.note(transaction.client(), Options::default()).await?;
         let note = Note::Entry(self.entry.known.name);
@@ -444,7 +444,7 @@ impl Operation for Bills {
 
     type Output = Vec<Billed>;
 
-    async fn run(&self, transaction: &Transaction) -> Result<Vec<Billed>, Error> {
+    async fn perform(&self, transaction: &Transaction) -> Result<Vec<Billed>, Error> {
         let mut all = Vec::new();
         for bill in &self.0 {
             all.push(bill.run(transaction).await?);

@@ -92,12 +92,12 @@ impl Operation for Offer {
 
     type Output = OfferNumber;
 
-    async fn run(&self, transaction: &Transaction) -> Result<OfferNumber, Error> {
+    async fn perform(&self, transaction: &Transaction) -> Result<OfferNumber, Error> {
         if !self.schedule.fees.keys().all(|procedure| is_code(procedure)) {
             return Err(Error::BadProcedure);
         }
         // It gives away the key of the insurer's pseudonyms.
-        let charter = transaction.client().charter();
+        let charter = transaction.client().governing_charter().await?;
         let provider = charter.member_named(&self.contract.provider);
         if provider.is_none_or(|it| charter.member(it).role != HOSPITAL) {
             return Err(Error::Missing(HOSPITAL));
@@ -134,7 +134,7 @@ impl Operation for Accept {
 
     type Output = Contract;
 
-    async fn run(&self, transaction: &Transaction) -> Result<Contract, Error> {
+    async fn perform(&self, transaction: &Transaction) -> Result<Contract, Error> {
         let before: Contract = require(transaction, self.contract.key()).await?;
         let offered = before.offered;
         if self.offer.is_some_and(|offer| offer != offered) {

@@ -18,7 +18,7 @@ impl Operation for WithDoubts {
         self.0.batch_on()
     }
 
-    async fn run(&self, transaction: &Transaction) -> Result<Self::Output, Error> {
+    async fn perform(&self, transaction: &Transaction) -> Result<Self::Output, Error> {
         let (claim, response, others) = self.0.respond(transaction).await?;
         let mut doubts = claim.doubts_after(&response);
         doubts.extend(others);

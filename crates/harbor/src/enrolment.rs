@@ -133,7 +133,7 @@ impl Operation for Enrol {
 
     type Output = ();
 
-    async fn run(&self, transaction: &Transaction) -> Result<(), Error> {
+    async fn perform(&self, transaction: &Transaction) -> Result<(), Error> {
         let (vault, now) = (transaction.vault(), transaction.client().now().date());
         if self.place.is_some_and(|place| !(1..=PLACES).contains(&place)) {
             return Err(Error::BadPlace);

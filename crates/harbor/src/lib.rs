@@ -36,6 +36,7 @@ mod records;
 pub mod run;
 mod sealed;
 mod story;
+mod subjects;
 mod submitting;
 mod tables;
 mod unknown;
@@ -72,6 +73,7 @@ pub use records::{
 };
 pub use sealed::snapshot_after;
 pub use story::{Dated, Inquire, Source, Story, StoryForm, Version};
+pub use subjects::Subject;
 pub use submitting::Submit;
 pub use tables::{
     AUDITOR, HOSPITAL, INSURER, admit_auditors, claims_tables, keep_contracts_everywhere, tables,

@@ -37,5 +37,5 @@ pub(crate) fn contracts(client: &Client) -> Vec<ContractId> {
 }
 
 pub(crate) fn is_insurer(client: &Client) -> bool {
-    client.charter().member(client.member()).role == INSURER
+    client.role() == Some(INSURER)
 }

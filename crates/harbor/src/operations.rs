@@ -8,13 +8,14 @@ use ledgerline_client::{Client, Key, Options, Saved, Transaction};
 
 use crate::enrolment::Cover;
 use crate::story::first_version;
+use crate::subjects::Subject;
 use crate::submitting::require_member;
 use crate::{
     CROSSOVER_FEE, Cents, ClaimId, CoverageId, Day, Error, Link, Payment, Record, Referral,
     Refunded, Response, Ruling, Stage, Status, Voided, account_key, bodies,
 };
 
-pub trait Operation: Sync + BorshSerialize {
+pub trait Operation: Sync + BorshSerialize + Subject {
     const NAME: &str;
 
     type Output: Send;
@@ -24,8 +25,29 @@ pub trait Operation: Sync + BorshSerialize {
         borsh::to_vec(&(Self::NAME, self)).expect("encoding into memory cannot fail")
     }
 
-    /// Makes the reads and writes in `transaction`, and leaves committing it to the caller.
+    /// Makes the reads and writes in `transaction`, and leaves committing it to the caller. If it fails, it has
+    /// written nothing. Operations that are started together in one transaction run one after another.
     fn run(
+        &self,
+        transaction: &Transaction,
+    ) -> impl Future<Output = Result<Self::Output, Error>> + Send {
+        async move {
+            self.hospital().inspect(|hospital| transaction.concerns(hospital));
+            if transaction.is_request(|| self.request())
+                && let Some(same) = Box::pin(self.respelt(transaction.vault())).await?
+            {
+                transaction.respell_request(same.request());
+            }
+            let nested = transaction.nest().await?;
+            let output = self.perform(nested.transaction()).await?;
+            nested.keep();
+            Ok(output)
+        }
+    }
+
+    /// The reads and writes alone. Its caller must run nothing beside it that uses the same records, and must
+    /// give up the transaction if it fails.
+    fn perform(
         &self,
         transaction: &Transaction,
     ) -> impl Future<Output = Result<Self::Output, Error>> + Send;
@@ -72,7 +94,7 @@ impl Operation for Pay {
 
     type Output = Cents;
 
-    async fn run(&self, transaction: &Transaction) -> Result<Cents, Error> {
+    async fn perform(&self, transaction: &Transaction) -> Result<Cents, Error> {
         let (id, note) = (self.claim.stored(transaction.vault()).await?, &self.note);
         let (response, status) = try_join!(
             require::<Response>(transaction, id.response_key()),
@@ -109,7 +131,7 @@ impl Operation for Refund {
 
     type Output = Cents;
 
-    async fn run(&self, transaction: &Transaction) -> Result<Cents, Error> {
+    async fn perform(&self, transaction: &Transaction) -> Result<Cents, Error> {
         let Refund { claim, amount, note } = self;
         let id = claim.stored(transaction.vault()).await?;
         let (payment, before, status) = try_join!(
@@ -147,7 +169,7 @@ impl Operation for Coordinate {
 
     type Output = Link;
 
-    async fn run(&self, transaction: &Transaction) -> Result<Link, Error> {
+    async fn perform(&self, transaction: &Transaction) -> Result<Link, Error> {
         let Coordinate { claim: id, secondary, note } = self;
         if secondary.payer == id.payer {
             return Err(Error::SameInsurer);

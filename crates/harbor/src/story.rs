@@ -299,7 +299,7 @@ impl Operation for Inquire {
 
     type Output = Story;
 
-    async fn run(&self, transaction: &Transaction) -> Result<Story, Error> {
+    async fn perform(&self, transaction: &Transaction) -> Result<Story, Error> {
         Story::read(transaction, self.claim.clone()).await
     }
 }

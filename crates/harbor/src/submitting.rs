@@ -175,7 +175,7 @@ impl Operation for Submit {
 
     type Output = Cents;
 
-    async fn run(&self, transaction: &Transaction) -> Result<Cents, Error> {
+    async fn perform(&self, transaction: &Transaction) -> Result<Cents, Error> {
         self.file(transaction, self.draft(), &[]).await
     }
 }

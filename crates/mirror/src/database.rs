@@ -24,6 +24,9 @@ const LOCK: i64 = i64::from_be_bytes(*b"ledgerln");
 
 const SQLITE_BUSY: i32 = 5;
 
+/// For those of the mirror's tables whose usual names the member has taken.
+const PREFIX: &str = "ledgerline_";
+
 /// Where a mirror is kept: the path of a SQLite file, or a `postgres://` URL. It is shown without its password.
 #[derive(Clone)]
 pub enum Database {
@@ -63,14 +66,9 @@ impl Database {
     pub fn is_away(&self, error: &Error) -> bool {
         let Error::Database(error) = error else { return false };
         let code = error.as_database_error().and_then(|it| it.code()).unwrap_or_default();
-        match (self, error) {
-            // A certificate that is not trusted is invalid data.
-            (Database::Postgres(_), sqlx::Error::Io(it)) => it.kind() != io::ErrorKind::InvalidData,
-            // The classes of a lost connection, of a lack of resources, and of starting or stopping.
-            (Database::Postgres(_), _) => ["08", "53", "57"].iter().any(|it| code.starts_with(it)),
-            (Database::Sqlite(_), _) => {
-                code.parse().is_ok_and(|code: i32| code & 0xff == SQLITE_BUSY)
-            }
+        match self {
+            Database::Postgres(_) => crate::postgres::is_away(error),
+            Database::Sqlite(_) => code.parse().is_ok_and(|code: i32| code & 0xff == SQLITE_BUSY),
         }
     }
 }
@@ -98,7 +96,19 @@ pub(crate) enum IfTaken {
 }
 
 /// Dropping it rolls back whatever it has not committed.
-pub(crate) enum Connection {
+pub(crate) struct Connection {
+    driver: Driver,
+    /// The names that get the [`PREFIX`] in every statement.
+    pub renamed: Vec<String>,
+}
+
+impl From<Driver> for Connection {
+    fn from(driver: Driver) -> Connection {
+        Connection { driver, renamed: Vec::new() }
+    }
+}
+
+enum Driver {
     Sqlite(SqliteConnection),
     Postgres(PgConnection),
 }
@@ -111,9 +121,9 @@ async fn in_time<T>(call: impl Future<Output = Result<T, sqlx::Error>>) -> Resul
 /// The same call on either kind of connection.
 macro_rules! on_either {
     ($connection:expr, |$it:ident| $call:expr) => {
-        match $connection {
-            Connection::Sqlite($it) => $call,
-            Connection::Postgres($it) => $call,
+        match &mut $connection.driver {
+            Driver::Sqlite($it) => $call,
+            Driver::Postgres($it) => $call,
         }
     };
 }
@@ -136,10 +146,12 @@ impl Connection {
                     .journal_mode(SqliteJournalMode::Wal)
                     .synchronous(SqliteSynchronous::Normal)
                     .busy_timeout(PATIENCE);
-                in_time(options.disable_statement_logging().connect()).await.map(Connection::Sqlite)
+                Ok(Driver::Sqlite(in_time(options.disable_statement_logging().connect()).await?)
+                    .into())
             }
             Database::Postgres(server) => {
-                let mut connection = Connection::Postgres(in_time(server.connect()).await?);
+                let mut connection =
+                    Connection::from(Driver::Postgres(in_time(server.connect()).await?));
                 let settings = format!(
                     "SET client_min_messages = warning; SET idle_in_transaction_session_timeout = {}",
                     PATIENCE.as_millis()
@@ -154,16 +166,37 @@ impl Connection {
     }
 
     /// `statements` are this crate's own: what comes from the ledger is only ever a parameter.
+    fn named(&self, statements: &str) -> AssertSqlSafe<String> {
+        let ends_word = |it: char| !it.is_ascii_alphanumeric() && it != '_';
+        let pieces = statements.split_inclusive(ends_word).flat_map(|piece| {
+            let is_renamed = self.renamed.iter().any(|it| it == piece.trim_end_matches(ends_word));
+            [if is_renamed { PREFIX } else { "" }, piece]
+        });
+        AssertSqlSafe(pieces.collect())
+    }
+
+    /// Those of all tables, views and indexes, where it would create one.
+    pub async fn names(&mut self) -> Result<Vec<String>, Error> {
+        let query = match self.driver {
+            Driver::Sqlite(_) => "SELECT lower(name) FROM sqlite_master",
+            Driver::Postgres(_) => {
+                "SELECT CAST(relname AS TEXT) FROM pg_class JOIN pg_namespace ON relnamespace = pg_namespace.oid
+                 WHERE nspname = current_schema()"
+            }
+        };
+        self.texts(query, &[]).await
+    }
+
     pub async fn run(&mut self, statements: &str) -> Result<(), Error> {
-        let statements = sqlx::raw_sql(AssertSqlSafe(statements));
+        let statements = sqlx::raw_sql(self.named(statements));
         on_either!(self, |it| in_time(statements.execute(it)).await.map(drop))
     }
 
     /// Begins a transaction that waits for any other mirror's, though there is no row to lock yet.
     pub async fn begin_alone(&mut self) -> Result<(), Error> {
-        match self {
-            Connection::Sqlite(_) => self.run("BEGIN IMMEDIATE").await,
-            Connection::Postgres(_) => {
+        match self.driver {
+            Driver::Sqlite(_) => self.run("BEGIN IMMEDIATE").await,
+            Driver::Postgres(_) => {
                 self.run(&format!("BEGIN; SELECT pg_advisory_xact_lock({LOCK})")).await
             }
         }
@@ -180,6 +213,7 @@ impl Connection {
         query: &'static str,
         parameters: &[&str],
     ) -> Result<Vec<String>, Error> {
+        let query = self.named(query);
         on_either!(self, |it| {
             let query =
                 parameters.iter().fold(sqlx::query_scalar(query), |query, it| query.bind(*it));
@@ -202,11 +236,11 @@ impl Connection {
         let Some(first) = rows.first().and_then(Value::as_object) else { return Ok(()) };
         let each = |form: fn(&String) -> String| Vec::from_iter(first.keys().map(form)).join(", ");
         let (Table { name, key }, columns) = (table, each(String::clone));
-        let source = match self {
-            Connection::Sqlite(_) => {
+        let source = match self.driver {
+            Driver::Sqlite(_) => {
                 format!("{} FROM json_each($1)", each(|column| format!("value ->> '{column}'")))
             }
-            Connection::Postgres(_) => {
+            Driver::Postgres(_) => {
                 format!("{columns} FROM json_populate_recordset(NULL::{name}, $1::json)")
             }
         };
@@ -215,7 +249,7 @@ impl Connection {
             IfTaken::Skip => "NOTHING".into(),
         };
         // Without a WHERE, SQLite takes ON for the start of a join's condition.
-        let statement = AssertSqlSafe(format!(
+        let statement = self.named(&format!(
             "INSERT INTO {name} ({columns}) SELECT {source} WHERE true ON CONFLICT ({key}) DO {action}"
         ));
         let rows = serde_json::to_string(rows).expect("it is JSON already");
@@ -226,11 +260,9 @@ impl Connection {
 
     /// The two have no arithmetic on dates in common, so this view does it for the queries that need it.
     pub async fn create_schema(&mut self) -> Result<(), Error> {
-        let age = match self {
-            Connection::Sqlite(_) => {
-                "(strftime('%s', as_of) - strftime('%s', submitted_at)) / 86400"
-            }
-            Connection::Postgres(_) => "CAST(EXTRACT(DAY FROM as_of - submitted_at) AS INTEGER)",
+        let age = match self.driver {
+            Driver::Sqlite(_) => "(strftime('%s', as_of) - strftime('%s', submitted_at)) / 86400",
+            Driver::Postgres(_) => "CAST(EXTRACT(DAY FROM as_of - submitted_at) AS INTEGER)",
         };
         self.run(include_str!("../schema.sql")).await?;
         self.run(&format!(

@@ -108,6 +108,8 @@ pub struct Mirror {
     loaded: Option<usize>,
     /// The edition of the keyring with which the last step began.
     keyring: Option<u64>,
+    /// Where the last step found or left the tables.
+    reached: Option<Progress>,
     /// A step takes it, and gives it back only with no transaction open.
     connection: Option<Connection>,
 }
@@ -127,6 +129,7 @@ impl Mirror {
             largest_batch: batch,
             loaded: None,
             keyring: None,
+            reached: None,
             connection: None,
         };
         mirror.connection = Some(mirror.connect().await?);
@@ -160,6 +163,11 @@ impl Mirror {
         }
     }
 
+    /// How far the tables were at the last step, even if another mirror of the database had taken them there.
+    pub fn reached(&self) -> Option<Progress> {
+        self.reached
+    }
+
     /// Fetches and stores the receipts of all that the steps so far have loaded, unless those are few and more are to come.
     /// It is as safe to cut short as a step. `missed` grows by the number that replicas no longer keep.
     pub async fn keep_receipts(&mut self, missed: &mut usize) -> Result<(), Error> {
@@ -184,8 +192,11 @@ impl Mirror {
 
     async fn try_step(&mut self) -> Result<Option<Progress>, Error> {
         let snapshot = self.client.snapshot().await?;
+        let charter = snapshot.client().governing_charter().await?;
         let mut connection = self.take_connection().await?;
-        let place = Place::begin(&mut connection, &self.client).await?.ok_or(Error::Format)?;
+        let mut place = Place::begin(&mut connection, &self.client).await?.ok_or(Error::Format)?;
+        place.follow_rights(&self.client, charter);
+        let (as_of, complete) = (charter.end_of(place.epoch()), place.backlog.is_empty());
         // A replica that lags can offer an older snapshot than the last.
         let is_new = snapshot.epoch() > place.epoch();
         let progress = if is_new || snapshot.epoch() == place.epoch() && !place.backlog.is_empty() {
@@ -195,6 +206,7 @@ impl Mirror {
             None
         };
         self.connection = Some(connection);
+        self.reached = progress.or(Some(Progress { as_of, complete, records: 0 }));
         let loading = progress.filter(|it| !it.complete);
         self.loaded = loading.map(|it| it.records + self.loaded.unwrap_or(0));
         Ok(progress)

@@ -1,6 +1,6 @@
 //! The table `mirror`, whose one row says whose mirror it is and how far it has got.
 
-use ledgerline_client::{Client, Epoch};
+use ledgerline_client::{Charter, Client, Epoch};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -10,6 +10,23 @@ use crate::{Error, Progress};
 
 /// Raise it when a table, or the meaning of a column, changes. [`Place::establish`] converts the earlier ones.
 const FORMAT: u32 = 3;
+
+/// The same, with [`Place::renamed`] tables. A build that would use the member's own in their place must refuse it.
+const FORMAT_RENAMED: u32 = 4;
+
+/// What `format-3.sql` creates. A member may have given these names to things of its own.
+const LATER_NAMES: [&str; 7] = [
+    "later_claims",
+    "writes",
+    "receipts",
+    "receipts_pending",
+    "seals",
+    "missed_receipts",
+    "charter",
+];
+
+/// The tables whose changes it follows.
+const FOLLOWED: [&str; 3] = ["status", "refund", "link"];
 
 const MIRROR: Table = Table { name: "mirror", key: "member" };
 
@@ -30,12 +47,42 @@ pub(crate) struct Place {
     member: String,
     epoch: u64,
     pub backlog: Backlog,
+    /// The version of the charter for whose change of the member's rights everything was last loaded again.
+    #[serde(default)]
+    rights: u32,
+    /// Those of the [`LATER_NAMES`] that were taken, so that the mirror's own have a prefix.
+    #[serde(default)]
+    renamed: Vec<String>,
 }
 
 impl Place {
     fn beginning(client: &Client) -> Place {
         let (consortium, member) = (client.charter().consortium().0, client.name().into());
-        Place { format: FORMAT, consortium, member, epoch: 0, backlog: Backlog::default() }
+        let (backlog, renamed) = Default::default();
+        Place { format: FORMAT, consortium, member, epoch: 0, backlog, rights: 0, renamed }
+    }
+
+    /// Has `connection` use the names that this mirror's tables have.
+    pub async fn learn_names(connection: &mut Connection) -> Result<(), Error> {
+        let text = connection.text("SELECT place FROM mirror").await?.ok_or(Error::Format)?;
+        connection.renamed = serde_json::from_str::<Place>(&text).or(Err(Error::Format))?.renamed;
+        Ok(())
+    }
+
+    /// Loads everything again if the member's role or grants have changed, since feeds have left out what it
+    /// could not read.
+    pub fn follow_rights(&mut self, client: &Client, governing: &Charter) {
+        let rights = |version: &Charter| {
+            let role = version.in_good_standing(client.member()).map(|it| it.role.clone());
+            let tables = version.terms().tables.iter().filter(|it| FOLLOWED.contains(&it.name()));
+            (role, Vec::from_iter(tables.map(|it| it.read.clone())))
+        };
+        let mut unseen = governing.chain().take_while(|it| it.version() > self.rights);
+        let is_change = |it: &&Charter| it.earlier().is_some_and(|old| rights(old) != rights(it));
+        if let Some(changed) = unseen.find(is_change) {
+            (self.rights, self.backlog) = (changed.version(), Backlog::default());
+            self.backlog.add_since(client, governing.end_of(Epoch(0)));
+        }
     }
 
     /// Creates the tables if there are none, and otherwise checks whose they are. Those of format 2 are
@@ -44,14 +91,19 @@ impl Place {
         connection.begin_alone().await?;
         connection.run(CREATE).await?;
         match Place::lock(connection, client).await?.map(|place| place.format) {
-            Some(FORMAT) => return connection.run("COMMIT").await,
+            Some(FORMAT..) => return connection.run("COMMIT").await,
             Some(_) => {}
             None => connection.create_schema().await?,
         }
+        let mut renamed = connection.names().await?;
+        renamed.retain(|name| LATER_NAMES.contains(&name.as_str()));
+        connection.renamed.clone_from(&renamed);
         connection.run(include_str!("../format-3.sql")).await?;
+        let format = if renamed.is_empty() { FORMAT } else { FORMAT_RENAMED };
         let as_of = client.charter().end_of(Epoch(0));
         let progress = Progress { as_of, complete: false, records: 0 };
-        Place::beginning(client).commit(connection, Epoch(0), progress, None).await
+        let place = Place { format, renamed, ..Place::beginning(client) };
+        place.commit(connection, Epoch(0), progress, None).await
     }
 
     /// Begins a transaction, and locks the row until its end. So two mirrors of one database take turns.
@@ -60,17 +112,23 @@ impl Place {
         client: &Client,
     ) -> Result<Option<Place>, Error> {
         connection.run("BEGIN").await?;
-        Ok(Place::lock(connection, client).await?.filter(|place| place.format == FORMAT))
+        Ok(Place::lock(connection, client).await?.filter(|place| place.format >= FORMAT))
     }
 
     async fn lock(connection: &mut Connection, client: &Client) -> Result<Option<Place>, Error> {
         let locked = connection.text("UPDATE mirror SET member = member RETURNING place").await?;
         let Some(text) = locked else { return Ok(None) };
         let (place, ours) = (serde_json::from_str::<Place>(&text).ok(), Place::beginning(client));
-        match place.filter(|place| (2..=FORMAT).contains(&place.format)).ok_or(Error::Format)? {
+        match place
+            .filter(|place| (2..=FORMAT_RENAMED).contains(&place.format))
+            .ok_or(Error::Format)?
+        {
             place if place.consortium != ours.consortium => Err(Error::OtherConsortium),
             place if place.member != ours.member => Err(Error::OtherMember(place.member)),
-            place => Ok(Some(place)),
+            place => {
+                connection.renamed.clone_from(&place.renamed);
+                Ok(Some(place))
+            }
         }
     }
 

@@ -1,14 +1,17 @@
 //! A PostgreSQL server as its URL names it, and whom to trust on the way there.
 //!
-//! The driver reads libpq's URLs, but checks less than libpq does, and passes over the settings that it lacks.
-//! So every setting that bears on trust is read here, and is kept, made stricter or refused.
+//! The driver reads URLs otherwise than libpq does, checks less, and passes over the settings that it lacks.
+//! So every setting that bears on trust, or on which server is reached, is read here, and is kept, made stricter
+//! or refused.
 
 mod tunnel;
+mod uri;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::mpsc;
+use std::time::Duration;
 use std::{env, fmt};
 
 use sqlx::ConnectOptions;
@@ -17,7 +20,6 @@ use tracing::field::Field;
 use tracing::level_filters::LevelFilter;
 use tracing::{Event, Subscriber};
 use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
-use url::Url;
 
 use self::tunnel::Tunnel;
 use crate::Error;
@@ -69,9 +71,19 @@ const LACKING: [(&str, &str, &[&str]); 11] = [
     ("sslcrldir", "PGSSLCRLDIR", &[]),
 ];
 
+/// How long one of several hosts is given to answer.
+const HOST_PATIENCE: Duration = Duration::from_secs(10);
+
 /// It is shown without its password.
 #[derive(Clone)]
 pub struct Postgres {
+    /// Those that are tried first, if the URL names several hosts.
+    preferred: Vec<Server>,
+    last: Server,
+}
+
+#[derive(Clone)]
+struct Server {
     options: PgConnectOptions,
     /// If the server must have its certificate from one of some named authorities.
     tunnel: Option<Tunnel>,
@@ -87,6 +99,26 @@ impl Settings {
             .cloned()
             .or_else(|| env::var(variable).ok())
             .filter(|it| !it.is_empty())
+    }
+
+    fn list(&self, parameter: &str, variable: &str) -> Vec<String> {
+        self.get(parameter, variable)
+            .iter()
+            .flat_map(|it| it.split(','))
+            .map(String::from)
+            .collect()
+    }
+
+    /// What the driver makes of them, and of `.pgpass`, for one host. An empty value stands for its default.
+    fn options(&self, host: &str, port: &str) -> Result<PgConnectOptions, Error> {
+        let mut all = self.0.clone();
+        all.retain(|name, _| USED.contains(&name.as_str()) && name != "hostaddr");
+        let usual_user = || PgConnectOptions::new_without_pgpass().get_username().to_owned();
+        let database = self.get("dbname", "PGDATABASE").or(self.get("user", "PGUSER"));
+        all.insert("dbname".into(), database.unwrap_or_else(usual_user));
+        all.extend([("host".into(), host.into()), ("port".into(), port.into())]);
+        all.retain(|_, value| !value.is_empty());
+        Ok(parse_discreetly(&uri::of(&all))?.disable_statement_logging())
     }
 
     /// If none is named, libpq uses the `usual` one if it is there.
@@ -121,16 +153,68 @@ fn in_home(name: &str) -> Option<PathBuf> {
 
 impl Postgres {
     pub(crate) fn from_url(url: &str) -> Result<Postgres, Error> {
-        let parsed = Url::parse(url).map_err(|error| Error::Setting(error.to_string()))?;
-        let settings = Settings(parsed.query_pairs().into_owned().collect());
+        let settings = Settings(uri::parse(url)?);
         settings.check()?;
-        let options = parse_discreetly(url)?.disable_statement_logging();
+        let [hosts, addresses, mut ports] =
+            [("host", "PGHOST"), ("hostaddr", "PGHOSTADDR"), ("port", "PGPORT")]
+                .map(|(parameter, variable)| settings.list(parameter, variable));
+        let count = hosts.len().max(addresses.len()).max(1);
+        if let [port] = &ports[..] {
+            ports = vec![port.clone(); count];
+        }
+        if [&hosts, &addresses, &ports].iter().any(|list| ![0, count].contains(&list.len())) {
+            return Err(Error::Setting("its hosts, addresses and ports differ in number".into()));
+        }
+        let server = |place: usize| {
+            let entries = [&hosts, &addresses, &ports].map(|it| it.get(place).map_or("", |it| it));
+            Server::new(&settings, entries)
+        };
+        let preferred = (0..count - 1).map(server).collect::<Result<_, _>>()?;
+        Ok(Postgres { preferred, last: server(count - 1)? })
+    }
+
+    /// To the first host that answers, and is no standby.
+    pub(crate) async fn connect(&self) -> Result<PgConnection, sqlx::Error> {
+        for server in &self.preferred {
+            match tokio::time::timeout(HOST_PATIENCE, server.connect_to_write()).await {
+                Ok(Ok(Some(connection))) => return Ok(connection),
+                Ok(Err(error)) if !is_away(&error) => return Err(error),
+                _ => {}
+            }
+        }
+        self.last.connect().await
+    }
+}
+
+/// Whether an error in connecting says that the server is down or busy, and not that it is the wrong one.
+pub(crate) fn is_away(error: &sqlx::Error) -> bool {
+    let code = error.as_database_error().and_then(|it| it.code()).unwrap_or_default();
+    match error {
+        // A certificate that is not trusted is invalid data.
+        sqlx::Error::Io(it) => it.kind() != std::io::ErrorKind::InvalidData,
+        // The classes of a lost connection, of a lack of resources, and of starting or stopping.
+        _ => ["08", "53", "57"].iter().any(|it| code.starts_with(it)),
+    }
+}
+
+impl Server {
+    fn new(settings: &Settings, [host, address, port]: [&str; 3]) -> Result<Server, Error> {
+        if !port.is_empty() && port.parse::<u16>().is_err() {
+            return Err(Error::Setting("invalid port number".into()));
+        }
+        if !address.is_empty() && address.parse::<IpAddr>().is_err() {
+            return Err(Error::Setting("hostaddr must be an IP address".into()));
+        }
+        // An address says where to connect. The host then only names the server, which a socket's folder cannot.
+        let is_unnamed = !address.is_empty() && (host.is_empty() || host.starts_with('/'));
+        let options = settings.options(if is_unnamed { address } else { host }, port)?;
         if options.get_socket().is_some() || options.get_host().starts_with('/') {
-            return Ok(Postgres { options: options.ssl_mode(PgSslMode::Disable), tunnel: None });
+            return Ok(Server { options: options.ssl_mode(PgSslMode::Disable), tunnel: None });
         }
 
-        let host = options.get_host().trim_matches(['[', ']']).to_owned();
-        let address = settings.get("hostaddr", "PGHOSTADDR").unwrap_or(host.clone());
+        let host = options.get_host().to_owned();
+        let address = if address.is_empty() { host.clone() } else { address.into() };
+        let options = options.host(&address);
         let root = settings.file("sslrootcert", "PGSSLROOTCERT", "root.crt");
         let mode = match settings.get("sslmode", "PGSSLMODE") {
             Some(mode) => mode.parse()?,
@@ -140,7 +224,7 @@ impl Postgres {
         let (mode, tunnel) = match (mode, root) {
             (_, Some(root)) if root.as_os_str() == "system" => {
                 let options = options.ssl_root_cert_from_pem(Vec::new());
-                return Ok(Postgres {
+                return Ok(Server {
                     options: options.ssl_mode(PgSslMode::VerifyFull),
                     tunnel: None,
                 });
@@ -163,12 +247,22 @@ impl Postgres {
             // Any public authority will certify anyone for some name, so the name is checked too.
             (PgSslMode::VerifyCa | PgSslMode::VerifyFull, None) => (PgSslMode::VerifyFull, None),
         };
-        Ok(Postgres { options: options.ssl_mode(mode), tunnel })
+        Ok(Server { options: options.ssl_mode(mode), tunnel })
     }
 
-    pub(crate) async fn connect(&self) -> Result<PgConnection, sqlx::Error> {
-        let Some(tunnel) = &self.tunnel else { return self.options.connect().await };
-        tunnel.connect(self.options.clone()).await
+    async fn connect(&self) -> Result<PgConnection, sqlx::Error> {
+        let connection = match &self.tunnel {
+            Some(tunnel) => tunnel.connect(self.options.clone()).await,
+            None => self.options.connect().await,
+        };
+        connection.map_err(tunnel::with_remedy)
+    }
+
+    async fn connect_to_write(&self) -> Result<Option<PgConnection>, sqlx::Error> {
+        let mut connection = self.connect().await?;
+        let read_only: String =
+            sqlx::query_scalar("SHOW transaction_read_only").fetch_one(&mut connection).await?;
+        Ok((read_only == "off").then_some(connection))
     }
 }
 
@@ -178,9 +272,11 @@ fn is_this_machine(host: &str) -> bool {
 
 impl fmt::Display for Postgres {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let it = &self.options;
+        let it = &self.last.options;
         let name = it.get_database().unwrap_or(it.get_username());
-        write!(formatter, "postgres://{}:{}/{name}", it.get_host(), it.get_port())
+        let all = self.preferred.iter().map(|server| &server.options).chain([it]);
+        let hosts = Vec::from_iter(all.map(|it| format!("{}:{}", it.get_host(), it.get_port())));
+        write!(formatter, "postgres://{}/{name}", hosts.join(","))
     }
 }
 

@@ -12,6 +12,7 @@ use ledgerline_protocol::{Epoch, Header, Membership, Receipt, ShardProof, decode
 use serde_json::{Value, json};
 
 use crate::database::{Connection, IfTaken, Table};
+use crate::place::Place;
 use crate::{Database, Error};
 
 pub(crate) const RECEIPTS: Table = Table { name: "receipts", key: "transaction_id" };
@@ -145,7 +146,9 @@ impl KeptReceipts {
         if let Database::Sqlite(path) = database {
             path.metadata().map_err(sqlx::Error::Io)?;
         }
-        Connection::open(database).await.map(KeptReceipts)
+        let mut connection = Connection::open(database).await?;
+        Place::learn_names(&mut connection).await?;
+        Ok(KeptReceipts(connection))
     }
 
     /// The text of a charter's file.

@@ -1,5 +1,6 @@
 //! FHIR R4's RESTful API, for Claim and ClaimResponse. `docs/harbor/fhir.md` is its guide.
 
+mod answer;
 mod outcome;
 mod search;
 mod server;

@@ -13,7 +13,8 @@ use ledgerline_client::Error::AlreadySaved;
 use ledgerline_client::{Client, Key, Listed, Listing, Options, Transaction};
 use ledgerline_gateway::json::Saved;
 use ledgerline_gateway::{
-    Body, Parameters, Problem, ProblemType, Routes, Scope, idempotency_key, note_transaction,
+    Body, Parameters, Problem, ProblemType, Routes, Scope, caller_may_read, idempotency_key,
+    note_transaction,
 };
 use ledgerline_harbor::{
     self as harbor, ClaimId, ContractId, CoverageId, Day, Days, Denial, Error, FeeSchedule,
@@ -26,7 +27,11 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use crate::times::in_utc;
+
 const PAGE: usize = 1_000;
+
+pub const TO_KNOW_MORE: &str = "The details need the scope ledgerline.read";
 
 pub fn routes(client: Client) -> Routes {
     let billing = OpenApiRouter::new()
@@ -53,7 +58,8 @@ pub fn routes(client: Client) -> Routes {
 pub fn open_routes(described: &Routes) -> Router {
     let info = Info::new("Harbor's claims", env!("CARGO_PKG_VERSION"));
     let mut document = described.describe(OpenApiBuilder::new().info(info).build());
-    let paths = document["paths"].as_object_mut().into_iter().flat_map(|it| it.values_mut());
+    let paths = document["paths"].as_object_mut().into_iter().flatten();
+    let paths = paths.filter_map(|(name, path)| (name != "/harbor/run").then_some(path));
     for operation in paths.filter_map(|path| path.get_mut("post")) {
         operation["parameters"] = json!([{
             "name": "Idempotency-Key",
@@ -110,7 +116,28 @@ pub fn problem(error: Error) -> Problem {
         | Error::RunningOff(_)
         | Error::SameInsurer => ProblemType::Denied,
     };
-    Problem::new(kind, error.to_string())
+    let discreet = without_stored_facts(&error).filter(|_| !caller_may_read());
+    Problem::new(
+        kind,
+        discreet.map_or_else(|| error.to_string(), |it| format!("{it}. {TO_KNOW_MORE}")),
+    )
+}
+
+/// What to say in place of an error that quotes a record.
+fn without_stored_facts(error: &Error) -> Option<&'static str> {
+    Some(match error {
+        Error::WrongStage { .. } | Error::Voided | Error::ClaimDenied => {
+            "the claim is at another stage than this needs"
+        }
+        Error::Refundable(_) => "a refund must be above 0, and at most what is left of the payment",
+        Error::OtherOffer(_) => "that is not the latest offer",
+        Error::NoFee(_) | Error::NoOffer(_) | Error::TwoOffers(_) => {
+            "no one offer has fees for all of the claim's procedures and days"
+        }
+        Error::Place { .. } | Error::NoLeft(_) => "the claim does not fit the plan's place",
+        Error::Document(_) => "not priced, since its document did not follow its format",
+        _ => return None,
+    })
 }
 
 pub fn claim_id(key: &str) -> Result<ClaimId, Problem> {
@@ -407,7 +434,9 @@ async fn adjudicate(
         insurer_owes_cents: owed.insurer,
         patient_owes_cents: owed.patient(),
         patient_denied_cents: Some(owed.patient_denied).filter(|it| *it > 0),
-        doubts: Some(doubts).filter(|it| !it.is_empty()),
+        // They quote the hospital's document.
+        doubts: (!doubts.is_empty())
+            .then(|| if caller_may_read() { doubts } else { vec![TO_KNOW_MORE.into()] }),
     };
     save(&client, &headers, WithDoubts(adjudicate), ruled).await
 }
@@ -531,8 +560,8 @@ async fn claims(
         return Err(Problem::new(ProblemType::Malformed, detail));
     }
     let snapshot = client.snapshot().await?;
-    let listing =
-        Listing { after: wanted.after, through: wanted.before, ..claims_at(&client, stage) };
+    let (after, through) = (wanted.after.map(in_utc), wanted.before.map(in_utc));
+    let listing = Listing { after, through, ..claims_at(&client, stage) };
     let page = snapshot.list(&listing, PAGE).await?;
     let mut claims = Vec::new();
     for Listed { place, key } in &page {

@@ -255,9 +255,9 @@ pub async fn run(member: &Member, Arguments { action, saving }: Arguments) -> an
     let (clerk, me) = (Clerk { member, saving }, member.client.name().to_owned());
     match action {
         Action::Contract { hospital: provider, fees, days: InForce { from, until } } => {
-            let hospital = member.charter().member_named(&provider);
-            let is_hospital =
-                hospital.is_some_and(|it| member.charter().member(it).role == HOSPITAL);
+            let charter = member.client.governing_charter().await?;
+            let hospital = charter.member_named(&provider);
+            let is_hospital = hospital.is_some_and(|it| charter.member(it).role == HOSPITAL);
             ensure!(is_hospital, "the charter has no hospital called {provider}");
             let tell = |number| {
                 format!(

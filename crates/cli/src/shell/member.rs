@@ -165,7 +165,8 @@ impl Member {
     fn rules<'a>(&self, violation: Violation, keys: impl IntoIterator<Item = &'a str>) -> String {
         let first_segment = |key: &'a str| key.split('/').next().unwrap_or_default();
         let named: Vec<&str> = keys.into_iter().map(first_segment).collect();
-        let tables = &self.charter().terms().tables;
+        let charter = self.charter().at(self.client.now());
+        let tables = &charter.terms().tables;
         let used = tables.iter().filter(|table| {
             table.pattern.split_once('/').is_some_and(|(name, _)| named.contains(&name))
         });
@@ -175,7 +176,7 @@ impl Member {
                 ["A key has one of these forms:".to_owned()].into_iter().chain(patterns).collect()
             }
             Violation::UnknownRegion => {
-                let regions: Vec<&str> = self.charter().regions().collect();
+                let regions: Vec<&str> = charter.regions().collect();
                 vec![format!("The regions are {}.", regions.join(", "))]
             }
             Violation::BadKey => {
@@ -191,7 +192,7 @@ impl Member {
                 })
                 .collect(),
             Violation::MayNotRead | Violation::MayNotWrite => {
-                let me = self.charter().member(self.client.member());
+                let role = self.client.role().unwrap_or("the future member");
                 let grants = used.map(|table| {
                     let (verb, grants) = match violation {
                         Violation::MayNotRead => ("read", &table.read),
@@ -199,7 +200,7 @@ impl Member {
                     };
                     format!("{} is {verb} by: {}.", table.pattern, grants.join(", "))
                 });
-                grants.chain([format!("You are {} {}.", me.role, me.name)]).collect()
+                grants.chain([format!("You are {role} {}.", self.client.name())]).collect()
             }
             Violation::RealName => {
                 vec!["`claim reference INSURER PATIENT` prints a patient's pseudonym.".into()]

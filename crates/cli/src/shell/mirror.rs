@@ -101,11 +101,15 @@ async fn catch_up(
             records += progress.records;
         }
         match with_receipts(mirror, step, missed).await {
-            Ok(Some(progress)) => {
+            Ok(_)
+                if let Some(reached) = mirror.reached()
+                    && reached.complete
+                    && reached.as_of >= wanted =>
+            {
+                return Ok(Progress { records, ..reached });
+            }
+            Ok(Some(_)) => {
                 advanced = Instant::now();
-                if progress.complete && progress.as_of >= wanted {
-                    return Ok(Progress { records, ..progress });
-                }
                 bar.set_message(count(records as u64, "record"));
             }
             Ok(None) => pause(member).await,

@@ -113,6 +113,7 @@ fn row(charter: &Charter, shard: &ShardStatus) -> [String; 6] {
         format!("{} of {}", shard.serving(), shard.replicas.len()),
         shard.seal_lag.map_or("unknown".into(), |lag| format!("{:.1} s", lag.as_secs_f64())),
         match shard.spare_faults() {
+            _ if !shard.has_begun => "not yet begun".into(),
             Some(0) => "no more faults".into(),
             Some(spare) => format!("{spare} more fault"),
             None => "over its limit".into(),

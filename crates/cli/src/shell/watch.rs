@@ -15,6 +15,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use super::member::Member;
 use crate::output::{abridged, printable, reader_has_gone, say, say_json, sync_file};
 use crate::patience::may_pass;
+use crate::times::parse_time;
 
 /// How often a quiet feed's cursor is kept, so that it does not expire.
 const HEARTBEAT: Duration = Duration::from_secs(10);
@@ -46,7 +47,8 @@ enum When {
 }
 
 fn parse_start(text: &str) -> Result<When, &'static str> {
-    match (text, humantime::parse_duration(text), humantime::parse_rfc3339_weak(text)) {
+    let time = parse_time(text).or_else(|_| parse_time(&format!("{text}Z")));
+    match (text, humantime::parse_duration(text), time) {
         ("now", ..) => Ok(When::At(Start::Now)),
         ("oldest", ..) => Ok(When::At(Start::Oldest)),
         ("kept", ..) => Ok(When::At(Start::Kept)),
@@ -99,7 +101,10 @@ struct Watcher<'a> {
 impl Watcher<'_> {
     async fn catch_up(&mut self, prefix: String) -> anyhow::Result<()> {
         let member = self.member;
-        self.feed.reach(member.sealed(&member.shards_under(&[prefix])?).await?);
+        member.client.learn_charter(member.timeout).await?;
+        let sealed = member.sealed(&member.shards_under(&[prefix])?).await?;
+        self.feed.reach(sealed);
+        self.feed.stop_after(sealed);
         while !reader_has_gone()
             && let Some(change) = member.patiently(async || self.feed.try_next().await).await?
         {

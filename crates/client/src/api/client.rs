@@ -62,8 +62,22 @@ impl Client {
         self.link().name()
     }
 
-    /// The chain of charters as far as this client has it. Until its first call, or
-    /// [`learn_charter`](Self::learn_charter), that is what it was given. Then it follows the replicas'.
+    /// The version of the charter that governs at present. Whatever depends on roles, grants, rules or
+    /// shards should go by this. It asks the replicas only if a transaction would.
+    pub async fn governing_charter(&self) -> Result<&Charter, Error> {
+        let now = self.learn_time().await?;
+        Ok(self.charter().at(now))
+    }
+
+    /// The member's role in the [governing charter](Self::governing_charter), once any call has learnt that.
+    /// Until it has been admitted, it has none.
+    pub fn role(&self) -> Option<&str> {
+        let members = &self.charter().at(self.now()).terms().members;
+        members.get(usize::from(self.member().0)).map(|it| it.role.as_str())
+    }
+
+    /// The chain of charters as far as this client has it, whose newest version may not govern yet. Until its first
+    /// call, or [`learn_charter`](Self::learn_charter), that is what it was given. Then it follows the replicas'.
     pub fn charter(&self) -> &Arc<Charter> {
         self.link().charter()
     }

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use futures::future::{BoxFuture, try_join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use ledgerline_protocol::{
-    Answer, Change, Epoch, FeedPage, FeedQuery, Hasher, Key, Place, Refusal, Scope, ShardId,
-    Target, Timestamp,
+    Answer, Change, Charter, Epoch, FeedPage, FeedQuery, Hasher, Key, Place, Refusal, Scope,
+    ShardId, Target, Timestamp, Violation,
 };
 
 use super::client::Client;
@@ -34,6 +34,8 @@ pub enum Start {
     /// With every transaction that begins from now on, and perhaps the three seconds or so before.
     /// To add a feed to what a snapshot shows, start it [since](Self::Since) [`Snapshot::as_of`].
     Now,
+    /// As [`Now`](Self::Now) would have, at an earlier moment.
+    AsAt(Instant),
     /// With the first change ever. Once any have expired, that ends in [`Error::CursorExpired`].
     Oldest,
     /// As far back as replicas are sure to keep: nearly the retention period. It leaves out the rest.
@@ -61,6 +63,8 @@ pub struct Feed {
     warn_at: Instant,
     /// Every shard is known to have sealed this, whatever a later search for its seal finds.
     sealed: Epoch,
+    /// See [`stop_after`](Self::stop_after).
+    last: Option<Epoch>,
     /// The version of the charter whose shards the cursor has, once the client has one that fits it.
     followed: Option<u32>,
 }
@@ -84,7 +88,9 @@ impl Client {
     /// Follows a table (`claim`), the keys that begin with some whole segments (`claim/r0/`), or
     /// one key. It yields only what this member may read, however much else is there.
     pub async fn feed(&self, prefix: &str, start: Start) -> Result<Feed, Error> {
-        let (called_at, stem) = (now(), Scope::stem(prefix));
+        let called_at =
+            if let Start::AsAt(moment) = start { now() - moment.elapsed() } else { now() };
+        let stem = Scope::stem(prefix);
         let feed = (self.charter().consortium(), self.name(), stem);
         let feed = Hasher::new("feed").with(&feed).finish();
         // No change to the charter moves a table. So a feed that needs no clock can be opened in an
@@ -92,7 +98,7 @@ impl Client {
         let needs_charter = match start {
             // Its shards and its prefix may be newer than this client's charter.
             Start::After(cursor) if cursor.is_of(feed) => return Ok(Feed::new(self, stem, cursor)),
-            Start::Now | Start::Kept => true,
+            Start::Now | Start::AsAt(_) | Start::Kept => true,
             Start::After(_) | Start::Oldest | Start::Since(_) => false,
         };
         if needs_charter || self.charter().scope(prefix).is_err() {
@@ -115,11 +121,11 @@ impl Client {
                     .collect(),
             )
         };
-        if let (Start::Now | Start::Kept, Some(shard)) = (&start, scope.shards.first()) {
+        if let Some(shard) = scope.shards.first().filter(|_| needs_charter) {
             self.check_clock(*shard).await;
         }
         let cursor = match start {
-            Start::Now => {
+            Start::Now | Start::AsAt(_) => {
                 // A transaction may be stamped with any time whose epoch has not closed.
                 let open_for = charter.timing().close_after() + charter.timing().skew();
                 from(charter.epoch_of(self.link().clock.offset().to_theirs(called_at) - open_for))
@@ -146,15 +152,34 @@ impl Client {
 
     async fn read_changes(&self, query: FeedQuery) -> Result<FeedPage, Error> {
         let may_be_pruned = self.has_expired(query.from.epoch, query.through);
+        let (prefix, asked) = (query.prefix.clone(), self.now());
         let target = Target::Changes(Box::new(query));
         match self.link().read(target, &Reading::outside_call(None)).await {
-            Ok(Answer::Changes(page)) => Ok(*page),
+            Ok(Answer::Changes(page)) => self.require_right(prefix.as_str(), asked).map(|()| *page),
             Ok(_) => Err(Refusal::Invalid.into()),
             Err(Error::Unavailable(Outage::Refused(Refusal::NotKept))) if may_be_pruned => {
                 Err(Error::CursorExpired)
             }
             Err(error) => Err(error),
         }
+    }
+
+    /// Replicas cut a page by the grants of the moment. If a member has lost its right to a whole feed, its pages are
+    /// empty, and it must not move past them: the right may come back.
+    fn require_right(&self, prefix: &str, asked: Timestamp) -> Result<(), Error> {
+        let has_right = |version: &Charter| {
+            let granted = version.scope(prefix).ok().zip(version.in_good_standing(self.member()));
+            granted.is_some_and(|(scope, member)| scope.is_open_to(member))
+        };
+        let has_lost_it = |version: &Charter| !has_right(version) && version.chain().any(has_right);
+        let (chain, now, skew) = (self.charter(), self.now(), self.charter().timing().skew());
+        if has_lost_it(chain.at(now)) {
+            return Err(Violation::MayNotRead.into());
+        }
+        let earliest = chain.at(asked - 2 * skew).version();
+        let mut in_question =
+            chain.at(now + 2 * skew).chain().take_while(|it| it.version() >= earliest);
+        if in_question.any(has_lost_it) { Err(Refusal::NotReady.into()) } else { Ok(()) }
     }
 
     /// How long until `epoch` could be sealed, or if it has not begun, until it is worth a look.
@@ -206,6 +231,7 @@ impl Feed {
             draining: None,
             warn_at: Instant::now() + FIRST_WARNING_AFTER,
             sealed: Epoch(0),
+            last: None,
             followed: None,
         }
     }
@@ -220,6 +246,12 @@ impl Feed {
     /// short of it. Which seal is found newest depends on who answers, and can go back.
     pub fn reach(&mut self, epoch: Epoch) {
         self.sealed = self.sealed.max(epoch);
+    }
+
+    /// Has [`try_next`](Self::try_next) ask a shard no more once it has passed `epoch`, so that it comes to an end
+    /// however fast others write.
+    pub fn stop_after(&mut self, epoch: Epoch) {
+        self.last = Some(epoch);
     }
 
     /// Waits for the next change. Neither an error nor dropping the future loses any: call again.
@@ -255,8 +287,11 @@ impl Feed {
             if let Some(change) = self.take_change() {
                 return Ok(Some(change));
             }
-            let due: Vec<_> =
-                self.idle.extract_if(.., |shard| !exhausted.contains(shard)).collect();
+            let is_due = |shard: &mut ShardId| {
+                let reached = self.cursor.places[shard].epoch;
+                !exhausted.contains(shard) && self.last.is_none_or(|last| reached <= last)
+            };
+            let due: Vec<_> = self.idle.extract_if(.., is_due).collect();
             due.iter().for_each(|shard| self.ask(*shard, Duration::ZERO));
             asked.extend(due);
             if self.asking.is_empty() {

@@ -6,6 +6,7 @@ pub mod client;
 pub mod cursor;
 pub mod feed;
 pub mod listing;
+pub mod nested;
 pub mod outcome;
 pub mod pace;
 mod receipts;

@@ -10,7 +10,7 @@ use ledgerline_protocol::{Epoch, Header, ShardId, Timestamp};
 use super::client::Client;
 use super::snapshot::Snapshot;
 use crate::error::{Error, Expiry, Outage};
-use crate::time::now;
+use crate::time::{TIMEOUT, now};
 
 /// Seals count as stopped once the next is this much later than it could have been. With the default
 /// timing, the newest is then 10 s old.
@@ -20,6 +20,7 @@ impl Client {
     /// The whole database as it was a few seconds ago. It needs every shard to answer, and fails
     /// with [`Outage::SealsStopped`] if the newest that there is would be much older.
     pub async fn snapshot(&self) -> Result<Snapshot, Error> {
+        self.learn_charter(TIMEOUT).await?;
         let recent = |shard| async move {
             let (asked, newest) = (now(), self.newest_epoch(shard).await?);
             self.stoppage(shard, newest, asked)

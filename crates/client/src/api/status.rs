@@ -23,6 +23,8 @@ pub struct ClusterStatus {
 #[derive(Clone, Debug)]
 pub struct ShardStatus {
     pub shard: ShardId,
+    /// Whether the charter that adds it is in force. Until then its replicas wait, and nothing needs them.
+    pub has_begun: bool,
     /// In the order of their seats.
     pub replicas: Vec<ReplicaStatus>,
     /// The newest epoch that 2 replicas say they have sealed, so that one liar cannot inflate it.
@@ -59,13 +61,15 @@ impl ShardStatus {
     /// Whether enough replicas say that they vote for transactions to be decided.
     pub fn has_quorum(&self) -> bool {
         let healths = self.replicas.iter().filter_map(|replica| replica.health.as_ref());
-        healths.filter(|health| health.phase == Phase::Serving).count() >= OVERLAP
+        !self.has_begun || healths.filter(|it| it.phase == Phase::Serving).count() >= OVERLAP
     }
 
     /// How many more replicas may fail or lie, as far as anyone can tell: a liar that has left no
     /// evidence looks honest. `None` if the shard already has more faults than it tolerates.
     pub fn spare_faults(&self) -> Option<usize> {
-        FAULTS.checked_sub(self.replicas.iter().filter(|replica| replica.is_faulty()).count())
+        let is_faulty =
+            |it: &&ReplicaStatus| if self.has_begun { it.is_faulty() } else { it.health.is_none() };
+        FAULTS.checked_sub(self.replicas.iter().filter(is_faulty).count())
     }
 }
 
@@ -123,7 +127,8 @@ impl Client {
             let stoppage = closed_ahead(self.charter(), shard, &replicas).or(stoppage);
             let mut stranded = vouched_stranded(&replicas);
             stranded.retain(|it| it.header.check(self.charter()).is_ok());
-            ShardStatus { shard, replicas, sealed, seal_lag, stoppage, stranded }
+            let has_begun = self.charter().placing_at(then).has_shard(shard);
+            ShardStatus { shard, has_begun, replicas, sealed, seal_lag, stoppage, stranded }
         };
         ClusterStatus { shards: self.charter().shards().map(summarize).collect() }
     }
@@ -218,8 +223,15 @@ mod tests {
         };
         let (sealed, seal_lag, stoppage, stranded) = Default::default();
         let replicas = (0..6).map(status).collect();
-        let shard =
-            ShardStatus { shard: ShardId(0), replicas, sealed, seal_lag, stoppage, stranded };
+        let shard = ShardStatus {
+            shard: ShardId(0),
+            has_begun: true,
+            replicas,
+            sealed,
+            seal_lag,
+            stoppage,
+            stranded,
+        };
         assert!(shard.has_quorum() && shard.replicas[0].is_faulty());
         assert_eq!(shard.serving(), 3);
     }

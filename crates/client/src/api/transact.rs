@@ -48,6 +48,9 @@ impl Client {
         Work: Future<Output = Result<T, E>>,
         E: From<Error>,
     {
+        if options.idempotency_key.as_ref().is_some_and(Vec::is_empty) {
+            return Err(Error::EmptyIdempotencyKey.into());
+        }
         if options.idempotency_key.is_some() {
             Box::pin(self.vault().hide_key(&mut options)).await?;
         }

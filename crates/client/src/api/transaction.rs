@@ -1,11 +1,13 @@
 //! What a closure can do in one attempt at a transaction.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
 use ledgerline_protocol::{Entry, Key, KeyRange, Value, Write};
 
 use super::client::Client;
+use super::nested::{Layer, Step};
 use crate::attempt::View;
 use crate::error::Error;
 use crate::link::{RangeRead, record_of, total_of};
@@ -23,11 +25,12 @@ use crate::link::{RangeRead, record_of, total_of};
 pub struct Transaction {
     client: Client,
     pub(super) view: Arc<View>,
+    pub(super) layer: Arc<Layer>,
 }
 
 impl Transaction {
     pub(super) fn new(view: Arc<View>) -> Transaction {
-        Transaction { client: Client(view.member.clone()), view }
+        Transaction { client: Client(view.member.clone()), view, layer: Arc::default() }
     }
 
     /// The client that is running this transaction.
@@ -39,8 +42,8 @@ impl Transaction {
     pub async fn get(&self, key: impl Into<Key>) -> Result<Option<Value>, Error> {
         let key = key.into();
         self.client.link().expect_counter(&key, false)?;
-        match self.view.rw_set().writes.get(&key) {
-            Some(Write::Put(value)) => return Ok(Some(value.clone())),
+        match self.written(&key) {
+            Some(Write::Put(value)) => return Ok(Some(value)),
             Some(Write::Delete) => return Ok(None),
             Some(Write::Add(_)) | None => {}
         }
@@ -73,8 +76,8 @@ impl Transaction {
         let key = key.into();
         self.client.link().expect_counter(&key, true)?;
         let committed = total_of(&self.view.entry(key.clone()).await?);
-        Ok(match self.view.rw_set().writes.get(&key) {
-            Some(Write::Add(amount)) => committed.saturating_add((*amount).into()),
+        Ok(match self.written(&key) {
+            Some(Write::Add(amount)) => committed.saturating_add(amount.into()),
             _ => committed,
         })
     }
@@ -87,10 +90,12 @@ impl Transaction {
         let mut records = Vec::new();
         let mut rest = Some(range);
         while let Some(range) = rest.take().filter(|_| records.len() < limit) {
-            let wanted = (limit - records.len()).saturating_add(self.deletes_in(&range));
+            let written = self.written_to(|key| range.contains(key.as_str()));
+            let deleted = written.iter().filter(|(_, write)| *write == Write::Delete).count();
+            let wanted = (limit - records.len()).saturating_add(deleted);
             let found = self.read_range(range.clone(), wanted).await?;
             rest = found.rest_of(range);
-            records.extend(self.view.rw_set().overlay(found));
+            records.extend(overlay(found, written));
         }
         records.truncate(limit);
         Ok(records)
@@ -104,22 +109,38 @@ impl Transaction {
 
     /// Writes a record, whatever the key holds.
     pub fn put(&self, key: impl Into<Key>, value: impl Into<Value>) {
-        self.view.rw_set().write(key.into(), Write::Put(value.into()));
+        self.take(key.into(), Step::Write(Write::Put(value.into())));
     }
 
     pub fn delete(&self, key: impl Into<Key>) {
-        self.view.rw_set().write(key.into(), Write::Delete);
+        self.take(key.into(), Step::Write(Write::Delete));
     }
 
     /// Writes a record that must not exist yet, which is the only way to write a write-once table.
     /// It costs no round trip. If the key is taken, the transaction ends in [`Error::AlreadyExists`].
     pub fn create(&self, key: impl Into<Key>, value: impl Into<Value>) {
-        self.view.rw_set().create(key.into(), value.into());
+        self.take(key.into(), Step::Create(value.into()));
     }
 
     /// Adds to a counter without reading it. Adds never conflict with each other.
     pub fn add(&self, key: impl Into<Key>, amount: i64) {
-        self.view.rw_set().write(key.into(), Write::Add(amount));
+        self.take(key.into(), Step::Write(Write::Add(amount)));
+    }
+
+    /// Says that this transaction's parts may have to be shown to `party`. It then shares a
+    /// [batch](crate::Options::batch_on) only with calls that have named the same parties.
+    pub fn concerns(&self, party: &str) {
+        self.view.rw_set().parties.insert(party.into());
+    }
+
+    /// Whether it has an idempotency key, which stands for this [request](crate::Options::request).
+    pub fn is_request(&self, request: impl FnOnce() -> Vec<u8>) -> bool {
+        self.view.idempotency.as_ref().is_some_and(|it| it.stands_for(&request()))
+    }
+
+    /// Says that its request could also have been spelt so. If that one is saved, this is its repeat.
+    pub fn respell_request(&self, request: Vec<u8>) {
+        self.view.rw_set().spellings.push(request);
     }
 
     /// The committed state of each key that this attempt has read so far.
@@ -134,7 +155,7 @@ impl Transaction {
 
     /// What this attempt has written so far.
     pub fn writes(&self) -> Vec<(Key, Write)> {
-        self.view.rw_set().writes.clone().into_iter().collect()
+        self.written_to(|_| true)
     }
 
     /// What `key` held before this transaction, with its version.
@@ -145,11 +166,19 @@ impl Transaction {
     pub(crate) async fn peek(&self, key: Key) -> Result<Option<Value>, Error> {
         self.view.peek(key).await.map(record_of)
     }
+}
 
-    fn deletes_in(&self, range: &KeyRange) -> usize {
-        let is_deleted = |(key, write): &(&Key, &Write)| {
-            **write == Write::Delete && range.contains(key.as_str())
+/// Lays what a transaction has `written` over what it has scanned.
+fn overlay(
+    RangeRead { range, rows, .. }: RangeRead,
+    written: Vec<(Key, Write)>,
+) -> BTreeMap<Key, Value> {
+    let mut records = BTreeMap::from_iter(rows.into_iter().map(|row| (row.key, row.value)));
+    for (key, write) in written.into_iter().filter(|(key, _)| range.contains(key.as_str())) {
+        match write {
+            Write::Put(value) => records.insert(key, value),
+            Write::Delete | Write::Add(_) => records.remove(&key),
         };
-        self.view.rw_set().writes.iter().filter(is_deleted).count()
     }
+    records
 }

@@ -54,12 +54,14 @@ impl Batch {
             && keys <= limits::PART_KEYS
             && self.bytes + bytes <= limits::PART_BYTES
             && self.rw_set.scans.len() + new_scans.len() <= limits::PART_SCANS;
-        if !fits || !self.agrees_with(call) || self.is_hidden_from(call) {
+        let is_for_others = self.calls > 0 && self.rw_set.parties != call.parties;
+        if !fits || is_for_others || !self.agrees_with(call) || self.is_hidden_from(call) {
             return None;
         }
         (self.keys, self.bytes) = (keys, self.bytes + bytes);
         (self.calls, self.room) = (self.calls + 1, self.room.min(room));
         let all = Arc::make_mut(&mut self.rw_set);
+        all.parties.clone_from(&call.parties);
         all.seen.extend(call.seen.clone());
         all.recalled.extend_from_slice(&call.recalled);
         all.scans.extend(new_scans);

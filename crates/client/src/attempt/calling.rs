@@ -5,9 +5,9 @@
 use std::sync::Arc;
 
 use ledgerline_commit::Session;
-use ledgerline_protocol::{Entry, Submission, Timestamp};
+use ledgerline_protocol::{Entry, Key, Submission, Timestamp};
 
-use super::checking::Effect;
+use super::checking::{Effect, again};
 use super::member::Member;
 use super::options::Options;
 use super::read_write_set::ReadWriteSet;
@@ -64,7 +64,8 @@ impl Member {
             let result = work(view.clone()).await;
             let mut rw_set = view.end();
             if let Some(idempotency) = &run.idempotency {
-                idempotency.fill_in(&mut rw_set, result.is_ok());
+                let level = self.link.charter().level_at(self.link.now());
+                idempotency.fill_in(&mut rw_set, result.is_ok(), level);
             }
             if result.is_ok() {
                 view.consult(&mut rw_set).await;
@@ -166,7 +167,32 @@ impl Run<'_> {
     /// Checks that an attempt which failed had seen a true state, and was not a repeat.
     async fn confirm(&mut self, rw_set: &ReadWriteSet) -> Result<(), Setback> {
         let reads = self.reads_behind_failure(rw_set)?;
+        if !reads.has_read() {
+            return Ok(());
+        }
+        match self.confirm_reads(&reads).await {
+            Err(denial @ Setback { error: Error::Denied(_), .. }) => {
+                Box::pin(self.rule_out_own_fault(rw_set)).await.and(Err(denial))
+            }
+            result => result.map(drop),
+        }
+    }
+
+    /// For an attempt whose reads the replicas will not confirm, since they are too many or no longer allowed.
+    /// That denial stands only if they were all read afresh, and the call is no repeat.
+    async fn rule_out_own_fault(&mut self, rw_set: &ReadWriteSet) -> Result<(), Setback> {
+        if !rw_set.recalled.is_empty() {
+            self.member.cache.forget(&rw_set.recalled);
+            return Err(again());
+        }
+        let reads = ReadWriteSet { seen: self.unused_key(rw_set).collect(), ..Default::default() };
         if reads.has_read() { self.confirm_reads(&reads).await.map(drop) } else { Ok(()) }
+    }
+
+    /// What holds if the call is no repeat.
+    fn unused_key(&self, rw_set: &ReadWriteSet) -> impl Iterator<Item = (Key, Entry)> {
+        let keyed = self.idempotency.iter().filter(|it| rw_set.writes.contains_key(&it.record));
+        keyed.map(|it| (it.record.clone(), Entry::Absent))
     }
 
     fn reads_behind_failure(&self, rw_set: &ReadWriteSet) -> Result<ReadWriteSet, Setback> {
@@ -174,8 +200,7 @@ impl Run<'_> {
             return Err(error.clone().into());
         }
         let mut reads = rw_set.reads();
-        let keyed = self.idempotency.iter().filter(|it| rw_set.writes.contains_key(&it.record));
-        reads.seen.extend(keyed.map(|it| (it.record.clone(), Entry::Absent)));
+        reads.seen.extend(self.unused_key(rw_set));
         Ok(reads)
     }
 }

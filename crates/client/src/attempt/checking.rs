@@ -37,7 +37,7 @@ fn is_among(reads: &ReadWriteSet, confirmed: &ReadWriteSet) -> bool {
         && reads.scans.iter().all(|scan| confirmed.scans.contains(scan))
 }
 
-fn again() -> Setback {
+pub(super) fn again() -> Setback {
     Setback { error: Error::Conflict, reason: None, source: Source::Check }
 }
 

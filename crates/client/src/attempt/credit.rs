@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::{join, try_join};
-use ledgerline_protocol::{CreditLine, CreditRound, Draft, Entry, Fields, Key, Write};
+use ledgerline_protocol::{CreditLine, CreditRound, Draft, Entry, Fields, Key, Violation, Write};
 use tokio::sync::MutexGuard;
 use tokio::time::timeout;
 
@@ -161,6 +161,7 @@ impl Member {
             Ok(headroom @ 0..) => headroom,
             _ => self.unsealed_headroom(&debit, reading, refusals).await?,
         };
+        let headroom = if debit.line.hides_balance { headroom.min(0) } else { headroom };
         let Debit { amount, line: CreditLine { limit, round, debits, .. }, .. } = debit;
         let begun = CreditRound { debited: total_of(&debited) + amount, headroom, limit };
         draft.writes.insert(round, Write::Put(begun.to_value()));
@@ -181,7 +182,7 @@ impl Member {
 
     /// For a debit that needs credits which are not yet sealed. It is below 0, which has the debit denied,
     /// only by a balance that is confirmed. If payers hold that up, or voters may lack some of its credits,
-    /// it is 0: that asks them for no more than this debit takes.
+    /// or this member may not read it, it is 0: that asks them for no more than this debit takes.
     async fn unsealed_headroom(
         self: &Arc<Self>,
         debit: &Debit,
@@ -198,6 +199,7 @@ impl Member {
                 reading.waits_for_rivals();
                 0
             }
+            Ok(Err(Error::Denied(Violation::MayNotRead))) => 0,
             Ok(balance) => debit.headroom(total_of(&balance?)),
         };
         Ok(if refusals == 0 { headroom } else { headroom.min(0) })

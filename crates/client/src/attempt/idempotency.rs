@@ -2,9 +2,10 @@
 //!
 //! A transaction with an idempotency key also creates a record that is named after the key, in a
 //! write-once table, so two of them cannot both be saved. The record holds a digest of the request,
-//! which tells a repeat from another request that came with the same key.
+//! which tells a repeat from another request that came with the same key. If the request is the transaction's
+//! writes, then from level 2 a second digest says which of them it created.
 
-use ledgerline_protocol::{Hasher, IDEMPOTENCY_TABLE, Key, Value, Write, encode};
+use ledgerline_protocol::{Digest, Hasher, IDEMPOTENCY_TABLE, Key, Level, Value, Write, encode};
 
 use super::options::Options;
 use super::read_write_set::ReadWriteSet;
@@ -16,7 +17,7 @@ pub(crate) struct Idempotency {
     /// Salts the digest. Replicas see only its hash, so they cannot test guesses at the request.
     secret: Vec<u8>,
     /// The digest of the request, if the caller stated one.
-    stated: Option<Value>,
+    stated: Option<Digest>,
 }
 
 pub(crate) fn idempotency_record(member: &str, key: &[u8]) -> Key {
@@ -32,13 +33,18 @@ impl Idempotency {
         Some(Idempotency { record, secret, stated })
     }
 
+    pub fn stands_for(&self, request: &[u8]) -> bool {
+        self.stated == Some(digest(&self.secret, request))
+    }
+
     /// Fills in the record, once the closure has run.
     ///
     /// What a closure writes may depend on what it reads, which its own first run may have changed.
     /// So only if it reads nothing, and runs to its end, can its writes stand for the request.
     /// Otherwise there is nothing to tell a repeat by: the record is left out, and the call fails
     /// for its own reason.
-    pub fn fill_in(&self, rw_set: &mut ReadWriteSet, succeeded: bool) {
+    pub fn fill_in(&self, rw_set: &mut ReadWriteSet, succeeded: bool, level: Level) {
+        rw_set.created.remove(&self.record);
         rw_set.writes.remove(&self.record);
         let is_unstated = rw_set.has_read() && rw_set.failed_write.is_none();
         if self.stated.is_none() && (!succeeded || is_unstated) {
@@ -47,17 +53,32 @@ impl Idempotency {
             }
             return rw_set.assumed_absent.retain(|key| *key != self.record);
         }
-        let of_writes = || digest(&self.secret, &encode(&rw_set.writes));
-        let value = self.stated.clone().unwrap_or_else(of_writes);
-        rw_set.writes.insert(self.record.clone(), Write::Put(value));
+        let of_writes = digest(&self.secret, &encode(&rw_set.writes));
+        let request = self.stated.unwrap_or(of_writes);
+        let mut value = request.0.to_vec();
+        if request == of_writes && level >= Level::SECOND {
+            value.extend(digest(&self.secret, &encode(&rw_set.created)).0);
+        }
+        rw_set.writes.insert(self.record.clone(), Write::Put(value.into()));
     }
 
     /// Whether the record that an earlier transaction `saved` is of the same request as this one.
+    ///
+    /// A create has done all that a put asks for, but a put has not checked what a create would.
     pub fn is_repeat(&self, rw_set: &ReadWriteSet, saved: Value) -> bool {
-        rw_set.writes.get(&self.record) == Some(&Write::Put(saved))
+        let Some(Write::Put(ours)) = rw_set.writes.get(&self.record) else { return false };
+        let Some(((request, created), (earlier, created_earlier))) =
+            ours.split_first_chunk().zip(saved.split_first_chunk())
+        else {
+            return false;
+        };
+        let is_spelling = |it: &Vec<u8>| digest(&self.secret, it).0 == *earlier;
+        let is_moot = rw_set.created.is_empty() || created.is_empty() || created_earlier.is_empty();
+        (request == earlier || rw_set.spellings.iter().any(is_spelling))
+            && (is_moot || created == created_earlier)
     }
 }
 
-fn digest(secret: &[u8], request: &[u8]) -> Value {
-    Hasher::new("request").with(secret).with(request).finish().0.to_vec().into()
+fn digest(secret: &[u8], request: &[u8]) -> Digest {
+    Hasher::new("request").with(secret).with(request).finish()
 }

@@ -131,6 +131,11 @@ impl ReadCache {
         }
     }
 
+    pub fn forget(&self, keys: &[Key]) {
+        let mut records = self.0.lock();
+        keys.iter().for_each(|key| records.remove(key));
+    }
+
     /// Takes in a put, or with no value a delete, that this client has saved.
     pub fn wrote(&self, key: &Key, stamp: Stamp, value: Option<&Value>) {
         let mut records = self.0.lock();

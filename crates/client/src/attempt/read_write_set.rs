@@ -22,6 +22,8 @@ pub(crate) struct ReadWriteSet {
     /// See [`Draft::listed_across`].
     pub listed_across: BTreeSet<usize>,
     pub writes: BTreeMap<Key, Write>,
+    /// Which of those it creates.
+    pub created: BTreeSet<Key>,
     /// Keys that were created without a look, on the assumption that they are absent.
     pub assumed_absent: Vec<Key>,
     /// Keys that an earlier attempt's assumption was wrong about, with what they held.
@@ -36,6 +38,10 @@ pub(crate) struct ReadWriteSet {
     pub failed_write: Option<Error>,
     /// Why a read failed. The closure may have wrapped that error in one of its own.
     pub failed_read: Option<Error>,
+    /// See [`Transaction::concerns`](crate::Transaction::concerns).
+    pub parties: BTreeSet<String>,
+    /// See [`Transaction::respell_request`](crate::Transaction::respell_request).
+    pub spellings: Vec<Vec<u8>>,
 }
 
 impl ReadWriteSet {
@@ -43,7 +49,8 @@ impl ReadWriteSet {
     pub fn reads(&self) -> ReadWriteSet {
         let (seen, scans) = (self.seen.clone(), self.scans.clone());
         let (inherited, listed_across) = (self.inherited.clone(), self.listed_across.clone());
-        ReadWriteSet { seen, scans, listed_across, inherited, ..ReadWriteSet::default() }
+        let parties = self.parties.clone();
+        ReadWriteSet { seen, scans, listed_across, inherited, parties, ..ReadWriteSet::default() }
     }
 
     pub fn has_read(&self) -> bool {
@@ -96,6 +103,7 @@ impl ReadWriteSet {
         if !self.assume_absent(&key) {
             self.failed_write.get_or_insert(Error::AlreadyExists { key: key.clone() });
         }
+        self.created.insert(key.clone());
         self.write(key, Write::Put(value));
     }
 
@@ -165,18 +173,5 @@ impl ReadWriteSet {
             (range.through, *more) = (rows.last().map(|last| last.key.clone()), true);
         }
         found
-    }
-
-    /// Lays this transaction's writes over what was scanned.
-    pub fn overlay(&self, RangeRead { range, rows, .. }: RangeRead) -> BTreeMap<Key, Value> {
-        let mut records: BTreeMap<_, _> =
-            rows.into_iter().map(|row| (row.key, row.value)).collect();
-        for (key, write) in self.writes.iter().filter(|(key, _)| range.contains(key.as_str())) {
-            match write {
-                Write::Put(value) => records.insert(key.clone(), value.clone()),
-                Write::Delete | Write::Add(_) => records.remove(key),
-            };
-        }
-        records
     }
 }

@@ -28,7 +28,7 @@ pub(super) struct Run<'a> {
     checks_rules: bool,
     pub proves: bool,
     pub checks: Checks,
-    pub idempotency: Option<Idempotency>,
+    pub idempotency: Option<Arc<Idempotency>>,
     /// The newest tag that had been sent when the latest attempt began.
     pub began_after: Tag,
     /// The version of the charter that governed then.
@@ -64,7 +64,7 @@ impl<'a> Run<'a> {
             checks_rules: !options.skip_local_checks,
             proves: options.prove,
             checks: Checks::default(),
-            idempotency: Idempotency::of(options, link.name()),
+            idempotency: Idempotency::of(options, link.name()).map(Arc::new),
             began_after: Tag::MAX,
             began_under: link.governing_version(),
             taken: BTreeMap::new(),
@@ -154,7 +154,8 @@ impl<'a> Run<'a> {
             rw_set.create(idempotency.record.clone(), [].into());
         }
         let (member, called_at) = (self.member.clone(), self.retry.called_at);
-        Arc::new(View { member, reading, recall, called_at, rw_set: rw_set.into() })
+        let idempotency = self.idempotency.clone();
+        Arc::new(View { member, idempotency, reading, recall, called_at, rw_set: rw_set.into() })
     }
 
     pub fn trust_recalled(&self, confirmed: &ReadWriteSet) {

@@ -7,6 +7,7 @@ use futures::future::try_join_all;
 use ledgerline_protocol::{Entry, Key, KeyRange, Scan, Target, Timestamp, scan_version};
 use parking_lot::{Mutex, MutexGuard};
 
+use super::idempotency::Idempotency;
 use super::member::Member;
 use super::read_write_set::ReadWriteSet;
 use crate::error::{Error, Outage};
@@ -25,6 +26,7 @@ pub(crate) enum Recall {
 
 pub(crate) struct View {
     pub member: Arc<Member>,
+    pub idempotency: Option<Arc<Idempotency>>,
     pub(super) reading: Reading,
     pub(super) recall: Recall,
     /// When the call began, which is its place in any line for a record.
@@ -36,7 +38,14 @@ impl View {
     /// One that is no part of a call, and so is never run again.
     pub fn detached(member: Arc<Member>) -> Arc<View> {
         let (reading, recall) = (Reading::outside_call(None), Recall::Nothing);
-        Arc::new(View { member, reading, recall, called_at: now(), rw_set: Mutex::default() })
+        Arc::new(View {
+            member,
+            idempotency: None,
+            reading,
+            recall,
+            called_at: now(),
+            rw_set: Mutex::default(),
+        })
     }
 
     pub fn rw_set(&self) -> MutexGuard<'_, ReadWriteSet> {
@@ -110,6 +119,12 @@ impl View {
         } else {
             link.target(key.clone(), &self.reading)
         }
+    }
+
+    /// Waits for no longer than a read may take.
+    pub async fn in_time<T>(&self, wait: impl Future<Output = T>) -> Result<T, Error> {
+        let waited = tokio::time::timeout(self.reading.deadline.since(now()), wait).await;
+        self.note(waited.or(Err(Outage::Late.into())))
     }
 
     fn check_time(&self) -> Result<(), Error> {

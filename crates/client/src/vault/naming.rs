@@ -121,7 +121,11 @@ impl<'a> Vault<'a> {
         let given = || self.client.holding().given.lock();
         let known = self.keys().keyring().given_by(owner).cloned();
         let known = known.or_else(|| given().get(owner).cloned());
-        if known.is_some() || self.client.charter().member_named(owner).is_none() {
+        let is_stranger = || self.client.charter().member_named(owner).is_none();
+        if is_stranger() {
+            Box::pin(self.client.learn_charter(Options::default().timeout)).await?;
+        }
+        if known.is_some() || is_stranger() {
             return Ok(known);
         }
         let found = Box::pin(self.open_gift(owner, gift_of(owner, self.client.name()))).await?;

@@ -106,8 +106,10 @@ fn caller(claims: &Value, scope_claim: &str) -> Result<Caller, Rejection> {
     let lasts = claims["exp"].as_f64().and_then(|exp| Duration::try_from_secs_f64(exp).ok());
     let expires = lasts.and_then(|lasts| (SystemTime::UNIX_EPOCH + LEEWAY).checked_add(lasts));
     let text = |name: &str| claims[name].as_str().map(str::to_owned);
+    // The library would take a list that names this issuer among others.
+    text("iss").ok_or(Rejection::Incomplete)?;
     Ok(Caller {
-        subject: Some(text("sub").ok_or(Rejection::Incomplete)?),
+        subject: Some(text("sub").filter(|it| !it.is_empty()).ok_or(Rejection::Incomplete)?),
         client: ["client_id", "azp", "cid", "appid"].into_iter().find_map(text),
         scopes: Scope::ALL.into_iter().filter(|scope| granted.contains(&scope.name())).collect(),
         expires: Some(expires.ok_or(Rejection::Incomplete)?),

@@ -81,6 +81,8 @@ fn every_claim_that_limits_a_token_is_required_and_checked() {
         ("aud", json!([]), Rejection::OtherAudience),
         ("aud", json!(null), Rejection::Incomplete),
         ("sub", json!(null), Rejection::Incomplete),
+        ("sub", json!(""), Rejection::Incomplete),
+        ("iss", json!([URL, "other"]), Rejection::Incomplete),
         ("cnf", json!({"jkt": "x"}), Rejection::NotBearer),
     ] {
         assert_eq!(judge_with(name, value.clone()), Err(expected), "{name}: {value}");

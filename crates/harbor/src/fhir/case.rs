@@ -32,7 +32,7 @@ impl Operation for Settle {
         (self.action == Action::Adjudicate).then(|| self.claim.coverage().deductible_key())
     }
 
-    async fn run(&self, transaction: &Transaction) -> Result<ClaimResponse, Error> {
+    async fn perform(&self, transaction: &Transaction) -> Result<ClaimResponse, Error> {
         let version = Version::read(transaction, self.claim.clone()).await?;
         let claim = self.claim.clone();
         match (self.action, version.stage()) {

@@ -121,7 +121,7 @@ impl Operation for Receive {
 
     type Output = ();
 
-    async fn run(&self, transaction: &Transaction) -> Result<(), Error> {
+    async fn perform(&self, transaction: &Transaction) -> Result<(), Error> {
         // The notes take transactions of their own, and this one would be refused if it were empty.
         Note::Arrival(Name::of(&self.text)).read::<u64>(transaction).await?;
         File::new(&self.text).delivery().note(transaction.client(), Options::default()).await

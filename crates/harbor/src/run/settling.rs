@@ -211,10 +211,10 @@ impl Settler {
 
     async fn decide(&self, transaction: &Transaction, claim: ClaimId) -> Result<Verdict, Error> {
         if self.task == Task::Pay {
-            let cents = Pay { claim, note: Vec::new() }.run(transaction).await?;
+            let cents = Pay { claim, note: Vec::new() }.perform(transaction).await?;
             return Ok(Verdict::Paid { cents });
         }
-        Ok(match WithDoubts(Adjudicate::new(claim)).run(transaction).await? {
+        Ok(match WithDoubts(Adjudicate::new(claim)).perform(transaction).await? {
             // An insurer cannot take a ruling back.
             (_, doubts) if !doubts.is_empty() => {
                 Verdict::Skipped { reason: format!("in doubt: {}", doubts.join("; ")) }

@@ -10,9 +10,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use ledgerline_input::pem;
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::aws_lc_rs::default_provider;
-use rustls::pki_types::ServerName;
-use rustls::{ClientConfig, RootCertStore};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::{
+    CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme,
+};
 use sqlx::ConnectOptions;
 use sqlx::postgres::{PgConnectOptions, PgConnection};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy_bidirectional};
@@ -43,15 +47,16 @@ impl Tunnel {
         insists: bool,
     ) -> Result<Tunnel, Error> {
         let unfit = |error: rustls::Error| Error::Setting(error.to_string());
-        let mut roots = RootCertStore::empty();
-        read(root, pem::certificates)?
-            .into_iter()
-            .try_for_each(|it| roots.add(it))
-            .map_err(unfit)?;
-        let builder = ClientConfig::builder_with_provider(default_provider().into())
+        let (listed, mut roots) = (read(root, pem::certificates)?, RootCertStore::empty());
+        listed.iter().try_for_each(|it| roots.add(it.clone())).map_err(unfit)?;
+        let provider = Arc::new(default_provider());
+        let by_chain = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone());
+        let by_chain = by_chain.build().map_err(|error| Error::Setting(error.to_string()))?;
+        let builder = ClientConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
             .map_err(unfit)?
-            .with_root_certificates(roots);
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(Trust { listed, by_chain }));
         let config = match identity {
             Some((chain, key)) => {
                 let (chain, key) =
@@ -75,6 +80,82 @@ impl Tunnel {
             _ => Err(sqlx::Error::Tls("server does not support TLS".into())),
         }
     }
+}
+
+/// Checks a server's certificate as the web does, with one exception. A self-signed one, as `openssl req -x509` makes
+/// it, calls itself an authority. That is accepted if the root file has this very certificate, and no other.
+#[derive(Debug)]
+struct Trust {
+    listed: Vec<CertificateDer<'static>>,
+    by_chain: Arc<WebPkiServerVerifier>,
+}
+
+/// Whether the web's rules refuse a certificate for this `flaw`, for which rustls has no name of its own.
+fn has_flaw(error: &rustls::Error, flaw: webpki::Error) -> bool {
+    let rustls::Error::InvalidCertificate(CertificateError::Other(other)) = error else {
+        return false;
+    };
+    other.0.downcast_ref() == Some(&flaw)
+}
+
+impl ServerCertVerifier for Trust {
+    fn verify_server_cert(
+        &self,
+        own: &CertificateDer<'_>,
+        chain: &[CertificateDer<'_>],
+        name: &ServerName<'_>,
+        ocsp: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        let is_pinned = matches!(&self.listed[..], [only] if only == own);
+        match self.by_chain.verify_server_cert(own, chain, name, ocsp, now) {
+            // Its dates have been checked by then.
+            Err(error) if is_pinned && has_flaw(&error, webpki::Error::CaUsedAsEndEntity) => {
+                Ok(ServerCertVerified::assertion())
+            }
+            verdict => verdict,
+        }
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.by_chain.verify_tls12_signature(message, certificate, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.by_chain.verify_tls13_signature(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.by_chain.supported_verify_schemes()
+    }
+}
+
+/// Says what to do about a certificate that OpenSSL would take, and the web's rules do not.
+pub(super) fn with_remedy(error: sqlx::Error) -> sqlx::Error {
+    let sqlx::Error::Io(cause) = &error else { return error };
+    let Some(cause) = cause.get_ref().and_then(|it| it.downcast_ref()) else { return error };
+    let is_unnamed = matches!(
+        cause,
+        rustls::Error::InvalidCertificate(CertificateError::NotValidForNameContext { presented, .. })
+            if presented.is_empty()
+    );
+    let flaws = [webpki::Error::UnsupportedCertVersion, webpki::Error::CaUsedAsEndEntity];
+    if !is_unnamed && !flaws.into_iter().any(|flaw| has_flaw(cause, flaw)) {
+        return error;
+    }
+    let remedy = "give the server a certificate of version 3 that is no authority's, with its host as a \
+                  subjectAltName. `openssl x509 -req` makes one if its -extfile has subjectAltName=DNS:HOST";
+    sqlx::Error::Tls(format!("{cause}: {remedy}").into())
 }
 
 /// The socket has a name only until the driver has connected, and either end's closing closes the other.

@@ -242,7 +242,8 @@ impl Generator {
                 | Error::AlreadyExists { .. }
                 | Error::AlreadySaved { .. }
                 | Error::KeyReused { .. }
-                | Error::RequestUnstated => Outcome::Denied,
+                | Error::RequestUnstated
+                | Error::EmptyIdempotencyKey => Outcome::Denied,
             },
             Err(harbor::Error::Missing(_) | harbor::Error::WrongStage { .. }) => Outcome::Orphaned,
             Err(_) => Outcome::Denied,

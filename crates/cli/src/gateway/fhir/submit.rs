@@ -1,14 +1,15 @@
 //! `Claim/$submit`, and the other ways in which a client sends Claims.
 
+use axum::http::HeaderMap;
 use axum::http::header::LOCATION;
-use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
-use ledgerline_client::{Client, Options, Transaction};
+use ledgerline_client::{Client, Options, Transaction, Violation};
 use ledgerline_gateway::{Body, Problem, ProblemType, expect_caller, note_transaction};
-use ledgerline_harbor::fhir::{self, resource_id};
-use ledgerline_harbor::{Billed, Bills, Effect, Error, Obstacles, Operation, Version};
+use ledgerline_harbor::fhir;
+use ledgerline_harbor::{Billed, Bills, Error, Obstacles, Operation, Version};
 use serde_json::{Value, json};
 
+use super::answer::Done;
 use super::outcome::outcome;
 use super::server::{Fhir, Kind, Server, Shared, base};
 use crate::gateway::harbor::problem;
@@ -29,21 +30,18 @@ async fn receive(server: &Server, resource: &Value) -> Result<Vec<Bills>, Proble
     file.each(&server.directory).into_iter().map(|it| it.map_err(|it| malformed(it.flaw))).collect()
 }
 
-struct Done {
-    status: StatusCode,
-    version: Version,
-}
-
 /// In one transaction.
 async fn save(client: &Client, Bills(bills): &Bills) -> Result<Vec<Done>, Error> {
     expect_caller()?;
+    // A repeat writes nothing, so no grant to write would stop it.
+    if bills.iter().any(|bill| bill.id().provider != client.name()) {
+        return Err(Error::Ledger(Violation::MayNotWrite.into()));
+    }
     let work = |transaction: Transaction| async move {
         let mut done = Vec::new();
         for bill in bills {
             let Billed { claim, effect } = bill.run(&transaction).await?;
-            let is_new = matches!(effect, Effect::Submitted | Effect::Corrected);
-            let status = if is_new { StatusCode::CREATED } else { StatusCode::OK };
-            done.push(Done { status, version: Version::read(&transaction, claim).await? });
+            done.push(Done::new(effect, Version::read(&transaction, claim).await?));
         }
         Ok::<_, Error>(done)
     };
@@ -72,13 +70,16 @@ pub async fn operation(server: Shared, Body(body): Body<Value>) -> Result<Fhir, 
         return Err(malformed("the Parameters must have one resource: put several in a Bundle"));
     }
     if resource["resourceType"] != "Bundle" {
-        return Ok(Fhir(Kind::ClaimResponse.show(&save_one(&server, resource).await?.version)));
+        return Ok(Fhir(save_one(&server, resource).await?.show(Kind::ClaimResponse, resource)));
     }
-    let show = |result: Result<Done, Problem>| match result {
-        Ok(done) => json!({ "resource": Kind::ClaimResponse.show(&done.version) }),
+    let show = |(result, sent): (Result<Done, Problem>, &Value)| match result {
+        Ok(done) => json!({ "resource": done.show(Kind::ClaimResponse, sent) }),
         Err(problem) => json!({ "resource": outcome(&json!(problem)) }),
     };
-    let entries = Value::from_iter(save_bundle(&server, resource).await?.into_iter().map(show));
+    let sent = resource["entry"].as_array().into_iter().flatten().map(|it| &it["resource"]);
+    let claims = sent.filter(|it| it["resourceType"] == "Claim");
+    let results = save_bundle(&server, resource).await?;
+    let entries = Value::from_iter(results.into_iter().zip(claims).map(show));
     Ok(Fhir(json!({ "resourceType": "Bundle", "type": "collection", "entry": entries })))
 }
 
@@ -87,9 +88,9 @@ pub async fn create(
     headers: HeaderMap,
     Body(claim): Body<Value>,
 ) -> Result<impl IntoResponse, Problem> {
-    let Done { status, version } = save_one(&server, &claim).await?;
-    let location = format!("{}/Claim/{}", base(&headers), resource_id(&version.id));
-    Ok((status, [(LOCATION, location)], Fhir(Kind::Claim.show(&version))))
+    let done = save_one(&server, &claim).await?;
+    let location = format!("{}/Claim/{}", base(&headers), done.id());
+    Ok((done.status(), [(LOCATION, location)], Fhir(done.show(Kind::Claim, &claim))))
 }
 
 /// A result for each Claim. A `transaction` is saved whole or not at all, and any other Claim by Claim.
@@ -131,10 +132,10 @@ pub async fn bundle(server: Shared, Body(bundle): Body<Value>) -> Result<Fhir, P
     let answer = |entry: &Value| {
         let is_claim = entry["resource"]["resourceType"] == "Claim";
         match is_claim.then(|| results.next()).flatten() {
-            Some(Ok(Done { status, version })) => {
-                let location = format!("Claim/{}", resource_id(&version.id));
-                let response = json!({ "status": status.to_string(), "location": location });
-                json!({ "resource": Kind::Claim.show(&version), "response": response })
+            Some(Ok(done)) => {
+                let location = format!("Claim/{}", done.id());
+                let response = json!({ "status": done.status().to_string(), "location": location });
+                json!({ "resource": done.show(Kind::Claim, &entry["resource"]), "response": response })
             }
             Some(Err(problem)) => {
                 let problem = json!(problem);

@@ -88,3 +88,18 @@ async fn a_feed_whose_caller_was_busy_does_not_say_that_seals_have_stopped() {
         assert_eq!(feed.next().await.map(|change| change.key), Ok("rec/r0/g/1".into()));
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_with_an_end_reaches_it_although_there_is_always_more() {
+    let cluster = start(1);
+    let client = cluster.client(0).await;
+    let last = cluster.charter().epoch_of(put(&client, "rec/r0/g/0", "x").await.at);
+    let mut feed = client.feed("rec", ledgerline_client::Start::Oldest).await.unwrap();
+    feed.stop_after(last);
+    for expected in [Some("rec/r0/g/0"), None] {
+        cluster.wait_until_sealed();
+        let next = until("the feed answers", async || feed.try_next().await.ok()).await;
+        assert_eq!(next.as_ref().map(|change| change.key.as_str()), expected);
+        put(&client, "rec/r0/g/later", "x").await;
+    }
+}

@@ -155,3 +155,24 @@ async fn a_repeat_whose_function_fails_is_not_called_another_request() {
         Ok(()) => panic!("it was saved twice"),
     }
 }
+
+#[tokio::test]
+async fn a_create_is_no_repeat_of_a_put_and_no_key_is_empty() {
+    let cluster = start(1);
+    let client = cluster.client(0).await;
+    let save = async |name: &str, creates: bool| {
+        let (key, options) = (
+            format!("rec/r0/g/x{name}"),
+            Options { timeout: PATIENCE, ..Options::idempotent(name) },
+        );
+        let one =
+            |it: &Transaction| if creates { it.create(&*key, "x") } else { it.put(&*key, "x") };
+        write(&client, options, one).await.err()
+    };
+    assert_eq!([save("put", false).await, save("create", true).await], [None, None]);
+    assert!(matches!(save("put", true).await, Some(Error::KeyReused { .. })));
+    for (name, creates) in [("put", false), ("create", true), ("create", false)] {
+        assert!(matches!(save(name, creates).await, Some(Error::AlreadySaved { .. })));
+    }
+    assert_eq!(save("", false).await, Some(Error::EmptyIdempotencyKey));
+}

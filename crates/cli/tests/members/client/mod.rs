@@ -7,6 +7,7 @@ mod following;
 mod idempotency;
 mod isolation;
 mod listing;
+mod nesting;
 mod older_charter;
 mod operations;
 mod overload;
@@ -14,6 +15,7 @@ mod paying;
 mod random_batches;
 mod random_calls;
 mod reading;
+mod rights;
 mod sealed;
 mod starving;
 

@@ -19,7 +19,7 @@ const INSURER: MemberId = MemberId(0);
 const HOSPITAL: MemberId = MemberId(7);
 
 /// Stated apart from the code. The test sees to it that no route in the OpenAPI documents is left out.
-const SCOPES: [(&str, &str); 5] = [
+pub const SCOPES: [(&str, &str); 5] = [
     (
         "read",
         "GET /v1/get, POST /v1/get-many, POST /v1/scan, POST /v1/list, GET /v1/snapshot, \

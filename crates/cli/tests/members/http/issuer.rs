@@ -51,6 +51,10 @@ impl Issuer {
 
     /// One that serves TLS, and takes only this issuer's tokens. Its `token` has every scope.
     pub fn gateway(&self, cluster: &TestCluster, member: MemberId) -> Gateway {
+        self.gateway_with(cluster, member, &[])
+    }
+
+    pub fn gateway_with(&self, cluster: &TestCluster, member: MemberId, more: &[&str]) -> Gateway {
         let flags = [
             ["--tls-certificate", &self.file("tls.crt")],
             ["--tls-key", &self.file("tls.key")],
@@ -58,7 +62,7 @@ impl Issuer {
             ["--oidc-audience", &audience(member)],
             ["--oidc-ca", &self.file("ca.crt")],
         ];
-        let mut gateway = Gateway::launch(cluster, member, flags.as_flattened());
+        let mut gateway = Gateway::launch(cluster, member, &[flags.as_flattened(), more].concat());
         fs::copy(self.file("ca.crt"), gateway.file("ca.crt")).unwrap();
         gateway.token = self.token(member, "read bill pay write monitor", &[]);
         gateway.when_ready()

@@ -4,6 +4,7 @@ mod access;
 mod billing;
 mod console;
 mod contract;
+mod discretion;
 mod errors;
 mod hostile;
 mod issuer;

@@ -1,5 +1,6 @@
 //! `ledgerline mirror`, on real databases and real clusters with a liar in every shard.
 
+mod changes;
 mod databases;
 mod office;
 mod receipts;

@@ -48,9 +48,9 @@ fn serve(
 }
 
 /// Its port, and how it was given each password.
-fn mock(folder: &Path, offers_tls: bool) -> (u16, mpsc::Receiver<&'static str>) {
-    let chain = pem::certificates(&folder.join("server.pem")).unwrap();
-    let key = pem::private_key(&folder.join("server.key")).unwrap();
+fn mock(folder: &Path, name: &str, offers_tls: bool) -> (u16, mpsc::Receiver<&'static str>) {
+    let chain = pem::certificates(&folder.join(format!("{name}.pem"))).unwrap();
+    let key = pem::private_key(&folder.join(format!("{name}.key"))).unwrap();
     let provider = rustls::crypto::aws_lc_rs::default_provider().into();
     let builder =
         ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
@@ -76,7 +76,10 @@ fn the_password_goes_only_to_a_server_that_the_settings_trust() {
     let marked =
         format!("\u{feff}{}", fs::read_to_string(folder.path().join("right.pem")).unwrap());
     fs::write(folder.path().join("marked.pem"), marked).unwrap();
-    let (secure, plain) = (mock(folder.path(), true), mock(folder.path(), false));
+    let (secure, plain) =
+        (mock(folder.path(), "server", true), mock(folder.path(), "server", false));
+    let self_signed = mock(folder.path(), "right", true);
+    let second_host = format!("host={},127.0.0.1", folder.path().display());
 
     // A name that is not this machine's, though the connection goes to the mock.
     let (far, public) = ("host=db.test&hostaddr=127.0.0.1", "SSL_CERT_FILE=right.pem");
@@ -100,6 +103,11 @@ fn the_password_goes_only_to_a_server_that_the_settings_trust() {
         (&secure, "sslrootcert=wrong.pem", "", "certificate"),
         (&secure, "sslrootcert=system", "", "certificate"),
         (&secure, "sslrootcert=system", public, "encrypted"),
+        (&self_signed, "sslmode=verify-ca&sslrootcert=right.pem", "", "encrypted"),
+        (&self_signed, "sslmode=verify-ca&sslrootcert=wrong.pem", "", "subjectAltName"),
+        (&secure, "host=/nowhere&hostaddr=127.0.0.1&sslmode=require", "", "encrypted"),
+        (&plain, "host=/nowhere&sslmode=require", "PGHOSTADDR=127.0.0.1", "does not support TLS"),
+        (&secure, &second_host, "", "encrypted"),
         (&secure, "sslmode=allow", "", "encrypted"),
         (&secure, "", "PGSSLMODE=verify_full", "verify_full"),
         (&secure, "sslmod=verify-full", "", "unrecognized"),

@@ -111,3 +111,15 @@ async fn a_table_that_a_later_charter_has_added_can_be_watched_from_some_time_ag
     let output = run(&cluster, &cluster.charter_path(), "watch finding --from 10m --once");
     assert!(said(&output).contains("finding/1"), "{}", said(&output));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn such_a_watch_resumes_from_its_cursor() {
+    let cluster = TestCluster::start(&Plan::default());
+    let (_, newest) = amend(&cluster, changes::add_findings).await;
+    let watch = format!("watch finding --once --cursor {}", cluster.dir().join("cursor").display());
+    for key in ["finding/1", "finding/2"] {
+        assert!(run(&cluster, &newest, &format!("put {key} x")).status.success());
+        let output = run(&cluster, &cluster.charter_path(), &format!("{watch} --from oldest"));
+        assert!(output.status.success() && said(&output).contains(key), "{}", said(&output));
+    }
+}

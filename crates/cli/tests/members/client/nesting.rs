@@ -1,0 +1,115 @@
+//! Pieces of a transaction, and Harbor's operations as such.
+
+use futures::future::{join_all, try_join_all};
+use ledgerline_client::KeyRange;
+use ledgerline_harbor::{
+    self as harbor, Accept, ClaimId, Correct, FeeSchedule, Line, Offer, Operation, Refund, Submit,
+};
+
+use super::*;
+use crate::common::exchange::{Exchange, PROCEDURE, adjudicate, pay, save, submit};
+
+#[tokio::test]
+async fn a_piece_sees_the_writes_around_it_and_its_own_count_only_if_it_is_kept() {
+    let cluster = start(1);
+    let client = cluster.client(0).await;
+    put(&client, "rec/r0/g/taken", "old").await;
+    let keys = async |it: &Transaction| {
+        let rows = it.scan(KeyRange::prefix("rec/r0/g/"), 9).await?;
+        Ok::<_, Error>(Vec::from_iter(rows.iter().map(|row| &row.0.as_str()[9..])).join(" "))
+    };
+    let work = |outer: Transaction| async move {
+        outer.put("rec/r0/g/outer", "x");
+        outer.add("acct/m0/main", -5);
+        let dropped = outer.nest().await?;
+        dropped.transaction().create("rec/r0/g/taken", "new");
+        dropped.transaction().delete("rec/r0/g/outer");
+        dropped.transaction().add("acct/m0/main", -100);
+        assert_eq!(dropped.transaction().counter("acct/m0/main").await?, -105);
+        assert_eq!(
+            [keys(dropped.transaction()).await?, keys(&outer).await?],
+            ["taken", "outer taken"]
+        );
+        drop(dropped);
+        let kept = outer.nest().await?;
+        let innermost = kept.transaction().nest().await?;
+        innermost.transaction().add("acct/m7/main", 5);
+        innermost.keep();
+        kept.keep();
+        keys(&outer).await
+    };
+    assert_eq!(run(&client, work).await.unwrap().value, "outer taken");
+    assert_eq!(read(&client, "rec/r0/g/taken").await.unwrap(), "old");
+    assert_eq!(client.counter("acct/m7/main").await, Ok(5));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn operations_run_alone_and_whole_and_are_known_by_either_name_of_their_patient() {
+    let cluster = start(1);
+    let exchange = Exchange::open(&cluster).await;
+    let Exchange { insurer, hospital, .. } = &exchange;
+    let claims = [1, 2, 3].map(|id| exchange.claim("r0", "ada", id));
+    exchange.cover(&claims[0].coverage(), true, 5_000).await;
+    try_join_all(claims.iter().map(|it| save(hospital, submit(it)))).await.unwrap();
+
+    let rulings = &claims.each_ref().map(adjudicate);
+    let together =
+        |it: Transaction| async move { try_join_all(rulings.iter().map(|one| one.run(&it))).await };
+    let ruled = insurer.transact_with(patient(), together).await.unwrap().value;
+    assert_eq!(ruled.iter().map(|it| it.amounts()[0]).sum::<u32>(), (30_000 - 5_000) / 5 * 4);
+
+    let with = Submit::new(claims[0].numbered(4), vec![Line::new("unpriced", 100)]);
+    let refused = &Correct { replaces: 1, with };
+    let noted = |it: Transaction| async move {
+        match refused.run(&it).await.expect_err("it has no fee") {
+            harbor::Error::Ledger(error) => return Err(error),
+            refusal => it.put("rec/r0/g/refusal", refusal.to_string()),
+        }
+        Ok(it.writes().len())
+    };
+    assert_eq!(run(hospital, noted).await.unwrap().value, 1);
+
+    save(insurer, pay(&claims[0])).await.unwrap();
+    let refund = async |key: &str, claim: &ClaimId, amount| {
+        let refund = &Refund { claim: claim.clone(), amount, note: Vec::new() };
+        let options = Options { timeout: PATIENCE, ..Options::idempotent(key) };
+        let work = |it: Transaction| async move { refund.run(&it).await };
+        hospital.transact_with(options.with_request(refund.request()), work).await
+    };
+    let (named, stored) = (&claims[0], &exchange.stored_claim("r0", "ada", 1));
+    for (key, first, second) in [("a", named, stored), ("b", stored, named)] {
+        refund(key, first, 50).await.unwrap();
+        let (repeat, other) = (refund(key, second, 50).await, refund(key, second, 51).await);
+        assert!(matches!(repeat, Err(harbor::Error::Ledger(Error::AlreadySaved { .. }))));
+        assert!(matches!(other, Err(harbor::Error::Ledger(Error::KeyReused { .. }))));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rulings_parts_show_no_other_hospitals_claim() {
+    let cluster = start(1);
+    let exchange = Exchange::open(&cluster).await;
+    let Exchange { insurer, hospital, other_hospital, .. } = &exchange;
+    let hospital_of = |id: u64| if id % 4 < 2 { hospital } else { other_hospital };
+    let claim =
+        |id| ClaimId { provider: hospital_of(id).name().into(), ..exchange.claim("r0", "ada", id) };
+    let (contract, schedule) =
+        (claim(2).contract(), FeeSchedule { fees: [(PROCEDURE.into(), 100)].into() });
+    save(insurer, Offer { contract: contract.clone(), schedule, days: Default::default() })
+        .await
+        .unwrap();
+    save(other_hospital, Accept { contract, offer: None }).await.unwrap();
+    exchange.cover(&claim(0).coverage(), true, 900_000).await;
+    try_join_all((0..12).map(|id| save(hospital_of(id), submit(&claim(id))))).await.unwrap();
+
+    let rule = async |id| {
+        let ruling = &adjudicate(&claim(id));
+        let options = Options { batch_on: ruling.batch_key(insurer), ..patient() };
+        let work = |it: Transaction| async move { ruling.run(&it).await };
+        let saved = insurer.transact_with(options, work).await.unwrap();
+        let items = saved.expect_commit().submission.parts.iter().flat_map(|it| &it.1.items);
+        let shown = Vec::from_iter(items.filter_map(|item| ClaimId::from_key(&item.key)));
+        assert!(!shown.is_empty() && shown.iter().all(|it| it.provider == hospital_of(id).name()));
+    };
+    join_all((0..12).map(rule)).await;
+}

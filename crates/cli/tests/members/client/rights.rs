@@ -1,0 +1,148 @@
+//! What a member is told when its rights change, or its cache or its charter is out of date.
+
+use ledgerline_client::{Start, Violation};
+use ledgerline_harbor::{self as harbor, ContractId, FeeSchedule, Offer, links, stored_key};
+use ledgerline_protocol::{MemberId, MemberTerms, SecretKey, Terms, limits};
+
+use super::*;
+use crate::common::changes::{amend, commit_ahead};
+use crate::common::exchange::save;
+use crate::common::patiently;
+
+const MEMOS: &str = r#"
+[[tables]]
+pattern = "memo/{member}/{id}"
+kind = "record"
+group = ["member"]
+read = ["insurer {member}"]
+write = ["insurer"]
+look_up = ["insurer"]
+indexes = { by_time = "{member}/{time}" }
+"#;
+
+/// No tool accepts this now, but a charter that is in force may have it.
+const BLIND_PURSES: &str = r#"
+[[tables]]
+pattern = "purse/{member}"
+kind = "zero-sum"
+group = ["member"]
+read = ["{member}"]
+write = ["{member}", "insurer"]
+credit = { m1 = 1000000 }
+"#;
+
+fn offer(payer: &str, provider: &str) -> Offer {
+    let contract = ContractId { payer: payer.into(), provider: provider.into() };
+    Offer {
+        contract,
+        schedule: FeeSchedule { fees: [("7".into(), 1)].into() },
+        days: Default::default(),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_that_is_suspended_has_its_repeats_known_and_misses_no_change() {
+    let cluster = TestCluster::start(&with_tables(1, MEMOS));
+    let (client, other) = (cluster.client(0).await, cluster.client(1).await);
+    let keyed = |key| Options { timeout: PATIENCE, ..Options::idempotent(key) };
+    let note = async |key| write(&client, keyed(key), |it| it.put("memo/m0/1", "x")).await;
+    let role = |role: &'static str| move |terms: &mut Terms| terms.members[0].role = role.into();
+    note("first").await.unwrap();
+    let mut feed = client.feed("memo/m0/2", Start::Oldest).await.unwrap();
+    let mut next = async || {
+        let lasting = |it: &Result<_, _>| !matches!(it, Ok(None) | Err(Error::Unavailable(_)));
+        until("the feed answers", async || Some(feed.try_next().await).filter(lasting)).await
+    };
+
+    amend(&cluster, role("suspended")).await;
+    assert!(matches!(note("first").await, Err(Error::AlreadySaved { .. })));
+    assert!(matches!(note("second").await, Err(Error::Denied(_))));
+    put(&other, "memo/m0/2", "meanwhile").await;
+    cluster.wait_until_sealed();
+    assert_eq!(next().await, Err(Violation::MayNotRead.into()));
+
+    amend(&cluster, role("insurer")).await;
+    assert_eq!(next().await.unwrap().unwrap().key.as_str(), "memo/m0/2");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_goes_by_the_charter_in_force_and_not_by_an_older_or_a_later_one() {
+    let (cluster, key) = (start(1), SecretKey::from_seed([1; 32]));
+    let chain = amend(&cluster, |terms| {
+        let (name, role) = ("newcomer".into(), "insurer".into());
+        terms.members.push(MemberTerms { name, role, key: key.public() });
+    })
+    .await;
+    let newcomer = Client::connect(chain, &key).await.unwrap();
+    save(&newcomer, offer("newcomer", "m2")).await.unwrap();
+    let (with_old_file, claim) = (cluster.client(2).await, "claim/r0/ada/m2/newcomer/1");
+    let stored =
+        until("it is known", async || match stored_key(with_old_file.vault(), claim).await {
+            Err(harbor::Error::Ledger(Error::Unavailable(_))) => None,
+            stored => Some(stored.unwrap()),
+        });
+    assert_eq!(stored.await, stored_key(newcomer.vault(), claim).await.unwrap());
+
+    let chain = commit_ahead(&cluster, 10_000, |it| it.members[0].role = "hospital".into()).await;
+    let [leaving, rival] =
+        [0, 1].map(|it| Client::connect(chain.clone(), cluster.member_key(MemberId(it))));
+    let (leaving, rival) = (leaving.await.unwrap(), rival.await.unwrap());
+    assert_eq!(patiently(|| leaving.governing_charter()).await.unwrap().version(), 2);
+    assert_eq!((leaving.role(), links(&leaving).len()), (Some("insurer"), 2));
+    let gives_pseudonyms = save(&rival, offer("m1", "m0")).await;
+    assert!(matches!(gives_pseudonyms, Err(harbor::Error::Missing("hospital"))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_denial_rests_on_a_cached_record_that_has_been_replaced() {
+    let cluster = start(1);
+    let (worker, other) = (cluster.client(0).await, cluster.client(0).await);
+    let work = |transaction: Transaction| async move {
+        for group in 0..number(&transaction, "rec/r0/g/groups").await? {
+            transaction
+                .scan(ledgerline_client::KeyRange::prefix(format!("rec/r0/{group}/")), 1)
+                .await?;
+        }
+        transaction.put("rec/r0/g/done", "yes");
+        Ok(())
+    };
+    put(&worker, "rec/r0/g/groups", &(limits::PART_SCANS + 1).to_string()).await;
+    put(&other, "rec/r0/g/groups", "3").await;
+    run(&worker, work).await.unwrap();
+    put(&worker, "rec/r0/g/groups", &(limits::PART_SCANS + 1).to_string()).await;
+    assert_eq!(run(&worker, work).await.unwrap_err(), Violation::TooLarge.into());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_who_may_debit_and_not_read_can_debit_and_is_not_shown_the_balance() {
+    let cluster = start(1);
+    amend(&cluster, |it| it.tables.extend(TableTerms::from_toml(BLIND_PURSES).unwrap())).await;
+    let (bank, rich, owner) =
+        (cluster.client(0).await, cluster.client(1).await, cluster.client(2).await);
+    let take = async |by: &Client, amount: i64, from: &str, to: &str| {
+        let transfer = |it: &Transaction| {
+            it.add(format!("purse/{from}"), -amount);
+            it.add(format!("purse/{to}"), amount);
+        };
+        write(by, patient(), transfer).await.unwrap();
+    };
+    take(&rich, 77_777, "m1", "m2").await;
+    take(&owner, 3_000, "m2", "m1").await;
+    let round = patiently(|| bank.get("purse.round/m2")).await.unwrap();
+    assert_eq!(text(round).unwrap(), "debited=3000 headroom=0 limit=0");
+    for _ in 0..3 {
+        take(&bank, 20_000, "m2", "m0").await;
+    }
+    assert_eq!(patiently(|| owner.counter("purse/m2")).await, Ok(14_777));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_shard_that_has_not_begun_has_lost_no_quorum() {
+    let mut cluster = start(1);
+    let parent = ledgerline_client::ShardId(0);
+    let child = cluster.next_shard(parent).unwrap();
+    let chain = commit_ahead(&cluster, 10_000, |it| it.add_child(parent, child.clone())).await;
+    let client = Client::connect(chain, cluster.member_key(MemberId(0))).await.unwrap();
+    let shards = client.status(Duration::from_secs(1)).await.shards;
+    assert!(shards[0].has_begun && !shards[1].has_begun && shards[1].has_quorum());
+}

@@ -1,0 +1,88 @@
+"""Functions and operations that join a transaction run alone, and whole or not at all."""
+
+import asyncio
+from contextlib import suppress
+
+import pytest
+from clusters import PATIENCE, Cluster
+
+from ledgerline import Client, Transaction, aio, harbor, transactional
+
+
+def test_a_joined_function_that_raises_has_written_nothing(client: Client, name: str) -> None:
+    prefix = f"rec/r0/{name}/"
+
+    @transactional
+    def put(transaction: Transaction, key: str) -> Transaction:
+        transaction.put(prefix + key, "x")
+        return transaction
+
+    def work(outer: Transaction) -> None:
+        @transactional
+        def fail(transaction: Transaction) -> None:
+            put(transaction, "by its own handle")
+            put(outer, "by the outer handle")
+            outer.delete(prefix + "before")
+            raise ValueError
+
+        kept = put(outer, "before")
+        with suppress(ValueError):
+            fail(outer)
+        kept.put(prefix + "later", "x")
+
+    client.transact(work, timeout=PATIENCE)
+    rows = client.transact(lambda it: it.scan(prefix, limit=9), timeout=PATIENCE).value
+    assert [key.removeprefix(prefix) for key, _ in rows] == ["before", "later"]
+
+
+def test_those_that_are_gathered_run_in_turn(cluster: Cluster, name: str) -> None:
+    insurer, hospital = cluster.aio_client("m11"), cluster.aio_client("m111")
+    claims = [
+        harbor.ClaimId(region="r0", patient=name, provider="m111", payer="m11", id=number)
+        for number in range(3)
+    ]
+
+    @transactional
+    async def count(transaction: aio.Transaction) -> int:
+        number = int(await transaction.get(f"rec/r0/{name}/n") or 0) + 1
+        await asyncio.sleep(0)
+        transaction.put(f"rec/r0/{name}/n", str(number))
+        return number
+
+    async def together(transaction: aio.Transaction) -> tuple[int, list[int]]:
+        rulings = await asyncio.gather(*(transaction.run(harbor.adjudicate(it)) for it in claims))
+        numbers = await asyncio.gather(*(count(transaction) for _ in claims))
+        return sum(it.patient_owes for it in rulings), sorted(numbers)
+
+    async def main() -> None:
+        offer = harbor.offer(payer="m11", provider="m111", fees={"1": 1200})
+        await insurer.save(offer, timeout=PATIENCE)
+        await hospital.save(harbor.accept(payer="m11", provider="m111"), timeout=PATIENCE)
+        enrol = harbor.enrol(region="r0", patient=name, payer="m11", deductible=500)
+        await insurer.save(enrol, timeout=PATIENCE)
+        for claim in claims:
+            await hospital.save(harbor.submit(claim, [harbor.Line("1", 1850)]), timeout=PATIENCE)
+        assert (await insurer.transact(together, timeout=PATIENCE)).value == (500, [1, 2, 3])
+
+    asyncio.run(main())
+
+
+def test_a_slip_does_not_use_up_an_idempotency_key(cluster: Cluster, name: str) -> None:
+    client = cluster.aio_client("m50")
+
+    async def put(transaction: aio.Transaction) -> None:
+        transaction.put(f"rec/r0/{name}/x", "x")
+
+    async def forgets_to_await(transaction: aio.Transaction) -> object:
+        return put(transaction)
+
+    async def main() -> None:
+        with pytest.raises(ValueError, match="empty"):
+            await client.transact(put, idempotency_key="")
+        with pytest.raises(TypeError, match="await it"):
+            await client.transact(
+                forgets_to_await, idempotency_key=name, request="put", timeout=PATIENCE
+            )
+        await client.transact(put, idempotency_key=name, request="put", timeout=PATIENCE)
+
+    asyncio.run(main())
