@@ -4,16 +4,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Charter, ConsortiumId, Digest, Ed25519, Hasher, ReplicaId, Scheme, Seal, SecretKey,
-    SignedMessage,
+    SignedMessage, Timestamp,
 };
 
-/// A file, and never a message. Its chain and its seal prove themselves. Only `is_ready` takes trust.
+/// A file, and never a message. Its chain and its seal prove themselves. Only `is_ready` and `made_at` take trust.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Export {
     pub consortium: ConsortiumId,
     pub replica: ReplicaId,
     /// The folder is drained, and its log is neither empty, damaged nor stale.
     pub is_ready: bool,
+    /// It says nothing of what its replica has voted for since.
+    pub made_at: Timestamp,
     pub newest_seal: Option<Seal>,
     /// The last version in `chain`, so that only a longer one need be read.
     pub version: u32,

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use anyhow::{Context, anyhow, bail};
 use ledgerline_protocol::{Party, SecretKey, SignedExport, decode_stored, encode};
@@ -20,7 +21,7 @@ const LISTED: usize = 20;
 #[group(id = "upgrade")]
 #[command(after_help = "It cannot be undone. docs/operate/upgrading.md has the steps.")]
 pub struct UpgradeArguments {
-    /// What `--check --export` wrote for the other replicas of every shard, since they last ran.
+    /// What `--check --export` wrote for the replicas of every shard.
     #[arg(value_name = "EXPORT")]
     exports: Vec<PathBuf>,
 
@@ -70,8 +71,11 @@ impl UpgradeArguments {
         let seat = seats.find(|seat| seat.key == key.public()).expect("it holds the seat");
         folder.folder().check_marks(|mark| mark.is_by(&seat.operator, me, &charter))?;
 
-        let exports: Vec<_> =
+        let mut exports: Vec<_> =
             self.exports.iter().map(|it| read_export(it)).collect::<Result<_, _>>()?;
+        if self.export.is_some() {
+            exports.retain(|it| it.export.replica != me);
+        }
         let mut upgrade =
             Upgrade::new(charter.clone(), (me, key.public()), &exports, rand::random())?;
         if !self.check && folder.progress() != Progress::Done {
@@ -87,7 +91,7 @@ impl UpgradeArguments {
                 NewLog::finish(&mut folder).context("cannot write the new log")?
             }
             Progress::Done => {
-                read_store(&folder, &mut upgrade)?;
+                read_folder(&folder, &mut upgrade, Upgrade::replay_converted)?;
                 println!(
                     "{data} needs no upgrade. It is sealed through epoch {}.",
                     upgrade.sealed()
@@ -95,11 +99,7 @@ impl UpgradeArguments {
                 return self.write_export(&upgrade, &key);
             }
             Progress::NotBegun => {
-                read_store(&folder, &mut upgrade)?;
-                let replayed = folder.read_log(|record| upgrade.replay(record));
-                if replayed.map_err(ServerError::Log)? == Condition::Damaged {
-                    upgrade.log_is_damaged();
-                }
+                read_folder(&folder, &mut upgrade, Upgrade::replay)?;
                 println!("{data} is {me}'s, and is sealed through epoch {}.", upgrade.sealed());
                 describe(&upgrade);
                 if self.check {
@@ -128,9 +128,22 @@ impl UpgradeArguments {
 
     fn write_export(&self, upgrade: &Upgrade, key: &SecretKey) -> anyhow::Result<()> {
         let Some(path) = &self.export else { return Ok(()) };
-        fs::write(path, encode(&upgrade.export().sign(key)))
+        fs::write(path, encode(&upgrade.export(SystemTime::now().into()).sign(key)))
             .with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+fn read_folder(
+    folder: &Upgrading,
+    upgrade: &mut Upgrade,
+    replay: fn(&mut Upgrade, &[u8]),
+) -> Result<(), ServerError> {
+    read_store(folder, upgrade)?;
+    let replayed = folder.read_log(|record| replay(upgrade, record));
+    if replayed.map_err(ServerError::Log)? == Condition::Damaged {
+        upgrade.log_is_damaged();
+    }
+    Ok(())
 }
 
 fn read_store(folder: &Upgrading, upgrade: &mut Upgrade) -> Result<(), ServerError> {

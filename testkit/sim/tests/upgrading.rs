@@ -1,6 +1,9 @@
 //! Converting one folder of disk format 6. Its log is written here byte by byte, as that release wrote it.
 //! `crates/cli/tests/operators/upgrades` converts a whole consortium that the release made.
 
+#[path = "upgrading/steps.rs"]
+mod steps;
+
 use std::io;
 use std::sync::Arc;
 
@@ -71,7 +74,13 @@ fn key_of(replica: ReplicaId) -> SecretKey {
 
 fn export(replica: ReplicaId, newest_seal: Option<Seal>, chain: &Charter) -> Export {
     let (consortium, version) = (chain.consortium(), chain.version());
-    Export { consortium, replica, is_ready: true, newest_seal, version, chain: chain.to_toml() }
+    let (made_at, chain) = (later(), chain.to_toml());
+    Export { consortium, replica, is_ready: true, made_at, newest_seal, version, chain }
+}
+
+/// After every replica has stopped.
+fn later() -> Timestamp {
+    charter().end_of(Epoch(1_000))
 }
 
 /// Every other replica is ready, and one of them has this seal.
@@ -200,7 +209,7 @@ fn a_folder_with_an_open_transaction_is_not_converted() {
         log.push(sealed(&seal_of(charter().epoch_of(TS) - 1, 4)));
         let upgrade = read(&log, &exports(None));
         assert_eq!(upgrade.convert(false).err(), Some(Unfit::Undrained(1)), "{said:?}");
-        assert!(!upgrade.export().is_ready);
+        assert!(!upgrade.export(later()).is_ready);
     }
 }
 
@@ -211,7 +220,7 @@ fn what_a_liar_can_cause_keeps_no_folder_from_being_converted() {
         [&[VOTED_ABORT], &[VOTED_ABORT, ACKED_COMMIT], &[VOTED_COMMIT, &aborted]];
     for said in harmless {
         let upgrade = read(&founded(facts(&payment(), said)), &exports(None));
-        assert!(upgrade.export().is_ready, "{said:?}");
+        assert!(upgrade.export(later()).is_ready, "{said:?}");
         assert!(!holds_the_payment(&written(upgrade.convert(false).unwrap())));
     }
 }
@@ -228,7 +237,7 @@ fn a_commit_that_the_store_lacks_is_kept_with_its_part_and_its_seal() {
 #[test]
 fn a_peers_seal_drains_a_folder_and_is_kept() {
     let upgrade = read(&founded(facts(&payment(), &[VOTED_COMMIT])), &exports(Some(seal())));
-    assert!(upgrade.export().is_ready);
+    assert!(upgrade.export(later()).is_ready);
     assert!(holds(&written(upgrade.convert(false).unwrap()), &encode(&seal())));
 }
 
@@ -277,7 +286,7 @@ fn a_converted_replica_counts_as_a_lost_disk_only_if_its_old_log_did() {
         [&[], &[hard_state(Epoch(0), true)], &[sound, vec![9]], &[hard_state(Epoch(2), false)]];
     for log in unsound {
         assert_eq!(phase(log), Phase::Rejoining);
-        assert!(!read(log, &[]).export().is_ready);
+        assert!(!read(log, &[]).export(later()).is_ready);
     }
 }
 

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use ledgerline_protocol::{
     Charter, Decision, Epoch, Export, Header, Part, Proposal, PublicKey, ReplicaId, Seal, ShardId,
-    SignedExport, Stamp, Verifier, decode_stored, encode,
+    SignedExport, Stamp, Timestamp, Verifier, decode_stored, encode,
 };
 
 use self::exports::Exports;
@@ -51,7 +51,7 @@ pub enum Unfit {
     Rekeying(Epoch),
     #[error(
         "the exports show {ready} ready folders in shard {}, and every shard needs {READY_FOLDERS}. \
-         Gather more of them, or run the old build again", shard.0
+         Check every folder again with these exports, or run the old build again", shard.0
     )]
     TooFewReady { shard: ShardId, ready: usize },
     #[error(
@@ -59,6 +59,8 @@ pub enum Unfit {
          are from before the replicas last ran. Check every folder again"
     )]
     OldExports(Epoch),
+    #[error("the export of {0} is from before the replicas last ran. Check every folder again")]
+    StaleExport(ReplicaId),
 }
 
 /// A transaction that is prepared or committed in the old log.
@@ -138,6 +140,21 @@ impl Upgrade {
             Some(Record::Sealed(seal)) if seal.report.epoch <= self.applied => {}
             Some(Record::Sealed(seal)) => _ = self.keep_seal(seal),
             Some(Record::Transaction { name, part, fact }) => self.absorb(name, part, fact),
+        }
+    }
+
+    /// Takes the next record of a log that is converted already. No vote of the old format is open in it, so it
+    /// is still ready if it was then.
+    pub fn replay_converted(&mut self, record: &[u8]) {
+        match decode_stored(record) {
+            Err(_) => self.log_is_damaged(),
+            Ok(WalRecord::HardState(new)) => {
+                let hard = self.hard.get_or_insert_default();
+                (hard.sealed, hard.fence) = (new.sealed, new.fence);
+                hard.stale = new.stale || !new.has_past;
+            }
+            Ok(WalRecord::Sealed(seal)) => _ = self.keep_seal(seal),
+            Ok(WalRecord::Transaction { .. } | WalRecord::Batch { .. }) => {}
         }
     }
 
@@ -225,11 +242,18 @@ impl Upgrade {
         self.is_sound() && self.check_drained().is_ok()
     }
 
-    pub fn export(&self) -> Export {
+    /// A time at which this replica was still running.
+    fn ran_until(&self) -> Timestamp {
+        let closed = self.charter().end_of(self.hard.unwrap_or_default().closed);
+        self.open().map(|it| it.header.ts()).fold(closed, Timestamp::max)
+    }
+
+    pub fn export(&self, now: Timestamp) -> Export {
         Export {
             consortium: self.charter().consortium(),
             replica: self.me,
             is_ready: self.is_ready(),
+            made_at: now,
             newest_seal: self.seals.values().next_back().cloned(),
             version: self.charter().version(),
             chain: self.charter().to_toml(),
@@ -243,10 +267,7 @@ impl Upgrade {
             Err(Unfit::Undrained(_)) if drops_open => {}
             drained => drained?,
         }
-        if let Some((shard, ready)) = self.exports.unready_shard(self.is_ready().then_some(self.me))
-        {
-            return Err(Unfit::TooFewReady { shard, ready });
-        }
+        self.exports.check_ready(self.me, self.is_ready(), self.ran_until())?;
         if let Some(saved) = self.open().find(|logged| logged.is_committed) {
             return Err(Unfit::OldExports(self.epoch_of(&saved.header)));
         }
