@@ -136,19 +136,32 @@ fn ends_in_half_a_line(path: &Path) -> io::Result<bool> {
     Ok(byte != *b"\n")
 }
 
+/// The line is on the disk when this returns. Requests wait for that side by side, and so share its flushes.
 fn append(path: &Path, bytes: &[u8]) -> Result<(), AccessLogError> {
     static APPENDING: Mutex<()> = Mutex::new(());
     let write = |mut file: File| {
-        let _alone = APPENDING.lock();
-        let length = file.metadata()?.len();
+        let alone = APPENDING.lock();
+        let metadata = file.metadata()?;
+        // A pipe or a terminal has no disk.
+        let (length, has_disk) = (metadata.len(), metadata.is_file());
+        if has_disk && length == 0 {
+            sync_name(path)?;
+        }
         // Half a line would spoil the one after it.
         if ends_in_half_a_line(path).unwrap_or(false) {
             file.write_all(b"\n")?;
         }
-        file.write_all(bytes).inspect_err(|_| drop(file.set_len(length)))
+        file.write_all(bytes).inspect_err(|_| drop(file.set_len(length)))?;
+        drop(alone);
+        if has_disk { file.sync_data() } else { Ok(()) }
     };
     let file = File::options().append(true).create(true).mode(0o600).open(path);
     file.and_then(write).map_err(|error| AccessLogError(path.into(), error))
+}
+
+/// A folder that we may not list cannot be synced, and is left to its file system.
+fn sync_name(path: &Path) -> io::Result<()> {
+    File::open(std::path::absolute(path)?.with_file_name("")).map_or(Ok(()), |it| it.sync_all())
 }
 
 /// Has the access log tie this transaction to the request that is being served.

@@ -8,7 +8,8 @@ use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::thread;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, SystemTime};
 
 use ledgerline_protocol::{Charter, Key, Target, Timestamp};
@@ -38,14 +39,30 @@ pub(crate) struct ReadLog {
     lost: Counter,
 }
 
+/// The log's thread. Dropping this waits until all that has been noted is written.
+pub(crate) struct Writer(Option<(Sender<()>, JoinHandle<()>)>);
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        if let Some((alive, thread)) = self.0.take() {
+            drop(alive);
+            let _ = thread.join();
+        }
+    }
+}
+
 impl ReadLog {
-    pub fn start(path: &Path, charter: Arc<Charter>, lost: Counter) -> io::Result<ReadLog> {
+    pub fn start(
+        path: &Path,
+        charter: Arc<Charter>,
+        lost: Counter,
+    ) -> io::Result<(ReadLog, Writer)> {
         open(path)?;
         let charter = Arc::new(Mutex::new(charter));
         let log = ReadLog { path: path.to_owned(), charter, queue: Arc::default(), lost };
-        let writer = log.clone();
-        thread::Builder::new().name("read-log".into()).spawn(move || writer.keep_writing())?;
-        Ok(log)
+        let (writer, (alive, ended)) = (log.clone(), mpsc::channel());
+        let thread = thread::Builder::new().name("read-log".into());
+        Ok((log, Writer(Some((alive, thread.spawn(move || writer.keep_writing(&ended))?)))))
     }
 
     pub fn note(&self, now: Timestamp, reads: Vec<Disclosure>) {
@@ -74,10 +91,10 @@ impl ReadLog {
         self.queue.lock()
     }
 
-    fn keep_writing(&self) {
-        let mut is_failing = false;
-        loop {
-            thread::sleep(WRITE_EVERY);
+    fn keep_writing(&self, ended: &Receiver<()>) {
+        let (mut is_failing, mut is_last) = (false, false);
+        while !is_last {
+            is_last = ended.recv_timeout(WRITE_EVERY) != Err(RecvTimeoutError::Timeout);
             let result = self.write();
             if let (Err(error), false) = (&result, is_failing) {
                 tracing::warn!(%error, "cannot write the read log; reads are going unrecorded");
@@ -173,6 +190,16 @@ mod tests {
     fn lines(path: &Path) -> Vec<Value> {
         let text = fs::read_to_string(path).unwrap();
         text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+
+    #[test]
+    fn a_replica_that_stops_first_writes_every_read_that_it_has_answered() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let charter = ledgerline_samples::charter().clone();
+        let (log, writer) = ReadLog::start(file.path(), charter, Counter::default()).unwrap();
+        log.note(Timestamp(1), reads(3));
+        drop(writer);
+        assert_eq!(lines(file.path()).len(), 3);
     }
 
     #[test]

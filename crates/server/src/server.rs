@@ -85,7 +85,8 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
         ReadLog::start(path, config.charter.clone(), lost_reads.clone())
             .map_err(|error| ServerError::ReadLog(path.clone(), error))
     });
-    let (read_log, metrics) = (read_log.transpose()?, Metrics::serve(&config, lost_reads)?);
+    let (read_log, _writer) = read_log.transpose()?.unzip();
+    let metrics = Metrics::serve(&config, lost_reads)?;
     // After the monitor has started, since this may read a terabyte.
     disk.vet_restored(&config.key)?;
     disk.folder().keep_row_check(&config.key.row_key())?;

@@ -10,6 +10,8 @@ use super::Desk;
 use crate::common::tools::succeed;
 use crate::common::{BINARY, assert_fails_with};
 
+const GATEWAY: &str = "gateway --charter cluster/charter.toml --key cluster/keys/m0.key --listen 127.0.0.1:0 --access-log";
+
 #[test]
 fn a_receipt_is_not_replaced_by_a_weaker_proof() {
     let desk = Desk::new(&Plan::default());
@@ -47,6 +49,12 @@ fn a_kept_file_is_replaced_only_by_one_that_is_on_disk() {
         assert!(said.contains(&format!("cannot write {file}")), "{said}");
         assert!(fs::read(desk.file(file)).unwrap() == before, "{words}");
     }
+
+    // Nor does a gateway take such a disk for its log.
+    desk.write("access.log", "{}\n");
+    let mut gateway = desk.command(&format!("{GATEWAY} access.log"));
+    let output = gateway.env("LD_PRELOAD", desk.file("unsynced.so")).output();
+    assert_fails_with(&output.unwrap(), "cannot write the access log");
 }
 
 #[test]
@@ -57,6 +65,7 @@ fn no_file_is_said_to_be_written_until_its_name_is_on_disk() {
     for (words, failure) in [
         ("export rec/r0/g --out copy", "cannot write copy"),
         ("x12 remit paid.835", "cannot write paid.835"),
+        (&format!("{GATEWAY} new.log"), "cannot write the access log"),
         ("keygen new.key", "cannot make new.key"),
         ("watch rec --once --cursor place", "cannot write place"),
     ] {
