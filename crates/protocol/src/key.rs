@@ -169,6 +169,19 @@ impl KeyRange {
             && self.through.as_ref().is_none_or(|through| key <= through.as_str())
     }
 
+    /// The same keys, with no bound that lies outside the prefix. Replicas see the bounds, and such a one may be
+    /// another region's key.
+    pub fn within_prefix(self) -> KeyRange {
+        let KeyRange { prefix, mut after, mut through } = self;
+        let is_outside = |bound: &mut Key| !bound.as_str().starts_with(prefix.as_str());
+        if after.take_if(is_outside).is_some_and(|it| it > prefix)
+            || through.take_if(is_outside).is_some_and(|it| it < prefix)
+        {
+            (after, through) = (Some(prefix.clone()), Some(prefix.clone()));
+        }
+        KeyRange { prefix, after, through }
+    }
+
     /// Where to start in an ordered map. The range runs from there for as long as it
     /// [`contains`](Self::contains) the keys.
     pub fn start(&self) -> Bound<&str> {
@@ -183,6 +196,22 @@ impl KeyRange {
 mod tests {
     use super::*;
     use crate::{decode, encode};
+
+    #[test]
+    fn a_range_within_its_prefix_has_the_same_keys_and_names_no_other() {
+        let keys = ["a/1", "b", "b/", "b/1", "b/2", "b0", "c/1"];
+        let bounds = || keys.map(|it| Some(Key::from(it))).into_iter().chain([None]);
+        for (after, through) in
+            bounds().flat_map(|it| bounds().map(move |other| (it.clone(), other)))
+        {
+            let range = KeyRange { prefix: "b/".into(), after, through };
+            let within = range.clone().within_prefix();
+            assert_eq!(keys.map(|it| within.contains(it)), keys.map(|it| range.contains(it)));
+            assert!(
+                within.after.iter().chain(&within.through).all(|it| it.as_str().starts_with("b/"))
+            );
+        }
+    }
 
     #[test]
     fn a_key_is_its_text_on_either_side_of_what_is_held_inline() {

@@ -141,10 +141,11 @@ impl Link {
 
     pub async fn fetch_range(
         self: &Arc<Self>,
-        mut range: KeyRange,
+        range: KeyRange,
         limit: usize,
         reading: &Reading,
     ) -> Result<RangeRead, Error> {
+        let mut range = range.within_prefix();
         let limit = limit.clamp(1, limits::SCAN_ROWS) as u32;
         let target = Target::Range { range: range.clone().into(), limit };
         let Answer::Rows { rows, more } = self.read(target, reading).await? else {
