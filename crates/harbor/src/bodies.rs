@@ -8,8 +8,9 @@ use std::borrow::Cow;
 use ledgerline_client::secrecy::{
     Binding, Context, Envelope, Kept, Keys, Level, Locked, Pair, Secret,
 };
-use ledgerline_client::{Fields, Key, Transaction, Value, Vault, VaultError, Violation};
+use ledgerline_client::{Client, Fields, Key, Transaction, Value, Vault, VaultError, Violation};
 
+use crate::tables::declares;
 use crate::{Coverage, Deductible, Error, Record, Response};
 
 /// A record, cut where its encryption begins.
@@ -108,6 +109,15 @@ impl<'a> Split<'a> {
     }
 }
 
+/// The first release's charter has no table for encryption. Its claims can still be settled and corrected, but
+/// nothing new is to join them in the clear.
+pub(crate) fn require_secrecy(client: &Client) -> Result<(), Error> {
+    match client.vault().encrypts() || declares(client, "claim", "place") {
+        true => Ok(()),
+        false => Err(Error::OldCharter("a new claim's or plan's details, which must be encrypted")),
+    }
+}
+
 /// What to store of a claim's record at `key`, which is in its stored form.
 pub async fn encrypted(vault: Vault<'_>, key: &Key, value: Value) -> Result<Value, Error> {
     let split = Split::of(key, &value);
@@ -121,6 +131,9 @@ pub async fn encrypted_details(
     key: &Key,
     details: &[u8],
 ) -> Result<Vec<u8>, Error> {
+    if !details.is_empty() {
+        require_secrecy(vault.client())?;
+    }
     let split = Split { binding: Binding { key: key.as_str(), clear: &[] }, body: details.into() };
     Ok(split.encrypt(vault).await?.unwrap_or_else(|| details.into()))
 }

@@ -299,7 +299,12 @@ fn its_own_outline_turns_encryption_on_and_claims_in_the_clear_are_still_settled
     consortium.wait_until_serving([5, 5]);
     let claim = |id: u32| format!("claim/r0/ada/m2/m0/{id}");
     let is_clear = |id| consortium.says(&format!("get {}", claim(id))).contains("knee");
-    consortium.says(&format!("claim submit {} --line 99213=100 --document knee --as m2", claim(3)));
+    let submit =
+        format!("ledgerline claim submit {} --line 99213=100 --document knee --as m2", claim(3));
+    assert_fails_with(&consortium.run(&submit), "which must be encrypted");
+    consortium.says(&format!("claim submit {} --line 99213=100 --as m2", claim(5)));
+    consortium
+        .says(&format!("claim correct {} 3 --line 99213=100 --document knee --as m2", claim(5)));
     assert_fails_with(&consortium.run("ledgerline keys rotate"), "must first be amended");
 
     fs::write(consortium.path("outline.toml"), outline_of(&consortium)).unwrap();
@@ -426,4 +431,17 @@ fn an_upgrade_that_was_interrupted_is_finished_by_running_it_again() {
     consortium.convert(replica, "");
     assert!(!data.join("format-6").exists() && !data.join("upgraded-log").exists());
     assert!(printed_by(&consortium.upgrade(replica, "")).contains("needs no upgrade"));
+}
+
+#[test]
+fn step_3_can_be_repeated_once_some_folders_are_converted() {
+    let consortium = Consortium::unpack();
+    for replicas in consortium.drained().chunks(4) {
+        for replica in consortium.drained() {
+            printed_by(
+                &consortium.upgrade(replica, &format!("--check --export exports/{replica}")),
+            );
+        }
+        replicas.iter().for_each(|replica| consortium.convert(*replica, "exports/*"));
+    }
 }
