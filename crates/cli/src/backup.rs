@@ -2,13 +2,16 @@
 
 mod export;
 mod opening;
+mod reconcile;
+mod rows;
+mod salvage;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
-use ledgerline_protocol::{Charter, Report, Timestamp, Verifier};
+use ledgerline_protocol::{Charter, Key, Report, Timestamp, Verifier};
 use ledgerline_replica::{Checked, Compared, SealedCopy};
 use ledgerline_storage::{Backup, RocksStore, Transfer};
 use ledgerline_transport::read_charter;
@@ -44,8 +47,16 @@ pub enum Arguments {
     },
     /// Write every record and counter in a backup as NDJSON, whoever may read it.
     Export(export::Exporting),
-    /// Export a stopped replica's data folder, with what it has saved since its newest seal.
-    Salvage(export::Salvaging),
+    /// Write what a stopped replica has logged since its newest seal, for its peers' `salvage`.
+    Tail {
+        /// The replica's data folder.
+        data: PathBuf,
+        /// The file to write. It holds records of the shard.
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Export a stopped replica's data folder, with what its shard has saved since its newest seal.
+    Salvage(salvage::Salvaging),
     /// Make a data folder from a replica's own backup. Started on it, it catches up from its peers.
     Restore {
         /// One backup, or a folder of them for its newest.
@@ -67,7 +78,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             backup.check_files().with_context(|| format!("no replica would start from {name}"))?;
         }
         Arguments::Export(exporting) => export::export(exporting)?,
-        Arguments::Salvage(salvaging) => export::salvage(salvaging)?,
+        Arguments::Tail { data, out } => salvage::write_tail(&data, &out)?,
+        Arguments::Salvage(salvaging) => salvage::salvage(salvaging)?,
         Arguments::Restore { backup, data } => {
             let backup = open(&backup)?;
             let owner = backup.restore(&data)?;
@@ -85,7 +97,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 fn take(data: &Path, series: &Path, max_age: Duration) -> anyhow::Result<()> {
     let began = Timestamp::from(SystemTime::now());
     require_level(data)?;
-    let (backup, Transfer { copied_bytes, shared_bytes }) = Backup::take(data, series)?;
+    let (backup, Transfer { copied_bytes, shared_bytes, found_damage }) =
+        Backup::take(data, series)?;
+    if found_damage {
+        tracing::warn!("the last backup is damaged, and so may those before it be. Check its disk");
+    }
     let copy = backup.contents()?;
     let (Report { shard, epoch, .. }, path) = (copy.report(), backup.path().display());
     let age = began.since(copy.as_of());
@@ -111,8 +127,14 @@ fn check_rows(
     let Some(other) = against else {
         return Ok(say("Values were not checked. To check them, use --against.")?);
     };
-    let other = check(&open(other)?, charter)?;
-    let Compared { same, changed } = copy.compare(&other, charter)?;
+    let other = open(other)?;
+    let Compared { same, changed } = copy.compare(&check(&other, charter)?, charter)?;
+    // A child's seat starts on a copy of its parent's.
+    let [ours, theirs] = [backup.owner()?, other.owner()?].map(|it| it.replica);
+    ensure!(
+        ours.seat != theirs.seat,
+        "a backup of {theirs} cannot vouch for one of {ours}. Use another seat's"
+    );
     Ok(say(format!("The two agree on {same} keys, and {changed} have changed between them."))?)
 }
 
@@ -120,6 +142,7 @@ fn check(backup: &Backup, charter: &Arc<Charter>) -> anyhow::Result<SealedCopy<R
     let name = backup.path().display();
     let failed = || format!("{name} fails its check");
     let copy = backup.contents().with_context(failed)?;
+    rows::require_every_split(charter, |key: &Key| copy.entry(key)).with_context(failed)?;
     let Checked { seals, transactions, keys, keys_under_seals, keys_after_seals } =
         copy.check(&mut Verifier::new(charter.clone(), rand::random())).with_context(failed)?;
     let Report { shard, epoch, .. } = copy.report();

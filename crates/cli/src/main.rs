@@ -14,6 +14,7 @@ mod keygen;
 mod keyring;
 mod levels;
 mod liar;
+mod loading;
 mod money;
 mod output;
 mod patience;

@@ -28,7 +28,7 @@ pub enum Error {
     AlreadyExists { key: Key },
 
     /// An earlier transaction with the same idempotency key and request is saved. Its proof is
-    /// missing only if the replicas no longer keep it, or did not supply it in time.
+    /// missing only if the replicas do not keep it, or did not supply it in time.
     #[error("an earlier transaction with this idempotency key is already saved")]
     AlreadySaved { proof: Option<Box<Verified<Proof>>> },
 

@@ -32,9 +32,16 @@ pub fn key_of(key: &Key, value: &Value) -> Option<Key> {
     Claim::from_value(value)?.replaces.is_none().then(|| of_claim(&claim))
 }
 
-/// Whether it is the key of an origin.
-pub fn is_key(key: &Key) -> bool {
-    key.as_str().starts_with("origin/") && key.as_str().split('/').count() == 5
+/// The record that `key` would be the origin of. A consortium without Harbor may have its own table of this name.
+pub fn subject_of(key: &Key) -> Option<Key> {
+    let ["origin", region, patient, payer, name] = Vec::from_iter(key.as_str().split('/'))[..]
+    else {
+        return None;
+    };
+    Some(Key::from(match name.rsplit_once('.') {
+        Some((provider, id)) => format!("claim/{region}/{patient}/{provider}/{payer}/{id}"),
+        None => format!("coverage/{region}/{patient}/{payer}"),
+    }))
 }
 
 pub(crate) fn of_claim(ClaimId { region, patient, provider, payer, id }: &ClaimId) -> Key {

@@ -143,6 +143,10 @@ impl Header {
         self.0.1
     }
 
+    pub fn consortium(&self) -> ConsortiumId {
+        self.0.0.consortium
+    }
+
     /// The version of the charter that its author took to govern it.
     pub fn charter(&self) -> u32 {
         self.0.0.charter

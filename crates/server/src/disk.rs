@@ -16,7 +16,7 @@ const DAMAGED: &str = "the chain of charters is damaged; asking peers for the re
 
 /// The longer of the chain that was `given` and the one that is kept in `data_dir`, and how many of its
 /// links need not be written again.
-pub(crate) fn longest_chain(
+pub fn longest_chain(
     data_dir: &Path,
     given: Arc<Charter>,
 ) -> Result<(Arc<Charter>, usize), ServerError> {

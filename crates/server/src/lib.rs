@@ -27,6 +27,7 @@ mod upgrade;
 
 pub use arguments::Arguments;
 pub use config::Config;
+pub use disk::longest_chain;
 pub use error::ServerError;
 pub use intercept::Intercept;
 pub use memory::warm_heap;

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use ledgerline_protocol::{Epoch, ReplicaId, Report};
 use ledgerline_replica::{Flaw, SealedCopy};
 
+use crate::store::space;
 use crate::{Condition, DataFolder, FolderError, Owner, RocksStore, VoteLog, directory};
 
 /// For a replica that has yet to flush its store, which it does about every 10 seconds, or to catch up.
@@ -37,6 +38,12 @@ pub enum BackupError {
     NeverAtSeal,
     #[error("the vote log in {0} is damaged")]
     DamagedLog(PathBuf),
+    #[error(
+        "a new copy of the store in {0} is unsound, so that disk or the backups' is failing: {1}"
+    )]
+    Unsound(PathBuf, Box<BackupError>),
+    #[error("the disk of {0} lacks {1} bytes for the copy, beside what any replica on it needs")]
+    NoRoom(PathBuf, u64),
     #[error("{0} holds no backup")]
     Missing(PathBuf),
     #[error("{0} is not empty. Restore into a new folder")]
@@ -61,6 +68,8 @@ pub struct Transfer {
     pub copied_bytes: u64,
     /// Linked to the backup before, which had the same files.
     pub shared_bytes: u64,
+    /// The backup before is damaged, so nothing was linked to it.
+    pub found_damage: bool,
 }
 
 impl Backup {
@@ -85,10 +94,11 @@ impl Backup {
             Backup::add(&data, &live, series, report.epoch)
         });
         // Until they go, the links keep the space of files that the replica has deleted.
-        remove(&frozen).and(remove(&live))?;
+        remove(&frozen).and(remove(&live)).and(remove(&series.join(UNFINISHED)))?;
         taken
     }
 
+    /// Nothing gets a backup's name, or keeps it, unless it has just been read through.
     fn add(
         data: &DataFolder,
         frozen: &Path,
@@ -96,18 +106,41 @@ impl Backup {
         epoch: Epoch,
     ) -> Result<(Backup, Transfer)> {
         let (path, unfinished) = (series.join(format!("{:012}", epoch.0)), series.join(UNFINISHED));
-        let mut transfer = Transfer::default();
-        if !path.exists() {
+        if let Ok(backup) = Backup::open_sound(&path) {
+            return Ok((backup, Transfer::default()));
+        }
+        let copy = |earlier: Option<&DataFolder>| {
             remove(&unfinished)?;
-            let earlier = newest_in(series)?.and_then(|path| DataFolder::open_either(&path).ok());
             let folder = DataFolder::lock(&unfinished, data.owner()?)?;
             folder.keep_level(DataFolder::level_in(data.path())?)?;
-            transfer = copy_store(frozen, &folder.store(), earlier.as_ref().map(|it| it.store()))?;
-            folder.take_inventory(data, frozen, earlier.as_ref())?;
-            fs::rename(&unfinished, &path).map_err(at(&path))?;
-            directory::sync(series).map_err(at(series))?;
-        }
+            let twins = earlier.map(|it| it.store());
+            require_room(frozen, series, twins.as_deref())?;
+            let transfer = copy_store(frozen, &folder.store(), twins.as_deref())?;
+            folder.take_inventory(data, frozen, earlier)?;
+            match Backup::open_sound(&unfinished) {
+                Ok(_) => Ok(transfer),
+                Err(flaw) => Err(BackupError::Unsound(data.path().to_owned(), Box::new(flaw))),
+            }
+        };
+        let earlier = newest_in(series)?.and_then(|path| DataFolder::open_either(&path).ok());
+        let transfer = match copy(earlier.as_ref()) {
+            Err(BackupError::Unsound(..)) if earlier.is_some() => {
+                Transfer { found_damage: true, ..copy(None)? }
+            }
+            copied => copied?,
+        };
+        remove(&path)?;
+        fs::rename(&unfinished, &path).map_err(at(&path))?;
+        directory::sync(series).map_err(at(series))?;
         Ok((Backup(DataFolder::open_either(&path)?), transfer))
+    }
+
+    /// Its files show damage since they were copied, and its rows damage from before.
+    fn open_sound(path: &Path) -> Result<Backup> {
+        let backup = Backup(DataFolder::open_either(path)?);
+        backup.check_files()?;
+        backup.contents()?.read_through()?;
+        Ok(backup)
     }
 
     /// Opens one backup, or the newest of a series.
@@ -145,15 +178,15 @@ impl Backup {
     ) -> Result<()> {
         let (log, mut replayed) = (self.0.log(), Ok(()));
         fs::metadata(&log).map_err(at(&log))?;
-        let _stopped = DataFolder::lock(self.path(), self.0.owner()?)?;
+        let _stopped = DataFolder::open(self.path())?.lock_as_it_is(self.0.owner()?)?;
         let each = |record: &[u8]| {
             if replayed.is_ok() {
                 replayed = replay(record);
             }
         };
-        match VoteLog::open(&log, each).map_err(at(&log))? {
-            (_, Condition::Intact) => Ok(replayed?),
-            (_, Condition::Damaged) => Err(BackupError::DamagedLog(log)),
+        match VoteLog::read(&log, each).map_err(at(&log))? {
+            Condition::Intact => Ok(replayed?),
+            Condition::Damaged => Err(BackupError::DamagedLog(log)),
         }
     }
 
@@ -173,7 +206,8 @@ impl Backup {
             .map_err(at(data))?;
         let unfinished = data.join(UNFINISHED);
         remove(&unfinished)?;
-        copy_store(&self.0.store(), &unfinished, None)?;
+        copy_store(&self.0.store(), &unfinished, None)
+            .inspect_err(|_| drop(remove(&unfinished)))?;
         fs::rename(&unfinished, folder.store())
             .and_then(|()| directory::sync(data))
             .map_err(at(data))?;
@@ -268,15 +302,37 @@ fn read_manifest(store: &Path) -> io::Result<(String, Vec<u8>)> {
     Ok((name, contents))
 }
 
+/// A backup must not take the room without which its replica refuses writes, or stops.
+fn require_room(store: &Path, series: &Path, earlier: Option<&Path>) -> Result<()> {
+    let (mut wanted, mut tables, mut blobs) = (0, 0, 0);
+    for file in paths_in(store).map_err(at(store))? {
+        let metadata = fs::metadata(&file).map_err(at(&file))?;
+        if twin_in(earlier, &file, &metadata).is_none() {
+            wanted += metadata.len();
+        }
+        match file.extension().is_some_and(|it| it == "blob") {
+            true => blobs += metadata.len(),
+            false => tables += metadata.len(),
+        }
+    }
+    let device = |path| fs::metadata(path).map(|it| it.dev()).map_err(at(path));
+    if device(store)? == device(series)? {
+        wanted += space::needed_bytes(tables, blobs);
+    }
+    match wanted.saturating_sub(space::unused_bytes(series)) {
+        0 => Ok(()),
+        lacking => Err(BackupError::NoRoom(series.to_owned(), lacking)),
+    }
+}
+
 /// Durably copies a store, but links to those of its data files that an `earlier` copy has.
-fn copy_store(from: &Path, to: &Path, earlier: Option<PathBuf>) -> Result<Transfer> {
+fn copy_store(from: &Path, to: &Path, earlier: Option<&Path>) -> Result<Transfer> {
     directory::create(to).map_err(at(to))?;
     let mut transfer = Transfer::default();
     for file in paths_in(from).map_err(at(from))? {
         let name = file.file_name().unwrap_or_default();
         let (metadata, target) = (fs::metadata(&file).map_err(at(&file))?, to.join(name));
-        let twin = earlier.as_ref().map(|earlier| earlier.join(name));
-        let twin = twin.filter(|twin| is_data_file(twin) && is_copy_of(twin, &metadata));
+        let twin = twin_in(earlier, &file, &metadata);
         if twin.is_some_and(|twin| fs::hard_link(twin, &target).is_ok()) {
             transfer.shared_bytes += metadata.len();
         } else {
@@ -287,10 +343,13 @@ fn copy_store(from: &Path, to: &Path, earlier: Option<PathBuf>) -> Result<Transf
     Ok(transfer)
 }
 
-/// A store that has been refilled uses the same names again, so the name alone is not enough.
-fn is_copy_of(copy: &Path, original: &Metadata) -> bool {
-    let features = |it: &Metadata| (it.len(), it.mtime(), it.mtime_nsec());
-    fs::metadata(copy).is_ok_and(|copy| features(&copy) == features(original))
+/// The copy of a data file that an `earlier` backup has. A store that has been refilled uses the same names again,
+/// so the name alone is not enough.
+fn twin_in(earlier: Option<&Path>, file: &Path, original: &Metadata) -> Option<PathBuf> {
+    let (twin, features) =
+        (earlier?.join(file.file_name()?), |it: &Metadata| (it.len(), it.mtime(), it.mtime_nsec()));
+    (is_data_file(&twin) && features(&fs::metadata(&twin).ok()?) == features(original))
+        .then_some(twin)
 }
 
 fn copy_file(from: &Path, metadata: &Metadata, to: &Path) -> io::Result<u64> {

@@ -18,7 +18,7 @@ mod pause;
 mod readers;
 mod scanning;
 mod seeding;
-mod space;
+pub(crate) mod space;
 mod upkeep;
 mod vouching;
 mod warmth;

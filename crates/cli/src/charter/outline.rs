@@ -9,12 +9,13 @@ use ledgerline_harbor::origin::LOADER;
 use ledgerline_harbor::{admit_auditors, claims_tables};
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    Charter, CharterError, ConsortiumId, Level, Levels, MemberTerms, ReplicaTerms, ShardTerms,
-    Split, TableTerms, Terms, Timestamp, Timing,
+    Charter, CharterError, ConsortiumId, Level, Levels, MemberTerms, ReplicaTerms, ShardId,
+    ShardTerms, Split, TableTerms, Terms, Timestamp, Timing,
 };
 use serde::Deserialize;
 
 use crate::keygen::read_public_keys;
+use crate::loading::open_for_loading;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -53,27 +54,8 @@ struct Outline {
     shards: Vec<Shard>,
 }
 
-/// Rules allow steps, and an export has only where they led. So a table is loaded without them, and
-/// only by the loader. Its layout stays, so that an amendment can put the rules in force.
-fn open_for_loading(table: &mut TableTerms, members: &[Member]) {
-    (table.delete, table.transfer) = (None, None);
-    (table.consults, table.changes, table.rules, table.create) = Default::default();
-    // The rows of an index follow from the record that a write replaces, and a debit may rest on its balance.
-    if table.kind.is_counter() {
-        table.read.push(LOADER.into());
-    } else if !table.read.iter().any(|grant| grant == "anyone") {
-        table.look_up.push(LOADER.into());
-    }
-    if table.credit.is_empty() {
-        table.write = vec![LOADER.into()];
-    } else {
-        // A member that was expelled cannot load its own debt, and a debt may be from before its limit was cut.
-        let mut words = table.write.iter().flat_map(|grant| grant.split_whitespace());
-        let owner = words.find(|word| word.starts_with('{'));
-        table.write = owner.into_iter().chain([LOADER]).map(String::from).collect();
-        table.credit =
-            members.iter().map(|it| (it.role.clone(), i64::MAX.unsigned_abs())).collect();
-    }
+fn is_founding(charter: &Charter, shard: u16) -> bool {
+    charter.chain().all(|version| version.has_shard(ShardId(shard)))
 }
 
 fn harbor_roles() -> Vec<String> {
@@ -213,7 +195,8 @@ impl Outline {
                 self.members.iter().any(|it| it.role == LOADER),
                 "`loading` needs a member whose role is {LOADER}"
             );
-            tables.iter_mut().for_each(|table| open_for_loading(table, &self.members));
+            let roles = Vec::from_iter(self.members.iter().map(|it| it.role.clone()));
+            tables.iter_mut().for_each(|table| open_for_loading(table, &roles));
         }
         // A consortium that is founded anew on an old outline has only founding shards.
         let splits = (0..)
@@ -228,7 +211,9 @@ impl Outline {
             succeeds: None,
             level: self.level.or(current.map(Charter::level)).unwrap_or(Levels::BUILT.newest),
             births: Vec::new(),
-            splits: splits.filter(|_| current.is_some()).collect(),
+            splits: splits
+                .filter(|split| current.is_some_and(|it| !is_founding(it, split.child)))
+                .collect(),
             founded,
             timing: self.timing,
             tables,

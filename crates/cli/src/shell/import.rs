@@ -7,24 +7,30 @@
 //!
 //! No line may be saved unless all before it are, so one transaction is in flight at a time. It has as many lines
 //! as each shard takes, and as can be saved in good time.
+//!
+//! A **reload** is an import of another consortium's exports. Those hold the marks of that one's own reload, so a
+//! reload's marks are named for their consortium too. It replaces nothing, so that exports which overlap are found out.
 
 mod batching;
 mod lines;
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use clap::builder::NonEmptyStringValueParser;
+use futures::future::try_join_all;
 use ledgerline_client::{Error, Key, Transaction, Value, Window};
 use ledgerline_protocol::{Digest, Hasher, IDEMPOTENCY_TABLE, decode, encode};
 use serde_json::json;
 
-use self::lines::{Line, Lines};
+use self::lines::{Counter, Line, Lines};
 use super::member::Member;
 use crate::failure::{Exit, Failure};
+use crate::loading::is_loading;
 use crate::output::{count, progress_bar, say, say_json};
 use crate::patience::may_pass;
 
@@ -37,6 +43,9 @@ pub const LINES: &str = r#"A line is a record, a total to add to a counter, a wr
 The ops are put, create, delete and add."#;
 
 const RESUME: &str = "Run the same command again: it resumes, and saves nothing twice.";
+
+const OVERLAP: &str = "Two exports overlap, or one was loaded under another name. A backup from before a split \
+                       needs `backup export --half`. If such a one is loaded already, found the consortium again.";
 
 /// The bytes of lines that a batch may always have.
 const BATCH_BYTES: u32 = 256 << 10;
@@ -66,6 +75,8 @@ struct Import<'a> {
     /// Halved when a batch is refused, until it fits or is down to the line that is wrong.
     batch_lines: usize,
     saved_earlier: u64,
+    /// Whether it is the loader's, under a charter that is open for loading.
+    is_loading: bool,
 }
 
 pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
@@ -82,11 +93,19 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
     };
     let lines = Lines::new(file, against);
     let window = Window::new(BATCH_BYTES);
-    let mut import =
-        Import { member, name, lines, window, batch_lines: usize::MAX, saved_earlier: 0 };
+    let mut import = Import {
+        member,
+        name,
+        lines,
+        window,
+        batch_lines: usize::MAX,
+        saved_earlier: 0,
+        is_loading: false,
+    };
+    let marks = import.begin().await?;
 
     let bar = progress_bar(length);
-    while import.step().await? {
+    while import.step(&marks).await? {
         bar.set_position(import.lines.bytes_done());
         bar.set_message(count(import.lines.done(), "line"));
     }
@@ -109,29 +128,56 @@ fn name_of(path: &Path) -> Option<String> {
 }
 
 impl Import<'_> {
+    /// Learns the charter, and returns what the keys of its marks begin with.
+    async fn begin(&mut self) -> anyhow::Result<String> {
+        let (member, mut name) = (self.member, Hasher::new("import"));
+        let learnt = member.patiently(async || member.client.governing_charter().await);
+        let charter = learnt.await.map_err(|error| stopped_at(1, error))?;
+        self.is_loading = is_loading(charter, member.client.member());
+        let first = self.lines.peek(1, 0).await.unwrap_or_default().first();
+        name.add(&self.name);
+        if self.is_loading || first.is_some_and(Line::is_request) {
+            name.add(&member.charter().consortium());
+        }
+        Ok(format!("{IDEMPOTENCY_TABLE}/{}/import-{}", member.client.name(), name.finish()))
+    }
+
     /// Saves or skips one batch, and says whether there may be more.
-    async fn step(&mut self) -> anyhow::Result<bool> {
+    async fn step(&mut self, marks: &str) -> anyhow::Result<bool> {
         let (member, first) = (self.member, self.lines.done() + 1);
-        let name = Hasher::new("import").with(&self.name).finish();
-        let key = format!("{IDEMPOTENCY_TABLE}/{}/import-{name}-{first}", member.client.name());
-        let key = Key::from(key);
-        let batch = match self.lines.peek(1, self.window.size()).await {
+        let key = Key::from(format!("{marks}-{first}"));
+        let lines = match self.lines.peek(1, self.window.size()).await {
             Ok([]) => return Ok(false),
-            Ok(lines) => &lines[..batching::unrelated(lines, self.batch_lines, &member.client)],
+            Ok(lines) => lines,
             Err(error) => return Err(self.wrong_line(error, &key).await),
+        };
+
+        if let Some(counter) = lines[0].counter().filter(|it| it.instalments() > 0) {
+            if !self.is_loading {
+                return Err(self.wrong_line(anyhow!("its total is not an amount"), &key).await);
+            }
+            let saved = save_instalments(member, &key, counter, lines[0].digest).await;
+            saved.map_err(|error| stopped_at(first, error))?;
+        }
+
+        // Each attempt cuts its batch anew, since the one before may have met a newer charter.
+        let size = Cell::new(1);
+        let work = |transaction| {
+            size.set(batching::unrelated(lines, self.batch_lines, &member.client));
+            save(transaction, &key, &lines[..size.get()], self.is_loading)
         };
 
         // A batch whose outcome was unknown is safe to repeat, and then finds its own mark.
         let mut unknown = false;
         let attempt = member.patiently(async || {
-            let work = |transaction| save(transaction, &key, batch);
             let result = member.client.transact(work).await;
             unknown |= matches!(result, Err(Error::Unknown { .. }));
             result
         });
-        let (size, began) = (batch.len(), Instant::now());
+        let (began, saved) = (Instant::now(), attempt.await);
+        let (size, batch) = (size.get(), &lines[..size.get()]);
         let bytes = batch.iter().map(|line| line.bytes as u32).sum();
-        match attempt.await.map(|saved| saved.value) {
+        match saved.map(|saved| saved.value) {
             Ok(None) => {
                 self.window.note(bytes, began.elapsed());
                 self.lines.advance(size);
@@ -145,15 +191,15 @@ impl Import<'_> {
                 let detail = format!("stopped at line {first}, which may be saved: {error}");
                 return Err(Failure::new(Exit::Unknown, detail).advise(RESUME).into());
             }
-            Err(error) if may_pass(&error) => {
-                let error = anyhow::Error::new(error).context(format!("stopped at line {first}"));
-                return Err(Failure::of(&error).unadvised().advise(RESUME).into());
-            }
+            Err(error) if may_pass(&error) => return Err(stopped_at(first, error).into()),
             Err(Error::Denied(_) | Error::BrokenRule { .. } | Error::AlreadyExists { .. })
                 if size > 1 =>
             {
                 self.batch_lines = size / 2;
                 return Ok(true);
+            }
+            Err(error @ Error::AlreadyExists { .. }) if self.is_loading => {
+                return Err(stopped_at(first, error).into());
             }
             Err(error) => {
                 let error =
@@ -194,14 +240,68 @@ impl Import<'_> {
     }
 }
 
+fn stopped_at(line: u64, error: Error) -> Failure {
+    let advice = match &error {
+        Error::AlreadyExists { .. } => Some(OVERLAP),
+        error => may_pass(error).then_some(RESUME),
+    };
+    let failure =
+        Failure::of(&anyhow::Error::new(error).context(format!("stopped at line {line}")));
+    if let Some(advice) = advice { failure.unadvised().advise(advice) } else { failure }
+}
+
 /// Writes the batch and its mark, or returns the mark that is already there.
-async fn save(transaction: Transaction, key: &Key, batch: &[Line]) -> Result<Option<Value>, Error> {
+async fn save(
+    transaction: Transaction,
+    key: &Key,
+    batch: &[Line],
+    is_loading: bool,
+) -> Result<Option<Value>, Error> {
     let found = transaction.get(key).await?;
     if found.is_none() {
+        if is_loading {
+            let counters =
+                batch.iter().filter_map(Line::counter).filter(|it| it.instalments() == 0);
+            require_unloaded(&transaction, counters.filter_map(Counter::changed).collect()).await?;
+        }
         transaction.create(key, encode(&mark_of(batch)));
-        batch.iter().for_each(|line| line.apply(&transaction));
+        batch.iter().for_each(|line| line.apply(&transaction, is_loading));
     }
     Ok(found)
+}
+
+/// Loads all but the rest of a total that is too large for one add. Each instalment has a mark of its own.
+async fn save_instalments(
+    member: &Member,
+    mark: &Key,
+    counter: &Counter,
+    line: Digest,
+) -> Result<(), Error> {
+    for number in 0..counter.instalments() {
+        let own = &Key::from(format!("{mark}-{line:?}-{number}"));
+        let work = |transaction: Transaction| async move {
+            if transaction.get_many([mark, own]).await? == [None, None] {
+                require_unloaded(
+                    &transaction,
+                    Vec::from_iter(counter.changed().filter(|_| number == 0)),
+                )
+                .await?;
+                transaction.create(own, "instalment");
+                counter.add_instalment(&transaction);
+            }
+            Ok::<_, Error>(())
+        };
+        member.patiently(async || member.client.transact(work).await).await?;
+    }
+    Ok(())
+}
+
+async fn require_unloaded(transaction: &Transaction, counters: Vec<&str>) -> Result<(), Error> {
+    let totals = try_join_all(counters.iter().map(|key| transaction.counter(*key))).await?;
+    let mut seen = BTreeSet::new();
+    let loaded =
+        counters.into_iter().zip(totals).find(|(key, total)| *total != 0 || !seen.insert(*key));
+    loaded.map_or(Ok(()), |(key, _)| Err(Error::AlreadyExists { key: key.into() }))
 }
 
 fn mark_of(lines: &[Line]) -> Mark {

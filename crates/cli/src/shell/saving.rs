@@ -1,7 +1,9 @@
 //! What every command that writes does around its transaction.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 
+use anyhow::Context;
 use borsh::BorshSerialize;
 use clap::builder::NonEmptyStringValueParser;
 use ledgerline_client::{Commit, Error, Options, Proof, Submission, Transaction, Verified};
@@ -97,8 +99,9 @@ fn announce(
 }
 
 /// Leaves a valid receipt of the same transaction in place: no other proof is worth more in a
-/// dispute, and after the retention period it cannot be had again.
+/// dispute, and after the retention period it cannot be had again. Nor can any proof of another consortium.
 pub fn keep_proof(member: &Member, name: &Path, proof: &Verified<Proof>) -> anyhow::Result<()> {
+    set_aside_if_foreign(member, name)?;
     let mut verifier = Verifier::new(member.client.charter().clone(), rand::random());
     let kept =
         verify::read::<Proof>(&name.with_added_extension("proof"), "proof", verifier.charter());
@@ -107,6 +110,29 @@ pub fn keep_proof(member: &Member, name: &Path, proof: &Verified<Proof>) -> anyh
         return Ok(());
     }
     keep(name, "proof", &**proof).map(drop)
+}
+
+/// Adds the transaction's id to the names of its files. The proof goes last, so that a repeat finishes the job.
+fn set_aside_if_foreign(member: &Member, name: &Path) -> anyhow::Result<()> {
+    let kept =
+        verify::read::<Proof>(&name.with_added_extension("proof"), "proof", member.charter()).ok();
+    let Some(kept) = kept.filter(|it| it.header.consortium() != member.charter().consortium())
+    else {
+        return Ok(());
+    };
+    let aside = name.with_added_extension(kept.header.id().to_string());
+    for extension in ["parts", "proof"] {
+        let [from, to] = [name, &aside].map(|it| it.with_added_extension(extension));
+        if from.exists() {
+            fs::rename(&from, &to).with_context(|| format!("cannot write {}", to.display()))?;
+            tracing::warn!(
+                "{} was another consortium's, and is now {}",
+                from.display(),
+                to.display()
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Writes a file that `ledgerline verify` takes.

@@ -1,5 +1,7 @@
 //! `ledgerline backup`, of a replica that is running under load.
 
+mod losing;
+mod reloading;
 mod restoring;
 
 use std::fs;
@@ -221,6 +223,38 @@ fn the_check_fails_a_backup_that_its_replica_would_not_start_from() {
     assert_fails("its files are not those that were backed up");
 }
 
+/// Changes a byte of a store's oldest file, and neither its length nor its time.
+fn rot(store: &Path) {
+    let files = files_in(store).into_iter().filter(|it| it.extension() == Some("sst".as_ref()));
+    let path = files.min().unwrap();
+    let (mut bytes, time) = (fs::read(&path).unwrap(), fs::metadata(&path).unwrap().modified());
+    bytes[10] ^= 1;
+    fs::write(&path, bytes).unwrap();
+    fs::File::open(path).unwrap().set_modified(time.unwrap()).unwrap();
+}
+
+#[test]
+fn a_backup_that_is_reported_as_taken_is_sound_whatever_has_rotted() {
+    let (mut cluster, owner) = (TestCluster::start(&Plan::default()), replica(0, 0));
+    cluster.wait_until_sealed();
+    rot(&take(&cluster, owner).path.join("store"));
+    cluster.wait_until_sealed();
+    printed_by(&check(&cluster, &take(&cluster, owner).path, &[]));
+
+    // From now on, each backup has the same name.
+    cluster.kill(owner).unwrap();
+    let (data, series) = (cluster.data_dir(owner), series(&cluster, owner));
+    let take_to =
+        |to: &Path| ledgerline(["backup", "take", "--data", text(&data), "--to", text(to)]);
+    printed_by(&take_to(&series));
+    rot(&Backup::open(&series).unwrap().path().join("store"));
+    printed_by(&take_to(&series));
+    printed_by(&check(&cluster, &series, &[]));
+
+    rot(&data.join("store"));
+    assert_fails_with(&take_to(&cluster.dir().join("other")), "the store is damaged");
+}
+
 /// Makes a store look as it does just before its newest epoch is marked as applied.
 fn leave_the_last_epoch_unfinished(store: &Path, owner: &SecretKey) {
     let mut seals = Vec::new();
@@ -295,7 +329,8 @@ async fn the_check_finds_what_seals_cover_and_a_second_members_backup_finds_the_
     assert!(!said.contains("and 0 since"), "{said}");
     assert_fails_with(&ledgerline(["backup", "export", text(&copy)]), "part of the epoch after");
     printed_by(&check(&cluster, &copy, &against));
-    printed_by(&check(&cluster, &copy, &["--against", text(&ours.path)]));
+    // That is said only of two that agree.
+    assert_fails_with(&check(&cluster, &copy, &["--against", text(&ours.path)]), "cannot vouch");
 
     let rot = |store: &Path, _: &SecretKey| {
         for file in files_in(store) {

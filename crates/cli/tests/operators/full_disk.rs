@@ -9,7 +9,9 @@ use ledgerline_protocol::{MemberId, ReplicaId};
 use ledgerline_storage::{DataFolder, Owner};
 
 use crate::common::load::Load;
-use crate::common::{BINARY, PATIENCE, TestCluster, eventually, patiently, replica};
+use crate::common::{
+    BINARY, PATIENCE, TestCluster, assert_fails_with, eventually, patiently, printed_by, replica,
+};
 
 const VOLUME_MIB: u64 = 160;
 const DOCUMENT_BYTES: usize = 500_000;
@@ -117,4 +119,25 @@ async fn a_replica_that_is_outvoted_until_its_volume_is_spent_stops_and_later_ca
     cluster.restart(small).unwrap();
     load.wait_for_more(100);
     load.audit(&cluster).await.assert_held_by(&cluster, small);
+}
+
+#[test]
+fn a_backup_leaves_its_replica_the_room_that_it_needs() {
+    if !crate::volume::has_own_mounts() {
+        return;
+    }
+    let cluster = start_on_volumes(|it| *it == replica(0, 0));
+    cluster.wait_until_sealed();
+    let data = cluster.data_dir(replica(0, 0));
+    let take = || {
+        Command::new(BINARY)
+            .args(["backup", "take", "--data=.", "--to=b"])
+            .current_dir(&data)
+            .output()
+    };
+    crate::volume::resize(&data, 64);
+    assert_fails_with(&take().unwrap(), "beside what any replica on it needs");
+    assert_eq!(data.join("b").read_dir().unwrap().count(), 0);
+    crate::volume::resize(&data, VOLUME_MIB);
+    printed_by(&take().unwrap());
 }

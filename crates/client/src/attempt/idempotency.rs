@@ -11,6 +11,8 @@ use super::options::Options;
 use super::read_write_set::ReadWriteSet;
 use crate::error::Error;
 
+const LOADED: &str = "import-";
+
 pub(crate) struct Idempotency {
     /// The record's key.
     pub record: Key,
@@ -77,6 +79,21 @@ impl Idempotency {
         (request == earlier || rw_set.spellings.iter().any(is_spelling))
             && (is_moot || created == created_earlier)
     }
+}
+
+/// The key that is saved with an idempotency key's `record` when that is loaded from another consortium. It shows
+/// that the record's writer is not the request's transaction. `None` for any other record.
+pub fn loaded_mark(record: &str) -> Option<Key> {
+    let (member, hash) =
+        record.strip_prefix(IDEMPOTENCY_TABLE)?.strip_prefix('/')?.split_once('/')?;
+    let is_hash =
+        hash.len() == 2 * size_of::<Digest>() && hash.bytes().all(|it| it.is_ascii_hexdigit());
+    is_hash.then(|| format!("{IDEMPOTENCY_TABLE}/{member}/{LOADED}{hash}").into())
+}
+
+pub fn is_loaded_mark(key: &str) -> bool {
+    let record = key.rsplit_once(LOADED).map(|(folder, hash)| [folder, hash].concat());
+    record.and_then(|it| loaded_mark(&it)).is_some_and(|mark| mark.as_str() == key)
 }
 
 fn digest(secret: &[u8], request: &[u8]) -> Digest {

@@ -3,15 +3,16 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_protocol::{Entry, Key, Reason};
+use ledgerline_protocol::{Entry, Key, Proof, Reason, Stamp, Verified};
 
 use super::batching::make_room;
+use super::idempotency::loaded_mark;
 use super::read_write_set::ReadWriteSet;
 use super::run::Run;
 use super::tickets::Ticket;
 use crate::control::{Next, Setback, Source};
 use crate::error::{Error, Outage};
-use crate::link::QUORUM_AWAITED_FOR;
+use crate::link::{QUORUM_AWAITED_FOR, Reading};
 use crate::time::now;
 
 impl Run<'_> {
@@ -134,6 +135,16 @@ impl Run<'_> {
         }
     }
 
+    /// Of the request whose `record` bears this stamp. One that another consortium saved has none here.
+    async fn proof_of_request(&self, record: &Key, stamp: Stamp) -> Option<Verified<Proof>> {
+        let (deadline, mark) = (self.retry.deadlines.outcome, loaded_mark(record.as_str())?);
+        let reading = Reading { deadline, ..self.reading() };
+        match self.link.read_entry(mark, &reading).await {
+            Ok(Entry::Absent) => self.link.find_proof(record, stamp, deadline).await,
+            _ => None,
+        }
+    }
+
     /// Looks whether a conflict came from creating a key that is taken.
     ///
     /// That alone does not end the transaction: the key may have been chosen from a stale read, as
@@ -149,8 +160,7 @@ impl Run<'_> {
                     if let Some(idempotency) = &self.idempotency
                         && idempotency.record == *key =>
                 {
-                    let proof = self.link.find_proof(key, stamp, self.retry.deadlines.outcome);
-                    let proof = proof.await.map(Box::new);
+                    let proof = self.proof_of_request(key, stamp).await.map(Box::new);
                     return Err(match idempotency.is_repeat(rw_set, value) {
                         true => Error::AlreadySaved { proof },
                         false => Error::KeyReused { proof },

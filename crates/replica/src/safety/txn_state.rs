@@ -40,6 +40,11 @@ impl Fact {
         Fact(Step::Outcome(outcome.decision()))
     }
 
+    /// The outcome, if that is what it records.
+    pub fn decision(self) -> Option<Decision> {
+        if let Step::Outcome(decision) = self.0 { Some(decision) } else { None }
+    }
+
     pub fn is_commit(self) -> bool {
         matches!(self.0, Step::Outcome(Decision::Commit))
     }

@@ -7,12 +7,12 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use ledgerline_protocol::{
-    Charter, Digest, Entry, Epoch, Header, Key, Kind, Owned, Proposal, Report, Seal, SealedIds,
-    Terms, Timestamp, Verifier, decode_stored,
+    Charter, Digest, Entry, Epoch, Header, Key, Kind, Owned, Report, Seal, SealedIds, Timestamp,
+    Verifier, decode_stored,
 };
 
 use crate::io::{Store, StoreError};
-use crate::state::schema::{self, History, Metadata, Stored};
+use crate::state::schema::{self, History, Metadata, Stored, Written};
 
 /// A store that holds the state at one seal, and perhaps part of the next epoch. A backup holds none of that,
 /// but a busy replica's own store does most of the time.
@@ -35,6 +35,14 @@ pub enum Flaw {
     BetweenSeals,
     #[error("the log lacks what a committed transaction wrote")]
     PartMissing,
+    #[error(
+        "this replica lacks some of what its shard sealed in epoch {0}. Salvage another's folder"
+    )]
+    Behind(Epoch),
+    #[error(
+        "it is another shard's, or has a seal or a part that its shard never had. Leave it out"
+    )]
+    FalseTail,
     #[error("the seal of epoch {0} is missing, or is not signed by a quorum of this charter")]
     Unsealed(Epoch),
     #[error("the seal of epoch {0} does not belong to the chain")]
@@ -72,6 +80,15 @@ pub struct Compared {
     pub changed: u64,
 }
 
+/// Some transactions of one epoch, and what they wrote in one shard.
+pub struct Commits {
+    /// Each with its keys, but for the records that a later one of them wrote again, and those in `deleted`.
+    pub transactions: Vec<(Header, Vec<Key>)>,
+    /// A sealed history does not say which of them deleted these.
+    pub deleted: Vec<Key>,
+    pub is_sealed: bool,
+}
+
 impl<S: Store> SealedCopy<S> {
     pub fn open(store: S) -> Result<SealedCopy<S>, Flaw> {
         let metadata: Metadata = get(&store, &schema::start(schema::METADATA))?.unwrap_or_default();
@@ -104,6 +121,11 @@ impl<S: Store> SealedCopy<S> {
     /// The first epoch of its history.
     pub fn oldest(&self) -> Epoch {
         self.oldest
+    }
+
+    /// Reads every row, for the store to hold against its checksums.
+    pub fn read_through(&self) -> Result<(), Flaw> {
+        self.visit(&[0], &[u8::MAX], |_, _| Ok(()))
     }
 
     /// Reads every row of history and data, and holds them against the seals.
@@ -229,48 +251,37 @@ impl<S: Store> SealedCopy<S> {
         Ok(self.stored(key)?.map_or(Entry::Absent, Entry::from))
     }
 
-    /// Visits each of its shard's records and counters, in the order of their keys.
+    /// Visits each record and counter, in the order of their keys. After a split, some are another shard's.
     pub fn visit_entries<E: From<Flaw>>(
         &self,
         mut visit: impl FnMut(Key, Entry) -> Result<(), E>,
     ) -> Result<(), E> {
-        let owned = self.governing_terms()?.map(|terms| terms.owned_by(self.report().shard));
-        let owned = owned.transpose().map_err(|_| Flaw::Undecodable)?;
-        self.visit_stored(|key, stored| match owned.as_ref().is_none_or(|has| has(&key)) {
-            true => visit(key, stored.into()),
-            false => Ok(()),
-        })
+        self.visit_stored(|key, stored| visit(key, stored.into()))
     }
 
     fn owned<'a>(&self, charter: &'a Charter) -> Owned<'a> {
         charter.owned_in(self.report().epoch, self.report().shard)
     }
 
-    /// Its own record of the terms that govern its seal, if they have a split.
-    fn governing_terms(&self) -> Result<Option<Terms>, Flaw> {
-        let (from, mut all) = (schema::keyed(schema::DATA, Proposal::KEY_PREFIX), Vec::new());
-        self.visit(&from, &[&from[..], &[0xff]].concat(), |_, row| {
-            let Ok(Stored::Record { value, .. }) = decode_stored(row) else {
-                return Err(Flaw::Undecodable);
-            };
-            all.push(Proposal::from_record(&value).ok_or(Flaw::Undecodable)?.1.terms);
-            Ok(())
-        })?;
-        all.retain(|terms| terms.begins() < self.as_of && !terms.splits.is_empty());
-        Ok(all.into_iter().max_by_key(|terms| terms.version))
+    /// Those of all its history, oldest first.
+    pub(super) fn seals(&self) -> impl Iterator<Item = Result<Seal, Flaw>> {
+        let earlier = self.oldest.0..self.report().epoch.0;
+        earlier.filter_map(|it| self.seal_of(Epoch(it)).transpose()).chain([Ok(self.seal.clone())])
     }
 
-    /// Visits the headers of its sealed epochs after `epoch`, in serial order.
-    pub(super) fn visit_headers_after<E: From<Flaw>>(
+    /// Visits what has committed in later epochs than `epoch`, in serial order, as far as its history goes back.
+    pub fn visit_commits_after<E: From<Flaw>>(
         &self,
         epoch: Epoch,
-        mut visit: impl FnMut(&Header) -> Result<(), E>,
+        mut visit: impl FnMut(Commits) -> Result<(), E>,
     ) -> Result<(), E> {
         let [from, before] = [epoch.min(self.report().epoch), self.report().epoch]
             .map(|last| schema::history(last + 1, 0));
         self.visit(&from, &before, |_, row| match decode_stored(row) {
             Ok(History::Seal(_)) => Ok(()),
-            Ok(History::Slice { headers, .. }) => headers.iter().try_for_each(&mut visit),
+            Ok(History::Slice { headers, keys, written, .. }) => {
+                visit(Commits::of_slice(headers, keys, written).ok_or(Flaw::Undecodable)?)
+            }
             Err(_) => Err(Flaw::Undecodable.into()),
         })
     }
@@ -301,7 +312,7 @@ impl<S: Store> SealedCopy<S> {
         result
     }
 
-    fn stored(&self, key: &Key) -> Result<Option<Stored>, Flaw> {
+    pub(super) fn stored(&self, key: &Key) -> Result<Option<Stored>, Flaw> {
         get(&self.store, &schema::keyed(schema::DATA, key.as_str()))
     }
 
@@ -311,6 +322,23 @@ impl<S: Store> SealedCopy<S> {
             Some(History::Slice { .. }) => Err(Flaw::Undecodable),
             None => Ok(None),
         }
+    }
+}
+
+impl Commits {
+    fn of_slice(headers: Vec<Header>, keys: Vec<Key>, written: Vec<Written>) -> Option<Commits> {
+        let mut transactions = Vec::from_iter(headers.into_iter().map(|it| (it, Vec::new())));
+        let mut deleted = Vec::new();
+        for (key, written) in keys.into_iter().zip(written) {
+            let mut credit =
+                |by| transactions.get_mut(usize::from(by)).map(|it| it.1.push(key.clone()));
+            match written {
+                Written::Put { by, .. } => credit(by)?,
+                Written::Added(adds) => adds.into_iter().try_for_each(|(by, _)| credit(by))?,
+                Written::Deleted => deleted.push(key),
+            }
+        }
+        Some(Commits { transactions, deleted, is_sealed: true })
     }
 }
 

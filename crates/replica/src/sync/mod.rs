@@ -11,6 +11,7 @@ mod salvage;
 mod scrub;
 mod sources;
 mod sweep;
+mod tails;
 mod wanted;
 
 use std::collections::BTreeMap;
@@ -18,8 +19,9 @@ use std::collections::BTreeMap;
 use ledgerline_protocol::{Digest, MemberId, Page, ReplicaId, Tag};
 
 use crate::context::Context;
-pub use backup_check::{Checked, Compared, Flaw, SealedCopy};
+pub use backup_check::{Checked, Commits, Compared, Flaw, SealedCopy};
 pub use salvage::Salvage;
+pub use tails::{Tail, Tails};
 
 pub(crate) struct Syncer {
     catch_up: catch_up::CatchUp,

@@ -6,6 +6,7 @@
 //!                                                               |<-------- free --------->|
 //! ```
 
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use ledgerline_replica::Space;
@@ -19,6 +20,19 @@ const LEAST_RESERVE_BYTES: u64 = 16 << 20;
 
 /// The backlog and the memtables hold no more.
 const MOST_UNFLUSHED_BYTES: u64 = 256 << 20;
+
+/// What must stay unused on the disk of an idle store, for it to take new data.
+pub fn needed_bytes(table_bytes: u64, blob_bytes: u64) -> u64 {
+    table_bytes
+        + LEAST_SLACK_BYTES
+        + LEAST_RESERVE_BYTES
+        + 2 * (table_bytes + blob_bytes) / KEPT_ONE_IN
+}
+
+/// A disk that cannot say will fail the next write.
+pub fn unused_bytes(path: &Path) -> u64 {
+    rustix::fs::statvfs(path).map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+}
 
 #[derive(Default)]
 pub struct Gauge {
@@ -43,11 +57,10 @@ impl Gauge {
         has_worked
     }
 
-    /// What is unflushed may all go to tables, which need room twice. A disk that cannot say will fail the next write.
+    /// What is unflushed may all go to tables, which need room twice.
     pub fn room_bytes(&self, rocks: &DB) -> u64 {
-        let disk = rustix::fs::statvfs(rocks.path());
-        let unused = disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize));
-        unused.saturating_sub(self.table_bytes.load(Relaxed) + 2 * self.unflushed_bytes())
+        unused_bytes(rocks.path())
+            .saturating_sub(self.table_bytes.load(Relaxed) + 2 * self.unflushed_bytes())
     }
 
     pub fn unflushed_bytes(&self) -> u64 {

@@ -1,7 +1,7 @@
 //! Which lines may share a transaction. Replicas judge only its net effect, so a line must not be saved
 //! beside one that would hide its fault, or make up for it.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use ledgerline_client::{Charter, Client, Key, Kind, ShardId, limits};
 use ledgerline_protocol::MemberTerms;
@@ -11,11 +11,33 @@ use super::lines::Line;
 /// How many of the first `lines` can be saved together only if each could be in its turn. It is from 1
 /// to `most`.
 pub fn unrelated(lines: &[Line], most: usize, client: &Client) -> usize {
-    let charter = client.charter().at(client.now());
-    let Some(author) = charter.in_good_standing(client.member()) else { return 1 };
-    let (writes, written, needed, keys) = Default::default();
-    let mut batch = Batch { charter, author, writes, written, needed, keys };
-    lines.iter().take(most).take_while(|line| batch.admit(&line.writes())).count().max(1)
+    // A version that is about to govern may be the one that judges them.
+    let (chain, governing) = (client.charter(), client.charter().at(client.now()).version());
+    let under = |charter: &Charter| {
+        let Some(author) = charter.in_good_standing(client.member()) else { return 1 };
+        let (writes, written, needed, keys) = Default::default();
+        let mut batch = Batch { charter, author, writes, written, needed, keys };
+        let is_one_add = |line: &&Line| line.counter().is_none_or(|it| it.instalments() == 0);
+        let writes =
+            lines.iter().take(most).take_while(is_one_add).map_while(|line| net(line.writes()));
+        writes.take_while(|writes| batch.admit(writes)).count()
+    };
+    chain.chain().take_while(|it| it.version() >= governing).map(under).min().unwrap_or(1).max(1)
+}
+
+/// One write for each key, as replicas would see a line by itself. `None` if they would deny its amounts.
+fn net(writes: Vec<(&str, Option<i64>)>) -> Option<Vec<(&str, Option<i64>)>> {
+    let mut net = BTreeMap::new();
+    for (key, amount) in writes {
+        let sum = match (net.get(key), amount) {
+            (Some(Some(sum)), Some(amount)) => Some(amount.checked_add(*sum)?),
+            (None, _) | (Some(None), None) => amount,
+            _ => return None,
+        };
+        net.insert(key, sum);
+    }
+    let fits = net.values().flatten().all(|it| (-limits::AMOUNT..=limits::AMOUNT).contains(it));
+    fits.then(|| net.into_iter().collect())
 }
 
 pub fn table_of(key: &str) -> &str {

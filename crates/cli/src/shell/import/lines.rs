@@ -4,12 +4,14 @@ use std::io::{BufRead, BufReader, Read};
 use std::thread::JoinHandle;
 
 use anyhow::{anyhow, ensure};
-use ledgerline_client::{Key, Kind, Transaction, limits};
-use ledgerline_gateway::json::{Contents, Whole, Write};
+use ledgerline_client::{Key, Kind, Transaction, is_loaded_mark, limits, loaded_mark};
+use ledgerline_gateway::json::{Contents, Write};
 use ledgerline_input::{json, without_mark};
-use ledgerline_protocol::{Digest, Hasher};
+use ledgerline_protocol::{Digest, Hasher, IDEMPOTENCY_TABLE};
 use serde::Deserialize;
 use tokio::sync::mpsc::{Receiver, Sender, channel};
+
+use super::batching::table_of;
 
 /// Together they are what the largest batch takes. A piece is larger only by its first line.
 const PIECE_BYTES: usize = 128 << 10;
@@ -26,6 +28,11 @@ pub struct Line {
 
 enum Content {
     Record(Record),
+    /// An idempotency key from another consortium, and its [`loaded_mark`].
+    Request(Record, Key),
+    /// Such a mark from an earlier loading. Its key's own line makes it anew.
+    OldMark,
+    Total(Counter),
     Writes(Vec<Write>),
 }
 
@@ -44,16 +51,45 @@ struct Total {
     total: String,
 }
 
-impl Total {
+pub struct Counter {
+    key: String,
+    /// The account that takes the other side.
+    other: Option<String>,
+    total: i128,
+}
+
+impl Counter {
     /// With its other side, if one of the accounts that it may be set `against` is of its table.
-    fn into_writes(self, against: &[String]) -> anyhow::Result<Vec<Write>> {
-        let Total { key, total } = self;
-        let total = total.parse().ok().filter(|it| (-limits::AMOUNT..=limits::AMOUNT).contains(it));
-        let total = total.ok_or_else(|| anyhow!("its total is not an amount"))?;
-        let other = against.iter().find(|it| it.split('/').next() == key.split('/').next());
-        let other = other.map(|other| (other.clone(), total.saturating_neg()));
-        let adds = [(key, total)].into_iter().chain(other);
-        Ok(adds.map(|(key, amount)| Write::Add { key, amount: Whole(amount) }).collect())
+    fn new(Total { key, total }: Total, against: &[String]) -> anyhow::Result<Counter> {
+        let total = total.parse().map_err(|_| anyhow!("its total is not an amount"))?;
+        let other = against.iter().find(|it| table_of(it) == table_of(&key)).cloned();
+        Ok(Counter { key, other, total })
+    }
+
+    /// Its key, unless that is also its other side.
+    pub fn changed(&self) -> Option<&str> {
+        (self.other.as_ref() != Some(&self.key)).then_some(&self.key)
+    }
+
+    /// How many of the largest adds must be saved, each by itself, before its line adds the rest.
+    pub fn instalments(&self) -> u128 {
+        self.total.unsigned_abs().saturating_sub(1) / limits::AMOUNT as u128
+    }
+
+    pub fn add_instalment(&self, transaction: &Transaction) {
+        self.adds(self.instalment()).for_each(|(key, amount)| transaction.add(key, amount));
+    }
+
+    fn instalment(&self) -> i64 {
+        limits::AMOUNT * self.total.signum() as i64
+    }
+
+    fn rest(&self) -> impl Iterator<Item = (&str, i64)> {
+        self.adds((self.total - self.instalments() as i128 * i128::from(self.instalment())) as i64)
+    }
+
+    fn adds(&self, amount: i64) -> impl Iterator<Item = (&str, i64)> {
+        [(&*self.key, amount)].into_iter().chain(self.other.as_deref().map(|it| (it, -amount)))
     }
 }
 
@@ -80,18 +116,46 @@ impl Line {
         };
         match &self.content {
             Content::Record(record) => vec![(&record.key, None)],
+            Content::OldMark => Vec::new(),
+            Content::Request(record, mark) => vec![(&record.key, None), (mark.as_str(), None)],
+            Content::Total(counter) => {
+                counter.rest().map(|(key, amount)| (key, Some(amount))).collect()
+            }
             Content::Writes(writes) => writes.iter().map(|it| (it.key(), amount(it))).collect(),
         }
     }
 
-    pub fn apply(&self, transaction: &Transaction) {
+    /// Whether it is a record of the idempotency table, which only a backup's export has.
+    pub fn is_request(&self) -> bool {
+        match &self.content {
+            Content::Record(record) => table_of(&record.key) == IDEMPOTENCY_TABLE,
+            other => matches!(other, Content::Request(..) | Content::OldMark),
+        }
+    }
+
+    /// The one that it is the total of.
+    pub fn counter(&self) -> Option<&Counter> {
+        if let Content::Total(counter) = &self.content { Some(counter) } else { None }
+    }
+
+    /// While a consortium `is_loading`, a record replaces none.
+    pub fn apply(&self, transaction: &Transaction, is_loading: bool) {
         match &self.content {
             Content::Record(Record { key, value }) => {
                 let key = Key::from(key.as_str());
                 match transaction.client().charter().locate(&key).map(|at| at.kind()) {
                     Ok(Kind::WriteOnce) => transaction.create(&key, value),
+                    _ if is_loading => transaction.create(&key, value),
                     _ => transaction.put(&key, value),
                 }
+            }
+            Content::OldMark => {}
+            Content::Request(Record { key, value }, mark) => {
+                transaction.create(key.as_str(), value);
+                transaction.create(mark, "loaded");
+            }
+            Content::Total(counter) => {
+                counter.rest().for_each(|(key, amount)| transaction.add(key, amount))
             }
             Content::Writes(writes) => writes.iter().for_each(|write| write.apply(transaction)),
         }
@@ -109,9 +173,14 @@ fn parse(text: &[u8], against: &[String]) -> anyhow::Result<Content> {
     } else if json.get("op").is_some() {
         Content::Writes(vec![Write::deserialize(json)?])
     } else if json.get("total").is_some() {
-        Content::Writes(Total::deserialize(json)?.into_writes(against)?)
+        Content::Total(Counter::new(Total::deserialize(json)?, against)?)
     } else {
-        Content::Record(Record::deserialize(json)?)
+        let record = Record::deserialize(json)?;
+        match loaded_mark(&record.key) {
+            Some(mark) => Content::Request(record, mark),
+            None if is_loaded_mark(&record.key) => Content::OldMark,
+            None => Content::Record(record),
+        }
     })
 }
 

@@ -139,3 +139,18 @@ fn a_claim_that_is_billed_anew_after_its_void_is_refused_although_its_notes_were
     assert_eq!(results(&new, &file("B2", &[&original])), ["rejected"]);
     assert_eq!(results(&new, &file("B1", &[&original])), ["repeated"]);
 }
+
+#[test]
+#[should_panic(expected = "bug 249:")]
+fn a_lost_payment_that_is_made_again_is_remitted_once() {
+    let old = Desk::open();
+    let claim = old.bill("x12", file("B1", &[&scan("A", 1, "", 1000)]));
+    let new = loaded_with(&old, &exported(&old, &["claim", "status"], "status/"));
+    let [posted, next] = [old, new].map(|desk| {
+        desk.said(&format!("claim adjudicate {claim}"));
+        desk.said(&format!("claim pay {claim}"));
+        desk.remitted("CLP")
+    });
+    assert_eq!(posted.len(), 1);
+    assert!(posted != next, "bug 249: two 835s have {next:?}, and neither has a reversal");
+}

@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::process::Stdio;
 use std::time::Duration;
 
-use ledgerline_client::{Client, Error, ShardId};
+use ledgerline_client::{Client, Error, KeyRange, ShardId, Transaction};
 use ledgerline_cluster::Plan;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -159,13 +159,14 @@ fn an_export_that_has_found_nothing_before_its_snapshot_ends_is_not_from_one_sna
 #[test]
 fn a_line_that_is_wrong_by_itself_is_not_saved_beside_one_that_makes_up_for_it() {
     let desk = Desk::new(&Plan::new(1, 8));
+    let add = |who: &str, amount: i64| json!({"op": "add", "key": format!("acct/{who}/main"), "amount": amount});
     let moving = |from: &str, taken: i64, to: &str, given: i64| {
-        let add =
-            |who, amount| json!({"op": "add", "key": format!("acct/{who}/main"), "amount": amount});
         format!("{}\n", json!({"writes": [add(from, -taken), add(to, given)]}))
     };
     let create = "{\"op\": \"create\", \"key\": \"once/r0/g/a\", \"value\": {\"text\": \"\"}}\n";
+    let disguised = format!("{}\n", json!({"writes": [add("m7", -9), add("m7", 1), add("m0", 8)]}));
     for (number, (lines, code, why)) in [
+        ([disguised, moving("m0", 9, "m7", 9)], 5, "line 1: denied: this member may not"),
         ([moving("m0", 5, "m7", 4), moving("m0", 5, "m7", 6)], 5, "line 1: denied: the amounts"),
         (
             [moving("m7", 5, "m0", 5), moving("m0", 9, "m7", 9)],
@@ -192,4 +193,19 @@ fn a_line_that_is_wrong_by_itself_is_not_saved_beside_one_that_makes_up_for_it()
     );
     desk.said("import slips");
     assert_eq!(desk.said("get acct/m7/main"), "6\n");
+}
+
+/// As an export of several prefixes gives it.
+#[tokio::test]
+async fn a_bound_of_another_region_is_not_sent() {
+    let desk = Desk::new(&Plan::new(2, 8));
+    desk.said("txn put rec/r0/g/1 x put rec/r1/g/1 x");
+    let client = desk.cluster.client(0).await;
+    for (prefix, after, rows) in [("rec/r1/g/", "rec/r0/g/1", 1), ("rec/r0/g/", "rec/r1/g/1", 0)] {
+        let range = KeyRange { after: Some(after.into()), ..KeyRange::prefix(prefix) };
+        let read = async |it: Transaction| it.read_range(range.clone(), 9).await;
+        let read = patiently(|| client.transact(read)).await.unwrap().value;
+        assert_eq!(read.rows.len(), rows);
+        assert_ne!(read.range.after, range.after);
+    }
 }

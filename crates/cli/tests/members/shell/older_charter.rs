@@ -104,6 +104,24 @@ async fn a_write_that_the_charter_in_force_allows_is_not_denied() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_import_judges_each_line_by_the_charter_in_force() {
+    let cluster = TestCluster::start(&Plan::default());
+    amend(&cluster, |terms| {
+        let table = TableTerms::new("coin/{id}", Kind::ZeroSum, &["id"]);
+        terms.tables.push(table.read_by(&["anyone"]).written_by(&["anyone"]));
+    })
+    .await;
+    let add = |amount: i64| {
+        format!("{{\"op\":\"add\",\"key\":\"coin/c{amount}\",\"amount\":{amount}}}\n")
+    };
+    let lines = cluster.dir().join("lines");
+    fs::write(&lines, add(5) + &add(-5)).unwrap();
+    let output =
+        run(&cluster, &cluster.charter_path(), &format!("import {} --timeout=2m", lines.display()));
+    assert!(said(&output).contains("line 1: denied: the amounts"), "{}", said(&output));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_table_that_a_later_charter_has_added_can_be_watched_from_some_time_ago() {
     let cluster = TestCluster::start(&Plan::default());
     let (_, newest) = amend(&cluster, changes::add_findings).await;

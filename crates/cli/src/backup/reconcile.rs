@@ -1,0 +1,180 @@
+//! The list of what a lost shard has taken with it, as far as another shard's history shows.
+//!
+//! A header names the shards of its own time. After a split, the keys of one of those are with several **heirs**. If
+//! all of them are lost, so is its part, and any shard that has the header can tell. If only some are, it depends on
+//! the keys, which only another heir knows.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use ledgerline_protocol::{Charter, Epoch, Header, Key, Part, ShardId, Timestamp};
+use ledgerline_replica::Commits;
+use serde_json::{Value, json};
+
+use super::opening::create_private;
+use super::rows::{is_internal, write_line};
+use crate::charter::time;
+
+#[derive(clap::Args)]
+pub struct Reconciling {
+    /// The number of a shard that is lost. Repeat it, and --as-of, for each.
+    #[arg(long, value_name = "SHARD", requires = "reconcile")]
+    lost: Vec<u16>,
+    /// The epoch that the lost shard's export is as of.
+    #[arg(long, value_name = "EPOCH", requires = "reconcile")]
+    as_of: Vec<u32>,
+    /// The file in which to list the transactions that must be reconciled by hand.
+    #[arg(long, value_name = "FILE", requires_all = ["lost", "as_of", "charter"])]
+    reconcile: Option<PathBuf>,
+}
+
+pub struct List<'a> {
+    out: BufWriter<File>,
+    charter: &'a Charter,
+    /// The one whose history is read.
+    shard: ShardId,
+    /// Each with the last epoch that it has kept.
+    lost: BTreeMap<ShardId, Epoch>,
+    /// For each set of heirs, the first and last transaction that only they can judge.
+    elsewhere: BTreeMap<Vec<u16>, [Timestamp; 2]>,
+}
+
+impl Reconciling {
+    pub fn is_asked(&self) -> bool {
+        self.reconcile.is_some()
+    }
+
+    /// For a history of `shard` that goes back to the epoch `oldest`.
+    pub fn begin(
+        self,
+        charter: &Charter,
+        shard: ShardId,
+        oldest: Epoch,
+    ) -> anyhow::Result<Option<List<'_>>> {
+        let Some(path) = self.reconcile else { return Ok(None) };
+        ensure!(self.lost.len() == self.as_of.len(), "give one --as-of for each --lost");
+        let mut lost = BTreeMap::new();
+        for (number, as_of) in self.lost.into_iter().zip(self.as_of) {
+            ensure!(charter.has_shard(ShardId(number)), "there is no shard {number}");
+            let earlier = lost.insert(ShardId(number), Epoch(as_of.into()));
+            ensure!(earlier.is_none(), "--lost names shard {number} twice");
+        }
+        let out = BufWriter::new(create_private(&path)?);
+        let mut list = List { out, charter, shard, lost, elsewhere: BTreeMap::new() };
+        list.state_gaps(oldest)?;
+        Ok(Some(list))
+    }
+}
+
+impl List<'_> {
+    /// The last epoch of which nothing is lost.
+    pub fn whole_through(&self) -> Epoch {
+        self.lost.values().min().copied().unwrap_or_default()
+    }
+
+    fn state_gaps(&mut self, oldest: Epoch) -> anyhow::Result<()> {
+        let (charter, whole) = (self.charter, self.whole_through());
+        let end = |epoch| time(charter.end_of(epoch));
+        for (shard, as_of) in &self.lost {
+            write_line(
+                &mut self.out,
+                json!({ "here": "unlisted", "shards": [shard.0], "from": end(*as_of) }),
+            )?;
+        }
+        let needed = charter.first_epoch(charter.ancestor_of(self.shard)).max(whole + 1);
+        if oldest > needed {
+            write_line(
+                &mut self.out,
+                json!({ "here": "pruned", "from": end(needed - 1), "until": end(oldest - 1) }),
+            )?;
+        }
+        Ok(())
+    }
+
+    pub fn note_commits(&mut self, commits: Commits) -> anyhow::Result<()> {
+        let Commits { transactions, deleted, is_sealed } = commits;
+        for (header, keys) in transactions.iter().filter(|(it, _)| !it.changes_charter()) {
+            let lost = self.lost_among(keys, header);
+            if self.has_lost_a_part(header) || !lost.is_empty() {
+                let keys = (!is_sealed).then(|| keys.iter().map(Key::as_str).collect());
+                let mut line = self.describe("saved", header, keys);
+                if !lost.is_empty() {
+                    line["lost"] = lost.into();
+                }
+                write_line(&mut self.out, line)?;
+            }
+        }
+        let Some(((first, _), (last, _))) = transactions.first().zip(transactions.last()) else {
+            return Ok(());
+        };
+        let lost = self.lost_among(&deleted, first);
+        if lost.is_empty() {
+            return Ok(());
+        }
+        let [from, until] = [first, last].map(|it| time(it.ts()));
+        write_line(
+            &mut self.out,
+            json!({ "here": "deleted", "lost": lost, "from": from, "until": until }),
+        )
+    }
+
+    pub fn note_undecided(&mut self, header: &Header, part: &Part) -> anyhow::Result<()> {
+        let keys = part.writes().map(|(key, _)| key.as_str()).collect();
+        let line = self.describe("undecided", header, Some(keys));
+        write_line(&mut self.out, line)
+    }
+
+    pub fn finish(mut self) -> anyhow::Result<()> {
+        for (shards, span) in self.elsewhere {
+            let [from, until] = span.map(time);
+            write_line(
+                &mut self.out,
+                json!({ "here": "elsewhere", "shards": shards, "from": from, "until": until }),
+            )?;
+        }
+        Ok(self.out.flush()?)
+    }
+
+    fn has_forgotten(&self, shard: ShardId, header: &Header) -> bool {
+        self.lost.get(&shard).is_some_and(|as_of| *as_of < self.charter.epoch_of(header.ts()))
+    }
+
+    /// Notes whose list must be seen, if this one cannot tell.
+    fn has_lost_a_part(&mut self, header: &Header) -> bool {
+        let (charter, ts) = (self.charter, header.ts());
+        header.shards().any(|named| {
+            let heirs =
+                charter.shards().filter(|it| charter.sealer(*it, charter.epoch_of(ts)) == named);
+            let (lost, kept): (Vec<_>, Vec<_>) =
+                heirs.partition(|it| self.has_forgotten(*it, header));
+            if !lost.is_empty() && !kept.is_empty() && !kept.contains(&self.shard) {
+                let kept = kept.iter().map(|it| it.0).collect();
+                self.elsewhere.entry(kept).or_insert([ts; 2])[1] = ts;
+            }
+            kept.is_empty()
+        })
+    }
+
+    fn lost_among<'k>(&self, keys: &'k [Key], writer: &Header) -> Vec<&'k str> {
+        let is_lost = |key: &&Key| {
+            let place = self.charter.locate(key).ok().filter(|it| !it.is_in(self.shard));
+            !is_internal(key) && place.is_some_and(|it| self.has_forgotten(it.shard, writer))
+        };
+        keys.iter().filter(is_lost).map(Key::as_str).collect()
+    }
+
+    fn describe(&self, here: &str, header: &Header, keys: Option<Vec<&str>>) -> Value {
+        let author = self.charter.terms().members.get(usize::from(header.author().0));
+        json!({
+            "id": header.id().to_string(),
+            "author": author.map(|author| &author.name),
+            "time": time(header.ts()),
+            "shards": Vec::from_iter(header.shards().map(|shard| shard.0)),
+            "here": here,
+            "keys": keys,
+        })
+    }
+}

@@ -1,0 +1,95 @@
+//! A shard's rows, in the form that `ledgerline import` takes.
+
+use std::io::{self, BufWriter, StdoutLock, Write};
+
+use anyhow::ensure;
+use ledgerline_gateway::json::Contents;
+use ledgerline_harbor::{Dated, origin};
+use ledgerline_protocol::{Charter, Entry, Key, Proposal, Terms, Value};
+use ledgerline_replica::Flaw;
+use serde_json::json;
+
+use crate::output::ascii_json;
+
+/// Gives what a key holds in the data that is being exported.
+pub trait LookUp: Fn(&Key) -> Result<Entry, Flaw> {}
+
+impl<F: Fn(&Key) -> Result<Entry, Flaw>> LookUp for F {}
+
+/// The data's own record of the last change to the charter.
+pub fn newest_terms(look_up: impl LookUp) -> Result<Option<Terms>, Flaw> {
+    let mut newest = None;
+    for version in 2.. {
+        let Entry::Record { value, .. } = look_up(&Proposal::key(version))? else { break };
+        newest = Some(Proposal::from_record(&value).ok_or(Flaw::Undecodable)?.1.terms);
+    }
+    Ok(newest)
+}
+
+/// A charter that lacks a split would give a shard another's keys.
+pub fn require_every_split(charter: &Charter, look_up: impl LookUp) -> anyhow::Result<()> {
+    let Some(Terms { splits, version, .. }) = newest_terms(look_up)? else { return Ok(()) };
+    ensure!(
+        splits.len() <= charter.terms().splits.len(),
+        "the charter is from before a split. Give --charter version {version}, or a later one"
+    );
+    Ok(())
+}
+
+pub struct Rows<L> {
+    out: BufWriter<StdoutLock<'static>>,
+    look_up: L,
+}
+
+impl<L: LookUp> Rows<L> {
+    pub fn new(look_up: L) -> Rows<L> {
+        Rows { out: BufWriter::new(io::stdout().lock()), look_up }
+    }
+
+    /// A total is text, since it has 128 bits.
+    pub fn write(&mut self, key: &Key, entry: Entry) -> anyhow::Result<()> {
+        match entry {
+            _ if is_internal(key) || self.follows_its_record(key)? => Ok(()),
+            Entry::Absent | Entry::Counter { total: 0, .. } => Ok(()),
+            Entry::Record { stamp, value } => {
+                self.write_record(key, &value)?;
+                let Some(key) = origin::key_of(key, &value) else { return Ok(()) };
+                let origin = dated((self.look_up)(&key)?);
+                self.write_record(&key, &origin::value(stamp.ts.date(), origin))
+            }
+            Entry::Counter { total, .. } => write_line(
+                &mut self.out,
+                json!({ "key": key.as_str(), "total": total.to_string() }),
+            ),
+        }
+    }
+
+    pub fn finish(mut self) -> io::Result<()> {
+        self.out.flush()
+    }
+
+    /// Whether it is the origin of a record, and so has been written anew just after that.
+    fn follows_its_record(&self, key: &Key) -> Result<bool, Flaw> {
+        let Some(subject) = origin::subject_of(key) else { return Ok(false) };
+        let record = dated((self.look_up)(&subject)?);
+        Ok(record.is_some_and(|it| origin::key_of(&subject, &it.record).as_ref() == Some(key)))
+    }
+
+    fn write_record(&mut self, key: &Key, value: &Value) -> anyhow::Result<()> {
+        write_line(&mut self.out, json!({ "key": key.as_str(), "value": Contents::from(value) }))
+    }
+}
+
+/// Indexes, the books of credit limits and changes of the charter: no one may import those.
+pub fn is_internal(key: &Key) -> bool {
+    key.as_str().split('/').next().is_some_and(|table| table.contains(['.', '@']))
+}
+
+fn dated(entry: Entry) -> Option<Dated<Value>> {
+    let Entry::Record { stamp, value } = entry else { return None };
+    Some(Dated { at: stamp.ts.date(), record: value })
+}
+
+pub fn write_line(out: &mut impl Write, line: serde_json::Value) -> anyhow::Result<()> {
+    Ok(writeln!(out, "{}", ascii_json(&line))?)
+}

@@ -1,0 +1,42 @@
+//! A charter under which another consortium's exports are loaded. `docs/operate/lost-shard.md` is the runbook.
+
+use ledgerline_harbor::origin::LOADER;
+use ledgerline_protocol::{Charter, MemberId, TableTerms};
+
+/// Rules allow steps, and an export has only where they led. So a table is loaded without them, and
+/// only by the loader. Its layout stays, so that an amendment can put the rules in force.
+pub fn open_for_loading(table: &mut TableTerms, roles: &[String]) {
+    (table.delete, table.transfer) = (None, None);
+    (table.consults, table.changes, table.rules, table.create) = Default::default();
+    // It may have had no fields at first, and then its older records hold any text. An amendment can add these again.
+    if table.fields.values().all(|of| of.starts_with("optional ")) {
+        table.fields.clear();
+    }
+    // The rows of an index follow from the record that a write replaces, and a debit may rest on its balance.
+    if table.kind.is_counter() {
+        table.read.push(LOADER.into());
+    } else if !table.read.iter().any(|grant| grant == "anyone") {
+        table.look_up.push(LOADER.into());
+    }
+    if table.credit.is_empty() {
+        table.write = vec![LOADER.into()];
+    } else {
+        // A member that was expelled cannot load its own debt, and a debt may be from before its limit was cut.
+        let mut words = table.write.iter().flat_map(|grant| grant.split_whitespace());
+        let owner = words.find(|word| word.starts_with('{'));
+        table.write = owner.into_iter().chain([LOADER]).map(String::from).collect();
+        table.credit = roles.iter().map(|role| (role.clone(), i64::MAX.unsigned_abs())).collect();
+    }
+}
+
+/// Whether `member` is a loader, and every table has been [opened](open_for_loading).
+pub fn is_loading(charter: &Charter, member: MemberId) -> bool {
+    let has_loader = |grants: &[String]| grants.last().is_some_and(|it| it == LOADER);
+    let is_open = |table: &TableTerms| {
+        let is_public = !table.kind.is_counter() && table.read.iter().any(|it| it == "anyone");
+        let is_seen = is_public || has_loader(&table.read) || has_loader(&table.look_up);
+        has_loader(&table.write) && is_seen && table.rules.is_empty()
+    };
+    charter.in_good_standing(member).is_some_and(|it| it.role == LOADER)
+        && charter.terms().tables.iter().all(is_open)
+}

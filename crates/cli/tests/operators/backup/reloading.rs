@@ -1,0 +1,103 @@
+//! Loading exports into a new consortium, and then that one's into a third.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Output};
+
+use ledgerline_cluster::{Plan, trace_tables};
+use ledgerline_protocol::{Kind, TableTerms};
+
+use super::{take, text};
+use crate::common::{BINARY, TestCluster, ledgerline, printed_by, replica};
+
+/// m0 is the loader. The tables are not Harbor's, though one has the name of one of those.
+fn open_for_loading() -> Plan {
+    let origin = TableTerms::new("origin/{a}/{b}/{c}/{id}", Kind::Record, &["a"]);
+    let mut tables = [trace_tables(), vec![origin.read_by(&["anyone"])]].concat();
+    for table in &mut tables {
+        table.read.push("loader".into());
+        table.write.push("loader".into());
+    }
+    Plan { tables, roles: vec!["loader".into(), "trader".into()], ..Plan::default() }
+}
+
+fn run_in(folder: &Path, cluster: &TestCluster, words: &str) -> Output {
+    let mut command = Command::new(BINARY);
+    command.args(words.split(' ')).args(["--timeout=2m", "--charter"]).arg(cluster.charter_path());
+    command.current_dir(folder).output().unwrap()
+}
+
+fn export(cluster: &TestCluster) -> String {
+    cluster.wait_until_sealed();
+    printed_by(&ledgerline(["backup", "export", text(&take(cluster, replica(0, 0)).path)]))
+}
+
+#[test]
+fn a_reload_changes_no_answer_and_loads_nothing_twice() {
+    let (plan, folder) = (open_for_loading(), tempfile::tempdir().unwrap());
+    let file = |name: &str| folder.path().join(name);
+    let run = |cluster: &TestCluster, words: &str| run_in(folder.path(), cluster, words);
+    let pay = "txn add acct/m1/a -7 add acct/m3/a 7 --as m1 --keep it --idempotency-key invoice";
+    let load = "import rows --against acct/m0/a --name";
+    let mut cluster = TestCluster::start(&plan);
+    let paid = printed_by(&run(&cluster, pay));
+    printed_by(&run(&cluster, "txn put origin/a/b/c/end here put origin/a/b/c/d.1 there"));
+    // More than one add can move.
+    for _ in 0..3 {
+        printed_by(&run(
+            &cluster,
+            "txn add acct/m1/b -900000000000000 add acct/m3/b 900000000000000 --as m1",
+        ));
+    }
+    let kept = ["proof", "parts"].map(|it| fs::read(file(&format!("it.{it}"))).unwrap());
+
+    for _ in 0..2 {
+        let export = export(&cluster);
+        let lines = |is_wanted: &dyn Fn(&str) -> bool| {
+            String::from_iter(export.split_inclusive('\n').filter(|it| is_wanted(it)))
+        };
+        cluster.kill_all().unwrap();
+        cluster = cluster.founded_again(&plan);
+        fs::write(file("rows"), lines(&|it| !it.contains("request/"))).unwrap();
+        fs::write(file("keys"), lines(&|it| it.contains("request/m1/"))).unwrap();
+        for words in [&format!("{load} north"), "import keys --as m1"].repeat(2) {
+            printed_by(&run(&cluster, words));
+        }
+        for table in ["acct/", "acct/m3/b", "origin/"] {
+            fs::write(file("rows"), lines(&|it| it.contains(table))).unwrap();
+            let said = String::from_utf8(run(&cluster, &format!("{load} south")).stderr).unwrap();
+            assert!(said.contains("Two exports overlap"), "{table}: {said}");
+        }
+        assert_eq!(printed_by(&run(&cluster, pay)), "Already saved.\n");
+        assert!(fs::read(file("it.proof")).unwrap() == kept[0]);
+        for (key, value) in [
+            ("acct/m3/a", "7"),
+            ("acct/m1/b", "-2700000000000000"),
+            ("acct/m0/a", "0"),
+            ("origin/a/b/c/end", "here"),
+            ("origin/a/b/c/d.1", "there"),
+        ] {
+            assert_eq!(printed_by(&run(&cluster, &format!("get {key}"))).trim(), value);
+        }
+    }
+
+    printed_by(&run(&cluster, &format!("{pay}-2")));
+    let id = paid.trim_end_matches(".\n").rsplit(' ').next().unwrap();
+    assert!(["proof", "parts"].map(|it| fs::read(file(&format!("it.{id}.{it}"))).unwrap()) == kept);
+}
+
+#[test]
+#[should_panic(expected = "bug 250:")]
+fn a_member_that_could_not_load_its_keys_does_not_pay_twice() {
+    let old = TestCluster::start(&open_for_loading());
+    let pay = "txn add acct/m1/a -7 add acct/m3/a 7 --as m1 --idempotency-key invoice";
+    printed_by(&run_in(old.dir(), &old, pay));
+    fs::write(old.dir().join("rows"), export(&old)).unwrap();
+    let new = old.founded_again(&open_for_loading());
+    let run = |words| run_in(old.dir(), &new, words);
+    // The loader gets as far as the member's keys.
+    run("import rows --against acct/m0/a");
+    assert_eq!(printed_by(&run("get acct/m3/a")), "7\n");
+    run(pay);
+    assert!(printed_by(&run("get acct/m3/a")) == "7\n", "bug 250: it has been paid twice");
+}
