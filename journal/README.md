@@ -146,6 +146,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Receipts that outlast the retention period](mirror-receipts.md)
 - [Import circles, test binaries, and what crates could do](tidying.md)
 - [Claims that operators cannot read, and that can be erased](secrecy.md), and [an independent check of that](secrecy-check.md)
+- [The ledger decides and remembers each change of a keyring](keyring-history.md)
 - [Keeping real ids out of every key](pseudonym-segments.md)
 - [What people type and save](typed-input.md)
 - [What we assumed of the kernel and of RocksDB](outside-assumptions.md)

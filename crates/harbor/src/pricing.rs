@@ -112,6 +112,9 @@ impl Claim {
             if is_of_first_release { (Group::Other, "23") } else { (Group::PayerInitiated, "45") };
         let of_line = |(place, (line, ruling)): (usize, (&Line, &LineRuling))| {
             let left = left.and_then(|left| left.get(place)).unwrap_or(&line.billed);
+            // No rule can check what a ruling notes in its body.
+            let left =
+                self.left.as_ref().and_then(|it| it.get(place)).map_or(left, |it| left.min(it));
             let covered = shown.covered(place, line, ruling.eligible() + ruling.adjustment);
             reductions([line.billed, *left, covered, shown.not_covered[place]], cut, ruling)
         };
@@ -186,6 +189,16 @@ mod tests {
         check(10_000, (5_000, 0), 20, 6_000);
         check(10_000, (25_000, 15_000), 20, 10_000);
         check(99, (0, 0), 1, 0);
+    }
+
+    #[test]
+    fn a_ruling_cannot_leave_the_patient_more_of_a_line_than_the_claim_does() {
+        let (lines, left) = (vec![Line::new("1", 900)], Some(vec![100]));
+        let claim =
+            Claim { lines, left, left_in_all: Some(100), place: Some(2), ..Claim::default() };
+        let lines = vec![LineRuling::denied(Reason::new(Group::Patient, "96"))];
+        let response = Response { lines, left: Some(vec![900]), document: Vec::new() };
+        assert_eq!(claim.owed(&response).patient(), 100);
     }
 
     #[test]

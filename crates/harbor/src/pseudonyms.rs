@@ -3,7 +3,7 @@
 //! An id is in its *stored* form if its patient is a pseudonym. Operations take either form, and turn it into that one
 //! before they ask a replica anything. In a consortium without pseudonyms the two are the same.
 
-use ledgerline_client::secrecy::{Pseudonyms, is_pseudonym};
+use ledgerline_client::secrecy::{Locked, Pseudonyms, is_pseudonym};
 use ledgerline_client::{Client, Key, Vault, VaultError, Violation};
 
 use crate::listing::is_insurer;
@@ -96,11 +96,16 @@ impl ClaimId {
         Ok(ClaimId { id: key.hide_number(&patient, self.id), patient, ..self.clone() })
     }
 
-    /// As its parties know it, or else as it is.
+    /// As its parties know it, or else as it is. A hospital that has lost the key must not pass that off as an id.
     pub async fn revealed(self, vault: Vault<'_>) -> Result<ClaimId, Error> {
+        let needs_key =
+            vault.hides_names() && vault.member() == self.provider && is_pseudonym(&self.patient);
         Ok(match reveal(vault, &self.payer, &self.patient).await? {
             Some((patient, key)) => {
                 ClaimId { id: key.reveal_number(&self.patient, self.id), patient, ..self }
+            }
+            None if needs_key && matches!(vault.pseudonyms(&self.payer).await, Ok(None)) => {
+                return Err(Error::Locked(Locked::NoPseudonymKey));
             }
             None => self,
         })

@@ -56,7 +56,8 @@ pub enum Locked {
     Unreadable,
     #[error(
         "the key of the patients' pseudonyms is lost: get it back from the other party to a contract with \
-         `ledgerline keys recover`, or from your former key file with `ledgerline keys rotate --old-key FILE`"
+         `ledgerline keys recover`, or from your former key file with `ledgerline keys rotate --old-key FILE`. If it \
+         went with a lost shard, the insurer's next offer gives it again"
     )]
     NoPseudonymKey,
     #[error(

@@ -61,8 +61,13 @@ impl Draft {
     }
 
     pub(super) fn is_outdated(&self) -> bool {
-        self.before.keyring().edition < self.list.edition
+        self.before.keyring().edition < newest_edition(&self.list, &self.history)
     }
+}
+
+/// The two differ if a lost shard has set one of them back.
+fn newest_edition(list: &Published, history: &History) -> u64 {
+    list.edition.max(history.last().map_or(0, |it| it.edition))
 }
 
 impl Vault<'_> {
@@ -96,7 +101,7 @@ impl Vault<'_> {
         let earlier = self.charter_keys(name).into_iter().take_while(|it| *it != self.identity());
         let all = earlier.chain(list.generations.iter().map(|it| it.key));
         let missing = all.filter(|key| !before.holds(key) && !keyring.gone.contains(key)).collect();
-        keyring.edition = keyring.edition.max(list.edition).saturating_add(1);
+        keyring.edition = keyring.edition.max(newest_edition(&list, &history)).saturating_add(1);
         Ok(Draft {
             keyring,
             note: None,

@@ -66,6 +66,8 @@ pub(super) struct Memory {
     pub holds: BTreeSet<Tag>,
     /// Those of the `holds` that the keyring has too, in their stored form.
     pub named_holds: Vec<String>,
+    /// Those that have been released since the draft's copy.
+    released: BTreeSet<Tag>,
     /// Each with the edition that made it.
     pub erasures: Vec<(u64, Scope)>,
 }
@@ -78,8 +80,15 @@ impl Memory {
         let mut memory = Memory { digest_keys, ..Memory::default() };
         for (edition, note) in draft.earlier_notes() {
             match serde_json::from_slice(&note) {
-                Ok(Change::Hold(tag)) => memory.holds.extend([tag]),
-                Ok(Change::Release(tags)) => memory.holds.retain(|it| !tags.contains(it)),
+                Ok(Change::Hold(tag)) => {
+                    memory.holds.insert(tag);
+                }
+                Ok(Change::Release(tags)) => {
+                    memory.holds.retain(|it| !tags.contains(it));
+                    memory
+                        .released
+                        .extend(tags.iter().filter(|_| edition > draft.before.keyring().edition));
+                }
                 Ok(Change::Erase(scope)) => memory.erasures.push((edition, scope)),
                 // It is another application's.
                 Err(_) => {}
@@ -97,6 +106,14 @@ impl Memory {
             memory.named_holds.push(stored);
         }
         Ok(memory)
+    }
+
+    /// Takes out of a draft the holds that only an outdated copy still had.
+    pub async fn drop_released(&self, vault: Vault<'_>, draft: &mut Draft) {
+        let is_released = |hold: &str| {
+            !self.is_held(hold) && self.tags(hold).any(|it| self.released.contains(&it))
+        };
+        drop_holds(vault, draft, is_released).await;
     }
 
     fn tags(&self, name: &str) -> impl Iterator<Item = Tag> {
@@ -152,6 +169,15 @@ async fn stored(vault: Vault<'_>, hold: &str) -> Result<String, Error> {
     })
 }
 
+/// It goes by their stored form. One whose stored form cannot be had stays.
+async fn drop_holds(vault: Vault<'_>, draft: &mut Draft, is_dropped: impl Fn(&str) -> bool) {
+    for hold in draft.keyring.holds.clone() {
+        if stored(vault, &hold).await.is_ok_and(|it| is_dropped(&it)) {
+            draft.keyring.holds.remove(&hold);
+        }
+    }
+}
+
 impl Hold {
     /// As a keyring has it.
     fn to_text(&self) -> String {
@@ -176,7 +202,9 @@ impl Hold {
     pub async fn released(&self, vault: Vault<'_>) -> Result<Draft, Error> {
         let (mut draft, stored) = (vault.draft().await?, stored(vault, &self.to_text()).await?);
         let memory = Memory::noted(&draft);
-        if !draft.keyring.holds.remove(&self.to_text()) && !memory.is_held(&stored) {
+        draft.keyring.holds.remove(&self.to_text());
+        drop_holds(vault, &mut draft, |it| it == stored).await;
+        if draft.keyring.holds == draft.before.keyring().holds && !memory.is_held(&stored) {
             return Err(Error::Missing("hold"));
         }
         Change::Release(memory.tags(&stored).collect()).note_in(&mut draft);

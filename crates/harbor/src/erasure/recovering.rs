@@ -43,7 +43,9 @@ pub async fn check_recovery(vault: Vault<'_>, draft: &mut Draft) -> Result<Check
         }
     }
 
-    let erasures = Memory::noted(draft).erasures.into_iter();
+    let mut memory = Memory::noted(draft);
+    memory.drop_released(vault, draft).await;
+    let erasures = std::mem::take(&mut memory.erasures).into_iter();
     let undone = erasures.filter(|(edition, scope)| {
         *edition > before.keyring().edition || has_regained(draft, scope)
     });
@@ -54,7 +56,6 @@ pub async fn check_recovery(vault: Vault<'_>, draft: &mut Draft) -> Result<Check
         return Ok(checked);
     }
     // The details of a held enrolment are found only by the hold's name.
-    let mut memory = Memory::noted(draft);
     if scopes.iter().any(|it| it.as_insurer && it.peers.contains(client.name())) {
         memory = Memory::of(vault, draft).await?;
         for scope in scopes.iter_mut().filter(|_| memory.nameless_holds() > 0) {

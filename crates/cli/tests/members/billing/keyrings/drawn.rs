@@ -152,6 +152,11 @@ async fn run(seed: u64) {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_history_in_which_a_backup_has_a_hold_that_was_released() {
+    run(5).await;
+}
+
 /// `KEYRING_SEED` chooses another history.
 #[tokio::test(flavor = "multi_thread")]
 async fn what_is_held_opens_what_is_erased_does_not_and_money_moves_once() {

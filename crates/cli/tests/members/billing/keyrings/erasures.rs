@@ -132,6 +132,22 @@ async fn what_a_patient_owes_stays_the_same_after_an_erasure_or_is_unknown() {
 }
 
 #[test]
+#[should_panic(expected = "bug 229:")]
+fn an_835_gives_the_same_reasons_after_an_erasure() {
+    let desk = busy_desk();
+    for command in ["contract m7 0120=1500", "accept m0 --as m7", "enrol r0 W1001"] {
+        desk.said(&format!("claim {command}"));
+    }
+    let stay = "CLM*A*1600***11:A:1**A*Y*Y~LX*1~SV2*0120**1600*DA*1**600";
+    desk.settle(&desk.bill("x12", file("B1", &[stay]).replace("005010X222A1", "005010X223A2")));
+    let reasons = ["CAS*CO*96*600~"];
+    assert_eq!(desk.remitted("CAS"), reasons);
+    desk.said("keys rotate");
+    desk.said(&forget("W1001"));
+    assert!(desk.remitted("CAS") == reasons, "bug 229: only the document said what is not covered");
+}
+
+#[test]
 fn no_recovery_brings_back_what_was_erased_or_drops_a_hold() {
     let (desk, names) = (busy_desk(), ["ada/m7/m0/1", "bob/m7/m0/1", "cy/m7/m0/1"]);
     let keyring = super::key_path(&desk, "m7.keyring");
@@ -153,5 +169,10 @@ fn no_recovery_brings_back_what_was_erased_or_drops_a_hold() {
     super::recover(&desk, "m7", "m0");
     assert_eq!(opened(&desk, "m7", &names), names[2..]);
     desk.said("keys release m0 cy --as m7");
+    desk.said("keys hold m0 --as m7");
+    let backup = fs::read(&keyring).unwrap();
+    desk.said("keys release m0 --as m7");
+    fs::write(&keyring, backup).unwrap();
+    desk.said("keys rotate --lost --as m7");
     assert!(!desk.said("keys show --as m7").contains("hold"));
 }

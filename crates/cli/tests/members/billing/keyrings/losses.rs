@@ -4,6 +4,7 @@ use std::fs;
 
 use ledgerline_client::secrecy::{Binding, Context, Names, Secret};
 use ledgerline_cluster::Plan;
+use ledgerline_harbor::ClaimId;
 use serde_json::{Value, json};
 
 use super::{
@@ -156,6 +157,14 @@ async fn billing_goes_on_when_both_parties_have_lost_their_keyrings() {
     desk.refuses("claim reference m0 bob --as m5", NO_PSEUDONYM_KEY);
     give_back(&desk, "m5", "m0");
     bill(&desk, "bob/m5/m0/1", SETTLE);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hospital_without_the_key_passes_no_pseudonym_off_as_an_id() {
+    let desk = Desk::open();
+    let key = format!("claim/r0/{}/m6/m0/1", desk.said("claim reference m0 W1001").trim());
+    let id = ClaimId::from_stored(desk.cluster.client(6).await.vault(), &key.into()).await;
+    assert!(id.unwrap_err().to_string().contains(NO_PSEUDONYM_KEY));
 }
 
 #[test]

@@ -1,0 +1,14 @@
+# 219. A recovery undid an erasure
+
+An independent check of keyrings and erasure found that an old file from `give-back` reopened a patient whom both
+parties had erased. A restored backup did the same, and a loss dropped every hold.
+
+**Cause.** A keyring did not say why a key was gone, and nothing else knew of holds and erasures.
+
+**Fix.** A keyring takes nothing back for a secret that it has erased. The ledger remembers holds and erasures, and a
+recovery repeats those erasures before it is saved. See [the design](../keyring-history.md), which has the limits.
+
+**A wrong first version.** It merged a backup's holds with the ledger's, so a released hold came back. The random test
+found that.
+
+**Tests.** `no_recovery_brings_back_what_was_erased_or_drops_a_hold`, and `keyrings::drawn`.
