@@ -33,7 +33,8 @@ first rotated under a new member key, the changes since that copy are set aside,
 - A change reads the whole history, which is spread over the shards, so it needs them all.
 - A recovery under erased keys goes through all the member's claims, for each peer.
 - An operator can tell a hold from an erasure by the record's length.
-- The last release notes nothing. Its holds and erasures outlast a loss only once they have been repeated.
+- The last release notes nothing. Its holds are noted at the next rotation, and its erasures only if they are repeated.
+  If it changes a keyring, it drops the new fields.
 - If a keyring is lost and the peer has not erased, a period's erasure spares a claim that has changed since, as the first
   would have. After a reload that is every claim.
 - With the digest key given up, the earlier notes cannot be read.

@@ -27,7 +27,7 @@ pub(super) struct Tag(#[serde(with = "hex")] [u8; 32]);
 /// The note on one change of a keyring.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Change {
-    Hold(Tag),
+    Hold(Vec<Tag>),
     Release(Vec<Tag>),
     Erase(Scope),
 }
@@ -80,9 +80,7 @@ impl Memory {
         let mut memory = Memory { digest_keys, ..Memory::default() };
         for (edition, note) in draft.earlier_notes() {
             match serde_json::from_slice(&note) {
-                Ok(Change::Hold(tag)) => {
-                    memory.holds.insert(tag);
-                }
+                Ok(Change::Hold(tags)) => memory.holds.extend(tags),
                 Ok(Change::Release(tags)) => {
                     memory.holds.retain(|it| !tags.contains(it));
                     memory
@@ -108,12 +106,18 @@ impl Memory {
         Ok(memory)
     }
 
-    /// Takes out of a draft the holds that only an outdated copy still had.
-    pub async fn drop_released(&self, vault: Vault<'_>, draft: &mut Draft) {
+    /// Takes out of a draft the holds that only an outdated copy still had, and notes any that the ledger lacks.
+    pub async fn reconcile_holds(&self, vault: Vault<'_>, draft: &mut Draft) {
         let is_released = |hold: &str| {
             !self.is_held(hold) && self.tags(hold).any(|it| self.released.contains(&it))
         };
         drop_holds(vault, draft, is_released).await;
+        // Without a key of pseudonyms, that waits for the recovery which brings it.
+        let all = Memory::of(vault, draft).await.unwrap_or_default().holds;
+        let unnoted = Vec::from_iter(all.difference(&self.holds).copied());
+        if !unnoted.is_empty() {
+            Change::Hold(unnoted).note_in(draft);
+        }
     }
 
     fn tags(&self, name: &str) -> impl Iterator<Item = Tag> {
@@ -193,7 +197,7 @@ impl Hold {
         }
         let (mut draft, stored) = (vault.draft().await?, stored(vault, &self.to_text()).await?);
         if let Ok(tag) = Memory::noted(&draft).tag(&stored) {
-            Change::Hold(tag).note_in(&mut draft);
+            Change::Hold(vec![tag]).note_in(&mut draft);
         }
         draft.keyring.holds.insert(self.to_text());
         Ok(draft)

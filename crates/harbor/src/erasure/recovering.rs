@@ -44,7 +44,7 @@ pub async fn check_recovery(vault: Vault<'_>, draft: &mut Draft) -> Result<Check
     }
 
     let mut memory = Memory::noted(draft);
-    memory.drop_released(vault, draft).await;
+    memory.reconcile_holds(vault, draft).await;
     let erasures = std::mem::take(&mut memory.erasures).into_iter();
     let undone = erasures.filter(|(edition, scope)| {
         *edition > before.keyring().edition || has_regained(draft, scope)

@@ -175,4 +175,11 @@ fn no_recovery_brings_back_what_was_erased_or_drops_a_hold() {
     fs::write(&keyring, backup).unwrap();
     desk.said("keys rotate --lost --as m7");
     assert!(!desk.said("keys show --as m7").contains("hold"));
+
+    // An earlier release put a hold in the keyring alone.
+    super::edit_keyring(&desk, "m7", |keyring| keyring["holds"] = json!(["m0/cy"]));
+    desk.said("keys rotate --as m7");
+    fs::remove_file(&keyring).unwrap();
+    desk.said("keys rotate --lost --as m7");
+    desk.refuses(&(forget("cy") + " --as m7"), "a hold covers");
 }
