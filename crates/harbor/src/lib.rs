@@ -33,6 +33,7 @@ mod plan;
 mod pricing;
 mod pseudonyms;
 mod records;
+mod refunded;
 pub mod run;
 mod sealed;
 mod story;
@@ -69,8 +70,9 @@ pub use pricing::{CROSSOVER_FEE, Owed};
 pub use pseudonyms::{queue_key, reference, stored_key};
 pub use records::{
     Cents, Claim, Contract, Coverage, Deductible, FeeSchedule, Link, OfferNumber, Payment,
-    REVISIONS, Record, Referral, Refunded, Response, Ruling, Stage, Status, Voided,
+    REVISIONS, Record, Referral, Response, Ruling, Stage, Status, Voided,
 };
+pub use refunded::Refunded;
 pub use sealed::snapshot_after;
 pub use story::{Dated, Inquire, Source, Story, StoryForm, Version};
 pub use subjects::Subject;

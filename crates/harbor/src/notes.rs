@@ -70,6 +70,8 @@ pub(crate) enum Note<'a> {
     Arrival(Name),
     /// One of the marks that repeats have left on a version of a claim, which are numbered from 0.
     Mark(&'a ClaimId, u32),
+    /// The reference of the claims that an insurer's 835s report under this number.
+    Posting(Name),
 }
 
 impl Note<'_> {

@@ -11,8 +11,8 @@ use crate::story::first_version;
 use crate::subjects::Subject;
 use crate::submitting::require_member;
 use crate::{
-    CROSSOVER_FEE, Cents, ClaimId, CoverageId, Day, Error, Link, Payment, Record, Referral,
-    Refunded, Response, Ruling, Stage, Status, Voided, account_key, bodies,
+    CROSSOVER_FEE, Cents, ClaimId, CoverageId, Dated, Day, Error, Link, Payment, Record, Referral,
+    Refunded, Response, Ruling, Stage, Status, Voided, account_key, bodies, story,
 };
 
 pub trait Operation: Sync + BorshSerialize + Subject {
@@ -136,16 +136,26 @@ impl Operation for Refund {
         let id = claim.stored(transaction.vault()).await?;
         let (payment, before, status) = try_join!(
             require::<Payment>(transaction, id.payment_key()),
-            find::<Refunded>(transaction, id.refund_key()),
+            story::find::<Refunded>(transaction, id.refund_key()),
             require::<Status>(transaction, id.status_key()),
         )?;
         expect(&status, Stage::Paid)?;
-        let before = before.map_or(0, |before| before.total);
+        // A refund needs no keyring, so without one it only knows when the one before it was made.
+        let opened = match story::find_opened::<Refunded>(transaction, id.refund_key()).await {
+            Err(Error::Locked(_)) => before.clone(),
+            opened => opened?.map(|(record, _)| record),
+        };
+        let before = before.map_or(0, |before| before.record.total);
         if !(1..=payment.amount.saturating_sub(before)).contains(amount) {
             return Err(Error::Refundable(payment.amount.saturating_sub(before)));
         }
-        let refunded = Refunded { total: before + amount, note: note.clone() };
-        bodies::put(transaction, id.refund_key(), refunded.to_value()).await?;
+        let earlier = opened.map_or(Vec::new(), Dated::history);
+        let refunded = Refunded { total: before + amount, earlier, note: note.clone() };
+        // The replicas have seen the earlier totals and times, so only a note is secret.
+        match note.is_empty() {
+            true => transaction.put(id.refund_key(), refunded.to_value()),
+            false => bodies::put(transaction, id.refund_key(), refunded.to_value()).await?,
+        }
         transfer(transaction, &id.provider, &id.payer, *amount);
         Ok(refunded.total)
     }

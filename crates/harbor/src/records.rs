@@ -72,7 +72,7 @@ impl Record for Deductible {
     }
 }
 
-fn value(fields: String, body: &[u8]) -> Value {
+pub(crate) fn value(fields: String, body: &[u8]) -> Value {
     [fields.as_bytes(), b"\n", body].concat().into()
 }
 
@@ -172,6 +172,8 @@ pub struct Claim {
     /// Places it among the entries of the hospital's files, if it came in one. The insurer reads only that file's day.
     pub mark: Option<String>,
     pub document: Vec<u8>,
+    /// Whether an 835 would write its reference as it does another claim's, which came first.
+    pub is_namesake: bool,
     /// Why its body is not known, if it is not. It then has no reference, document, modifiers or dates of lines.
     pub unopened: Option<Locked>,
 }
@@ -180,6 +182,8 @@ pub struct Claim {
 #[derive(Default, Serialize, Deserialize)]
 struct Details {
     reference: Option<String>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_namesake: bool,
     /// The modifiers and the date of each line.
     lines: Vec<(Vec<String>, Option<String>)>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -208,7 +212,12 @@ impl Claim {
             return String::new();
         }
         let lines = self.lines.iter().map(|it| (it.modifiers.clone(), it.date.clone())).collect();
-        let details = Details { reference: self.reference.clone(), lines, mark: self.mark.clone() };
+        let details = Details {
+            is_namesake: self.is_namesake,
+            reference: self.reference.clone(),
+            lines,
+            mark: self.mark.clone(),
+        };
         serde_json::to_string(&details).expect("it has no maps")
     }
 }
@@ -268,6 +277,7 @@ impl Record for Claim {
             reference: details.reference,
             mark: details.mark,
             unopened,
+            is_namesake: details.is_namesake,
             document: document.to_vec(),
         })
     }
@@ -325,7 +335,7 @@ struct Found {
 }
 
 /// The JSON that a body begins with as a line of its own, if it does, and the rest.
-fn split_json<T: DeserializeOwned>(body: &[u8]) -> (Option<T>, &[u8]) {
+pub(crate) fn split_json<T: DeserializeOwned>(body: &[u8]) -> (Option<T>, &[u8]) {
     let mut parts = body.splitn(2, |byte| *byte == b'\n');
     let first =
         body.starts_with(b"{").then(|| serde_json::from_slice(parts.next()?).ok()).flatten();
@@ -399,13 +409,6 @@ pub struct Payment {
     pub note: Vec<u8>,
 }
 
-/// All that a hospital has given back of one payment, with the note of its latest refund.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Refunded {
-    pub total: Cents,
-    pub note: Vec<u8>,
-}
-
 /// A secondary claim: what the patient still owes, and what the secondary insurer got for taking
 /// it on. It stays in the claim's region, so it repeats nothing from the other region's records.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -452,26 +455,18 @@ impl Record for Link {
     }
 }
 
-/// Records that are some amounts and a note.
-macro_rules! amount_records {
-    ($($record:ident { $($field:ident),* }: $name:literal),*) => {$(
-        impl Record for $record {
-            const NAME: &str = $name;
+impl Record for Payment {
+    const NAME: &str = "payment";
 
-            fn to_value(&self) -> Value {
-                let fields = [$(format!("{}={}", stringify!($field), self.$field)),*];
-                value(fields.join(" "), &self.note)
-            }
+    fn to_value(&self) -> Value {
+        value(format!("amount={}", self.amount), &self.note)
+    }
 
-            fn from_value(bytes: &[u8]) -> Option<Self> {
-                let (fields, note) = Fields::split(bytes)?;
-                Some($record { $($field: fields.number(stringify!($field))?,)* note: note.to_vec() })
-            }
-        }
-    )*};
+    fn from_value(bytes: &[u8]) -> Option<Self> {
+        let (fields, note) = Fields::split(bytes)?;
+        Some(Payment { amount: fields.number("amount")?, note: note.to_vec() })
+    }
 }
-
-amount_records!(Payment { amount }: "payment", Refunded { total }: "refund");
 
 /// A hospital has withdrawn a claim.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -82,7 +82,7 @@ pub(crate) async fn find<R: Record>(
 }
 
 /// With its body, or else with why that cannot be had.
-async fn find_opened<R: Record>(
+pub(crate) async fn find_opened<R: Record>(
     source: &impl Source,
     key: Key,
 ) -> Result<Option<(Dated<R>, Option<Locked>)>, Error> {

@@ -13,7 +13,7 @@ use crate::pseudonyms::require_hidden;
 use crate::tables::declares;
 use crate::{
     Cents, Claim, ClaimId, Contract, Dated, Day, Error, FeeSchedule, Line, OfferNumber, Operation,
-    Record, Stage, Status, bodies, story,
+    Record, Stage, Status, bodies, story, x12,
 };
 
 /// The hospital bills the insurer, and learns how much the contract allows.
@@ -66,10 +66,12 @@ impl Submit {
             require_hidden(transaction.vault(), &self.claim.payer, &self.claim.patient).await?;
         }
         let id = &self.claim.stored(transaction.vault()).await?;
-        let (cover, contract) = try_join!(
+        let (cover, contract, is_namesake) = try_join!(
             story::find::<Cover>(transaction, id.coverage().coverage_key()),
             require::<Contract>(transaction, id.contract().key()),
+            x12::is_namesake(transaction, &claim, &id.payer),
         )?;
+        claim.is_namesake = is_namesake;
         let (shown, is_sound) = Shown::read(&claim)
             .map_or_else(|_| (Shown::bare(&claim.lines), false), |it| (it, true));
         shown.check_patient(transaction.vault(), &claim, id).await?;

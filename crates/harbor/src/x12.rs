@@ -2,6 +2,7 @@
 //!
 //! Each service becomes a line, and the claim's own segments become its document.
 
+mod accounts;
 mod decisions;
 mod parties;
 mod remitting;
@@ -15,6 +16,7 @@ use crate::delivery::{Arrival, Entry, Known, Made, Tally};
 use crate::notes::Name;
 use crate::{Bill, ClaimId, Delivery, Directory, Line, Patient, Submit, Units};
 
+pub(crate) use accounts::is_namesake;
 pub use remitting::{Remitted, remittances};
 
 /// Why a claim cannot be billed. It may quote a patient's id.

@@ -38,6 +38,6 @@ pub use figures::{Figures, Kind, PLACES, Report, bundles};
 pub use other_plans::EarlierPlans;
 pub use remainder::Remainder;
 pub use remarks::{CONDITION_CODES, Codes, Effect, Findings, Remark, VALUE_CODES};
-pub use remittance::{Adjustment, Advice, Decision, Paid, Remittance};
+pub use remittance::{Adjustment, Advice, Decision, Paid, Remittance, written_account};
 use segment::Segment;
 pub use writer::{Address, is_plain};

@@ -19,6 +19,14 @@ const FILING_INDICATORS: [&str; 19] = [
 /// The code lists that an 835 allows for a procedure.
 const QUALIFIERS: [&str; 10] = ["AD", "ER", "HC", "HP", "IV", "N4", "N6", "NU", "UI", "WK"];
 
+/// The reasons for a denial that say that the payer does not know the patient.
+const NOT_RECOGNIZED: [&str; 3] = ["31", "32", "33"];
+
+/// Reasons that must come with a remark, each with its remark. That of the first points to the plan's documents, and
+/// that of the second says that the provider has asked for the change.
+const NOT_COVERED: (&str, &str) = ("96", "N130");
+const REFUNDED: (&str, &str) = ("129", "N770");
+
 /// Stands for a tax number that is not known. No one is given it.
 const NO_TAX_ID: &str = "000000000";
 
@@ -38,6 +46,8 @@ pub enum Decision {
     Denied,
     /// Takes back an earlier advice, whose money the hospital has already returned.
     Reversal,
+    /// Follows a reversal, with what the hospital has kept after a refund.
+    Corrected,
 }
 
 /// About one claim.
@@ -58,6 +68,8 @@ pub struct Advice {
     pub member: String,
     pub received: SystemTime,
     pub services: Vec<Paid>,
+    /// What the hospital has given back of their payments. It does not say for which line.
+    pub refunded: u32,
 }
 
 #[derive(Clone, Debug)]
@@ -89,10 +101,14 @@ impl Paid {
     }
 }
 
+/// An account as `CLP01` has it, with only the characters that X12 allows.
+pub fn written_account(account: &str) -> String {
+    fitted(account, 1, crate::ACCOUNT_CHARACTERS, "0")
+}
+
 impl Advice {
-    /// Its `CLP01`, which has only the characters that X12 allows.
-    pub fn written_account(&self) -> String {
-        fitted(&self.account, 1, crate::ACCOUNT_CHARACTERS, "0")
+    fn paid(&self) -> i64 {
+        self.sum(Paid::paid) - i64::from(self.refunded)
     }
 
     fn sum(&self, amount: impl Fn(&Paid) -> i64) -> i64 {
@@ -108,8 +124,11 @@ impl Advice {
 impl Remittance {
     /// What the insurer has paid, in cents. What the hospital has returned is not taken off.
     pub fn total(&self) -> i64 {
-        let payments = self.advices.iter().filter(|advice| advice.decision != Decision::Reversal);
-        payments.map(|advice| advice.sum(Paid::paid)).sum()
+        self.sum(Decision::Processed)
+    }
+
+    fn sum(&self, decision: Decision) -> i64 {
+        self.advices.iter().filter(|it| it.decision == decision).map(Advice::paid).sum()
     }
 
     /// An interchange of its own.
@@ -138,8 +157,7 @@ impl Remittance {
         self.advices.iter().for_each(|advice| advise(advice, &mut body));
 
         // An "authorized return" offsets the reversals, so that they are not taken from this payment too.
-        let reversals = self.advices.iter().filter(|it| it.decision == Decision::Reversal);
-        let returned: i64 = reversals.map(|advice| advice.sum(Paid::paid)).sum();
+        let returned = self.sum(Decision::Reversal) - self.sum(Decision::Corrected);
         if returned != 0 {
             let ((_, payee), year_end) = (self.payee_id(), format!("{}1231", &day[..4]));
             let reason = format!("72:{}", clean(&self.trace, 50));
@@ -193,9 +211,11 @@ fn locate(Postal { street, city, state, postal_code, country }: &Postal, body: &
 }
 
 fn advise(advice: &Advice, body: &mut Body) {
+    let mut adjustments = advice.services.iter().flat_map(|it| &it.adjustments);
+    let is_unknown = adjustments.any(|it| NOT_RECOGNIZED.contains(&it.reason.as_str()));
     let status = match (advice.decision, advice.place) {
         (Decision::Reversal, _) => "22",
-        (Decision::Denied, _) => "4",
+        (Decision::Denied, _) if is_unknown => "4",
         (_, 2) => "2",
         (_, 3..) => "3",
         _ => "1",
@@ -205,22 +225,28 @@ fn advise(advice: &Advice, body: &mut Body) {
     let filing = FILING_INDICATORS.into_iter().find(|code| *code == advice.filing_indicator);
     body.add(&[
         "CLP",
-        &advice.written_account(),
+        &written_account(&advice.account),
         status,
         &advice.signed(advice.sum(|paid| paid.service.cents.into())),
-        &advice.signed(advice.sum(Paid::paid)),
+        &advice.signed(advice.paid()),
         &if is_owed { dollars(patient) } else { String::new() },
         filing.unwrap_or("ZZ"),
         &clean(&advice.control_number, 50),
         &clean(&advice.facility.0, 2),
         &clean(&advice.facility.1, 1),
     ]);
+    if advice.refunded > 0 {
+        body.add(&["CAS", "OA", REFUNDED.0, &advice.signed(advice.refunded.into())]);
+    }
     match &advice.dependant {
         None => name_person("QC", &advice.subscriber, body),
         Some(dependant) => {
             name_person("QC", dependant, body);
             name_person("IL", &advice.subscriber, body);
         }
+    }
+    if advice.refunded > 0 {
+        body.add(&["MOA", "", "", REFUNDED.1]);
     }
     refer("1W", &advice.member, body);
     body.add(&["DTM", "050", &day_and_time(advice.received).0]);
@@ -254,17 +280,22 @@ fn name_person(role: &str, person: &Party, body: &mut Body) {
 
 fn procedure(service: &Service) -> String {
     let qualifier = QUALIFIERS.into_iter().find(|code| *code == service.qualifier);
-    let code = [qualifier.unwrap_or("HC").into(), fitted(&service.procedure, 1, 48, "UNKNOWN")];
+    // Only revenue codes have four digits.
+    let is_revenue =
+        service.procedure.len() == 4 && service.procedure.bytes().all(|it| it.is_ascii_digit());
+    let usual = if is_revenue { "NU" } else { "HC" };
+    let code = [qualifier.unwrap_or(usual).into(), fitted(&service.procedure, 1, 48, "UNKNOWN")];
     let modifiers = service.modifiers.iter().map(|it| clean(it, 3)).filter(|it| it.len() == 2);
     Vec::from_iter(code.into_iter().chain(modifiers.take(4))).join(":")
 }
 
 fn explain(advice: &Advice, paid: &Paid, body: &mut Body) {
     let service = &paid.service;
-    let revenue_code = service.revenue_code.as_deref().filter(|_| service.qualifier != "NU");
+    let code = procedure(service);
+    let revenue_code = service.revenue_code.as_deref().filter(|_| !code.starts_with("NU"));
     body.add(&[
         "SVC",
-        &procedure(service),
+        &code,
         &advice.signed(service.cents.into()),
         &advice.signed(paid.paid()),
         &clean(revenue_code.unwrap_or_default(), 48),
@@ -290,5 +321,8 @@ fn explain(advice: &Advice, paid: &Paid, body: &mut Body) {
         service.control_number.as_ref().map(|it| clean(it, 50)).filter(|it| !it.is_empty())
     {
         body.add(&["REF", "6R", &number]);
+    }
+    if paid.adjustments.iter().any(|it| it.reason == NOT_COVERED.0 && it.cents > 0) {
+        body.add(&["LQ", "HE", NOT_COVERED.1]);
     }
 }

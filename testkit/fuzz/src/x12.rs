@@ -51,6 +51,7 @@ fn remit(claim: Claim) -> String {
         account,
         facility,
         place: 1,
+        refunded: 0,
         filing_indicator,
         subscriber,
         dependant,

@@ -273,7 +273,7 @@ async fn a_hospital_can_refund_what_it_was_paid_and_no_more() {
     let (_cluster, exchange, claim) = start(&plan()).await;
     let Exchange { insurer, hospital, .. } = &exchange;
     let refund = |cheat: &Transaction, total, moved: Cents| {
-        cheat.put(claim.refund_key(), Refunded { total, note: Vec::new() }.to_value());
+        cheat.put(claim.refund_key(), Refunded { total, ..Refunded::default() }.to_value());
         send(cheat, hospital.name(), insurer.name(), moved);
     };
     save(insurer, adjudicate(&claim)).await.unwrap();

@@ -1,8 +1,10 @@
-//! Finding what was paid, denied and voided in a period.
+//! Finding what was paid, denied, refunded and voided in a period.
 //!
 //! Payments, rulings and voids are written once, and each is indexed by its two parties and its time.
-//! So the work is that of the period alone, and every snapshot after it gives the same answer.
+//! So the work is that of the period alone, and every snapshot after it gives the same answer. A claim's refunds
+//! are one record, which has the time of each and is indexed by the last. So all those since the period began are read.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
@@ -12,8 +14,10 @@ use ledgerline_x12::Decision;
 
 use crate::listing::contracts;
 use crate::sealed::Renewed;
-use crate::story::find;
-use crate::{ClaimId, ContractId, Error, Response, Ruling, Source, Version};
+use crate::story::{find, opened_lineage};
+use crate::{
+    Cents, Claim, ClaimId, ContractId, Dated, Error, Response, Ruling, Source, Version, refunds,
+};
 
 const PAGE: usize = 1_000;
 const LISTINGS_AT_ONCE: usize = 8;
@@ -21,8 +25,18 @@ const READS_AT_ONCE: usize = 32;
 
 const DECISIONS: [Decision; 3] = [Decision::Processed, Decision::Denied, Decision::Reversal];
 
-/// Makes what is to be kept of a decision, from its claim and its time.
-type Keep<'a, T> = &'a (dyn Fn(&Version, Decision, SystemTime) -> T + Sync);
+/// One advice that an 835 is to give of a claim.
+#[derive(Clone, Copy)]
+pub(super) struct Step {
+    pub at: SystemTime,
+    pub decision: Decision,
+    /// What had been refunded in the state that it reports, or takes back.
+    pub refunded: Cents,
+}
+
+/// Makes what is to be kept of a step, from its claim and those that this has replaced, newest first. Those are read
+/// only if the claim lacks a reference or a date.
+type Keep<'a, T> = &'a (dyn Fn(&Version, &[Dated<Claim>], Step) -> T + Sync);
 
 pub(super) struct Period {
     times: Range<SystemTime>,
@@ -41,34 +55,42 @@ impl Period {
         only: Option<&str>,
         keep: Keep<'_, T>,
     ) -> Result<Vec<T>, Error> {
-        let mut contracts = contracts(self.sealed.snapshot().client());
-        contracts.retain(|it| only.is_none_or(|only| only == it.payer || only == it.provider));
-        let all = contracts.iter().flat_map(|between| DECISIONS.map(|it| (between, it)));
-        let found = stream::iter(all).map(|(between, decision)| self.find(between, decision, keep));
+        let client = self.sealed.snapshot().client().clone();
+        let mut contracts = contracts(&client);
+        contracts.retain(|it| is_party(only, it));
+        let all = contracts
+            .iter()
+            .flat_map(|between| DECISIONS.map(|it| (self.listing(between, it), it)));
+        let refunds = Listing { after: bound(self.times.start), ..refunds(&client) };
+        let all = all.chain([(refunds, Decision::Corrected)]);
+        let found =
+            stream::iter(all).map(|(listing, decision)| self.find(listing, decision, only, keep));
         found.buffer_unordered(LISTINGS_AT_ONCE).try_concat().await
     }
 
     async fn find<T>(
         &self,
-        between: &ContractId,
+        mut listing: Listing,
         decision: Decision,
+        only: Option<&str>,
         keep: Keep<'_, T>,
     ) -> Result<Vec<T>, Error> {
-        let (mut found, mut listing) = (Vec::new(), self.listing(between, decision));
+        let (mut found, mut seen) = (Vec::new(), BTreeSet::new());
         loop {
             let page = self.sealed.take(&mut listing, PAGE).await?;
             let read = async |id| {
                 let id = &id;
-                let decided =
-                    self.sealed.read(|it| async move { decided(&it, id, decision).await });
-                let decided = decided.await?.filter(|(_, at)| self.times.contains(at));
-                decided.iter().try_for_each(|(version, _)| version.require_remittable())?;
-                Ok::<_, Error>(Vec::from_iter(decided.map(|(it, at)| keep(&it, decision, at))))
+                self.sealed.read(|it| async move { self.kept(&it, id, decision, keep).await }).await
             };
             let (snapshot, mut ids) = (self.sealed.snapshot(), Vec::new());
             for listed in &page {
                 ids.extend(ClaimId::from_stored(snapshot.vault(), &listed.key).await?);
             }
+            // A newer snapshot lists a refund again if it has grown.
+            ids.retain(|id| {
+                decision != Decision::Corrected
+                    || (is_party(only, &id.contract()) && seen.insert(id.claim_key()))
+            });
             found.extend(
                 stream::iter(ids).map(read).buffer_unordered(READS_AT_ONCE).try_concat().await?,
             );
@@ -78,41 +100,79 @@ impl Period {
         }
     }
 
+    async fn kept<T>(
+        &self,
+        snapshot: &Snapshot,
+        id: &ClaimId,
+        decision: Decision,
+        keep: Keep<'_, T>,
+    ) -> Result<Vec<T>, Error> {
+        let id = id.stored(snapshot.vault()).await?;
+        if decision == Decision::Reversal && !was_advised(snapshot, &id).await? {
+            return Ok(Vec::new());
+        }
+        let version = Version::read(snapshot, id.clone()).await?;
+        let mut steps = steps(&version, decision);
+        steps.retain(|it| self.times.contains(&it.at));
+        if steps.is_empty() {
+            return Ok(Vec::new());
+        }
+        version.require_remittable()?;
+        let Claim { reference, lines, replaces, .. } = &version.claim.record;
+        let is_whole = reference.is_some() && lines.iter().all(|it| it.date.is_some());
+        let earlier = match replaces {
+            Some(_) if !is_whole => opened_lineage(snapshot, &id).await?.split_off(1),
+            _ => Vec::new(),
+        };
+        Ok(steps.into_iter().map(|step| keep(&version, &earlier, step)).collect())
+    }
+
     /// An index has whole seconds, so this may list a little more than the period.
     fn listing(&self, ContractId { payer, provider }: &ContractId, decision: Decision) -> Listing {
         let listing = match decision {
-            Decision::Processed => Listing::new("payment.between", [payer, provider]),
+            Decision::Processed | Decision::Corrected => {
+                Listing::new("payment.between", [payer, provider])
+            }
             Decision::Denied => Listing::new("response.between", [payer, provider, "denied"]),
             Decision::Reversal => Listing::new("void.between", [payer, provider]),
         };
-        let bound = |time| Some(humantime::format_rfc3339_seconds(time).to_string());
         let through = bound(self.times.end + Duration::from_secs(1));
         Listing { after: bound(self.times.start), through, ..listing }
     }
 }
 
-/// The claim and the time of the decision, unless it is the void of a claim that is in no 835.
-async fn decided(
-    snapshot: &Snapshot,
-    id: &ClaimId,
-    decision: Decision,
-) -> Result<Option<(Version, SystemTime)>, Error> {
-    let id = id.stored(snapshot.vault()).await?;
-    // A hospital can void any number of claims, of any size. Only the insurer's records are read of those.
-    if decision == Decision::Reversal {
-        let (payment, response) = try_join!(
-            snapshot.dated(id.payment_key()),
-            find::<Response>(snapshot, id.response_key()),
-        )?;
-        if payment.is_none() && response.is_none_or(|it| it.record.ruling() != Ruling::Denied) {
-            return Ok(None);
+fn bound(time: SystemTime) -> Option<String> {
+    Some(humantime::format_rfc3339_seconds(time).to_string())
+}
+
+fn is_party(only: Option<&str>, between: &ContractId) -> bool {
+    only.is_none_or(|only| only == between.payer || only == between.provider)
+}
+
+/// A hospital can void any number of claims, of any size. Only the insurer's records are read of those.
+async fn was_advised(snapshot: &Snapshot, id: &ClaimId) -> Result<bool, Error> {
+    let (payment, response) =
+        try_join!(snapshot.dated(id.payment_key()), find::<Response>(snapshot, id.response_key()))?;
+    Ok(payment.is_some() || response.is_some_and(|it| it.record.ruling() == Ruling::Denied))
+}
+
+/// Each refund reverses the advice before it and gives a new one, so a claim's advices add up to what it has paid.
+fn steps(version: &Version, decision: Decision) -> Vec<Step> {
+    let refunds = version.refunds();
+    let (at, refunded) = match decision {
+        Decision::Processed => (version.payment.as_ref().map(|it| it.at), 0),
+        Decision::Denied => (version.response.as_ref().map(|it| it.at), 0),
+        Decision::Reversal => {
+            (version.void.as_ref().map(|it| it.at), refunds.last().map_or(0, |it| it.record))
         }
-    }
-    let version = Version::read(snapshot, id.clone()).await?;
-    let at = match decision {
-        Decision::Processed => version.payment.as_ref().map(|it| it.at),
-        Decision::Denied => version.response.as_ref().map(|it| it.at),
-        Decision::Reversal => version.void.as_ref().map(|it| it.at),
+        Decision::Corrected => {
+            let before = [0].into_iter().chain(refunds.iter().map(|it| it.record));
+            let both = |(&Dated { at, record }, before)| {
+                [(Decision::Reversal, before), (decision, record)]
+                    .map(|(decision, refunded)| Step { at, decision, refunded })
+            };
+            return refunds.iter().zip(before).flat_map(both).collect();
+        }
     };
-    Ok(at.map(|at| (version, at)))
+    Vec::from_iter(at.map(|at| Step { at, decision, refunded }))
 }

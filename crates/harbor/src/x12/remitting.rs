@@ -6,13 +6,14 @@ use std::time::SystemTime;
 
 use ledgerline_client::Snapshot;
 use ledgerline_x12::{
-    Address, Adjustment, Advice, Claim, Decision, Paid, Party, Remittance, Service,
+    Address, Adjustment, Advice, Claim, Decision, Paid, Party, Remittance, Service, written_account,
 };
 use sha2::{Digest, Sha256};
 
-use super::decisions::Period;
+use super::accounts::account;
+use super::decisions::{Period, Step};
 use super::parties;
-use crate::{ClaimId, ContractId, Directory, Error, Line, Reason, Version};
+use crate::{ClaimId, ContractId, Dated, Day, Directory, Error, Line, Reason, Version};
 
 /// An 835, and what it comes to.
 #[derive(Clone, Debug)]
@@ -23,7 +24,7 @@ pub struct Remitted {
     pub text: String,
 }
 
-/// An 835 for each insurer and payee, of what was paid, denied or voided in `period`, which must be
+/// An 835 for each insurer and payee, of what was paid, denied, refunded or voided in `period`, which must be
 /// over in `snapshot`. With `only`, it is of the claims to which that member is a party as well.
 /// An 837's NPI and payer id are repeated only if `directory` lists them for its claim's parties.
 pub async fn remittances(
@@ -32,7 +33,8 @@ pub async fn remittances(
     only: Option<&str>,
     directory: &Directory,
 ) -> Result<Vec<Remitted>, Error> {
-    let keep = |version: &Version, decision, at| Entry::new(version, decision, at, directory);
+    let keep =
+        |version: &Version, earlier: &[_], step| Entry::new(version, earlier, step, directory);
     let mut entries = Period::new(snapshot, period.clone()).decisions(only, &keep).await?;
     tell_apart(&mut entries);
     Ok(write_all(entries, period))
@@ -42,6 +44,7 @@ pub async fn remittances(
 struct Entry {
     at: SystemTime,
     id: ClaimId,
+    /// What its `CLP01` stands for, unless that is the claim's number.
     reference: Option<String>,
     payer: Party,
     payee: Party,
@@ -49,23 +52,38 @@ struct Entry {
 }
 
 impl Entry {
-    fn new(version: &Version, decision: Decision, at: SystemTime, directory: &Directory) -> Entry {
-        let (id, reference) = (version.id.clone(), version.claim.record.reference.clone());
+    fn new(
+        version: &Version,
+        earlier: &[Dated<crate::Claim>],
+        step: Step,
+        directory: &Directory,
+    ) -> Entry {
+        // A correction that names no account is of its claim's.
+        let named =
+            [&version.claim].into_iter().chain(earlier).find(|it| it.record.reference.is_some());
+        let account = named.and_then(|it| account(&it.record));
+        let reference =
+            named.and_then(|it| it.record.reference.clone()).filter(|_| account.is_some());
+        let (id, billed) =
+            (version.id.clone(), Day::of(earlier.last().unwrap_or(&version.claim).at));
         let sent = sent(version);
         let payer = parties::payer(&id.payer, sent.as_ref().map(|it| &it.payer), directory);
         let payee = parties::payee(&id.provider, sent.as_ref().map(|it| &it.provider), directory);
-        Entry { at, id, reference, payer, payee, advice: advice(version, sent, decision) }
+        let advice = advice(version, sent, step, billed);
+        let advice = Advice { account: account.unwrap_or(advice.account), ..advice };
+        Entry { at: step.at, id, reference, payer, payee, advice }
     }
 }
 
-/// Two billing systems may have one number for two claims. Each of those is given its own instead.
+/// Two claims that [were not told apart](super::accounts) when they came may have one number. Each of those is given
+/// its own instead.
 fn tell_apart(entries: &mut [Entry]) {
     let number = |Entry { id, payee, advice, .. }: &Entry| {
-        [&id.payer, &id.provider, &payee.id, &advice.written_account()].map(String::clone)
+        [&id.payer, &id.provider, &payee.id, &written_account(&advice.account)].map(String::clone)
     };
     let mut references = BTreeMap::<_, BTreeSet<_>>::new();
     for entry in entries.iter() {
-        references.entry(number(entry)).or_default().insert(entry.reference.clone());
+        references.entry(number(entry)).or_default().extend(entry.reference.clone());
     }
     for entry in entries.iter_mut().filter(|entry| references[&number(entry)].len() > 1) {
         entry.advice.account = entry.id.id.to_string();
@@ -74,7 +92,9 @@ fn tell_apart(entries: &mut [Entry]) {
 
 fn write_all(mut entries: Vec<Entry>, period: Range<SystemTime>) -> Vec<Remitted> {
     let is_reversal = |entry: &Entry| entry.advice.decision == Decision::Reversal;
-    entries.sort_by_cached_key(|entry| (entry.at, entry.id.claim_key(), is_reversal(entry)));
+    entries.sort_by_cached_key(|entry| {
+        (entry.at, entry.id.claim_key(), entry.advice.refunded, is_reversal(entry))
+    });
     let mut all = BTreeMap::<[String; 3], Remittance>::new();
     for Entry { id, payer, payee, advice, .. } in entries {
         let key = [id.payer, id.provider, payee.id.clone()];
@@ -112,10 +132,12 @@ fn sent(version: &Version) -> Option<Claim> {
     (record.reference.as_ref() == Some(&claim.account)).then_some(claim)
 }
 
-fn advice(version: &Version, sent: Option<Claim>, decision: Decision) -> Advice {
+/// A line with no date is of the day on which its claim was first `billed`.
+fn advice(version: &Version, sent: Option<Claim>, step: Step, billed: Day) -> Advice {
     let (id, record) = (&version.id, &version.claim.record);
     let paid = |(place, (line, reductions)): (usize, (&Line, Vec<_>))| {
-        let (service, submitted) = service(line, sent.as_ref().map(|it| &it.services[place]));
+        let (mut service, submitted) = service(line, sent.as_ref().map(|it| &it.services[place]));
+        service.date.get_or_insert_with(|| billed.to_string());
         let adjustment = |(reason, cents): (Reason, _)| Adjustment {
             group: reason.group().code(),
             reason: reason.code().into(),
@@ -129,8 +151,9 @@ fn advice(version: &Version, sent: Option<Claim>, decision: Decision) -> Advice 
     let subscriber = subscriber.unwrap_or_else(|| parties::named(&id.patient));
     let Claim { facility, filing_indicator, dependant, .. } = sent.unwrap_or_default();
     Advice {
-        decision,
-        account: account(record).unwrap_or(id.id.to_string()),
+        decision: step.decision,
+        refunded: step.refunded,
+        account: id.id.to_string(),
         control_number: id.id.to_string(),
         facility,
         place: record.place_in_order(),
@@ -141,16 +164,6 @@ fn advice(version: &Version, sent: Option<Claim>, decision: Decision) -> Advice 
         received: version.claim.at,
         services,
     }
-}
-
-/// What the billing system calls a claim, if `CLP01` has room for it. Cut short, it could be another's.
-fn account(claim: &crate::Claim) -> Option<String> {
-    let reference = claim.reference.as_deref()?;
-    let account = match crate::fhir::without_system(reference, &claim.document) {
-        Some(value) => Some(value).filter(|value| ledgerline_x12::is_plain(value))?,
-        None => reference,
-    };
-    (account.chars().count() <= ledgerline_x12::ACCOUNT_CHARACTERS).then(|| account.into())
 }
 
 /// The ledger's line, and the 837's if that has another code.

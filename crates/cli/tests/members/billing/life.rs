@@ -205,7 +205,7 @@ async fn a_hospital_cannot_void_or_correct_and_keep_the_money() {
     denied(hospital, "gives back all that is left", |it| mark_void(it, &claim, 0, None)).await;
     denied(hospital, "must come with its transfer", |it| mark_void(it, &claim, OWED, None)).await;
     let refund_as_well = |cheat: &Transaction| {
-        cheat.put(claim.refund_key(), Refunded { total: OWED, note: Vec::new() }.to_value());
+        cheat.put(claim.refund_key(), Refunded { total: OWED, ..Refunded::default() }.to_value());
         mark_void(cheat, &claim, 0, None);
         give_back(cheat, OWED);
     };

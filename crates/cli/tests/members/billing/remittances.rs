@@ -59,18 +59,106 @@ fn where_an_837_has_other_codes_and_ids_the_835_gives_the_ledgers() {
     assert_eq!(checked_total(&desk), 100_900);
 }
 
-#[test]
-fn refunds_change_no_835_and_once_the_claim_is_void_the_835s_come_to_the_balance() {
-    let desk = Desk::open();
-    let claim = desk.bill("x12", file("B1", &[&scan("A", 1, "", 1000)]));
-    desk.settle(&claim);
-    let paid = desk.remitted("CLP");
-    desk.said(&format!("claim refund {claim} 400 --as m7"));
-    assert_eq!((desk.remitted("CLP"), checked_total(&desk)), (paid, 100_000));
+/// The segments of the 835 that follows the one that ended at `since`, which must be valid. And what it says is paid.
+fn next_835(desk: &Desk, since: &mut String) -> (Vec<String>, i64) {
+    let said = desk.said(&format!("x12 remit out --json --since {since}"));
+    *since = serde_json::from_str::<Value>(&said).unwrap()["next_since"].as_str().unwrap().into();
+    let text = std::fs::read_to_string(desk.folder.path().join("out")).unwrap();
+    (text.lines().map(String::from).collect(), checked_total(desk))
+}
 
+/// The account and the dollars of each `CLP`.
+fn posted(segments: &[String]) -> Vec<(String, i64)> {
+    let advices =
+        segments.iter().map(|it| Vec::from_iter(it.split('*'))).filter(|it| it[0] == "CLP");
+    advices.map(|it| (it[1].into(), it[4].parse().unwrap())).collect()
+}
+
+#[test]
+fn each_refund_is_in_the_835_of_its_own_period_for_good() {
+    let (desk, mut since) = (Desk::open(), String::from("2020-01-01"));
+    let claim = desk.bill("x12", file("B1", &[&scan("A", 1, "", 1000)]));
+    let refund = |words| desk.said(&format!("claim refund {claim} {words} --as m7"));
+    let dollars = |all: &[String]| Vec::from_iter(posted(all).into_iter().map(|it| it.1));
+    desk.settle(&claim);
+    refund("400");
+    let (first, paid) = next_835(&desk, &mut since);
+    assert_eq!((dollars(&first), paid), (vec![1000, -1000, 600], 100_000));
+    let first_end = since.clone();
+
+    refund("100 --note twice");
+    refund("50");
+    let (second, paid) = next_835(&desk, &mut since);
+    assert_eq!((dollars(&second), paid, desk.balance()), (vec![-600, 500, -500, 450], 0, 45_000));
     desk.said(&format!("claim void {claim} --as m7"));
+    assert_eq!((dollars(&next_835(&desk, &mut since).0), desk.balance()), (vec![-450], 0));
+
+    desk.said(&format!("x12 remit again --since 2020-01-01 --before {first_end} --as m7"));
+    let again = std::fs::read_to_string(desk.folder.path().join("again")).unwrap();
+    assert_eq!(Vec::from_iter(again.lines()), first);
     assert!(desk.remitted("PLB")[0].ends_with("*-1000~"));
-    assert_eq!((checked_total(&desk), desk.balance()), (100_000, 0));
+    assert_eq!(checked_total(&desk), 100_000);
+}
+
+#[test]
+fn an_account_number_stays_with_the_first_claim_that_had_it_in_every_835() {
+    let (desk, mut since) = (Desk::open(), String::from("2020-01-01"));
+    let mut other = resource("77", 200);
+    other["identifier"][0]["system"] = "urn:clinic".into();
+    let claims = [
+        desk.bill("fhir", resource("77", 100)),
+        desk.bill("fhir", other),
+        desk.bill("x12", file("B1", &[&scan("77", 1, "", 300)])),
+    ];
+    let number = |place: usize| claims[place].rsplit('/').next().unwrap().to_owned();
+    desk.settle(&claims[1]);
+    assert_eq!(posted(&next_835(&desk, &mut since).0), [(number(1), 200)]);
+    desk.settle(&claims[0]);
+    desk.settle(&claims[2]);
+    assert_eq!(posted(&next_835(&desk, &mut since).0), [("77".into(), 100), (number(2), 300)]);
+}
+
+/// The correction is as an earlier release wrote it, with no reference. Its number is another claim's account.
+#[test]
+fn a_correction_is_posted_to_its_claims_account() {
+    let desk = Desk::open();
+    let bill =
+        |account, dollars| desk.bill("x12", file(account, &[&scan(account, 1, "", dollars)]));
+    desk.settle(&bill("1002", 40));
+    let (old, new) = (bill("1001", 150), "claim/r0/W1001/m7/m0/1002");
+    let key = |claim: &str, table| claim.replacen("claim", table, 1);
+    let number = old.rsplit('/').next().unwrap();
+    let record = format!(
+        "procedures=73721 units=1000 charges=120000 offer=1 replaces={number} revision=1 place=1"
+    );
+    let mut correct = desk.command("txn --as m7");
+    correct.args(["create", new, &record, "create", &key(new, "status"), "stage=submitted"]);
+    correct.args(["create", &key(&old, "void"), "returned=0 replaced_by=1002"]);
+    succeed(correct.args(["put", &key(&old, "status"), "stage=voided"]));
+    desk.settle(new);
+    assert_eq!(posted(&desk.remitted("CLP")), [("1002".into(), 40), ("1001".into(), 1200)]);
+}
+
+#[test]
+fn an_835_has_the_codes_and_the_dates_that_its_guide_asks_for() {
+    let desk = Desk::open();
+    desk.said(&format!("claim submit {CLAIM} --line 0120=100 --line 0999=5 --as m7"));
+    desk.settle(CLAIM);
+    for (id, reason) in [(2, "CO-50"), (3, "CO-31")] {
+        desk.said(&format!("claim submit {CLAIM}{id} --line 73721=9 --as m7"));
+        desk.said(&format!("claim deny {CLAIM}{id} {reason}"));
+    }
+    let (all, _) = next_835(&desk, &mut "2020-01-01".into());
+    let of = |id: &str, element| {
+        Vec::from_iter(
+            all.iter()
+                .filter(|it| it.starts_with(id))
+                .map(|it| it.split(['*', '~']).nth(element).unwrap()),
+        )
+    };
+    assert_eq!(of("SVC", 1), ["NU:0120", "NU:0999", "HC:73721", "HC:73721"]);
+    assert_eq!((of("CLP", 2), of("LQ", 2)), (vec!["1", "1", "4"], vec!["N130"]));
+    assert_eq!(of("DTM*472", 2)[1..], of("DTM*050", 2));
 }
 
 /// It waits out the minute for which a snapshot is kept.

@@ -15,6 +15,7 @@ import pyx12.x12n_document
 def balance(segments):
     """The three equations of the 835's guide: for each line, each claim and the whole."""
     lines, claims, whole, paid = [], [], Decimal(0), Decimal(0)
+    lines_before = 0
     for segment in segments:
         amount = lambda place: Decimal(segment.get_value(f"{place:02}") or 0)
         match segment.get_seg_id():
@@ -23,12 +24,17 @@ def balance(segments):
                 paid, whole = amount(2), amount(2)
             case "CLP":
                 claims.append([amount(3), amount(4)])
+                lines_before = len(lines)
                 whole -= amount(4)
             case "SVC":
                 lines.append(amount(2) - amount(3))
                 claims[-1] = [claims[-1][0] - amount(2), claims[-1][1] - amount(3)]
             case "CAS":
-                lines[-1] -= sum(amount(place) for place in range(3, 19, 3))
+                adjusted = sum(amount(place) for place in range(3, 19, 3))
+                if len(lines) > lines_before:
+                    lines[-1] -= adjusted
+                else:
+                    claims[-1][1] += adjusted
             case "PLB":
                 whole += amount(4)
     assert not any(lines) and not any(map(any, claims)) and whole == 0, (lines, claims, whole)

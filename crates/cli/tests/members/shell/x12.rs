@@ -236,7 +236,7 @@ fn a_remittance_is_valid_whatever_the_other_party_wrote_and_however_the_claim_ca
     assert_eq!(desk.check_x12("out"), 0);
     assert_eq!(
         desk.segments("out", "CLP"),
-        ["CLP*SE e*4*100*0**ZZ*1~", "CLP*SE e*22*-100*0**ZZ*1~"]
+        ["CLP*SE e*1*100*0**ZZ*1~", "CLP*SE e*22*-100*0**ZZ*1~"]
     );
 }
 

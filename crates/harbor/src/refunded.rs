@@ -1,0 +1,74 @@
+//! What a hospital has given back of one payment, and when.
+
+use std::time::{Duration, SystemTime};
+
+use ledgerline_client::{Fields, Value};
+use serde::{Deserialize, Serialize};
+
+use crate::records::{split_json, value};
+use crate::{Cents, Dated, Record, Version};
+
+/// All of a payment's refunds, with the note of the latest.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Refunded {
+    pub total: Cents,
+    /// The time of each earlier one, in microseconds since 1970, and the total that it made. No rule checks this, so
+    /// other software may leave it out. It is the first line of the body, as JSON.
+    pub earlier: Vec<(u64, Cents)>,
+    pub note: Vec<u8>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct History {
+    earlier_refunds: Vec<(u64, Cents)>,
+}
+
+impl Record for Refunded {
+    const NAME: &str = "refund";
+
+    fn to_value(&self) -> Value {
+        let mut head = format!("total={}", self.total);
+        if !self.earlier.is_empty() {
+            head += &format!(
+                "\n{}",
+                serde_json::json!(History { earlier_refunds: self.earlier.clone() })
+            );
+        }
+        value(head, &self.note)
+    }
+
+    fn from_value(bytes: &[u8]) -> Option<Self> {
+        let (fields, body) = Fields::split(bytes)?;
+        let (history, note) = split_json::<History>(body);
+        let earlier = history.map_or(Vec::new(), |it| it.earlier_refunds);
+        Some(Refunded { total: fields.number("total")?, earlier, note: note.to_vec() })
+    }
+}
+
+impl Dated<Refunded> {
+    /// What the next refund has as its `earlier`.
+    pub(crate) fn history(self) -> Vec<(u64, Cents)> {
+        let at = self.at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        [self.record.earlier, vec![(at.as_micros() as u64, self.record.total)]].concat()
+    }
+}
+
+impl Version {
+    /// The total after each of its refunds. One that cannot have been so counts as a part of the next.
+    pub(crate) fn refunds(&self) -> Vec<Dated<Cents>> {
+        let Some((last, payment)) = self.refund.as_ref().zip(self.payment.as_ref()) else {
+            return Vec::new();
+        };
+        let mut all = Vec::<Dated<Cents>>::new();
+        for &(micros, total) in &last.record.earlier {
+            let at = SystemTime::UNIX_EPOCH + Duration::from_micros(micros);
+            let (since, before) = all.last().map_or((payment.at, 0), |it| (it.at, it.record));
+            if (since..last.at).contains(&at) && before < total && total < last.record.total {
+                all.push(Dated { at, record: total });
+            }
+        }
+        all.push(Dated { at: last.at, record: last.record.total });
+        all
+    }
+}
