@@ -7,14 +7,14 @@ use axum::extract::{FromRequest, FromRequestParts, Query, Request};
 use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use futures::TryStreamExt;
-use ledgerline_input::{json, without_mark};
+use ledgerline_input::{json, weight, without_mark};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use crate::caller::Rejection;
 use crate::connections::Peer;
 use crate::pool::Share;
-use crate::shared::UNIT_BYTES;
+use crate::shared::{UNIT_BYTES, UNITS};
 use crate::{Problem, ProblemType};
 
 /// Room for the largest part, in base64.
@@ -48,10 +48,24 @@ impl BodyRoom {
         }
         self.0.lock().grow_to(bytes / UNIT_BYTES)
     }
+
+    /// Makes room for all that a `text` will take once it is parsed.
+    fn fit_parsed(&self, text: &[u8]) -> Result<(), Problem> {
+        let units = weight::of_text(text) / UNIT_BYTES;
+        if units > UNITS {
+            let detail = "the body has so many objects that it would take more than a caller's memory: split it";
+            return Err(Problem::new(ProblemType::TooLarge, detail));
+        }
+        self.0.lock().grow_to(units)
+    }
+
+    fn of(request: &Request) -> BodyRoom {
+        request.extensions().get::<BodyRoom>().cloned().expect("it has been let in")
+    }
 }
 
 async fn read_body(request: Request, patience: Duration) -> Result<Vec<u8>, Problem> {
-    let room = request.extensions().get::<BodyRoom>().cloned().expect("it has been let in");
+    let room = BodyRoom::of(&request);
     let read = async {
         let (mut chunks, mut bytes) = (request.into_body().into_data_stream(), Vec::new());
         while let Some(chunk) = chunks.try_next().await.map_err(malformed)? {
@@ -71,6 +85,7 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
         // A token is checked before the body is read. A caller must not be able to open requests
         // while it is good, and to hold them, or say what they are for, once it is not.
         let peer = request.extensions().get::<Peer>().cloned().expect("each request has its peer");
+        let room = BodyRoom::of(&request);
         let bytes = tokio::select! {
             biased;
             bytes = read_body(request, BODY_PATIENCE) => bytes?,
@@ -80,6 +95,7 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
         if !without_mark(&bytes).trim_ascii_start().starts_with(b"{") {
             return Err(malformed("the body must be a JSON object, in UTF-8"));
         }
+        room.fit_parsed(without_mark(&bytes))?;
         let text = json::checked(&bytes);
         let text =
             text.map_err(|error| malformed(format!("the body is not sound JSON: {error}")))?;

@@ -26,7 +26,7 @@ pub(crate) const CONNECTIONS: usize = 2_048;
 /// The room for the bodies of requests under way, and as much for the answers to reads that have yet
 /// to be taken: 256 MiB, counted in whole units, so that a small one needs none.
 pub(crate) const UNIT_BYTES: usize = 64 << 10;
-const UNITS: usize = 4_096;
+pub(crate) const UNITS: usize = 4_096;
 
 /// Turns a key or a prefix that a caller has given into the one that the ledger has.
 pub type StoredKey = for<'a> fn(&'a Client, &'a str) -> BoxFuture<'a, Result<Key, Problem>>;

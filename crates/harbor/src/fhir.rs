@@ -16,6 +16,7 @@ mod purpose;
 mod resource;
 mod response;
 mod served;
+mod size;
 #[cfg(test)]
 mod tests;
 

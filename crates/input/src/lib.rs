@@ -2,6 +2,7 @@
 
 pub mod json;
 pub mod pem;
+pub mod weight;
 
 use std::path::Path;
 use std::{fs, io};

@@ -12,6 +12,7 @@ use super::procedure::procedure;
 use super::resource::{Identifier, Reference, Resource};
 use super::response::KEYS;
 use super::served::{claim_named, claim_resource, claim_summary, number_in, resource_id};
+use super::size;
 use crate::bill::{Earlier, Purpose};
 use crate::delivery::Entry;
 use crate::notes::Name;
@@ -98,6 +99,10 @@ pub enum Flaw {
     Payee,
     #[error("a Bundle may have at most {ENTRIES} entries")]
     Entries,
+    #[error(
+        "it is too large: a Claim may have about 70,000 JSON objects, with those that it takes from its Bundle"
+    )]
+    TooLarge,
     #[error("entry {0} of the Bundle: {1}")]
     Entry(usize, Box<Flaw>),
 }
@@ -114,12 +119,12 @@ pub(crate) fn is_copy(document: &[u8], version: &Version) -> bool {
         Some(content_of(claim))
     };
     let served = [claim_resource(version), claim_summary(version)].map(content);
-    serde_json::from_slice(document).is_ok_and(|it| served.contains(&content(it)))
+    size::tree(document).is_some_and(|it| served.contains(&content(it)))
 }
 
 /// Whether two documents are exports of one Claim.
 pub(crate) fn is_same(documents: [&[u8]; 2]) -> bool {
-    let [one, other] = documents.map(|it| serde_json::from_slice(it).ok().map(content_of));
+    let [one, other] = documents.map(|it| size::tree(it).map(content_of));
     one.is_some() && one == other
 }
 
@@ -130,7 +135,7 @@ pub(crate) fn id_of(document: &[u8]) -> Option<String> {
 
 /// Whether a document is a Claim that says that it replaces another.
 pub(crate) fn is_correction(document: &[u8]) -> bool {
-    serde_json::from_slice(document).is_ok_and(|claim| !Resource::prior_of(&claim).is_empty())
+    size::tree(document).is_some_and(|claim| !Resource::prior_of(&claim).is_empty())
 }
 
 /// The value of a claim's `reference`, if that is the name of the Claim that is its document.

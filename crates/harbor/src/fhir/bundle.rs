@@ -65,6 +65,25 @@ impl<'a> Entries<'a> {
         whole
     }
 
+    /// Whether `fits` holds for each part of an entry that completing and detaching a `value` may copy into it.
+    pub fn all_copies(self, value: &Value, fits: &mut impl FnMut(&Value) -> bool) -> bool {
+        match value {
+            _ if self.all.is_empty() => true,
+            Value::Array(values) => values.iter().all(|it| self.all_copies(it, fits)),
+            Value::Object(fields) => {
+                let named = is_urn(value).then(|| self.target(value)).flatten();
+                let names = named
+                    .iter()
+                    .flat_map(|it| [&it["identifier"][0], &it["id"], &it["resourceType"]]);
+                let coverage = self.target(&value["coverage"]);
+                let payors = coverage.iter().flat_map(|it| [&it["payor"], &it["contained"]]);
+                names.chain(payors).chain(self.target(&value["claimResponse"])).all(&mut *fits)
+                    && fields.values().all(|it| self.all_copies(it, fits))
+            }
+            _ => true,
+        }
+    }
+
     /// What a Reference refers to, if that is exactly one of them.
     pub fn target(self, reference: &Value) -> Option<&'a Value> {
         self.entry_for(reference).map(|entry| &entry["resource"])
@@ -189,8 +208,7 @@ impl<'a> Entries<'a> {
     /// export, by the identifier or the id of its target, or else by its type. The directory may list a
     /// party that has neither by its `urn:`, so that stays.
     pub fn detach(self, value: &mut Value) {
-        let is_urn = value["reference"].as_str().is_some_and(|it| it.starts_with("urn:"));
-        if let Some(target) = is_urn.then(|| self.target(value)).flatten() {
+        if let Some(target) = is_urn(value).then(|| self.target(value)).flatten() {
             match (target["identifier"].get(0), local_name(target)) {
                 (Some(identifier), _) => *value = json!({ "identifier": identifier }),
                 (None, Some(name)) => *value = json!({ "reference": name }),
@@ -205,6 +223,10 @@ impl<'a> Entries<'a> {
             _ => {}
         }
     }
+}
+
+fn is_urn(reference: &Value) -> bool {
+    reference["reference"].as_str().is_some_and(|it| it.starts_with("urn:"))
 }
 
 /// One that is `contained` is only referred to.

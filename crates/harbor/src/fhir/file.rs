@@ -13,6 +13,7 @@ use super::Flaw;
 use super::bill::{ENTRIES, map, plain_reference};
 use super::bundle::Entries;
 use super::resource::{REPLACING, Reference, Resource, name_of};
+use super::size;
 use crate::delivery::{Arrival, Entry, Known, Made, Tally};
 use crate::notes::{Name, Note};
 use crate::{Bill, Bills, Delivery, Directory, Error, Operation};
@@ -48,6 +49,9 @@ impl<'a> File<'a> {
             resources.push(Piece { text, line, turn: entries.len() });
             let Ok(value) = serde_json::from_str(text) else { continue };
             let (all, claims) = claims_in(&value);
+            if size::check_all(&value, all, &claims).is_err() {
+                continue;
+            }
             for (place, claim) in claims {
                 entries.push(enter(claim, all.beside(place), &mut delivery, &mut tally));
             }
@@ -94,6 +98,7 @@ impl<'a> File<'a> {
         if claims.is_empty() {
             return Err(Flaw::OtherResource("Bundle without Claims".into()));
         }
+        size::check_all(&value, all, &claims)?;
         let bills = claims.into_iter().zip(piece.turn..).map(|((place, claim), turn)| {
             let ((known, arrival), delivery) = (self.entries[turn], self.delivery.clone());
             let entry = Entry { known, made: made(claim), arrival, turn, delivery };

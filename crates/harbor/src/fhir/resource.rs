@@ -14,7 +14,7 @@ use super::bundle::Entries;
 use super::file::of_times;
 use super::inventory::{CLAIM, RESPONSE, of_codes, of_dates};
 use super::other_plans::{Insurance, Response, responses};
-use super::purpose;
+use super::{purpose, size};
 use crate::lines::whole;
 use crate::{Cents, Claim, Day, LINES, Line, Procedure, Units};
 
@@ -196,13 +196,25 @@ pub(crate) fn passes_for_claim(document: &[u8]) -> bool {
     }
     let has = |word: &[u8]| text.windows(word.len()).any(|it| it == word);
     (has(b"\"resourceType\"") && has(b"\"Claim\""))
-        || serde_json::from_slice::<Value>(text).is_ok_and(|it| it["resourceType"] == "Claim")
+        || match size::tree(text) {
+            Some(tree) => tree["resourceType"] == "Claim",
+            None => type_of(text).is_ok_and(|it| it == "Claim"),
+        }
+}
+
+fn type_of(document: &[u8]) -> serde_json::Result<String> {
+    #[derive(Deserialize)]
+    #[serde(rename_all = "camelCase")]
+    struct Any {
+        resource_type: String,
+    }
+    serde_json::from_slice(document).map(|Any { resource_type }| resource_type)
 }
 
 /// Whether it has any `insurance` but a first one, however unsound the rest of it is.
 pub(crate) fn shows_other_plan(document: &[u8]) -> bool {
     let text = document.strip_prefix(BYTE_ORDER_MARK).unwrap_or(document);
-    let claim: Value = serde_json::from_slice(text).unwrap_or_default();
+    let claim = size::tree(text).unwrap_or_default();
     let (first, second) = (&claim["insurance"][0], &claim["insurance"][1]);
     !second.is_null() || !first["claimResponse"].is_null() || first["sequence"].as_u64() > Some(1)
 }
@@ -228,15 +240,11 @@ impl Resource {
 
     /// Also accepts a sound request that cannot be priced, and says why not.
     pub(super) fn read(document: &[u8]) -> Result<(Resource, Option<Flaw>), Flaw> {
-        #[derive(Deserialize)]
-        #[serde(rename_all = "camelCase")]
-        struct Any {
-            resource_type: String,
-        }
-        let Any { resource_type } = serde_json::from_slice(document)?;
+        let resource_type = type_of(document)?;
         if resource_type != "Claim" {
             return Err(Flaw::OtherResource(resource_type));
         }
+        size::check(document)?;
         let mut resource: Resource = serde_json::from_slice(document)?;
         let contained = std::mem::take(&mut resource.contained);
         if resource.period() == [None; 2] {

@@ -83,7 +83,7 @@ fn names_others(resource: &Resource, id: &ClaimId) -> bool {
 ///
 /// What a hospital has sent may not be valid FHIR, so it is only for serving alone.
 pub fn claim_resource(version: &Version) -> Value {
-    let document = sent(version).and(serde_json::from_slice(&version.claim.record.document).ok());
+    let document = sent(version).and_then(|_| super::size::tree(&version.claim.record.document));
     stamped(document.filter(Value::is_object).unwrap_or_else(|| made_from(version)), version)
 }
 

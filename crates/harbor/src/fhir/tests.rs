@@ -1,4 +1,5 @@
 mod facts;
+mod sizes;
 
 use std::time::SystemTime;
 

@@ -21,6 +21,11 @@ pub(super) const OVER_LIMIT: &str = "it would take the account past its credit l
 /// How often a transaction is tried through an outage, each time for a whole timeout, before the run stops.
 const TRIES: usize = 3;
 
+/// The most bytes of claims that are ruled on in one transaction, unless they are one claim's. Documents take time to
+/// read, and the transaction has only its timeout.
+const TOGETHER_BYTES: usize = 1 << 20;
+const FETCHED: usize = 32;
+
 pub(super) struct Settler {
     client: Client,
     options: Options,
@@ -42,6 +47,8 @@ pub(super) struct Settled {
 enum Apart {
     /// Those at these places cannot be.
     Refused(Vec<(usize, String)>),
+    /// They are too large. So many of them at a time are not.
+    Large(usize),
     Ledger(ledgerline_client::Error),
 }
 
@@ -114,15 +121,21 @@ impl Settler {
 
     /// Returns those that are to be tried by themselves.
     async fn together(&self, mut ids: Vec<ClaimId>, settled: &mut Settled) -> Vec<ClaimId> {
-        let mut tries = 0;
+        let (mut tries, mut most) = (0, ids.len());
         while !ids.is_empty() && !self.is_stopped.load(Ordering::Relaxed) {
-            let refused = match self.save(&ids).await {
+            let count = most.min(ids.len());
+            let refused = match self.save(&ids[..count]).await {
                 Ok((verdicts, header)) => {
                     settled.saved.extend(header);
-                    for (id, verdict) in ids.into_iter().zip(verdicts) {
+                    for (id, verdict) in ids.drain(..count).zip(verdicts) {
                         self.note(settled, id, verdict).await;
                     }
-                    break;
+                    tries = 0;
+                    continue;
+                }
+                Err(Apart::Large(fewer)) => {
+                    most = fewer;
+                    continue;
                 }
                 Err(Apart::Refused(refused)) => refused,
                 Err(Apart::Ledger(error)) if Obstacles::is_outage(&error.clone().into()) => {
@@ -136,7 +149,7 @@ impl Settler {
                     self.stop();
                     break;
                 }
-                Err(_) if ids.len() > 1 => return ids,
+                Err(_) if count > 1 => return ids,
                 Err(Apart::Ledger(Denied(Violation::CreditLimit))) => vec![(0, OVER_LIMIT.into())],
                 Err(Apart::Ledger(error)) => vec![(0, error.to_string())],
             };
@@ -174,6 +187,9 @@ impl Settler {
         transaction: &Transaction,
         ids: &[ClaimId],
     ) -> Result<Vec<Verdict>, Apart> {
+        if self.task == Task::Adjudicate && ids.len() > 1 {
+            check_size(transaction, ids).await?;
+        }
         let linked = Vec::from_iter(ids.chunk_by(|a, b| self.task.links(a, b)));
         let each = linked.into_iter().map(|ids| self.in_order(transaction, ids));
         let verdicts = try_join_all(each).await?.concat();
@@ -223,4 +239,19 @@ impl Settler {
             _ => Verdict::Denied,
         })
     }
+}
+
+/// It fetches a few claims at a time, so that it gives up before it holds many that are large.
+async fn check_size(transaction: &Transaction, ids: &[ClaimId]) -> Result<(), Apart> {
+    let (mut all, mut largest) = (0, 0);
+    for some in ids.chunks(FETCHED) {
+        let keys = Vec::from_iter(some.iter().map(ClaimId::claim_key));
+        for claim in transaction.get_many(keys).await?.into_iter().flatten() {
+            (all, largest) = (all + claim.len(), largest.max(claim.len()));
+        }
+        if all > TOGETHER_BYTES {
+            return Err(Apart::Large((TOGETHER_BYTES / largest).max(1)));
+        }
+    }
+    Ok(())
 }

@@ -39,6 +39,10 @@ fn nothing_about_the_data_is_served_without_the_token_and_replicas_cannot_be_con
     fs::write(&huge, vec![b' '; 17 << 20]).unwrap();
     let answer = gateway.json("/v1/commit", &["--json", &format!("@{}", huge.display())]);
     assert_eq!(answer["type"], "urn:ledgerline:too-large");
+    // It has 4 MB, and would take a hundred times that once it was parsed.
+    fs::write(&huge, format!(r#"{{"writes":[{}0]}}"#, r#"{"a":0},"#.repeat(500_000))).unwrap();
+    let answer = gateway.json("/v1/commit", &["--json", &format!("@{}", huge.display())]);
+    assert_eq!(answer["type"], "urn:ledgerline:too-large");
 
     kill_process(Pid::from_child(&gateway.process.0), Signal::TERM).unwrap();
     assert!(gateway.process.0.wait().unwrap().success());

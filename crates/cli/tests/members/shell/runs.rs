@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader};
 
 use futures::future::{join_all, try_join_all};
 use ledgerline_client::{Options, Transaction};
+use ledgerline_harbor::run::{Run, Step, Task};
 use ledgerline_harbor::{
     Accept, Cents, ClaimId, FeeSchedule, Offer, Operation, Refund, Submit, Void,
 };
@@ -109,4 +110,25 @@ async fn a_run_says_what_it_has_skipped_and_the_next_takes_that_up() {
 
     desk.fails("claim run pay --as m2", 5, "may not write");
     desk.fails("claim run pay --keep proof", 2, "leave out");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn large_documents_do_not_share_one_transactions_time_and_keep_their_order() {
+    let desk = Desk::with_liars();
+    let exchange = Exchange::open(&desk.cluster).await;
+    let claim = |number| exchange.claim("r0", "ada", number);
+    exchange.cover(&claim(0).coverage(), true, 2_500).await;
+    for number in 1..=3 {
+        let large = Submit { document: vec![b'x'; 600_000], ..submit_for(&claim(number), 2_000) };
+        save(&exchange.hospital, large).await.unwrap();
+    }
+    let (mut told, mut transactions) = (Vec::new(), 0);
+    let tell = |step: Step| {
+        told.extend(step.claims.iter().map(|it| json!(it)["cents"].take()));
+        transactions += step.transactions.len();
+        true
+    };
+    let options = Options { timeout: PATIENCE, ..Options::default() };
+    Run::new(Task::Adjudicate).save(&exchange.insurer, options, tell).await.unwrap();
+    assert_eq!((json!(told), transactions), (json!([0, 1_200, 1_600]), 3));
 }
