@@ -14,6 +14,7 @@ A `PLB` offsets them, as it does a void.
 written again. Refunds that other software adds without the history count as one, at the last one's time.
 
 **What else was tried.** A record for each refund, or a declared field, needs every consortium to amend its charter
-first. A `PLB` alone reaches no patient's account.
+first. A `PLB` alone reaches no patient's account. The remark `N770` fits better than `N377`, but validators with an
+older list of codes reject it.
 
 **Test.** `each_refund_is_in_the_835_of_its_own_period_for_good`.

@@ -23,9 +23,9 @@ const QUALIFIERS: [&str; 10] = ["AD", "ER", "HC", "HP", "IV", "N4", "N6", "NU", 
 const NOT_RECOGNIZED: [&str; 3] = ["31", "32", "33"];
 
 /// Reasons that must come with a remark, each with its remark. That of the first points to the plan's documents, and
-/// that of the second says that the provider has asked for the change.
+/// that of the second says that the claim has been processed again.
 const NOT_COVERED: (&str, &str) = ("96", "N130");
-const REFUNDED: (&str, &str) = ("129", "N770");
+const REFUNDED: (&str, &str) = ("129", "N377");
 
 /// Stands for a tax number that is not known. No one is given it.
 const NO_TAX_ID: &str = "000000000";

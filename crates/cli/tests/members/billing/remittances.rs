@@ -122,10 +122,9 @@ fn an_account_number_stays_with_the_first_claim_that_had_it_in_every_835() {
 #[test]
 fn a_correction_is_posted_to_its_claims_account() {
     let desk = Desk::open();
-    let bill =
-        |account, dollars| desk.bill("x12", file(account, &[&scan(account, 1, "", dollars)]));
-    desk.settle(&bill("1002", 40));
-    let (old, new) = (bill("1001", 150), "claim/r0/W1001/m7/m0/1002");
+    desk.settle(&desk.bill("x12", file("B1", &[&scan("1002", 1, "", 40)])));
+    desk.said(&format!("claim submit {CLAIM} --line 73721=150 --reference 1001 --as m7"));
+    let (old, new) = (CLAIM, "claim/r0/W1001/m7/m0/1002");
     let key = |claim: &str, table| claim.replacen("claim", table, 1);
     let number = old.rsplit('/').next().unwrap();
     let record = format!(
@@ -133,8 +132,8 @@ fn a_correction_is_posted_to_its_claims_account() {
     );
     let mut correct = desk.command("txn --as m7");
     correct.args(["create", new, &record, "create", &key(new, "status"), "stage=submitted"]);
-    correct.args(["create", &key(&old, "void"), "returned=0 replaced_by=1002"]);
-    succeed(correct.args(["put", &key(&old, "status"), "stage=voided"]));
+    correct.args(["create", &key(old, "void"), "returned=0 replaced_by=1002"]);
+    succeed(correct.args(["put", &key(old, "status"), "stage=voided"]));
     desk.settle(new);
     assert_eq!(posted(&desk.remitted("CLP")), [("1002".into(), 40), ("1001".into(), 1200)]);
 }
