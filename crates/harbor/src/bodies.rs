@@ -11,7 +11,7 @@ use ledgerline_client::secrecy::{
 use ledgerline_client::{Client, Fields, Key, Transaction, Value, Vault, VaultError, Violation};
 
 use crate::tables::declares;
-use crate::{Coverage, Deductible, Error, Record, Response};
+use crate::{Coverage, Deductible, Error, Record, Refunded, Response};
 
 /// A record, cut where its encryption begins.
 pub struct Split<'a> {
@@ -40,7 +40,10 @@ impl<'a> Split<'a> {
     }
 
     pub(crate) fn is_in_the_clear(&self) -> bool {
-        !self.is_encrypted() && !self.body.trim_ascii().is_empty()
+        // A refund's history only repeats its earlier fields.
+        let is_refund = self.binding.key.split('/').next() == Some(Refunded::NAME);
+        let body = if is_refund { Refunded::split(&self.body).1 } else { &self.body };
+        !self.is_encrypted() && !body.trim_ascii().is_empty()
     }
 
     /// Those of `keys` that open it, widest first.

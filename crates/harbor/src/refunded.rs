@@ -24,6 +24,14 @@ struct History {
     earlier_refunds: Vec<(u64, Cents)>,
 }
 
+impl Refunded {
+    /// The earlier refunds and the note, from a body.
+    pub(crate) fn split(body: &[u8]) -> (Vec<(u64, Cents)>, &[u8]) {
+        let (history, note) = split_json::<History>(body);
+        (history.map_or(Vec::new(), |it| it.earlier_refunds), note)
+    }
+}
+
 impl Record for Refunded {
     const NAME: &str = "refund";
 
@@ -40,8 +48,7 @@ impl Record for Refunded {
 
     fn from_value(bytes: &[u8]) -> Option<Self> {
         let (fields, body) = Fields::split(bytes)?;
-        let (history, note) = split_json::<History>(body);
-        let earlier = history.map_or(Vec::new(), |it| it.earlier_refunds);
+        let (earlier, note) = Refunded::split(body);
         Some(Refunded { total: fields.number("total")?, earlier, note: note.to_vec() })
     }
 }

@@ -4,8 +4,8 @@ use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, stream};
 use ledgerline_client::{Error, Expiry, Transaction};
-use ledgerline_harbor::Directory;
 use ledgerline_harbor::x12::remittances;
+use ledgerline_harbor::{ClaimId, Directory, Refund};
 use serde_json::{Value, json};
 
 use super::desk::{CLAIM, Desk, file, resource, scan};
@@ -74,8 +74,8 @@ fn posted(segments: &[String]) -> Vec<(String, i64)> {
     advices.map(|it| (it[1].into(), it[4].parse().unwrap())).collect()
 }
 
-#[test]
-fn each_refund_is_in_the_835_of_its_own_period_for_good() {
+#[tokio::test(flavor = "multi_thread")]
+async fn each_refund_is_in_the_835_of_its_own_period_for_good() {
     let (desk, mut since) = (Desk::open(), String::from("2020-01-01"));
     let claim = desk.bill("x12", file("B1", &[&scan("A", 1, "", 1000)]));
     let refund = |words| desk.said(&format!("claim refund {claim} {words} --as m7"));
@@ -86,7 +86,10 @@ fn each_refund_is_in_the_835_of_its_own_period_for_good() {
     assert_eq!((dollars(&first), paid), (vec![1000, -1000, 600], 100_000));
     let first_end = since.clone();
 
-    refund("100 --note twice");
+    // A note is encrypted, and the history with it.
+    let id = ClaimId::from_key(&claim.as_str().into()).unwrap();
+    let noted = Refund { claim: id, amount: 10_000, note: "Billed twice".into() };
+    save(&desk.cluster.client(7).await, noted).await.unwrap();
     refund("50");
     let (second, paid) = next_835(&desk, &mut since);
     assert_eq!((dollars(&second), paid, desk.balance()), (vec![-600, 500, -500, 450], 0, 45_000));
