@@ -57,12 +57,14 @@ impl Dated<Refunded> {
     /// What the next refund has as its `earlier`.
     pub(crate) fn history(self) -> Vec<(u64, Cents)> {
         let at = self.at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        [self.record.earlier, vec![(at.as_micros() as u64, self.record.total)]].concat()
+        let all = self.record.earlier.into_iter().chain([(u64::MAX, self.record.total)]);
+        // One that shared its transaction with the last could not know its time.
+        all.map(|(micros, total)| (micros.min(at.as_micros() as u64), total)).collect()
     }
 }
 
 impl Version {
-    /// The total after each of its refunds. One that cannot have been so counts as a part of the next.
+    /// The total after each of its refunds. All lie between its payment and the last, even if those have been loaded.
     pub(crate) fn refunds(&self) -> Vec<Dated<Cents>> {
         let Some((last, payment)) = self.refund.as_ref().zip(self.payment.as_ref()) else {
             return Vec::new();
@@ -71,8 +73,8 @@ impl Version {
         for &(micros, total) in &last.record.earlier {
             let at = SystemTime::UNIX_EPOCH + Duration::from_micros(micros);
             let (since, before) = all.last().map_or((payment.at, 0), |it| (it.at, it.record));
-            if (since..last.at).contains(&at) && before < total && total < last.record.total {
-                all.push(Dated { at, record: total });
+            if before < total && total < last.record.total {
+                all.push(Dated { at: at.max(since).min(last.at), record: total });
             }
         }
         all.push(Dated { at: last.at, record: last.record.total });
