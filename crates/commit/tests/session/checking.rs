@@ -3,8 +3,8 @@
 use ledgerline_commit::{Breadth, Done, Doubt};
 use ledgerline_protocol::Finding::{Clear, Pending, Stale};
 use ledgerline_protocol::{
-    Answer, Check, Digest, Entry, Epoch, Finding, Key, Query, Quiet, Reply, Request, ShardId,
-    Stamp, Tag, Target, Timestamp, Version, Viewpoint,
+    Answer, Check, Digest, Entry, Epoch, Finding, Key, Query, Quiet, Refusal, Reply, Request,
+    ShardId, Stamp, Subject, Tag, Target, Timestamp, Version, Viewpoint,
 };
 use ledgerline_samples::{TS, charter, replica, viewpoint, viewpoint_after_restart};
 
@@ -222,4 +222,24 @@ fn a_liar_cannot_take_back_its_total_while_another_shard_is_awaited() {
         Vec::from_iter(cleared.counters),
         Vec::from_iter(keys.into_iter().zip([7, -7].map(total)))
     );
+}
+
+#[test]
+#[should_panic(expected = "bug 286:")]
+fn two_replicas_that_are_not_ready_do_not_end_a_check_that_four_can_clear() {
+    let mut script = Script::idle();
+    let check = Check::new(TS, [("note/r0/m0/1".into(), record())].into(), vec![]);
+    let tag = script.session.check(check, script.session.last_tag(), script.deadline());
+    script.step();
+    let refusing = script.asked(0, is_check)[..2].to_vec();
+    let subject = Subject::Tag(tag);
+    script.say(0, &refusing, |_| Reply::Refused { subject, refusal: Refusal::NotReady });
+    script.step();
+    clear(
+        &mut script,
+        tag,
+        &Vec::from_iter((0..6).filter(|it| !refusing.contains(it))),
+        viewpoint(),
+    );
+    assert!(matches!(script.done[..], [Done::Checked(Ok(_))]), "bug 286: {:?}", script.done);
 }

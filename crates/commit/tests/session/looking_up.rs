@@ -120,3 +120,18 @@ fn receipts_are_asked_of_one_replica_after_another_until_some_verify() {
     script.step();
     assert!(matches!(&script.done[..], [Done::Receipts(Ok(it))] if ***it == *right));
 }
+
+#[test]
+#[should_panic(expected = "bug 287:")]
+fn two_near_replicas_that_are_behind_do_not_hide_a_seal_that_four_have() {
+    let mut script = Script::idle();
+    let tag = script.session.newest_seal(ShardId(0), script.deadline());
+    script.step();
+    for (seats, epoch, after_ms) in [([0, 1], 1, 0), ([2, 3], 99, 0), ([4, 5], 99, 400)] {
+        script.run(after_ms);
+        script.say(0, &seats, |_| Reply::NewestSeal { tag, seal: seal(epoch, 4) });
+    }
+    script.step();
+    let [Done::Seal(Ok(Some(seal)))] = &script.done[..] else { panic!("{:?}", script.done) };
+    assert_eq!(seal.report.epoch, Epoch(99), "bug 287: it made do with the first four answers");
+}

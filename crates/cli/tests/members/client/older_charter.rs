@@ -270,3 +270,20 @@ async fn so_does_a_feed_whose_cursor_names_a_shard_that_the_file_lacks() {
         assert_eq!(until("it has caught up", async || feed.try_next().await.ok()).await, None);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "bug 288:")]
+async fn two_replicas_that_do_not_know_a_member_are_not_blamed_for_another_shards_outage() {
+    let (mut cluster, laggards) = (start(2), [0, 1].map(|seat| replica(1, seat)));
+    cluster.kill_together(&Vec::from_iter(ShardId(0).replicas().chain(laggards))).unwrap();
+    let mut terms = cluster.charter().terms().clone();
+    terms.members[7].key = SecretKey::from_seed([7; 32]).public();
+    let theirs = Arc::new(Charter::new(terms).unwrap());
+    let _laggards = laggards.map(|it| {
+        Impostor::start(&theirs, cluster.replica_key(it), &theirs.replica(it).address, |_| None)
+    });
+    let client = cluster.client(7).await;
+    put(&client, "rec/r1/g/x", "saved").await;
+    let error = client.get("rec/r0/g/x").await.unwrap_err();
+    assert!(!matches!(error, Error::Unavailable(Outage::Rejected(_))), "bug 288: {error}");
+}
