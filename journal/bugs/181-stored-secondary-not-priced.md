@@ -15,7 +15,7 @@ a stored claim.
 
 **Cost.** A person must look at each such claim.
 
-**What else was tried.** Pricing it in silence, as the first release did, would also pay on a response that really is
+**Other ways.** Pricing it in silence, as the first release did, would also pay on a response that really is
 another patient's. The insurer has no directory, and cannot tell.
 
 **Test.** `a_stored_claim_that_would_now_be_refused_is_held_and_can_be_settled`.

@@ -16,7 +16,7 @@ a dependant's own id must agree with the parties that are billed.
 **Cost.** A sound claim before the missing `HL` is rejected too. A pay-to NPI, and a dependant's id that is not the
 enrolled one, must be in the directory.
 
-**What else was tried.** To cut the stray segments off and bill the claim before them is a guess: they may be its own
+**Other ways.** To cut the stray segments off and bill the claim before them is a guess: they may be its own
 patient, or its first plan's payment, in the wrong place. To refuse every dependant under `SBR02` 18 would refuse an
 ordinary family's file. A stored claim has lost its `HL`s, so it is held only if the stray segment is in its own text.
 

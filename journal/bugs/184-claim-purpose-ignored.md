@@ -15,7 +15,7 @@ the Claim is taken for.
 **Cost.** A local `subType` of three digits is read as a type of bill. An interim bill is corrected with frequency 7, as
 in an 837.
 
-**What else was tried.** Acting on the type of bill, so that 0138 voids, would give a Claim two ways to ask for money
+**Other ways.** Acting on the type of bill, so that 0138 voids, would give a Claim two ways to ask for money
 back, and it does not say which claim it means.
 
 **Test.** The first three in `fhir/tests/facts.rs`.

@@ -12,7 +12,7 @@ another system than the NUBC's must be listed.
 
 **Cost.** An item with both a CPT and a HCPCS code needs the directory to list them as one.
 
-**What else was tried.** As errors of mapping, these would stop the rest of a Bundle, and a stored Claim could no longer
+**Other ways.** As errors of mapping, these would stop the rest of a Bundle, and a stored Claim could no longer
 be sent again or cancelled.
 
 **Test.** `an_items_codes_give_one_procedure_in_any_order`.

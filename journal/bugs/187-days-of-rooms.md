@@ -21,7 +21,7 @@ checks go by its answer.
 **Cost.** A final bill that counts the day of discharge is refused. A stored claim whose rooms now reach beyond the days
 that it states is held, since another offer may have those.
 
-**What else was tried.** Dating the room's line by the admission would have renamed stored interim bills, which go by
+**Other ways.** Dating the room's line by the admission would have renamed stored interim bills, which go by
 their first date. Counting a nursery only apart would miss the discharge of a newborn who moves from it to a ward.
 
 **Test.** `crates/x12/tests/stays.rs`, the last two in `fhir/tests/facts.rs`, and

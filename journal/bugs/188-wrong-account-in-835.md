@@ -14,7 +14,7 @@ file's claim is saved, and a later claim with that number is marked, for good, t
 **Cost.** Each claim from a file takes one more read, and writes one more note. Claims of earlier releases have no such
 note, and typed ones get none, so those are still told apart only within an 835.
 
-**What else was tried.** To look for a namesake when the 835 is written would read all of history. To give the ledger's
+**Other ways.** To look for a namesake when the 835 is written would read all of history. To give the ledger's
 number to every identifier that has a system would break posting for every FHIR hospital.
 
 **Test.** `a_correction_is_posted_to_its_claims_account` and

@@ -13,7 +13,7 @@ A `PLB` offsets them, as it does a void.
 **Cost.** An old period's 835 reads every refund since. One that an earlier release wrote lacks its refunds, and must be
 written again. Refunds that other software adds without the history count as one, at the last one's time.
 
-**What else was tried.** A record for each refund, or a declared field, needs every consortium to amend its charter
+**Other ways.** A record for each refund, or a declared field, needs every consortium to amend its charter
 first. A `PLB` alone reaches no patient's account. The remark `N770` fits better than `N377`, but validators with an
 older list of codes reject it.
 

@@ -12,7 +12,7 @@ twice the Bundle.
 **Cost.** One more pass over each body. A Bundle of more than about 300,000 objects must be split to go over HTTP. While
 a request is being mapped, it still takes about twice its charge, and five times that of one Claim.
 
-**What else was tried.** A limit on depth or on bytes does not bound the tree. One on objects alone misses lists of
+**Other ways.** A limit on depth or on bytes does not bound the tree. One on objects alone misses lists of
 lists.
 
 **Test.** `fhir/tests/sizes.rs`, and

@@ -12,7 +12,7 @@ is not parsed, and its claim is skipped with that reason.
 
 **Cost.** A transaction fetches its claims in two steps before it begins on them.
 
-**What else was tried.** The limit on a document's objects is not enough, since it must let in a third of what that
+**Other ways.** The limit on a document's objects is not enough, since it must let in a third of what that
 hospital sent. To try a group one by one after a timeout would still cost a timeout for each group.
 
 **Test.** `large_documents_do_not_share_one_transactions_time_and_keep_their_order`, and `fhir/tests/sizes.rs`.

@@ -2,6 +2,7 @@
 
 pub mod json;
 pub mod pem;
+pub mod spelling;
 pub mod weight;
 
 use std::path::Path;

@@ -10,12 +10,14 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::Path;
+use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, Uri};
 use axum::routing::{get, post};
 use ledgerline_client::{Client, Transaction};
 use ledgerline_gateway::{Problem, ProblemType, Routes, Scope};
 use ledgerline_harbor::fhir::claim_named;
 use ledgerline_harbor::{Directory, Version};
+use ledgerline_input::spelling::Spelling;
 use serde_json::{Value, json};
 
 use self::server::{Fhir, Kind, MEDIA_TYPE, Server, Shared, base};
@@ -37,7 +39,10 @@ pub fn routes(client: Client, directory: Directory) -> Routes {
             search::search(&server, kind, &base(&headers), &uri).await
         };
         let read = move |server: Shared, Path(id): Path<String>| async move {
-            read(&server.client, &id).await.map(|version| Fhir(kind.show(&version)))
+            read(&server.client, &id).await.map(|version| {
+                let spelling = Spelling::of(&version.claim.record.document);
+                ([(CONTENT_TYPE, MEDIA_TYPE)], spelling.write(&kind.show(&version)))
+            })
         };
         let path = format!("/fhir/{}", kind.name());
         reading = reading.route(&path, get(search)).route(&format!("{path}/{{id}}"), get(read));

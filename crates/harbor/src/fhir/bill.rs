@@ -1,5 +1,6 @@
 //! The hospital's side: from a Claim resource to a [`Bill`].
 
+use ledgerline_input::spelling::Spelling;
 use ledgerline_x12::{Findings, PLACES};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -145,10 +146,12 @@ pub(crate) fn without_system<'a>(reference: &'a str, document: &[u8]) -> Option<
     Some(system.and_then(|system| value_in(system, reference)).unwrap_or(reference))
 }
 
-/// The claim's document is the `text` as it was sent, unless it must be changed to stand alone.
+/// The claim's document is the `text` as it was sent, unless it must be changed to stand alone. Its numbers keep
+/// their `spelling`, which in FHIR gives their precision.
 pub(super) fn map(
     sent: &Value,
     text: Option<&str>,
+    spelling: Spelling,
     entries: Entries,
     entry: Entry,
     directory: &Directory,
@@ -157,7 +160,7 @@ pub(super) fn map(
     let mut said = whole.clone();
     entries.detach(&mut said);
     let mut document =
-        text.filter(|_| said == *sent).map_or_else(|| said.to_string(), str::to_owned);
+        text.filter(|_| said == *sent).map_or_else(|| spelling.write(&said), str::to_owned);
     let (mut resource, refusal) = Resource::read(document.as_bytes())?;
     for (role, reference) in resource.parties() {
         let Some(target) = entries.target(&whole[role]) else { continue };
@@ -199,12 +202,12 @@ pub(super) fn map(
         let contained = said["contained"].as_array_mut().into_iter().flatten();
         let own = json!({ "identifier": { "system": PATIENTS, "value": name_of_patient(&claim) } });
         contained.filter(|it| it["id"] == id).for_each(|it| it["patient"] = own.clone());
-        document = said.to_string();
+        document = spelling.write(&said);
     }
     let mut findings = resource.findings(Line::procedures(&lines));
     // Nor has it the Bundle, whose Encounter may tell which days the rooms have.
     if findings.rooms.iter().any(Option::is_some) && add_stay(&mut said, sent, entries) {
-        document = said.to_string();
+        document = spelling.write(&said);
         findings = Resource::read(document.as_bytes())?.0.findings(Line::procedures(&lines));
     }
     let Findings { doubts, refusal: found, .. } = findings;

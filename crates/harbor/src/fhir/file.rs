@@ -5,6 +5,7 @@ use std::time::SystemTime;
 
 use borsh::BorshSerialize;
 use ledgerline_client::{Options, Transaction};
+use ledgerline_input::spelling::Spelling;
 use ledgerline_x12::{Effect, Remark};
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
@@ -99,11 +100,15 @@ impl<'a> File<'a> {
             return Err(Flaw::OtherResource("Bundle without Claims".into()));
         }
         size::check_all(&value, all, &claims)?;
+        let whole = Spelling::of(piece.text.as_bytes());
+        let count = value["entry"].as_array().filter(|_| is_bundle).map_or(0, Vec::len);
+        let spellings = Vec::from_iter(whole.field("entry").items().take(count));
         let bills = claims.into_iter().zip(piece.turn..).map(|((place, claim), turn)| {
             let ((known, arrival), delivery) = (self.entries[turn], self.delivery.clone());
             let entry = Entry { known, made: made(claim), arrival, turn, delivery };
             let text = (!is_bundle).then_some(piece.text);
-            let bill = map(claim, text, all.beside(place), entry, directory);
+            let spelling = spellings.get(place).map_or(whole, |it| it.field("resource"));
+            let bill = map(claim, text, spelling, all.beside(place), entry, directory);
             bill.map_err(|flaw| if is_bundle { Flaw::Entry(place + 1, flaw.into()) } else { flaw })
         });
         let bills = Result::<Vec<_>, _>::from_iter(bills)?;

@@ -7,6 +7,8 @@ use ledgerline_client::{Client, Options, Transaction, Violation};
 use ledgerline_gateway::{Body, Problem, ProblemType, expect_caller, note_transaction};
 use ledgerline_harbor::fhir;
 use ledgerline_harbor::{Billed, Bills, Error, Obstacles, Operation, Version};
+use ledgerline_input::spelling::Spelling;
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::answer::Done;
@@ -18,9 +20,17 @@ fn malformed(detail: impl ToString) -> Problem {
     Problem::new(ProblemType::Malformed, detail.to_string())
 }
 
+fn parse(body: &RawValue) -> Result<(Value, Spelling<'_>), Problem> {
+    Ok((serde_json::from_str(body.get()).map_err(malformed)?, Spelling::of(body.get().as_bytes())))
+}
+
 /// Notes that it has arrived, and maps it. Nothing is saved unless every Claim in it can be mapped.
-async fn receive(server: &Server, resource: &Value) -> Result<Vec<Bills>, Problem> {
-    let text = resource.to_string();
+async fn receive(
+    server: &Server,
+    resource: &Value,
+    spelling: Spelling<'_>,
+) -> Result<Vec<Bills>, Problem> {
+    let text = spelling.write(resource);
     let file = fhir::File::new(&text);
     let noted = file.delivery().note_in_steps(&server.client, Options::default(), |commit| {
         commit.inspect(|commit| note_transaction(&commit.proof.header));
@@ -50,27 +60,31 @@ async fn save(client: &Client, Bills(bills): &Bills) -> Result<Vec<Done>, Error>
     Ok(saved.value)
 }
 
-async fn save_one(server: &Server, claim: &Value) -> Result<Done, Problem> {
+async fn save_one(server: &Server, claim: &Value, spelling: Spelling<'_>) -> Result<Done, Problem> {
     if claim["resourceType"] != "Claim" {
         return Err(malformed("the body must be a Claim"));
     }
-    let bills = receive(server, claim).await?.remove(0);
+    let bills = receive(server, claim, spelling).await?.remove(0);
     Ok(save(&server.client, &bills).await.map_err(problem)?.remove(0))
 }
 
 /// Takes a Claim or a Bundle, bare or as the `resource` of a Parameters.
-pub async fn operation(server: Shared, Body(body): Body<Value>) -> Result<Fhir, Problem> {
+pub async fn operation(server: Shared, Body(text): Body<Box<RawValue>>) -> Result<Fhir, Problem> {
+    let (body, whole) = parse(&text)?;
     let parameters = body["parameter"].as_array().filter(|_| body["resourceType"] == "Parameters");
-    let mut given = parameters
-        .into_iter()
-        .flatten()
-        .filter(|it| it["name"] == "resource" || it.get("resource").or(it.get("part")).is_some());
-    let resource = given.next().map_or(&body, |parameter| &parameter["resource"]);
+    let mut given =
+        parameters.into_iter().flatten().zip(whole.field("parameter").items()).filter(|(it, _)| {
+            it["name"] == "resource" || it.get("resource").or(it.get("part")).is_some()
+        });
+    let (resource, spelling) =
+        given.next().map_or((&body, whole), |(it, text)| (&it["resource"], text.field("resource")));
     if given.next().is_some() {
         return Err(malformed("the Parameters must have one resource: put several in a Bundle"));
     }
     if resource["resourceType"] != "Bundle" {
-        return Ok(Fhir(save_one(&server, resource).await?.show(Kind::ClaimResponse, resource)));
+        return Ok(Fhir(
+            save_one(&server, resource, spelling).await?.show(Kind::ClaimResponse, resource),
+        ));
     }
     let show = |(result, sent): (Result<Done, Problem>, &Value)| match result {
         Ok(done) => json!({ "resource": done.show(Kind::ClaimResponse, sent) }),
@@ -78,7 +92,7 @@ pub async fn operation(server: Shared, Body(body): Body<Value>) -> Result<Fhir, 
     };
     let sent = resource["entry"].as_array().into_iter().flatten().map(|it| &it["resource"]);
     let claims = sent.filter(|it| it["resourceType"] == "Claim");
-    let results = save_bundle(&server, resource).await?;
+    let results = save_bundle(&server, resource, spelling).await?;
     let entries = Value::from_iter(results.into_iter().zip(claims).map(show));
     Ok(Fhir(json!({ "resourceType": "Bundle", "type": "collection", "entry": entries })))
 }
@@ -86,9 +100,10 @@ pub async fn operation(server: Shared, Body(body): Body<Value>) -> Result<Fhir, 
 pub async fn create(
     server: Shared,
     headers: HeaderMap,
-    Body(claim): Body<Value>,
+    Body(text): Body<Box<RawValue>>,
 ) -> Result<impl IntoResponse, Problem> {
-    let done = save_one(&server, &claim).await?;
+    let (claim, spelling) = parse(&text)?;
+    let done = save_one(&server, &claim, spelling).await?;
     let location = format!("{}/Claim/{}", base(&headers), done.id());
     Ok((done.status(), [(LOCATION, location)], Fhir(done.show(Kind::Claim, &claim))))
 }
@@ -97,8 +112,9 @@ pub async fn create(
 async fn save_bundle(
     server: &Server,
     bundle: &Value,
+    spelling: Spelling<'_>,
 ) -> Result<Vec<Result<Done, Problem>>, Problem> {
-    let all = receive(server, bundle).await?;
+    let all = receive(server, bundle, spelling).await?;
     if bundle["type"] == "transaction" {
         let done = save(&server.client, &all[0]).await;
         return Ok(done.map_err(problem)?.into_iter().map(Ok).collect());
@@ -117,7 +133,8 @@ async fn save_bundle(
 }
 
 /// A batch or a transaction. Each of its entries gets one in the answer, Claim or not.
-pub async fn bundle(server: Shared, Body(bundle): Body<Value>) -> Result<Fhir, Problem> {
+pub async fn bundle(server: Shared, Body(text): Body<Box<RawValue>>) -> Result<Fhir, Problem> {
+    let (bundle, spelling) = parse(&text)?;
     let kind = bundle["type"].as_str().filter(|kind| ["batch", "transaction"].contains(kind));
     let kind = kind.filter(|_| bundle["resourceType"] == "Bundle");
     let kind = kind.ok_or_else(|| malformed("the body must be a batch or a transaction Bundle"))?;
@@ -128,7 +145,7 @@ pub async fn bundle(server: Shared, Body(bundle): Body<Value>) -> Result<Fhir, P
     {
         return Err(malformed("the request of each entry must be a POST or a PUT"));
     }
-    let mut results = save_bundle(&server, &bundle).await?.into_iter();
+    let mut results = save_bundle(&server, &bundle, spelling).await?.into_iter();
     let answer = |entry: &Value| {
         let is_claim = entry["resource"]["resourceType"] == "Claim";
         match is_claim.then(|| results.next()).flatten() {

@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 
 use super::desk::{Desk, file, resource, scan};
+use crate::common::tools::succeed;
 
 /// Why the only claim of an 837 is rejected, or else what became of it.
 fn outcome(desk: &Desk, text: &str) -> String {
@@ -101,5 +102,23 @@ fn a_stored_claim_that_would_now_be_refused_is_held_and_can_be_settled() {
         );
         desk.said(&format!("claim adjudicate {}", claim(id)));
         assert_eq!(desk.latest(&claim(id))["ruling"]["insurer_owes_cents"], owed);
+    }
+}
+
+#[test]
+fn a_decimal_keeps_its_precision_however_its_claim_is_sent() {
+    let desk = Desk::open();
+    let gateway = desk.gateway("m7");
+    let parameters =
+        r#"{"resourceType":"Parameters","parameter":[{"name":"resource","resource":CLAIM}]}"#;
+    let bundle = r#"{"resourceType":"Bundle","entry":[{"resource":CLAIM}]}"#;
+    for (name, body) in ["CLAIM", parameters, bundle].into_iter().enumerate() {
+        let mut claim = resource(&name.to_string(), 100);
+        claim["supportingInfo"] = json!([{ "valueQuantity": { "value": 0.01 } }]);
+        let body = body.replace("CLAIM", &claim.to_string()).replace("0.01", "0.010");
+        succeed(gateway.curl("/fhir/Claim/$submit").args(["-f", "--json", &body]));
+        let id = desk.bill("fhir", claim).replace("claim/", "").replace('/', ".");
+        let served = succeed(&mut gateway.curl(&format!("/fhir/Claim/{id}")));
+        assert!(served.contains(":0.010}"), "{body}: {served}");
     }
 }
