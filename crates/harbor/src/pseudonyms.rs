@@ -3,11 +3,13 @@
 //! An id is in its *stored* form if its patient is a pseudonym. Operations take either form, and turn it into that one
 //! before they ask a replica anything. In a consortium without pseudonyms the two are the same.
 
+use std::sync::LazyLock;
+
 use ledgerline_client::secrecy::{Locked, Pseudonyms, is_pseudonym};
-use ledgerline_client::{Client, Key, Vault, VaultError, Violation};
+use ledgerline_client::{Client, Key, TableTerms, Vault, VaultError, Violation};
 
 use crate::listing::is_insurer;
-use crate::{ClaimId, Contract, CoverageId, Error, Record, Referral};
+use crate::{ClaimId, Contract, CoverageId, Error, Record, Referral, claims_tables};
 
 /// The tables whose keys have a patient as their third segment, with the places of their insurer and claim's number.
 fn layout(table: &str) -> Option<(usize, Option<usize>)> {
@@ -17,6 +19,13 @@ fn layout(table: &str) -> Option<(usize, Option<usize>)> {
         "link" => Some((5, Some(6))),
         _ => None,
     }
+}
+
+/// Whether the charter gives the name of one of those tables to another application's.
+fn is_anothers(vault: Vault, table: &str) -> bool {
+    static OURS: LazyLock<Vec<TableTerms>> = LazyLock::new(|| claims_tables(true));
+    let mut named = vault.client().charter().terms().tables.iter().filter(|it| it.name() == table);
+    named.any(|it| OURS.iter().all(|ours| ours.pattern != it.pattern))
 }
 
 /// Whoever has the key can make a pseudonym of any text.
@@ -138,7 +147,9 @@ pub async fn reference(vault: Vault<'_>, payer: &str, patient: &str) -> Result<S
 pub async fn stored_key(vault: Vault<'_>, key: &str) -> Result<Key, Error> {
     let segments = Vec::from_iter(key.split('/'));
     let names_patient = segments.get(2).is_some_and(|it| !it.is_empty() && !is_stored(vault, it));
-    let Some((payer, _)) = layout(segments[0]).filter(|_| names_patient) else {
+    let Some((payer, _)) =
+        layout(segments[0]).filter(|_| names_patient && !is_anothers(vault, segments[0]))
+    else {
         return Ok(key.into());
     };
     let payer = segments.get(payer).filter(|it| !it.is_empty()).ok_or(Error::NoInsurer)?;

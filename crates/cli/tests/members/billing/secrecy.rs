@@ -6,7 +6,9 @@ use std::path::Path;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use ledgerline_client::secrecy::{Locked, Pseudonyms};
-use ledgerline_client::{Epoch, Error, Key, KeyRange, Listing, Stamp, Start, Violation};
+use ledgerline_client::{
+    Epoch, Error, Key, KeyRange, Kind, Listing, Stamp, Start, TableTerms, Violation, secrecy_tables,
+};
 use ledgerline_cluster::Plan;
 use ledgerline_harbor::{ClaimId, CoverageId, Inbox, stored_key};
 use ledgerline_protocol::Hasher;
@@ -230,6 +232,17 @@ async fn a_rival_that_knows_the_range_of_ids_finds_no_enrollee() {
     desk.refuses("get coverage/r0/W1001/m0 --as m1", "denied");
     desk.refuses("get coverage/r0/W1001/m0 --as m6", "denied");
     desk.said("get coverage/r0/W1001/m0 --as m7");
+}
+
+#[test]
+fn another_applications_keys_are_not_rewritten_for_having_the_name_of_one_of_harbors_tables() {
+    let table =
+        TableTerms::new("payment/{region}/{invoice}/{payee}/{payer}", Kind::Record, &["invoice"]);
+    let mut tables = secrecy_tables(true);
+    tables.push(table.read_by(&["anyone"]).written_by(&["anyone"]));
+    let desk = Desk::beside(TestCluster::start(&Plan { tables, ..Plan::default() }));
+    desk.said("put payment/r0/17/m7/m0 paid");
+    assert_eq!(desk.said("get payment/r0/17/m7/m0 --as m7").trim(), "paid");
 }
 
 #[test]
