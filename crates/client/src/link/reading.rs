@@ -145,6 +145,10 @@ impl Link {
         limit: usize,
         reading: &Reading,
     ) -> Result<RangeRead, Error> {
+        // A real name sorts elsewhere than its pseudonym, so it is no bound, although it would not be sent.
+        self.learn_charter_by(reading.deadline).await?;
+        let mut bounds = range.after.iter().chain(&range.through);
+        bounds.try_for_each(|bound| self.placing().require_pseudonyms_in(bound.as_str()))?;
         let mut range = range.within_prefix();
         let limit = limit.clamp(1, limits::SCAN_ROWS) as u32;
         let target = Target::Range { range: range.clone().into(), limit };

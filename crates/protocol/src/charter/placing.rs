@@ -79,7 +79,7 @@ impl Charter {
     }
 
     /// A range's bound need not be a key, but replicas see it too.
-    fn require_pseudonyms_in(&self, bound: &str) -> Result<(), Violation> {
+    pub fn require_pseudonyms_in(&self, bound: &str) -> Result<(), Violation> {
         let segment = |place| bound.split('/').nth(place).unwrap_or_default();
         self.table_named_in(bound).map_or(Ok(()), |table| table.require_pseudonyms(segment))
     }
