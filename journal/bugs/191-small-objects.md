@@ -9,6 +9,9 @@ Claim made five trees. A Bundle could also have one large entry copied into each
 caller before it parses. A Claim may take 56 MiB with all that is copied into it, and a Bundle's Claims little more than
 twice the Bundle.
 
+Each reference was also looked for among all of a Bundle's entries: 60,000 among 2,000 took 11 s in a lightly optimized
+build. Entries are now indexed by name.
+
 **Cost.** One more pass over each body. A Bundle of more than about 300,000 objects must be split to go over HTTP. While
 a request is being mapped, it still takes about twice its charge, and five times that of one Claim.
 

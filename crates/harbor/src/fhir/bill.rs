@@ -23,7 +23,7 @@ use crate::{Bill, ClaimId, Directory, LINES, Line, Patient, Submit, Version};
 pub(super) const MEMBERS: &str = "urn:ledgerline:member";
 pub(super) const PATIENTS: &str = "urn:ledgerline:patient";
 
-/// The most entries in a Bundle, since each reference is looked for among them all.
+/// The most entries in a Bundle.
 pub(super) const ENTRIES: usize = 2_000;
 
 /// What is wrong with a resource. Only [`Flaw::Json`] can quote a patient's data.

@@ -1,6 +1,6 @@
 //! Taking the Claims out of a Bundle, so that each means the same by itself.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::{Value, json};
 
@@ -11,10 +11,40 @@ const PARTIES: [&str; 4] = ["Patient", "Organization", "Practitioner", "Practiti
 /// The id under which a Claim is given the insurer that its Coverage contains.
 const PAYOR: &str = "payor-of-focal-coverage";
 
+/// A name that more entries have, on their several servers or in their versions, refers to none of them.
+const NAMESAKES: usize = 64;
+
+/// The entries of a Bundle, and the places of those that have each `fullUrl`, or each type and id.
+#[derive(Default)]
+pub(super) struct Bundle<'a> {
+    all: &'a [Value],
+    named: BTreeMap<String, Vec<usize>>,
+}
+
+impl<'a> Bundle<'a> {
+    pub fn of(bundle: &'a Value) -> Bundle<'a> {
+        let all = bundle["entry"].as_array().map_or(&[][..], Vec::as_slice);
+        let mut named = BTreeMap::<_, Vec<_>>::new();
+        for (place, entry) in all.iter().enumerate() {
+            let url = entry["fullUrl"].as_str().map(str::to_owned);
+            for name in url.into_iter().chain(local_name(&entry["resource"])) {
+                named.entry(name).or_default().push(place);
+            }
+        }
+        named.retain(|_, places| places.len() <= NAMESAKES);
+        Bundle { all, named }
+    }
+
+    pub fn entries(&self) -> Entries<'_> {
+        Entries { all: self.all, named: Some(&self.named), ..Entries::default() }
+    }
+}
+
 /// The resources that came with a Claim.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Entries<'a> {
     all: &'a [Value],
+    named: Option<&'a BTreeMap<String, Vec<usize>>>,
     /// The server that the Claim's relative references are to, if its entry says.
     base: Option<&'a str>,
     /// Whether they are seen from a resource on another server than the Claim's.
@@ -22,10 +52,6 @@ pub(super) struct Entries<'a> {
 }
 
 impl<'a> Entries<'a> {
-    pub fn of(bundle: &'a Value) -> Entries<'a> {
-        Entries { all: bundle["entry"].as_array().map_or(&[], Vec::as_slice), ..Entries::default() }
-    }
-
     /// As the one at `place` sees them.
     pub fn beside(self, place: usize) -> Entries<'a> {
         Entries { base: self.all.get(place).and_then(base_of), ..self }
@@ -89,13 +115,13 @@ impl<'a> Entries<'a> {
         self.entry_for(reference).map(|entry| &entry["resource"])
     }
 
-    /// The same, or what the `holder` contains. With it come the holder and the entries for its own references.
+    /// One that it refers to, or that the `holder` contains. With it come the holder and the entries for its own references.
     pub fn find(
         self,
         reference: &Value,
         holder: &'a Value,
     ) -> Option<(&'a Value, &'a Value, Entries<'a>)> {
-        let Some(entry) = self.entry_for(reference) else {
+        let Some(entry) = self.entries_for(reference)?.pop() else {
             return Some((contained_in(holder, reference)?, holder, self));
         };
         let is_abroad = self.base.zip(base_of(entry)).is_some_and(|(own, its)| own != its);
@@ -133,13 +159,28 @@ impl<'a> Entries<'a> {
         }
     }
 
-    /// Every server has an `Organization/1`, so a relative reference is never to an entry of another's.
     fn entry_for(self, reference: &Value) -> Option<&'a Value> {
+        self.entries_for(reference).filter(|all| all.len() == 1)?.pop()
+    }
+
+    /// Whether a Reference fits several resources that differ, among them or in what the `holder` contains.
+    pub fn is_ambiguous(self, reference: &Value, holder: &Value) -> bool {
+        let id = reference["reference"].as_str().and_then(|it| it.strip_prefix('#'));
+        let own = entries(&holder["contained"]).filter(|it| id.is_some_and(|id| it["id"] == id));
+        let all = self.entries_for(reference).unwrap_or_default();
+        own.count() > 1 || all.windows(2).any(|it| it[0]["resource"] != it[1]["resource"])
+    }
+
+    /// Every server has an `Organization/1`, so a relative reference is never to an entry of another's.
+    fn entries_for(self, reference: &Value) -> Option<Vec<&'a Value>> {
         let mut pieces = reference["reference"].as_str()?.split("/_history/");
         let (wanted, version) = (pieces.next()?, pieces.next());
         let local = wanted.split_once('/');
         let is_near = |entry| self.base.zip(base_of(entry)).is_none_or(|(own, its)| own == its);
-        let mut found = self.all.iter().filter(|entry| {
+        let names = [wanted.to_owned(), format!("{}{wanted}", self.base.unwrap_or_default())];
+        let places =
+            BTreeSet::from_iter(names.iter().filter_map(|it| self.named?.get(it)).flatten());
+        let found = places.into_iter().map(|place| &self.all[*place]).filter(|entry| {
             let (url, resource) = (entry["fullUrl"].as_str(), &entry["resource"]);
             let is_named = url == Some(wanted)
                 || self.base.and_then(|base| url?.strip_prefix(base)) == Some(wanted)
@@ -149,7 +190,7 @@ impl<'a> Entries<'a> {
             let its = || resource["meta"]["versionId"].as_str();
             is_named && version.is_none_or(|version| its().is_none_or(|it| it == version))
         });
-        found.next().filter(|_| found.next().is_none())
+        Some(found.collect())
     }
 
     /// A Claim may leave its insurer to be found in its focal Coverage. If that is an entry of its own, its

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 use super::Flaw;
 use super::bill::{ENTRIES, map, plain_reference};
-use super::bundle::Entries;
+use super::bundle::{Bundle, Entries};
 use super::resource::{REPLACING, Reference, Resource, name_of};
 use super::size;
 use crate::delivery::{Arrival, Entry, Known, Made, Tally};
@@ -49,7 +49,8 @@ impl<'a> File<'a> {
         for (line, text) in split(text) {
             resources.push(Piece { text, line, turn: entries.len() });
             let Ok(value) = serde_json::from_str(text) else { continue };
-            let (all, claims) = claims_in(&value);
+            let bundle = bundle_in(&value);
+            let (all, claims) = (bundle.entries(), claims_in(&value, bundle.entries()));
             if size::check_all(&value, all, &claims).is_err() {
                 continue;
             }
@@ -88,7 +89,8 @@ impl<'a> File<'a> {
             return Err(Flaw::Encoding);
         }
         let value: Value = ledgerline_input::json::parse(piece.text)?;
-        let (all, claims) = claims_in(&value);
+        let bundle = bundle_in(&value);
+        let (all, claims) = (bundle.entries(), claims_in(&value, bundle.entries()));
         let is_bundle = value["resourceType"] == "Bundle";
         if is_bundle && value["entry"].get(ENTRIES).is_some() {
             return Err(Flaw::Entries);
@@ -174,14 +176,15 @@ fn split(text: &str) -> Vec<(usize, &str)> {
     }
 }
 
-/// Whatever is not a Bundle should be a Claim. A Bundle that is too long is not looked into.
-fn claims_in(value: &Value) -> (Entries<'_>, Vec<(usize, &Value)>) {
-    if value["resourceType"] != "Bundle" {
-        return (Entries::default(), vec![(0, value)]);
-    }
-    let is_short = value["entry"].get(ENTRIES).is_none();
-    let entries = if is_short { Entries::of(value) } else { Entries::default() };
-    (entries, entries.claims().collect())
+/// A Bundle that is too long is not looked into.
+fn bundle_in(value: &Value) -> Bundle<'_> {
+    let is_read = value["resourceType"] == "Bundle" && value["entry"].get(ENTRIES).is_none();
+    if is_read { Bundle::of(value) } else { Bundle::default() }
+}
+
+/// Whatever is not a Bundle should be a Claim.
+fn claims_in<'a>(value: &'a Value, entries: Entries<'a>) -> Vec<(usize, &'a Value)> {
+    if value["resourceType"] == "Bundle" { entries.claims().collect() } else { vec![(0, value)] }
 }
 
 /// Adds a Claim to its delivery. It may still have any flaw.

@@ -59,6 +59,9 @@ pub(super) fn objection(
     if ruled.any(|it| !names(it).is_empty() && names(it) == names(focal)) {
         return Some("an earlier plan has the focal plan's Coverage");
     }
+    if entries.is_ambiguous(&focal["coverage"], sent) {
+        return Some("its focal `coverage` refers to several different resources");
+    }
     let (coverage, holder, beside) = entries.find(&focal["coverage"], sent)?;
     // An employer or the patient may be a `payor` beside the insurer.
     let payors = list(&coverage["payor"]).chain(coverage.get("insurer"));

@@ -12,7 +12,7 @@ use super::Flaw;
 use super::admission::{admission, stay};
 use super::bundle::Entries;
 use super::file::of_times;
-use super::inventory::{CLAIM, RESPONSE, of_codes, of_dates};
+use super::inventory::{CLAIM, RESPONSE, entries, of_codes, of_dates};
 use super::other_plans::{Insurance, Response, responses};
 use super::{purpose, size};
 use crate::lines::whole;
@@ -337,6 +337,22 @@ impl Resource {
             let name = format!("item {sequence}'s unitPrice, which does not come to its net,");
             remarks.push(Remark::new(&name, Effect::Doubt));
         }
+        for (item, sent) in self.item.iter().zip(entries(&whole["item"])) {
+            let named =
+                |part, effect| Remark::new(&format!("item {}'s {part}", item.sequence), effect);
+            if item.quantity.as_ref().is_some_and(Quantity::hides_a_measure) {
+                remarks.push(named(
+                    "quantity",
+                    Effect::Objection("is a measure, and a fee is for a unit"),
+                ));
+            }
+            if item.is_above_its_parts(sent) {
+                remarks.push(named(
+                    "factor or detail, which comes to less than its net,",
+                    Effect::Doubt,
+                ));
+            }
+        }
         remarks
     }
 
@@ -513,6 +529,19 @@ impl Item {
         })
     }
 
+    /// Whether it bills more than a `factor` of 0 leaves, or than all its details, as it was `sent`, come to.
+    fn is_above_its_parts(&self, sent: &Value) -> bool {
+        let tax = |it: &Value| it["tax"]["value"].as_f64().unwrap_or(0.0);
+        let details =
+            entries(&sent["detail"]).map(|it| Some(it["net"]["value"].as_f64()? + tax(it)));
+        let each = details.reduce(|sum, next| Some(sum? + next?)).flatten();
+        let most = each
+            .map(|it| it * self.count().max(1.0) * self.factor.unwrap_or(1.0).max(1.0) + tax(sent));
+        let most = self.factor.filter(|it| *it == 0.0 && self.unit_price.is_none()).or(most);
+        most.zip(self.billed().ok())
+            .is_some_and(|(most, billed)| most * 100.0 + 0.5 < billed.into())
+    }
+
     pub fn billed(&self) -> Result<Cents, Flaw> {
         let amount = self.net.as_ref().map(|net| net.value).or(self.product());
         amount.and_then(cents).ok_or(Flaw::Amount(self.sequence.get()))
@@ -528,6 +557,12 @@ fn created(resource: &Value) -> Option<Day> {
     day_of(resource["created"].as_str()?)
 }
 
+fn is_measure(text: &str) -> bool {
+    let text = text.to_lowercase().replace("(s)", "");
+    let word = text.trim_matches([' ', '.']);
+    MEASURES.split(' ').any(|it| word == it || word.strip_suffix('s') == Some(it))
+}
+
 impl Quantity {
     fn is_in_days(&self) -> bool {
         let word = self.code.as_ref().or(self.unit.as_ref()).map(|it| it.to_lowercase());
@@ -536,13 +571,14 @@ impl Quantity {
         })
     }
 
+    /// Whether it names a measure in braces, as `{minutes}` does, or in a ratio, as `mg/mL` does.
+    fn hides_a_measure(&self) -> bool {
+        let mut words = self.unit.iter().chain(&self.code).flat_map(|it| it.split(['{', '}', '/']));
+        words.any(is_measure)
+    }
+
     /// Whether a fee for each unit can be multiplied by it. In UCUM, what is only counted is in braces.
     fn is_count(&self) -> bool {
-        let is_measure = |text: &String| {
-            let text = text.to_lowercase().replace("(s)", "");
-            let word = text.trim_matches([' ', '.']);
-            MEASURES.split(' ').any(|it| word == it || word.strip_suffix('s') == Some(it))
-        };
         let is_counted = |code: &str| {
             let unit =
                 code.strip_suffix('}').and_then(|it| it.split_once('{')).map_or(code, |it| it.0);
@@ -551,7 +587,7 @@ impl Quantity {
         let ucum = self.code.as_deref().filter(|_| self.system.as_deref() == Some(UCUM));
         self.comparator.is_none()
             && ucum.is_none_or(is_counted)
-            && !self.unit.iter().chain(&self.code).any(is_measure)
+            && !self.unit.iter().chain(&self.code).any(|it| is_measure(it))
     }
 }
 

@@ -95,6 +95,14 @@ fn the_focal_coverage_must_agree_with_its_claim_whether_contained_or_bundled() {
         let beside =
             bundled(&under("Coverage/c"), &[(format!("{OWN}Coverage/c"), coverage.clone())]);
         assert_eq!([contained, beside].map(is_refused), [expected; 2], "{coverage}");
+        let twice = |fields| {
+            let both = [with(coverage.clone(), fields), coverage.clone()];
+            is_refused(bundled(
+                &under("Coverage/c"),
+                &both.map(|it| (format!("{OWN}Coverage/c"), it)),
+            ))
+        };
+        assert_eq!([json!({}), json!({ "order": 3 })].map(twice), [expected, true]);
     }
 }
 
@@ -209,4 +217,21 @@ fn a_rooms_days_are_counted_under_any_code_and_need_a_start() {
         january(10, 11)
     );
     assert!(is_refused(bill(&stay(json!({ "billablePeriod": { "end": "2027-01-12" } })))));
+}
+
+#[test]
+fn an_items_count_and_charge_must_agree_with_what_else_it_says() {
+    let refused =
+        |unit| is_refused(changed("/item/0/quantity", json!({ "value": 30, "unit": unit })));
+    assert_eq!(["{minutes}", "mg/mL", "{visits}", "n/a"].map(refused), [true, true, false, false]);
+    let parts = |last| json!([{ "net": { "value": 100 } }, { "net": { "value": last } }]);
+    for (pointer, value, doubts) in [
+        ("/item/0/factor", json!(0), 1),
+        ("/item/0/factor", json!(0.5), 0),
+        ("/item/0/detail", parts(5.0), 1),
+        ("/item/0/detail", parts(35.57), 0),
+        ("/item/0/detail", json!([{ "net": { "value": 1 } }, { "sequence": 2 }]), 0),
+    ] {
+        assert_eq!(changed(pointer, value.clone()).unwrap().doubts.len(), doubts, "{value}");
+    }
 }
