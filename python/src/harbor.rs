@@ -404,7 +404,7 @@ impl Bill {
     fn submit(&self) -> Operation {
         let place = self.place;
         Operation::new(rust::Bills::clone(&self.together), move |mut all| {
-            let rust::Billed { claim, effect } = all.swap_remove(place);
+            let rust::Billed { claim, effect, .. } = all.swap_remove(place);
             Reply::of((ClaimId(claim), effect.word()))
         })
     }

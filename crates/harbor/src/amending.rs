@@ -9,12 +9,14 @@ use borsh::BorshSerialize;
 use futures::try_join;
 use ledgerline_client::{Key, Transaction};
 
+use crate::account::Account;
 use crate::adjudicating::first_billed;
 use crate::operations::{expect, find, require, transfer};
-use crate::plan::Plan;
+use crate::document::Shown;
+use crate::plan::{Plan, micros};
 use crate::story::{lineage, opened_lineage};
 use crate::{
-    Cents, Claim, ClaimId, Error, Operation, Payment, REVISIONS, Record, Refunded, Response, Stage,
+    Cents, Claim, ClaimId, Day, Error, Operation, Payment, REVISIONS, Record, Refunded, Response, Stage,
     Status, Submit, Voided, bodies,
 };
 
@@ -38,6 +40,8 @@ impl Operation for Void {
 }
 
 /// The hospital voids a claim and submits another in its stead, to a plan in the same place.
+///
+/// That one keeps the reference and the dates that it does not restate.
 #[derive(Clone, Debug, BorshSerialize)]
 pub struct Correct {
     /// The id of the earlier claim, which has the same patient and insurer.
@@ -59,6 +63,46 @@ impl Operation for Correct {
     type Output = Corrected;
 
     async fn perform(&self, transaction: &Transaction) -> Result<Corrected, Error> {
+        let (vault, id) = (transaction.vault(), self.with.claim.numbered(self.replaces));
+        let earlier = opened_lineage(transaction, &id.stored(vault).await?).await?;
+        let with = self.with.keeping(&earlier[0].record);
+        let (entry, versions) = (with.draft(), Vec::from_iter(earlier.iter().rev().map(|it| &it.record)));
+        let account = Account::read(transaction, &id, &entry, &versions).await?;
+        account.without(&id.revealed(vault).await?).admit(&entry, &versions)?;
+        Correct { with, ..*self }.replace(transaction).await
+    }
+}
+
+impl Submit {
+    /// With the reference and the dates of the version that it has `replaced`, where it gives none.
+    fn keeping(&self, replaced: &Claim) -> Submit {
+        let mut kept = self.clone();
+        kept.reference = kept.reference.or(replaced.reference.clone());
+        // An 837 or a Claim says all that there is to say of its days.
+        if Shown::read(&self.draft()).is_ok_and(|it| it.place.is_none()) {
+            let shown = Shown::or_bare(replaced);
+            for line in kept.lines.iter_mut().filter(|line| line.date.is_none()) {
+                line.date = date_of(&line.procedure, replaced, &shown).map(String::from);
+            }
+        }
+        kept
+    }
+}
+
+/// The one day that a claim gives this procedure, or all of its lines if it has no such. A range is none.
+fn date_of(procedure: &str, claim: &Claim, shown: &Shown) -> Option<Day> {
+    let is_there = claim.lines.iter().any(|line| line.procedure == procedure);
+    let lines = claim.lines.iter().zip(&shown.days);
+    let mut all = lines.filter(|(line, _)| !is_there || line.procedure == procedure).map(|it| *it.1);
+    let (first, last) = all.next()??;
+    // A typed room's date is its first night.
+    let is_a_date = first == last || (is_there && shown.place.is_none());
+    (is_a_date && all.all(|it| it == Some((first, last)))).then_some(first)
+}
+
+impl Correct {
+    /// Saves it as it is, once its account has admitted it.
+    pub(crate) async fn replace(&self, transaction: &Transaction) -> Result<Corrected, Error> {
         let Correct { replaces, with } = self;
         let id = with.claim.numbered(*replaces).stored(transaction.vault()).await?;
         let earlier = opened_lineage(transaction, &id).await?;
@@ -68,7 +112,8 @@ impl Operation for Correct {
         }
         let successor = with.claim.stored(transaction.vault()).await?.id;
         let returned = withdraw(transaction, &id, Some(successor), &with.note).await?;
-        let claim = Claim { replaces: Some(id.id), revision: revision + 1, ..with.draft() };
+        let typed_at = with.mark.is_none().then(|| micros(transaction.client().now().date()));
+        let claim = Claim { replaces: Some(id.id), revision: revision + 1, typed_at, ..with.draft() };
         Ok(Corrected { returned, allowed: with.file(transaction, claim, &earlier).await? })
     }
 }

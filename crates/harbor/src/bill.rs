@@ -1,13 +1,17 @@
 //! A claim that has come from a billing system, which may send it any number of times.
 
+use std::collections::BTreeSet;
+
 use borsh::BorshSerialize;
 use futures::future::try_join_all;
 use futures::try_join;
 use ledgerline_client::{Options, Transaction};
 
-use crate::delivery::{Entry, Trail, Unused};
+use crate::account::Account;
+use crate::account::meaning::{Candidate, claim_meant, replaced_version};
+use crate::delivery::{Arrival, Entry, Trail, Unused};
 use crate::notes::{Name, Note, Pointer};
-use crate::{ClaimId, Correct, Error, Line, Operation, Story, Submit, Version, Void, fhir};
+use crate::{Claim, ClaimId, Correct, Error, Line, Operation, Story, Submit, Version, Void, fhir};
 
 /// A FHIR or X12 claim, mapped and ready to save. Saving it again does nothing.
 #[derive(Clone, Debug, BorshSerialize)]
@@ -55,6 +59,14 @@ pub struct Billed {
     /// The claim that it made, or voided.
     pub claim: ClaimId,
     pub effect: Effect,
+    /// What it leaves in doubt of the account's claims to later plans.
+    pub doubts: Vec<String>,
+}
+
+impl Billed {
+    fn new(claim: ClaimId, effect: Effect) -> Billed {
+        Billed { claim, effect, doubts: Vec::new() }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,42 +128,38 @@ impl Bill {
         Ok((!is_lost).then_some(noted.id))
     }
 
-    async fn find(&self, transaction: &Transaction, by: Earlier) -> Result<Option<Story>, Error> {
+    async fn find(&self, transaction: &Transaction, by: Earlier) -> Result<Option<Candidate>, Error> {
         let id = match by {
             Earlier::Numbered(id) | Earlier::Namesake(id) => id,
             Earlier::Named(name) => self.named(transaction, name).await?.unwrap_or(name.id()),
         };
-        let id = self.id().numbered(id);
-        if !exists(transaction, &id).await? {
+        let Some(story) = Story::find(transaction, self.id().numbered(id)).await? else {
             return Ok(None);
-        }
-        let story = Story::read(transaction, id).await?;
+        };
         // Their marks tell whether this entry is older than what stands.
-        story.versions.iter().try_for_each(|it| it.claim.record.require_opened())?;
-        Ok((!matches!(by, Earlier::Namesake(_)) || self.has_named(&story)).then_some(story))
+        story.claims().try_for_each(Claim::require_opened)?;
+        let is_meant = !matches!(by, Earlier::Namesake(_)) || self.has_named(&story);
+        Ok(is_meant.then_some(Candidate { story, is_by_account: matches!(by, Earlier::Named(_)) }))
     }
 
-    async fn earlier(&self, transaction: &Transaction, ids: &[Earlier]) -> Result<Story, Error> {
-        let mut found: Option<Story> = None;
-        for by in ids {
-            match (&found, self.find(transaction, *by).await?) {
-                (None, story) => found = story,
-                (Some(one), Some(other)) if one.versions[0].id != other.versions[0].id => {
-                    return Err(Error::Ambiguous);
-                }
-                _ => {}
-            }
-        }
-        found.ok_or(Error::NoOriginal)
-    }
-
-    /// Which claim has its name.
-    async fn owner(&self, transaction: &Transaction, story: &Story) -> Result<Owner, Error> {
-        Ok(match self.named(transaction, self.name).await? {
-            None => Owner::Nobody,
-            Some(_) if self.has_named(story) => Owner::This,
-            Some(_) => Owner::Another,
-        })
+    /// The claim that it replaces or voids.
+    async fn target(&self, transaction: &Transaction, ids: &[Earlier]) -> Result<Target, Error> {
+        let (found, named) = try_join!(
+            try_join_all(ids.iter().map(|by| self.find(transaction, *by))),
+            self.named(transaction, self.name),
+        )?;
+        let (candidates, entry) = (Vec::from_iter(found.into_iter().flatten()), self.submit.draft());
+        let versions = Vec::from_iter(candidates.iter().flat_map(|it| it.story.claims()));
+        let account = Account::read(transaction, self.id(), &entry, &versions).await?;
+        // What has been saved needs no second look, though its account may have grown since.
+        let saved = candidates.iter().find(|it| self.note_among(&it.story).is_some());
+        let story = match saved {
+            Some(saved) => saved.story.clone(),
+            None => claim_meant(&entry, matches!(self.purpose, Purpose::Void(_)), candidates, &account)?,
+        };
+        let has_anothers_name = named.is_some() && !self.has_named(&story);
+        let account = account.without(&story.latest().id);
+        Ok(Target { story, account, has_free_name: named.is_none(), has_anothers_name })
     }
 
     fn as_original(&self) -> Submit {
@@ -168,11 +176,11 @@ impl Bill {
             return self.run(transaction).await;
         }
         self.entry.delivery.note(transaction.client(), Options::default()).await?;
-        self.as_original().run(transaction).await?;
+        self.open(transaction).await?;
         Note::Claim(self.name).write(transaction, &Pointer::to(self.id()))?;
         Note::Entry(self.entry.known.name)
             .write(transaction, &(Pointer::to(self.id()), self.edition))?;
-        Ok(Billed { claim: self.id().clone(), effect: Effect::Submitted })
+        Ok(Billed::new(self.id().clone(), Effect::Submitted))
     }
 
     async fn submit(&self, transaction: &Transaction) -> Result<Billed, Error> {
@@ -188,26 +196,74 @@ impl Bill {
         if noted.is_some() || is_there || others.contains(&true) || self.copy_of.is_some() {
             return Err(Error::IdentifierReused);
         }
-        let submit = self.as_original();
         try_join!(
-            submit.run(transaction),
+            self.open(transaction),
             Note::Claim(self.name).keep(transaction, Pointer::to(self.id())),
         )?;
-        if let Some(name) = self.shares {
-            Note::Shared(name).keep(transaction, true).await?;
+        self.note_share(transaction).await?;
+        Ok(Billed::new(self.id().clone(), Effect::Submitted))
+    }
+
+    /// Makes its claim, unless another has billed the same under some other name.
+    async fn open(&self, transaction: &Transaction) -> Result<(), Error> {
+        let submit = self.as_original();
+        let entry = submit.draft();
+        let (mut account, aliases) = try_join!(
+            Account::read(transaction, self.id(), &entry, &[]),
+            self.free_aliases(transaction),
+        )?;
+        if self.shares.is_some() {
+            account.split(transaction, self.id(), &entry).await?;
         }
-        Ok(Billed { claim: self.id().clone(), effect: Effect::Submitted })
+        account.admit(&entry, &[])?;
+        submit.run(transaction).await?;
+        for alias in aliases {
+            Note::Alias(alias).keep(transaction, Pointer::to(self.id())).await?;
+        }
+        Account::join(transaction, self.id(), &entry).await
+    }
+
+    /// Where a Claim's other names are to be noted. It fails if a claim that stands is this one, under one of them.
+    ///
+    /// Several of a patient's Claims may have one second name, such as their visit's, so that takes equal lines too.
+    /// The first is noted under the name, and each later one under the name and its lines.
+    async fn free_aliases(&self, transaction: &Transaction) -> Result<BTreeSet<Name>, Error> {
+        let mut free = BTreeSet::new();
+        if matches!(self.entry.arrival, Arrival::InSet(_)) {
+            return Ok(free);
+        }
+        for name in BTreeSet::from_iter([&self.name].into_iter().chain(&self.aliases)) {
+            let mut alias = Name::of_all(&(name, self.id().coverage()));
+            while let Some(noted) = Note::Alias(alias).read::<Pointer>(transaction).await? {
+                let story = Story::find(transaction, self.id().numbered(noted.id)).await?;
+                let is_this = |story: Story| {
+                    let has_its_lines = story.claims().any(|it| it.lines == self.submit.lines);
+                    story.latest().void.is_none() && (*name == self.name || has_its_lines)
+                };
+                if story.is_some_and(is_this) {
+                    return Err(Error::IdentifierReused);
+                }
+                alias = Name::of_all(&(alias, &self.submit.lines));
+            }
+            free.extend((*name != self.name).then_some(alias));
+        }
+        Ok(free)
+    }
+
+    async fn note_share(&self, transaction: &Transaction) -> Result<(), Error> {
+        let Some(name) = self.shares else { return Ok(()) };
+        Note::Shared(name).keep(transaction, true).await
     }
 
     async fn replace(&self, transaction: &Transaction, ids: &[Earlier]) -> Result<Billed, Error> {
-        let story = self.earlier(transaction, ids).await?;
-        if let Some(noted) = story.versions.iter().find_map(|it| self.note_in(it)) {
+        let Target { story, account, has_free_name, has_anothers_name } =
+            self.target(transaction, ids).await?;
+        if let Some(noted) = self.note_among(&story) {
             return self.repeat_unnoted(transaction, noted).await;
         }
-        let (owner, trail) =
-            try_join!(self.owner(transaction, &story), Trail::read(transaction, &story))?;
+        let trail = Trail::read(transaction, &story).await?;
         let unused = Unused {
-            identifier: owner == Owner::Nobody,
+            identifier: has_free_name,
             id: self.has_new_id(&story),
             charges: self.has_new_charges(&story),
         };
@@ -216,7 +272,7 @@ impl Bill {
             self.entry.is_superseded(&self.entry.earliest_mark(unused), &trail, true);
         // A billing system may export a correction again, which then seems to be a new one.
         if latest.void.is_none() && self.says_the_same_as(latest) {
-            if !is_superseded {
+            if !is_superseded && !self.entry.is_reissue {
                 mark.leave(transaction, &latest.id, trail.count).await?;
             }
             return Ok(repeat_of(latest.id.clone()));
@@ -224,26 +280,33 @@ impl Bill {
         if is_superseded {
             return Err(Error::Superseded);
         }
-        let keeps_a_line = |lines: &[Line]| lines.iter().any(|it| self.submit.lines.contains(it));
-        if may_mean_a_late_charge(transaction, &story, ids, keeps_a_line).await? {
-            return Err(Error::Ambiguous);
+        let is_after_its_own = self.entry.comes_with(story.versions.len() - 1, &trail);
+        if self.entry.is_reissue
+            && !is_after_its_own
+            && story.versions.iter().any(|it| self.says_the_same_as(it))
+        {
+            return Err(Error::Reverted);
         }
-        let claim = match owner {
-            Owner::Another => return Err(Error::IdentifierReused),
-            // It takes a new name for good, or an original could bill it again.
-            Owner::Nobody if !self.has_named(&story) => {
-                Note::Claim(self.name).keep(transaction, Pointer::to(self.id())).await?;
-                self.id().clone()
-            }
-            _ => self.id().numbered(self.entry.known.name.id()),
-        };
+        if has_anothers_name {
+            return Err(Error::IdentifierReused);
+        }
+        let is_renamed = has_free_name && !self.has_named(&story);
+        let claim = self.id().numbered(if is_renamed { self.name } else { self.entry.known.name }.id());
         let with = Submit {
             claim: claim.clone(),
             mark: Some(mark.to_text(self.edition)),
             ..self.submit.clone()
         };
-        Correct { replaces: latest.id.id, with }.run(transaction).await?;
-        Ok(Billed { claim, effect: Effect::Corrected })
+        let entry = with.draft();
+        account.admit(&entry, &Vec::from_iter(story.claims()))?;
+        Correct { replaces: latest.id.id, with }.replace(transaction).await?;
+        // It takes a new name for good, or an original could bill it again.
+        if is_renamed {
+            Note::Claim(self.name).keep(transaction, Pointer::to(&claim)).await?;
+            Account::join(transaction, &claim, &entry).await?;
+        }
+        let doubts = account.doubts_after(latest.claim.record.place_in_order());
+        Ok(Billed { claim, effect: Effect::Corrected, doubts })
     }
 
     fn says_the_same_as(&self, version: &Version) -> bool {
@@ -279,8 +342,8 @@ impl Bill {
     }
 
     async fn void(&self, transaction: &Transaction, ids: &[Earlier]) -> Result<Billed, Error> {
-        let story = self.earlier(transaction, ids).await?;
-        if self.may_mean_another(transaction, &story, ids).await? {
+        let Target { story, account, has_anothers_name, .. } = self.target(transaction, ids).await?;
+        if has_anothers_name {
             return Err(Error::Ambiguous);
         }
         let claim = story.latest().id.clone();
@@ -293,22 +356,16 @@ impl Bill {
         {
             return Err(Error::Superseded);
         }
+        if let Some(version) = replaced_version(&self.submit.draft(), &story) {
+            // An export of a claim that has been withdrawn cancels each version in turn.
+            return match self.entry.is_succeeded(&[&[self.name], &self.aliases[..]].concat()) {
+                true => Ok(repeat_of(version.id.clone())),
+                false => Err(Error::Replaced),
+            };
+        }
         Void { claim: claim.clone(), note: Vec::new() }.run(transaction).await?;
-        Ok(Billed { claim, effect: Effect::Voided })
-    }
-
-    /// Whether a void bears another claim's name, or could be meant for a late charge.
-    async fn may_mean_another(
-        &self,
-        transaction: &Transaction,
-        story: &Story,
-        ids: &[Earlier],
-    ) -> Result<bool, Error> {
-        let (owner, is_in_doubt) = try_join!(
-            self.owner(transaction, story),
-            may_mean_a_late_charge(transaction, story, ids, |lines| lines == self.submit.lines)
-        )?;
-        Ok(owner == Owner::Another || is_in_doubt)
+        let doubts = account.doubts_after(story.latest().claim.record.place_in_order());
+        Ok(Billed { claim, effect: Effect::Voided, doubts })
     }
 
     /// Whether what an entry is noted to have done to a claim was lost with that claim's shard.
@@ -339,12 +396,17 @@ impl Bill {
                 return Err(Error::Reverted);
             }
         }
+        self.note_share(transaction).await?;
         Ok(repeat_of(claim))
     }
 
     /// What was noted of its entry, if that made `version`.
     fn note_in(&self, version: &Version) -> Option<Noted> {
         Some((Pointer::to(&version.id), self.entry.edition_in(version)?))
+    }
+
+    fn note_among(&self, story: &Story) -> Option<Noted> {
+        story.versions.iter().find_map(|it| self.note_in(it))
     }
 
     /// The answer to an entry whose note has been lost, which this puts back.
@@ -369,34 +431,17 @@ impl Bill {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Owner {
-    Nobody,
-    This,
-    Another,
+/// The claim that an entry means, and the rest of its account.
+struct Target {
+    story: Story,
+    account: Account,
+    /// Whether no claim has the entry's own name, and whether another claim does.
+    has_free_name: bool,
+    has_anothers_name: bool,
 }
 
 /// What [`Note::Entry`] holds.
 type Noted = (Pointer, Name);
-
-/// Whether a claim was found by a `CLM01` that a late charge shares, and no version of it `is_like`
-/// the entry that looks for it.
-async fn may_mean_a_late_charge(
-    transaction: &Transaction,
-    story: &Story,
-    ids: &[Earlier],
-    is_like: impl Fn(&[Line]) -> bool,
-) -> Result<bool, Error> {
-    let is_meant = |it: &Version| {
-        ids.contains(&Earlier::Numbered(it.id.id)) || is_like(&it.claim.record.lines)
-    };
-    match ids.last() {
-        Some(Earlier::Named(name)) if !story.versions.iter().any(is_meant) => {
-            Ok(Note::Shared(*name).read::<bool>(transaction).await?.is_some())
-        }
-        _ => Ok(false),
-    }
-}
 
 async fn exists(transaction: &Transaction, id: &ClaimId) -> Result<bool, Error> {
     let id = id.stored(transaction.vault()).await?;
@@ -404,7 +449,7 @@ async fn exists(transaction: &Transaction, id: &ClaimId) -> Result<bool, Error> 
 }
 
 fn repeat_of(claim: ClaimId) -> Billed {
-    Billed { claim, effect: Effect::Repeated }
+    Billed::new(claim, Effect::Repeated)
 }
 
 impl Operation for Bill {

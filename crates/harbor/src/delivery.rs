@@ -7,7 +7,6 @@
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
-use std::time::SystemTime;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::try_join_all;
@@ -15,6 +14,7 @@ use ledgerline_client::{Client, Commit, Options, Transaction};
 
 use crate::bill::Purpose;
 use crate::notes::{Name, Note};
+use crate::plan::micros;
 use crate::{Claim, ClaimId, Day, Error, Story, Version};
 
 /// How many arrivals are noted in one transaction.
@@ -23,10 +23,13 @@ const AT_ONCE: usize = 128;
 /// Microseconds since 1970.
 type Micros = u64;
 
-fn micros(time: SystemTime) -> Micros {
-    let since = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-    since.as_micros().try_into().unwrap_or(Micros::MAX)
-}
+const HOUR: Micros = 3_600_000_000;
+
+/// How far a local clock can be ahead of UTC, and behind it.
+const ZONES: (Micros, Micros) = (14 * HOUR, 12 * HOUR);
+
+/// How far a billing system's time may be behind the ledger's, by rounding or by its clock.
+const DRIFT: Micros = HOUR / 60;
 
 /// What came together, in one file or one request. Nothing in it depends on the directory.
 #[derive(Debug, Default)]
@@ -159,7 +162,7 @@ impl Tally {
     }
 }
 
-/// When a billing system says that it made an entry. Only times of one kind are compared.
+/// When a billing system says that it made an entry.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Made {
     /// An 837's set, as `YYYYMMDDHHMMSS`.
@@ -171,11 +174,48 @@ pub(crate) struct Made {
     pub updated: Option<u64>,
 }
 
+/// The first and the last moment at which something can have been made.
+type Window = (Micros, Micros);
+
 impl Made {
-    fn compare(self, other: Made) -> Ordering {
+    /// Whether it is surely the older. Times of one kind are by one clock, and any others must be so in every zone.
+    fn is_before(self, other: Made) -> bool {
+        match self.pairs(other).next() {
+            Some(_) => self.compare(other).is_lt(),
+            None => other.window().is_some_and(|(first, _)| self.is_over_by(first)),
+        }
+    }
+
+    fn is_over_by(self, moment: Micros) -> bool {
+        self.window().is_some_and(|(_, last)| last < moment)
+    }
+
+    /// In UTC, by the latest of its times.
+    fn window(self) -> Option<Window> {
+        let local = |day: u64, since: Micros, lasting: Micros| {
+            let start = micros(Day(day.try_into().ok()?).start()) + since;
+            Some((start.saturating_sub(ZONES.0), start + lasting + ZONES.1))
+        };
+        let exact = |milliseconds: u64| {
+            let start = milliseconds.saturating_mul(1_000);
+            (start, start.saturating_add(DRIFT))
+        };
+        let all = [
+            self.set.and_then(|it| local(it / 1_000_000, it / 10_000 % 100 * HOUR, HOUR)),
+            self.created.map(exact).or(self.day.and_then(|day| local(day, 0, 24 * HOUR))),
+            self.updated.map(exact),
+        ];
+        all.into_iter().flatten().reduce(|all, it| (all.0.max(it.0), all.1.max(it.1)))
+    }
+
+    /// The times of each kind that both have.
+    fn pairs(self, other: Made) -> impl Iterator<Item = (u64, u64)> {
         let times = |it: Made| [it.set, it.created, it.day, it.updated];
-        let pairs = times(self).into_iter().zip(times(other)).filter_map(|(a, b)| a.zip(b));
-        pairs.map(|(a, b)| a.cmp(&b)).fold(Ordering::Equal, Ordering::then)
+        times(self).into_iter().zip(times(other)).filter_map(|(a, b)| a.zip(b))
+    }
+
+    fn compare(self, other: Made) -> Ordering {
+        self.pairs(other).map(|(a, b)| a.cmp(&b)).fold(Ordering::Equal, Ordering::then)
     }
 }
 
@@ -185,6 +225,9 @@ pub(crate) struct Entry {
     pub known: Known,
     pub made: Made,
     pub arrival: Arrival,
+    /// Whether its set says that it has been sent before. It is then older than it seems.
+    #[borsh(skip)]
+    pub is_reissue: bool,
     /// How many entries come before it in its delivery.
     #[borsh(skip)]
     pub turn: usize,
@@ -234,6 +277,15 @@ impl Mark {
         borsh::from_slice(&hex::decode(claim.mark.as_ref()?).ok()?).ok()
     }
 
+    /// Whether the entry that made `one` is surely older than `other`.
+    pub fn is_made_before(one: &Claim, other: &Claim) -> bool {
+        let made = |claim| Mark::with_edition(claim).map(|(mark, _)| mark.made);
+        made(one).is_some_and(|one| {
+            made(other).is_some_and(|it| one.is_before(it))
+                || other.typed_at.is_some_and(|at| one.is_over_by(at))
+        })
+    }
+
     /// The `BHT04` of the 837 in which a claim came.
     pub fn day_of_set(claim: &Claim) -> Option<Day> {
         let number = Mark::with_edition(claim)?.0.made.set? / 1_000_000;
@@ -257,7 +309,8 @@ pub(crate) struct Trail {
     /// The last on its latest version, and how many of that one's are notes.
     last: Option<Mark>,
     pub count: u32,
-    latest_at: Micros,
+    /// When its last correction by hand was made, or its original, if that is by hand and still stands.
+    typed_at: Option<Micros>,
     is_original: bool,
 }
 
@@ -274,7 +327,11 @@ impl Trail {
             }
         }
         let is_original = story.versions.len() == 1;
-        Ok(Trail { makers, last, count, latest_at: micros(latest.claim.at), is_original })
+        // A record that does not say is no newer than its timestamp, which can refuse an entry and lets none in.
+        let time = |it: &Version| it.claim.record.typed_at.unwrap_or(micros(it.claim.at));
+        let mut versions = story.versions[usize::from(!is_original)..].iter();
+        let typed_at = versions.rfind(|it| Mark::of(it).is_none()).map(time);
+        Ok(Trail { makers, last, count, typed_at, is_original })
     }
 }
 
@@ -345,6 +402,11 @@ impl Entry {
         Name::of_all(&(export, (*purpose == Purpose::Original).then_some(self.known.rank)))
     }
 
+    /// Whether its file also cancels a correction of the claim that has these `names`.
+    pub fn is_succeeded(&self, names: &[Name]) -> bool {
+        names.iter().any(|name| self.delivery.successors.contains_key(name))
+    }
+
     /// Whether its own file goes on to void its claim.
     pub fn is_voided_later(&self) -> bool {
         let Delivery { accounts, voids, .. } = &*self.delivery;
@@ -362,15 +424,16 @@ impl Entry {
     /// Whether any later entry has been saved: made later, or else later in the file, or else later
     /// to arrive. A correction that has only arrived before its original has waited for it.
     pub fn is_superseded(&self, mine: &Mark, trail: &Trail, is_correction: bool) -> bool {
-        // The last may have come by hand or in another format, with no time to compare.
+        let has_waited = is_correction && trail.is_original;
         let mut corrections = trail.makers.iter().skip(1).flatten();
-        if self.is_overtaken(trail) || corrections.any(|it| mine.made.compare(it.made).is_lt()) {
+        let is_older = |at| mine.arrived < at || mine.made.is_over_by(at);
+        if self.is_overtaken(trail)
+            || corrections.any(|it| mine.made.is_before(it.made))
+            || (!has_waited && trail.typed_at.is_some_and(is_older))
+        {
             return true;
         }
-        let has_waited = is_correction && trail.is_original;
-        let Some(last) = &trail.last else {
-            return !has_waited && trail.latest_at > mine.arrived;
-        };
+        let Some(last) = &trail.last else { return false };
         let is_in_this_file = self.delivery.place_of(&last.entry).is_some();
         match (mine.made.compare(last.made), self.arrival) {
             // Its original may have been touched or exported since.

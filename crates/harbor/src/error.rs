@@ -96,6 +96,23 @@ pub enum Error {
     Refused(String),
     #[error("not saved: it could mean more than one claim")]
     Ambiguous,
+    #[error(
+        "not saved: the claim that it names has another billing provider, kind of 837 or place (SBR01)"
+    )]
+    OtherSender,
+    #[error(
+        "not saved: claim {0} of this account bills some of the same care, so void or replace that one first"
+    )]
+    BilledTwice(u64),
+    #[error(
+        "not saved: {0} is billed for this care as the plan in the same place, so void that claim first, or \
+         bill this plan after it"
+    )]
+    PlaceTaken(String),
+    #[error(
+        "not saved: it cancels a version that has been replaced, and only the latest can void the claim"
+    )]
+    Replaced,
     #[error("not saved: a later original, correction or void of this claim has superseded it")]
     Superseded,
     #[error(

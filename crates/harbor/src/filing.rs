@@ -57,6 +57,7 @@ impl Bill {
         [self.name, self.entry.known.name]
             .into_iter()
             .chain(self.shares)
+            .chain(self.submit.reference.as_deref().map(Name::of))
             .chain(self.aliases.iter().copied())
     }
 }
@@ -67,7 +68,9 @@ fn steps(all: &[Bills]) -> Vec<Step> {
         (BTreeMap::<Name, usize>::new(), HashMap::<&str, History>::new());
     for (place, Bills(bills)) in all.iter().enumerate() {
         let original = match &bills[..] {
-            [bill] if bill.purpose == Purpose::Original && bill.copy_of.is_none() => Some(bill),
+            // An interim bill scans its patient's claims.
+            [bill] if bill.copy_of.is_some() || bill.shares.is_some() => None,
+            [bill] if bill.purpose == Purpose::Original => Some(bill),
             _ => None,
         };
         let mut after = Vec::from_iter(

@@ -97,6 +97,12 @@ impl ClaimId {
         self.key("claim")
     }
 
+    /// That of the keys of all its patient's claims between the same members.
+    pub(crate) fn claims_prefix(&self) -> Key {
+        let ClaimId { region, patient, provider, payer, .. } = self;
+        format!("claim/{region}/{patient}/{provider}/{payer}/").into()
+    }
+
     pub fn status_key(&self) -> Key {
         self.key("status")
     }

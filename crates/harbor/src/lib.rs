@@ -6,6 +6,7 @@
 //! [`Reverse`]s it. Either can read its [`Story`]. This code is a convenience: what members
 //! cannot do to each other is in `tables.toml`.
 
+mod account;
 mod adjudicating;
 mod amending;
 mod bill;

@@ -1,6 +1,6 @@
 //! What a hospital remembers of what its billing systems have sent, in its own `request` table.
 //!
-//! That table is in no region, so a note holds only digests, numbers and times. Where there are pseudonyms its key
+//! That table is in no region, so a note holds no patient's id, and nothing of a bill. Where there are pseudonyms its key
 //! is keyed and its value encrypted, or an operator could test guesses at a claim against those digests.
 //!
 //! Each note has a shard of its own. So once a lost shard has been loaded from a backup, any note may
@@ -72,6 +72,10 @@ pub(crate) enum Note<'a> {
     Mark(&'a ClaimId, u32),
     /// The reference of the claims that an insurer's 835s report under this number.
     Posting(Name),
+    /// Points to an original Claim that has a name besides its first.
+    Alias(Name),
+    /// One of an account's claims to any plan, which are numbered from 0.
+    Plan(Name, u32),
 }
 
 impl Note<'_> {

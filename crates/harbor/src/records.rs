@@ -171,6 +171,8 @@ pub struct Claim {
     pub reference: Option<String>,
     /// Places it among the entries of the hospital's files, if it came in one. The insurer reads only that file's day.
     pub mark: Option<String>,
+    /// When it was made, in microseconds since 1970, if it is a correction that came in no file. It only orders versions.
+    pub typed_at: Option<u64>,
     pub document: Vec<u8>,
     /// Whether an 835 would write its reference as it does another claim's, which came first.
     pub is_namesake: bool,
@@ -188,6 +190,8 @@ struct Details {
     lines: Vec<(Vec<String>, Option<String>)>,
     #[serde(skip_serializing_if = "Option::is_none")]
     mark: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    typed_at: Option<u64>,
 }
 
 impl Claim {
@@ -208,16 +212,13 @@ impl Claim {
 
     fn details(&self) -> String {
         let is_bare = |line: &Line| line.modifiers.is_empty() && line.date.is_none();
-        if self.reference.is_none() && self.mark.is_none() && self.lines.iter().all(is_bare) {
+        let (reference, mark, typed_at) = (self.reference.clone(), self.mark.clone(), self.typed_at);
+        let is_unmarked = reference.is_none() && mark.is_none() && typed_at.is_none();
+        if is_unmarked && self.lines.iter().all(is_bare) {
             return String::new();
         }
         let lines = self.lines.iter().map(|it| (it.modifiers.clone(), it.date.clone())).collect();
-        let details = Details {
-            is_namesake: self.is_namesake,
-            reference: self.reference.clone(),
-            lines,
-            mark: self.mark.clone(),
-        };
+        let details = Details { is_namesake: self.is_namesake, reference, lines, mark, typed_at };
         serde_json::to_string(&details).expect("it has no maps")
     }
 }
@@ -276,6 +277,7 @@ impl Record for Claim {
             revision: fields.number("revision")?,
             reference: details.reference,
             mark: details.mark,
+            typed_at: details.typed_at,
             unopened,
             is_namesake: details.is_namesake,
             document: document.to_vec(),

@@ -278,6 +278,22 @@ impl Story {
         Ok(story)
     }
 
+    /// `None` if there is no such claim.
+    pub(crate) async fn find(source: &impl Source, id: ClaimId) -> Result<Option<Story>, Error> {
+        match source.dated(id.stored(source.vault()).await?.claim_key()).await? {
+            Some(_) => Story::read(source, id).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    pub(crate) fn has(&self, id: &ClaimId) -> bool {
+        self.versions.iter().any(|it| it.id == *id)
+    }
+
+    pub(crate) fn claims(&self) -> impl DoubleEndedIterator<Item = &Claim> {
+        self.versions.iter().map(|it| &it.claim.record)
+    }
+
     /// When one of its records was made, unless it was loaded from another consortium.
     pub fn time<R>(&self, record: &Dated<R>) -> Option<String> {
         (record.at >= self.loaded_before).then(|| record.time())

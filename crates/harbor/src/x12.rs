@@ -70,7 +70,7 @@ impl<'a> File<'a> {
         self.claims.iter().enumerate().map(move |(turn, &(set, found, known))| {
             let arrival = Arrival::InSet(Name::of(&set.batch));
             let delivery = self.delivery.clone();
-            let entry = Entry { known, made: made(set), arrival, turn, delivery };
+            let entry = Entry { known, made: made(set), arrival, is_reissue: set.is_reissue, turn, delivery };
             let claim = found.claim.as_ref().map_err(|fault| Unmapped::Malformed(fault.clone()));
             (found, claim.and_then(|claim| bill(claim, entry, directory)))
         })
@@ -98,7 +98,7 @@ fn bill(claim: &Claim, entry: Entry, directory: &Directory) -> Result<Bill, Unma
     let lines = Vec::from_iter(claim.services.iter().map(|service| line(service, directory)));
 
     // A patient control number is reused for a patient's other plan, and for each interim bill.
-    let name = |parts: &[&str]| Name::of(&format!("X12*{payer}*{}", parts.join("*")));
+    let name = |parts: &[&str]| name(&payer, parts);
     let (account, code) = (claim.account.as_str(), claim.facility.1.as_str());
     // That plan may be with this insurer too, under another policy. Its place then tells the claims apart.
     let placed = |parts: &[&str]| name(&[parts, &["", &claim.responsibility]].concat());
@@ -162,6 +162,52 @@ fn objection(claim: &Claim, id: &ClaimId, directory: &Directory) -> Option<Strin
     (!is_patient).then(|| format!("NM1*QC: {why} `{}|{own}`", id.payer))
 }
 
+/// What a claim to this `payer` is called. The first of the `parts` is its `CLM01`.
+pub(crate) fn name(payer: &str, parts: &[&str]) -> Name {
+    Name::of(&format!("X12*{payer}*{}", parts.join("*")))
+}
+
+/// What tells two claims with one `CLM01` apart, whatever they bill.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct Sender {
+    provider: String,
+    is_institutional: bool,
+    /// `SBR01`, unless that is `U`, for unknown.
+    place: Option<String>,
+}
+
+impl Sender {
+    /// By the last 837 among a claim's `versions`.
+    pub fn of<'a>(
+        versions: impl IntoIterator<Item = &'a crate::Claim, IntoIter: DoubleEndedIterator>,
+    ) -> Option<Sender> {
+        let Claim { provider, services, responsibility, .. } =
+            versions.into_iter().rev().find_map(sent_as)?;
+        Some(Sender {
+            provider: provider.id,
+            is_institutional: services.iter().any(|it| it.revenue_code.is_some()),
+            place: Some(responsibility).filter(|it| !["U", ""].contains(&it.as_str())),
+        })
+    }
+
+    pub fn has_the_place_of(&self, other: &Sender) -> bool {
+        self.place.is_none() || other.place.is_none() || self.place == other.place
+    }
+
+    pub fn agrees_with(&self, other: &Sender) -> bool {
+        (&self.provider, self.is_institutional) == (&other.provider, other.is_institutional)
+            && self.has_the_place_of(other)
+    }
+}
+
+fn sent_as(claim: &crate::Claim) -> Option<Claim> {
+    Claim::from_text(str::from_utf8(&claim.document).ok()?)
+}
+
+pub(crate) fn is_late_charge(claim: &crate::Claim) -> bool {
+    sent_as(claim).is_some_and(|it| it.facility.1 == "5")
+}
+
 /// The place of the plan that is billed. The first is 1.
 pub(crate) fn place(claim: &Claim) -> u8 {
     1 + claim.earlier.as_ref().map_or(0, |earlier| earlier.payers.len() as u8)
@@ -182,8 +228,7 @@ pub(crate) fn shows_other_plan(document: &[u8]) -> bool {
 /// The 837 claim that is a claim's document, if that asks for what the claim bills. Codes may differ,
 /// by the hospital's directory.
 pub(crate) fn shown_by(claim: &crate::Claim) -> Result<Claim, &'static str> {
-    let sent = str::from_utf8(&claim.document).ok().and_then(Claim::from_text);
-    let sent = sent.filter(|it| {
+    let sent = sent_as(claim).filter(|it| {
         it.frequency != Frequency::Void && it.services.iter().all(Service::is_in_units)
     });
     let sent = sent.ok_or("it is an 837 that `x12 submit` does not bill")?;

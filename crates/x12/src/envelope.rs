@@ -37,6 +37,8 @@ pub struct Set {
     pub batch: String,
     /// When its `BHT` says that it was made, as `YYYYMMDDHHMMSS`.
     pub made: Option<u64>,
+    /// Whether its `BHT02` says that it has been sent before.
+    pub is_reissue: bool,
     pub claims: Vec<Found>,
 }
 
@@ -175,9 +177,10 @@ fn set(group: &Segment, header: Segment, segments: &mut Segments) -> Set {
             claim.remarks.insert(0, Remark::new("BHT04 and BHT05", Effect::Refused(why)));
         }
     }
+    let is_reissue = beginning.is_some_and(|it| it.element(2) == "18");
     let beginning = beginning.map(Segment::to_string).unwrap_or_default();
     let batch = format!("{beginning}{}*{}", group.element(6), header.element(2));
-    Set { header, error, batch, made, claims }
+    Set { header, error, batch, made, is_reissue, claims }
 }
 
 fn made(beginning: &Segment) -> Option<u64> {

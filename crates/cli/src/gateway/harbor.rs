@@ -85,6 +85,10 @@ pub fn problem(error: Error) -> Problem {
         | Error::OtherOffer(_)
         | Error::IdentifierReused
         | Error::Ambiguous
+        | Error::OtherSender
+        | Error::BilledTwice(_)
+        | Error::PlaceTaken(_)
+        | Error::Replaced
         | Error::Superseded
         | Error::Reverted
         | Error::Revived

@@ -103,10 +103,10 @@ fn explain(member: &Member, Bills(bills): &Bills, error: Error) -> anyhow::Error
 
 fn tell(
     member: &Member,
-    Billed { claim, effect }: Billed,
+    Billed { claim, effect, doubts: of_account }: Billed,
     doubts: &[String],
 ) -> std::io::Result<()> {
-    let key = claim.claim_key();
+    let (key, doubts) = (claim.claim_key(), &[doubts, &of_account].concat());
     if member.json {
         return say_json(&with_doubts(
             json!({ "claim": key.as_str(), "result": effect.word() }),

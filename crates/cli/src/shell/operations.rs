@@ -49,6 +49,8 @@ pub fn advised(error: Error) -> anyhow::Error {
             Exit::Conflict,
             "The later one stands. If this is still wanted, send it as a new Claim.",
         ),
+        Error::Replaced => (Exit::Conflict, "The correction stands. To void it, cancel that Claim."),
+        Error::OtherSender | Error::BilledTwice(_) | Error::PlaceTaken(_) => (Exit::Conflict, ""),
         Error::Revived => (Exit::Conflict, "A void is final. Bill it under a new identifier."),
         Error::Remapped => (Exit::Conflict, "The first one stands. Check the directory."),
         _ => (Exit::Other, ""),

@@ -50,7 +50,7 @@ async fn save(client: &Client, Bills(bills): &Bills) -> Result<Vec<Done>, Error>
     let work = |transaction: Transaction| async move {
         let mut done = Vec::new();
         for bill in bills {
-            let Billed { claim, effect } = bill.run(&transaction).await?;
+            let Billed { claim, effect, .. } = bill.run(&transaction).await?;
             done.push(Done::new(effect, Version::read(&transaction, claim).await?));
         }
         Ok::<_, Error>(done)

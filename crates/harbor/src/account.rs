@@ -1,0 +1,139 @@
+//! An account: the claims that a hospital has billed under one patient control number, an 837's `CLM01`.
+//!
+//! This file reads them. What follows from them is decided by pure functions: [`meaning`] says which claim and
+//! version an entry means, and [`overlap`] whether it bills what another claim does.
+
+pub(crate) mod meaning;
+pub(crate) mod overlap;
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::future::try_join_all;
+use futures::try_join;
+use ledgerline_client::{KeyRange, Transaction};
+
+use crate::notes::{Name, Note, Pointer};
+use crate::{Claim, ClaimId, Error, Record, Story, opened, x12};
+
+pub(crate) struct Account {
+    /// Whether this insurer has had an interim bill or a late charge of it.
+    pub is_split: bool,
+    /// Then, its claims to this insurer that are near the entry's days.
+    pub parts: Vec<Story>,
+    /// Its claims to any plan, of the same month.
+    pub plans: Vec<Story>,
+    payer: String,
+}
+
+/// What [`Note::Plan`] holds.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Listed {
+    payer: String,
+    claim: Pointer,
+    /// Its stored key, if that has a pseudonym. Without it, a claim is found only if both plans have one id for
+    /// their patient, since no id may leave its region.
+    key: Option<String>,
+}
+
+impl Account {
+    /// That of an `entry`, and of the `versions` that it may replace, between the parties of `id`. Only 837s have one.
+    pub async fn read(
+        transaction: &Transaction,
+        id: &ClaimId,
+        entry: &Claim,
+        versions: &[&Claim],
+    ) -> Result<Account, Error> {
+        let mut sent = [&[entry], versions].concat();
+        sent.retain(|it| x12::passes_for_claim(&it.document));
+        let numbers = BTreeSet::from_iter(sent.iter().filter_map(|it| it.reference.clone()));
+        let lists = BTreeSet::from_iter(sent.into_iter().filter_map(list_of));
+        let notes = numbers.iter().map(|it| Note::Shared(x12::name(&id.payer, &[it])));
+        let (shared, plans) = try_join!(
+            try_join_all(notes.map(|it| it.read::<bool>(transaction))),
+            try_join_all(lists.into_iter().map(|list| stories_in(transaction, list, id))),
+        )?;
+        let is_split = shared.iter().any(Option::is_some);
+        let parts = if is_split { parts(transaction, id, entry, &numbers).await? } else { vec![] };
+        Ok(Account { is_split, parts, plans: plans.concat(), payer: id.payer.clone() })
+    }
+
+    /// Reads its parts, for an `entry` that is an interim bill or a late charge, and may be the first such.
+    pub async fn split(&mut self, transaction: &Transaction, id: &ClaimId, entry: &Claim) -> Result<(), Error> {
+        if !std::mem::replace(&mut self.is_split, true) {
+            let numbers = entry.reference.iter().cloned().collect();
+            self.parts = parts(transaction, id, entry, &numbers).await?;
+        }
+        Ok(())
+    }
+
+    /// Leaves out the claim that has a version with this `id`.
+    pub fn without(mut self, id: &ClaimId) -> Account {
+        self.parts.retain(|story| !story.has(id));
+        self.plans.retain(|story| !story.has(id));
+        self
+    }
+
+    /// Lists a new `claim` for its account's other plans to find.
+    pub async fn join(transaction: &Transaction, id: &ClaimId, claim: &Claim) -> Result<(), Error> {
+        let Some(list) = list_of(claim) else { return Ok(()) };
+        let (vault, count) = (transaction.vault(), listed(transaction, list).await?.len());
+        let key = id.stored(vault).await?.claim_key().to_string();
+        let key = vault.hides_names().then_some(key);
+        let listed = Listed { payer: id.payer.clone(), claim: Pointer::to(id), key };
+        Note::Plan(list, count as u32).write(transaction, &listed)
+    }
+}
+
+/// An account has a list for each month, so that none grows with the years.
+fn list_of(claim: &Claim) -> Option<Name> {
+    let number = claim.reference.as_ref().filter(|_| x12::passes_for_claim(&claim.document))?;
+    let month = claim.lines.iter().filter_map(|line| line.date.as_ref()?.get(..7)).min();
+    Some(Name::of_all(&(number, month)))
+}
+
+async fn listed(transaction: &Transaction, list: Name) -> Result<Vec<Listed>, Error> {
+    let mut all = Vec::new();
+    while let Some(next) = Note::Plan(list, all.len() as u32).read(transaction).await? {
+        all.push(next);
+    }
+    Ok(all)
+}
+
+async fn stories_in(
+    transaction: &Transaction,
+    list: Name,
+    like: &ClaimId,
+) -> Result<Vec<Story>, Error> {
+    let mut stories = Vec::new();
+    for Listed { payer, claim, key } in listed(transaction, list).await? {
+        let namesake = Some(ClaimId { payer, ..like.numbered(claim.id) });
+        let id = key.and_then(|key| ClaimId::from_key(&key.into()));
+        if let Some(id) = id.or(namesake.filter(|it| claim.is_to(it))) {
+            stories.extend(Story::find(transaction, id).await?);
+        }
+    }
+    Ok(stories)
+}
+
+/// It scans the patient's claims, since no note need have survived of those that it wants.
+async fn parts(
+    transaction: &Transaction,
+    id: &ClaimId,
+    entry: &Claim,
+    numbers: &BTreeSet<String>,
+) -> Result<Vec<Story>, Error> {
+    let (vault, mut stories) = (transaction.vault(), Vec::<Story>::new());
+    let range = KeyRange::prefix(id.stored(vault).await?.claims_prefix());
+    for (key, value) in transaction.scan(range, usize::MAX).await? {
+        let Some(id) = ClaimId::from_stored(vault, &key).await? else { continue };
+        let is_wanted = Claim::from_value(&opened(vault, &key, value).await?.0).is_some_and(|it| {
+            it.reference.as_ref().is_some_and(|number| numbers.contains(number))
+                && overlap::is_near(&it, entry)
+        });
+        if is_wanted && !stories.iter().any(|story| story.has(&id)) {
+            stories.push(Story::read(transaction, id).await?);
+        }
+    }
+    Ok(stories)
+}

@@ -1,0 +1,91 @@
+//! Which claim a correction or a void means, and which version a cancelled Claim is of.
+
+use std::collections::BTreeSet;
+
+use super::Account;
+use crate::x12::Sender;
+use crate::{Claim, Error, Story, Version, fhir};
+
+/// A claim that one of an entry's names leads to.
+pub(crate) struct Candidate {
+    pub story: Story,
+    /// Whether that name is a `CLM01`, which several claims may have had.
+    pub is_by_account: bool,
+}
+
+/// The one claim that an `entry` replaces or voids.
+pub(crate) fn claim_meant(
+    entry: &Claim,
+    is_void: bool,
+    mut candidates: Vec<Candidate>,
+    account: &Account,
+) -> Result<Story, Error> {
+    if candidates.is_empty() {
+        return Err(Error::NoOriginal);
+    }
+    let sender = Sender::of([entry]);
+    candidates.retain(|it| match sender.as_ref().zip(Sender::of(it.story.claims())) {
+        Some((own, its)) if it.is_by_account => own.agrees_with(&its),
+        Some((own, its)) => own.has_the_place_of(&its),
+        None => true,
+    });
+    let is_by_account = candidates.iter().all(|it| it.is_by_account);
+    let story = candidates.pop().ok_or(Error::OtherSender)?.story;
+    let id = &story.latest().id;
+    let parts = Vec::from_iter(account.parts_beside(sender).filter(|it| !it.has(id)));
+    let may_be_a_part =
+        is_by_account && account.is_split && !fits_alone(entry, is_void, &story, &parts);
+    if may_be_a_part || candidates.iter().any(|it| !it.story.has(id)) {
+        return Err(Error::Ambiguous);
+    }
+    Ok(story)
+}
+
+/// Whether an `entry` that gives only its account is evidently for the `main` claim, and for none of its other `parts`.
+fn fits_alone(entry: &Claim, is_void: bool, main: &Story, parts: &[&Story]) -> bool {
+    let fits = |story: &Story| {
+        story.claims().any(|it| match is_void {
+            true => it.lines == entry.lines,
+            false => it.lines.iter().any(|line| entry.lines.contains(line)),
+        })
+    };
+    let codes = |it: &Claim| BTreeSet::from_iter(it.lines.iter().map(|it| it.procedure.clone()));
+    let distance = |story: &Story| {
+        story.claims().map(|it| codes(it).symmetric_difference(&codes(entry)).count()).min()
+    };
+    // A replacement that takes over the lines of a late charge comes after the void of that.
+    let mut rivals = parts.iter().filter(|it| {
+        is_void || it.latest().void.is_none() || distance(it) == 0 && distance(main) > 0
+    });
+    fits(main) && rivals.all(|it| !fits(it) && distance(it) >= distance(main))
+}
+
+/// The replaced version of which a cancelled Claim is a copy, unless it may as well be of the latest.
+///
+/// A FHIR server cancels a Claim when another replaces it, which says nothing of that other one.
+pub(crate) fn replaced_version<'a>(entry: &Claim, story: &'a Story) -> Option<&'a Version> {
+    if !fhir::passes_for_claim(&entry.document) {
+        return None;
+    }
+    let id = fhir::id_of(&entry.document);
+    let charges = |it: &Claim| Vec::from_iter(it.lines.iter().map(|line| line.billed));
+    let likeness = |version: &&Version| {
+        let it = &version.claim.record;
+        let is_named = it.reference == entry.reference && fhir::passes_for_claim(&it.document);
+        let has_id = id.is_some() && fhir::id_of(&it.document) == id;
+        let has_charges = entry.lines.is_empty() || charges(it) == charges(entry);
+        [has_id, has_charges, it.lines == entry.lines].map(|has| has && is_named)
+    };
+    // Of equals it takes the last.
+    story.versions.iter().max_by_key(likeness).filter(|it| it.replaced_by().is_some())
+}
+
+impl Account {
+    /// Its parts that were billed as a claim from this `sender` is. Its physicians' bills, for one, are not.
+    pub(super) fn parts_beside(&self, sender: Option<Sender>) -> impl Iterator<Item = &Story> {
+        self.parts.iter().filter(move |story| {
+            let its = Sender::of(story.claims());
+            its.is_some_and(|its| sender.as_ref().is_none_or(|own| own.agrees_with(&its)))
+        })
+    }
+}
