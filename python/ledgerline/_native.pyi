@@ -286,9 +286,16 @@ def story(claim: ClaimId) -> Operation[dict[str, Any]]:
     """Either party reads every version of a claim, with its lines, rulings and payments."""
 
 def adjudicate(
-    claim: ClaimId, *, deny: dict[int, str] | None = None, document: bytes | None = None
+    claim: ClaimId,
+    *,
+    deny: dict[int, str] | None = None,
+    document: bytes | None = None,
+    accept_doubts: bool = False,
 ) -> Operation[Ruling]:
-    """The insurer prices a claim. `deny` gives reasons by line, from 1: `{2: "CO-97"}`."""
+    """The insurer prices a claim. `deny` gives reasons by line, from 1: `{2: "CO-97"}`.
+
+    A ruling that is in doubt raises `HarborError`, which says why, unless you `accept_doubts`.
+    """
 
 def deny(claim: ClaimId, reason: str, *, document: bytes | None = None) -> Operation[Ruling]:
     """The insurer denies a whole claim, with a group and a reason code such as "CO-50"."""

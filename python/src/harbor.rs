@@ -345,28 +345,35 @@ fn rule(
     claim: &ClaimId,
     denials: impl Iterator<Item = (Option<u16>, String)>,
     document: Option<Vec<u8>>,
+    accept_doubts: bool,
 ) -> PyResult<Operation> {
     let denial = |(line, reason): (_, String)| Ok(rust::Denial { line, reason: reason.parse()? });
     let denials = denials.map(denial).collect::<Result<_, &str>>().map_err(invalid)?;
     let (claim, document) = (claim.0.clone(), document.unwrap_or_default());
-    let operation = rust::Adjudicate { claim, denials, document, note: Vec::new() };
+    let operation = rust::Adjudicate { claim, denials, document, note: Vec::new(), accept_doubts };
     Ok(Operation::new(rust::WithDoubts(operation), |ruling| Reply::of(Ruling::from(ruling))))
 }
 
 #[pyfunction]
-#[pyo3(signature = (claim, *, deny = None, document = None))]
+#[pyo3(signature = (claim, *, deny = None, document = None, accept_doubts = false))]
 pub fn adjudicate(
     claim: &ClaimId,
     deny: Option<BTreeMap<u16, String>>,
     document: Option<Vec<u8>>,
+    accept_doubts: bool,
 ) -> PyResult<Operation> {
-    rule(claim, deny.into_iter().flatten().map(|(line, reason)| (Some(line), reason)), document)
+    rule(
+        claim,
+        deny.into_iter().flatten().map(|(line, reason)| (Some(line), reason)),
+        document,
+        accept_doubts,
+    )
 }
 
 #[pyfunction]
 #[pyo3(signature = (claim, reason, *, document = None))]
 pub fn deny(claim: &ClaimId, reason: String, document: Option<Vec<u8>>) -> PyResult<Operation> {
-    rule(claim, [(None, reason)].into_iter(), document)
+    rule(claim, [(None, reason)].into_iter(), document, false)
 }
 
 #[pyfunction]
@@ -379,7 +386,7 @@ pub fn pay(claim: &ClaimId) -> Operation {
 pub fn coordinate(claim: &ClaimId, region: String, patient: String, payer: String) -> Operation {
     let secondary = CoverageId { region, patient, payer };
     let operation = rust::Coordinate { claim: claim.0.clone(), secondary, note: Vec::new() };
-    Operation::new(operation, |link| Reply::of(link.balance))
+    Operation::new(operation, |link| Reply::of(link.patient_owes()))
 }
 
 /// One of the bills that are saved together: those of a `transaction` Bundle, or else only itself.
@@ -441,6 +448,7 @@ pub fn settle(claim: &ClaimId, action: &str) -> PyResult<Operation> {
     let action = match action {
         "inquire" => fhir::Action::Inquire,
         "adjudicate" => fhir::Action::Adjudicate,
+        "adjudicate in doubt" => fhir::Action::AdjudicateInDoubt,
         "pay" => fhir::Action::Pay,
         _ => return Err(invalid("there is no such action")),
     };

@@ -59,7 +59,12 @@ impl Account {
     }
 
     /// Reads its parts, for an `entry` that is an interim bill or a late charge, and may be the first such.
-    pub async fn split(&mut self, transaction: &Transaction, id: &ClaimId, entry: &Claim) -> Result<(), Error> {
+    pub async fn split(
+        &mut self,
+        transaction: &Transaction,
+        id: &ClaimId,
+        entry: &Claim,
+    ) -> Result<(), Error> {
         if !std::mem::replace(&mut self.is_split, true) {
             let numbers = entry.reference.iter().cloned().collect();
             self.parts = parts(transaction, id, entry, &numbers).await?;

@@ -12,6 +12,7 @@ use crate::contracts::Offered;
 use crate::days::MIDNIGHT;
 use crate::document::{Shown, doubt_of_day, other_days};
 use crate::operations::{expect, require};
+use crate::origin::Times;
 use crate::plan::{Plan, Uncovered};
 use crate::story::{opened_claim, opened_lineage};
 use crate::{
@@ -27,6 +28,10 @@ const NOT_INSURED: &str = "31";
 const NOT_COVERED: &str = "96";
 const COVERED_IN_PART: &str = "239";
 
+const UNKNOWN_TIME: &str =
+    "its cover depends on when it was billed, and it was loaded without that time";
+const UNKNOWN_DAY: &str = "an undated line may be of a day that only an unopened version gives";
+
 /// The insurer prices each line of a claim, or denies it.
 #[derive(Clone, Debug, BorshSerialize)]
 pub struct Adjudicate {
@@ -34,6 +39,9 @@ pub struct Adjudicate {
     pub denials: Vec<Denial>,
     pub document: Vec<u8>,
     pub note: Vec<u8>,
+    /// Whether a person has seen what it leaves in doubt. If not, any doubt makes it fail as [`Error::InDoubt`].
+    #[borsh(skip)]
+    pub accept_doubts: bool,
 }
 
 /// What a ruling takes of each period's deductible.
@@ -47,11 +55,13 @@ struct Case<'a> {
     offer: Offered,
     /// When its first version was submitted.
     billed: SystemTime,
+    times: Times,
 }
 
 impl Case<'_> {
-    /// Whether its lines are of the days for which the replicas have checked its offer.
-    fn has_its_offer(&self) -> bool {
+    /// Whether its lines are of the days for which the replicas have checked its offer. An undated one need not be, if
+    /// that `is_offered_when_billed`.
+    fn has_its_offer(&self, is_offered_when_billed: bool) -> bool {
         let claim = &self.lineage[0].record;
         let spans = &self.offer.calendar.0;
         let was_offered = |days| {
@@ -64,10 +74,9 @@ impl Case<'_> {
         if claim.days.is_none() && self.offer.calendar.0.is_empty() {
             return true;
         }
-        // A hospital does not know when a claim that has been loaded from another consortium was first billed.
-        let written = self.lineage[self.lineage.len() - 1].at;
-        let today = [self.billed - MIDNIGHT, self.billed + MIDNIGHT, written].map(Day::of);
-        let is_of_today = || today.into_iter().any(|day| is_stated((day, day)));
+        let today = [self.billed - MIDNIGHT, self.billed + MIDNIGHT].map(Day::of);
+        let is_of_today =
+            || is_offered_when_billed || today.into_iter().any(|day| is_stated((day, day)));
         // An offer is kept only for what was done before the claim was first billed.
         let is_kept_too_long =
             |(_, last): (Day, Day)| claim.in_force.is_some() && today.iter().all(|day| last > *day);
@@ -79,6 +88,58 @@ impl Case<'_> {
                 .all(|days| days.map_or_else(is_of_today, is_stated))
     }
 
+    /// Whether it has been loaded into this consortium, and names the offer of the day on which it was first billed.
+    async fn is_offered_when_billed(
+        &self,
+        transaction: &Transaction,
+        id: &ClaimId,
+    ) -> Result<bool, Error> {
+        if !self.times.is_loaded {
+            return Ok(false);
+        }
+        let (named, day) = (self.lineage[0].record.offer, Day::of(self.billed));
+        let is_kept = named == self.lineage[self.lineage.len() - 1].record.offer;
+        if self.times.earliest.as_ref().is_some_and(|it| it.last() == Some(&SystemTime::UNIX_EPOCH))
+        {
+            return Ok(is_kept);
+        }
+        let contract: Contract = require(transaction, id.contract().key()).await?;
+        Ok(match contract.offer_for((day, day)) {
+            Ok(later) if is_kept && later > named => {
+                require::<Offered>(transaction, id.contract().offer_key(later))
+                    .await?
+                    .from
+                    .is_none()
+            }
+            offer => offer.is_ok_and(|it| it == named),
+        })
+    }
+
+    /// What is not known of its days and times, and could give a line another enrolment or fee.
+    async fn doubt(
+        &self,
+        transaction: &Transaction,
+        id: &ClaimId,
+        plan: &Plan,
+    ) -> Result<Option<String>, Error> {
+        let Case { lineage, shown, billed, times, .. } = self;
+        if let Some(earliest) = &times.earliest {
+            let dated = |(it, at): (&Dated<Claim>, &SystemTime)| Dated { at: *at, ..it.clone() };
+            let early = Vec::from_iter(lineage.iter().zip(earliest).map(dated));
+            let periods = plan.periods_of(&early, &shown.days, earliest[earliest.len() - 1]);
+            if periods != plan.periods_of(lineage, &shown.days, *billed) {
+                return Ok(Some(UNKNOWN_TIME.into()));
+            }
+        }
+        if shown.days.contains(&None) && lineage.iter().any(|it| it.record.unopened.is_some()) {
+            let contract: Contract = require(transaction, id.contract().key()).await?;
+            if !plan.is_timeless() || !contract.calendar.0.is_empty() {
+                return Ok(Some(UNKNOWN_DAY.into()));
+            }
+        }
+        Ok(self.day_in_doubt(transaction, id, plan).await?.map(doubt_of_day))
+    }
+
     /// The first of its [`other_days`] on which an undated line would have another enrolment or fee.
     async fn day_in_doubt(
         &self,
@@ -86,7 +147,7 @@ impl Case<'_> {
         id: &ClaimId,
         plan: &Plan,
     ) -> Result<Option<Day>, Error> {
-        let Case { lineage, shown, offer, billed } = self;
+        let Case { lineage, shown, offer, billed, .. } = self;
         let periods = |days: &[_]| plan.periods_of(lineage, days, *billed);
         for day in other_days(lineage) {
             let days = Vec::from_iter(shown.days.iter().map(|it| it.or(Some((day, day)))));
@@ -107,7 +168,13 @@ impl Case<'_> {
 
 impl Adjudicate {
     pub fn new(claim: ClaimId) -> Adjudicate {
-        Adjudicate { claim, denials: Vec::new(), document: Vec::new(), note: Vec::new() }
+        Adjudicate {
+            claim,
+            denials: Vec::new(),
+            document: Vec::new(),
+            note: Vec::new(),
+            accept_doubts: false,
+        }
     }
 
     fn denial_of(&self, line: usize) -> Option<Reason> {
@@ -136,7 +203,7 @@ impl Adjudicate {
     /// Prices each line as if this were the patient's only plan.
     fn rule_alone(
         &self,
-        Case { lineage, shown, offer, billed }: &Case,
+        Case { lineage, shown, offer, billed, .. }: &Case,
         plan: &mut Plan,
     ) -> (Vec<LineRuling>, Taken) {
         let claim = &lineage[0].record;
@@ -162,7 +229,7 @@ impl Adjudicate {
                 (Some(reason), _) => LineRuling::denied(reason),
                 (None, Err(code)) => LineRuling::denied(Reason::new(Group::Contractual, code)),
                 (None, Ok((period, allowed))) => {
-                    let alone = plan.periods[period].deductible.share(covered[number]);
+                    let alone = plan.share(period, covered[number]);
                     *taken.entry(period).or_default() += alone.deductible;
                     LineRuling { adjustment: allowed - covered[number], ..alone }
                 }
@@ -188,7 +255,7 @@ impl Operation for Adjudicate {
 }
 
 impl Adjudicate {
-    /// Also gives the doubts that take more than the claim and the response to find.
+    /// Also gives the doubts that have been accepted.
     pub(crate) async fn respond(
         &self,
         transaction: &Transaction,
@@ -205,6 +272,7 @@ impl Adjudicate {
             Plan::read(transaction, &coverage),
         )?;
         expect(&status, Stage::Submitted)?;
+        let times = origin::restore_times(transaction, id, &mut lineage).await?;
         let claim = &lineage[0].record;
         self.check_denials(claim)?;
         claim.require_not_lost()?;
@@ -215,12 +283,9 @@ impl Adjudicate {
         if !is_denied {
             doubts.extend(shown.doubt_of_patient(transaction.vault(), claim, id).await?);
         }
-        let mut case =
-            Case { lineage: &lineage, shown, offer, billed: lineage[lineage.len() - 1].at };
-        if plan.as_ref().is_some_and(|plan| !plan.is_timeless()) || !case.has_its_offer() {
-            case.billed = first_billed(transaction, id, &lineage).await?;
-        }
-        if !is_denied && !case.has_its_offer() {
+        let billed = lineage[lineage.len() - 1].at;
+        let case = Case { lineage: &lineage, shown, offer, billed, times };
+        if !is_denied && !case.has_its_offer(case.is_offered_when_billed(transaction, id).await?) {
             return Err(Error::Document("it has a day for which the claim names no offer".into()));
         }
         // A claim that states its place is of this release. An older one is priced as far as it can be.
@@ -233,12 +298,13 @@ impl Adjudicate {
         {
             return Err(Error::Document(flaw.clone()));
         }
-        let other_day = match &plan {
-            Some(plan) if !is_denied => case.day_in_doubt(transaction, id, plan).await?,
-            _ => None,
-        };
-        if let Some(earlier) = claim.replaces {
-            reverse_from(transaction, id.numbered(earlier), plan.as_mut(), case.billed).await?;
+        let replaced = claim.replaces.map(|earlier| id.numbered(earlier));
+        let reversal = reverse_from(transaction, replaced, plan.as_mut(), billed).await?;
+        if let Some(plan) = plan.as_mut().filter(|_| !is_denied) {
+            doubts.extend(case.doubt(transaction, id, plan).await?);
+            let periods = plan.periods_of(&lineage, &case.shown.days, billed);
+            plan.release_voided(transaction, &Vec::from_iter(periods.into_iter().flatten()))
+                .await?;
         }
 
         let (mut lines, taken) = plan
@@ -255,11 +321,18 @@ impl Adjudicate {
             );
         }
         let shows = lines.iter().map(|line| line.deductible).sum();
+        let response = Response { lines, left: found, document: self.document.clone() };
+        doubts.splice(..0, claim.doubts_after(&response));
+        // An insurer cannot take a ruling back. Nothing has been written up to here.
+        if !doubts.is_empty() && !is_denied && !self.accept_doubts {
+            let owed = claim.owed(&response);
+            return Err(Error::InDoubt { insurer: owed.insurer, patient: owed.patient(), doubts });
+        }
+        reversal.save(transaction);
         if let Some(plan) = &mut plan {
-            plan.note(id, taken, shows, case.billed);
+            plan.note(id, taken, shows, billed);
             plan.save(transaction);
         }
-        let response = Response { lines, left: found, document: self.document.clone() };
         let ruling = response.ruling();
         let stage = if ruling == Ruling::Denied { Stage::Denied } else { Stage::Approved };
         bodies::create(transaction, id.response_key(), response.to_value()).await?;
@@ -269,20 +342,8 @@ impl Adjudicate {
             Status { stage, note: self.note.clone() }.to_value(),
         )
         .await?;
-        doubts.extend(other_day.map(doubt_of_day));
         Ok((lineage.swap_remove(0).record, response, doubts))
     }
-}
-
-/// When the first of a claim's versions was submitted, even if that was to another consortium.
-pub(crate) async fn first_billed(
-    transaction: &Transaction,
-    id: &ClaimId,
-    lineage: &[Dated<Claim>],
-) -> Result<SystemTime, Error> {
-    let first = lineage.iter().rev().find_map(|it| it.record.replaces).unwrap_or(id.id);
-    origin::time(transaction, origin::of_claim(&id.numbered(first)), lineage[lineage.len() - 1].at)
-        .await
 }
 
 /// A claim, and the fees that price it.

@@ -10,14 +10,13 @@ use futures::try_join;
 use ledgerline_client::{Key, Transaction};
 
 use crate::account::Account;
-use crate::adjudicating::first_billed;
-use crate::operations::{expect, find, require, transfer};
 use crate::document::Shown;
+use crate::operations::{expect, find, require, transfer};
 use crate::plan::{Plan, micros};
 use crate::story::{lineage, opened_lineage};
 use crate::{
-    Cents, Claim, ClaimId, Day, Error, Operation, Payment, REVISIONS, Record, Refunded, Response, Stage,
-    Status, Submit, Voided, bodies,
+    Cents, Claim, ClaimId, Day, Error, Operation, Payment, REVISIONS, Record, Refunded, Response,
+    Stage, Status, Submit, Voided, bodies, origin,
 };
 
 /// The hospital withdraws a claim for good. It gives back what it still holds of any payment, and
@@ -66,7 +65,8 @@ impl Operation for Correct {
         let (vault, id) = (transaction.vault(), self.with.claim.numbered(self.replaces));
         let earlier = opened_lineage(transaction, &id.stored(vault).await?).await?;
         let with = self.with.keeping(&earlier[0].record);
-        let (entry, versions) = (with.draft(), Vec::from_iter(earlier.iter().rev().map(|it| &it.record)));
+        let (entry, versions) =
+            (with.draft(), Vec::from_iter(earlier.iter().rev().map(|it| &it.record)));
         let account = Account::read(transaction, &id, &entry, &versions).await?;
         account.without(&id.revealed(vault).await?).admit(&entry, &versions)?;
         Correct { with, ..*self }.replace(transaction).await
@@ -93,7 +93,8 @@ impl Submit {
 fn date_of(procedure: &str, claim: &Claim, shown: &Shown) -> Option<Day> {
     let is_there = claim.lines.iter().any(|line| line.procedure == procedure);
     let lines = claim.lines.iter().zip(&shown.days);
-    let mut all = lines.filter(|(line, _)| !is_there || line.procedure == procedure).map(|it| *it.1);
+    let mut all =
+        lines.filter(|(line, _)| !is_there || line.procedure == procedure).map(|it| *it.1);
     let (first, last) = all.next()??;
     // A typed room's date is its first night.
     let is_a_date = first == last || (is_there && shown.place.is_none());
@@ -113,7 +114,8 @@ impl Correct {
         let successor = with.claim.stored(transaction.vault()).await?.id;
         let returned = withdraw(transaction, &id, Some(successor), &with.note).await?;
         let typed_at = with.mark.is_none().then(|| micros(transaction.client().now().date()));
-        let claim = Claim { replaces: Some(id.id), revision: revision + 1, typed_at, ..with.draft() };
+        let claim =
+            Claim { replaces: Some(id.id), revision: revision + 1, typed_at, ..with.draft() };
         Ok(Corrected { returned, allowed: with.file(transaction, claim, &earlier).await? })
     }
 }
@@ -163,31 +165,43 @@ impl Operation for Reverse {
     async fn perform(&self, transaction: &Transaction) -> Result<Cents, Error> {
         let id = &self.claim.stored(transaction.vault()).await?;
         let coverage = id.coverage();
-        let (status, mut plan, lineage) = try_join!(
+        let (status, mut plan, mut lineage) = try_join!(
             require::<Status>(transaction, id.status_key()),
             Plan::read(transaction, &coverage),
             lineage(transaction, id),
         )?;
         expect(&status, Stage::Voided)?;
-        let billed = match plan.as_ref().is_none_or(Plan::is_timeless) {
-            true => lineage[0].at,
-            false => first_billed(transaction, id, &lineage).await?,
-        };
-        let restored = reverse_from(transaction, id.clone(), plan.as_mut(), billed).await?;
-        plan.filter(|_| restored > 0).inspect(|plan| plan.save(transaction));
-        Ok(restored)
+        origin::restore_times(transaction, id, &mut lineage).await?;
+        let billed = lineage[lineage.len() - 1].at;
+        let reversal = reverse_from(transaction, Some(id.clone()), plan.as_mut(), billed).await?;
+        reversal.save(transaction);
+        plan.filter(|_| reversal.restored > 0).inspect(|plan| plan.save(transaction));
+        Ok(reversal.restored)
     }
 }
 
-/// Reverses a voided claim and those that it replaced, of which the first was `billed` then. It gives their
-/// `plan` back what they took of its deductibles, and says how much that is.
+/// Voided claims, and what they have given back of the deductible.
+pub(crate) struct Reversal {
+    claims: Vec<ClaimId>,
+    restored: Cents,
+}
+
+impl Reversal {
+    pub fn save(&self, transaction: &Transaction) {
+        let reversed = Status { stage: Stage::Reversed, note: Vec::new() };
+        self.claims.iter().for_each(|id| transaction.put(id.status_key(), reversed.to_value()));
+    }
+}
+
+/// Gives a `plan` back what the `last` of a voided claim's versions took of its deductibles, and those that it
+/// replaced, of which the first was `billed` then. It writes nothing.
 pub(crate) async fn reverse_from(
     transaction: &Transaction,
-    last: ClaimId,
+    last: Option<ClaimId>,
     mut plan: Option<&mut Plan>,
     billed: SystemTime,
-) -> Result<Cents, Error> {
-    let (mut taken, mut next): (Cents, _) = (0, Some(last));
+) -> Result<Reversal, Error> {
+    let (mut claims, mut taken, mut next): (_, Cents, _) = (Vec::new(), 0, last);
     while let Some(id) = next {
         let (claim, status, response) = try_join!(
             require::<Claim>(transaction, id.claim_key()),
@@ -201,9 +215,8 @@ pub(crate) async fn reverse_from(
         let shows = lines.map(|line| line.deductible).sum();
         taken =
             taken.saturating_add(plan.as_mut().map_or(shows, |it| it.restore(&id, shows, billed)));
-        let reversed = Status { stage: Stage::Reversed, note: Vec::new() };
-        transaction.put(id.status_key(), reversed.to_value());
         next = claim.replaces.map(|earlier| id.numbered(earlier));
+        claims.push(id);
     }
-    Ok(taken)
+    Ok(Reversal { claims, restored: taken })
 }

@@ -128,7 +128,11 @@ impl Bill {
         Ok((!is_lost).then_some(noted.id))
     }
 
-    async fn find(&self, transaction: &Transaction, by: Earlier) -> Result<Option<Candidate>, Error> {
+    async fn find(
+        &self,
+        transaction: &Transaction,
+        by: Earlier,
+    ) -> Result<Option<Candidate>, Error> {
         let id = match by {
             Earlier::Numbered(id) | Earlier::Namesake(id) => id,
             Earlier::Named(name) => self.named(transaction, name).await?.unwrap_or(name.id()),
@@ -148,14 +152,17 @@ impl Bill {
             try_join_all(ids.iter().map(|by| self.find(transaction, *by))),
             self.named(transaction, self.name),
         )?;
-        let (candidates, entry) = (Vec::from_iter(found.into_iter().flatten()), self.submit.draft());
+        let (candidates, entry) =
+            (Vec::from_iter(found.into_iter().flatten()), self.submit.draft());
         let versions = Vec::from_iter(candidates.iter().flat_map(|it| it.story.claims()));
         let account = Account::read(transaction, self.id(), &entry, &versions).await?;
         // What has been saved needs no second look, though its account may have grown since.
         let saved = candidates.iter().find(|it| self.note_among(&it.story).is_some());
         let story = match saved {
             Some(saved) => saved.story.clone(),
-            None => claim_meant(&entry, matches!(self.purpose, Purpose::Void(_)), candidates, &account)?,
+            None => {
+                claim_meant(&entry, matches!(self.purpose, Purpose::Void(_)), candidates, &account)?
+            }
         };
         let has_anothers_name = named.is_some() && !self.has_named(&story);
         let account = account.without(&story.latest().id);
@@ -291,7 +298,8 @@ impl Bill {
             return Err(Error::IdentifierReused);
         }
         let is_renamed = has_free_name && !self.has_named(&story);
-        let claim = self.id().numbered(if is_renamed { self.name } else { self.entry.known.name }.id());
+        let claim =
+            self.id().numbered(if is_renamed { self.name } else { self.entry.known.name }.id());
         let with = Submit {
             claim: claim.clone(),
             mark: Some(mark.to_text(self.edition)),
@@ -342,7 +350,8 @@ impl Bill {
     }
 
     async fn void(&self, transaction: &Transaction, ids: &[Earlier]) -> Result<Billed, Error> {
-        let Target { story, account, has_anothers_name, .. } = self.target(transaction, ids).await?;
+        let Target { story, account, has_anothers_name, .. } =
+            self.target(transaction, ids).await?;
         if has_anothers_name {
             return Err(Error::Ambiguous);
         }

@@ -3,7 +3,10 @@
 //! An offer carries the whole calendar that the contract is to have, so both have signed for every day of it.
 //! Only the latest can be accepted, so the calendar that it was made from still stands then.
 
+use std::collections::BTreeSet;
+
 use borsh::BorshSerialize;
+use futures::future::try_join_all;
 use ledgerline_client::{Fields, Transaction, Value};
 
 use crate::days::{MIDNIGHT, Span};
@@ -31,6 +34,17 @@ pub(crate) struct Offered {
     pub from: Option<Day>,
     /// Empty if it is for every day.
     pub calendar: Calendar,
+}
+
+impl Offered {
+    /// The days that it was given, if it has this `number`.
+    fn span(&self, number: OfferNumber) -> Span {
+        self.calendar
+            .0
+            .iter()
+            .find(|span| span.value == number)
+            .map_or(Span::always(number), |it| *it)
+    }
 }
 
 impl Record for Offered {
@@ -72,18 +86,40 @@ impl Contract {
         next.map_or(Ok(span.value), |next| Err(Error::TwoOffers(next.first)))
     }
 
-    /// What the calendar becomes if the latest offer has these `days`.
-    fn calendar_with(&self, days: Days, today: Day) -> Result<Calendar, Error> {
+    /// The offers on its calendar that were given no last day, and began no later than these `days`, which have one.
+    async fn open_offers(
+        &self,
+        transaction: &Transaction,
+        id: &ContractId,
+        (first, last): (Day, Day),
+    ) -> Result<BTreeSet<OfferNumber>, Error> {
+        let later = self.spans().0.into_iter().filter(|span| span.last > last);
+        let is_open = async |number| {
+            let given = require::<Offered>(transaction, id.offer_key(number)).await?.span(number);
+            Ok::<_, Error>((given.last == Day::LAST && given.first <= first).then_some(number))
+        };
+        let numbers = BTreeSet::from_iter(later.map(|span| span.value));
+        Ok(try_join_all(numbers.into_iter().map(is_open)).await?.into_iter().flatten().collect())
+    }
+
+    /// What the calendar becomes if the latest offer has these days, beside the [`open`](Self::open_offers) ones.
+    fn calendar_with(
+        &self,
+        (first, last): (Day, Day),
+        open: &BTreeSet<OfferNumber>,
+        today: Day,
+    ) -> Calendar {
         let mut calendar = self.spans();
-        let (first, last) = days.or_from(if self.agreed == 0 { Day::FIRST } else { today })?;
         // One with no end lasts until another takes over, and does not come back.
-        if last >= today {
-            let open = calendar.0.last_mut().filter(|it| it.last == Day::LAST && it.first <= first);
-            open.into_iter().for_each(|open| open.last = last);
-        }
+        calendar.0.retain_mut(|span| {
+            if last >= today && open.contains(&span.value) {
+                span.last = span.last.min(last);
+            }
+            span.first <= span.last
+        });
         calendar.put(Span { first, last, value: self.offered });
         calendar.0.retain(|span| *span != Span::always(self.offered));
-        Ok(calendar)
+        calendar
     }
 }
 
@@ -107,7 +143,16 @@ impl Operation for Offer {
         contract.offered += 1;
         let client = transaction.client();
         let calendar = match declares(client, "offer", "offers") {
-            true => contract.calendar_with(self.days, Day::of(client.now().date()))?,
+            true => {
+                let today = Day::of(client.now().date());
+                let days =
+                    self.days.or_from(if contract.agreed == 0 { Day::FIRST } else { today })?;
+                contract.calendar_with(
+                    days,
+                    &contract.open_offers(transaction, &self.contract, days).await?,
+                    today,
+                )
+            }
             false if self.days == Days::default() => Calendar::default(),
             false => return Err(Error::OldCharter("an offer's days")),
         };
@@ -141,19 +186,13 @@ impl Operation for Accept {
             return Err(Error::OtherOffer(offered));
         }
         let found = story::find(transaction, self.contract.offer_key(offered)).await?;
-        let Dated { at, record: Offered { schedule, from, calendar } } =
-            found.ok_or(Error::Missing(Offered::NAME))?;
+        let Dated::<Offered> { at, record } = found.ok_or(Error::Missing(Offered::NAME))?;
         // Its calendar must be the one that follows from its own days, which are all that a hospital is told.
-        let own = calendar
-            .0
-            .iter()
-            .find(|span| span.value == offered)
-            .copied()
-            .unwrap_or(Span::always(offered));
-        let days = Days { from: Some(own.first), until: Some(own.last) };
-        let follows =
-            |made| before.calendar_with(days, Day::of(made)).is_ok_and(|it| it == calendar);
-        let is_sound = from.is_none_or(|from| from == own.first)
+        let (Span { first, last, .. }, Offered { schedule, from, calendar }) =
+            (record.span(offered), record);
+        let open = before.open_offers(transaction, &self.contract, (first, last)).await?;
+        let follows = |made| before.calendar_with((first, last), &open, Day::of(made)) == calendar;
+        let is_sound = from.is_none_or(|from| from == first)
             && [at - MIDNIGHT, at + MIDNIGHT].into_iter().any(follows);
         if !is_sound && before.agreed != offered {
             return Err(Error::Malformed(Offered::NAME));

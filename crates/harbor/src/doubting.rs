@@ -5,7 +5,7 @@ use ledgerline_client::{Key, Transaction};
 
 use crate::{Adjudicate, Error, Operation, Owed};
 
-/// The same request as its [`Adjudicate`], which also gives the claim's [doubts](crate::Claim::doubts).
+/// The same request as its [`Adjudicate`], which gives what is owed, and the doubts that have been accepted.
 #[derive(Clone, Debug, BorshSerialize)]
 pub struct WithDoubts(pub Adjudicate);
 
@@ -19,9 +19,7 @@ impl Operation for WithDoubts {
     }
 
     async fn perform(&self, transaction: &Transaction) -> Result<Self::Output, Error> {
-        let (claim, response, others) = self.0.respond(transaction).await?;
-        let mut doubts = claim.doubts_after(&response);
-        doubts.extend(others);
+        let (claim, response, doubts) = self.0.respond(transaction).await?;
         Ok((claim.owed(&response), doubts))
     }
 }

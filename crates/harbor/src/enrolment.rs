@@ -18,7 +18,7 @@ use crate::{
 pub struct Enrol {
     pub plan: CoverageId,
     pub coverage: Coverage,
-    /// It is not used if the plan ends.
+    /// It is not used if the plan ends. An enrolment that is given again, with its days, keeps what has been met of it.
     pub deductible: Deductible,
     /// Unless they are stated, an enrolment has no end, and starts now if there has been another.
     /// An ending may have an `until`, which is the plan's last day.
@@ -78,7 +78,23 @@ impl Enrol {
         let (_, last) = self.days.or_from(if earlier == 0 { Day::FIRST } else { today })?;
         let terms = Terms { days: self.days, place: self.place, ends_after: None };
         let deductible = Deductible { details, ..self.deductible };
-        plan.periods.push(Period { since: micros(now), active: true, deductible, terms });
+        let restated =
+            plan.periods.iter().rposition(|it| it.active && self.restates(it.terms.days));
+        let grant = plan.grant(restated, deductible.remaining)?;
+        let is_the_same = |it: &Period| {
+            it.terms == terms && it.deductible.coinsurance_percent == deductible.coinsurance_percent
+        };
+        // So that a roster which is loaded every day adds nothing.
+        match restated.filter(|it| it + 1 == earlier && is_the_same(&plan.periods[*it])) {
+            Some(latest) => plan.periods[latest].deductible = deductible,
+            None => {
+                plan.periods.push(Period { since: micros(now), active: true, deductible, terms })
+            }
+        }
+        let earlier = plan.periods.len() - 1;
+        if self.days != Days::default() {
+            plan.give(earlier, grant);
+        }
         // One with no end lasts until another takes over, and does not come back.
         for number in (0..earlier).filter(|_| last >= today) {
             if plan.periods[number].active && plan.bounds(number).0 <= plan.bounds(earlier).0 {
@@ -87,6 +103,14 @@ impl Enrol {
             }
         }
         Ok(())
+    }
+
+    /// Whether it is the enrolment that has these `days`: it states the same first day, or none and the same last.
+    fn restates(&self, days: Days) -> bool {
+        match self.days {
+            Days { from: Some(_), .. } => self.days.from == days.from,
+            Days { until, .. } => until.is_some() && self.days == days,
+        }
     }
 
     /// The coverage's details as they are to be stored: as they were `before`, if those say the same.

@@ -29,6 +29,17 @@ pub enum Error {
     Malformed(&'static str),
     #[error("not priced, since its document did not follow its format: {0}")]
     Document(String),
+    #[error(
+        "not saved, since the ruling is in doubt: {}. If that is accepted, insurer owes {}, patient {}",
+        .doubts.join("; "), dollars(*.insurer), dollars(*.patient)
+    )]
+    InDoubt { insurer: Cents, patient: Cents, doubts: Vec<String> },
+    #[error(
+        "an earlier release enrolled the patient for these days, and kept no count of what has been met of the \
+         deductible. {} is left: give no more than that, or another first day for a new deductible",
+        dollars(*.0)
+    )]
+    Enrolled(Cents),
     #[error("the patient's coverage has lapsed")]
     NotCovered,
     #[error("the offer in force on the claim's days has no fee for procedure {0}")]
@@ -125,6 +136,10 @@ pub enum Error {
         "it has been saved before, but for another patient or insurer than the directory now gives"
     )]
     Remapped,
+}
+
+fn dollars(cents: Cents) -> String {
+    format!("${}.{:02}", cents / 100, cents % 100)
 }
 
 impl From<VaultError> for Error {

@@ -11,8 +11,9 @@ use crate::story::first_version;
 use crate::subjects::Subject;
 use crate::submitting::require_member;
 use crate::{
-    CROSSOVER_FEE, Cents, ClaimId, CoverageId, Dated, Day, Error, Link, Payment, Record, Referral,
-    Refunded, Response, Ruling, Stage, Status, Voided, account_key, bodies, story,
+    CROSSOVER_FEE, Cents, ClaimId, CoverageId, Dated, Day, Error, Group, Link, Payment, Record,
+    Referral, Refunded, Response, Ruling, Stage, Status, Version, Voided, account_key, bodies,
+    story,
 };
 
 pub trait Operation: Sync + BorshSerialize + Subject {
@@ -184,6 +185,7 @@ impl Operation for Coordinate {
         if secondary.payer == id.payer {
             return Err(Error::SameInsurer);
         }
+        require_member(transaction.client(), &id.payer, true)?;
         require_member(transaction.client(), &secondary.payer, true)?;
         let hides_names = transaction.vault().hides_names();
         if hides_names && !is_pseudonym(&secondary.patient) {
@@ -209,12 +211,28 @@ impl Operation for Coordinate {
 
         let plan =
             if hides_names { secondary.coverage_key().to_string() } else { secondary.digest() };
-        let referral = Some(Referral { plan, first });
+        let denied_cents = denied_to_patient(transaction, id, &response).await?;
+        let referral = Some(Referral { plan, first, denied_cents });
         let link = Link { balance, fee: CROSSOVER_FEE, referral, note: note.clone() };
         bodies::create(transaction, id.link_key(&secondary.payer), link.to_value()).await?;
         transfer(transaction, &id.payer, &secondary.payer, link.fee);
         Ok(link)
     }
+}
+
+/// What the patient owes for the lines that a `response` denies, if anything. That takes the claim's body.
+async fn denied_to_patient(
+    transaction: &Transaction,
+    id: &ClaimId,
+    response: &Response,
+) -> Result<Option<Cents>, Error> {
+    let mut denials = response.lines.iter().filter_map(|line| line.denial.as_ref());
+    if denials.all(|reason| reason.group != Group::Patient) {
+        return Ok(None);
+    }
+    let version = Version::read(transaction, id.clone()).await?;
+    version.claim.record.require_opened()?;
+    Ok(version.owed().map(|owed| owed.patient_denied).filter(|cents| *cents > 0))
 }
 
 pub(crate) async fn find<R: Record>(

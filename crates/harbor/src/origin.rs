@@ -29,7 +29,7 @@ pub fn key_of(key: &Key, value: &Value) -> Option<Key> {
         return Some(of_ending(key));
     }
     let claim = ClaimId::from_key(key).filter(|claim| claim.claim_key() == *key)?;
-    Claim::from_value(value)?.replaces.is_none().then(|| of_claim(&claim))
+    Some(of_claim(&claim))
 }
 
 /// The record that `key` would be the origin of. A consortium without Harbor may have its own table of this name.
@@ -66,10 +66,47 @@ pub(crate) async fn time(
     Ok(earliest(at, source.dated(key).await?))
 }
 
+/// What is known of when a claim's versions were submitted.
+pub(crate) struct Times {
+    /// Whether the first was loaded. Its hospital then cannot know its time.
+    pub is_loaded: bool,
+    /// If any has no origin: the earliest that each can be, newest first.
+    pub earliest: Option<Vec<SystemTime>>,
+}
+
+/// Gives each version in the `lineage` of `id` the time of its submission, or else the latest that this can be.
+pub(crate) async fn restore_times(
+    source: &impl Source,
+    id: &ClaimId,
+    lineage: &mut [Dated<Claim>],
+) -> Result<Times, Error> {
+    let loaded_before = loaded_before(source.charter());
+    let is_loaded = lineage.last().is_some_and(|first| first.at < loaded_before);
+    let earlier = lineage.iter().filter_map(|it| it.record.replaces);
+    let numbers = Vec::from_iter([id.id].into_iter().chain(earlier));
+    let (mut earliest, mut known, mut is_unknown) = (Vec::new(), SystemTime::UNIX_EPOCH, false);
+    for (version, number) in lineage.iter_mut().zip(numbers).rev() {
+        let time = match version.at < loaded_before {
+            true => first_time(version.at, source.dated(of_claim(&id.numbered(number))).await?),
+            false => Some(version.at),
+        };
+        match time {
+            Some(time) => (version.at, known) = (time, time),
+            None => is_unknown = true,
+        }
+        earliest.insert(0, known);
+    }
+    Ok(Times { is_loaded, earliest: is_unknown.then_some(earliest) })
+}
+
+pub(crate) fn earliest(at: SystemTime, origin: Option<Dated<Value>>) -> SystemTime {
+    first_time(at, origin).unwrap_or(at)
+}
+
 /// An origin is loaded just after its record, and says nothing of one that has been written since.
-fn earliest(at: SystemTime, origin: Option<Dated<Value>>) -> SystemTime {
+fn first_time(at: SystemTime, origin: Option<Dated<Value>>) -> Option<SystemTime> {
     let parse = |text: &[u8]| humantime::parse_rfc3339(str::from_utf8(text).ok()?).ok();
-    origin.filter(|origin| origin.at >= at).and_then(|origin| parse(&origin.record)).unwrap_or(at)
+    origin.filter(|origin| origin.at >= at).and_then(|origin| parse(&origin.record))
 }
 
 #[cfg(test)]

@@ -1,7 +1,9 @@
 //! A patient's plan with one insurer, over time, as the insurer's own record has it.
 //!
-//! Each enrolment is a period, with a deductible of its own, and so is each ending. Of the periods that have a
+//! Each enrolment is a period, and so is each ending. Of the periods that have a
 //! moment, the one that was made last counts.
+
+mod deductible;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
@@ -10,10 +12,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::try_join;
 use ledgerline_client::Transaction;
 
+use self::deductible::Taken;
 use crate::days::{DAY, Span};
 use crate::{
-    Calendar, Cents, Claim, ClaimId, Coverage, CoverageId, Dated, Day, Days, Deductible, Error,
-    Line, Record, Source, origin,
+    Calendar, Claim, Coverage, CoverageId, Dated, Day, Days, Deductible, Error, Line, Record,
+    Source, origin,
 };
 
 /// Since 1970.
@@ -45,15 +48,6 @@ pub(crate) struct Terms {
     /// The last day of cover that an ending states, or that a later enrolment has given to one that had none. Such a
     /// one still keeps its later days from the periods before it.
     pub ends_after: Option<Day>,
-}
-
-/// What a ruling has taken of one deductible, where its response does not tell.
-#[derive(BorshSerialize, BorshDeserialize)]
-struct Taken {
-    provider: String,
-    claim: u64,
-    period: u32,
-    cents: Cents,
 }
 
 /// Why a plan does not cover a line.
@@ -234,47 +228,6 @@ impl Plan {
             None => self.at(micros(billed)).ok_or_else(|| self.why_not_at(micros(billed))),
         };
         lineage[0].record.lines.iter().zip(days).map(period).collect()
-    }
-
-    /// The period that had last been made when a claim was first `billed`. Its deductible is the one that a
-    /// response shows, unless something else is noted.
-    fn usual(&self, billed: SystemTime) -> usize {
-        self.periods.iter().rposition(|period| period.since <= micros(billed)).unwrap_or(0)
-    }
-
-    /// Notes what a ruling has `taken` of each period's deductible, of which its response `shows` so much.
-    pub fn note(
-        &mut self,
-        id: &ClaimId,
-        taken: BTreeMap<usize, Cents>,
-        shows: Cents,
-        billed: SystemTime,
-    ) {
-        let usual = (self.usual(billed), shows);
-        let taken = Vec::from_iter(taken.into_iter().filter(|(_, cents)| *cents > 0));
-        if taken != [usual] {
-            let (provider, claim) = (&id.provider, id.id);
-            let note = |(period, cents)| Taken {
-                provider: provider.clone(),
-                claim,
-                period: period as u32,
-                cents,
-            };
-            self.taken.extend(taken.into_iter().map(note));
-        }
-    }
-
-    /// Gives back what a ruling took, and says how much that is.
-    pub fn restore(&mut self, id: &ClaimId, shows: Cents, billed: SystemTime) -> Cents {
-        let noted = self.taken.extract_if(.., |it| it.claim == id.id && it.provider == id.provider);
-        let mut taken = Vec::from_iter(noted.map(|it| (it.period as usize, it.cents)));
-        if taken.is_empty() {
-            taken.push((self.usual(billed), shows));
-        }
-        for (period, cents) in &taken {
-            self.periods.get_mut(*period).into_iter().for_each(|it| it.deductible.restore(*cents));
-        }
-        taken.iter().fold(0, |sum, (_, cents)| sum.saturating_add(*cents))
     }
 }
 

@@ -162,10 +162,6 @@ impl Deductible {
         let benefit = allowed - deducted - coinsurance;
         LineRuling { benefit, deductible: deducted, coinsurance, ..LineRuling::default() }
     }
-
-    pub(crate) fn restore(&mut self, taken: Cents) {
-        self.remaining = self.remaining.saturating_add(taken);
-    }
 }
 
 #[cfg(test)]

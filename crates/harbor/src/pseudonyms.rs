@@ -187,6 +187,6 @@ impl Referral {
         };
         let [region, patient, payer] = [region, patient, payer].map(str::to_owned);
         let plan = CoverageId { region, patient, payer }.revealed(vault).await?;
-        Ok(Referral { plan: plan.digest(), first })
+        Ok(Referral { plan: plan.digest(), first, ..self })
     }
 }

@@ -212,7 +212,8 @@ impl Claim {
 
     fn details(&self) -> String {
         let is_bare = |line: &Line| line.modifiers.is_empty() && line.date.is_none();
-        let (reference, mark, typed_at) = (self.reference.clone(), self.mark.clone(), self.typed_at);
+        let (reference, mark, typed_at) =
+            (self.reference.clone(), self.mark.clone(), self.typed_at);
         let is_unmarked = reference.is_none() && mark.is_none() && typed_at.is_none();
         if is_unmarked && self.lines.iter().all(is_bare) {
             return String::new();
@@ -415,6 +416,7 @@ pub struct Payment {
 /// it on. It stays in the claim's region, so it repeats nothing from the other region's records.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Link {
+    /// The deductible and the coinsurance, which the replicas check. See [`patient_owes`](Self::patient_owes).
     pub balance: Cents,
     pub fee: Cents,
     /// No rule checks this, so other software may leave it out.
@@ -431,6 +433,17 @@ pub struct Referral {
     pub plan: String,
     /// The id of the claim's first version. Of the links that share it, only the last stands.
     pub first: u64,
+    /// What the patient owes for lines that are denied, if anything.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub denied_cents: Option<Cents>,
+}
+
+impl Link {
+    /// All that the patient owes, as the claim's own parties are told it.
+    pub fn patient_owes(&self) -> Cents {
+        self.balance
+            .saturating_add(self.referral.as_ref().and_then(|it| it.denied_cents).unwrap_or(0))
+    }
 }
 
 impl Referral {

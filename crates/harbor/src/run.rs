@@ -20,7 +20,7 @@ use crate::filing::TOGETHER;
 use crate::listing::is_insurer;
 use crate::pseudonyms::is_stored;
 use crate::sealed::Renewed;
-use crate::{ClaimId, Error, account_key, claims_at, snapshot_after};
+use crate::{ClaimId, Dated, Error, account_key, claims_at, origin, snapshot_after};
 
 /// How many claims are listed, and so held in memory, at a time.
 const SWEEP: usize = 100_000;
@@ -73,8 +73,8 @@ impl Run {
         let (mut total, mut stamps) = (Total::default(), BTreeSet::new());
         let (mut done, mut listed, limit) = (0, 0, self.limit.unwrap_or(usize::MAX));
         let mut period = second(self.since.unwrap_or(cutoff).min(began.date()), 0)..cutoff;
-        // It starts on what is sealed already, while the last few seconds are being sealed.
-        let mut sealed_by = SystemTime::UNIX_EPOCH;
+        // Rulings start on what is sealed already. Payments wait, since the oldest claim may be the last approved.
+        let mut sealed_by = if task == Task::Pay { cutoff } else { SystemTime::UNIX_EPOCH };
         while listed < limit {
             let snapshot = snapshot_after(client, sealed_by).await?;
             let through = second(snapshot.as_of().date(), 0).min(cutoff);
@@ -89,11 +89,6 @@ impl Run {
                 Task::Adjudicate => (ids, Vec::new()),
                 Task::Pay => within_limit(client, &sealed, ids).await?,
             };
-            sealed_by = period.end;
-            if !over.is_empty() && through < cutoff {
-                // Money may have come in since.
-                continue;
-            }
             (listing, listed) = (rest, listed + ids.len() + over.len());
 
             let settle = |ids| settler.clone().begin(ids);
@@ -146,8 +141,14 @@ async fn within_limit(
     let mut room = (sealed.snapshot().counter(account).await? + line.limit).max(0);
     let owed = |entry: Entry| control::ruled(entry).map_or(0, |(_, cents)| i128::from(cents));
     let amounts = sealed.each(ids.iter().map(ClaimId::response_key).collect(), owed).await?;
+    if amounts.iter().sum::<i128>() <= room {
+        return Ok((ids, Vec::new()));
+    }
+    let times = submitted(client, sealed, &ids).await?;
+    let mut claims = Vec::from_iter(times.into_iter().zip(ids.into_iter().zip(amounts)));
+    claims.sort_by_key(|(time, _)| *time);
     let (mut within, mut over) = (Vec::new(), Vec::new());
-    for (id, amount) in ids.into_iter().zip(amounts) {
+    for (_, (id, amount)) in claims {
         if amount <= room {
             room -= amount;
             within.push(id);
@@ -156,6 +157,21 @@ async fn within_limit(
         }
     }
     Ok((within, over))
+}
+
+/// When each was, even if that was to another consortium.
+async fn submitted(
+    client: &Client,
+    sealed: &Arc<Renewed>,
+    ids: &[ClaimId],
+) -> Result<Vec<SystemTime>, Error> {
+    let stored = |entry| Dated::of(entry).map_or(SystemTime::UNIX_EPOCH, |it| it.at);
+    let times = sealed.each(ids.iter().map(ClaimId::claim_key).collect(), stored).await?;
+    if times.iter().min() >= Some(&origin::loaded_before(client.charter())) {
+        return Ok(times);
+    }
+    let origins = sealed.each(ids.iter().map(origin::of_claim).collect(), Dated::of).await?;
+    Ok(times.into_iter().zip(origins).map(|(at, it)| origin::earliest(at, it)).collect())
 }
 
 /// Groups that do not bear on each other, most of them within one shard. One patient's rulings share a deductible, so

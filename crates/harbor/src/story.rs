@@ -25,6 +25,13 @@ pub struct Dated<R> {
     pub record: R,
 }
 
+impl Dated<ledgerline_client::Value> {
+    pub(crate) fn of(entry: Entry) -> Option<Self> {
+        let Entry::Record { stamp, value } = entry else { return None };
+        Some(Dated { at: stamp.ts.date(), record: value })
+    }
+}
+
 /// A transaction or a snapshot.
 pub trait Source: Sync {
     fn charter(&self) -> &Charter;
@@ -47,8 +54,7 @@ impl Source for Snapshot {
     }
 
     async fn dated(&self, key: Key) -> Result<Option<Dated<ledgerline_client::Value>>, Error> {
-        let Entry::Record { stamp, value } = self.entry(key).await? else { return Ok(None) };
-        Ok(Some(Dated { at: stamp.ts.date(), record: value }))
+        Ok(Dated::of(self.entry(key).await?))
     }
 }
 
@@ -64,8 +70,8 @@ impl Source for Transaction {
     /// What the transaction or its batch has written has no timestamp yet, and is dated now.
     async fn dated(&self, key: Key) -> Result<Option<Dated<ledgerline_client::Value>>, Error> {
         let Some(record) = self.get(key.clone()).await? else { return Ok(None) };
-        let at = match self.entry(key).await? {
-            Entry::Record { stamp, value } if value == record && stamp.ts.0 > 0 => stamp.ts,
+        let at = match self.entry(key.clone()).await? {
+            Entry::Record { stamp, .. } if !self.has_written(&key) && stamp.ts.0 > 0 => stamp.ts,
             _ => self.client().now(),
         };
         Ok(Some(Dated { at: at.date(), record }))

@@ -13,7 +13,7 @@ use crate::pseudonyms::require_hidden;
 use crate::tables::declares;
 use crate::{
     Cents, Claim, ClaimId, Contract, Dated, Day, Error, FeeSchedule, Line, OfferNumber, Operation,
-    Record, Stage, Status, bodies, story, x12,
+    Record, Stage, Status, bodies, origin, story, x12,
 };
 
 /// The hospital bills the insurer, and learns how much the contract allows.
@@ -75,8 +75,10 @@ impl Submit {
         let (shown, is_sound) = Shown::read(&claim)
             .map_or_else(|_| (Shown::bare(&claim.lines), false), |it| (it, true));
         shown.check_patient(transaction.vault(), &claim, id).await?;
-        let billed = earlier.last().map_or_else(|| Day::of(client.now().date()), day_billed);
-        let days = days(&shown, billed);
+        let today = Day::of(client.now().date());
+        let [billed, undated] =
+            earlier.last().map_or([today; 2], |it| day_billed(client, &contract, it));
+        let days = days(&shown, undated);
         if earlier.is_empty() {
             require_cover(cover.as_ref().ok_or(Error::Missing(Cover::NAME))?, &shown, billed)?;
         }
@@ -230,10 +232,20 @@ fn days(shown: &Shown, billed: Day) -> (Day, Day) {
     all.reduce(|all, next| (all.0.min(next.0), all.1.max(next.1))).expect("a claim has a line")
 }
 
-/// A claim that has been loaded into a new consortium bears a later time, but still states its days.
-fn day_billed(Dated { at, record }: &Dated<Claim>) -> Day {
-    let stated = record.days.filter(|_| record.lines.iter().any(|line| line.date.is_none()));
-    stated.map_or(Day::of(*at), |(first, last)| Day::of(*at).clamp(first.min(last), last))
+/// The day on which a claim's `first` version was billed, at the latest, and the day to state for an undated line.
+///
+/// Of a claim that has been loaded into a new consortium, only the insurer knows that day. The hospital states one that
+/// has the claim's offer, and the insurer checks that the true day has it too.
+fn day_billed(client: &Client, contract: &Contract, first: &Dated<Claim>) -> [Day; 2] {
+    let (stored, Claim { offer, days, lines, .. }) = (Day::of(first.at), &first.record);
+    if first.at >= origin::loaded_before(client.charter()) {
+        return [stored; 2];
+    }
+    if let Some((_, last)) = days.filter(|_| lines.iter().any(|line| line.date.is_none())) {
+        return [stored.min(last); 2];
+    }
+    let spans = contract.calendar.during((Day::FIRST, stored)).filter(|it| it.value == *offer);
+    [stored, spans.last().map_or(stored, |span| span.last.min(stored))]
 }
 
 /// That of its `days`. But an offer that states no start does not reach a service from before the claim was first

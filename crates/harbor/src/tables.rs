@@ -15,8 +15,14 @@ pub fn tables() -> Vec<TableTerms> {
 
 /// The tables that a charter needs for Harbor to run on it.
 pub fn claims_tables(with_pseudonyms: bool) -> Vec<TableTerms> {
-    let patient = if with_pseudonyms { "~{patient}" } else { "{patient}" };
-    let text = include_str!("../tables.toml").replace("~{patient}", patient);
+    let mut text = include_str!("../tables.toml").to_owned();
+    if !with_pseudonyms {
+        // It may hold the first release's secondary claims, which state no place.
+        text = text.replace("~{patient}", "{patient}").replace(
+            " then (place otherwise 1) = (replaced.place otherwise 1)",
+            " and exists replaced.place then (place otherwise 1) = replaced.place",
+        );
+    }
     TableTerms::from_toml(&text).expect("Harbor's tables are well-formed")
 }
 

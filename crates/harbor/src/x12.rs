@@ -70,7 +70,14 @@ impl<'a> File<'a> {
         self.claims.iter().enumerate().map(move |(turn, &(set, found, known))| {
             let arrival = Arrival::InSet(Name::of(&set.batch));
             let delivery = self.delivery.clone();
-            let entry = Entry { known, made: made(set), arrival, is_reissue: set.is_reissue, turn, delivery };
+            let entry = Entry {
+                known,
+                made: made(set),
+                arrival,
+                is_reissue: set.is_reissue,
+                turn,
+                delivery,
+            };
             let claim = found.claim.as_ref().map_err(|fault| Unmapped::Malformed(fault.clone()));
             (found, claim.and_then(|claim| bill(claim, entry, directory)))
         })

@@ -200,12 +200,13 @@ impl Rows {
     ) -> Option<()> {
         let (record, fields) = (id.link_key(secondary), Fields::of(&link.record)?);
         let (balance, cents): (i64, _) = (fields.number("balance")?, fields.number("fee")?);
+        let denied = referral.as_ref().and_then(|it| it.denied_cents).unwrap_or(0);
         let row = json!({
             "record": record.as_str(),
             "claim": id.claim_key().as_str(),
             "insurer": id.payer,
             "secondary": secondary,
-            "balance_cents": balance,
+            "balance_cents": balance + i64::from(denied),
             "plan": referral.as_ref().map(|it| tame(&it.plan)),
             "first_claim": referral.map(|it| id.numbered(it.first).claim_key().to_string()),
         });

@@ -40,4 +40,5 @@ pub use remainder::Remainder;
 pub use remarks::{CONDITION_CODES, Codes, Effect, Findings, Remark, VALUE_CODES};
 pub use remittance::{Adjustment, Advice, Decision, Paid, Remittance, written_account};
 use segment::Segment;
+pub use stay::share_a_night;
 pub use writer::{Address, is_plain};

@@ -178,6 +178,14 @@ impl<'a> Stay<'a> {
     }
 }
 
+/// Whether `rooms` cannot each have nights of their own. Each has a first and a last day, and thousandths of a night.
+pub fn share_a_night(rooms: impl Iterator<Item = ([String; 2], u32)>) -> bool {
+    let read = |([first, last], units): ([String; 2], u32)| {
+        Some(([day(Some(&first))?, day(Some(&last))?], units))
+    };
+    are_crowded(rooms.filter_map(read).collect())
+}
+
 /// Whether some span of days holds `rooms` that count more days than it has.
 fn are_crowded(mut rooms: Vec<(Days, u32)>) -> bool {
     rooms.sort_unstable_by_key(|([_, last], _)| *last);

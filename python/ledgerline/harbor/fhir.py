@@ -39,9 +39,9 @@ def read(
     return bills
 
 
-def adjudicate(claim: ClaimId) -> Operation[ClaimResponse]:
+def adjudicate(claim: ClaimId, *, accept_doubts: bool = False) -> Operation[ClaimResponse]:
     """The insurer rules on the claim, if it is waiting for that. It is safe to repeat."""
-    return _native.settle(claim, "adjudicate")
+    return _native.settle(claim, "adjudicate in doubt" if accept_doubts else "adjudicate")
 
 
 def pay(claim: ClaimId) -> Operation[ClaimResponse]:

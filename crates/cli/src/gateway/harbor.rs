@@ -89,6 +89,7 @@ pub fn problem(error: Error) -> Problem {
         | Error::BilledTwice(_)
         | Error::PlaceTaken(_)
         | Error::Replaced
+        | Error::Enrolled(_)
         | Error::Superseded
         | Error::Reverted
         | Error::Revived
@@ -108,6 +109,7 @@ pub fn problem(error: Error) -> Problem {
         | Error::NoLine(_) => ProblemType::Malformed,
         Error::Malformed(_)
         | Error::Document(_)
+        | Error::InDoubt { .. }
         | Error::Locked(_)
         | Error::NotCovered
         | Error::Refundable(_)
@@ -406,6 +408,9 @@ struct Adjudicate {
     claim: String,
     #[serde(default)]
     deny: Vec<Denial>,
+    /// Saves the ruling although it is in doubt. Ask without this first, to see why.
+    #[serde(default)]
+    accept_doubts: bool,
     #[serde(default)]
     document: String,
 }
@@ -432,7 +437,9 @@ async fn adjudicate(
     Body(asked): Body<Adjudicate>,
 ) -> Answer<Ruled> {
     let (claim, document) = (claim_id(&asked.claim)?, asked.document.into_bytes());
-    let adjudicate = harbor::Adjudicate { claim, denials: asked.deny, document, note: Vec::new() };
+    let Adjudicate { deny: denials, accept_doubts, .. } = asked;
+    let adjudicate =
+        harbor::Adjudicate { claim, denials, document, note: Vec::new(), accept_doubts };
     let ruled = |(owed, doubts): (Owed, Vec<String>)| Ruled {
         approved: owed.is_approved,
         insurer_owes_cents: owed.insurer,
@@ -511,7 +518,7 @@ async fn coordinate(
     let Coordinate { claim, region, patient, insurer: payer } = asked;
     let (claim, secondary) = (claim_id(&claim)?, CoverageId { region, patient, payer });
     let coordinate = harbor::Coordinate { claim, secondary, note: Vec::new() };
-    save(&client, &headers, coordinate, |link| Amount { cents: link.balance }).await
+    save(&client, &headers, coordinate, |link| Amount { cents: link.patient_owes() }).await
 }
 
 /// As either: all that has happened to a claim and its corrections

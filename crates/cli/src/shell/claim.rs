@@ -95,6 +95,8 @@ enum Action {
         /// Deny one line, with a group and a reason code, such as 2=CO-97.
         #[arg(long, value_name = "LINE=REASON", value_parser = parse_denial)]
         deny: Vec<Denial>,
+        #[command(flatten)]
+        doubts: Doubts,
     },
     /// As the insurer: deny a whole claim.
     Deny {
@@ -129,6 +131,13 @@ enum Action {
         /// Such as claim/r0/ada/m40/m0/1.
         record: String,
     },
+}
+
+#[derive(clap::Args)]
+pub struct Doubts {
+    /// Save the ruling although it is in doubt. Run it without this first, to see why.
+    #[arg(long)]
+    pub accept_doubts: bool,
 }
 
 #[derive(clap::Args)]
@@ -324,9 +333,14 @@ pub async fn run(member: &Member, Arguments { action, saving }: Arguments) -> an
                 .operate(key, void, |back| format!("Voided, and returned {}.", dollars(back)))
                 .await
         }
-        Action::Adjudicate { claim: Named { id }, deny } => clerk.adjudicate(id, deny).await,
+        Action::Adjudicate {
+            claim: Named { id },
+            deny: denials,
+            doubts: Doubts { accept_doubts },
+        } => clerk.adjudicate(Adjudicate { denials, accept_doubts, ..Adjudicate::new(id) }).await,
         Action::Deny { claim: Named { id }, reason } => {
-            clerk.adjudicate(id, vec![Denial { line: None, reason }]).await
+            let denials = vec![Denial { line: None, reason }];
+            clerk.adjudicate(Adjudicate { denials, ..Adjudicate::new(id) }).await
         }
         Action::Reverse(Named { id }) => {
             let tell = |it| format!("Reversed, and restored {} of the deductible.", dollars(it));
@@ -360,9 +374,8 @@ struct Clerk<'a> {
 }
 
 impl Clerk<'_> {
-    async fn adjudicate(&self, claim: ClaimId, denials: Vec<Denial>) -> anyhow::Result<()> {
-        let (key, adjudicate) =
-            (claim.response_key(), Adjudicate { denials, ..Adjudicate::new(claim) });
+    async fn adjudicate(&self, adjudicate: Adjudicate) -> anyhow::Result<()> {
+        let key = adjudicate.claim.response_key();
         let tell = |(it, doubts): (_, Vec<_>)| {
             format!("Adjudicated: {}.{}", ruling(&it), in_doubt(&doubts))
         };

@@ -7,7 +7,7 @@ use ledgerline_harbor::fhir::{self, Action, Settle};
 use ledgerline_harbor::{Billed, Bills, Directory, Effect, Error, Operation};
 use serde_json::json;
 
-use super::claim::{Named, in_doubt, with_doubts};
+use super::claim::{Doubts, Named, in_doubt, with_doubts};
 use super::filing;
 use super::member::Member;
 use super::operations::advised;
@@ -32,7 +32,12 @@ enum Command {
         directory: PathBuf,
     },
     /// As the insurer: rule on each item, and print the ClaimResponse.
-    Adjudicate(Named),
+    Adjudicate {
+        #[command(flatten)]
+        claim: Named,
+        #[command(flatten)]
+        doubts: Doubts,
+    },
     /// As the insurer: pay each approved item, and print the ClaimResponse.
     Pay(Named),
     /// As either: print the ClaimResponse.
@@ -42,7 +47,10 @@ enum Command {
 pub async fn run(member: &Member, Arguments { command }: Arguments) -> anyhow::Result<()> {
     let (action, Named { id: claim }) = match command {
         Command::Submit { file, directory } => return submit(member, &file, &directory).await,
-        Command::Adjudicate(named) => (Action::Adjudicate, named),
+        Command::Adjudicate { claim, doubts } if doubts.accept_doubts => {
+            (Action::AdjudicateInDoubt, claim)
+        }
+        Command::Adjudicate { claim, .. } => (Action::Adjudicate, claim),
         Command::Pay(named) => (Action::Pay, named),
         Command::Show(named) => (Action::Inquire, named),
     };

@@ -37,6 +37,9 @@ pub fn advised(error: Error) -> anyhow::Error {
         Error::Document(_) => {
             (Exit::Other, "Have the hospital correct it, or deny it with `claim deny CLAIM CO-16`.")
         }
+        Error::InDoubt { .. } => {
+            (Exit::Other, "Have the hospital correct it, deny it, or give --accept-doubts.")
+        }
         Error::NoOriginal => (Exit::NotFound, "Name it as it was first sent, or by its number."),
         Error::WrongStage { .. } | Error::ClaimDenied | Error::Voided => {
             (Exit::Conflict, "`ledgerline claim show` says how far it has got.")
@@ -49,8 +52,12 @@ pub fn advised(error: Error) -> anyhow::Error {
             Exit::Conflict,
             "The later one stands. If this is still wanted, send it as a new Claim.",
         ),
-        Error::Replaced => (Exit::Conflict, "The correction stands. To void it, cancel that Claim."),
-        Error::OtherSender | Error::BilledTwice(_) | Error::PlaceTaken(_) => (Exit::Conflict, ""),
+        Error::Replaced => {
+            (Exit::Conflict, "The correction stands. To void it, cancel that Claim.")
+        }
+        Error::Enrolled(_) | Error::OtherSender | Error::BilledTwice(_) | Error::PlaceTaken(_) => {
+            (Exit::Conflict, "")
+        }
         Error::Revived => (Exit::Conflict, "A void is final. Bill it under a new identifier."),
         Error::Remapped => (Exit::Conflict, "The first one stands. Check the directory."),
         _ => (Exit::Other, ""),

@@ -138,9 +138,9 @@ fn tell_all(
         bar.set_message(count(bar.position(), "claim"));
         let (fate, doubts) = match saved {
             Ok((bill, Ok(mut billed))) => {
- let doubts = [bill.doubts(), billed[0].doubts.clone()].concat();
- (Ok(billed.remove(0)), doubts)
-}
+                let doubts = [bill.doubts(), billed[0].doubts.clone()].concat();
+                (Ok(billed.remove(0)), doubts)
+            }
             Ok((_, Err(error))) if Obstacles::is_outage(&error) => {
                 outage = outage.or(Some((found.position, error)));
                 continue;
@@ -182,7 +182,9 @@ fn explain(error: &Error, ClaimId { region, patient, payer, .. }: &ClaimId) -> S
             )
         }
         Error::NoOriginal | Error::Ambiguous => format!("{error}: give the 835's CLP07 in REF*F8"),
-        Error::Superseded | Error::Reverted => format!("{error}: if it is still wanted, export it in a new file"),
+        Error::Superseded | Error::Reverted => {
+            format!("{error}: if it is still wanted, export it in a new file")
+        }
         Error::Revived => format!("{error}: to bill it anew, use a new CLM01"),
         Error::IdentifierReused => format!("{error}: replace that one, or use a new CLM01"),
         _ => error.to_string(),

@@ -116,7 +116,11 @@ async fn a_claim_is_submitted_adjudicated_paid_and_passed_to_another_region() {
 
     let secondary = exchange.other_plan("r1", "ada").await;
     exchange.cover(&secondary, true, 0).await;
-    let referral = Some(Referral { plan: secondary.coverage_key().to_string(), first: claim.id });
+    let referral = Some(Referral {
+        plan: secondary.coverage_key().to_string(),
+        first: claim.id,
+        denied_cents: None,
+    });
     let coordinate = Coordinate { claim: claim.clone(), secondary, note: Vec::new() };
     let coordinated = save(insurer, coordinate.clone()).await.unwrap();
     assert_touches(&coordinated, "claim coverage response", "account account link");

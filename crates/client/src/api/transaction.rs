@@ -158,6 +158,11 @@ impl Transaction {
         self.written_to(|_| true)
     }
 
+    /// Whether this attempt has written `key`, even if only with what it held.
+    pub fn has_written(&self, key: &Key) -> bool {
+        self.view.rw_set().writes.contains_key(key)
+    }
+
     /// What `key` held before this transaction, with its version.
     pub async fn entry(&self, key: Key) -> Result<Entry, Error> {
         self.view.entry(key).await

@@ -25,9 +25,12 @@ const ALWAYS: Days = (Day::FIRST, Day::LAST);
 fn services(claim: &Claim, is_denied: impl Fn(usize) -> bool) -> Vec<Service<'_>> {
     let shown = Shown::or_bare(claim);
     let lines = claim.lines.iter().enumerate();
-    let payable = lines.filter(|(at, line)| line.billed > shown.not_covered[*at] && !is_denied(*at));
-    let service = |(at, line): (usize, _)| {
-        Service { line, days: shown.days[at].unwrap_or(ALWAYS), room: shown.rooms[at] }
+    let payable =
+        lines.filter(|(at, line)| line.billed > shown.not_covered[*at] && !is_denied(*at));
+    let service = |(at, line): (usize, _)| Service {
+        line,
+        days: shown.days[at].unwrap_or(ALWAYS),
+        room: shown.rooms[at],
     };
     payable.map(service).collect()
 }
@@ -40,7 +43,8 @@ fn billed(claim: &Claim) -> Vec<Service<'_>> {
 fn standing(story: &Story) -> Vec<Service<'_>> {
     let latest = story.latest();
     let ruling = |at| latest.response.as_ref()?.record.lines.get(at);
-    let is_denied = |at: usize| ruling(at).is_some_and(|it: &crate::LineRuling| it.denial.is_some());
+    let is_denied =
+        |at: usize| ruling(at).is_some_and(|it: &crate::LineRuling| it.denial.is_some());
     services(&latest.claim.record, |at| latest.void.is_some() || is_denied(at))
 }
 
@@ -66,7 +70,8 @@ pub(super) fn is_near(one: &Claim, other: &Claim) -> bool {
 impl Service<'_> {
     /// A modifier may have been added since, but a left knee is no right one.
     fn is_like(&self, other: &Service) -> bool {
-        let is_within = |one: &Line, it: &Line| one.modifiers.iter().all(|m| it.modifiers.contains(m));
+        let is_within =
+            |one: &Line, it: &Line| one.modifiers.iter().all(|m| it.modifiers.contains(m));
         self.line.procedure == other.line.procedure
             && (is_within(self.line, other.line) || is_within(other.line, self.line))
     }
@@ -103,13 +108,14 @@ fn bill_one_period(one: &[Service], other: &[Service]) -> bool {
 /// Whether the rooms of two bills fit their days apart, and not together.
 fn bill_one_night(one: &[Service], other: &[Service]) -> bool {
     [Room::Own, Room::Nursery].into_iter().any(|kind| {
-        let are_crowded = |bills: &[&[Service]]| {
-            let all = bills.iter().copied().flatten();
-            let rooms = all.filter(|it| it.room == Some(kind) && it.days != ALWAYS);
-            share_a_night(rooms.map(|it| {
-                ([it.days.0, it.days.1].map(String::from), it.line.units.thousandths())
-            }))
-        };
+        let are_crowded =
+            |bills: &[&[Service]]| {
+                let all = bills.iter().copied().flatten();
+                let rooms = all.filter(|it| it.room == Some(kind) && it.days != ALWAYS);
+                share_a_night(rooms.map(|it| {
+                    ([it.days.0, it.days.1].map(String::from), it.line.units.thousandths())
+                }))
+            };
         are_crowded(&[one, other]) && !are_crowded(&[one]) && !are_crowded(&[other])
     })
 }
@@ -164,7 +170,9 @@ impl Account {
         let later = standing.filter(|it| it.claim.record.place_in_order() > place);
         let mut doubts = Vec::from_iter(later.map(|it| {
             let (number, payer) = (it.id.id, &it.id.payer);
-            format!("claim {number} to {payer} rests on what this plan had left: correct or void it too")
+            format!(
+                "claim {number} to {payer} rests on what this plan had left: correct or void it too"
+            )
         }));
         doubts.sort_unstable();
         doubts.dedup();

@@ -21,6 +21,8 @@ pub enum Action {
     Adjudicate,
     /// Pays it unless it is paid, denied or void, so it is safe to repeat.
     Pay,
+    /// Rules on it, and [accepts its doubts](Adjudicate::accept_doubts).
+    AdjudicateInDoubt,
 }
 
 impl Operation for Settle {
@@ -29,15 +31,17 @@ impl Operation for Settle {
     type Output = ClaimResponse;
 
     fn batch_on(&self) -> Option<Key> {
-        (self.action == Action::Adjudicate).then(|| self.claim.coverage().deductible_key())
+        matches!(self.action, Action::Adjudicate | Action::AdjudicateInDoubt)
+            .then(|| self.claim.coverage().deductible_key())
     }
 
     async fn perform(&self, transaction: &Transaction) -> Result<ClaimResponse, Error> {
         let version = Version::read(transaction, self.claim.clone()).await?;
         let claim = self.claim.clone();
         match (self.action, version.stage()) {
-            (Action::Adjudicate, Stage::Submitted) => {
-                Adjudicate::new(claim).run(transaction).await?;
+            (Action::Adjudicate | Action::AdjudicateInDoubt, Stage::Submitted) => {
+                let accept_doubts = self.action == Action::AdjudicateInDoubt;
+                Adjudicate { accept_doubts, ..Adjudicate::new(claim) }.run(transaction).await?;
             }
             (Action::Pay, Stage::Submitted | Stage::Approved) => {
                 Pay { claim, note: Vec::new() }.run(transaction).await?;

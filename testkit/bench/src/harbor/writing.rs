@@ -68,8 +68,7 @@ impl Task {
             Stage::Submit { bytes } => bill(random, claim, bytes).run(transaction).await.map(drop),
             Stage::Adjudicate { bytes } => {
                 let (document, note) = (filler(random, bytes as usize), note(random));
-                let denials = Vec::new();
-                harbor::Adjudicate { claim, denials, document, note }
+                harbor::Adjudicate { document, note, ..harbor::Adjudicate::new(claim) }
                     .run(transaction)
                     .await
                     .map(drop)
