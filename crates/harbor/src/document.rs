@@ -285,6 +285,15 @@ impl Claim {
                 .doubts
                 .extend(shown.shared(self).iter().flat_map(|it| it.doubts_beside(&allowed)));
         }
+        for (at, (line, ruling)) in self.lines.iter().zip(&response.lines).enumerate() {
+            // Part of a room's charge is for privacy, and leaves its nights as they are.
+            let is_in_part = (1..line.billed).contains(&shown.not_covered[at])
+                && (shown.uncovered_units[at], shown.rooms[at]) == (0, None);
+            let allowed = ruling.eligible() + ruling.adjustment;
+            if is_in_part && (1..=line.billed - shown.not_covered[at]).contains(&allowed) {
+                shown.doubts.push(format!("line {}'s SV207 takes nothing off its fee", at + 1));
+            }
+        }
         shown.doubts
     }
 }

@@ -54,9 +54,8 @@ fn fits_alone(entry: &Claim, is_void: bool, main: &Story, parts: &[&Story]) -> b
         story.claims().map(|it| codes(it).symmetric_difference(&codes(entry)).count()).min()
     };
     // A replacement that takes over the lines of a late charge comes after the void of that.
-    let mut rivals = parts.iter().filter(|it| {
-        is_void || it.latest().void.is_none() || distance(it) == 0 && distance(main) > 0
-    });
+    let mut rivals =
+        parts.iter().filter(|it| is_void || it.latest().void.is_none() || distance(it) == Some(0));
     fits(main) && rivals.all(|it| !fits(it) && distance(it) >= distance(main))
 }
 

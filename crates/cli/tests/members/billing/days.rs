@@ -155,6 +155,32 @@ fn a_service_is_priced_by_the_offer_of_its_day() {
 }
 
 #[test]
+fn an_offer_that_a_temporary_one_has_ended_does_not_come_back_before_a_future_one() {
+    let desk = Desk::open();
+    agree(&desk, "73721=900 --from 2991-01-01");
+    agree(&desk, "73721=500 --from 2990-01-01 --until 2990-01-31");
+    let after = format!("claim submit {} {} --as m7", claim("W1001", 1), scans(&["2990-02-01"]));
+    desk.refuses(&after, "no offer in force");
+    let days = ["2989-12-31", "2990-01-31", "2991-01-01"].into_iter().zip(1..);
+    let paid = days.flat_map(|(day, id)| billed(&desk, &claim("W1001", id), &[day]));
+    assert_eq!(Vec::from_iter(paid), ["1200", "500", "900"]);
+}
+
+#[test]
+fn a_typed_correction_keeps_the_dates_and_the_reference_that_it_does_not_restate() {
+    let desk = Desk::open();
+    desk.said("claim enrol r0 W1001 --deductible 1000 --from 2021-01-01");
+    let (first, lines) =
+        (claim("W1001", 1), "--line 73721:LT=1850,1,2020-12-30 --line 99213=180,1,2020-12-29");
+    desk.said(&format!("claim submit {first} {lines} --reference A-1 --as m7"));
+    desk.said(&format!("claim correct {first} 2 --line 99213=180 --line 73721:RT=1850 --as m7"));
+    assert_eq!(ruled(&desk, &claim("W1001", 2)), ["150", "1200"]);
+    let latest = desk.latest(&first);
+    assert_eq!([0, 1].map(|it| &latest["lines"][it]["date"]), ["2020-12-29", "2020-12-30"]);
+    assert_eq!(latest["reference"], "A-1");
+}
+
+#[test]
 fn a_correction_is_priced_by_the_offer_of_its_own_days() {
     let desk = Desk::open();
     agree(&desk, "73721=900 --from 2021-01-01");

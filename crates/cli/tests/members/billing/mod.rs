@@ -1,9 +1,12 @@
 //! A claim's whole life, on real clusters with a liar in every shard.
 
+mod accounts;
 mod chains;
 mod clocks;
 mod days;
+mod deductibles;
 mod desk;
+mod doubts;
 mod drawn;
 mod exports;
 mod facts;
@@ -13,6 +16,7 @@ mod keyrings;
 mod life;
 mod lives;
 mod matching;
+mod origins;
 mod owed;
 mod places;
 mod plans;

@@ -28,6 +28,12 @@ fn a_line_that_is_denied_as_the_patients_is_owed_everywhere_and_is_left_to_the_n
     desk.said("claim contract m7 73721=1200 99213=180 --as m1");
     desk.said("claim accept m1 --as m7");
     desk.said("claim enrol r0 W1001 --as m1");
+    let patient = desk.said("claim reference m1 W1001 --as m7");
+    let link =
+        json!({ "claim": CLAIM, "region": "r0", "patient": patient.trim(), "insurer": "m1" });
+    assert_eq!(desk.gateway("m0").post("/harbor/coordinate", &link)["result"]["cents"], 42_000);
+    desk.cluster.wait_until_sealed();
+    assert_eq!(desk.mirrored("m1", "SELECT balance_cents FROM links"), "42000");
     let [paid, denied, by_http] = [1, 2, 3].map(|id| {
         let claim = format!("claim/r0/W1001/m7/m1/{id}");
         desk.said(&format!("claim submit {claim} {lines} --left 240 --left 180 --left 0"));

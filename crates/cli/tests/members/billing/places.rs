@@ -90,6 +90,27 @@ fn a_correction_keeps_its_claims_place_whatever_the_hospital_runs() {
 }
 
 #[test]
+fn a_claim_that_states_no_place_keeps_the_first() {
+    let desk = Desk::open();
+    desk.write_claim(CLAIM, BILL).unwrap();
+    let key = |table, id| format!("{table}/r0/W1001/m7/m0/{id}");
+    let bill =
+        BILL.replace("replaces=none revision=0", "replaces=1 revision=1") + " place=2 left=1";
+    let mut cheat = desk.command("txn --as m7");
+    cheat.args(["create", &key("claim", 2), &bill, "create", &key("status", 2), "stage=submitted"]);
+    cheat.args([
+        "create",
+        &key("void", 1),
+        "returned=0 replaced_by=2",
+        "put",
+        &key("status", 1),
+        "stage=voided",
+    ]);
+    let refused = String::from_utf8(cheat.output().unwrap().stderr).unwrap();
+    assert!(refused.contains("a correction keeps its claim's place"), "{refused}");
+}
+
+#[test]
 fn the_insurer_checks_what_a_claim_states_against_its_document() {
     let desk = Desk::open();
     let document = "NM1*85*2*H*****XX*1234567893~SBR*S~NM1*IL*1*LOVELL*ADA****MI*W1001~NM1*PR*2*P*****PI*60054~\

@@ -1,0 +1,275 @@
+//! An account's care is paid once, however it is split into bills, and each entry acts on its own claim and version.
+
+use std::time::{Duration, SystemTime};
+
+use serde_json::{Value, json};
+
+use super::desk::{Desk, file, replacing, resource, scan};
+
+/// A line's segments, and its dollars.
+type Charge = (String, u32);
+
+fn room(nights: u32) -> Charge {
+    (format!("SV2*0120**{}*DA*{nights}", 1500 * nights), 1500 * nights)
+}
+
+/// On a day of March.
+fn service(code: &str, dollars: u32, day: u8) -> Charge {
+    (format!("SV2*0610*HC:{code}*{dollars}*UN*1~DTP*472*D8*202603{day:02}"), dollars)
+}
+
+/// An 837I for these days of March, which was made at this hour of a later day.
+fn stay(
+    hour: u8,
+    account: &str,
+    frequency: &str,
+    [first, last]: [u8; 2],
+    lines: &[Charge],
+) -> String {
+    let total: u32 = lines.iter().map(|it| it.1).sum();
+    let (frequency, original) = frequency
+        .split_once(" of ")
+        .map_or((frequency, String::new()), |(it, key)| (it, format!("~REF*F8*{}", number(key))));
+    let mut claim = format!(
+        "CLM*{account}*{total}***11:A:{frequency}**A*Y*Y~DTP*434*RD8*202603{first:02}-202603{last:02}{original}"
+    );
+    lines.iter().zip(1..).for_each(|(it, number)| claim += &format!("~LX*{number}~{}", it.0));
+    made(&format!("20260401*{hour:02}00"), &claim).replace("005010X222A1", "005010X223A2")
+}
+
+fn made(time: &str, claim: &str) -> String {
+    file("B1", &[claim]).replace("20270106*0930*CH", &format!("{time}*CH"))
+}
+
+fn number(key: &str) -> &str {
+    key.rsplit('/').next().unwrap()
+}
+
+#[track_caller]
+fn paid(desk: &Desk, file: &str) -> String {
+    let claim = desk.bill("x12", file);
+    desk.settle(&claim);
+    claim
+}
+
+#[track_caller]
+fn rejects(desk: &Desk, file: &str, why: &str) {
+    let results = desk.submit("x12", file);
+    assert!(results[0]["reason"].to_string().contains(why), "{results:?}");
+}
+
+const TWICE: &str = "bills some of the same care";
+
+#[test]
+fn interim_bills_pay_each_night_and_each_service_once() {
+    let desk = Desk::open();
+    paid(&desk, &stay(1, "A", "2", [1, 5], &[room(5), service("99213", 150, 5)]));
+    rejects(&desk, &stay(2, "A", "4", [1, 5], &[room(5)]), TWICE);
+    rejects(&desk, &stay(2, "A", "1", [1, 11], &[room(10)]), TWICE);
+    // One may begin on the day on which the last has ended.
+    let second = paid(&desk, &stay(3, "A", "3", [6, 9], &[room(3), service("99213", 150, 9)]));
+    paid(&desk, &stay(4, "A", "4", [9, 11], &[room(2), service("99213", 150, 9)]));
+    rejects(&desk, &stay(5, "A", &format!("7 of {second}"), [6, 11], &[room(5)]), TWICE);
+    desk.refuses(&format!("claim correct {second} 1 --line 0120=7500,5,2026-03-06 --as m7"), TWICE);
+    paid(&desk, &stay(6, "A", &format!("7 of {second}"), [6, 9], &[room(3)]));
+    assert_eq!(desk.balance(), 1_530_000);
+
+    let (scan, visit) = (service("73721", 1200, 3), service("99213", 150, 2));
+    let first = desk.bill("x12", stay(1, "B", "2", [1, 9], std::slice::from_ref(&scan)));
+    let again = stay(2, "B", "2", [1, 9], &[visit, scan]);
+    rejects(&desk, &again, TWICE);
+    desk.said(&format!("claim deny {first} CO-16"));
+    paid(&desk, &again);
+
+    paid(&desk, &stay(2, "C", "1", [1, 3], &[room(2)]));
+    rejects(&desk, &stay(1, "C", "2", [1, 2], &[room(2)]), TWICE);
+    assert_eq!(desk.balance(), 1_530_000 + 135_000 + 300_000);
+}
+
+#[test]
+fn a_late_charge_is_paid_once_and_replaces_only_itself() {
+    let desk = Desk::open();
+    let (visit, scan) = (|| service("99213", 150, 2), |code| service(code, 1200, 2));
+    let bill = |hour, frequency: &str, lines: &[Charge]| stay(hour, "A", frequency, [1, 3], lines);
+    let main = paid(&desk, &bill(1, "1", &[room(2), visit()]));
+    let late = paid(&desk, &bill(2, "5", &[visit(), scan("73721")]));
+    let (changed, whole) =
+        ([visit(), scan("73721:LT")], [room(2), visit(), visit(), scan("73721")]);
+    rejects(&desk, &bill(3, "7", &changed), "more than one claim");
+    rejects(&desk, &bill(3, "7", &whole), "more than one claim");
+    rejects(&desk, &bill(3, &format!("7 of {main}"), &whole), TWICE);
+    paid(&desk, &bill(3, &format!("7 of {late}"), &changed));
+    paid(&desk, &bill(4, &format!("7 of {main}"), &[visit(), room(2)]));
+    assert_eq!(desk.balance(), 450_000);
+    desk.bill("x12", bill(5, &format!("8 of {late}"), &changed));
+    paid(&desk, &bill(6, "7", &whole));
+    assert_eq!(desk.balance(), 450_000);
+
+    // The replacement has overtaken the late charge that it restates.
+    paid(&desk, &stay(1, "B", "1", [1, 3], &[room(2)]));
+    paid(&desk, &stay(3, "B", "7", [1, 3], &[room(2), scan("73721")]));
+    rejects(&desk, &stay(2, "B", "5", [1, 3], &[scan("73721")]), TWICE);
+}
+
+fn to_second_plan(time: &str, frequency: u8, [first, second]: [&str; 2]) -> String {
+    let earlier = format!(
+        "SBR*P*18*G2******CI~CAS*PR*96*1850~AMT*D*0~OI***Y***Y~NM1*IL*1*A*B****MI*Z~NM1*PR*2*P*****PI*{first}~LX"
+    );
+    let file = made(time, &scan("A", frequency, "", 1850).replace("LX", &earlier));
+    file.replacen("SBR*P", "SBR*S", 1).replacen("PI*60054", &format!("PI*{second}"), 1)
+}
+
+#[test]
+fn an_entry_of_another_provider_kind_or_place_leaves_the_claim_that_has_its_account() {
+    let desk = Desk::open();
+    desk.list(json!({ "members": { "1234567893": "m7", "1245319599": "m7", "60054": "m0" } }));
+    paid(&desk, &made("20260101*0900", &scan("A", 1, "", 1850)));
+    let physicians = file("B2", &[&scan("A", 7, "", 90)]).replace("1234567893", "1245319599");
+    let second_policy = to_second_plan("20260402*0900", 8, ["60054"; 2]);
+    for entry in [physicians, stay(1, "A", "7", [1, 2], &[room(1)]), second_policy] {
+        rejects(&desk, &entry, "another billing provider, kind of 837 or place");
+    }
+    assert_eq!(desk.balance(), 120_000);
+}
+
+/// `m1` knows the patient by another id.
+fn with_second_insurer() -> Desk {
+    let desk = Desk::open();
+    desk.said("claim contract m7 73721=1200 --as m1");
+    desk.said("claim accept m1 --as m7");
+    desk.said("claim enrol r0 Z9 --as m1");
+    desk.list(json!({ "patients": { "m1|W1001": { "region": "r0", "id": "Z9" } } }));
+    desk
+}
+
+#[test]
+fn a_second_plan_is_billed_as_the_primary_only_after_a_denial_or_a_void() {
+    let desk = with_second_insurer();
+    for (account, ending) in [("A", "deny {} CO-22"), ("B", "void {} --as m7")] {
+        let first = file(account, &[&scan(account, 1, "", 1850)]);
+        let second = first.replace("60054", "70000");
+        let results = desk.submit("x12", first + &second);
+        assert!(results[1]["reason"].to_string().contains("m0 is billed"), "{results:?}");
+        desk.said(&format!(
+            "claim {}",
+            ending.replace("{}", results[0]["claim"].as_str().unwrap())
+        ));
+        desk.bill("x12", second);
+    }
+}
+
+/// The first plan denies a scan and the second pays it. Gives the result of correcting the first claim, which is paid.
+fn correct_the_primary(desk: &Desk) -> Value {
+    let primary = desk.bill("x12", made("20270105*0900", &scan("A", 1, "", 1850)));
+    desk.said(&format!("claim deny {primary} PR-96"));
+    let secondary = desk.bill("x12", to_second_plan("20270106*0900", 1, ["60054", "70000"]));
+    desk.said(&format!("claim adjudicate {secondary} --as m1"));
+    desk.said(&format!("claim pay {secondary} --as m1"));
+    let result = desk.submit("x12", made("20270107*0900", &scan("A", 7, "", 1800))).remove(0);
+    desk.settle(result["claim"].as_str().unwrap());
+    result
+}
+
+#[test]
+fn a_hospital_that_corrects_a_primary_claim_is_told_of_the_secondary() {
+    let result = correct_the_primary(&with_second_insurer());
+    assert!(result["doubts"][0].to_string().contains("to m1 rests on"), "{result}");
+}
+
+#[test]
+#[should_panic(expected = "bug 179:")]
+fn two_plans_pay_no_more_than_is_allowed_after_the_primary_claim_is_corrected() {
+    let desk = with_second_insurer();
+    correct_the_primary(&desk);
+    assert!(desk.balance() == 120_000, "bug 179: the second plan's payment stands");
+}
+
+#[test]
+fn a_claim_that_loses_or_changes_its_first_identifier_is_not_billed_again() {
+    let desk = Desk::open();
+    let claim = |id: &str, names: &[&str], dollars| {
+        let mut claim = resource("", dollars);
+        claim["identifier"] =
+            names.iter().map(|it| json!({ "system": "urn:claims", "value": it })).collect();
+        claim["id"] = id.into();
+        claim
+    };
+    let pairs: [(_, &[_], &[_]); 3] =
+        [("a", &["T1", "A"], &["A"]), ("b", &["B"], &[]), ("c", &["T2", "C"], &["T3", "C"])];
+    for (id, first, then) in pairs {
+        desk.bill("fhir", claim(id, first, 100));
+        assert_eq!(desk.submit("fhir", claim(id, then, 100)), [Value::Null; 0], "{then:?}");
+    }
+    // Another Claim of the same visit, and one that is billed anew after its void.
+    let other = desk.bill("fhir", claim("d", &["T4", "C"], 200));
+    assert_eq!(desk.submit("fhir", claim("e", &["T5", "C"], 200)), [Value::Null; 0]);
+    desk.said(&format!("claim void {other} --as m7"));
+    desk.bill("fhir", claim("e", &["T5", "C"], 200));
+}
+
+#[test]
+fn cancelling_a_replaced_claim_leaves_its_correction() {
+    let desk = Desk::open();
+    for (name, next, has_items) in [("A", "A2", true), ("B", "B", true), ("C", "C2", false)] {
+        let mut both = [resource(name, 100), replacing(name, resource(next, 1200))];
+        let claim = desk.bill("fhir", format!("{}{}", both[0], both[1]));
+        for (version, stage) in both.iter_mut().zip(["submitted", "voided"]) {
+            version["status"] = "cancelled".into();
+            version.as_object_mut().unwrap().retain(|field, _| has_items || field != "item");
+            desk.submit("fhir", version);
+            assert_eq!(desk.latest(&claim)["stage"], stage, "{name}");
+        }
+    }
+}
+
+#[test]
+fn an_old_entry_undoes_no_newer_correction_of_any_form() {
+    let desk = Desk::open();
+    let x12 = |day: u8, account, frequency, dollars| {
+        made(&format!("202604{day:02}*0900"), &scan(account, frequency, "", dollars))
+    };
+    let created = |day: &str, mut claim: Value| {
+        claim["created"] = day.into();
+        claim
+    };
+    let by_hand = |claim: &str, id: u8| {
+        desk.said(&format!("claim correct {claim} {id} --line 73721=900 --as m7"))
+    };
+    by_hand(&desk.bill("x12", x12(1, "A", 1, 100)), 1);
+    rejects(&desk, &x12(2, "A", 7, 200), "superseded");
+    rejects(&desk, &x12(2, "A", 8, 100), "superseded");
+    desk.bill("x12", made("29990101*0900", &scan("A", 7, "", 300)));
+
+    by_hand(&desk.bill("fhir", resource("B", 100)), 2);
+    assert!(
+        desk.submit("fhir", created("2026-04-02", replacing("B", resource("B", 200)))).is_empty()
+    );
+
+    let mut newer = created("2026-04-05", replacing("", resource("C2", 900)));
+    let key = desk.bill("x12", x12(1, "C", 1, 100));
+    newer["related"][0]["claim"] =
+        json!({ "identifier": { "system": "urn:ledgerline:key", "value": key } });
+    desk.bill("fhir", newer);
+    rejects(&desk, &x12(2, "C", 7, 200), "superseded");
+    desk.bill("x12", x12(6, "C", 7, 200));
+
+    for (day, frequency, dollars) in [(1, 1, 100), (2, 7, 200), (3, 7, 900)] {
+        desk.bill("x12", x12(day, "D", frequency, dollars));
+    }
+    let reissue = |dollars| x12(9, "D", 7, dollars).replace("BHT*0019*00", "BHT*0019*18");
+    rejects(&desk, &reissue(200), "an earlier correction");
+    assert_eq!(desk.submit("x12", reissue(900))[0]["result"], "repeated");
+    assert_eq!(desk.submit("x12", x12(4, "D", 7, 200))[0]["result"], "corrected");
+}
+
+#[test]
+#[should_panic(expected = "bug 180:")]
+fn an_837_of_two_hours_ago_undoes_no_correction_by_hand() {
+    let desk = Desk::open();
+    let claim = desk.bill("x12", made("20260401*0900", &scan("A", 1, "", 100)));
+    desk.said(&format!("claim correct {claim} 1 --line 73721=900 --as m7"));
+    let time = humantime::format_rfc3339_seconds(SystemTime::now() - Duration::from_secs(7_200));
+    let time = time.to_string().replace(['-', ':'], "").replace('T', "*");
+    desk.submit("x12", made(&time[..13], &scan("A", 7, "", 200)));
+    assert!(desk.latest(&claim)["billed_cents"] == 90_000, "bug 180: the older entry stands");
+}

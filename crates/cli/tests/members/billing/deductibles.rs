@@ -1,0 +1,77 @@
+//! A deductible is taken exactly once.
+
+use ledgerline_client::{Options, Transaction};
+use ledgerline_harbor::{Adjudicate, ClaimId, Coverage, Deductible, Enrol, Operation};
+
+use super::desk::{CLAIM, Desk};
+use crate::common::PATIENCE;
+
+fn claim(id: u8) -> String {
+    format!("claim/r0/W1001/m7/m0/{id}")
+}
+
+/// The dollars that the patient owes of a new claim for so many.
+fn owes(desk: &Desk, id: u8, dollars: u32, day: &str) -> u64 {
+    desk.said(&format!("claim submit {} --line 73721={dollars},1,{day} --as m7", claim(id)));
+    desk.settle(&claim(id));
+    desk.latest(&claim(id))["ruling"]["patient_owes_cents"].as_u64().unwrap() / 100
+}
+
+#[test]
+fn an_enrolment_that_is_given_again_keeps_what_has_been_met() {
+    let (desk, day) = (Desk::open(), "2025-06-01");
+    let enrol = |year: u16, terms: &str| {
+        desk.said(&format!(
+            "claim enrol r0 W1001 --from {year}-01-01 --until {year}-12-31 --deductible {terms}"
+        ))
+    };
+    enrol(2025, "500");
+    assert_eq!(owes(&desk, 1, 300, day), 300);
+    enrol(2025, "500");
+    assert_eq!(owes(&desk, 2, 300, day), 200);
+    enrol(2026, "500");
+    enrol(2025, "500 --place 1");
+    assert_eq!([owes(&desk, 3, 900, day), owes(&desk, 4, 900, "2026-06-01")], [0, 500]);
+    enrol(2025, "700");
+    assert_eq!(owes(&desk, 5, 900, day), 200);
+    enrol(2025, "450");
+    desk.said(&format!("claim void {CLAIM} --as m7"));
+    desk.said(&format!("claim reverse {CLAIM}"));
+    assert_eq!(owes(&desk, 6, 900, day), 50);
+}
+
+#[test]
+fn what_a_voided_claim_took_goes_to_the_next_though_it_has_not_been_reversed() {
+    let (desk, day) = (Desk::open(), "2999-01-01");
+    desk.said("claim enrol r0 W1001 --deductible 500");
+    assert_eq!(owes(&desk, 1, 1200, day), 500);
+    desk.said(&format!("claim void {CLAIM} --as m7"));
+    assert_eq!(owes(&desk, 2, 1200, day), 500);
+    assert!(desk.said(&format!("claim reverse {CLAIM}")).contains("restored $0.00"));
+    assert_eq!(owes(&desk, 3, 1200, day), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_renewal_is_not_backdated_by_a_ruling_in_its_transaction() {
+    let desk = Desk::open();
+    for id in [1, 2] {
+        desk.said(&format!("claim submit {} --line 73721=1200 --as m7", claim(id)));
+    }
+    let id = ClaimId::from_key(&CLAIM.into()).unwrap();
+    let renewal = &Enrol {
+        plan: id.coverage(),
+        coverage: Coverage { active: true, details: Vec::new() },
+        deductible: Deductible { remaining: 200_000, coinsurance_percent: 0, details: Vec::new() },
+        days: Default::default(),
+        place: None,
+    };
+    let ruling = &Adjudicate::new(id);
+    let both = |transaction: Transaction| async move {
+        renewal.run(&transaction).await?;
+        ruling.run(&transaction).await
+    };
+    let options = Options { timeout: PATIENCE, ..Options::default() };
+    desk.cluster.client(0).await.transact_with(options, both).await.unwrap();
+    [1, 2].into_iter().for_each(|id| desk.settle(&claim(id)));
+    assert_eq!(desk.balance(), 240_000);
+}

@@ -1,0 +1,104 @@
+//! The time at which a claim was loaded into a new consortium never passes for that of its submission.
+
+use ledgerline_client::{TableTerms, Transaction};
+use ledgerline_cluster::Plan;
+use ledgerline_harbor::claims_tables;
+use ledgerline_harbor::origin::LOADER;
+use serde_json::{Value, json};
+
+use super::desk::{CLAIM, Desk, replacing, resource};
+use crate::common::TestCluster;
+use crate::common::changes::amend;
+use crate::common::exchange::write;
+
+const LOADED: [&str; 8] =
+    ["claim", "status", "void", "coverage", "deductible", "contract", "offer", "origin"];
+
+/// A new consortium with these `lines` of an export.
+async fn loaded_with(lines: impl Iterator<Item = Value>) -> Desk {
+    let desk =
+        Desk::beside(TestCluster::start(&Plan { tables: claims_tables(false), ..Plan::default() }));
+    let open = |table: &mut TableTerms| {
+        (table.consults, table.changes, table.rules, table.transfer) = Default::default();
+        (table.write, table.look_up) = (vec![LOADER.into()], vec![LOADER.into()]);
+    };
+    amend(&desk.cluster, |terms| {
+        terms.members[6].role = LOADER.into();
+        terms.tables.iter_mut().filter(|it| LOADED.contains(&it.name())).for_each(open);
+    })
+    .await;
+    let lines = Vec::from_iter(lines);
+    for (member, tables) in [("m6", &LOADED[..]), ("m7", &["request"])] {
+        let is_wanted =
+            |it: &&Value| tables.contains(&it["key"].as_str().unwrap().split('/').next().unwrap());
+        let text = String::from_iter(lines.iter().filter(is_wanted).map(|it| format!("{it}\n")));
+        std::fs::write(desk.folder.path().join(member), text).unwrap();
+        desk.said(&format!("import {member} --as {member}"));
+    }
+    amend(&desk.cluster, |terms| terms.tables = claims_tables(false)).await;
+    desk
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn loaded_claims_keep_their_offer_their_cover_and_their_order() {
+    let old = Desk::open_under(&Plan { tables: claims_tables(false), ..Plan::default() });
+    let key = |patient: &str, id: u8| format!("claim/r0/{patient}/m7/m0/{id}");
+    old.said(&format!("claim submit {CLAIM} --line 73721:LT=1850 --as m7"));
+    let filed = old.bill("fhir", resource("A", 100));
+    old.said(&format!("claim correct {filed} 5 --line 73721=200 --as m7"));
+    // It arrives after that, and cannot be mapped yet.
+    let mut late = replacing("A", resource("A", 300));
+    late["item"][0]["productOrService"] = json!({ "coding": [{ "code": "scan" }] });
+    assert!(old.submit("fhir", &late).is_empty());
+    for patient in ["bob", "cy"] {
+        old.said(&format!("claim enrol r0 {patient}"));
+        old.said(&format!("claim submit {} --line 99213=180 --as m7", key(patient, 1)));
+        old.said(&format!(
+            "claim correct {} 2 --line 99213=180 --line 73721=1850 --as m7",
+            key(patient, 1)
+        ));
+        old.said(&format!("claim enrol r0 {patient} --lapsed"));
+    }
+    old.said("claim enrol r0 last");
+    old.back_up_through("coverage/r0/last");
+    let export = old.said("backup export backups");
+    let lines = export.lines().map(|it| it.parse::<Value>().unwrap()).filter_map(|mut line| {
+        match line["key"].as_str()? {
+            "origin/r0/W1001/m0/m7.1" => line["value"] = json!({ "text": "2020-06-01T12:00:00Z" }),
+            // An earlier release's export has no origin for a correction.
+            "origin/r0/cy/m0/m7.2" => return None,
+            _ => {}
+        }
+        Some(line)
+    });
+    let new = loaded_with(lines).await;
+    assert!(new.said(&format!("claim adjudicate {}", key("bob", 2))).contains("owes $1350.00"));
+    new.refuses(&format!("claim adjudicate {}", key("cy", 2)), "loaded without that time");
+    new.list(json!({ "procedures": { "scan": "73721" } }));
+    assert_eq!(new.submit("fhir", late)[0]["result"], "corrected");
+
+    new.said("claim contract m7 73721=200 --from 2021-01-01");
+    new.said("claim accept m0 --as m7");
+    new.said(&format!("claim correct {CLAIM} 2 --line 73721:RT=1850 --as m7"));
+    assert!(new.said(&format!("claim adjudicate {}", key("W1001", 2))).contains("owes $1200.00"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn at_its_credit_limit_a_run_pays_the_claims_that_were_submitted_first() {
+    let desk = Desk::open();
+    let claims = Vec::from_iter((1..=6).rev().map(|id| format!("claim/r0/W1001/m7/m0/{id}")));
+    for claim in &claims {
+        desk.said(&format!("claim submit {claim} --line 73721=100 --as m7"));
+    }
+    for claim in claims.iter().rev() {
+        desk.said(&format!("claim adjudicate {claim}"));
+    }
+    let spend = |transaction: &Transaction| {
+        transaction.add("account/m0", 30_000 - 100_000_000_000);
+        transaction.add("account/m1", 100_000_000_000 - 30_000);
+    };
+    write(&desk.cluster.client(0).await, spend).await.unwrap();
+    desk.refuses("claim run pay", "3 claims skipped");
+    let stages = Vec::from_iter(claims.iter().map(|it| desk.latest(it)["stage"].clone()));
+    assert_eq!(stages, [["paid"; 3], ["approved"; 3]].concat());
+}
