@@ -1,0 +1,20 @@
+# 198. Two plans both paid one 837 claim as the primary
+
+**Found by.** An earlier check, and shown again by an independent check of billing.
+
+**How it showed.** Neither enrolment stated a place. One file billed both insurers as primary under one `CLM01`, and
+each paid $1,200.
+
+**Cause.** No insurer can see another's claims, and the hospital kept nothing that tied them.
+
+**Fix.** The hospital notes each account's claims, by month. A claim is refused if another insurer has one in the same
+place, for a service that it has not denied. Claims with different `CLM01`s, or from FHIR, cannot be told to be one.
+
+**Cost.** Each 837 claim writes one more note. Where there are pseudonyms, it has the claim's stored key, encrypted for
+the hospital alone. Elsewhere it has no id, and finds a claim only if both plans have one id for the patient. Older
+claims have no note.
+
+**What else was considered.** Probing every insurer for the same name needs no note, but takes 40 reads for each claim
+and misses a patient with two ids.
+
+**Test.** `a_second_plan_is_billed_as_the_primary_only_after_a_denial_or_a_void`.
