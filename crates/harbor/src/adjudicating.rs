@@ -17,7 +17,7 @@ use crate::plan::{Plan, Uncovered};
 use crate::story::{opened_claim, opened_lineage};
 use crate::{
     Cents, Claim, ClaimId, Contract, Dated, Day, Denial, Error, FeeSchedule, Group, LineRuling,
-    Operation, Reason, Record, Response, Ruling, Stage, Status, bodies, origin, pricing,
+    Operation, Reason, Record, Response, Ruling, Source, Stage, Status, bodies, origin, pricing,
 };
 
 /// X12's reason codes.
@@ -262,7 +262,7 @@ impl Adjudicate {
     ) -> Result<(Claim, Response, Vec<String>), Error> {
         let id = &self.claim.stored(transaction.vault()).await?;
         let coverage = id.coverage();
-        let ((mut lineage, offer), status, mut plan) = try_join!(
+        let ((mut lineage, offer), status, mut plan, _) = try_join!(
             async {
                 let lineage = opened_lineage(transaction, id).await?;
                 let key = id.contract().offer_key(lineage[0].record.offer);
@@ -270,6 +270,8 @@ impl Adjudicate {
             },
             require::<Status>(transaction, id.status_key()),
             Plan::read(transaction, &coverage),
+            // So that its time takes no round trip of its own.
+            transaction.dated(origin::of_claim(id)),
         )?;
         expect(&status, Stage::Submitted)?;
         let times = origin::restore_times(transaction, id, &mut lineage).await?;

@@ -81,15 +81,14 @@ pub(crate) async fn restore_times(
     lineage: &mut [Dated<Claim>],
 ) -> Result<Times, Error> {
     let loaded_before = loaded_before(source.charter());
-    let is_loaded = lineage.last().is_some_and(|first| first.at < loaded_before);
+    let mut is_loaded = false;
     let earlier = lineage.iter().filter_map(|it| it.record.replaces);
     let numbers = Vec::from_iter([id.id].into_iter().chain(earlier));
     let (mut earliest, mut known, mut is_unknown) = (Vec::new(), SystemTime::UNIX_EPOCH, false);
     for (version, number) in lineage.iter_mut().zip(numbers).rev() {
-        let time = match version.at < loaded_before {
-            true => first_time(version.at, source.dated(of_claim(&id.numbered(number))).await?),
-            false => Some(version.at),
-        };
+        let origin = first_time(version.at, source.dated(of_claim(&id.numbered(number))).await?);
+        is_loaded |= origin.is_some() || version.at < loaded_before;
+        let time = origin.or(Some(version.at).filter(|at| *at >= loaded_before));
         match time {
             Some(time) => (version.at, known) = (time, time),
             None => is_unknown = true,

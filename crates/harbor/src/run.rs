@@ -3,6 +3,7 @@
 //! A run keeps no state. The ledger's index of stages says what is waiting, and its rules let no claim be ruled on
 //! or paid twice. So a run that was killed is resumed by making another, even while the first is still in flight.
 
+mod budget;
 mod control;
 mod forms;
 mod settling;
@@ -12,15 +13,16 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, stream};
-use ledgerline_client::{Client, Entry, Listing, Options, Outage, Violation};
+use ledgerline_client::{Client, Listing, Options, Outage, Violation};
 
+use self::budget::Budget;
 pub use self::forms::{Handled, Step, Sum, Task, Total, Verdict};
 use self::settling::{OVER_LIMIT, Settler};
 use crate::filing::TOGETHER;
 use crate::listing::is_insurer;
 use crate::pseudonyms::is_stored;
 use crate::sealed::Renewed;
-use crate::{ClaimId, Dated, Error, account_key, claims_at, origin, snapshot_after};
+use crate::{ClaimId, Error, claims_at, snapshot_after};
 
 /// How many claims are listed, and so held in memory, at a time.
 const SWEEP: usize = 100_000;
@@ -85,28 +87,34 @@ impl Run {
             let rows = if is_past { Vec::new() } else { sealed.take(&mut rest, wanted).await? };
             let ids = rows.iter().filter_map(|row| ClaimId::from_key(&row.key));
             let ids = Vec::from_iter(ids.filter(|id| is_stored(client.vault(), &id.patient)));
-            let (ids, over) = match task {
-                Task::Adjudicate => (ids, Vec::new()),
-                Task::Pay => within_limit(client, &sealed, ids).await?,
+            (listing, listed) = (rest, listed + ids.len());
+            let mut budget = match task {
+                Task::Adjudicate => Budget::free(ids),
+                Task::Pay => Budget::to_pay(client, &sealed, ids).await?,
             };
-            (listing, listed) = (rest, listed + ids.len() + over.len());
-
-            let settle = |ids| settler.clone().begin(ids);
-            let steps =
-                stream::iter(groups(client, task, ids)).then(settle).buffer_unordered(GROUPS_AHEAD);
-            let mut steps = steps.chain(stream::once(settler.skip(over, OVER_LIMIT))).boxed();
-            let mut failure = None;
-            while let Some(settled) = steps.next().await {
-                settled.claims.iter().for_each(|claim| total.count(claim));
-                done += settled.claims.len();
-                stamps.extend(settled.saved.iter().map(|header| header.stamp()));
-                let transactions = settled.saved.into_iter().chain(settled.unknown).collect();
-                let goes_on = tell(Step { claims: settled.claims, transactions, done, listed });
-                let stop = (!goes_on).then(|| Error::Ledger(Outage::Stopped.into()));
-                failure = graver(failure, settled.failure.or(stop));
-                failure.iter().for_each(|_| settler.stop());
+            let (before, mut is_spent) = (total.saved.cents, false);
+            while !is_spent {
+                let ids = budget.take(total.saved.cents - before);
+                is_spent = ids.is_empty();
+                let over = if is_spent { budget.take_rest() } else { Vec::new() };
+                let settle = |ids| settler.clone().begin(ids);
+                let steps = stream::iter(groups(client, task, ids))
+                    .then(settle)
+                    .buffer_unordered(GROUPS_AHEAD);
+                let mut steps = steps.chain(stream::once(settler.skip(over, OVER_LIMIT))).boxed();
+                let mut failure = None;
+                while let Some(settled) = steps.next().await {
+                    settled.claims.iter().for_each(|claim| total.count(claim));
+                    done += settled.claims.len();
+                    stamps.extend(settled.saved.iter().map(|header| header.stamp()));
+                    let transactions = settled.saved.into_iter().chain(settled.unknown).collect();
+                    let goes_on = tell(Step { claims: settled.claims, transactions, done, listed });
+                    let stop = (!goes_on).then(|| Error::Ledger(Outage::Stopped.into()));
+                    failure = graver(failure, settled.failure.or(stop));
+                    failure.iter().for_each(|_| settler.stop());
+                }
+                failure.map_or(Ok(()), Err)?;
             }
-            failure.map_or(Ok(()), Err)?;
             for at in stamps.first().into_iter().chain(stamps.last()).map(|it| it.ts.date()) {
                 period = period.start.min(second(at, 0))..period.end.max(second(at, 1));
             }
@@ -126,52 +134,6 @@ fn graver(first: Option<Error>, second: Option<Error>) -> Option<Error> {
         Some(Error::Ledger(ledgerline_client::Error::Unknown { .. })) => second,
         _ => first.or(second),
     }
-}
-
-/// Those that the account can pay, if the oldest are paid first, and the others.
-async fn within_limit(
-    client: &Client,
-    sealed: &Arc<Renewed>,
-    ids: Vec<ClaimId>,
-) -> Result<(Vec<ClaimId>, Vec<ClaimId>), Error> {
-    let (charter, account) = (client.charter().at(client.now()), account_key(client.name()));
-    let Some(line) = charter.locate(&account).ok().and_then(|it| it.credit_line(charter)) else {
-        return Ok((ids, Vec::new()));
-    };
-    let mut room = (sealed.snapshot().counter(account).await? + line.limit).max(0);
-    let owed = |entry: Entry| control::ruled(entry).map_or(0, |(_, cents)| i128::from(cents));
-    let amounts = sealed.each(ids.iter().map(ClaimId::response_key).collect(), owed).await?;
-    if amounts.iter().sum::<i128>() <= room {
-        return Ok((ids, Vec::new()));
-    }
-    let times = submitted(client, sealed, &ids).await?;
-    let mut claims = Vec::from_iter(times.into_iter().zip(ids.into_iter().zip(amounts)));
-    claims.sort_by_key(|(time, _)| *time);
-    let (mut within, mut over) = (Vec::new(), Vec::new());
-    for (_, (id, amount)) in claims {
-        if amount <= room {
-            room -= amount;
-            within.push(id);
-        } else {
-            over.push(id);
-        }
-    }
-    Ok((within, over))
-}
-
-/// When each was, even if that was to another consortium.
-async fn submitted(
-    client: &Client,
-    sealed: &Arc<Renewed>,
-    ids: &[ClaimId],
-) -> Result<Vec<SystemTime>, Error> {
-    let stored = |entry| Dated::of(entry).map_or(SystemTime::UNIX_EPOCH, |it| it.at);
-    let times = sealed.each(ids.iter().map(ClaimId::claim_key).collect(), stored).await?;
-    if times.iter().min() >= Some(&origin::loaded_before(client.charter())) {
-        return Ok(times);
-    }
-    let origins = sealed.each(ids.iter().map(origin::of_claim).collect(), Dated::of).await?;
-    Ok(times.into_iter().zip(origins).map(|(at, it)| origin::earliest(at, it)).collect())
 }
 
 /// Groups that do not bear on each other, most of them within one shard. One patient's rulings share a deductible, so

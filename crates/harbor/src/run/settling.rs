@@ -1,7 +1,7 @@
 //! Saving a group of a run's claims, in one transaction if nothing is in the way.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, try_join_all};
@@ -32,6 +32,8 @@ pub(super) struct Settler {
     task: Task,
     pace: Pace,
     is_stopped: AtomicBool,
+    /// How many transactions it has saved.
+    saved: AtomicU64,
 }
 
 /// What has become of a group. After a `failure`, some of its claims are missing.
@@ -60,7 +62,14 @@ impl From<ledgerline_client::Error> for Apart {
 
 impl Settler {
     pub fn new(client: &Client, options: Options, task: Task) -> Settler {
-        Settler { client: client.clone(), options, task, pace: pace(), is_stopped: false.into() }
+        Settler {
+            client: client.clone(),
+            options,
+            task,
+            pace: pace(),
+            is_stopped: false.into(),
+            saved: 0.into(),
+        }
     }
 
     /// No transaction is begun after this.
@@ -123,9 +132,11 @@ impl Settler {
     async fn together(&self, mut ids: Vec<ClaimId>, settled: &mut Settled) -> Vec<ClaimId> {
         let (mut tries, mut most) = (0, ids.len());
         while !ids.is_empty() && !self.is_stopped.load(Ordering::Relaxed) {
+            let saved = self.saved.load(Ordering::Relaxed);
             let count = most.min(ids.len());
             let refused = match self.save(&ids[..count]).await {
                 Ok((verdicts, header)) => {
+                    self.saved.fetch_add(1, Ordering::Relaxed);
                     settled.saved.extend(header);
                     for (id, verdict) in ids.drain(..count).zip(verdicts) {
                         self.note(settled, id, verdict).await;
@@ -148,6 +159,12 @@ impl Settler {
                     settled.failure = Some(error.into());
                     self.stop();
                     break;
+                }
+                // Near the credit limit, payments take turns at the account, and it has waited behind the run's own.
+                Err(Apart::Ledger(Conflict))
+                    if self.task == Task::Pay && self.saved.load(Ordering::Relaxed) > saved =>
+                {
+                    continue;
                 }
                 Err(_) if count > 1 => return ids,
                 Err(Apart::Ledger(Denied(Violation::CreditLimit))) => vec![(0, OVER_LIMIT.into())],

@@ -48,7 +48,8 @@ fn number(key: &str) -> &str {
 #[track_caller]
 fn paid(desk: &Desk, file: &str) -> String {
     let claim = desk.bill("x12", file);
-    desk.settle(&claim);
+    desk.said(&format!("claim adjudicate {claim}"));
+    desk.said(&format!("claim pay {claim}"));
     claim
 }
 

@@ -323,8 +323,7 @@ fn a_document_whose_date_is_no_day_is_not_priced_as_if_it_had_none() {
 fn a_charge_that_the_hospital_marks_as_not_covered_is_not_paid() {
     let desk = Desk::open();
     desk.said("claim enrol r0 W1001 --coinsurance 20");
-    let stay =
-        "CLM*A*2500***11:A:1**A*Y*Y~LX*1~SV2*0120**1600*DA*1**600~LX*2~SV2*0120**900*DA*1**900";
+    let stay = "CLM*A*2500***11:A:1**A*Y*Y~DTP*434*RD8*29900101-29900103~LX*1~SV2*0120**1600*DA*1**600~LX*2~SV2*0120**900*DA*1**900";
     let claim = desk.bill("x12", file("B1", &[stay]).replace("005010X222A1", "005010X223A2"));
     assert_eq!(ruled(&desk, &claim), ["800", "CO-96"]);
     desk.said(&format!("claim pay {claim}"));
@@ -352,7 +351,7 @@ fn an_undated_line_is_of_its_submission_and_an_older_document_is_a_doubt() {
     };
     // Each is priced as of today. Gives the day that is in doubt.
     let doubted = |claim: &str| {
-        let said = desk.said(&format!("claim adjudicate {claim}"));
+        let said = desk.said(&format!("claim adjudicate {claim} --accept-doubts"));
         assert!(said.contains("insurer owes $450.00, patient $450.00"), "{said}");
         let day = |said: &str| Some(said.split_once("may be of ")?.1[..10].to_owned());
         for command in ["claim", "fhir"] {
@@ -372,8 +371,11 @@ fn an_undated_line_is_of_its_submission_and_an_older_document_is_a_doubt() {
     assert_eq!(doubted(&corrected), "2020-12-31");
     desk.said(&format!("claim correct {corrected} 7 --line 73721=1800 --as m7"));
     assert_eq!(doubted(&claim("W1001", 7)), "2020-12-31");
+    // No one day is there for its correction to keep.
     let dated = claim("W1001", 8);
-    desk.said(&format!("claim submit {dated} --line 73721=1850,1,2020-12-30 --as m7"));
+    desk.said(&format!(
+        "claim submit {dated} --line 73721=1850,1,2020-12-30 --line 73721=9,1,2020-12-31 --as m7"
+    ));
     desk.said(&format!("claim correct {dated} 9 --line 73721=1800 --as m7"));
     assert_eq!(doubted(&claim("W1001", 9)), "2020-12-30");
 

@@ -111,7 +111,7 @@ impl Desk {
 
     /// Rules and pays, as far as the insurer's commands will.
     pub fn settle(&self, claim: &str) {
-        self.run(&format!("claim adjudicate {claim}"));
+        self.run(&format!("claim adjudicate {claim} --accept-doubts"));
         self.run(&format!("claim pay {claim}"));
     }
 

@@ -100,7 +100,7 @@ fn a_stored_claim_that_would_now_be_refused_is_held_and_can_be_settled() {
             said.contains(doubt) && desk.latest(&claim(id))["ruling"].is_null(),
             "{doubt}: {said}"
         );
-        desk.said(&format!("claim adjudicate {}", claim(id)));
+        desk.said(&format!("claim adjudicate --accept-doubts {}", claim(id)));
         assert_eq!(desk.latest(&claim(id))["ruling"]["insurer_owes_cents"], owed);
     }
 }

@@ -30,7 +30,8 @@ const INSURERS_CREDIT: i64 = 80_000;
 /// The last has no fee.
 const CODES: [&str; 3] = ["99213", "0450", "J1100"];
 
-/// Every line is of this day, and every offer and enrolment starts on it. So the latest of each counts.
+/// Every line is of this day, and every offer and enrolment starts on it. So the latest of each counts, and
+/// all of a plan's enrolments share one deductible.
 const DAY: &str = "2020-01-31";
 
 type Fees = BTreeMap<String, Cents>;
@@ -43,13 +44,13 @@ struct Contract {
 
 #[derive(Clone, Copy)]
 struct Terms {
-    remaining: Cents,
+    deductible: Cents,
     percent: Cents,
 }
 
 #[derive(Default)]
 struct Enrolments {
-    all: Vec<Terms>,
+    latest: Option<Terms>,
     /// `None` until the insurer has written anything.
     is_active: Option<bool>,
 }
@@ -60,8 +61,6 @@ struct Claim {
     id: ClaimId,
     lines: Vec<Line>,
     offer: usize,
-    /// The one by which it was ruled on.
-    enrolment: usize,
     replaces: Option<usize>,
     stage: Stage,
     deducted: Cents,
@@ -126,14 +125,13 @@ impl Model {
     }
 
     fn file(&mut self, id: &ClaimId, lines: &[Line], offer: usize, replaces: Option<usize>) {
-        let (id, lines, enrolment) = (id.clone(), lines.to_vec(), 0);
+        let (id, lines) = (id.clone(), lines.to_vec());
         let (stage, (deducted, owed, denied, held, is_linked)) =
             (Stage::Submitted, Default::default());
         self.claims.push(Claim {
             id,
             lines,
             offer,
-            enrolment,
             replaces,
             stage,
             deducted,
@@ -152,25 +150,32 @@ impl Model {
         let claim = self.at(number, Stage::Submitted)?;
         claim.replaces.and_then(|earlier| self.reverse(earlier));
         let fees = self.contract(&claim.id).offers[claim.offer].clone();
-        let (all, mut none) =
-            (&mut self.plan(&claim.id.coverage()).all, Terms { remaining: 0, percent: 0 });
-        let (is_enrolled, enrolment) = (!all.is_empty(), all.len().saturating_sub(1));
-        let terms = all.last_mut().unwrap_or(&mut none);
-        let (before, mut owed) = (terms.remaining, None);
+        let latest = self.plan(&claim.id.coverage()).latest;
+        let (is_enrolled, terms) =
+            (latest.is_some(), latest.unwrap_or(Terms { deductible: 0, percent: 0 }));
+        let mut met = 0;
+        for other in self.claims.iter_mut().filter(|it| it.id.coverage() == claim.id.coverage()) {
+            if other.stage.is_void() && denied.contains(&false) {
+                other.deducted = 0;
+            }
+            met += other.deducted;
+        }
+        let before = terms.deductible.saturating_sub(met);
+        let (mut remaining, mut owed) = (before, None);
         let lines =
             claim.lines.iter().zip(denied).filter(|(_, is_denied)| is_enrolled && !**is_denied);
         for allowed in lines.filter_map(|(line, _)| allowed(&fees, line)) {
-            let deducted = allowed.min(terms.remaining);
+            let deducted = allowed.min(remaining);
             let share = deducted + (allowed - deducted) * terms.percent / 100;
             let [insurer, patient] = owed.unwrap_or([0, 0]);
             owed = Some([insurer + allowed - share, patient + share]);
-            terms.remaining -= deducted;
+            remaining -= deducted;
         }
         let stage = if owed.is_some() { Stage::Approved } else { Stage::Denied };
-        let deducted = before - terms.remaining;
+        let deducted = before - remaining;
         self.advices.extend(owed.is_none().then(|| (claim.id.clone(), 4, 0)));
         let denied = claim.lines.iter().zip(denied).filter(|it| *it.1).map(|it| it.0.billed).sum();
-        self.claims[number] = Claim { stage, owed, denied, deducted, enrolment, ..claim };
+        self.claims[number] = Claim { stage, owed, denied, deducted, ..claim };
         Some(owed.map_or(0, |it| it[0]))
     }
 
@@ -210,9 +215,7 @@ impl Model {
     fn reverse(&mut self, number: usize) -> Option<Cents> {
         let claim = self.at(number, Stage::Voided)?;
         self.claims[number].stage = Stage::Reversed;
-        if let Some(terms) = self.plan(&claim.id.coverage()).all.get_mut(claim.enrolment) {
-            terms.remaining += claim.deducted;
-        }
+        self.claims[number].deducted = 0;
         Some(claim.deducted + claim.replaces.and_then(|it| self.reverse(it)).unwrap_or(0))
     }
 
@@ -286,7 +289,8 @@ impl Trial {
                 let [remaining, percent] = [15_000, 50].map(|it| dice.random_range(0..it));
                 let (plan, active) = (model.plan(&id.coverage()), dice.random_bool(0.8));
                 plan.is_active = Some(active);
-                plan.all.extend(active.then_some(Terms { remaining, percent }));
+                plan.latest =
+                    active.then_some(Terms { deductible: remaining, percent }).or(plan.latest);
                 let coverage = Coverage { active, details: vec![] };
                 let deductible =
                     Deductible { remaining, coinsurance_percent: percent as u8, details: vec![] };

@@ -18,6 +18,7 @@ mod lives;
 mod matching;
 mod origins;
 mod owed;
+mod paying;
 mod places;
 mod plans;
 mod reloading;

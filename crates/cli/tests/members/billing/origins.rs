@@ -1,6 +1,6 @@
 //! The time at which a claim was loaded into a new consortium never passes for that of its submission.
 
-use ledgerline_client::{TableTerms, Transaction};
+use ledgerline_client::TableTerms;
 use ledgerline_cluster::Plan;
 use ledgerline_harbor::claims_tables;
 use ledgerline_harbor::origin::LOADER;
@@ -9,7 +9,6 @@ use serde_json::{Value, json};
 use super::desk::{CLAIM, Desk, replacing, resource};
 use crate::common::TestCluster;
 use crate::common::changes::amend;
-use crate::common::exchange::write;
 
 const LOADED: [&str; 8] =
     ["claim", "status", "void", "coverage", "deductible", "contract", "offer", "origin"];
@@ -81,24 +80,4 @@ async fn loaded_claims_keep_their_offer_their_cover_and_their_order() {
     new.said("claim accept m0 --as m7");
     new.said(&format!("claim correct {CLAIM} 2 --line 73721:RT=1850 --as m7"));
     assert!(new.said(&format!("claim adjudicate {}", key("W1001", 2))).contains("owes $1200.00"));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn at_its_credit_limit_a_run_pays_the_claims_that_were_submitted_first() {
-    let desk = Desk::open();
-    let claims = Vec::from_iter((1..=6).rev().map(|id| format!("claim/r0/W1001/m7/m0/{id}")));
-    for claim in &claims {
-        desk.said(&format!("claim submit {claim} --line 73721=100 --as m7"));
-    }
-    for claim in claims.iter().rev() {
-        desk.said(&format!("claim adjudicate {claim}"));
-    }
-    let spend = |transaction: &Transaction| {
-        transaction.add("account/m0", 30_000 - 100_000_000_000);
-        transaction.add("account/m1", 100_000_000_000 - 30_000);
-    };
-    write(&desk.cluster.client(0).await, spend).await.unwrap();
-    desk.refuses("claim run pay", "3 claims skipped");
-    let stages = Vec::from_iter(claims.iter().map(|it| desk.latest(it)["stage"].clone()));
-    assert_eq!(stages, [["paid"; 3], ["approved"; 3]].concat());
 }

@@ -3,6 +3,18 @@
 use serde_json::json;
 
 use super::desk::{CLAIM, Desk};
+use crate::common::changes::amend;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_insurer_that_is_running_off_makes_no_link() {
+    let desk = Desk::open();
+    desk.said(&format!("claim submit {CLAIM} --line 73721=1850 --as m7"));
+    desk.settle(CLAIM);
+    amend(&desk.cluster, |terms| terms.running_off.push("m0".into())).await;
+    let link = ["create", "link/r0/W1001/m1/m7/m0/1", "balance=0 fee=0"];
+    let said = String::from_utf8(desk.command("txn").args(link).output().unwrap().stderr).unwrap();
+    assert!(said.contains("makes no link"), "{said}");
+}
 
 #[test]
 fn a_line_that_is_denied_as_the_patients_is_owed_everywhere_and_is_left_to_the_next_plan() {

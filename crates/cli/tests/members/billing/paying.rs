@@ -1,0 +1,34 @@
+//! Which claims a run pays if it cannot pay them all.
+
+use ledgerline_client::Transaction;
+
+use super::desk::Desk;
+use crate::common::changes::amend;
+use crate::common::exchange::write;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn at_its_credit_limit_a_run_pays_the_claims_that_were_submitted_first() {
+    let desk = Desk::open();
+    let claims = Vec::from_iter((1..=6).rev().map(|id| format!("claim/r0/W1001/m7/m0/{id}")));
+    // The oldest of all can never be paid, and must take none of the room.
+    let frozen = "claim/r0/W1001/m6/m0/1";
+    desk.said("claim contract m6 73721=300");
+    desk.said("claim accept m0 --as m6");
+    desk.said(&format!("claim submit {frozen} --line 73721=300 --as m6"));
+    desk.said(&format!("claim adjudicate {frozen}"));
+    amend(&desk.cluster, |terms| terms.expelled.push("m6".into())).await;
+    for claim in &claims {
+        desk.said(&format!("claim submit {claim} --line 73721=100 --as m7"));
+    }
+    for claim in claims.iter().rev() {
+        desk.said(&format!("claim adjudicate {claim}"));
+    }
+    let spend = |transaction: &Transaction| {
+        transaction.add("account/m0", 30_000 - 100_000_000_000);
+        transaction.add("account/m1", 100_000_000_000 - 30_000);
+    };
+    write(&desk.cluster.client(0).await, spend).await.unwrap();
+    desk.refuses("claim run pay", "4 claims skipped");
+    let stages = Vec::from_iter(claims.iter().map(|it| desk.latest(it)["stage"].clone()));
+    assert_eq!(stages, [["paid"; 3], ["approved"; 3]].concat());
+}
