@@ -13,5 +13,8 @@ acceptance. The list of inert UB-04 codes has still not been checked against its
 
 **Cost.** A program that rules on such claims must pass `accept_doubts`.
 
+**What else was considered.** Holding for every doubt stopped ordinary secondary claims: a duplicate line, a line for
+another payer, or Medicare's 2%, beside a share that the first plan states. That share is no guess, so those are saved.
+
 **Test.** `a_ruling_that_is_in_doubt_is_shown_and_then_saved_only_if_that_is_accepted`,
 `a_full_fee_for_a_line_that_is_covered_in_part_is_in_doubt`.

@@ -188,7 +188,10 @@ def test_an_item_without_a_fee_is_denied_and_a_claim_of_such_items_is_refused(
 
     parties.agree({"99213": 150_00})
     parties.hospital.save(bill.submit())
-    ruled = valid(parties.insurer.save(fhir.adjudicate(bill.claim)).value)
+    # It has no dates, and was created before these fees were agreed.
+    with pytest.raises(HarborError, match="in doubt"):
+        parties.insurer.save(fhir.adjudicate(bill.claim))
+    ruled = valid(parties.insurer.save(fhir.adjudicate(bill.claim, accept_doubts=True)).value)
     assert ruled.item[1].adjudication[-1].reason.coding[0].code == "96"
 
 
@@ -263,7 +266,7 @@ def test_a_transaction_bundle_is_saved_whole_or_not_at_all(parties: Parties, res
         bundle = {"resourceType": "Bundle", "type": "transaction", "entry": entries}
         return fhir.read(json.dumps(bundle), parties.directory)
 
-    other = {**resource, "identifier": [{"value": resource["identifier"][0]["value"]}]}
+    other = {**resource, "id": "c2", "identifier": [{"value": resource["identifier"][0]["value"]}]}
     with pytest.raises(HarborError, match="no such claim"):
         parties.hospital.save(transaction({**other, "status": "cancelled"})[0].submit())
 

@@ -39,7 +39,7 @@ pub struct Adjudicate {
     pub denials: Vec<Denial>,
     pub document: Vec<u8>,
     pub note: Vec<u8>,
-    /// Whether a person has seen what it leaves in doubt. If not, any doubt makes it fail as [`Error::InDoubt`].
+    /// Whether a person has seen what it leaves in doubt. If not, a guess makes it fail as [`Error::InDoubt`].
     #[borsh(skip)]
     pub accept_doubts: bool,
 }
@@ -326,7 +326,8 @@ impl Adjudicate {
         let response = Response { lines, left: found, document: self.document.clone() };
         doubts.splice(..0, claim.doubts_after(&response));
         // An insurer cannot take a ruling back. Nothing has been written up to here.
-        if !doubts.is_empty() && !is_denied && !self.accept_doubts {
+        let is_a_guess = |doubt| remainder.is_none_or(|it| !it.asides.contains(doubt));
+        if doubts.iter().any(is_a_guess) && !is_denied && !self.accept_doubts {
             let owed = claim.owed(&response);
             return Err(Error::InDoubt { insurer: owed.insurer, patient: owed.patient(), doubts });
         }

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, stream};
+use ledgerline_client::Error::Unknown;
 use ledgerline_client::{Client, Listing, Options, Outage, Violation};
 
 use self::budget::Budget;
@@ -57,8 +58,27 @@ impl Run {
     }
 
     /// `tell` hears of each step once it is saved, and says whether to go on. If it says no, or the run meets an
-    /// outage, it still hears of those that were under way. The result is then an error.
+    /// outage, it still hears of those that were under way. The result is then an error, which is `Unknown` if
+    /// anything may have been saved.
     pub async fn save(
+        self,
+        client: &Client,
+        options: Options,
+        mut tell: impl FnMut(Step) -> bool,
+    ) -> Result<Total, Error> {
+        let mut last = None;
+        let tell = |step: Step| {
+            last = step.transactions.last().cloned().or(last.take());
+            tell(step)
+        };
+        match (self.sweep(client, options, tell).await, last) {
+            (Err(error @ Error::Ledger(Unknown { .. })), _) => Err(error),
+            (Err(_), Some(header)) => Err(Unknown { header, submission: None }.into()),
+            (result, _) => result,
+        }
+    }
+
+    async fn sweep(
         self,
         client: &Client,
         options: Options,
@@ -131,7 +151,7 @@ impl Run {
 /// The first, unless only the second leaves something in doubt.
 fn graver(first: Option<Error>, second: Option<Error>) -> Option<Error> {
     match second {
-        Some(Error::Ledger(ledgerline_client::Error::Unknown { .. })) => second,
+        Some(Error::Ledger(Unknown { .. })) => second,
         _ => first.or(second),
     }
 }

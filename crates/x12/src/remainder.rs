@@ -63,6 +63,8 @@ pub struct Remainder {
     uncovered: Vec<i64>,
     /// What a person should look at. None of it is counted as left.
     pub doubts: Vec<String>,
+    /// Those of them that are beside a share which the plan states. What is left does not rest on them.
+    pub asides: Vec<String>,
     /// The one of those for which the claim should not be submitted.
     pub flaw: Option<String>,
 }
@@ -85,6 +87,7 @@ impl Remainder {
             unnamed: 0,
             uncovered: charges.clone(),
             doubts: vec![],
+            asides: vec![],
             flaw: None,
         };
         for (turn, ruling) in rulings.iter().enumerate() {
@@ -97,7 +100,10 @@ impl Remainder {
             let of_plan = |what: &str| format!("plan {}: {what}", turn + 1);
             let flaw = ruling.flaw(left).map(of_plan);
             all.doubts.extend(flaw.clone());
-            all.doubts.extend(ruling.doubts(left).map(|it| of_plan(&it)));
+            for (doubt, is_aside) in ruling.doubts(left) {
+                all.doubts.push(of_plan(&doubt));
+                all.asides.extend(is_aside.then(|| of_plan(&doubt)));
+            }
             if all.budgets.len() > 1 {
                 let owed = all.cents.min(rulings[turn - 1].left(false));
                 let unclaimed = ruling.unclaimed(paid(&rulings[..turn]), owed, left);

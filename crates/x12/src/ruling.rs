@@ -174,17 +174,30 @@ impl<'a> Ruling<'a> {
         if self.asked.is_some() { 0 } else { rest.max(0) }
     }
 
-    pub fn doubts(&self, left: i64) -> impl Iterator<Item = String> {
+    /// Each with whether it is only an aside to a share that the plan states, and so leaves nothing to guess.
+    pub fn doubts(&self, left: i64) -> impl Iterator<Item = (String, bool)> {
         let share = self.all.share();
         let asked = self.report.own.asked.or(self.all.asked);
+        // Medicare takes 2% off each line's payment, and a response need not say so.
+        let is_sequestered = self.unexplained() <= self.all[Paid] / 49 + self.lines.len() as i64;
         let all = [
-            (self.unexplained(), "is neither paid, adjusted nor left to the patient"),
-            (self.all[Doubtful], "is adjusted for a reason that does not say who owes it"),
-            (self.all[Declined] - (left - share).max(0), "is said to be for another plan to cover"),
-            (asked.map_or(0, |it| it - left), "is asked for beyond what it has left"),
-            (asked.map_or(0, |_| share - left), "of the patient's share is not asked for"),
+            (
+                self.unexplained(),
+                "is neither paid, adjusted nor left to the patient",
+                is_sequestered,
+            ),
+            (self.all[Doubtful], "is adjusted for a reason that does not say who owes it", true),
+            (
+                self.all[Declined] - (left - share).max(0),
+                "is said to be for another plan to cover",
+                true,
+            ),
+            (asked.map_or(0, |it| it - left), "is asked for beyond what it has left", false),
+            (asked.map_or(0, |_| share - left), "of the patient's share is not asked for", false),
         ];
-        all.into_iter().filter_map(|(cents, what)| doubt(cents, what))
+        all.into_iter().filter_map(move |(cents, what, is_aside)| {
+            Some((doubt(cents, what)?, is_aside && share > 0))
+        })
     }
 
     /// What it has put down to the earlier plans, though they `paid` less than that, and left it `owed` by the patient.

@@ -1,10 +1,25 @@
-//! Which claims a run pays if it cannot pay them all.
+//! Runs that cannot pay every claim.
 
-use ledgerline_client::Transaction;
+use ledgerline_client::Error::Unknown;
+use ledgerline_client::{Options, Transaction};
+use ledgerline_harbor::Error;
+use ledgerline_harbor::run::{Run, Task};
 
-use super::desk::Desk;
+use super::desk::{CLAIM, Desk};
+use crate::common::PATIENCE;
 use crate::common::changes::amend;
 use crate::common::exchange::write;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_that_stops_after_a_payment_does_not_say_that_nothing_was_done() {
+    let desk = Desk::open();
+    desk.said(&format!("claim submit {CLAIM} --line 73721=100 --as m7"));
+    desk.said(&format!("claim adjudicate {CLAIM}"));
+    let options = Options { timeout: PATIENCE, ..Options::default() };
+    let ended = Run::new(Task::Pay).save(&desk.cluster.client(0).await, options, |_| false).await;
+    assert_eq!(desk.balance(), 10_000);
+    assert!(matches!(ended, Err(Error::Ledger(Unknown { .. }))), "{ended:?}");
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn at_its_credit_limit_a_run_pays_the_claims_that_were_submitted_first() {

@@ -61,7 +61,7 @@ fn what_is_left_and_what_is_doubtful_are_shown_and_mirrored() {
     let (claim, doubt) = (result["claim"].as_str().unwrap(), result["doubts"][0].as_str().unwrap());
     for said in [
         said,
-        desk.said(&format!("claim adjudicate --accept-doubts {claim}")),
+        desk.said(&format!("claim adjudicate {claim}")),
         desk.said(&format!("claim show {claim}")),
     ] {
         assert!(said.contains("in doubt") && said.contains(doubt), "{said}");
