@@ -14,6 +14,9 @@ only way to new ones, and replaces no pseudonym key that a hospital has. A keyri
 using it, and after `--old-key` it looks under both digest keys. The true pseudonym key replaces a stand-in unless every
 gift has the stand-in, and `give-back` passes it on.
 
+After `give-up`, a file counts as having arrived as early as it can have been made, against any claim from before. So an
+undated correction of such a claim may be refused, and must then be typed.
+
 **What cannot be mended.** Once a digest key is gone, no earlier request can be recognized: its record is named by a
 keyed digest, which exists so that no one without the key can do that. Hence the refusal, until the member says that it
 will repeat none. Escrow of that key with peers was rejected, since it would let them test guesses at the member's
@@ -22,4 +25,5 @@ claims. What was enrolled under a stand-in must be enrolled again, and a hospita
 **Cost.** A member with two digest keys makes one more read for each keyed request or missing note.
 
 **Tests.** `nothing_is_saved_under_a_made_up_key_and_the_first_key_file_restores_the_true_ones`,
-`a_keyring_with_made_up_keys_goes_on_working_and_can_be_mended`.
+`a_keyring_with_made_up_keys_goes_on_working_and_can_be_mended`,
+`an_old_file_undoes_no_correction_once_the_notes_of_its_arrival_are_given_up`.

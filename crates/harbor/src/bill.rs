@@ -11,6 +11,7 @@ use crate::account::Account;
 use crate::account::meaning::{Candidate, claim_meant, replaced_version};
 use crate::delivery::{Arrival, Entry, Trail, Unused};
 use crate::notes::{Name, Note, Pointer};
+use crate::pseudonyms::require_hidden;
 use crate::{Claim, ClaimId, Correct, Error, Line, Operation, Story, Submit, Version, Void, fhir};
 
 /// A FHIR or X12 claim, mapped and ready to save. Saving it again does nothing.
@@ -469,6 +470,9 @@ impl Operation for Bill {
     async fn perform(&self, transaction: &Transaction) -> Result<Billed, Error> {
         // In a transaction of its own, since that note must stand even if this bill is refused.
         self.entry.delivery.note(transaction.client(), Options::default()).await?;
+        if self.purpose == Purpose::Original {
+            require_hidden(transaction.vault(), &self.id().payer, &self.id().patient).await?;
+        }
         let note = Note::Entry(self.entry.known.name);
         if let Some(noted) = note.read::<Noted>(transaction).await?
             && !self.is_lost(transaction, noted.0).await?

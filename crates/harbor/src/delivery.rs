@@ -312,6 +312,8 @@ pub(crate) struct Trail {
     /// When its last correction by hand was made, or its original, if that is by hand and still stands.
     typed_at: Option<Micros>,
     is_original: bool,
+    /// When the hospital gave up its earlier notes, if the claim is older than that.
+    forgotten_at: Option<Micros>,
 }
 
 impl Trail {
@@ -331,7 +333,10 @@ impl Trail {
         let time = |it: &Version| it.claim.record.typed_at.unwrap_or(micros(it.claim.at));
         let mut versions = story.versions[usize::from(!is_original)..].iter();
         let typed_at = versions.rfind(|it| Mark::of(it).is_none()).map(time);
-        Ok(Trail { makers, last, count, typed_at, is_original })
+        let began = makers[0].map_or_else(|| time(&story.versions[0]), |mark| mark.arrived);
+        let forgotten_at =
+            Some(micros(transaction.vault().remembers_since())).filter(|at| began < *at);
+        Ok(Trail { makers, last, count, typed_at, is_original, forgotten_at })
     }
 }
 
@@ -421,9 +426,20 @@ impl Entry {
         saved.any(|(other, then)| other > place && then.compare(made).is_ge())
     }
 
+    /// Without the notes from before some time, a file may have arrived whenever it can have been made.
+    fn at_its_earliest(&self, mark: Mark, trail: &Trail) -> Mark {
+        let made = mark.made.window().map_or(0, |(first, _)| first);
+        let goes_on = trail.last.is_some_and(|last| self.delivery.place_of(&last.entry).is_some());
+        match trail.forgotten_at {
+            Some(at) if made < at && !goes_on => Mark { arrived: mark.arrived.min(made), ..mark },
+            _ => mark,
+        }
+    }
+
     /// Whether any later entry has been saved: made later, or else later in the file, or else later
     /// to arrive. A correction that has only arrived before its original has waited for it.
     pub fn is_superseded(&self, mine: &Mark, trail: &Trail, is_correction: bool) -> bool {
+        let mine = &self.at_its_earliest(*mine, trail);
         let has_waited = is_correction && trail.is_original;
         let mut corrections = trail.makers.iter().skip(1).flatten();
         let is_older = |at| mine.arrived < at || mine.made.is_over_by(at);

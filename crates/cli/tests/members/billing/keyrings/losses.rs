@@ -56,6 +56,25 @@ async fn nothing_is_saved_under_a_made_up_key_and_the_first_key_file_restores_th
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_old_file_undoes_no_correction_once_the_notes_of_its_arrival_are_given_up() {
+    let desk = Desk::open();
+    let claim = desk.bill("x12", file("B1", &[&scan("A", 1, "", 9)]));
+    let [older, newer] =
+        [("B2", 8), ("B3", 7)].map(|(it, dollars)| file(it, &[&scan("A", 7, "A", dollars)]));
+    desk.list(json!({ "members": { "1234567893": "m7" } }));
+    assert_eq!(desk.submit("x12", &older)[0]["result"], "rejected");
+    desk.list(json!({}));
+    desk.bill("x12", &newer);
+    replace_keys(&desk, [6, 7]).await;
+    super::recover(&desk, "m7", "m0");
+    desk.said("keys give-up --first-key --as m7");
+    assert_eq!(desk.submit("x12", &older)[0]["result"], "rejected");
+    assert_eq!(desk.latest(&claim)["billed_cents"], 700);
+    let later = older.replace("*20270106*0930*CH", "*20270107*0930*CH");
+    assert_eq!(desk.submit("x12", later)[0]["result"], "corrected");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_keyring_with_made_up_keys_goes_on_working_and_can_be_mended() {
     let desk = Desk::open();
     desk.said(&payment(1));
