@@ -69,6 +69,16 @@ pub fn export(Exporting { backup, half, charter, reconciling }: Exporting) -> an
     })?;
     rows.finish()?;
     eprintln!("Exported shard {} as of epoch {epoch}, to {}.", shard.0, time(copy.as_of()));
+    if let Some(charter) = charter.filter(|_| half.is_some()) {
+        for other in
+            charter.shards().filter(|it| *it != shard && charter.sealer(*it, epoch) == sealer)
+        {
+            eprintln!(
+                "It leaves out the keys of shard {}. If that is lost or had not begun, export it too.",
+                other.0
+            );
+        }
+    }
     Ok(())
 }
 

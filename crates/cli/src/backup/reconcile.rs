@@ -8,9 +8,10 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::PathBuf;
+use std::time::SystemTime;
 
 use anyhow::ensure;
-use ledgerline_protocol::{Charter, Epoch, Header, Key, Part, ShardId, Timestamp};
+use ledgerline_protocol::{Charter, Epoch, Header, Key, Part, ShardId};
 use ledgerline_replica::Commits;
 use serde_json::{Value, json};
 
@@ -38,8 +39,6 @@ pub struct List<'a> {
     shard: ShardId,
     /// Each with the last epoch that it has kept.
     lost: BTreeMap<ShardId, Epoch>,
-    /// For each set of heirs, the first and last transaction that only they can judge.
-    elsewhere: BTreeMap<Vec<u16>, [Timestamp; 2]>,
 }
 
 impl Reconciling {
@@ -62,8 +61,16 @@ impl Reconciling {
             let earlier = lost.insert(ShardId(number), Epoch(as_of.into()));
             ensure!(earlier.is_none(), "--lost names shard {number} twice");
         }
+        // A child whose time has yet to come has nothing of its own.
+        let now = SystemTime::now().into();
+        for child in charter.shards().filter(|it| charter.born_at(*it) > now) {
+            let as_of = charter.terms().parent_of(child).and_then(|it| lost.get(&it).copied());
+            if let Some(as_of) = as_of {
+                lost.entry(child).or_insert(as_of);
+            }
+        }
         let out = BufWriter::new(create_private(&path)?);
-        let mut list = List { out, charter, shard, lost, elsewhere: BTreeMap::new() };
+        let mut list = List { out, charter, shard, lost };
         list.state_gaps(oldest)?;
         Ok(Some(list))
     }
@@ -98,14 +105,19 @@ impl List<'_> {
         let Commits { transactions, deleted, is_sealed } = commits;
         for (header, keys) in transactions.iter().filter(|(it, _)| !it.changes_charter()) {
             let lost = self.lost_among(keys, header);
-            if self.has_lost_a_part(header) || !lost.is_empty() {
-                let keys = (!is_sealed).then(|| keys.iter().map(Key::as_str).collect());
-                let mut line = self.describe("saved", header, keys);
-                if !lost.is_empty() {
-                    line["lost"] = lost.into();
-                }
-                write_line(&mut self.out, line)?;
+            let heirs = self.heirs_beside_lost(header);
+            let keys = (!is_sealed).then(|| keys.iter().map(Key::as_str).collect());
+            let mut line = if !lost.is_empty() || heirs.iter().any(Vec::is_empty) {
+                self.describe("saved", header, keys)
+            } else if heirs.iter().any(|it| !it.contains(&self.shard)) {
+                self.describe("elsewhere", header, keys)
+            } else {
+                continue;
+            };
+            if !lost.is_empty() {
+                line["lost"] = lost.into();
             }
+            write_line(&mut self.out, line)?;
         }
         let Some(((first, _), (last, _))) = transactions.first().zip(transactions.last()) else {
             return Ok(());
@@ -128,13 +140,6 @@ impl List<'_> {
     }
 
     pub fn finish(mut self) -> anyhow::Result<()> {
-        for (shards, span) in self.elsewhere {
-            let [from, until] = span.map(time);
-            write_line(
-                &mut self.out,
-                json!({ "here": "elsewhere", "shards": shards, "from": from, "until": until }),
-            )?;
-        }
         Ok(self.out.flush()?)
     }
 
@@ -142,20 +147,15 @@ impl List<'_> {
         self.lost.get(&shard).is_some_and(|as_of| *as_of < self.charter.epoch_of(header.ts()))
     }
 
-    /// Notes whose list must be seen, if this one cannot tell.
-    fn has_lost_a_part(&mut self, header: &Header) -> bool {
-        let (charter, ts) = (self.charter, header.ts());
-        header.shards().any(|named| {
-            let heirs =
-                charter.shards().filter(|it| charter.sealer(*it, charter.epoch_of(ts)) == named);
-            let (lost, kept): (Vec<_>, Vec<_>) =
-                heirs.partition(|it| self.has_forgotten(*it, header));
-            if !lost.is_empty() && !kept.is_empty() && !kept.contains(&self.shard) {
-                let kept = kept.iter().map(|it| it.0).collect();
-                self.elsewhere.entry(kept).or_insert([ts; 2])[1] = ts;
-            }
-            kept.is_empty()
-        })
+    /// For each of its parts that has a lost heir, the heirs that are not lost.
+    fn heirs_beside_lost(&self, header: &Header) -> Vec<Vec<ShardId>> {
+        let (charter, epoch) = (self.charter, self.charter.epoch_of(header.ts()));
+        let beside_lost = |named| {
+            let heirs = charter.shards().filter(|it| charter.sealer(*it, epoch) == named);
+            let (lost, kept): (Vec<_>, _) = heirs.partition(|it| self.has_forgotten(*it, header));
+            (!lost.is_empty()).then_some(kept)
+        };
+        header.shards().filter_map(beside_lost).collect()
     }
 
     fn lost_among<'k>(&self, keys: &'k [Key], writer: &Header) -> Vec<&'k str> {
