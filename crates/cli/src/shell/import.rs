@@ -1,18 +1,16 @@
 //! `ledgerline import`: saves each line of a file exactly once, however often it is interrupted.
 //!
-//! Lines are saved in batches. Each batch's transaction also creates a **mark**, in the member's own
-//! idempotency table, under the import's name and the batch's first line. The mark says how many
-//! lines the batch had, and what they were. So the ledger itself says where to resume, and a batch
+//! Lines are saved in batches, each with a [mark](marks). So the ledger itself says where to resume, and a batch
 //! that a dead process left in flight races its own repeat for one write-once key.
 //!
 //! No line may be saved unless all before it are, so one transaction is in flight at a time. It has as many lines
 //! as each shard takes, and as can be saved in good time.
 //!
-//! A **reload** is an import of another consortium's exports. Those hold the marks of that one's own reload, so a
-//! reload's marks are named for their consortium too. It replaces nothing, so that exports which overlap are found out.
+//! While a consortium is being loaded, the loader replaces nothing, so that exports which overlap are found out.
 
 mod batching;
 mod lines;
+mod marks;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -23,11 +21,12 @@ use std::time::Instant;
 use anyhow::{Context, anyhow};
 use clap::builder::NonEmptyStringValueParser;
 use futures::future::try_join_all;
-use ledgerline_client::{Error, Key, Transaction, Value, Window};
-use ledgerline_protocol::{Digest, Hasher, IDEMPOTENCY_TABLE, decode, encode};
+use ledgerline_client::{Error, Key, Transaction, Value, VaultError, Window};
+use ledgerline_protocol::Digest;
 use serde_json::json;
 
 use self::lines::{Counter, Line, Lines};
+use self::marks::{Marks, Source};
 use super::member::Member;
 use crate::failure::{Exit, Failure};
 use crate::loading::is_loading;
@@ -63,9 +62,6 @@ pub struct Arguments {
     #[arg(long, value_name = "KEY")]
     against: Vec<String>,
 }
-
-/// How many lines a batch had, and their digest.
-type Mark = (u64, Digest);
 
 struct Import<'a> {
     member: &'a Member,
@@ -128,24 +124,28 @@ fn name_of(path: &Path) -> Option<String> {
 }
 
 impl Import<'_> {
-    /// Learns the charter, and returns what the keys of its marks begin with.
-    async fn begin(&mut self) -> anyhow::Result<String> {
-        let (member, mut name) = (self.member, Hasher::new("import"));
-        let learnt = member.patiently(async || member.client.governing_charter().await);
-        let charter = learnt.await.map_err(|error| stopped_at(1, error))?;
-        self.is_loading = is_loading(charter, member.client.member());
-        let first = self.lines.peek(1, 0).await.unwrap_or_default().first();
-        name.add(&self.name);
-        if self.is_loading || first.is_some_and(Line::is_request) {
-            name.add(&member.charter().consortium());
-        }
-        Ok(format!("{IDEMPOTENCY_TABLE}/{}/import-{}", member.client.name(), name.finish()))
+    /// Learns the charter, and finds its marks.
+    async fn begin(&mut self) -> anyhow::Result<Marks> {
+        let (member, client) = (self.member, &self.member.client);
+        let charter = member.patiently(async || client.governing_charter().await).await;
+        self.is_loading =
+            is_loading(charter.map_err(|error| stopped_at(1, error))?, client.member());
+        let source = match self.lines.peek(1, 0).await {
+            Ok([first, ..]) if first.is_request() => Source::ExportedRequests,
+            _ if self.is_loading => Source::ExportedRows,
+            _ => Source::File,
+        };
+        let find = async || match Marks::find(client, &self.name, source).await {
+            Err(VaultError::Ledger(error)) => Err(error),
+            found => Ok(found),
+        };
+        Ok(member.patiently(find).await.map_err(|error| stopped_at(1, error))??)
     }
 
     /// Saves or skips one batch, and says whether there may be more.
-    async fn step(&mut self, marks: &str) -> anyhow::Result<bool> {
+    async fn step(&mut self, marks: &Marks) -> anyhow::Result<bool> {
         let (member, first) = (self.member, self.lines.done() + 1);
-        let key = Key::from(format!("{marks}-{first}"));
+        let key = marks.key(first);
         let lines = match self.lines.peek(1, self.window.size()).await {
             Ok([]) => return Ok(false),
             Ok(lines) => lines,
@@ -156,7 +156,7 @@ impl Import<'_> {
             if !self.is_loading {
                 return Err(self.wrong_line(anyhow!("its total is not an amount"), &key).await);
             }
-            let saved = save_instalments(member, &key, counter, lines[0].digest).await;
+            let saved = save_instalments(member, &key, counter, marks.digest(&lines[..1])).await;
             saved.map_err(|error| stopped_at(first, error))?;
         }
 
@@ -164,7 +164,8 @@ impl Import<'_> {
         let size = Cell::new(1);
         let work = |transaction| {
             size.set(batching::unrelated(lines, self.batch_lines, &member.client));
-            save(transaction, &key, &lines[..size.get()], self.is_loading)
+            let batch = &lines[..size.get()];
+            save(transaction, (&key, marks.value(batch)), batch, self.is_loading)
         };
 
         // A batch whose outcome was unknown is safe to repeat, and then finds its own mark.
@@ -183,7 +184,7 @@ impl Import<'_> {
                 self.lines.advance(size);
             }
             Ok(Some(mark)) => {
-                let skipped = self.skip(&mark).await?;
+                let skipped = self.skip(marks, &mark).await?;
                 self.saved_earlier += if unknown { 0 } else { skipped };
             }
             // Whatever a later attempt met, the earlier one may commit.
@@ -212,15 +213,14 @@ impl Import<'_> {
     }
 
     /// Passes over the lines that a mark says are saved, provided that they are the same lines.
-    async fn skip(&mut self, mark: &Value) -> anyhow::Result<u64> {
+    async fn skip(&mut self, marks: &Marks, mark: &Value) -> anyhow::Result<u64> {
         let first = self.lines.done() + 1;
-        let (size, saved) = decode::<Mark>(mark).unwrap_or_default();
-        let lines = self.lines.peek(size as usize, 0).await?;
-        if size == 0 || mark_of(lines) != (size, saved) {
+        let size = Marks::lines_in(mark);
+        if !marks.is_of(mark, self.lines.peek(size, 0).await?) {
             return Err(self.other_lines(first).into());
         }
-        self.lines.advance(size as usize);
-        Ok(size)
+        self.lines.advance(size);
+        Ok(size as u64)
     }
 
     fn other_lines(&self, first: u64) -> Failure {
@@ -253,7 +253,7 @@ fn stopped_at(line: u64, error: Error) -> Failure {
 /// Writes the batch and its mark, or returns the mark that is already there.
 async fn save(
     transaction: Transaction,
-    key: &Key,
+    (key, mark): (&Key, Vec<u8>),
     batch: &[Line],
     is_loading: bool,
 ) -> Result<Option<Value>, Error> {
@@ -264,7 +264,7 @@ async fn save(
                 batch.iter().filter_map(Line::counter).filter(|it| it.instalments() == 0);
             require_unloaded(&transaction, counters.filter_map(Counter::changed).collect()).await?;
         }
-        transaction.create(key, encode(&mark_of(batch)));
+        transaction.create(key, mark);
         batch.iter().for_each(|line| line.apply(&transaction, is_loading));
     }
     Ok(found)
@@ -302,9 +302,4 @@ async fn require_unloaded(transaction: &Transaction, counters: Vec<&str>) -> Res
     let loaded =
         counters.into_iter().zip(totals).find(|(key, total)| *total != 0 || !seen.insert(*key));
     loaded.map_or(Ok(()), |(key, _)| Err(Error::AlreadyExists { key: key.into() }))
-}
-
-fn mark_of(lines: &[Line]) -> Mark {
-    let digests: Vec<Digest> = lines.iter().map(|line| line.digest).collect();
-    (lines.len() as u64, Hasher::new("import batch").with(&digests).finish())
 }

@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use ledgerline_client::{Client, Error, KeyRange, ShardId, Transaction};
 use ledgerline_cluster::Plan;
+use ledgerline_protocol::{Hasher, encode};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use super::{Desk, Running};
+use crate::common::exchange::write;
 use crate::common::{eventually, patiently};
 
 /// A line that is saved twice shows in the account, and one that is lost in both.
@@ -208,4 +210,26 @@ async fn a_bound_of_another_region_is_not_sent() {
         assert_eq!(read.rows.len(), rows);
         assert_ne!(read.range.after, range.after);
     }
+}
+
+/// A mark may be in any region, whose operators can import their guesses too.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_imports_mark_confirms_no_guess_and_one_from_level_1_still_counts() {
+    let desk = Desk::new(&Plan::default());
+    let line = Hasher::new("import line").with(record("rec/r0/g/a", "x").trim_end()).finish();
+    let mark = encode(&(1_u64, Hasher::new("import batch").with(&vec![line]).finish()));
+    let key = format!("request/m0/import-{}-1", Hasher::new("import").with("old").finish());
+    write(&desk.cluster.client(0).await, |it| it.create(key.as_str(), mark.clone())).await.unwrap();
+    desk.write("old", record("rec/r0/g/a", "x") + &record("rec/r0/g/b", "x"));
+    for earlier in [1, 2] {
+        assert_eq!(desk.json("import old"), json!({"lines": 2, "saved_earlier": earlier}));
+    }
+
+    desk.write("result", record("rec/r0/g/1", "positive"));
+    let [ours, guessed] = ["m2", "m3"].map(|member| {
+        desk.said(&format!("import result --as {member}"));
+        desk.json(&format!("watch request/{member} --from oldest --once --as {member}"))
+    });
+    let name = |mark: &Value| mark["key"].as_str().unwrap().rsplit('/').next().map(String::from);
+    assert!(name(&ours) != name(&guessed) && ours["value"] != guessed["value"], "{ours}");
 }
