@@ -9,6 +9,9 @@ under the very names that the second would use.
 **Fix.** A reload's marks are named for its consortium too. Other imports keep their names, since their marks must
 outlive a reload as idempotency keys do. For that reason an export cannot simply drop all marks.
 
-**Cost.** A reload that the last release began must be finished by it.
+**Our first fix was wrong twice,** as an independent check showed. It named the loader's marks so only while the charter
+was loading, and a repeat after the amendment saved its lines again. And it did not look for marks that the last release
+had made. Now a loader's marks keep their names for good, and a consortium that was founded at level 1 also takes the
+plain names, unless they were loaded. `a_reload_that_the_last_release_began_is_resumed` tests that.
 
 **Test.** `a_reload_changes_no_answer_and_loads_nothing_twice`, in `crates/cli/tests/operators/backup/reloading.rs`.

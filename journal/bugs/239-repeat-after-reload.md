@@ -12,6 +12,8 @@ told the id of the import of its idempotency keys, and that one's proof overwrot
 wrong for a member that loads its keys late. A longer value would make the last release's clients call every repeat
 another request.
 
-**Cost.** One more row for each loaded key, and one more read for each repeat.
+**Cost.** One more row for each loaded key, and in a loaded consortium, one more read for each repeat. The mark may be
+in another shard, and while that is down the repeat has no proof. At first every consortium paid that, which an
+independent check found.
 
 **Test.** `a_reload_changes_no_answer_and_loads_nothing_twice`, in `crates/cli/tests/operators/backup/reloading.rs`.

@@ -4,14 +4,11 @@ use ledgerline_harbor::origin::LOADER;
 use ledgerline_protocol::{Charter, MemberId, TableTerms};
 
 /// Rules allow steps, and an export has only where they led. So a table is loaded without them, and
-/// only by the loader. Its layout stays, so that an amendment can put the rules in force.
+/// only by the loader. Its layout stays, so that an amendment can put the rules in force. So do its fields, since
+/// rules see none in a record that was written without them.
 pub fn open_for_loading(table: &mut TableTerms, roles: &[String]) {
     (table.delete, table.transfer) = (None, None);
     (table.consults, table.changes, table.rules, table.create) = Default::default();
-    // It may have had no fields at first, and then its older records hold any text. An amendment can add these again.
-    if table.fields.values().all(|of| of.starts_with("optional ")) {
-        table.fields.clear();
-    }
     // The rows of an index follow from the record that a write replaces, and a debit may rest on its balance.
     if table.kind.is_counter() {
         table.read.push(LOADER.into());

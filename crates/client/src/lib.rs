@@ -59,7 +59,7 @@ pub use api::snapshot::Snapshot;
 pub use api::status::{ClusterStatus, ReplicaStatus, ShardStatus};
 pub use api::transaction::Transaction;
 pub use attempt::holding::hides_names;
-pub use attempt::{Options, Saved, is_loaded_mark, loaded_mark};
+pub use attempt::{LOADER, Options, Saved, is_loaded_mark, loaded_mark};
 pub use control::Window;
 pub use error::{Error, Expiry, Outage};
 pub use ledgerline_protocol::{

@@ -161,7 +161,8 @@ fn append(path: &Path, bytes: &[u8]) -> Result<(), AccessLogError> {
 
 /// A folder that we may not list cannot be synced, and is left to its file system.
 fn sync_name(path: &Path) -> io::Result<()> {
-    File::open(std::path::absolute(path)?.with_file_name("")).map_or(Ok(()), |it| it.sync_all())
+    let folder = fs::canonicalize(path).and_then(|file| File::open(file.with_file_name("")));
+    folder.map_or(Ok(()), |it| it.sync_all())
 }
 
 /// Has the access log tie this transaction to the request that is being served.

@@ -5,12 +5,10 @@
 
 use std::time::SystemTime;
 
+pub use ledgerline_client::LOADER;
 use ledgerline_client::{Charter, Key, Timestamp, Value};
 
 use crate::{Claim, ClaimId, Coverage, Dated, Error, Record, Source};
-
-/// The role of the member that loads what was saved from another consortium.
-pub const LOADER: &str = "loader";
 
 /// A claim's record that bears an earlier time than this was loaded, and does not say when it was made.
 pub fn loaded_before(charter: &Charter) -> SystemTime {

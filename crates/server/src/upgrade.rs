@@ -54,7 +54,7 @@ pub struct UpgradeArguments {
 fn read_export(path: &Path) -> anyhow::Result<SignedExport> {
     let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     decode_stored(&bytes)
-        .map_err(|_| anyhow!("{} is not an export of `upgrade --check`", path.display()))
+        .map_err(|_| anyhow!("{} is not an export of this build's `upgrade --check`. Check that folder, or its backup, again", path.display()))
 }
 
 impl UpgradeArguments {

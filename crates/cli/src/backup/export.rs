@@ -1,5 +1,6 @@
 //! Writing out a backup's shard, to be loaded into a new consortium. `docs/operate/lost-shard.md` is the runbook.
 
+use std::env;
 use std::path::PathBuf;
 
 use anyhow::{bail, ensure};
@@ -31,13 +32,22 @@ pub fn export(Exporting { backup, half, charter, reconciling }: Exporting) -> an
         (copy.report(), |key: &Key| copy.entry(key));
     ensure!(copy.is_at_seal(), "it holds part of the epoch after {epoch}. Export a backup");
     let shard = half.map_or(owner.replica.shard, ShardId);
-    let charter = charter.map(read_charter).transpose()?;
+    // The environment may name any consortium's, which matters only if a charter is needed.
+    let is_needed = half.is_some() || reconciling.is_asked();
+    let charter = match charter {
+        Some(path)
+            if !is_needed && env::var_os("LEDGERLINE_CHARTER").is_some_and(|it| it == path) =>
+        {
+            read_charter(path).ok().filter(|it| it.consortium() == owner.consortium)
+        }
+        path => path.map(read_charter).transpose()?,
+    };
     if let Some(charter) = &charter {
         ensure!(
             owner.consortium == charter.consortium(),
             "it is of another consortium than --charter"
         );
-        if half.is_some() || reconciling.is_asked() {
+        if is_needed {
             require_every_split(charter, look_up)?;
         }
         ensure!(

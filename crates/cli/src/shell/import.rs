@@ -128,11 +128,13 @@ impl Import<'_> {
     async fn begin(&mut self) -> anyhow::Result<Marks> {
         let (member, client) = (self.member, &self.member.client);
         let charter = member.patiently(async || client.governing_charter().await).await;
-        self.is_loading =
-            is_loading(charter.map_err(|error| stopped_at(1, error))?, client.member());
+        let charter = charter.map_err(|error| stopped_at(1, error))?;
+        self.is_loading = is_loading(charter, client.member());
         let source = match self.lines.peek(1, 0).await {
-            Ok([first, ..]) if first.is_request() => Source::ExportedRequests,
-            _ if self.is_loading => Source::ExportedRows,
+            Ok([first, ..]) if first.is_request() => {
+                Source::ExportedRequests(first.writes().first().map(|(key, _)| *key))
+            }
+            _ if charter.chain().any(|it| is_loading(it, client.member())) => Source::ExportedRows,
             _ => Source::File,
         };
         let find = async || match Marks::find(client, &self.name, source).await {

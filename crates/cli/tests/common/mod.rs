@@ -19,7 +19,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use ledgerline_client::{Client, Error};
 use ledgerline_cluster::{Cluster, Plan};
-use ledgerline_protocol::{Levels, MemberId, Phase, ReplicaId, Seat, ShardId};
+use ledgerline_protocol::{
+    Charter, Level, Levels, MemberId, Phase, ReplicaId, Seat, ShardId, Terms,
+};
 use tempfile::TempDir;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_ledgerline");
@@ -50,6 +52,15 @@ impl TestCluster {
     /// With every honest replica serving.
     pub fn start(plan: &Plan) -> TestCluster {
         TestCluster::create(plan).serving()
+    }
+
+    /// The same, founded at an earlier level than this build's newest.
+    pub fn at_level(plan: &Plan, level: Level) -> TestCluster {
+        let mut cluster = TestCluster::create(plan);
+        let charter = Charter::new(Terms { level, ..cluster.charter().terms().clone() }).unwrap();
+        std::fs::write(cluster.charter_path(), charter.to_toml()).unwrap();
+        cluster.follow(charter.into());
+        cluster.serving()
     }
 
     /// Another consortium, of the same members with the same keys.

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use ledgerline_protocol::{Entry, Key, Proof, Reason, Stamp, Verified};
 
 use super::batching::make_room;
-use super::idempotency::loaded_mark;
+use super::idempotency::{LOADER, loaded_mark};
 use super::read_write_set::ReadWriteSet;
 use super::run::Run;
 use super::tickets::Ticket;
@@ -139,10 +139,13 @@ impl Run<'_> {
     async fn proof_of_request(&self, record: &Key, stamp: Stamp) -> Option<Verified<Proof>> {
         let (deadline, mark) = (self.retry.deadlines.outcome, loaded_mark(record.as_str())?);
         let reading = Reading { deadline, ..self.reading() };
-        match self.link.read_entry(mark, &reading).await {
-            Ok(Entry::Absent) => self.link.find_proof(record, stamp, deadline).await,
-            _ => None,
+        let founders = &self.link.charter().chain().last()?.terms().members;
+        if founders.iter().any(|it| it.role == LOADER)
+            && self.link.read_entry(mark, &reading).await != Ok(Entry::Absent)
+        {
+            return None;
         }
+        self.link.find_proof(record, stamp, deadline).await
     }
 
     /// Looks whether a conflict came from creating a key that is taken.

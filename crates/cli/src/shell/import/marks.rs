@@ -13,13 +13,13 @@ use super::lines::Line;
 
 /// What is being imported. Another consortium's exports hold the marks of that one's own loading, so the marks for
 /// loading them are named for this consortium too.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Source {
+#[derive(Clone, Copy)]
+pub enum Source<'a> {
     File,
     /// The loader's part of the exports.
     ExportedRows,
-    /// A member's part. It is hidden already, and tells which digest keys are the member's.
-    ExportedRequests,
+    /// A member's part, with its first key. It is hidden already, and tells which digest keys are the member's.
+    ExportedRequests(Option<&'a str>),
 }
 
 pub struct Marks {
@@ -29,24 +29,38 @@ pub struct Marks {
 
 impl Marks {
     /// Those that an earlier run has begun, or else new ones.
-    pub async fn find(client: &Client, name: &str, source: Source) -> Result<Marks, VaultError> {
+    pub async fn find(
+        client: &Client,
+        name: &str,
+        source: Source<'_>,
+    ) -> Result<Marks, VaultError> {
         let charter = client.governing_charter().await?;
         let hides = charter.level() >= Level::SECOND;
-        let named = |name: Vec<u8>| {
+        let is_export = !matches!(source, Source::File);
+        let named = |name: Vec<u8>, is_export| {
             let mut hash = Hasher::new("import");
             hash.add(&name);
-            if source != Source::File {
+            if is_export {
                 hash.add(&charter.consortium());
             }
             let prefix = format!("{IDEMPOTENCY_TABLE}/{}/import-{}", client.name(), hash.finish());
             Marks { prefix, salt: hides.then_some(name) }
         };
-        let keys = match hides && source != Source::ExportedRequests {
+        let keys = match hides && !matches!(source, Source::ExportedRequests(_)) {
             true => client.vault().digest_keys().await?,
             false => Vec::new(),
         };
         let keyed = keys.iter().map(|key| key.digest(name.as_bytes()).into());
-        let mut all = keyed.chain([name.into()]).map(named);
+        // The release of level 1 named an export's marks as a file's. Such a one may also have been loaded,
+        // and then the first line has not.
+        let may_be_older = is_export
+            && charter.chain().any(|it| it.level().is_first())
+            && match source {
+                Source::ExportedRequests(Some(first)) => client.get(first).await?.is_some(),
+                other => matches!(other, Source::ExportedRows),
+            };
+        let ours = keyed.chain([name.into()]).map(|name| named(name, is_export));
+        let mut all = ours.chain(may_be_older.then(|| named(name.into(), false)));
         let newest = all.next().expect("the plain name is among them");
         for older in all {
             if client.get(older.key(1)).await?.is_some() {

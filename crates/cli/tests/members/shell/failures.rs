@@ -5,7 +5,7 @@ use std::process::Stdio;
 use std::time::SystemTime;
 
 use ledgerline_cluster::Plan;
-use ledgerline_protocol::{Draft, MemberId, Proposal, Timing, Write, encode};
+use ledgerline_protocol::{Draft, MemberId, Proof, Proposal, Timing, Write, decode, encode};
 use serde_json::{Value, json};
 
 use super::Desk;
@@ -281,7 +281,9 @@ fn an_import_that_was_sent_is_in_doubt_although_its_next_attempt_finds_no_quorum
         let line = format!("{{\"key\": \"{key}\", \"value\": {{\"text\": \"x\"}}}}\n");
         let mut send = || drop(std::io::Write::write_all(&mut pipe, line.as_bytes()));
         send();
-        eventually("it has begun", || desk.run(&format!("get {key}")).status.success() || import.try_wait().unwrap().is_some());
+        eventually("it has begun", || {
+            desk.run(&format!("get {key}")).status.success() || import.try_wait().unwrap().is_some()
+        });
         lost.iter().for_each(|replica| desk.cluster.pause(*replica).unwrap());
         send();
         let output = import.wait_with_output().unwrap();
@@ -324,4 +326,25 @@ fn status_counts_faults_and_keeps_evidence_that_verifies() {
     shows(&desk, 1, &["5 of 6", "over its limit", "s1-4 is down"]);
     desk.cluster.kill_together(&[replica(1, 5), replica(1, 0)]).unwrap();
     desk.fails("status", 6, "has no quorum");
+}
+
+#[test]
+fn a_repeat_has_its_proof_while_a_shard_that_it_does_not_touch_is_down() {
+    let mut desk =
+        Desk::new(&Plan { tables: ledgerline_cluster::trace_tables(), ..Plan::new(2, 8) });
+    let put = |number| format!("put rec/r0/g/1 x --idempotency-key {number}");
+    let mut saved = Vec::new();
+    for number in 0..24 {
+        let first = desk.json(&format!("{} --keep it", put(number)));
+        let proof: Proof = decode(&std::fs::read(desk.file("it.proof")).unwrap()).unwrap();
+        saved.extend((proof.header.shards().len() == 1).then_some((number, first)));
+    }
+    assert!(!saved.is_empty());
+    (0..6).for_each(|seat| desk.cluster.kill(replica(1, seat)).unwrap());
+    for (number, first) in saved {
+        assert_eq!(
+            desk.json(&put(number))["transaction"]["id"].as_str().unwrap(),
+            first["transaction"]["id"]
+        );
+    }
 }

@@ -5,10 +5,12 @@ use std::path::Path;
 use std::process::{Command, Output};
 
 use ledgerline_cluster::{Plan, trace_tables};
-use ledgerline_protocol::{Kind, TableTerms};
+use ledgerline_protocol::{Hasher, Kind, Level, TableTerms, encode};
 
-use super::{take, text};
-use crate::common::{BINARY, TestCluster, ledgerline, printed_by, replica};
+use super::take;
+use crate::common::changes::{add_findings, amend};
+use crate::common::exchange::write;
+use crate::common::{BINARY, TestCluster, printed_by, replica};
 
 /// m0 is the loader. The tables are not Harbor's, though one has the name of one of those.
 fn open_for_loading() -> Plan {
@@ -29,7 +31,9 @@ fn run_in(folder: &Path, cluster: &TestCluster, words: &str) -> Output {
 
 fn export(cluster: &TestCluster) -> String {
     cluster.wait_until_sealed();
-    printed_by(&ledgerline(["backup", "export", text(&take(cluster, replica(0, 0)).path)]))
+    let mut command = Command::new(BINARY);
+    command.args(["backup", "export"]).arg(take(cluster, replica(0, 0)).path);
+    printed_by(&command.env("LEDGERLINE_CHARTER", "none.toml").output().unwrap())
 }
 
 #[test]
@@ -100,4 +104,34 @@ fn a_member_that_could_not_load_its_keys_does_not_pay_twice() {
     assert_eq!(printed_by(&run("get acct/m3/a")), "7\n");
     run(pay);
     assert!(printed_by(&run("get acct/m3/a")) == "7\n", "bug 250: it has been paid twice");
+}
+
+/// Its tables let the loader go on writing once the charter is no longer open for loading.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reload_that_the_last_release_began_is_resumed() {
+    let cluster = TestCluster::at_level(&open_for_loading(), Level::FIRST);
+    let line = r#"{"writes":[{"op":"add","key":"acct/m0/a","amount":-1},{"op":"add","key":"acct/m1/a","amount":1}]}"#;
+    let lines = vec![Hasher::new("import line").with(line).finish()];
+    let mark = encode(&(1_u64, Hasher::new("import batch").with(&lines).finish()));
+    let key = format!("request/m0/import-{}-1", Hasher::new("import").with("begun").finish());
+    write(&cluster.client(0).await, |it| it.create(key.as_str(), mark.clone())).await.unwrap();
+    fs::write(cluster.dir().join("rows"), format!("{line}\n{line}\n")).unwrap();
+    let said = |words| printed_by(&run_in(cluster.dir(), &cluster, words));
+    let load = || ["import rows --name begun", "import rows", "get acct/m1/a"].map(said);
+    assert_eq!(load()[2], "3\n");
+    amend(&cluster, add_findings).await;
+    assert_eq!(load()[2], "3\n");
+}
+
+#[test]
+#[should_panic(expected = "bug 290:")]
+fn text_from_before_a_table_had_fields_is_loaded() {
+    let mut plan = open_for_loading();
+    let old = TestCluster::start(&plan);
+    printed_by(&run_in(old.dir(), &old, "put rec/r0/g/1 title=a/b"));
+    fs::write(old.dir().join("rows"), export(&old)).unwrap();
+    plan.tables[0].fields.insert("title".into(), "optional word".into());
+    let output = run_in(old.dir(), &old.founded_again(&plan), "import rows");
+    assert!(!String::from_utf8_lossy(&output.stderr).contains("fields"), "bug 290: {output:?}");
+    printed_by(&output);
 }
