@@ -14,6 +14,11 @@ same tails get the same export, and one liar can add nothing. `salvage` no longe
 **What else was considered.** Exports cannot be merged, since two that each lack another add to a counter are both
 wrong. Having replicas fetch commits without a seal would not help one that was stopped during its cut.
 
+At first a later tail replaced its seat's earlier word, and an independent check showed a liar silencing a peer that way.
+Tails are not signed, so operators must still take only one from each other.
+
+The check that found the bug passes no tails. A second check confirmed that with them, all six exports are whole.
+
 **Cost.** The operators exchange one more file. With no tails, `salvage` has one replica's word, and says so.
 
 **Test.** `each_export_has_just_its_shards_rows_and_the_lists_just_what_is_torn`, in

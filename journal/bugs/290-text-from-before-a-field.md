@@ -1,8 +1,8 @@
 # 290. A reload refuses a record from before its table had fields
 
-**Open.** An independent check of the operator's tools saved some text in a table that later gained an optional field.
-The loader's import stops at that line, with an error. The rest loads once the line is taken out, or an empty line is
-put before its text.
+**Open.** An independent check of the operator's tools saved `title=Annual report` in a table that later gained an
+optional field. The loader's import stops at that line, with an error. The rest loads once the line is taken out, or an
+empty line is put before its text.
 
 **Cause.** A table is loaded with its fields, which its older records never had to pass. And an export does not say
 which records those are, so an old text that does look like fields is loaded as fields.

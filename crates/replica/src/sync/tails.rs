@@ -74,8 +74,9 @@ impl Tail {
     }
 }
 
-/// A transaction, with the outcome that each seat has logged.
-type Merged = Logged<BTreeMap<Seat, Decision>>;
+/// A transaction, with the outcomes that seats say they have logged. Tails are not signed, so one in another's name
+/// adds a word, and takes none away.
+type Merged = Logged<Vec<(Seat, Decision)>>;
 
 pub struct Tails {
     pub(super) shard: ShardId,
@@ -117,10 +118,11 @@ impl Tails {
         self.newest = self.newest.into_iter().chain([report]).max_by_key(|it| it.epoch);
         self.reports.extend(tail.reports.into_iter().map(|it| (it.digest(), it)));
         for Logged { header, part, outcome } in tail.logged.into_values() {
-            let blank = || Logged { header: header.clone(), part: None, outcome: BTreeMap::new() };
+            let blank = || Logged { header: header.clone(), part: None, outcome: Vec::new() };
             let merged = self.logged.entry(header.stamp()).or_insert_with(blank);
             merged.part = merged.part.take().or(part);
-            merged.outcome.extend(outcome.map(|it| (seat, it)));
+            let word = outcome.map(|it| (seat, it)).filter(|it| !merged.outcome.contains(it));
+            merged.outcome.extend(word);
         }
         Ok(())
     }
@@ -152,7 +154,7 @@ impl Tails {
 
     /// An operator believes its own log, if that is all that it has.
     fn vouch(&self, logged: &Merged, decision: Decision) -> bool {
-        logged.outcome.values().filter(|it| **it == decision).count() >= VOUCH.min(self.count())
+        logged.outcome.iter().filter(|(_, it)| *it == decision).count() >= VOUCH.min(self.count())
     }
 
     /// What has committed in the sealed epochs after `applied`.
@@ -164,7 +166,7 @@ impl Tails {
                 let all =
                     self.logged.range(first_after(epoch - 1, charter)..first_after(epoch, charter));
                 let commits = all.filter(|(_, logged)| match seat {
-                    Some(seat) => logged.outcome.get(seat) == Some(&Decision::Commit),
+                    Some(seat) => logged.outcome.contains(&(*seat, Decision::Commit)),
                     None => self.vouch(logged, Decision::Commit),
                 });
                 Vec::from_iter(commits.map(|(stamp, _)| *stamp))

@@ -155,6 +155,20 @@ impl History {
         self.backup(format!("salvage {}{tails} --charter {}", text(&data), text(&charter)), lost)
     }
 
+    /// Seats 0 and 1 tell seat 5 of the write that it missed, and a liar says in seat 1's name that it aborted.
+    fn assert_no_liar_silences_a_peer(&self, shard: ShardId, lost: &Lost) {
+        let [first, second] = [0, 1].map(|seat| self.file(replica(shard.0, seat)));
+        let (mut lie, third) = (fs::read(&second).unwrap(), self.file("lie"));
+        *lie.last_mut().unwrap() ^= 1;
+        fs::write(&third, lie).unwrap();
+        let files =
+            [self.cluster.data_dir(replica(shard.0, 5)), first, second, third, self.file("newest")];
+        let [data, first, second, third, charter] = files.each_ref().map(|it| text(it));
+        let output = self
+            .backup(format!("salvage {data} {first} {second} {third} --charter {charter}"), lost);
+        assert!(printed_by(&output).contains(self.key_in(shard, "last").as_str()));
+    }
+
     fn survives(&self, header: &Header, key: &Key, lost: &Lost) -> bool {
         lost.get(&self.shard_of(key))
             .is_none_or(|it| self.cluster.charter().epoch_of(header.ts()) <= it.epoch)
@@ -223,6 +237,10 @@ async fn recover_from(seed: u64) {
     let gone = ShardId((seed % 3) as u16);
     let stranded = history.lose(gone).await;
 
+    history.assert_no_liar_silences_a_peer(
+        ShardId((gone.0 + 1) % 3),
+        &[(gone, &history.backups[0].1)].into(),
+    );
     let mut torn = 0;
     for _ in 0..24 {
         let mut lost = Lost::new();
