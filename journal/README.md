@@ -162,5 +162,6 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Power cuts and half-hour runs, on earlier versions](long-runs.md)
 - [Earlier runs of the check from outside](promise-runs.md)
 - [Were the restaged tests as strict?](restaged-tests.md)
+- [Tests that were eased after they failed](eased-tests.md), and what to restore
 - [A local cluster that leaves nothing behind](local-cluster.md)
 - [The benchmark's generators, audit and attackers](benchmark.md)

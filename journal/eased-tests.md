@@ -1,0 +1,124 @@
+# Tests that were eased after they failed
+
+An independent check asked two things of seven changes: was the old test wrong, and is the new one as strict? It read the
+history and the code. It ran nothing and changed no test, so all that it says to restore is still to do.
+
+| test | was the old one wrong? | as strict now? |
+|---|---|---|
+| [Doubts of secondary claims](#doubts-of-secondary-claims) | Yes | Yes |
+| [A split under load](#a-split-under-load) | Only for keys that move | **No** |
+| [The longest stalls, and voting](#the-longest-stalls-and-voting) | No, but the protocol that they staged is gone | **No** |
+| [A write at 150 ms](#a-write-at-150-ms) | No | Yes, and the failure has its own test |
+| [A damaged manifest](#a-damaged-manifest) | Yes, unless the store parses the manifest's edits | Not on reporting damage, but on safety |
+| [Planted bugs](#planted-bugs) | The row on marks no longer worked. The other six are not shown to be wrong | **No** |
+| [A flood at the gateway](#a-flood-at-the-gateway) | No | **No:** it asserts the opposite |
+
+## Doubts of secondary claims
+
+Two tests in `billing/secondary.rs` took any doubt for one about a share. Their files are old and have undated lines, which
+now rightly earns a doubt about the day. Since 445b97c2 they ignore that one message. Any other doubt still counts, and the
+amounts and wording are checked as before. `billing/days.rs` and `billing/doubts.rs` test the ignored doubt, with a case in
+which it must be absent.
+
+**Restore** nothing.
+
+## A split under load
+
+`grow_under_load` demanded that no call fail. When it gained a split, in a74feb4e, that became
+`load.failed() == 0 || region == "r0"`, which is always true of the split. D102 excuses only the keys that move, for about
+5 s, and no unknown outcome. The audit of the data is as strict as before. The simulator's
+`beside_a_liar_in_both_halves_only_moved_keys_pause_and_old_receipts_stand` does time an unmoved key, but not through the
+real client, which is where [bug 173](bugs/173-shed-after-a-restart.md) shows.
+
+**Restore** these, as an expected failure of bug 173 if they fail:
+
+- No call fails whose keys all stay. `Load` must record each failure's keys, time and error, and have a writer with only such keys.
+- No call ends as unknown, and no moved key is refused after 10 s.
+
+[The second check](promise-runs.md#splits-and-the-second-check-made-again) is right to excuse moved keys for 10 s, but not
+every contended call. It should record all of a call's keys, and watch a child's seals from its first. It also lacks splits
+beside a silent liar, at a distance, and through the sweep.
+
+## The longest stalls, and voting
+
+The old scripts in `longest_stalls.rs` used the log shard and views, so they had to change. The bound of 2 s and the
+distances stayed. But the liar now spoils only round 0 and the first round that has a leader, where
+[the model lets it reach round 8](bugs/142-split-rounds.md). So the passes up to 100 ms do not show D12 or D17 in the worst case.
+
+**Restore** the worst case: a liar that also times its peers' messages, through round 8, at each distance from 25 ms. Keep
+both assertions, as expected failures of bugs 142 and 49.
+
+[Other tests](verdicts-tests-check.md) were weakened at the same time:
+
+| test | verdict | restore |
+|---|---|---|
+| `a_reader_of_what_one_of_four_has_missed_...` | The old one was right. `also_while_seals_are_held_back` has its case as bug 143, but allows retries | With that fix, that the first attempt is saved |
+| `two_rivals_that_split_four_replicas_...` | Three against one now abort by design. But it accepts either outcome | The exact outcome of each rival, and the old 300 ms for the earlier one to end |
+| `marks_that_split_the_votes_of_four_...` | It follows the same rule, and is exact | Nothing |
+| `a_member_that_keeps_abandoning_...` | Its count is now the quota's, and every refusal is counted | Nothing |
+| `a_liar_and_a_client_that_equivocate_together_...` | Clients no longer carry votes, so not all five can convict | Nothing |
+| `a_crowd_cannot_have_a_replica_ask_again_and_again_...` | Its upper bound is the same, and 9,000 questions still show that the attack ran | Nothing |
+| `attack_20_a_restart_makes_replicas_forget_a_reader` | It passes without marks | [A test of the marks alone](#planted-bugs) |
+| `a_replica_that_is_killed_paused_or_cut_off_...` | It would pass if the pause did nothing | A sign of the pause, such as a gap in that replica's answers |
+
+## A write at 150 ms
+
+`nor_do_they_keep_it_out_for_longer_at_a_round_trip_of_150_ms` was not eased. It still holds 24 writes to 2 s each. Its one
+failure was real, and it passes by its seed, so it is no evidence for D17. `nor_do_they_at_150_ms_whatever_the_seed` has the
+same bound over 127 seeds, as an expected failure of [bug 145](bugs/145-queued-readers-at-150-ms.md).
+
+**Restore** nothing. The second test is slow, and runs only with the ignored ones.
+
+## A damaged manifest
+
+Two tests put zeros in the last flush but one, and demanded `Damaged`. A power cut can leave the same shape, since up to four
+records share a sync. To call that damage empties a sound store, and one cut could do so to a whole shard. So 11fb799e takes
+it for a tear, and gave both tests one more flush. That has a price: real damage there now drops flushes that had been synced,
+and nothing reports it.
+
+**It loses no saved data and gives no wrong answer, within the faults allowed:**
+
+1. `drop_torn_end` cuts the manifest at the first bad record, so the store is an earlier one, with no hole.
+   `whichever_sectors_are_zeros_the_store_is_damaged_or_is_as_it_was_after_some_flush` tries every range of sectors.
+2. The log may have been pruned past that store. But its `HardState::sealed` is the newest seal that the replica had seen.
+3. `Gate::run_from` keeps the replica from running until the store has applied that seal, so it first copies the gap from peers.
+
+If nearly all of a shard's stores were damaged so at once, the gap could have too few sources, and the shard would wait. That
+is beyond the faults allowed, and the old code would have emptied those stores.
+
+**Restore** neither assertion. Two additions would close what is left:
+
+- Keep both old inputs, and demand `Damaged` or an earlier store, by every row and by its durable epoch.
+  `so_does_one_that_tears_the_first_record_of_several_jobs` has one of them, but looks only at the first row.
+- Start a replica on such a store, with a log that is pruned past it. [Bug 98](bugs/98-altered-rows.md) records one such trial.
+
+## Planted bugs
+
+Since 7219898b the row "marks are lost in a restart" removes the fence as well as `cover_mark`. Every start now sets a fence,
+which aborts the test's write with or without marks, so the old row could not be caught. The fence has rows of its own. But
+no test or row is aimed at `cover_mark` alone, nor at the `mark_all` that reads it back.
+
+**Restore** the row with its one edit, and give it a new test: clear a reader, replay the log, and demand that the replica's
+marks cover the reader's time. If the fence makes those marks needless, remove them and the row instead.
+
+The same commit moved six rows on trade from `a_slice_of_seeds_that_trade_passes`, which has 2,000 seeds, to a sweep of
+20,000. They no longer show that the ordinary tests would catch these bugs, and five of them guard money or quotes:
+
+- a quote is believed
+- an account need not move by its transfers
+- an index keeps its old rows
+- a budget counts only sealed debits
+- a round may state any headroom
+- a debit need not be covered
+
+**Restore** a `test` in each row. Where the slice misses the bug, name a script that catches it.
+
+## A flood at the gateway
+
+The test of [bug 69](bugs/69-strangers-starve-callers.md) demanded a place for a caller beside a flood, and was expected to fail.
+Since 9602f15a it has the same input, demands the refusal, and passes. The bug's page argues well that a gateway cannot tell
+the two apart. But D70 still says that strangers cannot keep callers out, so the old test was true to the promise.
+
+**Restore** `a_caller_gets_a_place_beside_a_flood_that_looks_just_like_it` in `connections/strangers.rs`, with
+`#[should_panic(expected = "bug 69:")]` and `assert_eq!(refused, [false; 2], "bug 69: a flood has kept a caller out")`.
+Count the bug as open. The present test can stay, to show that the refusal comes at once.
