@@ -97,8 +97,8 @@ class Attempts(AbstractContextManager["Attempts[T]"], Generic[T]):
         batch_on: str | None,
         prove: bool,
     ) -> None:
-        key, stated = (None if it is None else _as_bytes(it) for it in (idempotency_key, request))
-        self.call = client._native.transact(key, stated, timeout, batch_on, prove)
+        stated = None if request is None else _as_bytes(request)
+        self.call = client._native.transact(idempotency_key, stated, timeout, batch_on, prove)
         self._count = 0
         self._attempt: NativeTransaction | None = None
         self._error: Exception | None = None

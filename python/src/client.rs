@@ -50,6 +50,21 @@ impl Client {
     }
 }
 
+#[derive(FromPyObject)]
+enum IdempotencyKey {
+    Text(String),
+    Bytes(Vec<u8>),
+}
+
+impl IdempotencyKey {
+    fn into_bytes(self) -> PyResult<Vec<u8>> {
+        match self {
+            IdempotencyKey::Text(text) => Ok(Options::key_of_text(&text).map_err(invalid)?.into()),
+            IdempotencyKey::Bytes(bytes) => Ok(bytes),
+        }
+    }
+}
+
 impl Drop for Client {
     fn drop(&mut self) {
         self.runtime.release((self.client.clone(), self.pace.clone()));
@@ -96,12 +111,13 @@ impl Client {
 
     fn transact(
         &self,
-        idempotency_key: Option<Vec<u8>>,
+        idempotency_key: Option<IdempotencyKey>,
         request: Option<Vec<u8>>,
         timeout: Option<f64>,
         batch_on: Option<String>,
         prove: bool,
     ) -> PyResult<Call> {
+        let idempotency_key = idempotency_key.map(IdempotencyKey::into_bytes).transpose()?;
         let batch_on = batch_on.map(|key| ledgerline_harbor::queue_key(&self.client, key.into()));
         let mut options =
             Options { idempotency_key, request, batch_on, prove, ..Options::default() };

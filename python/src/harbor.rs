@@ -322,7 +322,8 @@ pub fn correct(
 ) -> Operation {
     let with =
         rust::Submit { place, left, ..bill(claim.0.numbered(id), lines, reference, document) };
-    Operation::new(rust::Correct { replaces: claim.0.id, with }, |it| Reply::of(it.returned))
+    let correct = rust::WithChosenNumber(rust::Correct { replaces: claim.0.id, with });
+    Operation::new(correct, |it| Reply::of(it.returned))
 }
 
 #[pyfunction]

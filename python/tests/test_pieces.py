@@ -77,8 +77,9 @@ def test_a_slip_does_not_use_up_an_idempotency_key(cluster: Cluster, name: str) 
         return put(transaction)
 
     async def main() -> None:
-        with pytest.raises(ValueError, match="empty"):
-            await client.transact(put, idempotency_key="")
+        for key in ("", b"", '"quoted"', "padded "):
+            with pytest.raises(ValueError, match="idempotency key"):
+                await client.transact(put, idempotency_key=key)
         with pytest.raises(TypeError, match="await it"):
             await client.transact(
                 forgets_to_await, idempotency_key=name, request="put", timeout=PATIENCE

@@ -196,6 +196,10 @@ pub fn idempotency_key(headers: &HeaderMap) -> Result<Option<Vec<u8>>, Problem> 
         Some(key) if key.is_empty() => {
             Err(Problem::new(ProblemType::Denied, "the Idempotency-Key is empty"))
         }
+        // Some libraries send a header in Latin-1, which would be another key than the same text is elsewhere.
+        Some(key) if str::from_utf8(&key).is_err() => {
+            Err(Problem::new(ProblemType::Denied, "the Idempotency-Key is not UTF-8"))
+        }
         key => Ok(key),
     }
 }

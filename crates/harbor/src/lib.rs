@@ -35,12 +35,14 @@ mod pricing;
 mod pseudonyms;
 mod records;
 mod refunded;
+mod renumbering;
 pub mod run;
 mod sealed;
 mod story;
 mod subjects;
 mod submitting;
 mod tables;
+pub mod traces;
 mod unknown;
 pub mod x12;
 
@@ -74,6 +76,7 @@ pub use records::{
     REVISIONS, Record, Referral, Response, Ruling, Stage, Status, Voided,
 };
 pub use refunded::Refunded;
+pub use renumbering::WithChosenNumber;
 pub use sealed::snapshot_after;
 pub use story::{Dated, Inquire, Source, Story, StoryForm, Version};
 pub use subjects::Subject;

@@ -13,7 +13,7 @@ use crate::submitting::require_member;
 use crate::{
     CROSSOVER_FEE, Cents, ClaimId, CoverageId, Dated, Day, Error, Group, Link, Payment, Record,
     Referral, Refunded, Response, Ruling, Stage, Status, Version, Voided, account_key, bodies,
-    story,
+    story, traces,
 };
 
 pub trait Operation: Sync + BorshSerialize + Subject {
@@ -23,7 +23,7 @@ pub trait Operation: Sync + BorshSerialize + Subject {
 
     /// What an idempotency key stands for, if it is given with this operation.
     fn request(&self) -> Vec<u8> {
-        borsh::to_vec(&(Self::NAME, self)).expect("encoding into memory cannot fail")
+        spelling(self.in_order().as_ref().unwrap_or(self))
     }
 
     /// Makes the reads and writes in `transaction`, and leaves committing it to the caller. If it fails, it has
@@ -37,7 +37,9 @@ pub trait Operation: Sync + BorshSerialize + Subject {
             if transaction.is_request(|| self.request())
                 && let Some(same) = Box::pin(self.respelt(transaction.vault())).await?
             {
-                transaction.respell_request(same.request());
+                for other in [same.request(), spelling(&same), spelling(self)] {
+                    transaction.respell_request(other);
+                }
             }
             let nested = transaction.nest().await?;
             let output = self.perform(nested.transaction()).await?;
@@ -72,6 +74,10 @@ pub trait Operation: Sync + BorshSerialize + Subject {
         client
             .transact_with(options, move |transaction| async move { self.run(&transaction).await })
     }
+}
+
+fn spelling<O: Operation>(operation: &O) -> Vec<u8> {
+    borsh::to_vec(&(O::NAME, operation)).expect("encoding into memory cannot fail")
 }
 
 /// Encodes a field only if it states something, so that a [request](Operation::request) that was saved before
@@ -158,6 +164,7 @@ impl Operation for Refund {
             false => bodies::put(transaction, id.refund_key(), refunded.to_value()).await?,
         }
         transfer(transaction, &id.provider, &id.payer, *amount);
+        traces::leave(transaction, format!("{}{}", traces::of_refunds(&id), refunded.total));
         Ok(refunded.total)
     }
 }
@@ -216,6 +223,7 @@ impl Operation for Coordinate {
         let link = Link { balance, fee: CROSSOVER_FEE, referral, note: note.clone() };
         bodies::create(transaction, id.link_key(&secondary.payer), link.to_value()).await?;
         transfer(transaction, &id.payer, &secondary.payer, link.fee);
+        traces::leave(transaction, traces::of_link(&id.link_key(&secondary.payer)));
         Ok(link)
     }
 }

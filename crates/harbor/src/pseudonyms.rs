@@ -9,21 +9,23 @@ use ledgerline_client::secrecy::{Locked, Pseudonyms, is_pseudonym};
 use ledgerline_client::{Client, Key, TableTerms, Vault, VaultError, Violation};
 
 use crate::listing::is_insurer;
-use crate::{ClaimId, Contract, CoverageId, Error, Record, Referral, claims_tables};
+use crate::{ClaimId, Contract, CoverageId, Error, Record, Referral, tables};
 
 /// The tables whose keys have a patient as their third segment, with the places of their insurer and claim's number.
 fn layout(table: &str) -> Option<(usize, Option<usize>)> {
     match table {
         "coverage" | "deductible" | "origin" => Some((3, None)),
-        "claim" | "status" | "response" | "payment" | "refund" | "void" => Some((4, Some(5))),
-        "link" => Some((5, Some(6))),
+        "claim" | "status" | "response" | "payment" | "refund" | "refunded" | "void" => {
+            Some((4, Some(5)))
+        }
+        "link" | "linked" => Some((5, Some(6))),
         _ => None,
     }
 }
 
 /// Whether the charter gives the name of one of those tables to another application's.
 fn is_anothers(vault: Vault, table: &str) -> bool {
-    static OURS: LazyLock<Vec<TableTerms>> = LazyLock::new(|| claims_tables(true));
+    static OURS: LazyLock<Vec<TableTerms>> = LazyLock::new(tables);
     let mut named = vault.client().charter().terms().tables.iter().filter(|it| it.name() == table);
     named.any(|it| OURS.iter().all(|ours| ours.pattern != it.pattern))
 }

@@ -15,6 +15,11 @@ pub trait Subject: Sized {
         None
     }
 
+    /// The same operation with its lists sorted, if their order means nothing.
+    fn in_order(&self) -> Option<Self> {
+        None
+    }
+
     /// The same operation with its patient's other name: the pseudonym for the id, or the id for the pseudonym.
     fn respelt(&self, _: Vault<'_>) -> impl Future<Output = Result<Option<Self>, Error>> + Send {
         async { Ok(None) }
@@ -45,9 +50,29 @@ macro_rules! about_one_claim {
     )*};
 }
 
-about_one_claim!(Adjudicate, Coordinate, Inquire, Pay, Refund, Reverse, Settle, Submit, Void);
+about_one_claim!(Coordinate, Inquire, Pay, Refund, Reverse, Settle, Submit, Void);
+
+impl Subject for Adjudicate {
+    fn in_order(&self) -> Option<Self> {
+        let mut same = self.clone();
+        same.denials.sort_by_key(|denial| denial.line);
+        Some(same)
+    }
+
+    fn hospital(&self) -> Option<&str> {
+        Some(&self.claim.provider)
+    }
+
+    async fn respelt(&self, vault: Vault<'_>) -> Result<Option<Self>, Error> {
+        Ok(Some(Adjudicate { claim: respelt(&self.claim, vault).await?, ..self.clone() }))
+    }
+}
 
 impl Subject for WithDoubts {
+    fn in_order(&self) -> Option<Self> {
+        self.0.in_order().map(WithDoubts)
+    }
+
     fn hospital(&self) -> Option<&str> {
         self.0.hospital()
     }

@@ -10,7 +10,7 @@ pub const AUDITOR: &str = "auditor";
 
 /// The tables of a new consortium: Harbor's own, and those for encryption and pseudonyms.
 pub fn tables() -> Vec<TableTerms> {
-    [claims_tables(true), secrecy_tables(true)].concat()
+    [claims_tables(true), secrecy_tables(true), crate::traces::tables(true)].concat()
 }
 
 /// The tables that a charter needs for Harbor to run on it.

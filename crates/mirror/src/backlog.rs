@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ledgerline_client::{Client, Error, Key, Listing, Snapshot, Timestamp};
-use ledgerline_harbor::{Stage, claims_at, links, refunds};
+use ledgerline_harbor::{Stage, claims_at, links, refunds, traces};
 use serde::{Deserialize, Serialize};
 
 /// For each listing that is unfinished, the place after which it goes on.
@@ -16,6 +16,7 @@ pub(crate) struct Backlog(BTreeMap<String, String>);
 fn listings(client: &Client) -> impl Iterator<Item = (String, Listing)> {
     let claims = Stage::ALL.map(|stage| claims_at(client, stage));
     let all = claims.into_iter().chain([refunds(client)]).chain(links(client));
+    let all = all.chain(traces::of_links(client));
     all.map(|listing| (format!("{}/{}", listing.index, listing.leading.join("/")), listing))
 }
 
@@ -42,6 +43,11 @@ impl Backlog {
                 continue;
             }
             let after = self.0.remove(&name);
+            if traces::of_links(snapshot.client()).as_ref() == Some(&listing)
+                && !traces::are_in(snapshot)
+            {
+                continue;
+            }
             let page = snapshot.list(&Listing { after, ..listing }, room).await?;
             if let Some(last) = page.get(room - 1) {
                 self.0.insert(name, last.place.clone());

@@ -19,12 +19,14 @@ use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline_client::{Client, Epoch, Expiry, Key, Outage, Refusal, Snapshot, Timestamp};
-use ledgerline_harbor::{account_key, links};
+use ledgerline_client::{
+    Client, Epoch, Expiry, Key, Outage, Refusal, Snapshot, Timestamp, Violation,
+};
+use ledgerline_harbor::account_key;
 
 use database::Connection;
 pub use database::Database;
-use place::Place;
+use place::{FOLLOWED, Place};
 pub use receipts::{Kept, KeptReceipts};
 use rows::Rows;
 
@@ -249,13 +251,18 @@ impl Mirror {
     ///
     /// Harbor's rules let no claim, ruling, payment or void be written without its status.
     async fn follow(&self, snapshot: &Snapshot, epoch: Epoch) -> Result<Option<Vec<Key>>, Error> {
-        use ledgerline_client::Error::{CursorExpired, Unavailable};
+        use ledgerline_client::Error::{CursorExpired, Denied, Unavailable};
         if epoch == Epoch(0) || epoch + FEED_EPOCHS < snapshot.epoch() {
             return Ok(None);
         }
-        let link = (!links(&self.client).is_empty()).then_some("link");
-        let tables = ["status", "refund"].into_iter().chain(link);
-        match try_join_all(tables.map(|it| snapshot.changes_after(it, epoch, self.batch))).await {
+        let changes = |table| async move {
+            match snapshot.changes_after(table, epoch, self.batch).await {
+                // It can do without links, and loads them if it is given the right again.
+                Err(Denied(Violation::MayNotRead)) if table == "link" => Ok(Some(Vec::new())),
+                changes => changes,
+            }
+        };
+        match try_join_all(FOLLOWED.map(changes)).await {
             Ok(feeds) => {
                 let changes: Option<Vec<_>> = feeds.into_iter().collect();
                 Ok(changes.map(|all| all.into_iter().flatten().map(|change| change.key).collect()))

@@ -26,7 +26,7 @@ const LATER_NAMES: [&str; 7] = [
 ];
 
 /// The tables whose changes it follows.
-const FOLLOWED: [&str; 3] = ["status", "refund", "link"];
+pub(crate) const FOLLOWED: [&str; 3] = ["status", "refund", "link"];
 
 const MIRROR: Table = Table { name: "mirror", key: "member" };
 
@@ -146,7 +146,7 @@ impl Place {
     ) -> Result<(), Error> {
         let row = json!({
             "member": self.member,
-            "as_of": progress.time(),
+            "as_of": humantime::format_rfc3339_micros(progress.as_of.date()).to_string(),
             "complete": progress.complete,
             "balance_cents": balance,
             "place": json!(Place { epoch: epoch.0, ..self }).to_string(),

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashSet};
 use ledgerline_client::{Charter, Fields, Key, Snapshot};
 use ledgerline_harbor::{
     Cents, ClaimId, Dated, Error, Line, LineRuling, Link, Record, Referral, Source, Version,
-    is_date, opened, origin,
+    is_date, opened, origin, traces,
 };
 use serde_json::{Value, json};
 
@@ -35,6 +35,7 @@ pub(crate) struct Rows(BTreeMap<Table, Vec<Value>>);
 
 /// The record by which a changed one is mirrored: a status or a refund by its claim, and a link by itself.
 pub(crate) fn subject(changed: Key) -> Key {
+    let changed = traces::link_of(&changed).unwrap_or(changed);
     ClaimId::from_key(&changed).map_or(changed, |id| id.claim_key())
 }
 
@@ -109,6 +110,12 @@ impl Rows {
         let source = Stamped::new(snapshot);
         if let Some((id, secondary)) = ClaimId::from_link_key(subject) {
             let link = source.dated(subject.clone()).await?.ok_or(Error::Missing(Link::NAME))?;
+            // The hospital is no party to it, and keeps only the receipt.
+            if id.provider == member {
+                let id = id.revealed(vault).await?;
+                self.add_writes(source, &id, |_| id.link_key(secondary).to_string());
+                return Ok(());
+            }
             let (record, unopened) = opened(vault, subject, link.record).await?;
             let referral =
                 match Fields::split(&record).and_then(|(_, body)| Referral::split(body).0) {
@@ -126,8 +133,13 @@ impl Rows {
         }
         let id = ClaimId::from_stored(vault, subject).await?.ok_or(Error::Malformed("key"))?;
         let mut version = Version::read(&source, id).await?;
+        if version.refund.is_some() && traces::are_in(snapshot) {
+            source.note_all(traces::of_refunds(&version.id.stored(vault).await?)).await?;
+        }
         let claim = version.id.claim_key();
-        let shown = |table: &str| claim.as_str().replacen("claim", table, 1);
+        let shown = |table: &str| {
+            claim.as_str().replacen("claim", if table == "refunded" { "refund" } else { table }, 1)
+        };
         self.add_writes(source, &version.id, shown);
         date_loaded_records(&mut version, snapshot.client().charter());
         let of_claim = version.claim.record.unopened.map(|why| ("claim", why));

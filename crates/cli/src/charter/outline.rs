@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, bail, ensure};
 use ledgerline_client::{hides_names, secrecy_tables};
 use ledgerline_harbor::origin::LOADER;
-use ledgerline_harbor::{admit_auditors, claims_tables};
+use ledgerline_harbor::{admit_auditors, claims_tables, traces};
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
     Charter, CharterError, ConsortiumId, Level, Levels, MemberTerms, ReplicaTerms, ShardId,
@@ -185,7 +185,9 @@ impl Outline {
         }
         let mut tables = [harbor, self.tables].concat();
         // A table keeps its place, and these may have come before or after any of the outline's own.
-        for table in pseudonyms.into_iter().flat_map(secrecy_tables) {
+        let mut traces = traces::tables(pseudonyms == Some(true));
+        traces.retain(|ours| self.harbor && tables.iter().all(|it| it.name() != ours.name()));
+        for table in pseudonyms.into_iter().flat_map(secrecy_tables).chain(traces) {
             let mut earlier = current.iter().flat_map(|charter| &charter.terms().tables);
             let place = earlier.position(|it| it.name() == table.name()).unwrap_or(usize::MAX);
             tables.insert(place.min(tables.len()), table);

@@ -17,7 +17,7 @@ pub struct Arguments {
 
 pub async fn run(member: &Member, Arguments { shards: named }: Arguments) -> anyhow::Result<()> {
     // A shard that is yet to be born has nothing to compare.
-    let charter = member.charter().placing_at(member.client.now());
+    let charter = member.client.governing_charter().await?;
     if let Some(unknown) = named.iter().find(|shard| !charter.has_shard(ShardId(**shard))) {
         bail!("the charter has no shard {unknown}");
     }

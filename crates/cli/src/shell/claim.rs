@@ -325,7 +325,7 @@ pub async fn run(member: &Member, Arguments { action, saving }: Arguments) -> an
                 let (returned, allowed) = (dollars(returned), dollars(allowed));
                 format!("Corrected, and returned {returned}. The contract allows {allowed}.")
             };
-            clerk.operate(id.void_key(), correct, tell).await
+            clerk.operate(id.void_key(), ledgerline_harbor::WithChosenNumber(correct), tell).await
         }
         Action::Void(Named { id }) => {
             let (key, void) = (id.void_key(), Void { claim: id, note: Vec::new() });

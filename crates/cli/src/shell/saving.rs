@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use borsh::BorshSerialize;
-use clap::builder::NonEmptyStringValueParser;
 use ledgerline_client::{Commit, Error, Options, Proof, Submission, Transaction, Verified};
 use ledgerline_gateway::json::Saved;
 use ledgerline_protocol::{ProofKind, Verifier, encode};
@@ -19,8 +18,7 @@ use crate::verify;
 pub struct Saving {
     /// Of all this member's commands with the same text here, at most one is ever saved. One that
     /// asks for something else fails.
-    // An empty one is what a script passes when its variable is unset.
-    #[arg(long, global = true, value_name = "TEXT", value_parser = NonEmptyStringValueParser::new())]
+    #[arg(long, global = true, value_name = "TEXT", value_parser = parse_key)]
     idempotency_key: Option<String>,
 
     /// Keep NAME.proof, and NAME.parts, which shows what was written. `verify` takes them. For a
@@ -28,6 +26,10 @@ pub struct Saving {
     /// A transaction that only reads gets a proof only with this.
     #[arg(long, global = true, value_name = "NAME")]
     keep: Option<PathBuf>,
+}
+
+fn parse_key(text: &str) -> Result<String, &'static str> {
+    Options::key_of_text(text).map(|_| text.into())
 }
 
 impl Saving {

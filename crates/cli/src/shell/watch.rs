@@ -13,7 +13,7 @@ use tempfile::NamedTempFile;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::member::Member;
-use crate::output::{abridged, printable, reader_has_gone, say, say_json, sync_file};
+use crate::output::{Replaced, abridged, printable, reader_has_gone, say, say_json, sync_file};
 use crate::patience::may_pass;
 use crate::times::parse_time;
 
@@ -85,7 +85,7 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
 }
 
 fn resumption(path: &Path) -> anyhow::Result<Option<Start>> {
-    match ledgerline_input::read_text(path) {
+    match Replaced::at(path).and_then(|_| ledgerline_input::read_text(path)) {
         Ok(text) => Ok(Some(Start::After(text.trim().parse()?))),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
@@ -137,7 +137,15 @@ impl Watcher<'_> {
         Ok(())
     }
 
+    /// On a full disk, the change is neither shown nor passed.
     fn show(&self, change: Change) -> anyhow::Result<()> {
+        let (draft, output) = (self.draft_place()?, output_file()?);
+        let length = output.as_ref().map(File::metadata).transpose()?.map_or(0, |it| it.len());
+        self.print(change).inspect_err(|_| _ = output.map(|it| it.set_len(length)))?;
+        self.keep(draft)
+    }
+
+    fn print(&self, change: Change) -> io::Result<()> {
         let charter = self.member.charter();
         if self.member.json {
             say_json(&Changed::new(charter, change))?;
@@ -146,7 +154,7 @@ impl Watcher<'_> {
             let value = change.record.map(|(_, value)| format!("  {}", abridged(&value)));
             say(format!("{time}  {key}{}", value.unwrap_or_default()))?;
         }
-        self.keep_place()
+        Ok(())
     }
 
     /// If a power cut took the file's name away, the next run would begin afresh, and miss changes.
@@ -156,23 +164,37 @@ impl Watcher<'_> {
         sync_file(path).with_context(|| format!("cannot write {}", path.display()))
     }
 
-    /// The file is replaced whole, and last, so a kill or a power cut leaves the old place or the
-    /// new one, and never a place beyond what was printed.
     fn keep_place(&self) -> anyhow::Result<()> {
-        let Some(path) = self.cursor.as_ref().filter(|_| !reader_has_gone()) else { return Ok(()) };
-        let replace = || -> io::Result<()> {
+        self.keep(self.draft_place()?)
+    }
+
+    fn draft_place(&self) -> anyhow::Result<Option<NamedTempFile>> {
+        let Some(path) = &self.cursor else { return Ok(None) };
+        let write = || -> io::Result<_> {
             let mut file = NamedTempFile::new_in(std::path::absolute(path)?.with_file_name(""))?;
             file.write_all(format!("{}\n", self.feed.cursor()).as_bytes())?;
-            sync_output()?;
-            file.as_file().sync_data()?;
-            Ok(file.persist(path).map(drop)?)
+            file.as_file().sync_data().map(|()| Some(file))
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// The file is replaced whole, and last, so a kill or a power cut leaves the old place or the
+    /// new one, and never a place beyond what was printed.
+    fn keep(&self, draft: Option<NamedTempFile>) -> anyhow::Result<()> {
+        let Some((path, draft)) = self.cursor.as_ref().zip(draft).filter(|_| !reader_has_gone())
+        else {
+            return Ok(());
+        };
+        let replace = || -> io::Result<()> {
+            output_file()?.iter().try_for_each(File::sync_data)?;
+            Ok(draft.persist(path).map(drop)?)
         };
         replace().with_context(|| format!("cannot write {}", path.display()))
     }
 }
 
-/// If standard output is a file, puts what was printed on disk.
-fn sync_output() -> io::Result<()> {
+/// Standard output, if that is a file.
+fn output_file() -> io::Result<Option<File>> {
     let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-    if output.metadata()?.is_file() { output.sync_data() } else { Ok(()) }
+    Ok(output.metadata()?.is_file().then_some(output))
 }

@@ -123,7 +123,7 @@ async fn a_claim_is_submitted_adjudicated_paid_and_passed_to_another_region() {
     });
     let coordinate = Coordinate { claim: claim.clone(), secondary, note: Vec::new() };
     let coordinated = save(insurer, coordinate.clone()).await.unwrap();
-    assert_touches(&coordinated, "claim coverage response", "account account link");
+    assert_touches(&coordinated, "claim coverage response", "account account link linked");
     assert_eq!(coordinated.expect_commit().proof.header.shards().len(), 2);
     let link = read(other_insurer, claim.link_key(other_insurer.name())).await;
     assert_eq!(link, Some(Link { balance: 6_000, fee: 150, referral, note: Vec::new() }));

@@ -146,7 +146,10 @@ impl Client {
         if through < floor {
             return Ok(News::Nothing(self.stoppage(shard, through, asked)));
         }
-        self.link().placing_in(through, shard).await?;
+        // Its table may have come with a shard that has no seal yet.
+        if self.link().placing_in(through, shard).await?.scope(query.prefix.as_str()).is_err() {
+            return Ok(News::Nothing(self.stoppage(shard, through, asked)));
+        }
         Ok(News::Page(self.read_changes(FeedQuery { through, ..query }).await?, through))
     }
 

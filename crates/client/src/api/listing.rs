@@ -1,7 +1,7 @@
 //! Listing a table's records by one of its indexes.
 
 use futures::future::try_join_all;
-use ledgerline_protocol::{Charter, Key, KeyRange, ShardId, Value};
+use ledgerline_protocol::{Charter, Index, Key, KeyRange, ShardId, Value};
 
 use super::snapshot::Snapshot;
 use super::transaction::Transaction;
@@ -33,6 +33,34 @@ impl Listing {
         Listing { index: index.to_owned(), leading, after: None, through: None }
     }
 
+    fn admits(&self, place: &str) -> bool {
+        self.after.as_deref().is_none_or(|after| after < place)
+            && self.through.as_deref().is_none_or(|through| place <= through)
+    }
+
+    /// The bounds to send to a shard of `region`, unless it can hold none of the rows. A place ends in its record's
+    /// key, which must stay in its own region, so others get wider bounds that stop short of the group.
+    fn bounds_for(&self, index: &Index, region: &str) -> Option<[Option<String>; 2]> {
+        let Some((region_at, group)) = index.regional_columns() else {
+            return Some([self.after.clone(), self.through.clone()]);
+        };
+        let fixed = self.leading.len();
+        let kept = group.iter().filter_map(|column| column.checked_sub(fixed)).min();
+        let widened = |place: &String, end: &str| {
+            let mut columns = self.leading.iter().map(String::as_str).chain(place.split('/'));
+            match kept.filter(|kept| *kept < place.split('/').count()) {
+                Some(kept) if columns.nth(region_at) != Some(region) => {
+                    place.split_inclusive('/').take(kept).chain([end]).collect()
+                }
+                _ => place.clone(),
+            }
+        };
+        let bounds = [(&self.after, ""), (&self.through, "\u{10ffff}")];
+        let is_elsewhere = self.leading.get(region_at).is_some_and(|it| it != region);
+        (!is_elsewhere)
+            .then(|| bounds.map(|(place, end)| place.as_ref().map(|it| widened(it, end))))
+    }
+
     /// Each shard indexes its own records, so this merges the first `limit` rows of every shard.
     async fn merge<Scan: Future<Output = Result<Vec<(Key, Value)>, Error>>>(
         &self,
@@ -42,18 +70,31 @@ impl Listing {
     ) -> Result<Vec<Listed>, Error> {
         let index = charter.index_named(&self.index)?;
         let leading: Vec<&str> = self.leading.iter().map(String::as_str).collect();
-        let from_shard = |shard| {
-            let prefix = index.prefix(shard, &leading);
-            let bound =
-                |place: &Option<String>| place.as_ref().map(|it| format!("{prefix}{it}").into());
-            let (after, through) = (bound(&self.after), bound(&self.through));
-            let rows = scan(KeyRange { prefix: prefix.as_str().into(), after, through });
-            let stored_prefix = index.prefix(charter.ancestor_of(shard), &leading);
-            let listed = move |(row, _): (Key, Value)| Listed {
-                place: row.as_str()[stored_prefix.len()..].to_owned(),
-                key: index.record(&row),
+        let (leading, scan) = (&leading, &scan);
+        let from_shard = |shard| async move {
+            let Some([after, through]) = self.bounds_for(index, &charter.shard(shard).region)
+            else {
+                return Ok(Vec::new());
             };
-            async move { Ok::<Vec<_>, Error>(rows.await?.into_iter().map(listed).collect()) }
+            let prefix = index.prefix(shard, leading);
+            let [mut after, through] =
+                [after, through].map(|place| place.map(|it| Key::from(format!("{prefix}{it}"))));
+            let stored_prefix = index.prefix(charter.ancestor_of(shard), leading);
+            let mut listed = Vec::new();
+            while listed.len() < limit {
+                let range =
+                    KeyRange { prefix: prefix.as_str().into(), after, through: through.clone() };
+                let page = Vec::from_iter(scan(range).await?.iter().map(|(row, _)| Listed {
+                    place: row.as_str()[stored_prefix.len()..].to_owned(),
+                    key: index.record(row),
+                }));
+                after = page.get(limit - 1).map(|last| format!("{prefix}{}", last.place).into());
+                listed.extend(page.into_iter().filter(|it| self.admits(&it.place)));
+                if after.is_none() {
+                    break;
+                }
+            }
+            Ok::<_, Error>(listed)
         };
         let mut listed = try_join_all(charter.shards().map(from_shard)).await?.concat();
         listed.sort_unstable();
@@ -79,5 +120,45 @@ impl Transaction {
         let charter = self.client().link().placing();
         self.view.rw_set().listed_across.insert(charter.shards().len());
         listing.merge(charter, limit, |range| self.scan(range, limit)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::{Kind, TableTerms, Terms};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn pages_miss_nothing_and_tell_no_shard_of_another_regions_group() {
+        let mut table = TableTerms::new("t/{region}/{group}/{id}", Kind::Record, &["group"]);
+        table.indexes = [("a".into(), "{id}".into()), ("b".into(), "{group}".into())].into();
+        let tables = vec![table.in_region("region")];
+        let charter = &Charter::new(Terms { tables, ..ledgerline_samples::terms() }).unwrap();
+        let keys =
+            (0..12).map(|it| Key::from(format!("t/r{0}/{1}of{0}/{2}", it % 2, it / 4, it / 2 % 2)));
+        let rows = keys.flat_map(|key| charter.index_rows(&key, Default::default(), b"").unwrap());
+        let rows = &std::collections::BTreeSet::from_iter(rows);
+        let scan = |limit| {
+            move |range: KeyRange| async move {
+                let own = format!("of{}", charter.locate_range(&range).unwrap().shard.0);
+                let mut bounds = range.after.iter().chain(&range.through).map(Key::as_str);
+                assert!(bounds.all(|it| it.contains(&own) || !it.contains("of")));
+                let found = rows.iter().filter(|row| range.contains(row.as_str())).take(limit);
+                Ok(found.map(|row| (row.clone(), Value::from(""))).collect())
+            }
+        };
+        for index in ["t.a", "t.b"] {
+            let whole = Listing::new(index, [""; 0]);
+            let all = whole.merge(charter, 99, scan(99)).await.unwrap();
+            for (first, last) in
+                (0..12).flat_map(|first| (first..12).map(move |last| (first, last)))
+            {
+                let [after, through] = [first, last].map(|it| Some(all[it].place.clone()));
+                let page =
+                    Listing { after, through, ..whole.clone() }.merge(charter, 2, scan(2)).await;
+                assert_eq!(page.unwrap(), all[first + 1..=last.min(first + 2)]);
+            }
+        }
     }
 }

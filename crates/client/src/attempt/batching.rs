@@ -84,7 +84,7 @@ impl Run<'_> {
 
     /// What the batch's setback means for one of its calls.
     fn own_share_of(&mut self, setback: Setback, call: &ReadWriteSet) -> Setback {
-        let charter = self.link.charter();
+        let charter = self.link.placing();
         match setback.error {
             Error::Unknown { .. } if call.writes.is_empty() => Setback::unanswered(),
             // It was not sent, for want of another call's time.
@@ -167,4 +167,34 @@ async fn send(member: Arc<Member>, mut ticket: Ticket) -> Ticket {
     };
     batch.progress.end(outcome.map(|it| Commit { calls: batch.calls, ..it }).map_err(&mut blame));
     ticket
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::{Charter, Epoch, Levels, ShardId, Terms, Write};
+    use ledgerline_samples::{amendment_at, key, proposal, terms};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_call_is_blamed_for_an_outage_by_where_its_keys_are_before_a_pending_split() {
+        let (parent, founded) = (ShardId(1), std::time::SystemTime::now().into());
+        let first = Arc::new(Charter::new(Terms { founded, ..terms() }).unwrap());
+        let (mut next, mut child) = (first.successor(Epoch(10_000)), first.shard(parent).clone());
+        for (seat, replica) in child.replicas.iter_mut().enumerate() {
+            replica.rekey(&key(&format!("child {seat}")));
+            replica.address = format!("127.0.0.1:790{seat}");
+        }
+        next.add_child(parent, child);
+        let chain = Arc::new(first.amended(amendment_at(proposal(next), founded)).unwrap());
+        let mut keys = (0..).map(|group| Key::from(format!("note/r1/g{group}/1")));
+        let moving = keys.find(|it| chain.locate(it).unwrap().shard != parent).unwrap();
+
+        let member = Member::new(Levels::BUILT, &chain, &key("m0")).unwrap();
+        let mut run = Run::new(&member, &Options::batched("note/r0/m0/1"), None);
+        let mut call = ReadWriteSet::default();
+        call.write(moving, Write::Delete);
+        run.own_share_of(Error::from(Outage::NoQuorum(parent)).into(), &call);
+        assert_eq!(run.room, 1);
+    }
 }

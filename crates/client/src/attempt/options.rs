@@ -51,6 +51,19 @@ impl Options {
         Options { idempotency_key: Some(key.into()), ..Options::default() }
     }
 
+    /// An idempotency key that is given as text. An HTTP header drops the spaces and the quotes around its value, so
+    /// text that has any would be another key at a gateway.
+    pub fn key_of_text(text: &str) -> Result<&[u8], &'static str> {
+        let is_quoted = text.strip_prefix('"').is_some_and(|rest| rest.ends_with('"'));
+        match text {
+            "" => Err("the idempotency key is empty"),
+            _ if is_quoted || text.trim_ascii() != text => {
+                Err("an idempotency key must not be in quotes, nor begin or end with a space")
+            }
+            _ => Ok(text.as_bytes()),
+        }
+    }
+
     pub fn with_request(self, request: impl Into<Vec<u8>>) -> Options {
         Options { request: Some(request.into()), ..self }
     }

@@ -109,13 +109,16 @@ pub struct Index {
     name: String,
     table: String,
     columns: Vec<Column>,
+    /// If its table is kept by region, the places in a key of the region and of the group.
+    regional: Option<(usize, Vec<usize>)>,
 }
 
 impl Index {
     pub(super) fn new(rows: &Table, table: &Table) -> Index {
         let column = |name: &String| Column::named(name, table).expect("its terms were checked");
         let columns = rows.names[1..].iter().map(column).collect();
-        Index { name: rows.name.clone(), table: table.name.clone(), columns }
+        let regional = table.region.map(|region| (region, table.group.clone()));
+        Index { name: rows.name.clone(), table: table.name.clone(), columns, regional }
     }
 
     pub(super) fn row(&self, record: &Location, written: &Written, fields: Fields) -> Key {
@@ -148,6 +151,16 @@ impl Index {
             column.write(text, &mut prefix);
         }
         format!("{prefix}/")
+    }
+
+    /// If its table is kept by region, the column that names the region, and those that name the group.
+    pub fn regional_columns(&self) -> Option<(usize, Vec<usize>)> {
+        let column = |place: &usize| {
+            self.columns.iter().position(|it| matches!(it, Column::Segment(at) if at == place))
+        };
+        let (region, group) = self.regional.as_ref()?;
+        let others = group.iter().filter(|place| *place != region);
+        Some((column(region)?, others.filter_map(column).collect()))
     }
 
     /// The key of the record that `row` stands for.

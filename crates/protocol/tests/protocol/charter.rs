@@ -199,3 +199,10 @@ fn epochs_tile_time_without_overflowing() {
     assert_eq!(charter.end_of(charter.epoch_of(Timestamp::NEVER)), Timestamp::NEVER);
     assert_eq!(charter.end_of(Epoch(u64::MAX)), Timestamp::NEVER);
 }
+
+#[test]
+#[should_panic(expected = "bug 252:")]
+fn a_password_in_the_wrong_place_is_not_quoted() {
+    let said = Charter::from_toml("threshold = 'hunter2'").unwrap_err().to_string();
+    assert!(!said.contains("hunter2"), "bug 252: {said}");
+}

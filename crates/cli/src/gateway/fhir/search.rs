@@ -25,6 +25,9 @@ const ROWS_AT_ONCE: usize = 1_000;
 const ROWS_LISTED: usize = 50_000;
 const CLAIMS_READ: usize = 1_000;
 
+const STATUSES: &str = "http://hl7.org/fhir/fm-status";
+const OUTCOMES: &str = "http://hl7.org/fhir/remittance-outcome";
+
 /// Each with its FHIR type.
 pub fn parameters(kind: Kind) -> impl Iterator<Item = (&'static str, &'static str)> {
     let own: &[_] = match kind {
@@ -52,9 +55,12 @@ impl Criterion {
     /// Whether it may match, as far as the key and the time of its last change can tell. `None` if
     /// that takes the resource.
     fn by_row(&self, id: &ClaimId, changed: &str, directory: &Directory) -> Option<bool> {
-        let member = |value: &str, name: &str| match directory.members.get(value) {
-            Some(listed) => Some(listed == name),
-            None => (value == name).then_some(true),
+        let member = |value: &str, name: &str| {
+            let by_id = || directory.members.get(&format!("Organization/{value}"));
+            match directory.members.get(value).or_else(by_id) {
+                Some(listed) => Some(listed == name),
+                None => (value == name).then_some(true),
+            }
         };
         let matches = |value: &String| match self.name.as_str() {
             "_id" => Some(*value == resource_id(id)),
@@ -82,7 +88,10 @@ impl Criterion {
     fn by_resource(&self, resource: &Value) -> bool {
         let field = &resource[&self.name];
         let matches = |value: &String| match field {
-            Value::String(code) => code == value,
+            Value::String(code) => {
+                let system = if self.name == "status" { STATUSES } else { OUTCOMES };
+                is_token(value, &json!({ "system": system, "value": code }))
+            }
             Value::Array(identifiers) => identifiers.iter().any(|it| is_token(value, it)),
             _ => {
                 let is_it = |reference: &str| {
@@ -94,6 +103,26 @@ impl Criterion {
         };
         self.values.iter().any(matches)
     }
+}
+
+/// Those that commas part. A backslash makes a comma, a `$` or another backslash stand for itself.
+fn alternatives(text: &str) -> Result<Vec<String>, Problem> {
+    let (mut all, mut last, mut characters) = (Vec::new(), String::new(), text.chars());
+    while let Some(character) = characters.next() {
+        match character {
+            ',' => all.push(std::mem::take(&mut last)),
+            '\\' => {
+                let escaped = characters.next().filter(|it| ",$\\".contains(*it));
+                last.push(
+                    escaped
+                        .ok_or_else(|| malformed("a backslash may escape only , $ or itself"))?,
+                );
+            }
+            _ => last.push(character),
+        }
+    }
+    all.push(last);
+    Ok(all)
 }
 
 /// `value`, `system|value` or `system|`.
@@ -247,7 +276,7 @@ impl Search {
                     ));
                 }
                 name if parameters(kind).any(|(known, _)| known == name) => {
-                    let values = value.split(',').map(str::to_owned).collect();
+                    let values = alternatives(&value)?;
                     search.criteria.push(Criterion { name: name.to_owned(), values });
                 }
                 _ => {
@@ -352,6 +381,19 @@ mod tests {
         assert_eq!(["2030-01-31", "le2030-01", "ge2030-01-31T09:30:00Z"].map(at), [Some(true); 3]);
         assert_eq!(["gt2030-01-31", "lt2030"].map(at), [Some(false); 2]);
         assert_eq!(["", "ap2030", "2030-02-30", "2030-01-31T09:30:00+01:00"].map(at), [None; 4]);
+    }
+
+    #[test]
+    fn a_value_may_have_escapes_and_a_code_its_system() {
+        assert_eq!(alternatives(r"A\,17,b\\").unwrap(), ["A,17", r"b\"]);
+        assert!(alternatives(r"a\|b").is_err());
+        let is_active = |value: String| {
+            Criterion { name: "status".into(), values: vec![value] }
+                .by_resource(&json!({ "status": "active" }))
+        };
+        assert!(
+            is_active(format!("{STATUSES}|active")) && !is_active(format!("{OUTCOMES}|active"))
+        );
     }
 
     proptest::proptest! {

@@ -83,6 +83,21 @@ async fn operations_run_alone_and_whole_and_are_known_by_either_name_of_their_pa
         assert!(matches!(repeat, Err(harbor::Error::Ledger(Error::AlreadySaved { .. }))));
         assert!(matches!(other, Err(harbor::Error::Ledger(Error::KeyReused { .. }))));
     }
+
+    let chosen = 202_701_090_002;
+    let with = submit(&exchange.stored_claim("r0", "ada", 2).numbered(chosen));
+    save(hospital, harbor::WithChosenNumber(Correct { replaces: 2, with })).await.unwrap();
+    save(insurer, adjudicate(&claims[1].numbered(chosen))).await.unwrap();
+}
+
+#[test]
+fn the_order_of_a_rulings_denials_makes_no_other_request() {
+    let request = |lines: [u16; 2]| {
+        let denial = |line| harbor::Denial { line: Some(line), reason: "CO-50".parse().unwrap() };
+        let claim = ClaimId::from_key(&"claim/r0/ada/m2/m0/1".into()).unwrap();
+        harbor::Adjudicate { denials: lines.map(denial).into(), ..adjudicate(&claim) }.request()
+    };
+    assert_eq!(request([2, 3]), request([3, 2]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -185,6 +185,13 @@ async fn a_quorum_of_retired_keys_does_not_win_by_answering_before_another_shard
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "bug 251:")]
+async fn a_file_that_names_only_retired_keys_and_a_liar_deceives_no_client() {
+    let values = read_beside_retired_keys(1, 5).await;
+    assert!(!values.contains("forged"), "bug 251: it believed them");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn whatever_a_client_does_first_it_does_by_the_newest_charter() {
     let cluster = start(1);
     amend(&cluster, add_findings).await;

@@ -146,3 +146,22 @@ async fn a_shard_that_has_not_begun_has_lost_no_quorum() {
     let shards = client.status(Duration::from_secs(1)).await.shards;
     assert!(shards[0].has_begun && !shards[1].has_begun && shards[1].has_quorum());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_waits_for_a_table_that_comes_with_a_region() {
+    let mut cluster = start(1);
+    let mut shard = cluster.next_shard(ledgerline_client::ShardId(0)).unwrap();
+    shard.region = "r9".into();
+    let chain = commit_ahead(&cluster, 10_000, |terms| {
+        terms.add_shard(shard.clone());
+        crate::common::changes::add_findings(terms);
+    });
+    let client = Client::connect(chain.await, cluster.member_key(MemberId(0))).await.unwrap();
+    cluster.wait_until_sealed();
+    let mut feed = client.feed("finding", Start::Oldest).await.unwrap();
+    let lasting = |it: &Result<_, _>| !matches!(it, Err(Error::Unavailable(_)));
+    assert_eq!(
+        until("it answers", async || Some(feed.try_next().await).filter(lasting)).await,
+        Ok(None)
+    );
+}

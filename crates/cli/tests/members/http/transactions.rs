@@ -136,3 +136,14 @@ fn a_feed_that_is_cut_off_in_the_middle_of_an_epoch_resumes_at_another_gateway()
     let garbled = gateways[0].json("/v1/feed?prefix=once", &["-H", "Last-Event-ID: 17"]);
     assert_eq!(garbled["type"], "urn:ledgerline:not-found");
 }
+
+#[test]
+fn a_key_that_is_not_utf_8_is_refused() {
+    let cluster = crate::common::TestCluster::start(&Default::default());
+    let gateway = Gateway::start(&cluster);
+    std::fs::write(gateway.file("header"), b"Idempotency-Key: M\xfcller-17").unwrap();
+    let header = format!("@{}", gateway.file("header").display());
+    let body = json!({ "writes": [put("rec/r0/g/1", "x")] }).to_string();
+    let answer = gateway.json("/v1/commit", &["-H", &header, "--json", &body]);
+    assert_eq!(answer["detail"], "the Idempotency-Key is not UTF-8");
+}

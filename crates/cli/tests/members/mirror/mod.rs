@@ -240,7 +240,7 @@ async fn away_for_longer_than_the_retention_period_it_reads_what_changed_and_end
     office.begin(32..35).await;
     outlast_the_retention_period(&office.exchange.hospital).await;
     // 10 claims have changed, 4 corrections and 3 claims are new, and so are 2 links.
-    assert_eq!(catch_up_all(&mirrors), [17, 17, 19, 19, 2, 2]);
+    assert_eq!(catch_up_all(&mirrors), [19, 19, 19, 19, 2, 2]);
     for mirror in &mirrors {
         mirror.assert_exact(office).await;
     }

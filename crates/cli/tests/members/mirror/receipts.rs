@@ -174,3 +174,30 @@ async fn it_says_which_receipts_it_missed_by_being_away() {
     assert_fails_with(&asked, "No such file");
     assert!(!absent.exists());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn both_parties_have_the_receipts_of_every_refund_and_link_and_an_exact_time() {
+    let setting = Setting::start(&plan(8)).await;
+    let exchange = &setting.office.exchange;
+    let claim = exchange.claim("r0", "p6", 6);
+    setting.office.begin(6..7).await;
+    setting.office.go_on(6..7).await;
+    for amount in 1..=3 {
+        let refund = ledgerline_harbor::Refund { claim: claim.clone(), amount, note: Vec::new() };
+        save(&exchange.hospital, refund).await.unwrap();
+    }
+    let mirrors = [&exchange.hospital, &exchange.insurer].map(|it| setting.mirrors(it)).concat();
+    catch_up_all(&mirrors);
+    for mirror in &mirrors {
+        let told = mirror.take_out(&claim, setting.folder.path());
+        let kept = |table: &str| {
+            let is_it = |it: &&Value| it["record"].as_str().unwrap().starts_with(table);
+            told.iter().filter(is_it).filter(|it| it["receipt"] == "kept").count()
+        };
+        assert_eq!([kept("refund/"), kept("link/")], [3, 1], "{told:?}");
+    }
+    let as_of = query(&mirrors[0].database, "SELECT as_of FROM mirror").unwrap().remove(0);
+    let (as_of, charter) =
+        (humantime::parse_rfc3339(&as_of).unwrap().into(), setting.cluster.charter());
+    assert_eq!(charter.end_of(charter.epoch_of(as_of) - 1), as_of);
+}

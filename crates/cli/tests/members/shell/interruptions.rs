@@ -82,3 +82,25 @@ fn a_watch_that_is_stopped_before_it_has_caught_up_fails() {
     kill_process(Pid::from_child(&watch.0), Signal::TERM).unwrap();
     assert_eq!(watch.0.wait().unwrap().code(), Some(1));
 }
+
+/// A limit on the size of files stands for a full disk.
+#[test]
+fn a_watch_that_runs_out_of_room_leaves_no_half_line_and_resumes() {
+    let desk = Desk::new(&Plan::default());
+    let puts = Vec::from_iter((0..40).map(|it| format!("put rec/r0/g/{it} x")));
+    desk.said(&format!("txn {}", puts.join(" ")));
+    let watch = |blocks: &str| {
+        let script = format!(
+            "trap '' XFSZ; ulimit -f {blocks}; exec \"$0\" watch rec --from oldest --once --json --cursor place \
+             --timeout 120s >> shown"
+        );
+        let mut shell = std::process::Command::new("sh");
+        shell.args(["-c", &script, crate::common::BINARY]).current_dir(&desk.folder);
+        shell.output().unwrap().status.code()
+    };
+    assert_eq!([watch("1"), watch("unlimited")], [Some(1), Some(0)]);
+    let shown = std::fs::read_to_string(desk.file("shown")).unwrap();
+    let keys =
+        shown.lines().map(|line| line.parse::<serde_json::Value>().unwrap()["key"].to_string());
+    assert_eq!([std::collections::BTreeSet::from_iter(keys).len(), shown.lines().count()], [40; 2]);
+}

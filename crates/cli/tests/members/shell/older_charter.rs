@@ -140,4 +140,23 @@ async fn such_a_watch_resumes_from_its_cursor() {
         let output = run(&cluster, &cluster.charter_path(), &format!("{watch} --from oldest"));
         assert!(output.status.success() && said(&output).contains(key), "{}", said(&output));
     }
+    std::os::unix::fs::symlink("cursor", cluster.dir().join("cursor-link")).unwrap();
+    assert!(said(&run(&cluster, &newest, &format!("{watch}-link"))).contains("it is a link"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_audit_does_not_blame_a_seats_next_operator() {
+    let mut cluster = TestCluster::start(&Plan::default());
+    changes::commit_ahead(&cluster, 10_000, |terms| {
+        terms.shards[0].replicas[5].rekey(&SecretKey::from_seed([1; 32]));
+        terms.shards[0].replicas[5].operator = "m7".into();
+    })
+    .await;
+    cluster.kill(replica(0, 5)).unwrap();
+    let mut told = String::new();
+    eventually("the audit names an operator", || {
+        told = said(&run(&cluster, &cluster.charter_path(), "audit"));
+        told.contains("s0-5 (run by")
+    });
+    assert!(told.contains("s0-5 (run by m5)"), "{told}");
 }

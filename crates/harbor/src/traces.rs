@@ -1,0 +1,52 @@
+//! The empty records that refunds and links leave for mirrors. `traces.toml` has their tables.
+
+use std::time::Duration;
+
+use ledgerline_client::{Charter, Client, Key, Listing, Snapshot, TableTerms, Transaction};
+
+use crate::{ClaimId, HOSPITAL};
+
+pub fn tables(with_pseudonyms: bool) -> Vec<TableTerms> {
+    let patient = if with_pseudonyms { "~{patient}" } else { "{patient}" };
+    let text = include_str!("../traces.toml").replace("~{patient}", patient);
+    TableTerms::from_toml(&text).expect("Harbor's tables are well-formed")
+}
+
+/// Whether this version of the charter has their tables.
+fn are_kept(charter: &Charter) -> bool {
+    let tables = || charter.terms().tables.iter();
+    [("refunded", "refund"), ("linked", "link")]
+        .iter()
+        .all(|(name, of)| tables().any(|it| it.name() == *name && it.consults.contains_key(*of)))
+}
+
+/// Whether their tables had come by the last moment that `snapshot` shows.
+pub fn are_in(snapshot: &Snapshot) -> bool {
+    are_kept(snapshot.client().charter().at(snapshot.as_of() - Duration::from_micros(1)))
+}
+
+pub(crate) fn leave(transaction: &Transaction, key: String) {
+    let client = transaction.client();
+    if are_kept(client.charter().at(client.now())) {
+        transaction.create(key, "");
+    }
+}
+
+/// The prefix of those of a claim's refunds.
+pub fn of_refunds(claim: &ClaimId) -> String {
+    claim.refund_key().as_str().replacen("refund", "refunded", 1) + "/"
+}
+
+pub(crate) fn of_link(link: &Key) -> String {
+    link.as_str().replacen("link", "linked", 1)
+}
+
+/// The link that has left this one, if a link has.
+pub fn link_of(trace: &Key) -> Option<Key> {
+    trace.as_str().strip_prefix("linked/").map(|rest| format!("link/{rest}").into())
+}
+
+/// Asks for those of the links on a hospital's claims, by their time.
+pub fn of_links(client: &Client) -> Option<Listing> {
+    (client.role() == Some(HOSPITAL)).then(|| Listing::new("linked.by_provider", [client.name()]))
+}

@@ -1,0 +1,18 @@
+# 254. A ruling's parts showed other hospitals' rulings
+
+**Found by** an independent check of the gateway.
+
+**How it showed.** Of 12 rulings that were asked for at once, on one patient's claims from three hospitals, 9 to 11 had
+parts with the other hospitals' keys and amounts.
+
+**Cause.** Rulings are batched by the patient's deductible, which all hospitals share.
+
+**Fix.** An operation names its hospital through `Transaction::concerns`, and a batch takes only calls that name the
+same.
+
+**Other ways.** A queue for each hospital would have them race for the deductible. No batches at all would slow the
+common case too.
+
+**Cost.** One patient's rulings share a commit only while their hospital stays the same. That was not measured.
+
+**Test.** `a_rulings_parts_show_no_other_hospitals_claim`.
