@@ -8,11 +8,11 @@ parts with the other hospitals' keys and amounts.
 **Cause.** Rulings are batched by the patient's deductible, which all hospitals share.
 
 **Fix.** An operation names its hospital through `Transaction::concerns`, and a batch takes only calls that name the
-same.
+same. The others queue again behind it.
 
 **Other ways.** A queue for each hospital would have them race for the deductible. No batches at all would slow the
-common case too.
+common case too. Sending the batch at each change of hospital, as the first fix did, left batches of one.
 
-**Cost.** One patient's rulings share a commit only while their hospital stays the same. That was not measured.
+**Cost.** One patient's rulings take a commit for each hospital. That was not measured.
 
 **Test.** `a_rulings_parts_show_no_other_hospitals_claim`.

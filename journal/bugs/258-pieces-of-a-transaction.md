@@ -7,14 +7,16 @@ raised kept its payment. Three gathered rulings each took the whole deductible.
 
 **Cause.** All of them wrote straight into the attempt's one set of writes.
 
-**Fix.** `Transaction::nest` gives a piece its own layer of writes, and its turn. `Operation::run` and `@transactional`
+**Fix.** `Transaction::nest` gives a piece its own layer of writes. Pieces run side by side, and if one has used a key
+that another wrote, the attempt runs again with them in turn, on what it has read. `Operation::run` and `@transactional`
 use it, so Rust and Python share one mechanism. Reads stay in the attempt, since the caller goes on from what a failed
 piece saw.
 
 **Other ways.** Restoring a copy of the writes would also undo what another task wrote meanwhile. Spoiling the whole
-attempt would stop a caller from noting the refusal.
+attempt would stop a caller from noting the refusal. The first fix always ran pieces in turn, and an independent check
+broke it: 80 gathered pieces timed out at a round trip of 70 ms, plain code beside a piece lost an update, and work that
+outlived its piece lost its writes.
 
-**Cost.** Operations in one transaction no longer share round trips. A run, which keeps its claims apart itself, calls
-`perform`.
+**Cost.** A function whose pieces share keys runs twice. A run, which keeps its claims apart itself, calls `perform`.
 
 **Test.** `client/nesting.rs` and `python/tests/test_pieces.py`.

@@ -27,7 +27,7 @@ pub trait Operation: Sync + BorshSerialize + Subject {
     }
 
     /// Makes the reads and writes in `transaction`, and leaves committing it to the caller. If it fails, it has
-    /// written nothing. Operations that are started together in one transaction run one after another.
+    /// written nothing. Operations that are started together in one transaction take effect in turn.
     fn run(
         &self,
         transaction: &Transaction,

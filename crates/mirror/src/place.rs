@@ -78,7 +78,10 @@ impl Place {
             (role, Vec::from_iter(tables.map(|it| it.read.clone())))
         };
         let mut unseen = governing.chain().take_while(|it| it.version() > self.rights);
-        let is_change = |it: &&Charter| it.earlier().is_some_and(|old| rights(old) != rights(it));
+        let is_change = |it: &&Charter| {
+            let as_member = it.earlier().filter(|old| old.member_named(client.name()).is_some());
+            as_member.is_some_and(|old| rights(old) != rights(it))
+        };
         if let Some(changed) = unseen.find(is_change) {
             (self.rights, self.backlog) = (changed.version(), Backlog::default());
             self.backlog.add_since(client, governing.end_of(Epoch(0)));

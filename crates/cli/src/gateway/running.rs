@@ -3,11 +3,9 @@
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::HeaderMap;
 use ledgerline_client::{Client, Options};
 use ledgerline_gateway::{
-    Body, Problem, ProblemType, Routes, Scope, caller_may_read, expect_caller, idempotency_key,
-    note_transaction,
+    Body, Problem, ProblemType, Routes, Scope, caller_may_read, expect_caller, note_transaction,
 };
 use ledgerline_harbor::is_date;
 use ledgerline_harbor::run::{Handled, Run, Step, Task, Total, Verdict};
@@ -55,7 +53,6 @@ struct Skipped {
 #[utoipa::path(post, path = "/harbor/run", request_body = Running, responses((status = OK, body = Ran)))]
 async fn run(
     State(client): State<Client>,
-    headers: HeaderMap,
     Body(Running { task, limit, after, since }): Body<Running>,
 ) -> Result<Json<Ran>, Problem> {
     if !caller_may_read() {
@@ -63,11 +60,6 @@ async fn run(
         return Err(Problem::new(ProblemType::OutOfScope, detail));
     }
     let malformed = |detail| Problem::new(ProblemType::Malformed, detail);
-    if idempotency_key(&headers)?.is_some() {
-        return Err(malformed(
-            "leave out the Idempotency-Key: a run settles no claim twice".into(),
-        ));
-    }
     let since = since.as_deref().map(parse_time).transpose();
     let since = since.map_err(|why| malformed(format!("`since`: {why}")))?;
     if limit.is_some_and(|limit| !(1..=MOST).contains(&limit)) {

@@ -5,6 +5,7 @@ pub mod audit;
 pub mod client;
 pub mod cursor;
 pub mod feed;
+mod footprint;
 pub mod listing;
 pub mod nested;
 pub mod outcome;

@@ -1,12 +1,17 @@
-//! A piece of a transaction that runs alone, and whose writes are kept whole or not at all.
+//! A piece of a transaction, which takes effect as if it ran alone, and whole or not at all.
+//!
+//! Pieces that are started together run side by side, and so share their round trips. If one then uses a key that
+//! another has written, the attempt is run again on what it has read, with its pieces in turn.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use ledgerline_protocol::{Key, Value, Write};
 use parking_lot::Mutex;
-use tokio::sync::OwnedMutexGuard;
+use tokio::sync::{OwnedRwLockWriteGuard, RwLock, RwLockReadGuard};
 
+use super::footprint::{Company, Footprint};
 use super::transaction::Transaction;
 use crate::error::Error;
 
@@ -23,11 +28,29 @@ pub(super) struct Layer {
     outer: Option<Arc<Layer>>,
     /// What it has written, and the outer layer does not see yet.
     steps: Mutex<BTreeMap<Key, Vec<Step>>>,
-    /// Held by the one layer that is open directly within it.
-    turn: Arc<tokio::sync::Mutex<()>>,
+    /// From then on it stands for the outer layer, since work that it has started may go on.
+    is_kept: AtomicBool,
+    footprint: Mutex<Footprint>,
+    company: Mutex<Company>,
+    /// While pieces run in turn, it is held by the one that is open directly within this layer, or by its reads.
+    turn: Arc<RwLock<()>>,
 }
 
 impl Layer {
+    fn live(self: &Arc<Layer>) -> &Arc<Layer> {
+        match &self.outer {
+            Some(outer) if self.is_kept.load(Ordering::SeqCst) => outer.live(),
+            _ => self,
+        }
+    }
+
+    fn note(&self, footprint: Footprint) {
+        self.company.lock().note(&footprint);
+        if self.outer.is_some() {
+            self.footprint.lock().absorb(footprint);
+        }
+    }
+
     /// Lays what this layer and those around it have written to `key` over the attempt's own write.
     fn written(&self, key: &Key, attempts: Option<Write>) -> Option<Write> {
         let Some(outer) = &self.outer else { return attempts };
@@ -49,7 +72,8 @@ impl Layer {
 pub struct Nested {
     inner: Transaction,
     outer: Transaction,
-    _turn: OwnedMutexGuard<()>,
+    joined: usize,
+    _turn: Option<OwnedRwLockWriteGuard<()>>,
 }
 
 impl Nested {
@@ -59,28 +83,81 @@ impl Nested {
 
     /// Makes its writes those of the transaction around it.
     pub fn keep(self) {
-        for (key, steps) in std::mem::take(&mut *self.inner.layer.steps.lock()) {
-            steps.into_iter().for_each(|step| self.outer.take(key.clone(), step));
+        let layer = &self.inner.layer;
+        let mut steps = layer.steps.lock();
+        for (key, steps) in std::mem::take(&mut *steps) {
+            steps
+                .into_iter()
+                .for_each(|step| self.outer.write_in(&self.outer.layer, key.clone(), step));
         }
+        layer.is_kept.store(true, Ordering::SeqCst);
+    }
+}
+
+impl Drop for Nested {
+    fn drop(&mut self) {
+        let footprint = std::mem::take(&mut *self.inner.layer.footprint.lock());
+        let clashes = self.outer.layer.company.lock().leave(self.joined, &footprint);
+        self.outer.view.rw_set().pieces_clashed |= clashes;
+        self.outer.layer.live().note(footprint);
     }
 }
 
 impl Transaction {
-    /// Opens a piece of this transaction, once the one before it has ended. So pieces that are started
-    /// together take effect one after another. Within a piece, use only [its own](Nested::transaction) handle.
+    /// Opens a piece of this transaction. Those that are started together take effect one after another. Within a
+    /// piece, use only [its own](Nested::transaction) handle.
     pub async fn nest(&self) -> Result<Nested, Error> {
-        let _turn = match self.layer.turn.clone().try_lock_owned() {
-            Ok(turn) => turn,
-            Err(_) => Box::pin(self.view.in_time(self.layer.turn.clone().lock_owned())).await?,
+        let (mut inner, mut outer) = (self.clone(), self.clone());
+        outer.layer = self.layer.live().clone();
+        let _turn = match self.view.pieces_take_turns {
+            true => {
+                Some(Box::pin(self.view.in_time(outer.layer.turn.clone().write_owned())).await?)
+            }
+            false => None,
         };
-        let mut inner = self.clone();
-        inner.layer = Arc::new(Layer { outer: Some(self.layer.clone()), ..Layer::default() });
-        Ok(Nested { inner, outer: self.clone(), _turn })
+        inner.layer = Arc::new(Layer { outer: Some(outer.layer.clone()), ..Layer::default() });
+        let has_company = !outer.layer.company.lock().is_empty();
+        self.view.rw_set().pieces_overlapped |= has_company;
+        let joined = outer.layer.company.lock().join();
+        Ok(Nested { inner, outer, joined, _turn })
+    }
+
+    fn note(&self, fill: impl FnOnce(&mut Footprint)) {
+        let layer = self.layer.live();
+        if layer.outer.is_some() || !layer.company.lock().is_empty() {
+            let mut footprint = Footprint::default();
+            fill(&mut footprint);
+            layer.note(footprint);
+        }
+    }
+
+    /// Comes before a read that shows the transaction's own writes. Keep the result until that is over.
+    pub(super) async fn turn_to_read(
+        &self,
+        what: impl FnOnce(&mut Footprint),
+    ) -> Result<Option<RwLockReadGuard<'_, ()>>, Error> {
+        self.note(what);
+        match self.view.pieces_take_turns {
+            true => Box::pin(self.view.in_time(self.layer.live().turn.read())).await.map(Some),
+            false => Ok(None),
+        }
     }
 
     pub(super) fn take(&self, key: Key, step: Step) {
-        match (&self.layer.outer, step) {
-            (Some(_), step) => self.layer.steps.lock().entry(key).or_default().push(step),
+        self.note(|it| {
+            let is_add = matches!(step, Step::Write(Write::Add(_)));
+            if is_add { &mut it.added } else { &mut it.set }.insert(key.clone());
+        });
+        self.write_in(&self.layer, key, step);
+    }
+
+    fn write_in(&self, layer: &Layer, key: Key, step: Step) {
+        let mut steps = layer.steps.lock();
+        match (&layer.outer, step) {
+            (Some(outer), step) if layer.is_kept.load(Ordering::SeqCst) => {
+                self.write_in(outer, key, step)
+            }
+            (Some(_), step) => steps.entry(key).or_default().push(step),
             (None, Step::Write(write)) => self.view.rw_set().write(key, write),
             (None, Step::Create(value)) => self.view.rw_set().create(key, value),
         }

@@ -42,6 +42,7 @@ impl Transaction {
     pub async fn get(&self, key: impl Into<Key>) -> Result<Option<Value>, Error> {
         let key = key.into();
         self.client.link().expect_counter(&key, false)?;
+        let _turn = self.turn_to_read(|it| _ = it.read.insert(key.clone())).await?;
         match self.written(&key) {
             Some(Write::Put(value)) => return Ok(Some(value)),
             Some(Write::Delete) => return Ok(None),
@@ -75,6 +76,7 @@ impl Transaction {
     pub async fn counter(&self, key: impl Into<Key>) -> Result<i128, Error> {
         let key = key.into();
         self.client.link().expect_counter(&key, true)?;
+        let _turn = self.turn_to_read(|it| _ = it.read.insert(key.clone())).await?;
         let committed = total_of(&self.view.entry(key.clone()).await?);
         Ok(match self.written(&key) {
             Some(Write::Add(amount)) => committed.saturating_add(amount.into()),
@@ -87,6 +89,7 @@ impl Transaction {
     /// If anyone adds, changes or removes a record in the range that was read, the transaction
     /// conflicts. The range must lie within one placement group.
     pub async fn scan(&self, range: KeyRange, limit: usize) -> Result<Vec<(Key, Value)>, Error> {
+        let _turn = self.turn_to_read(|it| it.scanned.push(range.clone())).await?;
         let mut records = Vec::new();
         let mut rest = Some(range);
         while let Some(range) = rest.take().filter(|_| records.len() < limit) {

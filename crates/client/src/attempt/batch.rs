@@ -40,6 +40,10 @@ impl Batch {
         self.calls < self.room.min(room) && self.progress.is_open()
     }
 
+    pub fn concerns_others(&self, call: &ReadWriteSet) -> bool {
+        self.calls > 0 && self.rw_set.parties != call.parties
+    }
+
     /// Adds a call that has run on top of it, and would by itself send `bytes`. Returns no seat if
     /// the two cannot be one transaction.
     pub fn take(&mut self, call: &ReadWriteSet, bytes: usize, room: usize) -> Option<Seat> {
@@ -54,8 +58,11 @@ impl Batch {
             && keys <= limits::PART_KEYS
             && self.bytes + bytes <= limits::PART_BYTES
             && self.rw_set.scans.len() + new_scans.len() <= limits::PART_SCANS;
-        let is_for_others = self.calls > 0 && self.rw_set.parties != call.parties;
-        if !fits || is_for_others || !self.agrees_with(call) || self.is_hidden_from(call) {
+        if !fits
+            || self.concerns_others(call)
+            || !self.agrees_with(call)
+            || self.is_hidden_from(call)
+        {
             return None;
         }
         (self.keys, self.bytes) = (keys, self.bytes + bytes);

@@ -45,6 +45,11 @@ impl Run<'_> {
 
     /// Adds an attempt that has company to the batch, and waits for the outcome. `None` if it is to go by itself.
     pub(super) async fn join(&mut self, call: &ReadWriteSet) -> Option<Result<Commit, Setback>> {
+        // It queues again behind the batch, which those after it can still join.
+        if self.open_batch().is_some_and(|batch| batch.concerns_others(call)) {
+            self.tickets.clear();
+            return Some(Err(Setback::sibling()));
+        }
         // One that breaks a rule goes by itself. In a batch, two such could even mend each other.
         let bytes = self.weigh(call);
         self.room = if bytes.is_some() { self.room } else { 1 };

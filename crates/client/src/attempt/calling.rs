@@ -63,6 +63,9 @@ impl Member {
             let view = run.begin();
             let result = work(view.clone()).await;
             let mut rw_set = view.end();
+            if run.reruns_in_turn(&rw_set, result.is_err()) {
+                continue;
+            }
             if let Some(idempotency) = &run.idempotency {
                 let level = self.link.charter().level_at(self.link.now());
                 idempotency.fill_in(&mut rw_set, result.is_ok(), level);

@@ -38,6 +38,9 @@ pub(crate) struct ReadWriteSet {
     pub failed_write: Option<Error>,
     /// Why a read failed. The closure may have wrapped that error in one of its own.
     pub failed_read: Option<Error>,
+    /// Whether any of its [pieces](crate::Nested) ran side by side, and whether their order then mattered.
+    pub pieces_overlapped: bool,
+    pub pieces_clashed: bool,
     /// See [`Transaction::concerns`](crate::Transaction::concerns).
     pub parties: BTreeSet<String>,
     /// See [`Transaction::respell_request`](crate::Transaction::respell_request).

@@ -27,6 +27,7 @@ pub(super) struct Run<'a> {
     pub retry: Retry,
     checks_rules: bool,
     pub proves: bool,
+    pieces_take_turns: bool,
     pub checks: Checks,
     pub idempotency: Option<Arc<Idempotency>>,
     /// The newest tag that had been sent when the latest attempt began.
@@ -63,6 +64,7 @@ impl<'a> Run<'a> {
             retry: Retry::new(now(), options.timeout),
             checks_rules: !options.skip_local_checks,
             proves: options.prove,
+            pieces_take_turns: false,
             checks: Checks::default(),
             idempotency: Idempotency::of(options, link.name()).map(Arc::new),
             began_after: Tag::MAX,
@@ -155,7 +157,27 @@ impl<'a> Run<'a> {
         }
         let (member, called_at) = (self.member.clone(), self.retry.called_at);
         let idempotency = self.idempotency.clone();
-        Arc::new(View { member, idempotency, reading, recall, called_at, rw_set: rw_set.into() })
+        Arc::new(View {
+            member,
+            idempotency,
+            pieces_take_turns: self.pieces_take_turns,
+            reading,
+            recall,
+            called_at,
+            rw_set: rw_set.into(),
+        })
+    }
+
+    /// Whether an attempt is void, because its [pieces](crate::Nested) ran side by side where their order may have
+    /// mattered. The next then runs them in turn, on what this one has read.
+    pub fn reruns_in_turn(&mut self, rw_set: &ReadWriteSet, has_failed: bool) -> bool {
+        let is_void = !self.pieces_take_turns
+            && (rw_set.pieces_clashed || rw_set.pieces_overlapped && has_failed);
+        if is_void {
+            (self.pieces_take_turns, self.checks.known) = (true, rw_set.seen.clone());
+            rw_set.recalled.iter().for_each(|key| _ = self.checks.known.remove(key));
+        }
+        is_void
     }
 
     pub fn trust_recalled(&self, confirmed: &ReadWriteSet) {

@@ -27,6 +27,7 @@ pub(crate) enum Recall {
 pub(crate) struct View {
     pub member: Arc<Member>,
     pub idempotency: Option<Arc<Idempotency>>,
+    pub pieces_take_turns: bool,
     pub(super) reading: Reading,
     pub(super) recall: Recall,
     /// When the call began, which is its place in any line for a record.
@@ -41,6 +42,7 @@ impl View {
         Arc::new(View {
             member,
             idempotency: None,
+            pieces_take_turns: false,
             reading,
             recall,
             called_at: now(),

@@ -26,10 +26,7 @@ async fn a_piece_sees_the_writes_around_it_and_its_own_count_only_if_it_is_kept(
         dropped.transaction().delete("rec/r0/g/outer");
         dropped.transaction().add("acct/m0/main", -100);
         assert_eq!(dropped.transaction().counter("acct/m0/main").await?, -105);
-        assert_eq!(
-            [keys(dropped.transaction()).await?, keys(&outer).await?],
-            ["taken", "outer taken"]
-        );
+        assert_eq!(keys(dropped.transaction()).await?, "taken");
         drop(dropped);
         let kept = outer.nest().await?;
         let innermost = kept.transaction().nest().await?;
@@ -41,6 +38,41 @@ async fn a_piece_sees_the_writes_around_it_and_its_own_count_only_if_it_is_kept(
     assert_eq!(run(&client, work).await.unwrap().value, "outer taken");
     assert_eq!(read(&client, "rec/r0/g/taken").await.unwrap(), "old");
     assert_eq!(client.counter("acct/m7/main").await, Ok(5));
+}
+
+#[tokio::test]
+async fn pieces_run_side_by_side_unless_their_order_matters() {
+    let cluster = start(1);
+    let client = cluster.client(0).await;
+    let count = async |it: &Transaction, key: &str| {
+        it.put(key, (number(it, key).await? + 1).to_string());
+        Ok::<_, Error>(())
+    };
+    let apart = |outer: Transaction| async move {
+        let (first, second) = (outer.nest().await?, outer.nest().await?);
+        let outliving = first.transaction().nest().await?;
+        first.keep();
+        count(outliving.transaction(), "rec/r0/g/a").await?;
+        count(second.transaction(), "rec/r0/g/b").await?;
+        [outliving, second].into_iter().for_each(ledgerline_client::Nested::keep);
+        Ok(())
+    };
+    run(&client, apart).await.unwrap();
+    let beside_plain_code = |outer: Transaction| async move {
+        let piece = async {
+            let piece = outer.nest().await?;
+            count(piece.transaction(), "rec/r0/g/b").await?;
+            piece.transaction().get("rec/r0/g/other").await?;
+            piece.keep();
+            Ok(())
+        };
+        tokio::try_join!(piece, count(&outer, "rec/r0/g/b"))
+    };
+    run(&client, beside_plain_code).await.unwrap();
+    assert_eq!(
+        [read(&client, "rec/r0/g/a").await.unwrap(), read(&client, "rec/r0/g/b").await.unwrap()],
+        ["1", "3"]
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -105,11 +137,11 @@ async fn a_rulings_parts_show_no_other_hospitals_claim() {
     let cluster = start(1);
     let exchange = Exchange::open(&cluster).await;
     let Exchange { insurer, hospital, other_hospital, .. } = &exchange;
-    let hospital_of = |id: u64| if id % 4 < 2 { hospital } else { other_hospital };
+    let hospital_of = |id: u64| if id.is_multiple_of(2) { hospital } else { other_hospital };
     let claim =
         |id| ClaimId { provider: hospital_of(id).name().into(), ..exchange.claim("r0", "ada", id) };
     let (contract, schedule) =
-        (claim(2).contract(), FeeSchedule { fees: [(PROCEDURE.into(), 100)].into() });
+        (claim(1).contract(), FeeSchedule { fees: [(PROCEDURE.into(), 100)].into() });
     save(insurer, Offer { contract: contract.clone(), schedule, days: Default::default() })
         .await
         .unwrap();
@@ -125,6 +157,7 @@ async fn a_rulings_parts_show_no_other_hospitals_claim() {
         let items = saved.expect_commit().submission.parts.iter().flat_map(|it| &it.1.items);
         let shown = Vec::from_iter(items.filter_map(|item| ClaimId::from_key(&item.key)));
         assert!(!shown.is_empty() && shown.iter().all(|it| it.provider == hospital_of(id).name()));
+        saved.expect_commit().calls
     };
-    join_all((0..12).map(rule)).await;
+    assert!(join_all((0..12).map(rule)).await.into_iter().any(|calls| calls > 1));
 }
