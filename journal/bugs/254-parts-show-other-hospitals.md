@@ -8,7 +8,7 @@ parts with the other hospitals' keys and amounts.
 **Cause.** Rulings are batched by the patient's deductible, which all hospitals share.
 
 **Fix.** An operation names its hospital through `Transaction::concerns`, and a batch takes only calls that name the
-same. The others queue again behind it.
+same. The others queue again behind it. A ruling reads other hospitals' voids outside its transaction.
 
 **Other ways.** A queue for each hospital would have them race for the deductible. No batches at all would slow the
 common case too. Sending the batch at each change of hospital, as the first fix did, left batches of one.

@@ -9,10 +9,14 @@ whenever one had to begin a round.
 balance.
 
 **Fix.** No new charter may give a right to debit within a limit without one to read, since trying debits shows a
-balance anyway. Under a charter that has it, a round states a headroom of 0, which needs no balance.
+balance anyway. Under a charter that has it, the owner's rounds state only the headroom's power of ten, and the bank's
+state 0, which needs no balance.
 
-**Cost.** Under such a charter debits go one at a time, an overdraft by the bank ends as a conflict, and the total of
-debits stays readable. Adding the role to `look_up` ends the first two.
+**Other ways.** At first the owner stated 0 too. An independent check then saw 291 of its 300 debits fail, at 50 a
+second and 70 ms.
+
+**Cost.** Under such a charter the bank's debits go one at a time, and its overdraft is denied as a read. The total of
+debits, and that power of ten, stay readable.
 
 **Test.** `one_who_may_debit_and_not_read_can_debit_and_is_not_shown_the_balance` and
 `no_new_charter_lets_anyone_debit_within_a_limit_what_they_may_not_read`.

@@ -3,7 +3,7 @@
 **Found by** an independent check of the clients.
 
 **How it showed.** `watch --from 2027-01-09T08:23:24.550+02:00` began two hours late, and showed 0 of 5 changes.
-`/harbor/claims` compared such a bound as text.
+`/harbor/claims` and `list` compared such a bound as text.
 
 **Cause.** `humantime` drops what follows a fraction.
 

@@ -305,8 +305,12 @@ impl Adjudicate {
         if let Some(plan) = plan.as_mut().filter(|_| !is_denied) {
             doubts.extend(case.doubt(transaction, id, plan).await?);
             let periods = plan.periods_of(&lineage, &case.shown.days, billed);
-            plan.release_voided(transaction, &Vec::from_iter(periods.into_iter().flatten()))
-                .await?;
+            plan.release_voided(
+                transaction,
+                &id.provider,
+                &Vec::from_iter(periods.into_iter().flatten()),
+            )
+            .await?;
         }
 
         let (mut lines, taken) = plan

@@ -29,6 +29,7 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
             false => say(printable(key.as_str())),
         }?)
     };
+    let [after, through] = [after, through].map(|it| it.map(crate::times::in_utc));
     each(member, Listing { index, leading, after, through }, tell).await
 }
 

@@ -163,12 +163,23 @@ impl Transaction {
 
     /// Whether this attempt has written `key`, even if only with what it held.
     pub fn has_written(&self, key: &Key) -> bool {
-        self.view.rw_set().writes.contains_key(key)
+        self.written(key).is_some()
     }
 
     /// What `key` held before this transaction, with its version.
     pub async fn entry(&self, key: Key) -> Result<Entry, Error> {
         self.view.entry(key).await
+    }
+
+    /// Reads a record once for all of the call's attempts, and keeps its key out of the transaction's parts. So
+    /// nothing checks that it is still the newest.
+    pub async fn get_aside(&self, key: Key) -> Result<Option<Value>, Error> {
+        if let Some(known) = self.view.aside.lock().get(&key) {
+            return Ok(known.clone());
+        }
+        let found = self.peek(key.clone()).await?;
+        self.view.aside.lock().insert(key, found.clone());
+        Ok(found)
     }
 
     pub(crate) async fn peek(&self, key: Key) -> Result<Option<Value>, Error> {

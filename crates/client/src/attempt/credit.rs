@@ -17,6 +17,9 @@ use crate::error::{Error, Outage};
 use crate::link::{Reading, total_of};
 use crate::time::now;
 
+/// A member that may not read an account cannot confirm an overdraft, and gives up after so many refusals.
+const BLIND_TRIES: u32 = 5;
+
 /// One transaction's debit of an account that has a credit limit.
 struct Debit {
     account: Key,
@@ -161,7 +164,9 @@ impl Member {
             Ok(headroom @ 0..) => headroom,
             _ => self.unsealed_headroom(&debit, reading, refusals).await?,
         };
-        let headroom = if debit.line.hides_balance { headroom.min(0) } else { headroom };
+        // Its order of magnitude lets debits run side by side, where 0 would not.
+        let digits = headroom.checked_ilog10().filter(|_| debit.line.hides_balance);
+        let headroom = digits.map_or(headroom, |digits| 10_i128.pow(digits));
         let Debit { amount, line: CreditLine { limit, round, debits, .. }, .. } = debit;
         let begun = CreditRound { debited: total_of(&debited) + amount, headroom, limit };
         draft.writes.insert(round, Write::Put(begun.to_value()));
@@ -199,7 +204,7 @@ impl Member {
                 reading.waits_for_rivals();
                 0
             }
-            Ok(Err(Error::Denied(Violation::MayNotRead))) => 0,
+            Ok(Err(Error::Denied(Violation::MayNotRead))) if refusals < BLIND_TRIES => 0,
             Ok(balance) => debit.headroom(total_of(&balance?)),
         };
         Ok(if refusals == 0 { headroom } else { headroom.min(0) })

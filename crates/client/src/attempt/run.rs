@@ -13,7 +13,7 @@ use super::member::Member;
 use super::options::Options;
 use super::read_write_set::ReadWriteSet;
 use super::tickets::Ticket;
-use super::view::{Recall, View};
+use super::view::{Aside, Recall, View};
 use crate::control::{Demand, Retry, Setback, Trip};
 use crate::error::{Error, Outage};
 use crate::link::{Call, Commit, Link, Reading};
@@ -28,6 +28,7 @@ pub(super) struct Run<'a> {
     checks_rules: bool,
     pub proves: bool,
     pieces_take_turns: bool,
+    aside: Aside,
     pub checks: Checks,
     pub idempotency: Option<Arc<Idempotency>>,
     /// The newest tag that had been sent when the latest attempt began.
@@ -65,6 +66,7 @@ impl<'a> Run<'a> {
             checks_rules: !options.skip_local_checks,
             proves: options.prove,
             pieces_take_turns: false,
+            aside: Aside::default(),
             checks: Checks::default(),
             idempotency: Idempotency::of(options, link.name()).map(Arc::new),
             began_after: Tag::MAX,
@@ -161,6 +163,7 @@ impl<'a> Run<'a> {
             member,
             idempotency,
             pieces_take_turns: self.pieces_take_turns,
+            aside: self.aside.clone(),
             reading,
             recall,
             called_at,

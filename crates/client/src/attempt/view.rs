@@ -1,10 +1,10 @@
 //! One attempt's view of the database: what it has read and written, and how it reads more.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use ledgerline_protocol::{Entry, Key, KeyRange, Scan, Target, Timestamp, scan_version};
+use ledgerline_protocol::{Entry, Key, KeyRange, Scan, Target, Timestamp, Value, scan_version};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::idempotency::Idempotency;
@@ -24,10 +24,14 @@ pub(crate) enum Recall {
     Everything,
 }
 
+/// What a call has read [aside](crate::Transaction::get_aside).
+pub(crate) type Aside = Arc<Mutex<BTreeMap<Key, Option<Value>>>>;
+
 pub(crate) struct View {
     pub member: Arc<Member>,
     pub idempotency: Option<Arc<Idempotency>>,
     pub pieces_take_turns: bool,
+    pub aside: Aside,
     pub(super) reading: Reading,
     pub(super) recall: Recall,
     /// When the call began, which is its place in any line for a record.
@@ -43,6 +47,7 @@ impl View {
             member,
             idempotency: None,
             pieces_take_turns: false,
+            aside: Aside::default(),
             reading,
             recall,
             called_at: now(),

@@ -145,21 +145,29 @@ impl Plan {
     }
 
     /// Gives back what voided claims hold of these `periods`' deductibles. Their reversals then find nothing to restore.
+    /// Only the `hospital`'s own claims may be named in the ruling's parts. A void of another's that is missed is
+    /// found by the next ruling, or by its reversal.
     pub async fn release_voided(
         &mut self,
         transaction: &Transaction,
+        hospital: &str,
         periods: &[usize],
     ) -> Result<(), Error> {
         let sharing = Vec::from_iter(periods.iter().flat_map(|it| self.sharing(*it)));
         let holds = |place: &usize| self.taken[*place].is_ruling_in(&sharing);
         let places = Vec::from_iter((0..self.taken.len()).filter(holds));
-        let void = |place: &usize| {
-            let (CoverageId { region, patient, payer }, it) =
-                (self.id.clone(), &self.taken[*place]);
-            ClaimId { region, patient, provider: it.provider.clone(), payer, id: it.claim }
-                .void_key()
+        let void = |place: usize| {
+            let (CoverageId { region, patient, payer }, it) = (self.id.clone(), &self.taken[place]);
+            let key =
+                ClaimId { region, patient, provider: it.provider.clone(), payer, id: it.claim }
+                    .void_key();
+            let is_own = it.provider == hospital;
+            async move {
+                if is_own { transaction.get(key).await } else { transaction.get_aside(key).await }
+            }
         };
-        let voids = transaction.get_many(Vec::from_iter(places.iter().map(void))).await?;
+        let voids =
+            futures::future::try_join_all(Vec::from_iter(places.iter().copied().map(void))).await?;
         for (place, _) in places.into_iter().zip(voids).filter(|(_, void)| void.is_some()) {
             let cents = std::mem::take(&mut self.taken[place].cents);
             self.give_back(self.taken[place].period as usize, cents);

@@ -129,11 +129,16 @@ async fn one_who_may_debit_and_not_read_can_debit_and_is_not_shown_the_balance()
     take(&rich, 77_777, "m1", "m2").await;
     take(&owner, 3_000, "m2", "m1").await;
     let round = patiently(|| bank.get("purse.round/m2")).await.unwrap();
-    assert_eq!(text(round).unwrap(), "debited=3000 headroom=0 limit=0");
+    assert_eq!(text(round).unwrap(), "debited=3000 headroom=10000 limit=0");
     for _ in 0..3 {
         take(&bank, 20_000, "m2", "m0").await;
     }
     assert_eq!(patiently(|| owner.counter("purse/m2")).await, Ok(14_777));
+    let overdraft = |it: &Transaction| {
+        it.add("purse/m2", -20_000);
+        it.add("purse/m0", 20_000);
+    };
+    assert!(matches!(write(&bank, patient(), overdraft).await, Err(Error::Denied(_))));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -164,4 +169,26 @@ async fn a_feed_waits_for_a_table_that_comes_with_a_region() {
         until("it answers", async || Some(feed.try_next().await).filter(lasting)).await,
         Ok(None)
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "bug 296:")]
+async fn a_feed_misses_nothing_while_its_member_may_read_only_part_of_it() {
+    let tables = MEMOS
+        .replace(r#"["insurer {member}"]"#, r#"["{member}", "insurer"]"#)
+        .replace("look_up", "# ");
+    let cluster = TestCluster::start(&with_tables(1, &tables));
+    let (client, other) = (cluster.client(0).await, cluster.client(1).await);
+    let (mut feed, mut told) = (client.feed("memo", Start::Oldest).await.unwrap(), Vec::new());
+    for (role, key) in [("suspended", "memo/m1/1"), ("insurer", "memo/m1/2")] {
+        amend(&cluster, |terms| terms.members[0].role = role.into()).await;
+        let written = put(&other, key, "x").await.at;
+        cluster.wait_until_sealed();
+        feed.reach(cluster.charter().epoch_of(written));
+        while let Some(change) = until("it answers", async || feed.try_next().await.ok()).await {
+            told.push(change.key.to_string());
+        }
+    }
+    assert_eq!(told.last().unwrap(), "memo/m1/2");
+    assert!(told.len() == 2, "bug 296: it gave only {told:?}");
 }
