@@ -26,7 +26,7 @@ release passes over what it does not know.
 A patient is named by a keyed digest, since the table is in no region. So a hold outlasts a loss, but its name does not.
 
 A thief of a member's key could note an erasure, for the member's own recovery to carry out. So when an older copy is
-first rotated under a new member key, the changes since that copy are set aside, with a warning.
+first rotated under a new member key, all but the holds since that copy are set aside, with a warning.
 
 ## Costs and limits
 
@@ -35,8 +35,8 @@ first rotated under a new member key, the changes since that copy are set aside,
 - An operator can tell a hold from an erasure by the record's length.
 - The last release notes nothing. Its holds are noted at the next rotation, and its erasures only if they are repeated.
   If it changes a keyring, it drops the new fields.
-- If a keyring is lost and the peer has not erased, a period's erasure spares a claim that has changed since, as the first
-  would have. After a reload that is every claim.
+- A period's erasure lists the claims that it has spared, up to 20,000. Beyond that, its repeat also spares any claim that
+  has changed since. The first version always did, so a peer's refund of a cent reopened a claim.
 - With the digest key given up, the earlier notes cannot be read.
 
 ## Checked

@@ -17,6 +17,11 @@ gift has the stand-in, and `give-back` passes it on.
 After `give-up`, a file counts as having arrived as early as it can have been made, against any claim from before. So an
 undated correction of such a claim may be refused, and must then be typed.
 
+An independent check of that fix found three holes. It went back to the first pseudonyms although hospitals had billed
+under the stand-in: see [bug 294](294-two-keys-of-pseudonyms.md). A backup from before the stand-in did not look under
+it. And the last release dropped the second digest key when it changed a keyring, which is now noticed by the ledger's
+fingerprints.
+
 **What cannot be mended.** Once a digest key is gone, no earlier request can be recognized: its record is named by a
 keyed digest, which exists so that no one without the key can do that. Hence the refusal, until the member says that it
 will repeat none. Escrow of that key with peers was rejected, since it would let them test guesses at the member's

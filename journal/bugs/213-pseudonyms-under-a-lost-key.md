@@ -11,6 +11,10 @@ and the keyring keeps it. A key that fits none of the hospital's claims is left 
 Until that `give-back`, a hospital with an old gift still cannot name a patient, since it has no key that opens the
 gift.
 
+**The first fix caused a bug,** which an independent check of it found: a hospital that lost only its key file could not
+bill until `give-back`. From level 2 a gift has a second copy, under the hospital's newest secret. At level 1 it must be
+one body, and has the key file, which members are told to keep.
+
 **Cost.** A thief of a hospital's key file gets the pseudonyms without the keyring, as it always did if the contract
 came before the first rotation.
 

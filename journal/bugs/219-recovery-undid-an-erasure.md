@@ -11,4 +11,8 @@ recovery repeats those erasures before it is saved. See [the design](../keyring-
 **A wrong first version.** It merged a backup's holds with the ledger's, so a released hold came back. The random test
 found that.
 
+An independent check then reopened a claim by a later refund, and by a `recover` before `--old-key`, and lost a hold by
+a backup under a new member key. Each is mended, and has a test in `billing::keyrings`. What is left is [bug
+295](295-erasures-not-remembered.md).
+
 **Tests.** `no_recovery_brings_back_what_was_erased_or_drops_a_hold`, and `keyrings::drawn`.

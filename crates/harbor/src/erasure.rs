@@ -27,6 +27,9 @@ use memory::{Change, Memory, Scope, Target};
 use narrowing::Narrowing;
 use rows::{Kind, Records, Row, Rows};
 
+/// So many take two thirds of a value.
+const SPARED_ROWS_NOTED: usize = 20_000;
+
 /// An insurer's patient, by the id that the insurer has given.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Enrollee {
@@ -133,6 +136,7 @@ impl Erase {
                         .collect(),
                     target: Target::Period { before, held: memory.holds.clone() },
                     as_insurer: is_insurer(client),
+                    spared: None,
                 }
             }
             Erase::Patient(enrollee @ Enrollee { payer, patient }) => {
@@ -145,7 +149,10 @@ impl Erase {
                 if payer == client.name() && is_insurer(client) {
                     enrolment = rows.enrolments(&patient).await?;
                 }
-                let target = Target::Patient { payer: payer.clone(), tag: memory.tag(&name)? };
+                let target = Target::Patient {
+                    payer: payer.clone(),
+                    tags: BTreeSet::from_iter(memory.all_tags(&draft, name)),
+                };
                 let details = if consent.has_enrolments() { enrolment.clone() } else { Vec::new() };
                 scope_of_patient(client, &memory, &mut rows, &retired, target, details).await?
             }
@@ -155,8 +162,10 @@ impl Erase {
         consent.check(client, &memory, &retired, &scope)?;
 
         let scopes = std::slice::from_ref(&scope);
-        let survivors =
+        let (survivors, spared) =
             Narrowing::apply(vault, &memory, scopes, &mut rows, &mut draft.keyring).await?;
+        scope.spared = Some(spared)
+            .filter(|it| matches!(self, Erase::Before(_)) && it.len() <= SPARED_ROWS_NOTED);
         if memory.erasures.iter().all(|(_, earlier)| *earlier != scope) {
             Change::Erase(scope.clone()).note_in(&mut draft);
         }
@@ -193,7 +202,7 @@ async fn scope_of_patient(
     mut found: Vec<(Key, Value)>,
 ) -> Result<Scope, NotErased> {
     let (keys, peers) = Default::default();
-    let mut scope = Scope { keys, peers, target, as_insurer: is_insurer(client) };
+    let mut scope = Scope { keys, peers, target, as_insurer: is_insurer(client), spared: None };
     let take = |row: &Row, records: Records| {
         found.extend(records.own);
         match row.kind {

@@ -13,6 +13,9 @@ pub struct Revision {
     pub draft: String,
     /// The editions after this one, if any, may be a thief's.
     pub disowns_after: Option<u64>,
+    /// Whether a later one has said so of this one.
+    #[serde(skip)]
+    pub is_disowned: bool,
     pub pseudonyms: Option<Fingerprint>,
     /// Of [`Names::digest_keys`]. It is empty while one of them is missing.
     pub digest_keys: Vec<Fingerprint>,
@@ -32,6 +35,7 @@ impl Revision {
             edition,
             draft,
             disowns_after: None,
+            is_disowned: false,
             pseudonyms: names.pseudonyms.as_ref().map(|key| key.fingerprint()),
             digest_keys: all.map(|key| key.fingerprint()).collect(),
             remembers_since: names.remembers_since,
@@ -53,7 +57,7 @@ fn place(edition: u64) -> String {
     format!("keyring {edition}")
 }
 
-/// The revisions that count, oldest first.
+/// Oldest first.
 #[derive(Clone, Debug, Default)]
 pub struct History(Vec<Revision>);
 
@@ -64,7 +68,9 @@ impl History {
     }
 
     pub fn disown_after(&mut self, edition: u64) {
-        self.0.retain(|it| it.edition <= edition);
+        for later in self.0.iter_mut().filter(|it| it.edition > edition) {
+            (later.is_disowned, later.pseudonyms, later.digest_keys) = (true, None, Vec::new());
+        }
     }
 
     pub fn last(&self) -> Option<&Revision> {
@@ -81,12 +87,11 @@ impl History {
         self.0.iter().rfind(|it| !it.digest_keys.is_empty())
     }
 
-    /// Those that these `names` open, each with its edition.
-    pub fn notes(&self, names: &Names) -> Vec<(u64, Vec<u8>)> {
+    /// Those that these `names` open, each with its revision.
+    pub fn notes(&self, names: &Names) -> Vec<(&Revision, Vec<u8>)> {
         let open = |it: &Revision| {
-            let note = names.digest_keys().find_map(|key| key.open(&place(it.edition), &it.note));
-            Some((it.edition, note?))
+            names.digest_keys().find_map(|key| key.open(&place(it.edition), &it.note))
         };
-        self.0.iter().filter_map(open).collect()
+        self.0.iter().filter_map(|it| Some((it, open(it)?))).collect()
     }
 }

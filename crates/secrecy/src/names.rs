@@ -21,6 +21,10 @@ pub struct Names {
     pub private: Option<PrivateKey>,
     /// Further digest keys under which the member may have noted something.
     pub others: Vec<PrivateKey>,
+    /// Whether it was written by a release that keeps `others`.
+    pub lists_all: bool,
+    /// Further keys under which some of its patients may be stored. They serve only holds and erasures.
+    pub other_pseudonyms: Vec<Pseudonyms>,
     /// When it gave up a digest key, in microseconds since 1970.
     pub remembers_since: u64,
 }
@@ -46,6 +50,12 @@ impl Names {
     /// The one in use comes first.
     pub fn digest_keys(&self) -> impl Iterator<Item = &PrivateKey> {
         self.private.iter().chain(&self.others)
+    }
+
+    pub fn use_pseudonyms(&mut self, key: Pseudonyms) {
+        self.other_pseudonyms.extend(self.pseudonyms.take());
+        self.other_pseudonyms.retain(|it| *it != key);
+        self.pseudonyms = Some(key);
     }
 
     pub fn also_look_under(&mut self, keys: impl IntoIterator<Item = PrivateKey>) {

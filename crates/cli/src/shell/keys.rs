@@ -180,7 +180,10 @@ async fn save_recovery(member: &Member, mut draft: Draft) -> anyhow::Result<()> 
         [draft.before.keyring(), &draft.keyring].map(|it| it.names().cloned().unwrap_or_default());
     let is_insurer = member.charter().member(member.client.member()).role == INSURER;
     if after.private.is_none() {
-        tracing::warn!("{}", Locked::NoDigestKey);
+        tracing::warn!(
+            "{}. Until then, a recovery cannot repeat your erasures",
+            Locked::NoDigestKey
+        );
     }
     if after.pseudonyms.is_none() && is_insurer && vault.hides_names() {
         tracing::warn!("{}", Locked::NoPseudonymKey);
@@ -193,11 +196,16 @@ async fn save_recovery(member: &Member, mut draft: Draft) -> anyhow::Result<()> 
     }
     if draft.disowns_changes() {
         tracing::warn!(
-            "the holds and erasures since this copy may be a thief's, so repeat any that were yours"
+            "the erasures and releases since this copy may be a thief's, so repeat any that were yours"
         );
     }
     if checked.unrepeated_erasures > 0 {
         tracing::warn!("what you erased when you had another role may open again");
+    }
+    if checked.has_split_pseudonyms {
+        tracing::warn!(
+            "some hospitals bill under another key of your pseudonyms, and no enrolment or ending of yours reaches them"
+        );
     }
     if checked.has_dropped_pseudonyms {
         tracing::warn!("left out a key of pseudonyms that fits none of your claims to that member");

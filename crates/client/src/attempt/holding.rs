@@ -36,6 +36,8 @@ pub(crate) struct Holding {
     pub identity: Secret,
     /// Those of the key file, unless that is not the member's first. Where it [`was_loaded`], the charter cannot tell.
     pub names: OnceLock<Option<Names>>,
+    /// The edition of the keyring that has been seen to have all the digest keys which the ledger knows of.
+    pub confirmed_edition: Mutex<Option<u64>>,
     pub hides_names: bool,
     pub loaded: Mutex<Loaded>,
     /// Each member's newest key, with when it was read, and the signing key that it had then.
@@ -68,6 +70,7 @@ impl Holding {
             hides_names: hides_names(charter),
             loaded: Loaded { keys, file: None, is_unreadable: false, checked: Instant::now() }
                 .into(),
+            confirmed_edition: Mutex::default(),
             current: Mutex::default(),
             given: Mutex::default(),
             identity,

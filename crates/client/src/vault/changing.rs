@@ -45,8 +45,8 @@ pub enum NotSaved {
 }
 
 impl Draft {
-    /// The notes of earlier changes, oldest first, each with its edition.
-    pub fn earlier_notes(&self) -> Vec<(u64, Vec<u8>)> {
+    /// The notes of earlier changes, oldest first.
+    pub fn earlier_notes(&self) -> Vec<(&Revision, Vec<u8>)> {
         self.keyring.names().map_or(Vec::new(), |names| self.history.notes(names))
     }
 
@@ -73,8 +73,9 @@ fn newest_edition(list: &Published, history: &History) -> u64 {
 impl Vault<'_> {
     /// As yet unchanged. It will replace every other copy, so this one must be the newest.
     pub async fn draft(self) -> Result<Draft, VaultError> {
-        let draft = self.draft_of_any_copy().await?;
+        let mut draft = self.draft_of_any_copy().await?;
         self.require_newest(&draft)?;
+        self.restore_digest_keys(&mut draft, &[]);
         Ok(draft)
     }
 

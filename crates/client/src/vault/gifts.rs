@@ -5,7 +5,7 @@ use ledgerline_protocol::{Entry, Key, Timestamp, Value};
 use ledgerline_secrecy::{CipherKey, Envelope, Kept, Keys, Level, Pseudonyms, Secret};
 
 use super::Vault;
-use super::naming::{context, gift_of};
+use super::naming::{GIFT_BYTES, context, gift_of};
 use crate::Error;
 
 const READS_AT_ONCE: usize = 32;
@@ -19,8 +19,13 @@ pub(super) struct Gift {
 }
 
 impl Gift {
+    fn copies(&self) -> impl Iterator<Item = &[u8]> {
+        self.body.chunks(GIFT_BYTES).take(2)
+    }
+
     pub fn open(&self, keys: &Keys) -> Option<Pseudonyms> {
-        let text = keys.open(context(&self.peer, &self.key), &self.body).ok()?;
+        let text =
+            self.copies().find_map(|it| keys.open(context(&self.peer, &self.key), it).ok())?;
         Secret::from_bytes(&text).map(Pseudonyms)
     }
 }
@@ -70,7 +75,10 @@ impl Vault<'_> {
     /// What an erasure must keep of `keys`, so that every key of pseudonyms still opens.
     pub async fn keys_of_gifts(self, keys: &Keys) -> Result<Vec<Kept>, Error> {
         let all = self.gifts(true).await?.into_iter().chain(self.gifts(false).await?);
-        let key = |it: Gift| keys.key_of(context(&it.peer, &it.key), &it.body, Level::Subject).ok();
-        Ok(all.filter_map(key).collect())
+        let keys_of = |gift: Gift| {
+            let key = |it| keys.key_of(context(&gift.peer, &gift.key), it, Level::Subject).ok();
+            Vec::from_iter(gift.copies().filter_map(key))
+        };
+        Ok(all.flat_map(keys_of).collect())
     }
 }

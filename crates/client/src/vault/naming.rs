@@ -2,7 +2,7 @@
 
 use std::time::SystemTime;
 
-use ledgerline_protocol::{Key, Timestamp};
+use ledgerline_protocol::{Key, Level, Timestamp};
 use ledgerline_secrecy::{
     Binding, CipherKey, Context, Locked, Names, PrivateKey, Pseudonyms, Published, Secret,
 };
@@ -18,6 +18,9 @@ pub(super) fn gift_of(owner: &str, holder: &str) -> Key {
 pub(super) fn context<'a>(peer: &'a str, gift: &'a Key) -> Context<'a> {
     Context { peer, subject: NAME_KEYS, binding: Binding { key: gift.as_str(), clear: &[] } }
 }
+
+/// From level 2, a gift may be two bodies of this size, under different keys of its holder's.
+pub(super) const GIFT_BYTES: usize = 172;
 
 impl<'a> Vault<'a> {
     /// See [`hides_names`](crate::hides_names).
@@ -73,10 +76,38 @@ impl<'a> Vault<'a> {
             return Ok(Vec::new());
         }
         self.learn_names().await?;
+        if self.may_have_dropped_digest_keys() {
+            Box::pin(self.require_noted_digest_keys()).await?;
+        }
         Ok(self.of_names(|names| match names.private {
             Some(_) => Ok(names.digest_keys().cloned().collect()),
             None => Err(Locked::NoDigestKey),
         })?)
+    }
+
+    /// An earlier release keeps only one when it changes a keyring. A member with its first key file has no more.
+    fn may_have_dropped_digest_keys(self) -> bool {
+        let (holding, keys) = (self.client.holding(), self.keys());
+        holding.names.get().is_none_or(Option::is_none)
+            && keys.keyring().names().is_some_and(|it| !it.lists_all)
+            && *holding.confirmed_edition.lock() != Some(keys.keyring().edition)
+    }
+
+    async fn require_noted_digest_keys(self) -> Result<(), VaultError> {
+        let (keys, (history, _)) = (self.keys(), self.history().await?);
+        let here = Vec::from_iter(
+            keys.keyring()
+                .names()
+                .into_iter()
+                .flat_map(Names::digest_keys)
+                .map(PrivateKey::fingerprint),
+        );
+        let mut noted = history.last_with_digest_keys().into_iter().flat_map(|it| &it.digest_keys);
+        if !noted.all(|it| here.contains(it)) {
+            return Err(Locked::NoDigestKey.into());
+        }
+        *self.client.holding().confirmed_edition.lock() = Some(keys.keyring().edition);
+        Ok(())
     }
 
     /// The first of the [`digest_keys`](Self::digest_keys), for a caller that has asked for those before.
@@ -140,29 +171,48 @@ impl<'a> Vault<'a> {
             (body, _) => body,
         };
         let Some(body) = body else { return Ok(None) };
-        match self.open(context(peer, &gift), &body).await {
-            Ok(text) => Ok(Some(Pseudonyms(Secret::from_bytes(&text).ok_or(Locked::Garbled)?))),
-            Err(VaultError::Locked(Locked::Lost | Locked::Erased)) => {
-                Err(Locked::NoPseudonymKey.into())
+        let mut why = Locked::Garbled;
+        for copy in body.chunks(GIFT_BYTES).take(2) {
+            match self.open(context(peer, &gift), copy).await {
+                Ok(text) => {
+                    return Ok(Some(Pseudonyms(Secret::from_bytes(&text).ok_or(Locked::Garbled)?)));
+                }
+                Err(VaultError::Locked(Locked::Lost | Locked::Erased)) => {
+                    why = Locked::NoPseudonymKey
+                }
+                Err(VaultError::Locked(other)) => why = other,
+                Err(error) => return Err(error),
             }
-            Err(error) => Err(error),
         }
+        Err(why.into())
     }
 }
 
 impl Transaction {
     /// Lets `holder` make and reverse this member's pseudonyms, for good.
     ///
-    /// It is encrypted between their key files, so that no loss of a keyring reaches it.
+    /// It is encrypted between their key files, so that no loss of a keyring reaches it. A second copy, to the
+    /// holder's newest secret, outlasts the loss of its key file.
     pub async fn give_pseudonyms(&self, holder: &str) -> Result<(), VaultError> {
         let (vault, gift) = (self.vault(), gift_of(self.client().name(), holder));
         if self.get(&gift).await?.is_none() {
             vault.learn_names().await?;
             let Pseudonyms(secret) = vault.own_pseudonyms()?;
-            let pair = [vault.identity(), CipherKey::of_signing_key(&vault.signing_key(holder)?.0)];
+            let mut theirs = vec![CipherKey::of_signing_key(&vault.signing_key(holder)?.0)];
+            if self.client().charter().level_at(self.client().now()) >= Level::SECOND {
+                theirs.push(vault.current(holder).await?);
+                theirs.dedup();
+            }
+            let copy = |key| {
+                vault.keys().encrypt(
+                    [vault.identity(), key],
+                    context(holder, &gift),
+                    secret.expose(),
+                )
+            };
             self.create(
                 &gift,
-                vault.keys().encrypt(pair, context(holder, &gift), secret.expose())?,
+                theirs.into_iter().map(copy).collect::<Result<Vec<_>, _>>()?.concat(),
             );
         }
         Ok(())

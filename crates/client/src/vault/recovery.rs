@@ -36,6 +36,17 @@ impl<'a> Vault<'a> {
         self.stand_ins(draft).iter().any(|it| it.pseudonyms.as_ref() == Some(key))
     }
 
+    /// Gives `draft` the digest keys that the ledger knows of, or else leaves it without one in use.
+    pub(super) fn restore_digest_keys(self, draft: &mut Draft, old: &[Secret]) {
+        let at_hand = digest_keys(self.secrets_at_hand(draft).chain(old).map(Names::of).collect());
+        let names = &mut draft.keyring.lasting_mut().names;
+        names.lists_all = true;
+        if let Some(noted) = draft.history.last_with_digest_keys() {
+            names.restore_digest_keys(&noted.digest_keys, at_hand);
+            names.remembers_since = noted.remembers_since;
+        }
+    }
+
     /// Gives `draft` the keys that name things, as far as its own secrets and these `old` key files have them.
     pub(super) async fn restore_names(
         self,
@@ -61,19 +72,17 @@ impl<'a> Vault<'a> {
         let at_hand = Vec::from_iter(secrets.iter().map(Names::of));
         let (stand_ins, pseudonyms) = (self.stand_ins(draft), draft.history.pseudonyms());
 
+        // An earlier release notes nothing, and may have made a stand-in in any edition that is not at hand.
+        let copy = draft.before.keyring();
+        let known = copy.names().and_then(|it| it.private.as_ref()).map(|_| copy.edition);
+        let has_gap =
+            draft.list.edition > known.max(noted.as_ref().map(|it| it.edition)).unwrap_or(0);
+        self.restore_digest_keys(draft, old);
         let names = &mut draft.keyring.lasting_mut().names;
-        match noted {
-            Some(noted) => {
-                names.restore_digest_keys(&noted.digest_keys, digest_keys(at_hand.clone()));
-                names.remembers_since = noted.remembers_since;
-            }
-            None if names.private.is_none() => {
-                names.private.clone_from(&first.private);
-                // The lost keyring was an earlier release's.
-                names.also_look_under(digest_keys(stand_ins).filter(|_| draft.list.edition > 0));
-            }
-            None => {}
+        if noted.is_none() && names.private.is_none() {
+            names.private.clone_from(&first.private);
         }
+        names.also_look_under(digest_keys(stand_ins).filter(|_| has_gap));
         names.also_look_under(first.private);
         if names.pseudonyms.is_none() {
             let mut all = at_hand.into_iter().filter_map(|it| it.pseudonyms);
@@ -96,7 +105,7 @@ impl<'a> Vault<'a> {
                 return Ok(());
             }
         }
-        draft.keyring.lasting_mut().names.pseudonyms = Some(key);
+        draft.keyring.lasting_mut().names.use_pseudonyms(key);
         Ok(())
     }
 

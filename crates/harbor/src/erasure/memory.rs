@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use ledgerline_client::secrecy::{CipherKey, Level, Locked, Pair, PrivateKey, Reach};
+use ledgerline_client::secrecy::{CipherKey, Level, Pair, PrivateKey, Reach, Revision};
 use ledgerline_client::{Draft, Vault};
 use serde::{Deserialize, Serialize};
 
@@ -40,11 +40,14 @@ pub(super) struct Scope {
     pub target: Target,
     /// The member's role decides which claims it can list.
     pub as_insurer: bool,
+    /// The [numbers](Row::number) of the rows that a period's erasure has spared, unless they were too many. A repeat goes
+    /// by these, since a claim that it has erased may have changed since.
+    pub spared: Option<BTreeSet<u64>>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) enum Target {
-    Patient { payer: String, tag: Tag },
+    Patient { payer: String, tags: BTreeSet<Tag> },
     Period { before: String, held: BTreeSet<Tag> },
 }
 
@@ -78,9 +81,11 @@ impl Memory {
         let names = draft.keyring.names().into_iter();
         let digest_keys = names.flat_map(|it| it.digest_keys()).cloned().collect();
         let mut memory = Memory { digest_keys, ..Memory::default() };
-        for (edition, note) in draft.earlier_notes() {
+        for (&Revision { edition, is_disowned, .. }, note) in draft.earlier_notes() {
             match serde_json::from_slice(&note) {
                 Ok(Change::Hold(tags)) => memory.holds.extend(tags),
+                // A thief's hold destroys nothing.
+                _ if is_disowned => {}
                 Ok(Change::Release(tags)) => {
                     memory.holds.retain(|it| !tags.contains(it));
                     memory
@@ -99,9 +104,10 @@ impl Memory {
     pub async fn of(vault: Vault<'_>, draft: &Draft) -> Result<Memory, Error> {
         let mut memory = Memory::noted(draft);
         for hold in &draft.keyring.holds {
-            let stored = stored(vault, hold).await?;
-            memory.holds.extend(Vec::from_iter(memory.tags(&stored)));
-            memory.named_holds.push(stored);
+            for stored in forms(draft, stored(vault, hold).await?) {
+                memory.holds.extend(Vec::from_iter(memory.tags(&stored)));
+                memory.named_holds.push(stored);
+            }
         }
         Ok(memory)
     }
@@ -125,8 +131,9 @@ impl Memory {
         self.digest_keys.iter().map(move |key| Tag(key.digest(text.as_bytes())))
     }
 
-    pub fn tag(&self, name: &str) -> Result<Tag, Error> {
-        self.tags(name).next().ok_or(Error::Locked(Locked::NoDigestKey))
+    /// Under every digest key, of each of its [`forms`].
+    pub fn all_tags(&self, draft: &Draft, stored: String) -> Vec<Tag> {
+        forms(draft, stored).iter().flat_map(|it| self.tags(it)).collect()
     }
 
     pub fn is_held(&self, name: &str) -> bool {
@@ -140,11 +147,14 @@ impl Memory {
     }
 
     fn is_patient(&self, scope: &Scope, patient: &str) -> bool {
-        let Target::Patient { payer, tag } = &scope.target else { return false };
-        self.tags(&format!("{payer}/{patient}")).any(|it| it == *tag)
+        let Target::Patient { payer, tags } = &scope.target else { return false };
+        self.tags(&format!("{payer}/{patient}")).any(|it| tags.contains(&it))
     }
 
     pub fn is_target(&self, scope: &Scope, row: &Row) -> bool {
+        if let Some(spared) = &scope.spared {
+            return !spared.contains(&row.number());
+        }
         match &scope.target {
             Target::Patient { payer, .. } => {
                 row.id.payer == *payer && self.is_patient(scope, &row.id.patient)
@@ -173,6 +183,17 @@ async fn stored(vault: Vault<'_>, hold: &str) -> Result<String, Error> {
     })
 }
 
+/// A `stored` name, and if that is of the member's own patient, the same under its other keys of pseudonyms.
+fn forms(Draft { keyring, .. }: &Draft, stored: String) -> Vec<String> {
+    let others = || {
+        let (names, (payer, patient)) = (keyring.names()?, stored.split_once('/')?);
+        let patient = names.pseudonyms.as_ref()?.reveal(patient)?;
+        let all = names.other_pseudonyms.iter().filter_map(|key| key.hide(&patient));
+        Some(Vec::from_iter(all.map(|it| format!("{payer}/{it}"))))
+    };
+    [others().unwrap_or_default(), vec![stored]].concat()
+}
+
 /// It goes by their stored form. One whose stored form cannot be had stays.
 async fn drop_holds(vault: Vault<'_>, draft: &mut Draft, is_dropped: impl Fn(&str) -> bool) {
     for hold in draft.keyring.holds.clone() {
@@ -196,9 +217,7 @@ impl Hold {
             enrollee.require_insurer(vault.client())?;
         }
         let (mut draft, stored) = (vault.draft().await?, stored(vault, &self.to_text()).await?);
-        if let Ok(tag) = Memory::noted(&draft).tag(&stored) {
-            Change::Hold(vec![tag]).note_in(&mut draft);
-        }
+        Change::Hold(Memory::noted(&draft).all_tags(&draft, stored)).note_in(&mut draft);
         draft.keyring.holds.insert(self.to_text());
         Ok(draft)
     }
@@ -211,7 +230,7 @@ impl Hold {
         if draft.keyring.holds == draft.before.keyring().holds && !memory.is_held(&stored) {
             return Err(Error::Missing("hold"));
         }
-        Change::Release(memory.tags(&stored).collect()).note_in(&mut draft);
+        Change::Release(memory.all_tags(&draft, stored)).note_in(&mut draft);
         Ok(draft)
     }
 

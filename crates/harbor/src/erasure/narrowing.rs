@@ -38,7 +38,7 @@ pub(super) struct Narrowing<'a> {
 }
 
 impl<'a> Narrowing<'a> {
-    /// Makes the erasures of `scopes` in `keyring`.
+    /// Makes the erasures of `scopes` in `keyring`. It also gives the numbers of the rows within them that it spares.
     ///
     /// It goes through the records twice: to find the keys that they need, and then to try the result on them.
     pub async fn apply(
@@ -47,7 +47,7 @@ impl<'a> Narrowing<'a> {
         scopes: &'a [Scope],
         rows: &mut Rows,
         keyring: &mut Keyring,
-    ) -> Result<Survivors, Error> {
+    ) -> Result<(Survivors, BTreeSet<u64>), Error> {
         let mut this = Narrowing {
             vault,
             memory,
@@ -74,17 +74,24 @@ impl<'a> Narrowing<'a> {
         }
 
         let (tried, mut survivors) = (this.result(), Survivors::default());
+        let mut spared = BTreeSet::new();
         let try_out = |row: &Row, records: Records| {
             survivors.has_met_clear |=
                 records.own.iter().any(|(key, it)| Split::of(key, it).is_in_the_clear());
-            if this.keep_row(row, &records, &tried) && row.kind != Kind::Refund {
+            if !this.keep_row(row, &records, &tried) {
+                let all = records.own.iter().chain(&records.related);
+                let mut pairs =
+                    all.filter_map(|(key, value)| Split::of(key, value).pair_in(&tried));
+                let is_within = pairs.any(|pair| scopes.iter().any(|it| it.covers(&pair)));
+                spared.extend(is_within.then(|| row.number()));
+            } else if row.kind != Kind::Refund {
                 records.own.iter().for_each(|record| survivors.count(vault, &tried, record));
             }
             Ok::<_, Error>(())
         };
         rows.each(|_| true, try_out).await?;
         *keyring = this.result().keyring().clone();
-        Ok(survivors)
+        Ok((survivors, spared))
     }
 
     /// These serve other applications' records too.

@@ -17,6 +17,8 @@ pub struct Checked {
     pub unrepeated_erasures: usize,
     /// Whether a key of pseudonyms was left out, because it fits none of the claims to its owner.
     pub has_dropped_pseudonyms: bool,
+    /// Whether the member has claims under two keys of its own pseudonyms, and can name those of only one.
+    pub has_split_pseudonyms: bool,
 }
 
 /// Takes out of a `draft` whatever it should not have regained from a backup, a key file or another member.
@@ -43,11 +45,35 @@ pub async fn check_recovery(vault: Vault<'_>, draft: &mut Draft) -> Result<Check
         }
     }
 
+    let [earlier, names] =
+        [before.keyring(), &draft.keyring].map(|it| it.names().cloned().unwrap_or_default());
+    if let Some((old, new)) = earlier.pseudonyms.as_ref().zip(names.pseudonyms.as_ref())
+        && old != new
+    {
+        // A hospital cannot change keys once it has billed, so the one with more claims stays in use.
+        let mut claims = [0; 2];
+        let count = |row: &Row, _| {
+            for (claims, key) in claims.iter_mut().zip([old, new]) {
+                *claims += usize::from(key.reveal(&row.id.patient).is_some());
+            }
+            Ok::<_, Error>(())
+        };
+        if is_insurer(client) {
+            rows().await?.each(|_| true, count).await?;
+        }
+        if claims[0] > claims[1] {
+            draft.keyring.lasting_mut().names.use_pseudonyms(old.clone());
+        }
+        checked.has_split_pseudonyms = !claims.contains(&0);
+    }
+
+    // Without its digest key, an earlier recovery could not read the notes.
+    let were_unread = names.digest_keys().any(|key| earlier.digest_keys().all(|it| it != key));
     let mut memory = Memory::noted(draft);
     memory.reconcile_holds(vault, draft).await;
     let erasures = std::mem::take(&mut memory.erasures).into_iter();
     let undone = erasures.filter(|(edition, scope)| {
-        *edition > before.keyring().edition || has_regained(draft, scope)
+        were_unread || *edition > before.keyring().edition || has_regained(draft, scope)
     });
     let (mut scopes, others): (Vec<_>, Vec<_>) =
         undone.map(|(_, scope)| scope).partition(|it| it.as_insurer == is_insurer(client));

@@ -3,6 +3,7 @@
 use futures::future::try_join_all;
 use ledgerline_client::{Client, Key, Listed, Listing, Snapshot, Value};
 
+use crate::notes::Name;
 use crate::sealed::Renewed;
 use crate::{Claim, ClaimId, CoverageId, Error, Record, Stage, claims_at, links, refunds};
 
@@ -45,6 +46,11 @@ impl Row {
             link.or_else(|| ClaimId::from_key(key).map(|id| (id.provider.clone(), id)))?;
         let peer = if id.payer == member { other } else { id.payer.clone() };
         Some(Row { id, peer, kind, place: place.clone() })
+    }
+
+    /// A short digest, which a claim shares with its refund.
+    pub fn number(&self) -> u64 {
+        Name::of_all(&(&self.id, &self.peer)).id()
     }
 
     /// Each hold that would cover it, in its stored form.

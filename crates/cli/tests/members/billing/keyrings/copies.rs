@@ -30,6 +30,17 @@ async fn of_two_changes_that_begin_from_one_edition_only_one_is_saved() {
     );
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_under_a_new_member_key_keeps_the_holds_that_were_placed_since() {
+    let desk = busy_desk();
+    let backup = fs::read(key_path(&desk, "m0.keyring")).unwrap();
+    desk.said("keys hold m0 ada");
+    super::replace_keys(&desk, [0, 6]).await;
+    fs::write(key_path(&desk, "m0.keyring"), backup).unwrap();
+    desk.said("keys rotate --lost --old-key cluster/keys/m0.old");
+    desk.refuses("keys forget --patient m0 ada", "a hold covers");
+}
+
 #[test]
 fn an_interrupted_erasure_outdates_other_copies_and_the_next_command_finishes_it() {
     let (desk, names) = (busy_desk(), ["ada/m7/m0/1"]);

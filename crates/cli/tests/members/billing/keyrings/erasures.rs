@@ -148,6 +148,35 @@ fn an_835_gives_the_same_reasons_after_an_erasure() {
 }
 
 #[test]
+fn a_recovery_reopens_no_erased_claim_for_having_been_refunded_since() {
+    let (desk, names) = (busy_desk(), ["ada/m7/m0/1", "bob/m7/m0/1"]);
+    bill(&desk, names[0], SETTLE);
+    bill(&desk, names[1], &[]);
+    for command in ["keys rotate", FORGET_ALL, "claim refund claim/r0/ada/m7/m0/1 0.01 --as m7"] {
+        desk.said(command);
+    }
+    fs::remove_file(super::key_path(&desk, "m0.keyring")).unwrap();
+    super::recover(&desk, "m0", "m7");
+    assert_eq!(opened(&desk, "m0", &names), names[1..]);
+}
+
+#[test]
+#[should_panic(expected = "bug 295:")]
+fn a_recovery_reopens_nothing_that_an_earlier_release_has_erased() {
+    let (desk, names) = (busy_desk(), ["ada/m7/m0/1"]);
+    bill(&desk, names[0], SETTLE);
+    let key = super::current_key(&desk, "m0");
+    desk.said("keys rotate");
+    super::edit_keyring(&desk, "m0", |keyring| {
+        keyring["secrets"].as_array_mut().unwrap().remove(0);
+        keyring["gone"] = json!([key]);
+    });
+    assert!(opened(&desk, "m0", &names).is_empty());
+    super::give_back(&desk, "m0", "m7");
+    assert!(opened(&desk, "m0", &names).is_empty(), "bug 295: nothing says that it was erased");
+}
+
+#[test]
 fn no_recovery_brings_back_what_was_erased_or_drops_a_hold() {
     let (desk, names) = (busy_desk(), ["ada/m7/m0/1", "bob/m7/m0/1", "cy/m7/m0/1"]);
     let keyring = super::key_path(&desk, "m7.keyring");

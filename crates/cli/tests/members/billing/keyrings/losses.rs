@@ -23,6 +23,29 @@ fn payment(invoice: u8) -> String {
     format!("txn add account/m0 -500 add account/m7 500 --idempotency-key invoice-{invoice}")
 }
 
+/// Gives `m0` a keyring with made-up keys, a payment under those, and a contract with `m5`.
+async fn make_up_keys(desk: &Desk) -> Value {
+    replace_keys(desk, [0, 6]).await;
+    let [old, new] = ["m0.old", "m0.key"].map(|name| {
+        Secret::of_signing_seed(
+            ledgerline_client::read_key(key_path(desk, name)).unwrap().expose_seed(),
+        )
+    });
+    // What `rotate --lost` wrote in the first release that had keyrings.
+    let Names { pseudonyms, private, .. } = Names::of(&new);
+    let keyring = json!({
+        "member": "m0", "edition": 1, "lasting": { "pseudonyms": pseudonyms, "private": private },
+        "secrets": [Secret::generate()], "gone": [old.public()], "kept": [], "holds": [],
+    });
+    fs::write(key_path(desk, "m0.keyring"), keyring.to_string()).unwrap();
+    for command in
+        ["keys publish", &payment(2), "claim contract m5 73721=1", "claim accept m0 --as m5"]
+    {
+        desk.said(command);
+    }
+    keyring
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn nothing_is_saved_under_a_made_up_key_and_the_first_key_file_restores_the_true_ones() {
     let desk = Desk::open();
@@ -78,25 +101,7 @@ async fn an_old_file_undoes_no_correction_once_the_notes_of_its_arrival_are_give
 async fn a_keyring_with_made_up_keys_goes_on_working_and_can_be_mended() {
     let desk = Desk::open();
     desk.said(&payment(1));
-    replace_keys(&desk, [0, 6]).await;
-    let [old, new] = ["m0.old", "m0.key"].map(|name| {
-        Secret::of_signing_seed(
-            ledgerline_client::read_key(key_path(&desk, name)).unwrap().expose_seed(),
-        )
-    });
-    // What `rotate --lost` wrote in the first release that had keyrings.
-    let Names { pseudonyms, private, .. } = Names::of(&new);
-    let keyring = json!({
-        "member": "m0", "edition": 1, "lasting": { "pseudonyms": pseudonyms, "private": private },
-        "secrets": [Secret::generate()], "gone": [old.public()], "kept": [], "holds": [],
-    });
-    fs::write(key_path(&desk, "m0.keyring"), keyring.to_string()).unwrap();
-    for command in
-        ["keys publish", &payment(2), "claim contract m5 73721=1", "claim accept m0 --as m5"]
-    {
-        desk.said(command);
-    }
-
+    let keyring = make_up_keys(&desk).await;
     give_back(&desk, "m0", "m7");
     give_back(&desk, "m0", "m5");
     give_back(&desk, "m5", "m0");
@@ -107,6 +112,70 @@ async fn a_keyring_with_made_up_keys_goes_on_working_and_can_be_mended() {
     // That release refuses a keyring with any other field.
     let fields = |keyring: &Value| Vec::from_iter(keyring.as_object().unwrap().keys().cloned());
     edit_keyring(&desk, "m0", |written| assert_eq!(fields(written), fields(&keyring)));
+
+    // And if it changes one, it drops what it does not know.
+    edit_keyring(&desk, "m0", |it| {
+        it["lasting"] = json!({ "pseudonyms": it["lasting"]["pseudonyms"], "private": it["lasting"]["private"] })
+    });
+    desk.refuses(&payment(1), NO_DIGEST_KEY);
+    desk.said("keys hold m7");
+    assert!(desk.said(&payment(1)).contains("Already saved"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_from_before_the_made_up_keys_still_knows_the_requests_under_those() {
+    let desk = Desk::open();
+    desk.said("keys rotate");
+    let backup = fs::read(key_path(&desk, "m0.keyring")).unwrap();
+    replace_keys(&desk, [0, 6]).await;
+    let key = ledgerline_client::read_key(key_path(&desk, "m0.key")).unwrap();
+    let names = Names { lists_all: true, ..Names::of(&Secret::of_signing_seed(key.expose_seed())) };
+    let first = desk.said("keys show")[..64].to_owned();
+    edit_keyring(&desk, "m0", |it| {
+        it["lasting"] = json!(names);
+        it["edition"] = json!(2);
+        it["gone"] = json!([first]);
+    });
+    desk.said("keys publish");
+    desk.said(&payment(1));
+    fs::write(key_path(&desk, "m0.keyring"), backup).unwrap();
+    desk.said("keys rotate --lost --old-key cluster/keys/m0.old");
+    assert!(desk.said(&payment(1)).contains("Already saved"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "bug 294:")]
+async fn an_insurer_that_was_billed_under_two_keys_of_pseudonyms_holds_and_names_all_its_claims() {
+    let desk = Desk::open();
+    bill(&desk, "W1001/m7/m0/1", SETTLE);
+    let earlier =
+        format!("get claim/r0/{}/m7/m0/1 --open", desk.said("claim reference m0 W1001").trim());
+    make_up_keys(&desk).await;
+    desk.said("claim enrol r0 W1001");
+    let later = ["W1001/m5/m0/1", "W1001/m5/m0/2"];
+    later.iter().for_each(|name| bill(&desk, name, SETTLE));
+    desk.said("keys hold m0 W1001");
+    desk.said("keys rotate --old-key cluster/keys/m0.old");
+    desk.said("keys forget --before 2999-01-01 --without-waiting --including rec,once");
+    assert_eq!(opened(&desk, "m0", &later), later);
+    desk.said(&earlier);
+    let is_named = desk.run("claim show claim/r0/W1001/m7/m0/1").status.success();
+    assert!(is_named, "bug 294: only one key can be in use");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hospital_that_loses_only_its_key_file_bills_on_and_a_late_digest_key_repeats_its_erasures()
+ {
+    let (desk, names) = (busy_desk(), ["ada/m7/m0/1", "bob/m7/m0/1"]);
+    replace_keys(&desk, [6, 7]).await;
+    desk.said("keys rotate --lost --as m7");
+    names.iter().for_each(|name| bill(&desk, name, SETTLE));
+    desk.said("keys rotate --as m7");
+    desk.said("keys forget --patient m0 ada --without-waiting --as m7");
+    fs::remove_file(key_path(&desk, "m7.keyring")).unwrap();
+    super::recover(&desk, "m7", "m0");
+    desk.said("keys rotate --old-key cluster/keys/m7.old --as m7");
+    assert_eq!(opened(&desk, "m7", &names), names[1..]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
