@@ -11,6 +11,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::try_join_all;
 use futures::try_join;
+use ledgerline_client::secrecy::Locked;
 use ledgerline_client::{KeyRange, Transaction};
 
 use crate::notes::{Name, Note, Pointer};
@@ -132,7 +133,12 @@ async fn parts(
     let range = KeyRange::prefix(id.stored(vault).await?.claims_prefix());
     for (key, value) in transaction.scan(range, usize::MAX).await? {
         let Some(id) = ClaimId::from_stored(vault, &key).await? else { continue };
-        let is_wanted = Claim::from_value(&opened(vault, &key, value).await?.0).is_some_and(|it| {
+        let (value, why) = opened(vault, &key, value).await?;
+        // It may be a part, and will open again.
+        if why == Some(Locked::Lost) {
+            return Err(Error::Locked(Locked::Lost));
+        }
+        let is_wanted = Claim::from_value(&value).is_some_and(|it| {
             it.reference.as_ref().is_some_and(|number| numbers.contains(number))
                 && overlap::is_near(&it, entry)
         });
