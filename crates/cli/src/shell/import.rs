@@ -78,7 +78,7 @@ struct Import<'a> {
 pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { file: path, name, against } = arguments;
     let mut tables = BTreeSet::new();
-    if !against.iter().all(|key| tables.insert(batching::table_of(key))) {
+    if !against.iter().all(|key| tables.insert(lines::table_of(key))) {
         return Err(Failure::new(Exit::Usage, "--against names two accounts of one table").into());
     }
     let file = File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;

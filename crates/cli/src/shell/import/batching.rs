@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use ledgerline_client::{Charter, Client, Key, Kind, ShardId, limits};
 use ledgerline_protocol::MemberTerms;
 
-use super::lines::Line;
+use super::lines::{Line, table_of};
 
 /// How many of the first `lines` can be saved together only if each could be in its turn. It is from 1
 /// to `most`.
@@ -38,10 +38,6 @@ fn net(writes: Vec<(&str, Option<i64>)>) -> Option<Vec<(&str, Option<i64>)>> {
     }
     let fits = net.values().flatten().all(|it| (-limits::AMOUNT..=limits::AMOUNT).contains(it));
     fits.then(|| net.into_iter().collect())
-}
-
-pub fn table_of(key: &str) -> &str {
-    key.split('/').next().unwrap_or_default()
 }
 
 struct Batch<'a> {

@@ -11,7 +11,9 @@ use ledgerline_protocol::{Digest, Hasher, IDEMPOTENCY_TABLE};
 use serde::Deserialize;
 use tokio::sync::mpsc::{Receiver, Sender, channel};
 
-use super::batching::table_of;
+pub fn table_of(key: &str) -> &str {
+    key.split('/').next().unwrap_or_default()
+}
 
 /// Together they are what the largest batch takes. A piece is larger only by its first line.
 const PIECE_BYTES: usize = 128 << 10;
