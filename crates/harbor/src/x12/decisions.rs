@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, stream, try_join};
+use ledgerline_client::secrecy::Locked;
 use ledgerline_client::{Listing, Snapshot};
 use ledgerline_x12::Decision;
 
@@ -16,7 +17,8 @@ use crate::listing::contracts;
 use crate::sealed::Renewed;
 use crate::story::{find, opened_lineage};
 use crate::{
-    Cents, Claim, ClaimId, ContractId, Dated, Error, Response, Ruling, Source, Version, refunds,
+    Cents, Claim, ClaimId, ContractId, Dated, Error, Record, Refunded, Response, Ruling, Source,
+    Version, refunds,
 };
 
 const PAGE: usize = 1_000;
@@ -124,6 +126,12 @@ impl Period {
             Some(_) if !is_whole => opened_lineage(snapshot, &id).await?.split_off(1),
             _ => Vec::new(),
         };
+        earlier.iter().try_for_each(|it| it.record.require_not_lost())?;
+        if decision == Decision::Corrected
+            && version.unopened.get(Refunded::NAME) == Some(&Locked::Lost)
+        {
+            return Err(Error::Locked(Locked::Lost));
+        }
         Ok(steps.into_iter().map(|step| keep(&version, &earlier, step)).collect())
     }
 

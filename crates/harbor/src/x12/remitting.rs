@@ -13,7 +13,7 @@ use sha2::{Digest, Sha256};
 use super::accounts::account;
 use super::decisions::{Period, Step};
 use super::parties;
-use crate::{ClaimId, ContractId, Dated, Day, Directory, Error, Line, Reason, Version};
+use crate::{ClaimId, ContractId, Dated, Day, Directory, Error, Line, Reason, Version, origin};
 
 /// An 835, and what it comes to.
 #[derive(Clone, Debug)]
@@ -33,8 +33,10 @@ pub async fn remittances(
     only: Option<&str>,
     directory: &Directory,
 ) -> Result<Vec<Remitted>, Error> {
-    let keep =
-        |version: &Version, earlier: &[_], step| Entry::new(version, earlier, step, directory);
+    let loaded = origin::loaded_before(snapshot.client().charter());
+    let keep = |version: &Version, earlier: &[_], step| {
+        Entry::new(version, earlier, step, loaded, directory)
+    };
     let mut entries = Period::new(snapshot, period.clone()).decisions(only, &keep).await?;
     tell_apart(&mut entries);
     Ok(write_all(entries, period))
@@ -56,6 +58,7 @@ impl Entry {
         version: &Version,
         earlier: &[Dated<crate::Claim>],
         step: Step,
+        loaded: SystemTime,
         directory: &Directory,
     ) -> Entry {
         // A correction that names no account is of its claim's.
@@ -64,8 +67,9 @@ impl Entry {
         let account = named.and_then(|it| account(&it.record));
         let reference =
             named.and_then(|it| it.record.reference.clone()).filter(|_| account.is_some());
-        let (id, billed) =
-            (version.id.clone(), Day::of(earlier.last().unwrap_or(&version.claim).at));
+        // A claim that has been loaded from another consortium bears the time of its loading.
+        let first = earlier.last().unwrap_or(&version.claim).at;
+        let (id, billed) = (version.id.clone(), (first >= loaded).then(|| Day::of(first)));
         let sent = sent(version);
         let payer = parties::payer(&id.payer, sent.as_ref().map(|it| &it.payer), directory);
         let payee = parties::payee(&id.provider, sent.as_ref().map(|it| &it.provider), directory);
@@ -133,11 +137,11 @@ fn sent(version: &Version) -> Option<Claim> {
 }
 
 /// A line with no date is of the day on which its claim was first `billed`.
-fn advice(version: &Version, sent: Option<Claim>, step: Step, billed: Day) -> Advice {
+fn advice(version: &Version, sent: Option<Claim>, step: Step, billed: Option<Day>) -> Advice {
     let (id, record) = (&version.id, &version.claim.record);
     let paid = |(place, (line, reductions)): (usize, (&Line, Vec<_>))| {
         let (mut service, submitted) = service(line, sent.as_ref().map(|it| &it.services[place]));
-        service.date.get_or_insert_with(|| billed.to_string());
+        service.date = service.date.or(billed.map(String::from));
         let adjustment = |(reason, cents): (Reason, _)| Adjustment {
             group: reason.group().code(),
             reason: reason.code().into(),

@@ -333,3 +333,35 @@ fn references_that_x12_cannot_write_are_not_made_one_account_number() {
     let advices = desk.remitted("CLP");
     assert_eq!(Vec::from_iter(advices.iter().map(|it| &it[..6])), ["CLP*1*", "CLP*2*"]);
 }
+
+/// A typed claim leaves no note of its account, as a claim of an earlier release has left none.
+#[test]
+#[should_panic(expected = "bug 291:")]
+fn a_claim_with_no_note_does_not_share_its_account_number_in_another_835() {
+    let (desk, mut since) = (Desk::open(), String::from("2020-01-01"));
+    let bill =
+        format!("--line 73721=100 --reference urn:claims|77 --document {}", resource("77", 100));
+    desk.said(&format!("claim submit {CLAIM} {bill} --as m7"));
+    desk.settle(CLAIM);
+    let first = posted(&next_835(&desk, &mut since).0);
+    desk.settle(&desk.bill("x12", file("B1", &[&scan("77", 1, "", 300)])));
+    let second = posted(&next_835(&desk, &mut since).0);
+    assert!(first[0].0 != second[0].0, "bug 291: two references have one CLP01");
+}
+
+#[test]
+#[should_panic(expected = "bug 292:")]
+fn a_second_refund_that_keeps_no_history_does_not_report_the_first_again() {
+    let (desk, mut since) = (Desk::open(), String::from("2020-01-01"));
+    desk.said(&format!("claim submit {CLAIM} --line 73721=1000 --as m7"));
+    desk.settle(CLAIM);
+    desk.said(&format!("claim refund {CLAIM} 400 --as m7"));
+    let mut all = next_835(&desk, &mut since).0;
+    let refund = CLAIM.replace("claim", "refund");
+    desk.said(&format!(
+        "txn --as m7 put {refund} total=50000 add account/m7 -10000 add account/m0 10000"
+    ));
+    all.extend(next_835(&desk, &mut since).0);
+    let dollars: i64 = posted(&all).iter().map(|it| it.1).sum();
+    assert!(dollars * 100 == desk.balance(), "bug 292: the 835s come to ${dollars}");
+}
