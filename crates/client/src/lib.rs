@@ -64,9 +64,9 @@ pub use control::Window;
 pub use error::{Error, Expiry, Outage};
 pub use ledgerline_protocol::{
     Change, Charter, ClockOffset, Entry, Epoch, Fields, Header, Health, IDEMPOTENCY_TABLE, Key,
-    KeyRange, Kind, MemberId, Proof, ProofKind, Proposal, Reason, Refusal, ReplicaId, SecretKey,
-    ShardId, Stamp, Stranded, Submission, TableTerms, Timestamp, TransactionId, Value, Verified,
-    Violation, Write, limits,
+    KeyRange, Kind, Level, MemberId, Proof, ProofKind, Proposal, Reason, Refusal, ReplicaId,
+    SecretKey, ShardId, Stamp, Stranded, Submission, TableTerms, Timestamp, TransactionId, Value,
+    Verified, Violation, Write, limits,
 };
 pub use ledgerline_secrecy as secrecy;
 pub use ledgerline_transport::{FileError, read_charter, read_key};

@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, stream, try_join};
 use ledgerline_client::secrecy::Locked;
-use ledgerline_client::{Listing, Snapshot};
+use ledgerline_client::{Charter, Level, Listing, Snapshot, Timestamp};
 use ledgerline_x12::Decision;
 
 use crate::listing::contracts;
@@ -40,6 +40,13 @@ pub(super) struct Step {
 /// only if the claim lacks a reference or a date.
 type Keep<'a, T> = &'a (dyn Fn(&Version, &[Dated<Claim>], Step) -> T + Sync);
 
+/// From when no 835 is written, and no refund made, by a build that leaves refunds out of 835s. Those that were made
+/// before count as of this moment.
+pub(super) fn second_level(charter: &Charter) -> SystemTime {
+    let first = charter.chain().take_while(|it| it.level() >= Level::SECOND).last();
+    first.map_or(Timestamp(u64::MAX), Charter::begins).date()
+}
+
 pub(super) struct Period {
     times: Range<SystemTime>,
     sealed: Renewed,
@@ -63,8 +70,10 @@ impl Period {
         let all = contracts
             .iter()
             .flat_map(|between| DECISIONS.map(|it| (self.listing(between, it), it)));
-        let refunds = Listing { after: bound(self.times.start), ..refunds(&client) };
-        let all = all.chain([(refunds, Decision::Corrected)]);
+        let since = second_level(client.charter());
+        let after = bound(self.times.start).filter(|_| since < self.times.start);
+        let refunds = (Listing { after, ..refunds(&client) }, Decision::Corrected);
+        let all = all.chain((since < self.times.end).then_some(refunds));
         let found =
             stream::iter(all).map(|(listing, decision)| self.find(listing, decision, only, keep));
         found.buffer_unordered(LISTINGS_AT_ONCE).try_concat().await
@@ -114,7 +123,7 @@ impl Period {
             return Ok(Vec::new());
         }
         let version = Version::read(snapshot, id.clone()).await?;
-        let mut steps = steps(&version, decision);
+        let mut steps = steps(&version, decision, second_level(snapshot.client().charter()));
         steps.retain(|it| self.times.contains(&it.at));
         if steps.is_empty() {
             return Ok(Vec::new());
@@ -165,8 +174,10 @@ async fn was_advised(snapshot: &Snapshot, id: &ClaimId) -> Result<bool, Error> {
 }
 
 /// Each refund reverses the advice before it and gives a new one, so a claim's advices add up to what it has paid.
-fn steps(version: &Version, decision: Decision) -> Vec<Step> {
-    let refunds = version.refunds();
+fn steps(version: &Version, decision: Decision, since: SystemTime) -> Vec<Step> {
+    let mut refunds = version.refunds();
+    refunds.retain(|_| version.void.as_ref().is_none_or(|void| since <= void.at));
+    refunds.iter_mut().for_each(|refund| refund.at = refund.at.max(since));
     let (at, refunded) = match decision {
         Decision::Processed => (version.payment.as_ref().map(|it| it.at), 0),
         Decision::Denied => (version.response.as_ref().map(|it| it.at), 0),

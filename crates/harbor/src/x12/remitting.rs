@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::SystemTime;
 
-use ledgerline_client::Snapshot;
+use ledgerline_client::{Charter, Snapshot};
 use ledgerline_x12::{
     Address, Adjustment, Advice, Claim, Decision, Paid, Party, Remittance, Service, written_account,
 };
 use sha2::{Digest, Sha256};
 
 use super::accounts::account;
-use super::decisions::{Period, Step};
+use super::decisions::{Period, Step, second_level};
 use super::parties;
 use crate::{ClaimId, ContractId, Dated, Day, Directory, Error, Line, Reason, Version, origin};
 
@@ -33,9 +33,10 @@ pub async fn remittances(
     only: Option<&str>,
     directory: &Directory,
 ) -> Result<Vec<Remitted>, Error> {
-    let loaded = origin::loaded_before(snapshot.client().charter());
+    snapshot.client().governing_charter().await?;
+    let charter = snapshot.client().charter();
     let keep = |version: &Version, earlier: &[_], step| {
-        Entry::new(version, earlier, step, loaded, directory)
+        Entry::new(version, earlier, step, charter, directory)
     };
     let mut entries = Period::new(snapshot, period.clone()).decisions(only, &keep).await?;
     tell_apart(&mut entries);
@@ -58,18 +59,22 @@ impl Entry {
         version: &Version,
         earlier: &[Dated<crate::Claim>],
         step: Step,
-        loaded: SystemTime,
+        charter: &Charter,
         directory: &Directory,
     ) -> Entry {
-        // A correction that names no account is of its claim's.
+        // A correction that names no account is of its claim's, unless an older build may have posted it by its number.
+        let advised =
+            version.payment.as_ref().map(|it| it.at).or(version.response.as_ref().map(|it| it.at));
+        let inherited = earlier.iter().filter(|_| advised >= Some(second_level(charter)));
         let named =
-            [&version.claim].into_iter().chain(earlier).find(|it| it.record.reference.is_some());
+            [&version.claim].into_iter().chain(inherited).find(|it| it.record.reference.is_some());
         let account = named.and_then(|it| account(&it.record));
         let reference =
             named.and_then(|it| it.record.reference.clone()).filter(|_| account.is_some());
         // A claim that has been loaded from another consortium bears the time of its loading.
         let first = earlier.last().unwrap_or(&version.claim).at;
-        let (id, billed) = (version.id.clone(), (first >= loaded).then(|| Day::of(first)));
+        let (id, billed) =
+            (version.id.clone(), (first >= origin::loaded_before(charter)).then(|| Day::of(first)));
         let sent = sent(version);
         let payer = parties::payer(&id.payer, sent.as_ref().map(|it| &it.payer), directory);
         let payee = parties::payee(&id.provider, sent.as_ref().map(|it| &it.provider), directory);

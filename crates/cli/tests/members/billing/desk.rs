@@ -31,7 +31,7 @@ impl Desk {
         Desk::open_on(self.cluster.founded_again(&Plan::default()))
     }
 
-    fn open_on(cluster: TestCluster) -> Desk {
+    pub fn open_on(cluster: TestCluster) -> Desk {
         let desk = Desk::beside(cluster);
         desk.said("claim contract m7 99213=150 73721=1200 0120=1500 00142=60");
         desk.said("claim accept m0 --as m7");

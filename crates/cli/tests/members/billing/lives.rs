@@ -83,6 +83,8 @@ struct Model {
     unexplained: BTreeMap<String, i64>,
     /// This period's: the claim, and `CLP02` and `CLP04`.
     advices: Vec<(ClaimId, u8, i64)>,
+    /// This period's, which `BPR02` adds up.
+    payments: Vec<(ContractId, i64)>,
 }
 
 fn fee(fees: &Fees, line: &Line) -> Option<Cents> {
@@ -173,7 +175,8 @@ impl Model {
         }
         let stage = if owed.is_some() { Stage::Approved } else { Stage::Denied };
         let deducted = before - remaining;
-        self.advices.extend(owed.is_none().then(|| (claim.id.clone(), 4, 0)));
+        let status = if !is_enrolled && denied.contains(&false) { 4 } else { 1 };
+        self.advices.extend(owed.is_none().then(|| (claim.id.clone(), status, 0)));
         let denied = claim.lines.iter().zip(denied).filter(|it| *it.1).map(|it| it.0.billed).sum();
         self.claims[number] = Claim { stage, owed, denied, deducted, ..claim };
         Some(owed.map_or(0, |it| it[0]))
@@ -183,6 +186,7 @@ impl Model {
         let claim = self.at(number, Stage::Approved)?;
         let held = self.send(&claim.id.payer, &claim.id.provider, claim.owed?[0])?;
         self.advices.push((claim.id.clone(), 1, held.into()));
+        self.payments.push((claim.id.contract(), held.into()));
         self.claims[number] = Claim { stage: Stage::Paid, held, ..claim };
         Some(held)
     }
@@ -190,6 +194,8 @@ impl Model {
     fn refund(&mut self, number: usize, cents: Cents) -> Option<Cents> {
         let claim = self.at(number, Stage::Paid).filter(|it| (1..=it.held).contains(&cents))?;
         self.claims[number].held -= self.send(&claim.id.provider, &claim.id.payer, cents)?;
+        self.advices.push((claim.id.clone(), 22, -i64::from(claim.held)));
+        self.advices.push((claim.id.clone(), 1, self.claims[number].held.into()));
         Some(claim.owed?[0] - self.claims[number].held)
     }
 
@@ -197,8 +203,7 @@ impl Model {
         let claim = Some(self.claims[number].clone()).filter(|it| !it.stage.is_void())?;
         let returned = self.send(&claim.id.provider, &claim.id.payer, claim.held)?;
         if [Stage::Paid, Stage::Denied].contains(&claim.stage) {
-            let paid = claim.owed.map_or(0, |it| it[0]);
-            self.advices.push((claim.id.clone(), 22, -i64::from(paid)));
+            self.advices.push((claim.id.clone(), 22, -i64::from(claim.held)));
         }
         self.claims[number] = Claim { stage: Stage::Voided, held: 0, ..claim };
         Some(returned)
@@ -424,10 +429,12 @@ impl Trial {
                 told,
                 Vec::from_iter(due.iter().map(|(id, status, cents)| (id.id, *status, *cents)))
             );
-            let paid: i64 = due.iter().map(|it| it.2.max(0)).sum();
+            let paid: i64 =
+                self.model.payments.iter().filter(|it| it.0 == between).map(|it| it.1).sum();
             assert_eq!(if text.is_empty() { 0 } else { checked_total(&self.desk) }, paid);
         }
         self.model.advices.clear();
+        self.model.payments.clear();
         end
     }
 

@@ -213,7 +213,8 @@ fn an_835_does_not_give_one_number_to_the_claims_of_two_billing_systems() {
         desk.settle(&desk.bill("fhir", claim));
     }
     let advices = desk.remitted("CLP");
-    assert!(advices.iter().all(|it| !it.starts_with("CLP*1001*")), "{advices:?}");
+    let [first, second] = [0, 1].map(|place| Vec::from_iter(advices[place].split(['*', '~'])));
+    assert_eq!([first[1], second[1]], ["1001", second[7]]);
 }
 
 /// A FHIR server marks a Claim as `cancelled` when another replaces it, and exports both.

@@ -3,15 +3,17 @@
 use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, stream};
-use ledgerline_client::{Error, Expiry, Transaction};
+use ledgerline_client::{Error, Expiry, Level, Transaction};
+use ledgerline_cluster::Plan;
 use ledgerline_harbor::x12::remittances;
 use ledgerline_harbor::{ClaimId, Directory, Refund};
 use serde_json::{Value, json};
 
 use super::desk::{CLAIM, Desk, file, resource, scan};
+use crate::common::changes::amend;
 use crate::common::exchange::{Exchange, adjudicate, pay, save, submit, write};
-use crate::common::patiently;
 use crate::common::tools::{repository, succeed, tool};
+use crate::common::{TestCluster, patiently};
 
 /// What pyx12 finds to be paid in the last 835, which must be valid and balance.
 pub fn checked_total(desk: &Desk) -> i64 {
@@ -101,6 +103,30 @@ async fn each_refund_is_in_the_835_of_its_own_period_for_good() {
     assert_eq!(Vec::from_iter(again.lines()), first);
     assert!(desk.remitted("PLB")[0].ends_with("*-1000~"));
     assert_eq!(checked_total(&desk), 100_000);
+}
+
+/// At level 1 an older build may write any 835, and make any refund. The second refund here is as it makes them.
+#[tokio::test(flavor = "multi_thread")]
+async fn refunds_from_before_the_second_level_are_reported_when_it_begins() {
+    let desk = Desk::open_on(TestCluster::at_level(&Plan::default(), Level::FIRST));
+    let mut since = String::from("2020-01-01");
+    for id in [1, 2] {
+        desk.said(&format!("claim submit {CLAIM}{id} --line 73721=1000 --as m7"));
+        desk.settle(&format!("{CLAIM}{id}"));
+        desk.said(&format!("claim refund {CLAIM}{id} 400 --as m7"));
+    }
+    let mut next =
+        || Vec::from_iter(posted(&next_835(&desk, &mut since).0).into_iter().map(|it| it.1));
+    assert_eq!(next(), [1000, 1000]);
+    let refund = CLAIM.replace("claim", "refund");
+    desk.said(&format!(
+        "txn --as m7 put {refund}1 total=50000 add account/m7 -10000 add account/m0 10000"
+    ));
+    desk.said(&format!("claim void {CLAIM}2 --as m7"));
+    amend(&desk.cluster, |terms| terms.level = Level::SECOND).await;
+    assert_eq!((next(), desk.balance()), (vec![-1000, -1000, 500], 50_000));
+    desk.said(&format!("claim void {CLAIM}1 --as m7"));
+    assert_eq!(next(), [-500]);
 }
 
 #[test]
