@@ -12,6 +12,6 @@ was not read.
 superseded. A reissue cannot bring back a replaced version, and its repeat leaves no mark. Overlapping windows are
 [still open](180-zoneless-time.md).
 
-**Cost.** A FHIR correction that keeps its original's `created` needs a `meta.lastUpdated` to follow one by hand.
+**Cost.** A FHIR correction with an older `created` day needs a `meta.lastUpdated` to follow one by hand.
 
 **Test.** `an_old_entry_undoes_no_newer_correction_of_any_form`.

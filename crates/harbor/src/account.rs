@@ -22,7 +22,7 @@ pub(crate) struct Account {
     pub is_split: bool,
     /// Then, its claims to this insurer that are near the entry's days.
     pub parts: Vec<Story>,
-    /// Its claims to any plan, of the same month.
+    /// Its claims to any plan, of the same months.
     pub plans: Vec<Story>,
     payer: String,
 }
@@ -45,10 +45,8 @@ impl Account {
         entry: &Claim,
         versions: &[&Claim],
     ) -> Result<Account, Error> {
-        let mut sent = [&[entry], versions].concat();
-        sent.retain(|it| x12::passes_for_claim(&it.document));
-        let numbers = BTreeSet::from_iter(sent.iter().filter_map(|it| it.reference.clone()));
-        let lists = BTreeSet::from_iter(sent.into_iter().filter_map(list_of));
+        let all = [&[entry], versions].concat();
+        let (numbers, lists) = (numbers_of(&all), lists_of(&all));
         let notes = numbers.iter().map(|it| Note::Shared(x12::name(&id.payer, &[it])));
         let (shared, plans) = try_join!(
             try_join_all(notes.map(|it| it.read::<bool>(transaction))),
@@ -80,22 +78,40 @@ impl Account {
         self
     }
 
-    /// Lists a new `claim` for its account's other plans to find.
-    pub async fn join(transaction: &Transaction, id: &ClaimId, claim: &Claim) -> Result<(), Error> {
-        let Some(list) = list_of(claim) else { return Ok(()) };
-        let (vault, count) = (transaction.vault(), listed(transaction, list).await?.len());
-        let key = id.stored(vault).await?.claim_key().to_string();
-        let key = vault.hides_names().then_some(key);
-        let listed = Listed { payer: id.payer.clone(), claim: Pointer::to(id), key };
-        Note::Plan(list, count as u32).write(transaction, &listed)
+    /// Lists a `claim` for its account's other plans to find, wherever its earlier `versions` are not.
+    pub async fn join(
+        transaction: &Transaction,
+        id: &ClaimId,
+        claim: &Claim,
+        versions: &[&Claim],
+    ) -> Result<(), Error> {
+        let vault = transaction.vault();
+        for list in &lists_of(&[&[claim], versions].concat()) - &lists_of(versions) {
+            let count = listed(transaction, list).await?.len();
+            let key = id.stored(vault).await?.claim_key().to_string();
+            let key = vault.hides_names().then_some(key);
+            let listed = Listed { payer: id.payer.clone(), claim: Pointer::to(id), key };
+            Note::Plan(list, count as u32).write(transaction, &listed)?;
+        }
+        Ok(())
     }
 }
 
-/// An account has a list for each month, so that none grows with the years.
-fn list_of(claim: &Claim) -> Option<Name> {
-    let number = claim.reference.as_ref().filter(|_| x12::passes_for_claim(&claim.document))?;
-    let month = claim.lines.iter().filter_map(|line| line.date.as_ref()?.get(..7)).min();
-    Some(Name::of_all(&(number, month)))
+/// The `CLM01`s among a claim's versions.
+fn numbers_of(versions: &[&Claim]) -> BTreeSet<String> {
+    let sent = versions.iter().filter(|it| x12::passes_for_claim(&it.document));
+    sent.filter_map(|it| it.reference.clone()).collect()
+}
+
+/// An account has a list for each month, so that none grows with the years. A version is in those of its first twelve.
+fn lists_of(versions: &[&Claim]) -> BTreeSet<Name> {
+    let (numbers, mut lists) = (numbers_of(versions), BTreeSet::new());
+    for Claim { reference, lines, .. } in versions {
+        let Some(number) = reference.as_ref().filter(|it| numbers.contains(*it)) else { continue };
+        let months = BTreeSet::from_iter(lines.iter().map(|line| line.date.as_ref()?.get(..7)));
+        lists.extend(months.into_iter().take(12).map(|month| Name::of_all(&(number, month))));
+    }
+    lists
 }
 
 async fn listed(transaction: &Transaction, list: Name) -> Result<Vec<Listed>, Error> {

@@ -69,6 +69,7 @@ impl Operation for Correct {
             (with.draft(), Vec::from_iter(earlier.iter().rev().map(|it| &it.record)));
         let account = Account::read(transaction, &id, &entry, &versions).await?;
         account.without(&id.revealed(vault).await?).admit(&entry, &versions)?;
+        Account::join(transaction, &with.claim, &entry, &versions).await?;
         Correct { with, ..*self }.replace(transaction).await
     }
 }

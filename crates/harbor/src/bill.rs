@@ -191,7 +191,22 @@ impl Bill {
         Ok(Billed::new(self.id().clone(), Effect::Submitted))
     }
 
+    /// Late charges of one day have one name. One that has no procedure of the first is named by its own as well.
     async fn submit(&self, transaction: &Transaction) -> Result<Billed, Error> {
+        let own = BTreeSet::from_iter(self.submit.lines.iter().map(|line| line.procedure.clone()));
+        if self.shares.is_some()
+            && crate::x12::is_late_charge(&self.submit.draft())
+            && let Some(first) = Story::find(transaction, self.id().clone()).await?
+            && first.claims().all(|it| it.lines.iter().all(|line| !own.contains(&line.procedure)))
+        {
+            let mut further = Bill { name: Name::of_all(&(self.name, &own)), ..self.clone() };
+            further.submit.claim.id = further.name.id();
+            return further.submit_by_name(transaction).await;
+        }
+        self.submit_by_name(transaction).await
+    }
+
+    async fn submit_by_name(&self, transaction: &Transaction) -> Result<Billed, Error> {
         let (noted, is_there) =
             try_join!(self.named(transaction, self.name), exists(transaction, self.id()))?;
         if is_there
@@ -228,13 +243,13 @@ impl Bill {
         for alias in aliases {
             Note::Alias(alias).keep(transaction, Pointer::to(self.id())).await?;
         }
-        Account::join(transaction, self.id(), &entry).await
+        Account::join(transaction, self.id(), &entry, &[]).await
     }
 
     /// Where a Claim's other names are to be noted. It fails if a claim that stands is this one, under one of them.
     ///
-    /// Several of a patient's Claims may have one second name, such as their visit's, so that takes equal lines too.
-    /// The first is noted under the name, and each later one under the name and its lines.
+    /// Several of a patient's Claims may have one second name, such as their visit's, so that takes equal lines too,
+    /// and no other `id`. The first is noted under the name, and each later one under the name and its lines.
     async fn free_aliases(&self, transaction: &Transaction) -> Result<BTreeSet<Name>, Error> {
         let mut free = BTreeSet::new();
         if matches!(self.entry.arrival, Arrival::InSet(_)) {
@@ -246,7 +261,10 @@ impl Bill {
                 let story = Story::find(transaction, self.id().numbered(noted.id)).await?;
                 let is_this = |story: Story| {
                     let has_its_lines = story.claims().any(|it| it.lines == self.submit.lines);
-                    story.latest().void.is_none() && (*name == self.name || has_its_lines)
+                    let has_an_id = story.claims().any(|it| fhir::id_of(&it.document).is_some());
+                    let is_another = has_an_id && self.has_new_id(&story);
+                    story.latest().void.is_none()
+                        && (*name == self.name || (has_its_lines && !is_another))
                 };
                 if story.is_some_and(is_this) {
                     return Err(Error::IdentifierReused);
@@ -307,13 +325,14 @@ impl Bill {
             ..self.submit.clone()
         };
         let entry = with.draft();
-        account.admit(&entry, &Vec::from_iter(story.claims()))?;
+        let versions = Vec::from_iter(story.claims());
+        account.admit(&entry, &versions)?;
         Correct { replaces: latest.id.id, with }.replace(transaction).await?;
         // It takes a new name for good, or an original could bill it again.
         if is_renamed {
             Note::Claim(self.name).keep(transaction, Pointer::to(&claim)).await?;
-            Account::join(transaction, &claim, &entry).await?;
         }
+        Account::join(transaction, &claim, &entry, &versions).await?;
         let doubts = account.doubts_after(latest.claim.record.place_in_order());
         Ok(Billed { claim, effect: Effect::Corrected, doubts })
     }

@@ -442,7 +442,15 @@ impl Entry {
         let mine = &self.at_its_earliest(*mine, trail);
         let has_waited = is_correction && trail.is_original;
         let mut corrections = trail.makers.iter().skip(1).flatten();
-        let is_older = |at| mine.arrived < at || mine.made.is_over_by(at);
+        // A Claim that was edited in place has kept its original's `created`, which says nothing of the edit.
+        let is_edited = mine.made.created.is_some()
+            && trail.makers[0].is_some_and(|it| it.made.created == mine.made.created);
+        let made = if is_edited {
+            Made { updated: mine.made.updated, ..Made::default() }
+        } else {
+            mine.made
+        };
+        let is_older = |at| mine.arrived < at || made.is_over_by(at);
         if self.is_overtaken(trail)
             || corrections.any(|it| mine.made.is_before(it.made))
             || (!has_waited && trail.typed_at.is_some_and(is_older))

@@ -36,7 +36,7 @@ pub enum Error {
     InDoubt { insurer: Cents, patient: Cents, doubts: Vec<String> },
     #[error(
         "an earlier release enrolled the patient for these days, and kept no count of what has been met of the \
-         deductible. {} is left: give no more than that, or another first day for a new deductible",
+         deductible. That enrolment stands, with {} left. To change it, enrol from a later day, with what is then to be met",
         dollars(*.0)
     )]
     Enrolled(Cents),

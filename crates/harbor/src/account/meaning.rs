@@ -75,8 +75,11 @@ pub(crate) fn replaced_version<'a>(entry: &Claim, story: &'a Story) -> Option<&'
         let has_charges = entry.lines.is_empty() || charges(it) == charges(entry);
         [has_id, has_charges, it.lines == entry.lines].map(|has| has && is_named)
     };
-    // Of equals it takes the last.
-    story.versions.iter().max_by_key(likeness).filter(|it| it.replaced_by().is_some())
+    let filed = || story.versions.iter().filter(|it| it.claim.record.mark.is_some());
+    // A billing system has no Claim for a correction by hand. Of equals, this takes the last.
+    filed()
+        .max_by_key(likeness)
+        .filter(|it| filed().next_back().is_some_and(|last| last.id != it.id))
 }
 
 impl Account {

@@ -82,14 +82,18 @@ impl Service<'_> {
 
     /// Whether a claim has gained it between two versions, as a line or as part of one's charge.
     fn is_added(&self, before: &[Service], after: &[Service]) -> bool {
+        let is_undated = after.iter().any(|it| it.is_like(self) && it.days == ALWAYS);
+        // A line that has only a revenue code adds up any number of charges.
+        let is_a_sum = self.line.procedure.len() <= 4;
         let [before, after] = [before, after].map(|services| {
             let is_then = |it: &Service| meet(with_discharge(it.days), with_discharge(self.days));
-            let alike = services.iter().filter(|it| it.is_like(self) && is_then(it));
+            let alike =
+                services.iter().filter(|it| it.is_like(self) && (is_undated || is_then(it)));
             alike.fold((0, 0), |(units, cents), Service { line, .. }| {
                 (units + u64::from(line.units.thousandths()), cents + u64::from(line.billed))
             })
         });
-        after.0 > before.0 || after.1 >= before.1 + u64::from(self.line.billed)
+        after.0 > before.0 || (is_a_sum && after.1 >= before.1 + u64::from(self.line.billed))
     }
 }
 
@@ -157,6 +161,7 @@ impl Account {
             let is_alike = |its| sender.as_ref().is_some_and(|own| own.agrees_with(&its));
             Sender::of(story.claims()).is_some_and(is_alike)
                 && story.latest().id.payer != self.payer
+                && x12::patient_of(story.claims()) == x12::patient_of(all.iter().copied())
                 && story.latest().claim.record.place_in_order() == all[0].place_in_order()
                 && standing(story).iter().any(|its| own.iter().any(|it| it.may_be(its)))
         };

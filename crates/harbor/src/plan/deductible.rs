@@ -14,6 +14,9 @@ use crate::{Cents, ClaimId, CoverageId, Error};
 /// How many rulings are noted for one period if their responses tell the same. Each costs later rulings a read.
 const NOTED: usize = 256;
 
+/// The whole of a deductible of which an earlier release kept only what was left.
+const UNKNOWN: Cents = Cents::MAX;
+
 /// What a ruling has taken of one period's deductible.
 ///
 /// One with no `provider` is that period's whole deductible, and its `claim` is the first period to have had that. The
@@ -64,17 +67,23 @@ impl Plan {
 
     /// A `whole` deductible for a new period, less what has been met in the one that it has `restated`.
     pub fn grant(&self, restated: Option<usize>, whole: Cents) -> Result<Grant, Error> {
-        let (first, met) = match restated {
-            None => (self.periods.len() as u64, 0),
-            Some(period) => match (self.whole(period), self.periods[period].deductible.remaining) {
-                (Some(it), left) => {
-                    (it.claim, it.cents.saturating_sub(left).max(self.held(period)))
-                }
-                (None, left) if whole > left => return Err(Error::Enrolled(left)),
-                (None, _) => (period as u64, 0),
-            },
+        let Some(period) = restated else {
+            return Ok(Grant {
+                first: self.periods.len() as u64,
+                whole,
+                remaining: whole,
+                restated,
+            });
         };
-        Ok(Grant { first, whole, remaining: whole.saturating_sub(met), restated })
+        let left = self.periods[period].deductible.remaining;
+        match self.whole(period).map_or((period as u64, UNKNOWN), |it| (it.claim, it.cents)) {
+            (_, UNKNOWN) if whole != left => Err(Error::Enrolled(left)),
+            (first, UNKNOWN) => Ok(Grant { first, whole: UNKNOWN, remaining: left, restated }),
+            (first, before) => {
+                let met = before.saturating_sub(left).max(self.held(period));
+                Ok(Grant { first, whole, remaining: whole.saturating_sub(met), restated })
+            }
+        }
     }
 
     pub fn give(&mut self, period: usize, Grant { first, whole, remaining, restated }: Grant) {
@@ -180,5 +189,24 @@ impl Taken {
     /// Whether it is a ruling's, and still holds some of the deductible of one of these `periods`.
     fn is_ruling_in(&self, periods: &[usize]) -> bool {
         !self.provider.is_empty() && self.cents > 0 && periods.contains(&(self.period as usize))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Deductible, Record};
+
+    #[test]
+    fn what_an_earlier_release_has_left_of_a_deductible_never_passes_for_the_whole() {
+        let id = ClaimId::from_key(&"claim/r0/ada/m7/m0/1".into()).unwrap();
+        let left = Deductible { remaining: 100, coinsurance_percent: 0, details: Vec::new() };
+        let mut plan = Plan::decode(&id.coverage(), &left.to_value()).unwrap();
+        for _ in 0..2 {
+            assert!([50, 500].iter().all(|whole| plan.grant(Some(0), *whole).is_err()));
+            plan.give(0, plan.grant(Some(0), 100).unwrap());
+        }
+        plan.restore(&id, 400, SystemTime::UNIX_EPOCH);
+        assert_eq!(plan.periods[0].deductible.remaining, 500);
     }
 }

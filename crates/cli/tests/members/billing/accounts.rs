@@ -112,6 +112,55 @@ fn a_late_charge_is_paid_once_and_replaces_only_itself() {
     rejects(&desk, &stay(2, "B", "5", [1, 3], &[scan("73721")]), TWICE);
 }
 
+#[test]
+fn further_late_charges_and_corrections_that_add_nothing_go_through() {
+    let desk = Desk::open();
+    let visit = |dollars, day| service("99213", dollars, day);
+    let bill = |hour, frequency: &str, lines: &[Charge]| stay(hour, "A", frequency, [1, 3], lines);
+    let main = paid(&desk, &bill(1, "1", &[visit(50, 1), visit(50, 2)]));
+    paid(&desk, &bill(2, "5", &[visit(50, 2)]));
+    let further = bill(3, "5", &[service("73721", 1200, 2)]);
+    assert_eq!(paid(&desk, &further), desk.bill("x12", &further));
+    rejects(&desk, &bill(3, "5", &[service("73721", 1100, 2)]), "a different claim");
+    let raised = paid(&desk, &bill(4, &format!("7 of {main}"), &[visit(50, 1), visit(100, 2)]));
+    assert_eq!(desk.balance(), 140_000);
+    desk.said(&format!("claim correct {raised} 1 --line 99213=50 --line 99213=90 --as m7"));
+}
+
+#[test]
+fn a_claim_that_was_corrected_by_hand_can_still_be_edited_and_cancelled() {
+    let (desk, mut original) = (Desk::open(), resource("A", 100));
+    original["created"] = "2026-04-01T10:00:00Z".into();
+    let (mut edited, mut cancelled) = (replacing("A", original.clone()), original.clone());
+    edited["item"][0]["net"]["value"] = 300.into();
+    (cancelled["item"], cancelled["status"]) = (edited["item"].clone(), "cancelled".into());
+    for (id, version) in [(1, original), (2, edited)] {
+        desk.said(&format!(
+            "claim correct {} {id} --line 73721=200 --as m7",
+            desk.bill("fhir", version)
+        ));
+    }
+    assert_eq!(desk.latest(&desk.bill("fhir", cancelled))["stage"], "voided");
+}
+
+#[test]
+fn a_place_is_taken_in_each_month_of_a_claim_and_for_its_own_patient() {
+    let desk = with_second_insurer();
+    let first = |account, frequency| file("B1", &[&scan(account, frequency, "", 1850)]);
+    let earlier = "~LX*2~SV1*HC:99213*150*UN*1***1~DTP*472*D8*20261230";
+    desk.bill(
+        "x12",
+        file("B1", &[&(scan("A", 1, "", 1850).replace("A*1850", "A*2000") + earlier)]),
+    );
+    desk.bill("x12", first("B", 1).replace("D8*20270104", "D8*20261230"));
+    desk.bill("x12", first("B", 7));
+    for account in ["A", "B"] {
+        let second = first(account, 1).replace("60054", "70000");
+        rejects(&desk, &second, "m0 is billed");
+        desk.bill("x12", second.replace("LOVELL*ADA", "LOVELL*BOB"));
+    }
+}
+
 fn to_second_plan(time: &str, frequency: u8, [first, second]: [&str; 2]) -> String {
     let earlier = format!(
         "SBR*P*18*G2******CI~CAS*PR*96*1850~AMT*D*0~OI***Y***Y~NM1*IL*1*A*B****MI*Z~NM1*PR*2*P*****PI*{first}~LX"
@@ -203,9 +252,10 @@ fn a_claim_that_loses_or_changes_its_first_identifier_is_not_billed_again() {
     }
     // Another Claim of the same visit, and one that is billed anew after its void.
     let other = desk.bill("fhir", claim("d", &["T4", "C"], 200));
-    assert_eq!(desk.submit("fhir", claim("e", &["T5", "C"], 200)), [Value::Null; 0]);
+    assert_eq!(desk.submit("fhir", claim("d", &["T5", "C"], 200)), [Value::Null; 0]);
     desk.said(&format!("claim void {other} --as m7"));
-    desk.bill("fhir", claim("e", &["T5", "C"], 200));
+    desk.bill("fhir", claim("d", &["T5", "C"], 200));
+    desk.bill("fhir", claim("e", &["T6", "C"], 200));
 }
 
 #[test]
