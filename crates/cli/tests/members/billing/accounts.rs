@@ -161,6 +161,17 @@ fn a_place_is_taken_in_each_month_of_a_claim_and_for_its_own_patient() {
     }
 }
 
+#[test]
+fn one_file_can_move_a_night_from_a_later_bill_to_an_earlier_one() {
+    let desk = Desk::open();
+    let first = desk.bill("x12", stay(1, "A", "2", [1, 5], &[room(5)]));
+    let last = desk.bill("x12", stay(1, "A", "4", [6, 9], &[room(3)]));
+    let both = stay(2, "A", &format!("7 of {first}"), [1, 6], &[room(6)])
+        + &stay(2, "A", &format!("7 of {last}"), [7, 9], &[room(2)]);
+    let results = desk.submit("x12", both);
+    assert_eq!([0, 1].map(|it| &results[it]["result"]), ["corrected"; 2], "{results:?}");
+}
+
 fn to_second_plan(time: &str, frequency: u8, [first, second]: [&str; 2]) -> String {
     let earlier = format!(
         "SBR*P*18*G2******CI~CAS*PR*96*1850~AMT*D*0~OI***Y***Y~NM1*IL*1*A*B****MI*Z~NM1*PR*2*P*****PI*{first}~LX"
