@@ -13,6 +13,7 @@ same. The others queue again behind it. A ruling reads other hospitals' voids ou
 **Other ways.** A queue for each hospital would have them race for the deductible. No batches at all would slow the
 common case too. Sending the batch at each change of hospital, as the first fix did, left batches of one.
 
-**Cost.** One patient's rulings take a commit for each hospital. That was not measured.
+**Cost.** One patient's rulings take a commit for each hospital. Another hospital's void that lands during a ruling
+gives its deductible back only at the next. That was not measured.
 
 **Test.** `a_rulings_parts_show_no_other_hospitals_claim`.

@@ -5,8 +5,8 @@ use std::time::SystemTime;
 use ledgerline_harbor::{HOSPITAL, INSURER};
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    ConsortiumId, Kind, MemberTerms, ReplicaId, ReplicaTerms, Seat, SecretKey, ShardId, ShardTerms,
-    TableTerms, Terms, Timing,
+    ConsortiumId, Kind, Level, Levels, MemberTerms, ReplicaId, ReplicaTerms, Seat, SecretKey,
+    ShardId, ShardTerms, TableTerms, Terms, Timing,
 };
 
 use crate::Topology;
@@ -24,6 +24,8 @@ pub struct Plan {
     /// regions than shards.
     pub regions: u16,
     pub timing: Timing,
+    /// By default, the newest.
+    pub level: Option<Level>,
     pub liars: Vec<LiarSeat>,
     /// At first, [`development_tables`].
     pub tables: Vec<TableTerms>,
@@ -52,6 +54,7 @@ impl Plan {
             members,
             regions: 4,
             timing: Timing::default(),
+            level: None,
             liars: Vec::new(),
             tables: development_tables(),
             roles: Vec::new(),
@@ -106,7 +109,7 @@ impl Topology {
         let members = members.iter().enumerate().map(member).collect();
         Terms {
             founded: SystemTime::now().into(),
-            level: ledgerline_protocol::Levels::BUILT.newest,
+            level: self.level.unwrap_or(Levels::BUILT.newest),
             timing: self.timing,
             tables: self.tables.clone(),
             ..Terms::founding(ConsortiumId(rand::random()), shards, members)

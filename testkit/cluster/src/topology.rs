@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use ledgerline_protocol::quorum::REPLICAS;
-use ledgerline_protocol::{CharterError, TableTerms, Timing};
+use ledgerline_protocol::{CharterError, Level, TableTerms, Timing};
 use serde::Deserialize;
 
 use crate::Plan;
@@ -18,6 +18,8 @@ pub struct Topology {
     pub members: u16,
     #[serde(default)]
     pub timing: Timing,
+    /// By default, the newest.
+    pub level: Option<Level>,
     pub shards: Vec<Placement>,
     #[serde(default = "crate::development_tables")]
     pub tables: Vec<TableTerms>,
@@ -51,6 +53,7 @@ impl Topology {
         };
         let shards = (0..).zip(ports.chunks(REPLICAS)).map(place).collect();
         Topology {
+            level: plan.level,
             members: plan.members,
             timing: plan.timing,
             shards,

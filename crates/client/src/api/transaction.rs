@@ -161,9 +161,10 @@ impl Transaction {
         self.written_to(|_| true)
     }
 
-    /// Whether this attempt has written `key`, even if only with what it held.
+    /// Whether this attempt or its batch has written `key`, even if only with what it held.
     pub fn has_written(&self, key: &Key) -> bool {
         self.written(key).is_some()
+            || self.view.rw_set().earlier.as_ref().is_some_and(|it| it.writes.contains_key(key))
     }
 
     /// What `key` held before this transaction, with its version.
@@ -171,13 +172,18 @@ impl Transaction {
         self.view.entry(key).await
     }
 
-    /// Reads a record once for all of the call's attempts, and keeps its key out of the transaction's parts. So
+    /// Reads a record once for the call and its batch, and keeps its key out of the transaction's parts. So
     /// nothing checks that it is still the newest.
     pub async fn get_aside(&self, key: Key) -> Result<Option<Value>, Error> {
-        if let Some(known) = self.view.aside.lock().get(&key) {
-            return Ok(known.clone());
-        }
-        let found = self.peek(key.clone()).await?;
+        let in_batch = self.view.rw_set().earlier.as_ref().and_then(|batch| {
+            batch.aside.get(&key).cloned().or_else(|| batch.seen.get(&key).cloned().map(record_of))
+        });
+        let known = in_batch.or_else(|| self.view.aside.lock().get(&key).cloned());
+        let found = match known {
+            Some(known) => known,
+            None => self.peek(key.clone()).await?,
+        };
+        self.view.rw_set().aside.insert(key.clone(), found.clone());
         self.view.aside.lock().insert(key, found.clone());
         Ok(found)
     }

@@ -69,6 +69,7 @@ impl Batch {
         (self.calls, self.room) = (self.calls + 1, self.room.min(room));
         let all = Arc::make_mut(&mut self.rw_set);
         all.parties.clone_from(&call.parties);
+        all.aside.extend(call.aside.clone());
         all.seen.extend(call.seen.clone());
         all.recalled.extend_from_slice(&call.recalled);
         all.scans.extend(new_scans);

@@ -41,6 +41,8 @@ pub(crate) struct ReadWriteSet {
     /// Whether any of its [pieces](crate::Nested) ran side by side, and whether their order then mattered.
     pub pieces_overlapped: bool,
     pub pieces_clashed: bool,
+    /// See [`Transaction::get_aside`](crate::Transaction::get_aside).
+    pub aside: BTreeMap<Key, Option<Value>>,
     /// See [`Transaction::concerns`](crate::Transaction::concerns).
     pub parties: BTreeSet<String>,
     /// See [`Transaction::respell_request`](crate::Transaction::respell_request).

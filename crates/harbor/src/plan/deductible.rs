@@ -167,12 +167,15 @@ impl Plan {
         let places = Vec::from_iter((0..self.taken.len()).filter(holds));
         let void = |place: usize| {
             let (CoverageId { region, patient, payer }, it) = (self.id.clone(), &self.taken[place]);
-            let key =
-                ClaimId { region, patient, provider: it.provider.clone(), payer, id: it.claim }
-                    .void_key();
-            let is_own = it.provider == hospital;
+            let claim =
+                ClaimId { region, patient, provider: it.provider.clone(), payer, id: it.claim };
             async move {
-                if is_own { transaction.get(key).await } else { transaction.get_aside(key).await }
+                match claim.provider == hospital {
+                    // It has only just been ruled on, so the calls of a batch need no round trip each.
+                    _ if transaction.has_written(&claim.response_key()) => Ok(None),
+                    true => transaction.get(claim.void_key()).await,
+                    false => transaction.get_aside(claim.void_key()).await,
+                }
             }
         };
         let voids =

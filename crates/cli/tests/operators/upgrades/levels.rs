@@ -49,7 +49,7 @@ async fn put(transaction: Transaction) -> Result<(), Error> {
 async fn replicas_upgrade_in_turn_and_the_level_rises_with_no_failed_call() {
     let (old, new) = (Levels::BUILT, Levels::WITH_TRIAL);
     let plan = Plan::new(2, 8).with_liars(|it| ["forge", "equivocate"][usize::from(it.0)].into());
-    let mut cluster = TestCluster::start(&plan);
+    let mut cluster = TestCluster::start(&Plan { level: Some(Level::FIRST), ..plan });
     let old_client = cluster.client(6).await;
     cluster.client_levels = new;
     let load = Load::start(&cluster, 200).await;
@@ -73,6 +73,8 @@ async fn replicas_upgrade_in_turn_and_the_level_rises_with_no_failed_call() {
     let mut old_feed = old_client.feed("rec/r0/quiet", Start::Now).await.unwrap();
     assert_eq!(count(&cluster, replica(0, 4), "further_slice"), 0);
 
+    amend(&cluster, |terms| terms.level = Level::SECOND).await;
+    load.wait_for_more(50);
     amend(&cluster, |terms| terms.level = Level::TRIAL).await;
     eventually("the old build has stopped", || cluster.dead() == [laggard]);
     assert!(cluster.last_words(laggard).contains(UPGRADE), "{}", cluster.log(laggard));
