@@ -352,7 +352,7 @@ class Client:
     def counter(self, key: str) -> Call[int]: ...
     def transact(
         self,
-        idempotency_key: bytes | None,
+        idempotency_key: bytes | str | None,
         request: bytes | None,
         timeout: float | None,
         batch_on: str | None,

@@ -6,6 +6,7 @@ pub mod client;
 pub mod cursor;
 pub mod feed;
 mod footprint;
+mod layer;
 pub mod listing;
 pub mod nested;
 pub mod outcome;

@@ -2,12 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures::future::try_join_all;
 use ledgerline_protocol::{Entry, Key, KeyRange, Value, Write};
+use tokio::sync::RwLockReadGuard;
 
 use super::client::Client;
-use super::nested::{Layer, Step};
+use super::footprint::Footprint;
+use super::layer::{Layer, Step};
 use crate::attempt::View;
 use crate::error::Error;
 use crate::link::{RangeRead, record_of, total_of};
@@ -190,6 +193,67 @@ impl Transaction {
 
     pub(crate) async fn peek(&self, key: Key) -> Result<Option<Value>, Error> {
         self.view.peek(key).await.map(record_of)
+    }
+}
+
+/// The way of its reads and writes through its layers.
+impl Transaction {
+    fn note(&self, fill: impl FnOnce(&mut Footprint)) {
+        let layer = self.layer.live();
+        if layer.outer.is_some() || !layer.company.lock().is_empty() {
+            let mut footprint = Footprint::default();
+            fill(&mut footprint);
+            layer.note(footprint);
+        }
+    }
+
+    /// Comes before a read that shows the transaction's own writes. Keep the result until that is over.
+    async fn turn_to_read(
+        &self,
+        what: impl FnOnce(&mut Footprint),
+    ) -> Result<Option<RwLockReadGuard<'_, ()>>, Error> {
+        self.note(what);
+        match self.view.pieces_take_turns {
+            true => Box::pin(self.view.in_time(self.layer.live().turn.read())).await.map(Some),
+            false => Ok(None),
+        }
+    }
+
+    fn take(&self, key: Key, step: Step) {
+        self.note(|it| {
+            let is_add = matches!(step, Step::Write(Write::Add(_)));
+            if is_add { &mut it.added } else { &mut it.set }.insert(key.clone());
+        });
+        self.write_in(&self.layer, key, step);
+    }
+
+    pub(super) fn write_in(&self, layer: &Layer, key: Key, step: Step) {
+        let mut steps = layer.steps.lock();
+        match (&layer.outer, step) {
+            (Some(outer), step) if layer.is_kept.load(Ordering::SeqCst) => {
+                self.write_in(outer, key, step)
+            }
+            (Some(_), step) => steps.entry(key).or_default().push(step),
+            (None, Step::Write(write)) => self.view.rw_set().write(key, write),
+            (None, Step::Create(value)) => self.view.rw_set().create(key, value),
+        }
+    }
+
+    fn written(&self, key: &Key) -> Option<Write> {
+        let attempts = self.view.rw_set().writes.get(key).cloned();
+        self.layer.written(key, attempts)
+    }
+
+    /// What it has written to the keys that are `wanted`, in their order.
+    fn written_to(&self, wanted: impl Fn(&Key) -> bool) -> Vec<(Key, Write)> {
+        let mut keys =
+            Vec::from_iter(self.view.rw_set().writes.keys().filter(|it| wanted(it)).cloned());
+        for layer in std::iter::successors(Some(&self.layer), |it| it.outer.as_ref()) {
+            keys.extend(layer.steps.lock().keys().filter(|it| wanted(it)).cloned());
+        }
+        keys.sort();
+        keys.dedup();
+        keys.into_iter().filter_map(|key| self.written(&key).map(|write| (key, write))).collect()
     }
 }
 
