@@ -12,8 +12,8 @@ relationship counted as none.
 **Fix.** `fhir/purpose.rs` gathers every type of bill, relationship and label, and objects unless all agree with what
 the Claim is taken for.
 
-**Cost.** A local `subType` of three digits is read as a type of bill. An interim bill is corrected with frequency 7, as
-in an 837.
+**Cost.** A local `subType` such as `0130` is read as a type of bill. At first `100` was too, until an independent check
+found that refused. An interim bill is corrected with frequency 7, as in an 837.
 
 **Other ways.** Acting on the type of bill, so that 0138 voids, would give a Claim two ways to ask for money
 back, and it does not say which claim it means.

@@ -18,6 +18,9 @@ admission or the discharge.
 **Fix.** `crates/x12/src/stay.rs` gives each line its days, once codes are mapped, for 837s, Claims and typed lines. The
 checks go by its answer.
 
+An independent check found that rooms dated at the end of a longer statement then had all its days, and were denied for
+the first ones. They now reach back only as far as they count.
+
 **Cost.** A final bill that counts the day of discharge is refused. A stored claim whose rooms now reach beyond the days
 that it states is held, since another offer may have those.
 

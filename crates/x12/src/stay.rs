@@ -107,6 +107,7 @@ impl<'a> Stay<'a> {
     }
 
     /// A count of days that would run past the end of the stay, from a later day of it, has the days of the stay.
+    /// Rooms end with the stay, so they reach back only as far as they all count.
     fn counted_from(&self, first: Date, line: &Charge) -> Days {
         let alone = moved(first, whole(line.units.into()) - 1);
         let in_turn = line.room.map_or(alone, |kind| self.last_in_turn(kind, first));
@@ -116,7 +117,8 @@ impl<'a> Stay<'a> {
         // Unless the admission is known, the patient may have come and gone on the last day.
         let limit = if line.room.and(self.admission[0]).is_some() { last } else { end };
         if start < first && first <= end && limit < in_turn {
-            [start, last]
+            let all = line.room.map(|kind| self.rooms(|room, _| room == kind));
+            [all.map_or(start, |all| start.max(moved(end, -all)).min(first)), last]
         } else if start < end && first <= end {
             [first, alone.max(in_turn.min(last))]
         } else {

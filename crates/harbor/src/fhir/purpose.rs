@@ -44,9 +44,14 @@ fn bill_types(claim: &Value) -> Vec<BillType<'_>> {
         let text = BillType::new(&info["valueString"], false);
         all.extend(text.filter(|_| is_listed(info, &Value::Null)));
     }
-    // FHIR has `subType` for this, so there a code of its form is one in any system.
+    // FHIR has `subType` for this, so there a code in its full form, as `0131` is, counts in any system.
     let types = entries(&claim["type"]["coding"]).filter(|it| is_listed(&Value::Null, it));
-    let codings = types.chain(entries(&claim["subType"]["coding"]));
+    let is_full =
+        |it: &Value| it["code"].as_str().is_some_and(|it| it.len() == 4 && it.starts_with('0'));
+    let subtypes = entries(&claim["subType"]["coding"]);
+    let subtypes =
+        subtypes.filter(|it| it["system"].is_null() || is_full(it) || is_listed(&Value::Null, it));
+    let codings = types.chain(subtypes);
     all.extend(codings.filter_map(|it| BillType::new(&it["code"], false)));
     all
 }

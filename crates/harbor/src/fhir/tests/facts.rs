@@ -33,14 +33,16 @@ fn a_type_of_bill_counts_wherever_it_is_given() {
     for (code, expected) in [("0131", false), ("0138", true), ("137", true), ("0130", true)] {
         for (pointer, value) in [
             ("/subType", concept(BILL_TYPES, code)),
-            ("/subType", concept("urn:ours", code)),
+            ("/subType", concept("urn:ours", &format!("{code:0>4}"))),
             ("/type", concept(BILL_TYPES, code)),
             ("/supportingInfo", told(code)),
         ] {
             assert_eq!(is_refused(changed(pointer, value)), expected, "{pointer} {code}");
         }
     }
-    assert!(!is_refused(changed("/subType", concept("urn:any", "emergency"))));
+    for own in ["emergency", "100"] {
+        assert!(!is_refused(changed("/subType", concept("urn:ours", own))));
+    }
     let fields = json!({ "subType": concept(BILL_TYPES, "0137"), "related": related(&["prior"]) });
     let correction = with(claim(), fields);
     assert!(!is_refused(bill(&correction)));
