@@ -149,7 +149,9 @@ impl Link {
         self.learn_charter_by(reading.deadline).await?;
         let mut bounds = range.after.iter().chain(&range.through);
         bounds.try_for_each(|bound| self.placing().require_pseudonyms_in(bound.as_str()))?;
-        let mut range = range.within_prefix();
+        // The index rows of a split's child name its ancestor, so the last of a page lies outside the prefix.
+        let is_of_index = self.charter().is_index_row(&range.prefix);
+        let mut range = if is_of_index { range } else { range.within_prefix() };
         let limit = limit.clamp(1, limits::SCAN_ROWS) as u32;
         let target = Target::Range { range: range.clone().into(), limit };
         let Answer::Rows { rows, more } = self.read(target, reading).await? else {
