@@ -6,15 +6,15 @@ region's backup it recovered 2 of 8, by importing guesses elsewhere and comparin
 **Cause.** A mark held a plain digest of its lines, under a plain digest of the import's name, in a table that has no
 region.
 
-**Fix.** From level 2, marks are hidden as idempotency keys are. An import that began under a plain name goes on under
-it. At level 1 they stay as they were, since the last release would not find a keyed mark, and would save the file
-twice.
+**Fix.** From level 2, a mark's digest is salted with the import's name under the member's digest key. The mark's own key
+is as it was. So a client that lacks the salt still finds the mark, and refuses the file as another.
 
-**What else was considered.** A random salt would have to be stored beside the digest. A key from the key file would end
-with that file, and an import is remembered for good.
+**What failed.** Our first fix hid the mark's key too, as an idempotency key's is. An independent check then saved an
+import twice, after a lost digest key was given up, and in a consortium that was founded again at level 1. Looking under
+both names also took a second shard's quorum. A random salt would have to be stored beside the digest.
 
-**Cost.** Where there are pseudonyms, `import` needs the member's digest key, and to find its marks it may need a quorum
-of any shard. Where there are none, only the import's name salts a mark.
+**Cost.** Where there are pseudonyms, `import` needs the member's digest key, and so the shard of its published keys.
+It cannot resume once that key is given up. Where there are none, only the name salts a mark. A mark's key still confirms a guess at the import's name.
 
 **Test.** `an_imports_mark_confirms_no_guess_and_one_from_level_1_still_counts`, in
 `crates/cli/tests/members/shell/bulk.rs`.

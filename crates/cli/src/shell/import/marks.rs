@@ -3,8 +3,8 @@
 //! Each batch's transaction also creates a **mark**, in the member's own idempotency table, under the import's name
 //! and the batch's first line. It says how many lines the batch had, and has their digest.
 //!
-//! That table has no region, so a mark must not confirm a guess at a line. From level 2 it is hidden as an idempotency
-//! key's record is: the name is keyed if the member has a digest key, and salts the digest.
+//! That table has no region, so a mark must not confirm a guess at a line. From level 2 its digest is salted with the
+//! import's name, under the member's digest key if it has one. Its own key depends on no secret, so a mark is always found.
 
 use ledgerline_client::{Client, Key, Value, VaultError};
 use ledgerline_protocol::{Digest, Hasher, IDEMPOTENCY_TABLE, Level, decode, encode};
@@ -24,7 +24,8 @@ pub enum Source<'a> {
 
 pub struct Marks {
     prefix: String,
-    salt: Option<Vec<u8>>,
+    /// Those that a mark's digest may have. New marks have the first.
+    salts: Vec<Option<Vec<u8>>>,
 }
 
 impl Marks {
@@ -37,20 +38,20 @@ impl Marks {
         let charter = client.governing_charter().await?;
         let hides = charter.level() >= Level::SECOND;
         let is_export = !matches!(source, Source::File);
-        let named = |name: Vec<u8>, is_export| {
+        let prefix = |is_export| {
             let mut hash = Hasher::new("import");
             hash.add(&name);
             if is_export {
                 hash.add(&charter.consortium());
             }
-            let prefix = format!("{IDEMPOTENCY_TABLE}/{}/import-{}", client.name(), hash.finish());
-            Marks { prefix, salt: hides.then_some(name) }
+            format!("{IDEMPOTENCY_TABLE}/{}/import-{}", client.name(), hash.finish())
         };
         let keys = match hides && !matches!(source, Source::ExportedRequests(_)) {
             true => client.vault().digest_keys().await?,
             false => Vec::new(),
         };
         let keyed = keys.iter().map(|key| key.digest(name.as_bytes()).into());
+        let salts = keyed.chain(hides.then(|| name.into())).map(Some).chain([None]).collect();
         // The release of level 1 named an export's marks as a file's. Such a one may also have been loaded,
         // and then the first line has not.
         let may_be_older = is_export
@@ -59,15 +60,8 @@ impl Marks {
                 Source::ExportedRequests(Some(first)) => client.get(first).await?.is_some(),
                 other => matches!(other, Source::ExportedRows),
             };
-        let ours = keyed.chain([name.into()]).map(|name| named(name, is_export));
-        let mut all = ours.chain(may_be_older.then(|| named(name.into(), false)));
-        let newest = all.next().expect("the plain name is among them");
-        for older in all {
-            if client.get(older.key(1)).await?.is_some() {
-                return Ok(older);
-            }
-        }
-        Ok(newest)
+        let is_older = may_be_older && client.get(format!("{}-1", prefix(false))).await?.is_some();
+        Ok(Marks { prefix: prefix(is_export && !is_older), salts })
     }
 
     /// Of the batch that begins at this line.
@@ -80,10 +74,7 @@ impl Marks {
     }
 
     pub fn digest(&self, batch: &[Line]) -> Digest {
-        let plain = plain_digest(batch);
-        self.salt
-            .as_ref()
-            .map_or(plain, |salt| Hasher::new("import mark").with(salt).with(&plain).finish())
+        salted_digest(&self.salts[0], batch)
     }
 
     /// How many lines a mark stands for.
@@ -91,13 +82,15 @@ impl Marks {
         decode::<(u64, Digest)>(mark).map_or(0, |(lines, _)| lines as usize)
     }
 
-    /// The level may have been raised since the mark was made.
+    /// The level may have been raised since the mark was made, or the digest key restored.
     pub fn is_of(&self, mark: &Value, batch: &[Line]) -> bool {
-        let unsalted = encode(&(batch.len() as u64, plain_digest(batch)));
-        !batch.is_empty() && [self.value(batch), unsalted].iter().any(|it| it[..] == mark[..])
+        let value = |salt| encode(&(batch.len() as u64, salted_digest(salt, batch)));
+        !batch.is_empty() && self.salts.iter().any(|salt| value(salt)[..] == mark[..])
     }
 }
 
-fn plain_digest(batch: &[Line]) -> Digest {
-    Hasher::new("import batch").with(&Vec::from_iter(batch.iter().map(|line| line.digest))).finish()
+fn salted_digest(salt: &Option<Vec<u8>>, batch: &[Line]) -> Digest {
+    let lines = Vec::from_iter(batch.iter().map(|line| line.digest));
+    let plain = Hasher::new("import batch").with(&lines).finish();
+    salt.as_ref().map_or(plain, |salt| Hasher::new("import mark").with(salt).with(&plain).finish())
 }

@@ -231,5 +231,6 @@ async fn an_imports_mark_confirms_no_guess_and_one_from_level_1_still_counts() {
         desk.json(&format!("watch request/{member} --from oldest --once --as {member}"))
     });
     let name = |mark: &Value| mark["key"].as_str().unwrap().rsplit('/').next().map(String::from);
-    assert!(name(&ours) != name(&guessed) && ours["value"] != guessed["value"], "{ours}");
+    assert_ne!(ours["value"], guessed["value"]);
+    assert_eq!(name(&ours), name(&guessed), "a mark must be found whatever keys are lost");
 }

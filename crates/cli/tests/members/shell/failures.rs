@@ -1,7 +1,6 @@
 //! Exit codes, and what `status` says of faults.
 
 use std::fs;
-use std::process::Stdio;
 use std::time::SystemTime;
 
 use ledgerline_cluster::Plan;
@@ -270,23 +269,14 @@ fn an_unknown_outcome_is_learnt_later_and_an_outage_changes_nothing() {
 #[test]
 fn an_import_that_was_sent_is_in_doubt_although_its_next_attempt_finds_no_quorum() {
     let desk = Desk::new(&Plan::new(2, 8));
-    let (mut names, lost) = (0.., [0, 1, 2].map(|seat| replica(0, seat)));
+    // The first shard holds the member's published keys, which an import reads before it sends anything.
+    let (mut names, lost) = (0.., [0, 1, 2].map(|seat| replica(1, seat)));
+    desk.write("beds", r#"{"op": "delete", "key": "rec/r1/g/1"}"#);
     eventually("a batch is sent without a quorum", || {
         desk.cluster.wait_until_sealed();
-        // It needs every shard to find its marks, so the quorum goes after its first line.
-        let name = names.next().unwrap();
-        let mut import = desk.command(&format!("import /dev/stdin --name {name} --timeout 6s"));
-        let mut import = import.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-        let (mut pipe, key) = (import.stdin.take().unwrap(), format!("rec/r0/g/{name}"));
-        let line = format!("{{\"key\": \"{key}\", \"value\": {{\"text\": \"x\"}}}}\n");
-        let mut send = || drop(std::io::Write::write_all(&mut pipe, line.as_bytes()));
-        send();
-        eventually("it has begun", || {
-            desk.run(&format!("get {key}")).status.success() || import.try_wait().unwrap().is_some()
-        });
         lost.iter().for_each(|replica| desk.cluster.pause(*replica).unwrap());
-        send();
-        let output = import.wait_with_output().unwrap();
+        let output =
+            desk.run(&format!("import beds --name {} --timeout 6s", names.next().unwrap()));
         lost.iter().for_each(|replica| desk.cluster.resume(*replica).unwrap());
         assert!(matches!(output.status.code(), Some(6 | 7)), "{output:?}");
         output.status.code() == Some(7)
