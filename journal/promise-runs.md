@@ -129,7 +129,7 @@ With bugs 5, 7 and 8 put back, it broke the promises on batches, reused keys and
 
 **On `c7f5eee`,** an independent check recorded 459,083 calls in 17 runs, with this harness and with one that was written without reading the code. It had
 kills, pauses, power cuts, bad links and clocks, lost, old, damaged and full disks, rotations, liars and deserters. Nothing was lost, wrong or forbidden.
-With eight clusters on 32 cores, four runs had 26 calls on keys of their own fail beside a quorum, which is among [the known issues](../docs/reference/known-issues.md).
+With eight clusters on 32 cores, four runs had 26 calls on keys of their own fail beside a quorum, which is among [the known issues](../README.md#known-issues).
 With 8 cores each, the same seeds had none. At 3,200 calls a second beside a silent liar, crashes and lost disks left no outcome unknown, and no seal over 4.8 s old.
 
 **On `0299517`,** another recorded 275,049 calls in 11 such runs, with new seeds and 8 cores each. Nothing was lost, wrong or forbidden. One call on keys of its own was

@@ -1,7 +1,7 @@
 # The bugs
 
 One page for each bug that was found at 213b7f9 or since: how it showed, what caused it, how it was fixed, and which test shows it.
-Those that are **open**, in whole or in part, are among [the known issues](../../docs/reference/known-issues.md), and each has a test that is expected to fail.
+Those that are **open**, in whole or in part, are among [the known issues](../../README.md#known-issues), and each has a test that is expected to fail.
 What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [What the fixes cost](cost.md) has one too.
 
 ## Lost data, forged values and wrong answers
@@ -170,3 +170,157 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [144. A crowd can make the newest seal older than 4.5 s](144-seals-behind-a-flood.md) (**open**)
 - [145. At 150 ms, readers that wait for each other can keep a write out for over 2 s](145-queued-readers-at-150-ms.md) (**open**)
 - [146. A member can guess its way to another's header](146-guessed-headers.md)
+
+## Found at 445b97c2 or since
+
+- [147. `submit` called a part that came too late a conflict, even if it broke a rule](147-late-draft-called-a-conflict.md)
+- [148. The test that kills mirrors kept them from ever catching up on a slow machine](148-mirror-test-outran-itself.md)
+- [149. A call that runs out of time can name the wrong cause](149-wrong-cause.md) (**open**)
+- [150. The simulator attacked a region that had yet to open, and panicked](150-simulators-own-panic.md)
+- [151. While seals are held up, an idle replica's log grows without end](151-log-grows-in-an-outage.md) (**open**)
+- [152. A shard that was switched off fills its disks with empty seals](152-empty-seals.md) (**open**)
+- [153. A replica whose disk is over half full cannot take a full copy](153-copy-fills-the-disk.md) (**open**)
+- [154. Two replicas that boot with early clocks stop the other four](154-two-early-clocks.md) (**open**)
+- [155. Three or more early clocks close the future, and the shard takes no write until it comes](155-many-early-clocks.md) (**open**)
+- [156. Four working replicas can wait for each other over a change to the charter](156-doubt-in-a-gap.md) (**open**)
+- [157. With short epochs and a slow flush, a replica can stay just too far behind to serve](157-four-epochs-behind.md) (**open**)
+- [158. If one of only four working replicas restarts, the shard waits for a fifth](158-one-of-four-restarts.md) (**open**)
+- [159. A key replacement or a split can leave the data on two disks, from which no one may copy](159-two-honest-disks.md) (**open**)
+- [160. One member can fill a shard's disks, and stop everyone's writes](160-one-member-fills-the-disks.md) (**open**)
+- [161. One shard's outage stops the others' seals, and during a change to the charter their writes](161-outage-spreads.md) (**open**)
+- [162. One unreadable file makes a replica exit at every start](162-unreadable-file.md) (**open**)
+- [163. A damaged store on a volume of its own is never repaired](163-store-on-its-own-volume.md) (**open**)
+- [164. A replica that loses an empty marker file exits at every start](164-lost-marker.md) (**open**)
+- [165. After a long outage, outcomes and receipts expire before they can be had](165-pruned-as-an-outage-ends.md) (**open**)
+- [166. A few honest writers make a record unreadable](166-starved-reader.md) (**open**)
+- [167. Calls that debit an account with a credit limit never share a batch](167-debits-go-alone.md) (**open**)
+- [168. Calls that each update two busy records often end as conflicts](168-two-busy-records.md) (**open**)
+- [169. A member on a narrow link cannot save a large value, or many at once](169-narrow-uplink.md) (**open**)
+- [170. A member on a narrow link cannot read a large value](170-narrow-downlink.md) (**open**)
+- [171. A client takes any new delay for an overload, and refuses calls](171-delay-taken-for-a-queue.md) (**open**)
+- [172. Python's calls to a healthy shard queue behind those to a shard that is down](172-one-queue-for-all-shards.md) (**open**)
+- [173. Just after every replica restarts, or at a split, calls can be shed or end as unknown](173-shed-after-a-restart.md) (**open**)
+- [174. A client whose clock has gained while it was idle gets an unknown outcome](174-idle-clients-clock.md) (**open**)
+- [175. A scan that must pass over many rows fails, however often it is tried](175-scan-with-no-place-to-resume.md) (**open**)
+- [176. A snapshot's scan or listing that needed over 5 s always failed](176-one-deadline-for-a-scan.md)
+- [177. After a short stop, a replica whose link was a third full never catches up](177-copies-fill-the-link.md) (**open**)
+- [178. A replica that restarts before its new address is due listens there, and says that it is ready](178-address-not-yet-due.md) (**open**)
+- [179. A secondary plan's payment stands after the primary claim is corrected](179-secondary-outlives-primary.md) (**open**)
+- [180. An 837 that was held up for hours can undo a newer correction of another form](180-zoneless-time.md) (**open**)
+- [181. A secondary Claim that the first release stored could not be priced](181-stored-secondary-not-priced.md)
+- [182. An 837 with a level missing was paid for the wrong patient, or to the wrong hospital](182-missing-hl.md)
+- [183. A plan was paid as primary beside another primary, or as its own secondary](183-two-plans-in-one-place.md)
+- [184. A FHIR void, correction or late charge was taken for something else](184-claim-purpose-ignored.md)
+- [185. A Claim was paid by another insurer than its Coverage's](185-coverage-ignored.md)
+- [186. An item was priced by its first code, or by a department's](186-first-code-wins.md)
+- [187. Rooms were paid outside the plan or the stay, and a nursery got a stay denied](187-days-of-rooms.md)
+- [188. An 835 posted money to another patient's account](188-wrong-account-in-835.md)
+- [189. A refund was in no 835](189-refund-in-no-835.md)
+- [190. An 835 broke four rules of its guide](190-835-guide.md)
+- [191. One FHIR request of 4 MB made a gateway hold 1.7 GB](191-small-objects.md)
+- [192. One hospital's documents stopped an insurer's run for every hospital](192-documents-stop-a-run.md)
+- [193. A Claim's decimals were changed before it was stored](193-decimals-changed.md)
+- [194. Minutes were paid as units, and a charge above its own details raised no doubt](194-minutes-paid-as-units.md)
+- [195. Two bills of one account were paid for the same care](195-interim-bills-paid-twice.md)
+- [196. A replacement or a void took back another claim's payment](196-entry-hits-another-claim.md)
+- [197. A Claim that lost or changed its first identifier was paid twice](197-lost-identifier.md)
+- [198. Two plans both paid one 837 claim as the primary](198-two-primaries.md)
+- [199. Cancelling a replaced Claim voided its correction](199-cancelled-version.md)
+- [200. An old file undid a newer correction of another form](200-old-file-across-forms.md)
+- [201. The time of loading passed for that of a claim](201-time-of-loading.md)
+- [202. A ruling backdated the renewal in its own transaction](202-renewal-backdated.md)
+- [203. A correction by hand lost its claim's dates](203-undated-correction.md)
+- [204. A ruling that rested on a guess was saved before its doubt was shown](204-guess-saved.md)
+- [205. An offer that a temporary one had ended came back](205-offer-comes-back.md)
+- [206. Repeating an enrolment took the deductible twice](206-repeated-enrolment.md)
+- [207. A claim that was voided and billed anew escaped the deductible](207-void-keeps-deductible.md)
+- [208. At the credit limit, a run paid newer claims before older ones](208-newest-paid-first.md)
+- [209. A link left out the lines that were denied as the patient's](209-link-leaves-out-denials.md)
+- [210. Two rules of the tables were weaker than the manual](210-two-rules-too-weak.md)
+- [211. A client that lacked a key for naming records made up another](211-made-up-keys.md)
+- [212. After a reload, a later key file passed for the first](212-first-key-after-a-reload.md)
+- [213. A lost keyring took a hospital's pseudonyms with it](213-pseudonyms-under-a-lost-key.md)
+- [214. An erasure destroyed other applications' records, and live enrolments' details](214-erasure-of-what-was-not-named.md)
+- [215. A false key that was given back destroyed a held claim](215-false-key-given-back.md)
+- [216. A hold could hold nothing](216-holds-that-held-nothing.md)
+- [217. Two copies of a keyring could both pass for the newest](217-two-newest-keyrings.md)
+- [218. `forget` succeeded although what it named still opened](218-erasure-that-left-records.md)
+- [219. A recovery undid an erasure](219-recovery-undid-an-erasure.md)
+- [220. After one failed read, a running client kept its old keyring](220-keyring-not-read-again.md)
+- [221. A keyring lost its place, its owner and its mode](221-keyrings-place-and-owner.md)
+- [222. What was lost passed for absent, in 835s and mirrors](222-lost-passed-for-absent.md)
+- [223. An erasure changed what a patient owes](223-erasure-changed-what-is-owed.md)
+- [224. A claim that named an insurer's future key stopped its inbox and its mirror](224-future-key.md)
+- [225. Two claims of one hospital's stopped an insurer's PostgreSQL mirror](225-twin-keys.md)
+- [226. A real id with the form of a pseudonym was stored in the clear](226-id-like-a-pseudonym.md)
+- [227. An enrolment's details go with a lost keyring](227-details-of-a-lost-keyring.md) (**open**)
+- [228. A hospital that was once offered a contract can reverse that insurer's pseudonyms for good](228-one-key-for-all-pseudonyms.md) (**open**)
+- [229. An 835 that is written after an erasure can give other reasons](229-835-after-an-erasure.md) (**open**)
+- [230. At a distance, a few denied calls make most of a batch's other calls fail](230-denied-calls-cut-a-batch.md) (**open**)
+- [231. A child's replica that loses its disk during a split's notice never takes its seed](231-child-loses-its-parent.md) (**open**)
+- [232. Exports of an abandoned upgrade let `--drop-open` destroy a saved payment](232-stale-exports.md)
+- [233. A repeated step of the upgrade left a shard that neither build could run](233-converted-folder-not-ready.md)
+- [234. An export had the rows of a split's other half, and doubled balances](234-export-of-another-shards-rows.md)
+- [235. An export left out a member's own table named `origin`](235-export-drops-origin-table.md)
+- [236. After short cuts, no four salvages agreed, and three lacked a saved write](236-no-four-salvages-agree.md)
+- [237. The list to reconcile missed torn transactions, and had whole ones](237-reconcile-across-a-split.md)
+- [238. A second reload dropped idempotency keys, and payments were saved twice](238-second-reload.md)
+- [239. After a reload, a repeat got the import's proof, which replaced its receipt](239-repeat-after-reload.md)
+- [240. A reload refused a large total](240-reload-refuses-saved-rows.md)
+- [241. After a split, a reloaded consortium could not be given its rules](241-outline-with-a-parent.md)
+- [242. A new backup inherited an old one's damage, and was reported as whole](242-backup-inherits-damage.md)
+- [243. A backup that met a full disk left it full](243-backup-fills-the-disk.md)
+- [244. After the upgrade, new documents were silently stored in the clear](244-clear-after-upgrade.md)
+- [245. A planned stop dropped answered reads from the read log](245-read-log-at-a-stop.md)
+- [246. A power cut left saved commits out of the access log](246-access-log-not-synced.md)
+- [247. `export` sent one region's key to another region's replicas](247-bound-of-another-region.md)
+- [248. `import` saved lines that it denies alone](248-import-hides-a-wrong-line.md)
+- [249. A payment that was lost with its shard, and made again, is in two 835s](249-lost-payment-remitted-twice.md) (**open**)
+- [250. A member whose idempotency keys were not loaded pays twice](250-keys-not-loaded.md) (**open**)
+- [251. A client whose file names only retired keys believes them](251-retired-keys-in-an-old-file.md) (**open**)
+- [252. A password that is written into a file as a wrong value is quoted](252-password-as-a-wrong-value.md) (**open**)
+- [253. A token that may not read was shown what is stored](253-answers-beyond-a-token.md)
+- [254. A ruling's parts showed other hospitals' rulings](254-parts-show-other-hospitals.md)
+- [255. A role that may debit and not read was shown the balance, or denied](255-debit-without-read.md)
+- [256. Text from before an amendment passed for fields, or froze its record](256-old-text-as-fields.md)
+- [257. An account that is named after a role had that role's credit](257-role-name-has-credit.md)
+- [258. Operations in one transaction interleaved, and kept their writes when they failed](258-pieces-of-a-transaction.md)
+- [259. An empty key, or a function that was not awaited, passed for a saved request](259-slips-use-up-a-key.md)
+- [260. Feeds and mirrors moved past changes while their member's rights were withdrawn](260-feed-passes-a-suspension.md)
+- [261. A mirror silently lacked the receipts of earlier refunds, and a hospital's those of links](261-unlisted-receipts.md)
+- [262. A time's offset was ignored](262-offset-ignored.md)
+- [263. A member's own table stopped its mirror after an upgrade](263-mirror-name-taken.md)
+- [264. A denial rested on the cache, or hid that a request was saved](264-unconfirmed-denials.md)
+- [265. A repeat that was spelt otherwise was called another request](265-repeat-spelt-otherwise.md)
+- [266. A create passed for the repeat of a put](266-create-as-repeat-of-put.md)
+- [267. An idempotency key became another in an HTTP header](267-key-changes-in-a-header.md)
+- [268. Clients went by an old charter file, or by a version that was not yet in force](268-wrong-charter.md)
+- [269. `look_up` did not let a member read a counter](269-counter-not-looked-up.md)
+- [270. A commit of 1,000 keys was denied by the luck of its idempotency key](270-key-counts-against-limit.md)
+- [271. Python calls stopped other threads and the event loop in an outage](271-python-waits-with-its-lock.md)
+- [272. A forked child hung when it dropped its parent's feed](272-child-drops-a-feed.md)
+- [273. `watch --once` and `mirror --once` could go on for ever](273-once-never-ends.md)
+- [274. The mirror reached another server than its URL named, or none](274-mirror-wrong-server.md)
+- [275. The mirror refused the certificates of PostgreSQL's manual, and named no remedy](275-postgres-certificates.md)
+- [276. A listing sent a claim's key to other regions](276-listing-bounds-abroad.md)
+- [277. A mirror held up to a second of transactions after its `as_of`](277-as-of-cut-short.md)
+- [278. `watch` missed or repeated changes if its cursor file was a link](278-cursor-behind-a-link.md)
+- [279. A correction got another number than the hospital chose](279-correction-gets-another-number.md)
+- [280. A FHIR search found nothing, or another patient's claim](280-search-misreads-values.md)
+- [281. After a full disk, `watch` repeated a change, or left it on a torn line](281-watch-on-a-full-disk.md)
+- [282. Claims that could not be paid used up a run's credit](282-frozen-claims-take-the-room.md)
+- [283. A lone run at its credit limit skipped claims that fit](283-run-conflicts-with-itself.md)
+- [284. A run that had paid ended in the error that means nothing was done](284-run-says-nothing-was-done.md)
+- [285. An import's mark let another region confirm guesses at its lines](285-import-mark-confirms-guesses.md)
+- [286. Two replicas that are not ready can keep a busy balance from being read](286-two-refusals-end-a-check.md) (**open**)
+- [287. Two near replicas that are behind make a client say that the seals have stopped](287-near-laggards-hide-seals.md) (**open**)
+- [288. Two replicas that missed a member's admission turn any outage into a rejection](288-laggards-reject-a-member.md) (**open**)
+- [289. The shell and Python rewrote the keys of another application's table](289-anothers-keys-rewritten.md)
+- [290. A reload refuses a record from before its table had fields](290-text-from-before-a-field.md) (**open**)
+- [291. A claim of an earlier release can share its `CLP01` with another](291-old-claims-share-an-account.md) (**open**)
+- [292. A second refund by other software reports the first again](292-refund-without-history.md) (**open**)
+- [293. Claims that an earlier release stored lack the notes of three checks](293-older-claims-have-no-notes.md) (**open**)
+- [294. An insurer that was billed under a made-up pseudonym key, and under its true one, can use only one](294-two-keys-of-pseudonyms.md) (**open**)
+- [295. A recovery can reopen an erasure of which the ledger has no usable note](295-erasures-not-remembered.md) (**open**)
+- [296. A feed moves past changes while its member may read only part of its prefix](296-feed-passes-a-partial-suspension.md) (**open**)
+- [297. The checks of an account refused ordinary bills](297-ordinary-bills-refused.md)
