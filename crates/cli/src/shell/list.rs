@@ -29,7 +29,13 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
             false => say(printable(key.as_str())),
         }?)
     };
-    let [after, through] = [after, through].map(|it| it.map(crate::times::in_utc));
+    let next_column = index.split_once('.').and_then(|(table, name)| {
+        let table = member.charter().terms().tables.iter().find(|it| it.name() == table)?;
+        let is_own = table.pattern.contains("{time}") || table.fields.contains_key("time");
+        table.indexes.get(name)?.split('/').nth(leading.len()).filter(|_| !is_own)
+    });
+    let bound = |it| if next_column == Some("{time}") { crate::times::in_utc(it) } else { it };
+    let [after, through] = [after, through].map(|it| it.map(bound));
     each(member, Listing { index, leading, after, through }, tell).await
 }
 

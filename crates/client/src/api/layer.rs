@@ -1,8 +1,8 @@
 //! The writes of a piece of a transaction, laid over those around it.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
 
 use ledgerline_protocol::{Key, Value, Write};
 use parking_lot::Mutex;
@@ -26,6 +26,10 @@ pub(super) struct Layer {
     /// From then on it stands for the outer layer, since work that it has started may go on.
     pub is_kept: AtomicBool,
     pub footprint: Mutex<Footprint>,
+    /// The layers that are open directly within it, while pieces run in turn.
+    pub within: Mutex<Vec<Weak<Layer>>>,
+    /// What keeps its piece among the outer layer's company. The pieces within it hold that too.
+    pub tenure: OnceLock<Weak<dyn Send + Sync>>,
     pub company: Mutex<Company>,
     /// While pieces run in turn, it is held by the one that is open directly within this layer, or by its reads.
     pub turn: Arc<RwLock<()>>,
@@ -36,6 +40,14 @@ impl Layer {
         match &self.outer {
             Some(outer) if self.is_kept.load(Ordering::SeqCst) => outer.live(),
             _ => self,
+        }
+    }
+
+    /// A put or a delete here replaces what open pieces have written to `key` so far.
+    pub fn supersede(&self, key: &Key) {
+        for layer in Vec::from_iter(self.within.lock().iter().filter_map(Weak::upgrade)) {
+            layer.steps.lock().remove(key);
+            layer.supersede(key);
         }
     }
 

@@ -184,7 +184,7 @@ impl Transaction {
         let known = in_batch.or_else(|| self.view.aside.lock().get(&key).cloned());
         let found = match known {
             Some(known) => known,
-            None => self.peek(key.clone()).await?,
+            None => record_of(self.view.peek_widely(key.clone()).await?),
         };
         self.view.rw_set().aside.insert(key.clone(), found.clone());
         self.view.aside.lock().insert(key, found.clone());
@@ -220,8 +220,11 @@ impl Transaction {
     }
 
     fn take(&self, key: Key, step: Step) {
+        let is_add = matches!(step, Step::Write(Write::Add(_)));
+        if !is_add {
+            self.layer.live().supersede(&key);
+        }
         self.note(|it| {
-            let is_add = matches!(step, Step::Write(Write::Add(_)));
             if is_add { &mut it.added } else { &mut it.set }.insert(key.clone());
         });
         self.write_in(&self.layer, key, step);

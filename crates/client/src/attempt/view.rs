@@ -119,6 +119,12 @@ impl View {
         self.note(self.member.link.read_entry(key, &self.reading).await)
     }
 
+    /// The same from all replicas, so that two which are behind cannot hide a newer version.
+    pub async fn peek_widely(&self, key: Key) -> Result<Entry, Error> {
+        let reading = Reading { breadth: ledgerline_commit::Breadth::Wide, ..self.reading.clone() };
+        self.note(self.member.link.read_entry(key, &reading).await)
+    }
+
     fn target(&self, key: &Key) -> Target {
         let link = &self.member.link;
         if self.rw_set().turns.contains(key) && link.expect_counter(key, false).is_ok() {

@@ -116,6 +116,10 @@ async fn operations_run_alone_and_whole_and_are_known_by_either_name_of_their_pa
         assert!(matches!(other, Err(harbor::Error::Ledger(Error::KeyReused { .. }))));
     }
 
+    let one = &Refund { claim: claims[0].clone(), amount: 1, note: Vec::new() };
+    let twice = |it: Transaction| async move { one.run(&it).await.and(one.run(&it).await) };
+    assert_eq!(hospital.transact_with(patient(), twice).await.unwrap().value, 102);
+
     let chosen = 202_701_090_002;
     let with = submit(&exchange.stored_claim("r0", "ada", 2).numbered(chosen));
     save(hospital, harbor::WithChosenNumber(Correct { replaces: 2, with })).await.unwrap();
@@ -160,4 +164,47 @@ async fn a_rulings_parts_show_no_other_hospitals_claim() {
         saved.expect_commit().calls
     };
     assert!(join_all((0..12).map(rule)).await.into_iter().any(|calls| calls > 1));
+}
+
+#[tokio::test]
+async fn neither_a_write_beside_a_piece_nor_work_that_outlives_one_is_lost() {
+    let cluster = start(1);
+    let (client, key) = (cluster.client(0).await, "rec/r0/g/n");
+    let outliving = async |outer: &Transaction| {
+        let starter = outer.nest().await?;
+        let piece = starter.transaction().nest().await?;
+        starter.keep();
+        let before = number(piece.transaction(), key).await?;
+        tokio::task::yield_now().await;
+        piece.transaction().put(key, (before + 1).to_string());
+        piece.keep();
+        Ok::<_, Error>(())
+    };
+    let both =
+        |outer: Transaction| async move { tokio::try_join!(outliving(&outer), outliving(&outer)) };
+    run(&client, both).await.unwrap();
+    assert_eq!(read(&client, key).await.unwrap(), "2");
+    let overwritten = |outer: Transaction| async move {
+        let piece = outer.nest().await?;
+        piece.transaction().put(key, "earlier");
+        assert_eq!(outer.writes(), []);
+        outer.put(key, "later");
+        piece.keep();
+        Ok(())
+    };
+    run(&client, overwritten).await.unwrap();
+    assert_eq!(read(&client, key).await.unwrap(), "later");
+}
+
+#[tokio::test]
+#[should_panic(expected = "bug 298:")]
+async fn a_piece_that_runs_in_turn_can_await_a_read_around_it() {
+    let cluster = start(1);
+    let work = |outer: Transaction| async move {
+        let piece = outer.nest().await?;
+        piece.transaction().put("rec/r0/g/1", "x");
+        outer.get("rec/r0/g/1").await.map(|_| piece.keep())
+    };
+    let saved = cluster.client(0).await.transact(work).await;
+    assert!(saved.is_ok(), "bug 298: {saved:?}");
 }
