@@ -87,3 +87,26 @@ def test_a_slip_does_not_use_up_an_idempotency_key(cluster: Cluster, name: str) 
         await client.transact(put, idempotency_key=name, request="put", timeout=PATIENCE)
 
     asyncio.run(main())
+
+
+def test_a_plain_write_beside_a_joined_function_is_not_lost(cluster: Cluster, name: str) -> None:
+    client, key = cluster.aio_client("m50"), f"rec/r0/{name}/chart"
+
+    @transactional
+    async def append(transaction: aio.Transaction) -> None:
+        transaction.put(key, (await transaction.get(key) or b"") + b"+")
+        await asyncio.sleep(0.4)
+
+    async def replace(transaction: aio.Transaction) -> None:
+        await asyncio.sleep(0.2)
+        transaction.put(key, "new")
+
+    async def both(transaction: aio.Transaction) -> None:
+        await transaction.get(key)
+        await asyncio.gather(append(transaction), replace(transaction))
+
+    async def main() -> None:
+        await client.transact(both, timeout=PATIENCE)
+        assert await client.get(key) in (b"new", b"new+")
+
+    asyncio.run(main())

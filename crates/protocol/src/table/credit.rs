@@ -123,7 +123,8 @@ pub struct CreditLine {
     pub round: Key,
     /// The key of the counter of all that was ever taken from it.
     pub debits: Key,
-    /// Whether some who may debit it, and so may read its rounds, may not read it. A round then states no headroom.
+    /// Whether some who may debit it, and so may read its rounds, may not read it. A round then states only
+    /// the power of ten of its headroom.
     pub hides_balance: bool,
     /// The highest limit that any version of the charter has given it.
     highest: i128,

@@ -2,16 +2,16 @@
 
 use std::path::Path;
 
-use ledgerline_client::{Entry, SecretKey};
+use ledgerline_client::{Entry, SecretKey, Transaction};
 use ledgerline_cluster::Plan;
-use ledgerline_harbor::{ClaimId, stored_key};
+use ledgerline_harbor::{ClaimId, account_key, stored_key};
 use ledgerline_protocol::{Phase, ShardId, Timing};
 use serde_json::Value;
 
 use super::databases::query;
 use super::{Mirror, Setting, catch_up_all, outlast_the_retention_period, plan};
 use crate::common::changes::{amend, commit, until_in_force};
-use crate::common::exchange::{Exchange, adjudicate, pay, save, submit};
+use crate::common::exchange::{Exchange, adjudicate, pay, save, submit, write};
 use crate::common::{assert_fails_with, eventually, ledgerline, patiently, printed_by, replica};
 
 impl Mirror {
@@ -200,4 +200,28 @@ async fn both_parties_have_the_receipts_of_every_refund_and_link_and_an_exact_ti
     let (as_of, charter) =
         (humantime::parse_rfc3339(&as_of).unwrap().into(), setting.cluster.charter());
     assert_eq!(charter.end_of(charter.epoch_of(as_of) - 1), as_of);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "bug 302:")]
+async fn refunds_that_leave_no_trace_have_receipts_or_are_listed_as_missed() {
+    let setting = Setting::start(&plan(8)).await;
+    let Exchange { hospital, insurer, .. } = &setting.office.exchange;
+    let claim = setting.office.exchange.stored_claim("r0", "p6", 6);
+    setting.office.begin(6..7).await;
+    setting.office.go_on(6..7).await;
+    for total in 1..=3 {
+        let refund = |transaction: &Transaction| {
+            transaction.put(claim.refund_key(), format!("total={total}"));
+            transaction.add(account_key(hospital.name()), -1);
+            transaction.add(account_key(insurer.name()), 1);
+        };
+        write(hospital, refund).await.unwrap();
+    }
+    let [mirror, _] = setting.mirrors(insurer);
+    mirror.catch_up();
+    let told =
+        mirror.take_out(&setting.office.exchange.claim("r0", "p6", 6), setting.folder.path());
+    let is_refund = |it: &&Value| it["record"].as_str().unwrap().starts_with("refund/");
+    assert_eq!(told.iter().filter(is_refund).count(), 3, "bug 302: {told:?}");
 }
