@@ -5,8 +5,9 @@ parties had erased. A restored backup did the same, and a loss dropped every hol
 
 **Cause.** A keyring did not say why a key was gone, and nothing else knew of holds and erasures.
 
-**Fix.** A keyring takes nothing back for a secret that it has erased. The ledger remembers holds and erasures, and a
-recovery repeats those erasures before it is saved. See [the design](../keyring-history.md), which has the limits.
+**Fix.** The ledger remembers holds and erasures, and a recovery repeats those erasures before it is saved. See [the
+design](../keyring-history.md), which has the limits. At first a keyring also took nothing back for a secret that it had
+erased, but then a claim that was still sent under that could never be opened.
 
 **A wrong first version.** It merged a backup's holds with the ledger's, so a released hold came back. The random test
 found that.

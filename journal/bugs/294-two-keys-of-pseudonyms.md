@@ -9,4 +9,6 @@ command warns, and holds and erasures go by both keys. To move a hospital to the
 claims would seem lost, and a resent file would bill them again. The cure is to write each enrolment under both keys,
 with one deductible between them.
 
+A second check found that each rotation counted anew, and that a lost keyring took the other key with it. Both are mended.
+
 **Test,** expected to fail: `an_insurer_that_was_billed_under_two_keys_of_pseudonyms_holds_and_names_all_its_claims`.

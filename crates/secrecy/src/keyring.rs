@@ -33,7 +33,7 @@ pub struct Lasting {
     pub given: BTreeMap<String, Pseudonyms>,
     /// The keys that are gone by a loss, each with the peers from whom nothing more is awaited.
     lost: BTreeMap<CipherKey, BTreeSet<String>>,
-    /// The keys that are gone by an erasure, so that all which should be left of them is here.
+    /// The keys that are gone by an erasure, whose secrets are never taken in again.
     erased: BTreeSet<CipherKey>,
 }
 
@@ -127,12 +127,11 @@ impl Keyring {
     }
 
     /// Takes in what `peer` has [shared](crate::Keys::shared_with). That can replace no key, nor add one for another
-    /// peer, nor for a secret that this keyring has erased.
+    /// peer. The application must then repeat its erasures.
     pub fn recover(&mut self, peer: &str, mut shared: Vec<Kept>) -> usize {
         let before = self.kept.len();
-        let is_erased = |key| self.lasting.as_ref().is_some_and(|it| it.erased.contains(&key));
         shared.retain(|Kept { reach: Reach { pair, .. }, .. }| {
-            pair.peer == peer && self.gone.contains(&pair.ours) && !is_erased(pair.ours)
+            pair.peer == peer && self.gone.contains(&pair.ours)
         });
         self.keep(shared);
         self.stop_awaiting(peer);

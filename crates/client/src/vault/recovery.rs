@@ -88,17 +88,27 @@ impl<'a> Vault<'a> {
             let mut all = at_hand.into_iter().filter_map(|it| it.pseudonyms);
             names.pseudonyms = all.find(|it| Some(it.fingerprint()) == pseudonyms);
         }
-        match first.pseudonyms {
-            Some(key) => self.adopt(draft, key).await,
-            None => Ok(()),
+        if let Some(key) = first.pseudonyms {
+            self.adopt(draft, key).await?;
         }
+        // Patients may be stored under any of these, whatever a lost keyring said.
+        for key in self.stand_ins(draft).into_iter().filter_map(|it| it.pseudonyms) {
+            let names = &mut draft.keyring.lasting_mut().names;
+            if names.pseudonyms.iter().chain(&names.other_pseudonyms).all(|it| *it != key) {
+                names.other_pseudonyms.push(key);
+            }
+        }
+        Ok(())
     }
 
     /// Makes `key` that of the member's pseudonyms, if it has none, or only a stand-in that it has not always used.
     async fn adopt(self, draft: &mut Draft, key: Pseudonyms) -> Result<(), Error> {
         if let Some(present) = draft.keyring.names().and_then(|it| it.pseudonyms.as_ref()) {
             let keys = self.keys_with(draft.keyring.clone());
-            if !self.is_stand_in(draft, present)
+            let was_set_aside =
+                draft.keyring.names().is_some_and(|it| it.other_pseudonyms.contains(&key));
+            if was_set_aside
+                || !self.is_stand_in(draft, present)
                 || self.is_stand_in(draft, &key)
                 || self.gifts(true).await?.iter().all(|it| it.open(&keys).as_ref() == Some(present))
             {

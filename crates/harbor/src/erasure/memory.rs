@@ -152,16 +152,17 @@ impl Memory {
     }
 
     pub fn is_target(&self, scope: &Scope, row: &Row) -> bool {
-        if let Some(spared) = &scope.spared {
-            return !spared.contains(&row.number());
-        }
         match &scope.target {
             Target::Patient { payer, .. } => {
                 row.id.payer == *payer && self.is_patient(scope, &row.id.patient)
             }
             Target::Period { before, held } => {
                 let is_held = |name: String| self.tags(&name).any(|it| held.contains(&it));
-                row.kind != Kind::Open && row.place < *before && !row.holds().any(is_held)
+                let is_due = match &scope.spared {
+                    Some(spared) => !spared.contains(&row.number()),
+                    None => row.place < *before,
+                };
+                row.kind != Kind::Open && is_due && !row.holds().any(is_held)
             }
         }
     }

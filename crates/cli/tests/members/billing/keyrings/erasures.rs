@@ -176,6 +176,22 @@ fn a_recovery_reopens_nothing_that_an_earlier_release_has_erased() {
     assert!(opened(&desk, "m0", &names).is_empty(), "bug 295: nothing says that it was erased");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_mends_a_claim_that_was_still_sent_under_an_erased_key() {
+    let (desk, names) = (busy_desk(), ["ada/m7/m0/1"]);
+    let hospital = client_of(&desk, 7).await;
+    hospital.vault().current("m0").await.unwrap();
+    desk.said("keys rotate");
+    desk.said(FORGET_ALL);
+    let claim = ClaimId::from_key(&"claim/r0/ada/m7/m0/1".into()).unwrap();
+    let mut submit =
+        ledgerline_harbor::Submit::new(claim, vec![ledgerline_harbor::Line::new("73721", 100)]);
+    submit.document = names[0].into();
+    save(&hospital, submit).await.unwrap();
+    super::give_back(&desk, "m0", "m7");
+    assert_eq!(opened(&desk, "m0", &names), names);
+}
+
 #[test]
 fn no_recovery_brings_back_what_was_erased_or_drops_a_hold() {
     let (desk, names) = (busy_desk(), ["ada/m7/m0/1", "bob/m7/m0/1", "cy/m7/m0/1"]);

@@ -255,6 +255,82 @@ async fn a_hospital_without_the_key_passes_no_pseudonym_off_as_an_id() {
     assert!(id.unwrap_err().to_string().contains(NO_PSEUDONYM_KEY));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plain_rotation_keeps_the_key_of_pseudonyms_that_is_in_use() {
+    let desk = Desk::open();
+    make_up_keys(&desk).await;
+    desk.said("claim enrol r0 W1001");
+    bill(&desk, "W1001/m5/m0/1", &[]);
+    desk.said("keys rotate --old-key cluster/keys/m0.old");
+    bill(&desk, "W1001/m7/m0/1", &[]);
+    desk.said("keys rotate");
+    assert_eq!(desk.said("claim reference m0 ada"), desk.said("claim reference m0 ada --as m5"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hold_goes_by_both_keys_of_pseudonyms_after_a_lost_keyring_too() {
+    let desk = Desk::open();
+    make_up_keys(&desk).await;
+    desk.said("keys rotate --old-key cluster/keys/m0.old");
+    fs::remove_file(key_path(&desk, "m0.keyring")).unwrap();
+    desk.said("keys rotate --lost --old-key cluster/keys/m0.old");
+    desk.said("keys hold m0 ada");
+    let other = desk.said("claim reference m0 ada --as m5");
+    desk.refuses(&format!("keys forget --patient m0 {}", other.trim()), "a hold covers");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "bug 299:")]
+async fn a_thiefs_hold_stops_no_erasure_of_enrolments() {
+    let desk = busy_desk();
+    fs::copy(key_path(&desk, "m0.keyring"), desk.folder.path().join("stolen")).unwrap();
+    desk.said("keys hold m0 unknown --keyring stolen");
+    replace_keys(&desk, [0, 6]).await;
+    desk.said("keys rotate --lost --old-key cluster/keys/m0.old");
+    let done = desk.run("keys forget --before 2999-01-01 --without-waiting --including coverage");
+    assert!(done.status.success(), "bug 299: a hold without a name cannot be released");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "bug 300:")]
+async fn at_level_1_a_hospital_that_loses_only_its_key_file_keeps_its_pseudonyms() {
+    let desk = Desk::open_under(&Plan {
+        level: Some(ledgerline_protocol::Level::FIRST),
+        ..Plan::default()
+    });
+    desk.said("keys rotate --as m6");
+    desk.said("claim contract m6 73721=1");
+    replace_keys(&desk, [6, 7]).await;
+    desk.said("keys rotate --lost --as m6");
+    let named = desk.run("claim reference m0 ada --as m6");
+    assert!(named.status.success(), "bug 300: its gift has only one copy");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "bug 301:")]
+async fn a_claim_without_its_gift_does_not_stop_its_hospitals_listing() {
+    let desk = Desk::open();
+    let fees = "fees=73721:100";
+    let offer = |it: &ledgerline_client::Transaction| {
+        it.create("offer/m0/m6/1", fees);
+        it.put("contract/m0/m6", format!("offered=1 agreed=0 {fees}"));
+    };
+    write(&desk.cluster.client(0).await, offer).await.unwrap();
+    desk.said("claim accept m0 --as m6");
+    let patient = desk.said("claim reference m0 W1001");
+    let name = format!("r0/{}/m6/m0/1", patient.trim());
+    let claim = |it: &ledgerline_client::Transaction| {
+        let fields =
+            "procedures=73721 units=1000 charges=100 offer=1 replaces=none revision=0 place=1";
+        it.create(format!("claim/{name}"), fields);
+        it.create(format!("status/{name}"), "stage=submitted");
+    };
+    write(&desk.cluster.client(6).await, claim).await.unwrap();
+    desk.cluster.wait_until_sealed();
+    let listed = desk.run("claim list submitted --as m6");
+    assert!(listed.status.success(), "bug 301: it refuses to name any claim");
+}
+
 #[test]
 fn what_is_lost_is_neither_remitted_nor_denied_and_a_mirror_reads_it_again_once_it_is_back() {
     let desk = busy_desk();
