@@ -324,3 +324,9 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [295. A recovery can reopen an erasure of which the ledger has no usable note](295-erasures-not-remembered.md) (**open**)
 - [296. A feed moves past changes while its member may read only part of its prefix](296-feed-passes-a-partial-suspension.md) (**open**)
 - [297. The checks of an account refused ordinary bills](297-ordinary-bills-refused.md)
+- [298. A piece that awaits a read outside itself is never saved, if pieces share keys](298-piece-awaits-a-read-around-it.md) (**open**)
+- [299. A hold whose name is unknown cannot be released](299-hold-without-a-name.md) (**open**)
+- [300. At level 1, a hospital that loses its key file cannot bill until its insurer gives keys back](300-one-copy-of-a-gift.md) (**open**)
+- [301. A gift that went with a lost shard stops all of a hospital's listings and its mirror](301-lost-gift-stops-listings.md) (**open**)
+- [302. A mirror silently lacks the receipts of earlier refunds that an older client made](302-untraced-refunds.md) (**open**)
+- [303. The last release calls the repeat of a ruling another request, if its denials were out of order](303-old-build-misses-a-repeat.md) (**open**)

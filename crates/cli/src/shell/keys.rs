@@ -1,21 +1,22 @@
 //! `ledgerline keys`: a member's keyring. `docs/harbor/keyrings.md` and `docs/harbor/privacy.md` are the guides.
 
 mod forgetting;
+mod steps;
 
 use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use ledgerline_client::secrecy::{KeyringPlace, Locked};
-use ledgerline_client::{Draft, NotSaved, Timestamp, VaultError, read_key};
+use ledgerline_client::{Draft, Timestamp, VaultError, read_key};
 use ledgerline_gateway::json::date;
 use ledgerline_harbor::{Enrollee, Hold, INSURER, check_recovery};
 use serde_json::json;
 
+use self::steps::{not_saved, require_member, save, tell};
 use super::member::Member;
 use super::operations::advised;
-use crate::failure::{Exit, Failure};
-use crate::output::{count, printable, say, say_json, write_file};
+use crate::output::{count, printable, write_file};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -156,21 +157,6 @@ pub async fn run(member: &Member, Arguments { action }: Arguments) -> anyhow::Re
     }
 }
 
-async fn save(member: &Member, draft: &Draft) -> anyhow::Result<()> {
-    let place = KeyringPlace::of(&member.keyring);
-    member.client.vault().save(draft, &place, member.options()).await.map_err(not_saved)
-}
-
-fn not_saved(error: NotSaved) -> anyhow::Error {
-    match error {
-        NotSaved::Ledger(error) => error.into(),
-        NotSaved::Unfinished(_) => Failure::new(Exit::Unknown, error.to_string())
-            .advise("Run the same command again, on this machine.")
-            .into(),
-        error => error.into(),
-    }
-}
-
 /// Saves a draft that may have regained keys, and warns of what is still amiss.
 async fn save_recovery(member: &Member, mut draft: Draft) -> anyhow::Result<()> {
     let vault = member.client.vault();
@@ -211,15 +197,6 @@ async fn save_recovery(member: &Member, mut draft: Draft) -> anyhow::Result<()> 
         tracing::warn!("left out a key of pseudonyms that fits none of your claims to that member");
     }
     Ok(())
-}
-
-fn require_member(member: &Member, name: &str) -> anyhow::Result<()> {
-    let found = member.charter().member_named(name);
-    found.map(drop).with_context(|| format!("the charter has no member called {}", printable(name)))
-}
-
-fn tell(member: &Member, words: String, json: serde_json::Value) -> anyhow::Result<()> {
-    Ok(if member.json { say_json(&json) } else { say(words) }?)
 }
 
 impl Held {

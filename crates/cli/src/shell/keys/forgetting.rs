@@ -4,7 +4,7 @@ use anyhow::{bail, ensure};
 use ledgerline_harbor::{Consent, Day, Enrollee, Erase, Erasure, NotErased, Survivors};
 use serde_json::json;
 
-use super::{require_member, save, tell};
+use super::steps::{require_member, save, tell};
 use crate::failure::Failure;
 use crate::output::count;
 use crate::shell::member::Member;
