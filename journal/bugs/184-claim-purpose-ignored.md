@@ -19,3 +19,6 @@ found that refused. An interim bill is corrected with frequency 7, as in an 837.
 back, and it does not say which claim it means.
 
 **Test.** The first three in `fhir/tests/facts.rs`.
+
+**A later check** found that passing a hospital's own `subType` had let its 138, a void, be paid as a new bill again. A code
+of that form which ends in 7 or 8 now counts in any system.

@@ -20,3 +20,6 @@ outlived its piece lost its writes.
 **Cost.** A function whose pieces share keys runs twice. A run, which keeps its claims apart itself, calls `perform`.
 
 **Test.** `client/nesting.rs` and `python/tests/test_pieces.py`.
+
+**A third check** found that a put beside a piece removed that piece's `create` of the same key, condition and all, so a
+guarded payment was made twice. The condition now stays. `test_nor_does_it_lift_the_condition_of_a_create` shows it.

@@ -6,7 +6,7 @@ from contextlib import suppress
 import pytest
 from clusters import PATIENCE, Cluster
 
-from ledgerline import Client, Transaction, aio, harbor, transactional
+from ledgerline import AlreadyExists, Client, Transaction, aio, harbor, transactional
 
 
 def test_a_joined_function_that_raises_has_written_nothing(client: Client, name: str) -> None:
@@ -108,5 +108,28 @@ def test_a_plain_write_beside_a_joined_function_is_not_lost(cluster: Cluster, na
     async def main() -> None:
         await client.transact(both, timeout=PATIENCE)
         assert await client.get(key) in (b"new", b"new+")
+
+    asyncio.run(main())
+
+
+def test_nor_does_it_lift_the_condition_of_a_create(cluster: Cluster, name: str) -> None:
+    client, key = cluster.aio_client("m50"), f"rec/r0/{name}/order"
+
+    @transactional
+    async def create(transaction: aio.Transaction) -> None:
+        transaction.create(key, "paying")
+        await asyncio.sleep(0.4)
+
+    async def label(transaction: aio.Transaction) -> None:
+        await asyncio.sleep(0.2)
+        transaction.put(key, "labelled")
+
+    async def both(transaction: aio.Transaction) -> None:
+        await asyncio.gather(create(transaction), label(transaction))
+
+    async def main() -> None:
+        await client.transact(both, timeout=PATIENCE)
+        with pytest.raises(AlreadyExists):
+            await client.transact(both, timeout=PATIENCE)
 
     asyncio.run(main())

@@ -43,12 +43,14 @@ impl Layer {
         }
     }
 
-    /// A put or a delete here replaces what open pieces have written to `key` so far.
-    pub fn supersede(&self, key: &Key) {
+    /// A put or a delete here replaces what open pieces have written to `key` so far. Returns that, in order.
+    pub fn supersede(&self, key: &Key) -> Vec<Step> {
+        let mut replaced = Vec::new();
         for layer in Vec::from_iter(self.within.lock().iter().filter_map(Weak::upgrade)) {
-            layer.steps.lock().remove(key);
-            layer.supersede(key);
+            replaced.extend(layer.steps.lock().remove(key).unwrap_or_default());
+            replaced.extend(layer.supersede(key));
         }
+        replaced
     }
 
     pub fn note(&self, footprint: Footprint) {

@@ -221,8 +221,12 @@ impl Transaction {
 
     fn take(&self, key: Key, step: Step) {
         let is_add = matches!(step, Step::Write(Write::Add(_)));
-        if !is_add {
-            self.layer.live().supersede(&key);
+        // A create that is replaced still needs its key to have been free.
+        if !is_add
+            && let Some(create @ Step::Create(_)) =
+                self.layer.live().supersede(&key).into_iter().next()
+        {
+            self.write_in(&self.layer, key.clone(), create);
         }
         self.note(|it| {
             if is_add { &mut it.added } else { &mut it.set }.insert(key.clone());

@@ -44,13 +44,17 @@ fn bill_types(claim: &Value) -> Vec<BillType<'_>> {
         let text = BillType::new(&info["valueString"], false);
         all.extend(text.filter(|_| is_listed(info, &Value::Null)));
     }
-    // FHIR has `subType` for this, so there a code in its full form, as `0131` is, counts in any system.
+    // FHIR has `subType` for this, so there a code in its full form, as `0131` is, counts in any system. So does
+    // one that would replace or void, which must not be paid as a new bill.
     let types = entries(&claim["type"]["coding"]).filter(|it| is_listed(&Value::Null, it));
-    let is_full =
-        |it: &Value| it["code"].as_str().is_some_and(|it| it.len() == 4 && it.starts_with('0'));
+    let counts_anywhere = |it: &Value| {
+        it["code"].as_str().is_some_and(|it| {
+            it.len() == 4 && it.starts_with('0') || it.len() == 3 && it.ends_with(['7', '8'])
+        })
+    };
     let subtypes = entries(&claim["subType"]["coding"]);
-    let subtypes =
-        subtypes.filter(|it| it["system"].is_null() || is_full(it) || is_listed(&Value::Null, it));
+    let subtypes = subtypes
+        .filter(|it| it["system"].is_null() || counts_anywhere(it) || is_listed(&Value::Null, it));
     let codings = types.chain(subtypes);
     all.extend(codings.filter_map(|it| BillType::new(&it["code"], false)));
     all

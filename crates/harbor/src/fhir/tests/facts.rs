@@ -40,8 +40,8 @@ fn a_type_of_bill_counts_wherever_it_is_given() {
             assert_eq!(is_refused(changed(pointer, value)), expected, "{pointer} {code}");
         }
     }
-    for own in ["emergency", "100"] {
-        assert!(!is_refused(changed("/subType", concept("urn:ours", own))));
+    for (own, expected) in [("emergency", false), ("100", false), ("137", true), ("138", true)] {
+        assert_eq!(is_refused(changed("/subType", concept("urn:ours", own))), expected, "{own}");
     }
     let fields = json!({ "subType": concept(BILL_TYPES, "0137"), "related": related(&["prior"]) });
     let correction = with(claim(), fields);
