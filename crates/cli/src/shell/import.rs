@@ -134,6 +134,8 @@ impl Import<'_> {
             Ok([first, ..]) if first.is_request() => {
                 Source::ExportedRequests(first.writes().first().map(|(key, _)| *key))
             }
+            // A member may have no part in an export, and needs no key to find that out.
+            Ok([]) => Source::ExportedRequests(None),
             _ if charter.chain().any(|it| is_loading(it, client.member())) => Source::ExportedRows,
             _ => Source::File,
         };
