@@ -15,6 +15,7 @@ Each check used only the shipped programs, as separate processes, on three cores
 | The fixes of billing | 13 | 13, of which 10 were new | 165 stays that 445b97c2 had stored |
 | The second fixes of keyrings and recovery | 6 | 9, all new or worse | |
 | The second fixes of clients | 10 | 10, of which 8 were new | 2,014 nested transactions under faults |
+| The third fixes of clients, and the second of billing | 5 | 5, all new or reopened | Killed imports, and listings across a split |
 
 **Each round of fixes brought new bugs,** about as many the second time as the first. Most were where a fix met stored data, an older
 build, or another fix. So the last fixes should be taken to have some too.

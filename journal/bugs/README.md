@@ -330,3 +330,5 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [301. A gift that went with a lost shard stops all of a hospital's listings and its mirror](301-lost-gift-stops-listings.md) (**open**)
 - [302. A mirror silently lacks the receipts of earlier refunds that an older client made](302-untraced-refunds.md) (**open**)
 - [303. The last release calls the repeat of a ruling another request, if its denials were out of order](303-old-build-misses-a-repeat.md) (**open**)
+- [304. An account's second late charge for one day is rejected](304-second-late-charge.md) (**open**)
+- [305. One file cannot move a night from a later bill to an earlier one](305-night-moved-in-one-file.md) (**open**)

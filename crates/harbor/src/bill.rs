@@ -191,22 +191,7 @@ impl Bill {
         Ok(Billed::new(self.id().clone(), Effect::Submitted))
     }
 
-    /// Late charges of one day have one name. One that has no procedure of the first is named by its own as well.
     async fn submit(&self, transaction: &Transaction) -> Result<Billed, Error> {
-        let own = BTreeSet::from_iter(self.submit.lines.iter().map(|line| line.procedure.clone()));
-        if self.shares.is_some()
-            && crate::x12::is_late_charge(&self.submit.draft())
-            && let Some(first) = Story::find(transaction, self.id().clone()).await?
-            && first.claims().all(|it| it.lines.iter().all(|line| !own.contains(&line.procedure)))
-        {
-            let mut further = Bill { name: Name::of_all(&(self.name, &own)), ..self.clone() };
-            further.submit.claim.id = further.name.id();
-            return further.submit_by_name(transaction).await;
-        }
-        self.submit_by_name(transaction).await
-    }
-
-    async fn submit_by_name(&self, transaction: &Transaction) -> Result<Billed, Error> {
         let (noted, is_there) =
             try_join!(self.named(transaction, self.name), exists(transaction, self.id()))?;
         if is_there

@@ -2,9 +2,8 @@
 //!
 //! Originals do not bear on each other unless they share a name, so those to one insurer share a transaction. Any
 //! other bill has one of its own, and waits for those before it that have its patient or one of its names.
-//! One that overlaps another bill of its account is tried again at the end.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -137,30 +136,19 @@ pub struct Filing {
     pace: Pace,
     /// Until one of its originals turns out to be there.
     seems_new: AtomicBool,
-    /// The places of those that overlap another bill, which a later entry may correct.
-    put_off: Mutex<BTreeSet<usize>>,
 }
 
 impl Filing {
     /// Each of `all` is saved whole or not at all.
     pub fn new(client: &Client, options: Options, all: Arc<[Bills]>) -> Filing {
         let (client, pace) = (client.clone(), pace());
-        Filing {
-            client,
-            options,
-            all,
-            obstacles: Mutex::default(),
-            pace,
-            seems_new: true.into(),
-            put_off: Mutex::default(),
-        }
+        Filing { client, options, all, obstacles: Mutex::default(), pace, seems_new: true.into() }
     }
 
     /// Saves them, and gives the outcome of each, in their order. One that fails stops no other.
     #[expect(clippy::async_yields_async, reason = "steps begin in turn, and end in any order")]
     pub fn outcomes(self) -> impl Stream<Item = Outcome> {
         let (steps, filing) = (steps(&self.all), Arc::new(self));
-        let last = filing.clone();
         let mut ends = Vec::<Shared<oneshot::Receiver<()>>>::new();
         let begin = move |Step { places, after, .. }: Step| {
             let mut earlier = Vec::from_iter(after.into_iter().map(|number| ends[number].clone()));
@@ -179,30 +167,18 @@ impl Filing {
                         Some(turn) => turn,
                         None => filing.pace.turn(weight).await,
                     };
-                    let mut outcomes = filing.save(places).await;
-                    let overlapping =
-                        outcomes.extract_if(.., |it| matches!(it.1, Err(Error::BilledTwice(_))));
-                    filing.put_off.lock().extend(overlapping.map(|(place, _)| place));
+                    let outcomes = filing.save(places).await;
                     drop(under_way);
                     outcomes
                 })
             }
         };
         let (mut early, mut next) = (BTreeMap::new(), 0);
-        let saved = stream::iter(steps).then(begin).buffer_unordered(STEPS_AHEAD);
-        saved.chain(stream::once(last.save_put_off())).flat_map(move |outcomes| {
+        stream::iter(steps).then(begin).buffer_unordered(STEPS_AHEAD).flat_map(move |outcomes| {
             early.extend(outcomes);
             let due = std::iter::from_fn(|| early.remove(&next).inspect(|_| next += 1));
             stream::iter(Vec::from_iter(due))
         })
-    }
-
-    async fn save_put_off(self: Arc<Self>) -> Vec<(usize, Outcome)> {
-        let (places, mut outcomes) = (std::mem::take(&mut *self.put_off.lock()), Vec::new());
-        for place in places {
-            outcomes.push((place, self.save_alone(place).await));
-        }
-        outcomes
     }
 
     fn obstacles(&self) -> MutexGuard<'_, Obstacles> {

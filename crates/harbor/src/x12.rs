@@ -211,13 +211,14 @@ fn sent_as(claim: &crate::Claim) -> Option<Claim> {
     Claim::from_text(str::from_utf8(&claim.document).ok()?)
 }
 
-/// The patient's first and last name in the last 837 among a claim's `versions`. A family may share one `CLM01`.
+/// The letters of the patient's names in the last 837 among a claim's `versions`. A family may share one `CLM01`.
 pub(crate) fn patient_of<'a>(
     versions: impl DoubleEndedIterator<Item = &'a crate::Claim>,
 ) -> Option<[String; 2]> {
     let Claim { subscriber, dependant, .. } = versions.rev().find_map(sent_as)?;
     let patient = dependant.unwrap_or(subscriber);
-    Some([patient.first_name, patient.name].map(|it| it.to_uppercase()))
+    let letters = |name: String| name.to_uppercase().replace(|it: char| !it.is_alphabetic(), "");
+    Some([patient.first_name, patient.name].map(letters))
 }
 
 pub(crate) fn is_late_charge(claim: &crate::Claim) -> bool {

@@ -113,18 +113,31 @@ fn a_late_charge_is_paid_once_and_replaces_only_itself() {
 }
 
 #[test]
-fn further_late_charges_and_corrections_that_add_nothing_go_through() {
+fn late_charges_and_corrections_that_add_nothing_go_through() {
     let desk = Desk::open();
     let visit = |dollars, day| service("99213", dollars, day);
     let bill = |hour, frequency: &str, lines: &[Charge]| stay(hour, "A", frequency, [1, 3], lines);
     let main = paid(&desk, &bill(1, "1", &[visit(50, 1), visit(50, 2)]));
     paid(&desk, &bill(2, "5", &[visit(50, 2)]));
-    let further = bill(3, "5", &[service("73721", 1200, 2)]);
-    assert_eq!(paid(&desk, &further), desk.bill("x12", &further));
-    rejects(&desk, &bill(3, "5", &[service("73721", 1100, 2)]), "a different claim");
+    rejects(&desk, &bill(3, "5", &[visit(40, 2)]), "a different claim");
     let raised = paid(&desk, &bill(4, &format!("7 of {main}"), &[visit(50, 1), visit(100, 2)]));
-    assert_eq!(desk.balance(), 140_000);
+    assert_eq!(desk.balance(), 20_000);
     desk.said(&format!("claim correct {raised} 1 --line 99213=50 --line 99213=90 --as m7"));
+}
+
+#[test]
+#[should_panic(expected = "bug 304:")]
+fn a_days_second_late_charge_is_paid_and_only_once() {
+    let desk = Desk::open();
+    let bill = |hour, frequency: &str, lines: &[Charge]| stay(hour, "A", frequency, [1, 3], lines);
+    paid(&desk, &bill(1, "1", &[service("99213", 50, 1)]));
+    paid(&desk, &bill(2, "5", &[service("99213", 50, 2)]));
+    let further = bill(3, "5", &[service("73721", 1200, 2), service("80053", 40, 2)]);
+    assert!(desk.submit("x12", &further)[0]["result"] == "submitted", "bug 304: it is rejected");
+    paid(&desk, &further);
+    for dollars in [1100, 1200] {
+        rejects(&desk, &bill(3, "5", &[service("73721", dollars, 2)]), "a different claim");
+    }
 }
 
 #[test]
@@ -157,11 +170,13 @@ fn a_place_is_taken_in_each_month_of_a_claim_and_for_its_own_patient() {
     for account in ["A", "B"] {
         let second = first(account, 1).replace("60054", "70000");
         rejects(&desk, &second, "m0 is billed");
+        rejects(&desk, &second.replace("LOVELL*ADA", "LO'VELL*Ada"), "m0 is billed");
         desk.bill("x12", second.replace("LOVELL*ADA", "LOVELL*BOB"));
     }
 }
 
 #[test]
+#[should_panic(expected = "bug 305:")]
 fn one_file_can_move_a_night_from_a_later_bill_to_an_earlier_one() {
     let desk = Desk::open();
     let first = desk.bill("x12", stay(1, "A", "2", [1, 5], &[room(5)]));
@@ -169,7 +184,7 @@ fn one_file_can_move_a_night_from_a_later_bill_to_an_earlier_one() {
     let both = stay(2, "A", &format!("7 of {first}"), [1, 6], &[room(6)])
         + &stay(2, "A", &format!("7 of {last}"), [7, 9], &[room(2)]);
     let results = desk.submit("x12", both);
-    assert_eq!([0, 1].map(|it| &results[it]["result"]), ["corrected"; 2], "{results:?}");
+    assert_eq!([0, 1].map(|it| &results[it]["result"]), ["corrected"; 2], "bug 305: {results:?}");
 }
 
 fn to_second_plan(time: &str, frequency: u8, [first, second]: [&str; 2]) -> String {
