@@ -24,6 +24,10 @@ fn scans(days: &[&str]) -> String {
 /// For each line of a claim that is ruled on now, the dollars that the insurer owes, or else its denial.
 fn ruled(desk: &Desk, claim: &str) -> Vec<String> {
     desk.said(&format!("claim adjudicate {claim}"));
+    outcomes(desk, claim)
+}
+
+fn outcomes(desk: &Desk, claim: &str) -> Vec<String> {
     let outcome = |line: &Value| match line["denial"].as_str() {
         Some(reason) => reason.into(),
         None => (line["insurer_owes_cents"].as_u64().unwrap() / 100).to_string(),
@@ -323,9 +327,12 @@ fn a_document_whose_date_is_no_day_is_not_priced_as_if_it_had_none() {
 fn a_charge_that_the_hospital_marks_as_not_covered_is_not_paid() {
     let desk = Desk::open();
     desk.said("claim enrol r0 W1001 --coinsurance 20");
-    let stay = "CLM*A*2500***11:A:1**A*Y*Y~DTP*434*RD8*29900101-29900103~LX*1~SV2*0120**1600*DA*1**600~LX*2~SV2*0120**900*DA*1**900";
+    let stay =
+        "CLM*A*2500***11:A:1**A*Y*Y~LX*1~SV2*0120**1600*DA*1**600~LX*2~SV2*0120**900*DA*1**900";
     let claim = desk.bill("x12", file("B1", &[stay]).replace("005010X222A1", "005010X223A2"));
-    assert_eq!(ruled(&desk, &claim), ["800", "CO-96"]);
+    // It has no dates, and its file is older than the enrolment.
+    desk.review(&claim);
+    assert_eq!(outcomes(&desk, &claim), ["800", "CO-96"]);
     desk.said(&format!("claim pay {claim}"));
     assert_eq!(desk.remitted("CAS"), ["CAS*CO*96*600~", "CAS*PR*2*200~", "CAS*CO*96*900~"]);
 }

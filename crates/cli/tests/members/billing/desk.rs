@@ -3,6 +3,8 @@
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Output, Stdio};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_cluster::Plan;
 use serde_json::{Value, json};
@@ -15,7 +17,10 @@ use crate::common::{BINARY, PATIENCE, TestCluster, eventually};
 pub struct Desk {
     pub cluster: TestCluster,
     pub folder: TempDir,
+    holds: AtomicUsize,
 }
+
+const HELD: &str = "the ruling is in doubt";
 
 impl Desk {
     pub fn open() -> Desk {
@@ -43,7 +48,7 @@ impl Desk {
     pub fn beside(cluster: TestCluster) -> Desk {
         let folder = tempfile::tempdir().unwrap();
         std::os::unix::fs::symlink(cluster.dir(), folder.path().join("cluster")).unwrap();
-        let desk = Desk { cluster, folder };
+        let desk = Desk { cluster, folder, holds: 0.into() };
         desk.list(json!({}));
         desk
     }
@@ -109,10 +114,29 @@ impl Desk {
         results[0]["claim"].as_str().unwrap_or_else(|| panic!("{results:?}")).into()
     }
 
-    /// Rules and pays, as far as the insurer's commands will.
+    /// Rules and pays, as far as the insurer's commands will. The ruling must not be in doubt.
     pub fn settle(&self, claim: &str) {
-        self.run(&format!("claim adjudicate {claim} --accept-doubts"));
+        let error =
+            String::from_utf8(self.run(&format!("claim adjudicate {claim}")).stderr).unwrap();
+        assert!(!error.contains(HELD), "{error}");
         self.run(&format!("claim pay {claim}"));
+    }
+
+    /// Rules on a claim. If that is held, it counts among the `holds`, and its doubts are accepted.
+    #[track_caller]
+    pub fn review(&self, words: &str) -> String {
+        let output = self.run(&format!("claim adjudicate {words}"));
+        if output.status.success() {
+            return String::from_utf8(output.stdout).unwrap();
+        }
+        assert!(String::from_utf8_lossy(&output.stderr).contains(HELD), "{output:?}");
+        self.holds.fetch_add(1, Relaxed);
+        self.said(&format!("claim adjudicate {words} --accept-doubts"))
+    }
+
+    /// How many reviews have met a hold since this was last asked.
+    pub fn holds(&self) -> usize {
+        self.holds.swap(0, Relaxed)
     }
 
     /// The last version in a claim's history.

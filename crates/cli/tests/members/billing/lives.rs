@@ -30,9 +30,10 @@ const INSURERS_CREDIT: i64 = 80_000;
 /// The last has no fee.
 const CODES: [&str; 3] = ["99213", "0450", "J1100"];
 
-/// Every line is of this day, and every offer and enrolment starts on it. So the latest of each counts, and
-/// all of a plan's enrolments share one deductible.
+/// Every line is of this day. Every offer starts on it, and every enrolment on it or its eve. So the latest of each
+/// counts, and a plan has two deductibles.
 const DAY: &str = "2020-01-31";
+const EVE: &str = "2020-01-30";
 
 type Fees = BTreeMap<String, Cents>;
 
@@ -44,6 +45,7 @@ struct Contract {
 
 #[derive(Clone, Copy)]
 struct Terms {
+    from: &'static str,
     deductible: Cents,
     percent: Cents,
 }
@@ -61,6 +63,8 @@ struct Claim {
     id: ClaimId,
     lines: Vec<Line>,
     offer: usize,
+    /// The first day of the one by which it was ruled on.
+    enrolment: &'static str,
     replaces: Option<usize>,
     stage: Stage,
     deducted: Cents,
@@ -134,6 +138,7 @@ impl Model {
             id,
             lines,
             offer,
+            enrolment: DAY,
             replaces,
             stage,
             deducted,
@@ -154,9 +159,13 @@ impl Model {
         let fees = self.contract(&claim.id).offers[claim.offer].clone();
         let latest = self.plan(&claim.id.coverage()).latest;
         let (is_enrolled, terms) =
-            (latest.is_some(), latest.unwrap_or(Terms { deductible: 0, percent: 0 }));
+            (latest.is_some(), latest.unwrap_or(Terms { from: DAY, deductible: 0, percent: 0 }));
         let mut met = 0;
-        for other in self.claims.iter_mut().filter(|it| it.id.coverage() == claim.id.coverage()) {
+        for other in self
+            .claims
+            .iter_mut()
+            .filter(|it| it.id.coverage() == claim.id.coverage() && it.enrolment == terms.from)
+        {
             if other.stage.is_void() && denied.contains(&false) {
                 other.deducted = 0;
             }
@@ -178,7 +187,8 @@ impl Model {
         let status = if !is_enrolled && denied.contains(&false) { 4 } else { 1 };
         self.advices.extend(owed.is_none().then(|| (claim.id.clone(), status, 0)));
         let denied = claim.lines.iter().zip(denied).filter(|it| *it.1).map(|it| it.0.billed).sum();
-        self.claims[number] = Claim { stage, owed, denied, deducted, ..claim };
+        self.claims[number] =
+            Claim { stage, owed, denied, deducted, enrolment: terms.from, ..claim };
         Some(owed.map_or(0, |it| it[0]))
     }
 
@@ -294,8 +304,11 @@ impl Trial {
                 let [remaining, percent] = [15_000, 50].map(|it| dice.random_range(0..it));
                 let (plan, active) = (model.plan(&id.coverage()), dice.random_bool(0.8));
                 plan.is_active = Some(active);
-                plan.latest =
-                    active.then_some(Terms { deductible: remaining, percent }).or(plan.latest);
+                let from = [DAY, EVE][remaining as usize % 2];
+                let days = Days { from: from.parse().ok(), ..days };
+                plan.latest = active
+                    .then_some(Terms { from, deductible: remaining, percent })
+                    .or(plan.latest);
                 let coverage = Coverage { active, details: vec![] };
                 let deductible =
                     Deductible { remaining, coinsurance_percent: percent as u8, details: vec![] };

@@ -316,7 +316,10 @@ fn another_patients_response_is_not_paid_whichever_way_it_comes() {
     assert!(desk.submit("fhir", &document).iter().all(|it| it["result"] == "rejected"));
     let her = json!({ "region": "r0", "id": "W1001" });
     desk.list(json!({ "patients": { "Patient/1": her, "Patient/2": her } }));
-    desk.settle(&desk.bill("fhir", &document));
+    let claim = desk.bill("fhir", &document);
+    desk.review(&claim);
+    assert_eq!(desk.holds(), 1, "the response leaves $850 unexplained");
+    desk.settle(&claim);
     assert_eq!(desk.balance(), 20_000);
     assert_eq!(desk.submit("fhir", &document)[0]["result"], "repeated");
 }

@@ -27,7 +27,7 @@ fn secondary_a_fhir_claim_is_not_paid_in_full_by_both_plans() {
     ]);
     for result in desk.submit("fhir", second) {
         let claim = result["claim"].as_str().unwrap();
-        desk.run(&format!("fhir adjudicate --accept-doubts {claim} --as m1"));
+        desk.run(&format!("fhir adjudicate {claim} --as m1"));
         desk.run(&format!("fhir pay {claim} --as m1"));
     }
     assert_eq!(desk.balance(), 120_000, "a bill of $1,200 has been paid twice");
@@ -80,7 +80,7 @@ fn a_secondary_fhir_claim_is_paid_what_the_first_plans_response_leaves_to_the_pa
         { "resource": to_the_second_plan("A-2", "urn:uuid:1") },
     ]);
     let second = desk.bill("fhir", json!({ "resourceType": "Bundle", "entry": entries }));
-    desk.said(&format!("fhir adjudicate --accept-doubts {second} --as m1"));
+    desk.said(&format!("fhir adjudicate {second} --as m1"));
     desk.said(&format!("fhir pay {second} --as m1"));
     assert_eq!(desk.balance(), 120_000, "the rest was written off under the first contract");
     let found = desk.gateway("m1").get("/fhir/Claim");
@@ -99,7 +99,7 @@ fn a_secondary_claim_that_does_not_say_what_was_paid_can_be_denied_but_not_price
     for (id, document) in [fhir.to_string(), x12.into(), unreadable].iter().enumerate() {
         let claim = CLAIM.replace("m0/1", &format!("m1/{id}"));
         desk.said(&format!("claim submit {claim} --line 73721=1850 --document {document} --as m7"));
-        let ruled = desk.run(&format!("claim adjudicate --accept-doubts {claim} --as m1"));
+        let ruled = desk.run(&format!("claim adjudicate {claim} --as m1"));
         assert!(!ruled.status.success(), "{document}");
         desk.said(&format!("claim deny {claim} CO-16 --as m1"));
     }
@@ -154,7 +154,7 @@ fn a_correction_by_hand_is_priced_after_a_faulty_document_only_if_that_showed_no
             "claim submit {faulty} --line 73721=1800 --document {document} --as m7"
         ));
         desk.said(&format!("claim correct {faulty} {next} --line 73721=1850 --as m7"));
-        desk.run(&format!("claim adjudicate --accept-doubts {}", claim(next))).status.success()
+        desk.run(&format!("claim adjudicate {}", claim(next))).status.success()
     };
     let priced = Vec::from_iter(documents.into_iter().zip(1..).map(is_priced));
     assert_eq!(priced, [false, false, false, false, true, true]);
@@ -182,9 +182,12 @@ fn a_write_off_is_not_paid_however_the_earlier_responses_put_it() {
         let plan = |it: &Value| json!({ "claimResponse": { "reference": format!("#{}", it["id"].as_str().unwrap()) } });
         claim["insurance"] = responses.iter().map(plan).chain([json!({ "focal": true })]).collect();
         claim["contained"] = responses.into();
-        desk.settle(&desk.bill("fhir", claim));
+        let claim = desk.bill("fhir", claim);
+        desk.review(&claim);
+        desk.settle(&claim);
         assert_eq!(desk.balance(), count * 20_000);
     }
+    assert_eq!(desk.holds(), 2);
 }
 
 #[test]
@@ -252,10 +255,12 @@ fn a_write_off_is_not_paid_wherever_in_its_response_the_first_plan_puts_the_amou
     ];
     let owed = |(response, number): (Value, u8)| {
         let claim = desk.bill("fhir", after(&format!("A{number}"), response));
+        desk.review(&claim);
         desk.settle(&claim);
         desk.latest(&claim)["payment"]["cents"].clone()
     };
     assert_eq!(Vec::from_iter(responses.into_iter().zip(1..).map(owed)), [20_000; 7]);
+    assert_eq!(desk.holds(), 5);
 }
 
 #[test]
@@ -294,12 +299,15 @@ fn an_items_write_off_or_payment_is_not_paid_because_of_what_another_item_says()
     let owed = |(response, number): (Value, u8)| {
         let claim = desk.bill("fhir", after(&format!("A{number}"), response));
         if number == 2 {
-            desk.said(&format!("claim adjudicate --accept-doubts {claim} --deny 2=CO-96"));
+            desk.review(&format!("{claim} --deny 2=CO-96"));
+        } else {
+            desk.review(&claim);
         }
         desk.settle(&claim);
         desk.latest(&claim)["payment"]["cents"].clone()
     };
     assert_eq!(Vec::from_iter(responses.into_iter().zip(1..).map(owed)), [20_000; 7]);
+    assert_eq!(desk.holds(), 3);
 }
 
 /// The first plan has left $200 of the scan, and all $150 of a visit that this plan denies.
@@ -332,12 +340,13 @@ fn what_is_left_of_a_denied_line_is_not_paid_on_another_lines_write_off() {
         desk.bill("fhir", fhir),
     ];
     let owed = claims.map(|claim| {
-        desk.said(&format!("claim adjudicate --accept-doubts {claim} --deny 2=CO-96"));
+        desk.review(&format!("{claim} --deny 2=CO-96"));
         desk.latest(&claim)["lines"][0]["insurer_owes_cents"].clone()
     });
     assert_eq!(owed, [20_000; 3]);
     let silent = desk.submit("x12", x12("B3", "T", second, ["", ""]));
     assert!(silent[0]["reason"].to_string().contains("plan 2: it does not say"), "{silent:?}");
+    assert_eq!(desk.holds(), 3);
 }
 
 /// The first plan has left $150 of the visit, which the second settles. The second says that the patient owes
@@ -355,7 +364,7 @@ fn what_a_later_plan_adds_to_a_lines_share_is_not_paid_as_the_share_of_no_line()
              SVD*2*20*HC:99213**1~CAS*CO*45*130"
         );
         let claim = desk.bill("x12", file(batch, &[&claim]).replace("SBR*P*18*G", "SBR*T*18*G"));
-        desk.said(&format!("claim adjudicate --accept-doubts {claim}"));
+        desk.review(&claim);
         let lines = desk.latest(&claim)["lines"].clone();
         [0, 1].map(|line| lines[line]["insurer_owes_cents"].as_u64().unwrap())
     };
@@ -366,6 +375,7 @@ fn what_a_later_plan_adds_to_a_lines_share_is_not_paid_as_the_share_of_no_line()
         ("B3", "CAS*PR*1*100~", "CAS*CO*45*900~CAS*PR*2*50"),
     ];
     assert_eq!(claims.map(owed), [[10_000, 0], [0, 0], [15_000, 0]]);
+    assert_eq!(desk.holds(), 2);
 }
 
 /// The first plan leaves $350 and gives no share of the visit, which this plan denies. The scan has room for $200.
@@ -392,7 +402,7 @@ fn what_is_left_of_no_one_line_is_not_paid_on_a_lines_write_off() {
         x12("B3", "CAS*PR*1*150~AMT*D*650", "CAS*PR*2*200~"),
     ];
     let owed = claims.map(|claim| {
-        desk.said(&format!("claim adjudicate --accept-doubts {claim} --deny 2=CO-96"));
+        desk.said(&format!("claim adjudicate {claim} --deny 2=CO-96"));
         desk.latest(&claim)["lines"][0]["insurer_owes_cents"].clone()
     });
     assert_eq!(owed, [20_000, 20_000, 20_000, 35_000]);
@@ -450,10 +460,11 @@ fn a_line_is_paid_what_the_plans_have_left_of_it_whether_or_not_they_show_a_writ
         (desk.bill("fhir", after("F4", stay)), 200),
     ];
     let owed = cases.each_ref().map(|(claim, _)| {
-        desk.said(&format!("claim adjudicate --accept-doubts {claim} --deny 2=CO-96"));
+        desk.review(&format!("{claim} --deny 2=CO-96"));
         desk.latest(claim)["lines"][0]["insurer_owes_cents"].as_u64().unwrap() / 100
     });
     assert_eq!(owed, cases.map(|(_, owed)| owed));
+    assert_eq!(desk.holds(), 2);
 }
 
 /// The first plan has left $150. The second has turned the visit away, and has put all of the scan down to the first.
@@ -465,7 +476,7 @@ fn what_a_later_plan_has_turned_away_is_not_paid_on_a_line_that_was_settled() {
         LX*1~SV1*HC:73721*1850*UN*1***1~SVD*2*0*HC:73721**1~CAS*OA*23*1850~\
         LX*2~SV1*HC:99213*150*UN*1***1~SVD*2*0*HC:99213**1~CAS*OA*109*150";
     let claim = desk.bill("x12", file("B1", &[claim]).replace("SBR*P*18*G", "SBR*T*18*G"));
-    desk.said(&format!("claim adjudicate --accept-doubts {claim} --deny 2=CO-96"));
+    desk.said(&format!("claim adjudicate {claim} --deny 2=CO-96"));
     assert_eq!(desk.latest(&claim)["lines"][0]["insurer_owes_cents"], 0);
 }
 
@@ -535,7 +546,8 @@ fn what_a_plan_has_not_covered_of_the_whole_claim_is_not_paid_on_another_line() 
         ),
     ];
     for (number, (claim, deny, dollars, is_in_doubt)) in cases.into_iter().enumerate() {
-        let said = desk.said(&format!("claim adjudicate --accept-doubts {claim}{deny}"));
+        let said = desk.review(&format!("{claim}{deny}"));
+        assert_eq!(desk.holds(), usize::from(is_in_doubt));
         assert!(
             said.contains(&format!("insurer owes ${dollars}.00, patient $0.00")),
             "{number}: {said}"
@@ -562,7 +574,8 @@ fn a_share_with_no_line_and_no_reason_is_a_doubt_beside_a_line_that_is_not_cover
         (x12("B3", "CAS*CO*45*850~CAS*PR*1*350~AMT*D*800", "A9270"), "", false),
         (desk.bill("fhir", after("F", json!({ "total": total }))), " --deny 2=CO-96", true),
     ] {
-        let said = desk.said(&format!("claim adjudicate --accept-doubts {claim}{deny}"));
+        let said = desk.review(&format!("{claim}{deny}"));
+        assert_eq!(desk.holds(), usize::from(is_in_doubt));
         assert!(said.contains("insurer owes $350.00, patient $0.00"), "{said}");
         assert_eq!(said.contains("in doubt: $150.00 counts as left"), is_in_doubt, "{said}");
         assert_eq!(doubts_more_than_its_day(&desk, &claim), is_in_doubt);

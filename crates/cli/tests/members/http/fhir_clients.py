@@ -90,6 +90,7 @@ second = submit(claim("1", 900, related=prior))
 assert submit(claim("1", 900, related=prior)).id == second.id != first.id
 replaced = ClaimResponse.read(first.id, smart)
 assert (replaced.status, replaced.payment.adjustment.value) == ("cancelled", 960)
+assert refused("POST", "Claim", claim("1", status="cancelled"))[0] == 409
 assert submit(claim("1", 900, status="cancelled")).id == second.id
 assert Claim.read(second.id, smart).status == "cancelled"
 
