@@ -35,3 +35,6 @@ The record of calls did not judge power cuts, full or damaged disks, large value
 - A day of service after its own `BHT04` is accepted, and `:`, `*` and `^` in a `CLM01` become spaces.
 - A long sweep of the simulator still exits with 1 for paths that it did not reach.
 - What the fixes cost has not been measured. Rulings read more keys, and their batches now split by hospital.
+- Two fixes stop short of their promises, with no test to show it. Without pseudonyms, replicas let a correction change a place that its claim
+  did not state ([210](bugs/210-two-rules-too-weak.md)). A doubt beside a stated share holds a run, but not `claim adjudicate` ([204](bugs/204-guess-saved.md)).
+- No independent check has seen the keyrings' third fixes, or what was changed after the last check above.
