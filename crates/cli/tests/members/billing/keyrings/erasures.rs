@@ -139,7 +139,9 @@ fn an_835_gives_the_same_reasons_after_an_erasure() {
         desk.said(&format!("claim {command}"));
     }
     let stay = "CLM*A*1600***11:A:1**A*Y*Y~LX*1~SV2*0120**1600*DA*1**600";
-    desk.settle(&desk.bill("x12", file("B1", &[stay]).replace("005010X222A1", "005010X223A2")));
+    let claim = desk.bill("x12", file("B1", &[stay]).replace("005010X222A1", "005010X223A2"));
+    desk.review(&claim);
+    desk.said(&format!("claim pay {claim}"));
     let reasons = ["CAS*CO*96*600~"];
     assert_eq!(desk.remitted("CAS"), reasons);
     desk.said("keys rotate");
