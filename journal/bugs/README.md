@@ -332,3 +332,4 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [303. The last release calls the repeat of a ruling another request, if its denials were out of order](303-old-build-misses-a-repeat.md) (**open**)
 - [304. An account's second late charge for one day is rejected](304-second-late-charge.md) (**open**)
 - [305. One file cannot move a night from a later bill to an earlier one](305-night-moved-in-one-file.md) (**open**)
+- [306. A test of the gateway's limits could take the last place with its own probe](306-probe-took-a-place.md)

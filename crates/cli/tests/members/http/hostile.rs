@@ -237,9 +237,17 @@ fn serve_beside_a_greedy_subject() -> Duration {
     drop(feeds);
 
     // Their bodies never come, so its other requests are refused, on connections that it then keeps.
-    let stalled = Vec::from_iter((0..1_100).map(|_| gateway.send(&commit[..commit.len() - 1])));
+    let stall = |_| gateway.send(&commit[..commit.len() - 1]);
+    let mut stalled = Vec::from_iter((0..1_100).map(stall));
     let snapshot = request("GET /v1/snapshot", &token, "");
-    eventually("it has all that it may", || status(&mut gateway.send(&snapshot)) == 503);
+    eventually("it has all that it may", || {
+        let is_refused = status(&mut gateway.send(&snapshot)) == 503;
+        if !is_refused {
+            // This request may have held the last place while the rest were turned away.
+            stalled.extend((0..10).map(stall));
+        }
+        is_refused
+    });
     let keep = |_| {
         let mut caller = gateway.send(&snapshot);
         status(&mut caller);
