@@ -8,3 +8,4 @@ taken every place, it holds one while the rest are turned away, and that place t
 has made a probe hold its place for longer. We did not reproduce it.
 
 **Fix.** After each probe that is served, the subject stalls ten more requests. Every assertion is as before.
+An independent check saw that this alone would in the end meet the limit on connections, so it must stay below that.

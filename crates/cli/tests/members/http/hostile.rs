@@ -245,6 +245,7 @@ fn serve_beside_a_greedy_subject() -> Duration {
         if !is_refused {
             // This request may have held the last place while the rest were turned away.
             stalled.extend((0..10).map(stall));
+            assert!(stalled.len() < 2_000, "only its limit on connections would refuse it");
         }
         is_refused
     });
