@@ -24,5 +24,5 @@ So an `@` or a `?` in a parameter must be escaped too. The same tests have these
 **Found by a third check.** A key that a file had in quotes, or as the name of a setting, was quoted by nine commands, as a value of the wrong type or an unknown name.
 The error that ends a command or a replica, and that of reading a charter in Rust or Python, now hide any run of 128 hexadecimal digits, whatever it stands for. The second test has these cases,
 and so has `a_key_that_a_file_has_in_quotes_is_not_printed`.
-A token or a password has no form to know it by, so one that is written into a file as a wrong value or name is quoted like any other mistake. No file of secrets that Ledgerline writes or reads has that form.
+A token or a password has no form to know it by: see [bug 252](252-password-as-a-wrong-value.md). No file of secrets that Ledgerline writes or reads has that form.
 The mirror's test was changed only to expect a warning that names no parameter, and is as strict about the password.

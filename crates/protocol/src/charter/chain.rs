@@ -33,7 +33,7 @@ impl Written {
 }
 
 fn syntax(error: impl ToString) -> CharterError {
-    CharterError::Syntax(error.to_string())
+    CharterError::Syntax(super::checking::without_value(&error.to_string()))
 }
 
 pub(super) fn require(holds: bool, rule: &'static str) -> Result<(), CharterError> {

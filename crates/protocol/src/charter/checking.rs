@@ -73,7 +73,19 @@ impl CharterError {
             let (line, column) = (before.matches('\n').count() + 1, start.chars().count() + 1);
             format!("line {line}, column {column}{setting}: ")
         });
-        CharterError::Syntax(format!("{}{}", line.unwrap_or_default(), error.message()))
+        CharterError::Syntax(line.unwrap_or_default() + &without_value(error.message()))
+    }
+}
+
+/// Serde quotes a value that it did not expect, and that may be a password.
+pub(super) fn without_value(message: &str) -> String {
+    let complaints = ["invalid type", "invalid value", "unknown variant"];
+    match complaints.iter().find(|it| message.starts_with(**it)) {
+        Some(complaint) => {
+            let expected = message.rfind(", expected ").map_or("", |at| &message[at..]);
+            format!("{complaint}{expected}")
+        }
+        None => message.into(),
     }
 }
 

@@ -27,7 +27,7 @@ fn a_broken_file_is_an_error_that_points_at_the_problem() {
     for (good, bad, hint) in [
         ("epoch_ms", "epock_ms", "epock_ms"),
         ("version = 1", "version = -1", "version"),
-        ("\"write-once\"", "\"write-twice\"", "write-twice"),
+        ("\"write-once\"", "\"write-twice\"", "`kind`: unknown variant, expected one of `record`"),
         ("c0c0", "c0", "consortium"),
         ("[timing]", "[timing", "line"),
     ] {
@@ -201,8 +201,18 @@ fn epochs_tile_time_without_overflowing() {
 }
 
 #[test]
-#[should_panic(expected = "bug 252:")]
 fn a_password_in_the_wrong_place_is_not_quoted() {
     let said = Charter::from_toml("threshold = 'hunter2'").unwrap_err().to_string();
-    assert!(!said.contains("hunter2"), "bug 252: {said}");
+    assert!(said.ends_with("column 13, `threshold`: invalid type, expected u16"), "{said}");
+    for text in [
+        "threshold = 'a, expected hunter2'",
+        "threshold = 'hunter2'\namendments = []",
+        "members = ['hunter2']",
+        "founded = 'hunter2'",
+        "[[members]]\nkey = 'hunter2'",
+        "[[tables]]\nkind = 'hunter2'",
+    ] {
+        let said = Charter::from_toml(text).unwrap_err().to_string();
+        assert!(!said.contains("hunter2"), "{said}");
+    }
 }
