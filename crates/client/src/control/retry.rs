@@ -16,6 +16,9 @@ const BACK_OFF_LAST: Duration = Duration::from_millis(500);
 /// An outage does not end as soon as a conflict does.
 const OUTAGE_PAUSE: Duration = Duration::from_millis(50);
 
+/// A call that has spent more than this share of its time without a quorum had too little left to blame its rivals.
+const OUTAGES_SHARE: f64 = 0.75;
+
 /// What a call does after a setback.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Next {
@@ -59,6 +62,10 @@ enum Blamed {
     Outage(Outage),
 }
 
+fn is_want_of_quorum(outage: Outage) -> bool {
+    matches!(outage, Outage::NoQuorum(_) | Outage::Refused(Refusal::NotReady))
+}
+
 /// What one call's attempts have shown.
 #[derive(Clone, Debug)]
 pub struct Retry {
@@ -67,6 +74,7 @@ pub struct Retry {
     pub attempts: u32,
     /// When the latest attempt began.
     pub began: Timestamp,
+    ended: Timestamp,
     /// It is wide once what it read has been found wanting.
     pub breadth: Breadth,
     /// Since its last conflict. It then recalls nothing, since a stale record may be what leads it
@@ -79,6 +87,8 @@ pub struct Retry {
     /// Whether the latest abort was put down to a stale read.
     was_stale: bool,
     blamed: Blamed,
+    /// The latest want of a quorum, and how long the call has waited for quorums in all.
+    waited_out: Option<(Outage, Duration)>,
     /// Full replicas abstain, so the last attempt may run out of time, or be withdrawn, before they say why.
     met_no_room: bool,
 }
@@ -90,17 +100,25 @@ impl Retry {
             called_at: now,
             attempts: 0,
             began: now,
+            ended: now,
             breadth: Breadth::Narrow,
             met_outage: false,
             overtaken: 0,
             uncovered: 0,
             was_stale: false,
             blamed: Blamed::Outage(Outage::Late),
+            waited_out: None,
             met_no_room: false,
         }
     }
 
     pub fn begin(&mut self, now: Timestamp) {
+        if let Blamed::Outage(outage) = self.blamed
+            && is_want_of_quorum(outage)
+        {
+            let before = self.waited_out.map_or(Duration::ZERO, |(_, waited)| waited);
+            self.waited_out = Some((outage, before + now.since(self.began)));
+        }
         (self.attempts, self.began) = (self.attempts + 1, now);
     }
 
@@ -136,6 +154,7 @@ impl Retry {
             Error::Conflict if was_aborted && reason.is_none() => self.blame(Outage::TimedOut),
             _ => self.blamed = Blamed::Rivals,
         }
+        self.ended = now;
         self.met_no_room |= *error == Outage::NoRoom.into();
         self.uncovered += u32::from(reason == Some(Reason::Uncovered));
         if source != Source::Sibling {
@@ -159,7 +178,7 @@ impl Retry {
                 Next::Fail(error.clone())
             }
             (Error::Unavailable(outage), _) => {
-                if matches!(outage, Outage::NoQuorum(_) | Outage::Refused(Refusal::NotReady)) {
+                if is_want_of_quorum(*outage) {
                     self.deadlines.begin_outage();
                 }
                 self.met_outage = true;
@@ -194,9 +213,11 @@ impl Retry {
 
     /// What the call ends in if it has no time for another attempt.
     pub fn cause(&self) -> Error {
+        let most = self.ended.since(self.called_at).mul_f64(OUTAGES_SHARE);
+        let outage = self.waited_out.filter(|(_, waited)| *waited > most);
         match self.blamed {
             _ if self.met_no_room => Outage::NoRoom.into(),
-            Blamed::Rivals => Error::Conflict,
+            Blamed::Rivals => outage.map_or(Error::Conflict, |(outage, _)| outage.into()),
             Blamed::Outage(outage) => outage.into(),
         }
     }
@@ -262,11 +283,10 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "bug 149:")]
     fn one_that_has_spent_most_of_its_time_in_an_outage_blames_that() {
         let down = outage(Outage::NoQuorum(ShardId(0)));
         let attempts = [(3_950, down.clone()), (50, aborted(Some(Reason::StaleRead)))];
-        assert_eq!(after(&attempts, false).cause(), down.error, "bug 149: the last race is blamed");
+        assert_eq!(after(&attempts, false).cause(), down.error, "the last race is blamed");
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use ledgerline_commit::{Done, Goal, Idle, ReadError, Session};
-use ledgerline_protocol::quorum::VOUCH;
+use ledgerline_protocol::quorum::BLOCKING;
 use ledgerline_protocol::{
     Address, Message, ReplicaId, Request, SecretKey, ShardId, Submission, Tag, Timestamp, Verifier,
 };
@@ -283,7 +283,7 @@ impl Driver {
                 Ok(permit) => self.start(job, Some(permit)),
                 Err(Shed(shard)) => {
                     let why = self.lost_quorum(shard, now).unwrap_or(Outage::Overloaded);
-                    drop(job.reply.send(Ended::unsent(self.explain(why.into()))));
+                    drop(job.reply.send(Ended::unsent(self.explain(why.into(), Some(shard)))));
                 }
             }
         }
@@ -307,7 +307,7 @@ impl Driver {
             }
             Err(error) => {
                 self.give_back(permit, None, now());
-                drop(reply.send(Ended::unsent(self.explain(error))));
+                drop(reply.send(Ended::unsent(self.explain(error, None))));
             }
         }
     }
@@ -341,7 +341,7 @@ impl Driver {
         let done = match done {
             Done::Read(Err(ReadError::Unavailable)) => {
                 let why = shard.and_then(|shard| self.lost_quorum(shard, now));
-                Err(self.explain(why.unwrap_or(Outage::TimedOut).into()))
+                Err(self.explain(why.unwrap_or(Outage::TimedOut).into(), shard))
             }
             done => Ok(done),
         };
@@ -363,23 +363,25 @@ impl Driver {
         self.give_back(permit, None, now());
     }
 
-    /// Why replicas turn us away, if enough of one shard's have given the same reason.
-    pub fn rejection(&self) -> Option<Rejection> {
-        let is_vouched = |(replica, why): &(&ReplicaId, &Rejection)| {
+    /// Why replicas turn us away, if so many have given one reason that the rest are no quorum: in `shard`, or else in
+    /// any. Fewer may only be behind.
+    pub fn rejection(&self, shard: Option<ShardId>) -> Option<Rejection> {
+        let blocks = |(replica, why): &(&ReplicaId, &Rejection)| {
             let agree = |other: &ReplicaId| self.rejections.get(other) == Some(why);
-            replica.shard.replicas().filter(agree).count() >= VOUCH
+            shard.is_none_or(|shard| shard == replica.shard)
+                && replica.shard.replicas().filter(agree).count() >= BLOCKING
         };
-        self.rejections.iter().find(is_vouched).map(|(_, why)| *why)
+        self.rejections.iter().find(blocks).map(|(_, why)| *why)
     }
 
-    /// Puts a silence down to a rejection, if there is one.
-    fn explain(&self, error: Error) -> Error {
-        match (error, self.rejection()) {
-            (Error::Unavailable(Outage::TimedOut | Outage::NoQuorum(_)), Some(why)) => {
-                Outage::Rejected(why).into()
-            }
-            (error, _) => error,
-        }
+    /// Puts a silence down to a rejection, if there is one in the shard that was `asked`.
+    fn explain(&self, error: Error, asked: Option<ShardId>) -> Error {
+        let rejection = match error {
+            Error::Unavailable(Outage::NoQuorum(shard)) => self.rejection(Some(shard)),
+            Error::Unavailable(Outage::TimedOut) => self.rejection(asked),
+            _ => None,
+        };
+        rejection.map_or(error, |why| Outage::Rejected(why).into())
     }
 }
 

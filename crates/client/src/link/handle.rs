@@ -81,7 +81,7 @@ impl Handle {
 
     /// Fails if replicas are turning this driver away, or if it has stopped.
     pub async fn check_welcome(&self) -> Result<(), Error> {
-        let rejection = self.query(|driver| driver.rejection()).await?;
+        let rejection = self.query(|driver| driver.rejection(None)).await?;
         rejection.map_or(Ok(()), |why| Err(Outage::Rejected(why).into()))
     }
 

@@ -279,8 +279,7 @@ async fn so_does_a_feed_whose_cursor_names_a_shard_that_the_file_lacks() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "bug 288:")]
-async fn two_replicas_that_do_not_know_a_member_are_not_blamed_for_another_shards_outage() {
+async fn two_replicas_that_do_not_know_a_member_are_not_blamed_for_an_outage() {
     let (mut cluster, laggards) = (start(2), [0, 1].map(|seat| replica(1, seat)));
     cluster.kill_together(&Vec::from_iter(ShardId(0).replicas().chain(laggards))).unwrap();
     let mut terms = cluster.charter().terms().clone();
@@ -292,5 +291,8 @@ async fn two_replicas_that_do_not_know_a_member_are_not_blamed_for_another_shard
     let client = cluster.client(7).await;
     put(&client, "rec/r1/g/x", "saved").await;
     let error = client.get("rec/r0/g/x").await.unwrap_err();
-    assert!(!matches!(error, Error::Unavailable(Outage::Rejected(_))), "bug 288: {error}");
+    assert!(!matches!(error, Error::Unavailable(Outage::Rejected(_))), "{error}");
+    cluster.kill_together(&[2, 3, 4, 5].map(|seat| replica(1, seat))).unwrap();
+    let error = client.get("rec/r1/g/x").await.unwrap_err();
+    assert!(!matches!(error, Error::Unavailable(Outage::Rejected(_))), "{error}");
 }
