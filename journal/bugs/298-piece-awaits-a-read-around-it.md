@@ -1,15 +1,17 @@
-# 298. A piece that awaits a read outside itself is never saved, if pieces share keys
+# 298. A piece is never saved if it awaits a read, made outside it, of a key that pieces write
 
-**Open.** It is what an earlier fix left.
+**Open,** in part. The call ends as unavailable, and saves nothing.
 
-**How it showed.** Two joined functions set one key, and await a task that reads through the outer transaction. Each
-call ends as unavailable, and saves nothing. An independent check of the fix that made pieces run alone found it, and
-that fix caused it.
+**How it showed.** Two joined functions set one key, and awaited a task that read a rate through the outer transaction.
+An independent check of the fix that made pieces run alone found it, and that fix caused it.
 
-**Cause.** While pieces run in turn, a read outside them waits for the open one, which here waits for the read.
+**Cause.** While pieces run in turn, a read outside them waited for the open one, which here waits for the read.
 
-**Other ways.** Without that wait, plain code beside a piece lost an update, which is worse.
+**Fix.** Such a read now waits only if a piece wrote its key in the last attempt. If one writes it after all, a third
+attempt has every read wait. That mends the case that was found.
 
-**To try next.** Have such a read wait only if the first attempt saw a piece write its key.
+**What is left** is a read of a key that pieces do write. To answer it at once would lose the update of plain code
+beside a piece, which is worse. Nothing tells such code from a task that the piece awaits.
 
-**Test.** `a_piece_that_runs_in_turn_can_await_a_read_around_it`, expected to fail.
+**Test.** `pieces_that_share_a_key_can_await_a_read_around_them_and_run_alone_in_a_draft_too`, and
+`a_piece_can_await_a_read_around_it_of_a_key_that_it_writes`, which is expected to fail.

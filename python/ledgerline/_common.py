@@ -129,10 +129,15 @@ class Attempts(AbstractContextManager["Attempts[T]"], Generic[T]):
 
 @dataclass
 class _Piece:
-    """A function that has joined a transaction."""
+    """A transaction, or a function that has joined one."""
 
-    outer: NativeTransaction
-    inner: NativeTransaction
+    native: NativeTransaction
+    outer: "_Piece | None" = None
+    is_kept: bool = False
+
+    def live(self) -> "_Piece":
+        """Once it is kept, it stands for the transaction around it."""
+        return self.outer.live() if self.outer and self.is_kept else self
 
 
 # Those within which this code is running, outermost first. So what such a function does is part
@@ -142,24 +147,29 @@ _pieces = ContextVar[tuple[_Piece, ...]]("pieces", default=())
 
 class BaseTransaction:
     def __init__(self, native: NativeTransaction) -> None:
-        self._piece = _Piece(native, native)
+        self._piece = _Piece(native)
+
+    @property
+    def _current(self) -> _Piece:
+        current = self._piece.live()
+        for piece in _pieces.get():
+            if piece.outer and piece.outer.live() is current:
+                current = piece.live()
+        return current
 
     @property
     def _native(self) -> NativeTransaction:
-        native = self._piece.inner
-        for piece in _pieces.get():
-            native = piece.inner if native is piece.outer else native
-        return native
+        return self._current.native
 
     @contextmanager
     def _joined(self, inner: NativeTransaction) -> Iterator[Self]:
-        """Gives the handle of a piece. Once that is kept, it stands for this transaction."""
+        """Gives the handle of a piece."""
         joined = type(self)(inner)
-        piece = joined._piece = _Piece(self._native, inner)
+        piece = joined._piece = _Piece(inner, self._current)
         token = _pieces.set((*_pieces.get(), piece))
         try:
             yield joined
-            piece.inner = piece.outer
+            piece.is_kept = True
         finally:
             inner.end(False)
             _pieces.reset(token)

@@ -77,13 +77,19 @@ fn ended() -> PyErr {
     PyRuntimeError::new_err("this transaction's function has ended")
 }
 
+/// A piece can outlive its transaction's function.
+fn require_running(transaction: &rust::Transaction) -> PyResult<()> {
+    if transaction.has_ended() { Err(ended()) } else { Ok(()) }
+}
+
 impl Transaction {
     pub fn new(runtime: Runtime, handle: Handle, ending: Ending) -> Transaction {
         Transaction { runtime, open: Mutex::new(Some((handle, ending))) }
     }
 
     fn handle(&self) -> PyResult<Handle> {
-        lock(&self.open).as_ref().map(|(handle, _)| handle.clone()).ok_or_else(ended)
+        let handle = lock(&self.open).as_ref().map(|(it, _)| it.clone()).ok_or_else(ended)?;
+        require_running(&handle.transaction).map(|()| handle)
     }
 
     /// Gives the transaction once it has all the writes so far.
@@ -151,8 +157,8 @@ impl Transaction {
     fn run(&self, operation: &Operation) -> PyResult<Call> {
         let (settled, running) = (self.settled()?, operation.run(self.handle()?.transaction));
         let work = async move {
-            settled.await?;
-            running.await
+            let (transaction, reply) = (settled.await?, running.await?);
+            Ok(require_running(&transaction).map(|()| reply)?)
         };
         Ok(Call::many(self.runtime, work.into_stream()))
     }
@@ -190,10 +196,11 @@ impl Transaction {
         let Some((handle, Ending::Nested(nested))) = lock(&self.open).take() else {
             return Err(ended());
         };
-        Ok(Call::new(
-            self.runtime,
-            async move { Ok(handle.settle().await.map(|()| nested.keep())?) },
-        ))
+        Ok(Call::new(self.runtime, async move {
+            handle.settle().await?;
+            nested.keep();
+            Ok(require_running(&handle.transaction)?)
+        }))
     }
 
     /// Gives the attempt back, to be committed only if its function returned. A piece loses its writes.

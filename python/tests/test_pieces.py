@@ -29,10 +29,11 @@ def test_a_joined_function_that_raises_has_written_nothing(client: Client, name:
         with suppress(ValueError):
             fail(outer)
         kept.put(prefix + "later", "x")
+        transactional(put)(outer, "before").put(prefix + "two deep", "x")
 
     client.transact(work, timeout=PATIENCE)
     rows = client.transact(lambda it: it.scan(prefix, limit=9), timeout=PATIENCE).value
-    assert [key.removeprefix(prefix) for key, _ in rows] == ["before", "later"]
+    assert [key.removeprefix(prefix) for key, _ in rows] == ["before", "later", "two deep"]
 
 
 def test_those_that_are_gathered_run_in_turn(cluster: Cluster, name: str) -> None:
@@ -131,5 +132,50 @@ def test_nor_does_it_lift_the_condition_of_a_create(cluster: Cluster, name: str)
         await client.transact(both, timeout=PATIENCE)
         with pytest.raises(AlreadyExists):
             await client.transact(both, timeout=PATIENCE)
+
+    asyncio.run(main())
+
+
+def test_a_joined_function_that_is_left_running_hides_no_clash(cluster: Cluster, name: str) -> None:
+    client, key = cluster.aio_client("m50"), f"rec/r0/{name}/invoice"
+
+    @transactional
+    async def look_up(transaction: aio.Transaction, fails: bool) -> None:
+        await asyncio.sleep(0 if fails else 0.4)
+        if fails:
+            raise KeyError
+
+    @transactional
+    async def pay(transaction: aio.Transaction) -> bool:
+        is_due = await transaction.get(key) is None
+        with suppress(KeyError):
+            await asyncio.gather(look_up(transaction, True), look_up(transaction, False))
+        transaction.put(key, "paid")
+        return is_due
+
+    async def twice(transaction: aio.Transaction) -> int:
+        return sum(await asyncio.gather(pay(transaction), pay(transaction)))
+
+    assert asyncio.run(client.transact(twice, timeout=PATIENCE)).value == 1
+
+
+def test_one_that_outlives_its_transaction_is_told_so(cluster: Cluster, name: str) -> None:
+    client, key, saved = cluster.aio_client("m50"), f"rec/r0/{name}/late", asyncio.Event()
+
+    @transactional
+    async def late(transaction: aio.Transaction) -> None:
+        transaction.put(key, "x")
+        await saved.wait()
+
+    async def leave(transaction: aio.Transaction) -> list[asyncio.Task[None]]:
+        transaction.put(key + "-note", "x")
+        return list((await asyncio.wait([asyncio.create_task(late(transaction))], timeout=0.1))[1])
+
+    async def main() -> None:
+        [task] = (await client.transact(leave, timeout=PATIENCE)).value
+        saved.set()
+        with pytest.raises(RuntimeError, match="has ended"):
+            await task
+        assert await client.get(key) is None
 
     asyncio.run(main())

@@ -7,14 +7,28 @@ use ledgerline_protocol::{Key, KeyRange};
 /// What some code has read and written.
 #[derive(Clone, Default)]
 pub(super) struct Footprint {
-    pub read: BTreeSet<Key>,
-    pub scanned: Vec<KeyRange>,
+    read: BTreeSet<Key>,
+    scanned: Vec<KeyRange>,
     /// Put, created or deleted.
-    pub set: BTreeSet<Key>,
-    pub added: BTreeSet<Key>,
+    set: BTreeSet<Key>,
+    added: BTreeSet<Key>,
 }
 
 impl Footprint {
+    pub fn of_read(key: &Key) -> Footprint {
+        Footprint { read: [key.clone()].into(), ..Footprint::default() }
+    }
+
+    pub fn of_scan(range: &KeyRange) -> Footprint {
+        Footprint { scanned: vec![range.clone()], ..Footprint::default() }
+    }
+
+    pub fn of_write(key: &Key, is_add: bool) -> Footprint {
+        let mut footprint = Footprint::default();
+        if is_add { &mut footprint.added } else { &mut footprint.set }.insert(key.clone());
+        footprint
+    }
+
     pub fn absorb(&mut self, other: Footprint) {
         self.read.extend(other.read);
         self.scanned.extend(other.scanned);
@@ -22,12 +36,20 @@ impl Footprint {
         self.added.extend(other.added);
     }
 
-    fn disturbs(&self, other: &Footprint) -> bool {
-        self.set.iter().chain(&self.added).any(|key| {
-            other.read.contains(key)
-                || other.set.contains(key)
-                || other.scanned.iter().any(|range| range.contains(key.as_str()))
-        })
+    pub fn written(&self) -> impl Iterator<Item = &Key> {
+        self.set.iter().chain(&self.added)
+    }
+
+    pub fn has_read(&self, key: &Key) -> bool {
+        self.read.contains(key) || self.scanned.iter().any(|range| range.contains(key.as_str()))
+    }
+
+    /// Whether it matters which of the two came first.
+    pub fn clashes(&self, other: &Footprint) -> bool {
+        let disturbs = |one: &Footprint, other: &Footprint| {
+            one.written().any(|key| other.has_read(key) || other.set.contains(key))
+        };
+        disturbs(self, other) || disturbs(other, self)
     }
 }
 
@@ -57,8 +79,7 @@ impl Company {
 
     /// Whether the order matters between a piece and anything that has happened since it `joined`.
     pub fn leave(&mut self, joined: usize, piece: &Footprint) -> bool {
-        let clashes =
-            self.meanwhile[joined..].iter().any(|it| it.disturbs(piece) || piece.disturbs(it));
+        let clashes = self.meanwhile[joined..].iter().any(|it| it.clashes(piece));
         self.open -= 1;
         if self.open == 0 {
             self.meanwhile.clear();

@@ -1,14 +1,15 @@
-//! The writes of a piece of a transaction, laid over those around it.
+//! The writes of a transaction's pieces, each laid over those around it.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock, Weak};
+use std::iter::successors;
+use std::mem::take;
+use std::sync::{Arc, Weak};
 
 use ledgerline_protocol::{Key, Value, Write};
-use parking_lot::Mutex;
 use tokio::sync::RwLock;
 
 use super::footprint::{Company, Footprint};
+use crate::attempt::ReadWriteSet;
 
 /// One write, as it was asked for.
 pub(super) enum Step {
@@ -16,55 +17,170 @@ pub(super) enum Step {
     Create(Value),
 }
 
-/// How deep in an attempt a [`Transaction`] is.
+type Steps = BTreeMap<Key, Vec<Step>>;
+
+/// A place in [`Layers`].
+pub(super) type LayerId = usize;
+
+/// It is no piece, and writes straight to the attempt.
+pub(super) const OUTERMOST: LayerId = 0;
+
 #[derive(Default)]
-pub(super) struct Layer {
-    /// The outermost has none, and writes straight to the attempt.
-    pub outer: Option<Arc<Layer>>,
+struct Layer {
+    outer: Option<LayerId>,
     /// What it has written, and the outer layer does not see yet.
-    pub steps: Mutex<BTreeMap<Key, Vec<Step>>>,
+    steps: Steps,
     /// From then on it stands for the outer layer, since work that it has started may go on.
-    pub is_kept: AtomicBool,
-    pub footprint: Mutex<Footprint>,
-    /// The layers that are open directly within it, while pieces run in turn.
-    pub within: Mutex<Vec<Weak<Layer>>>,
-    /// What keeps its piece among the outer layer's company. The pieces within it hold that too.
-    pub tenure: OnceLock<Weak<dyn Send + Sync>>,
-    pub company: Mutex<Company>,
-    /// While pieces run in turn, it is held by the one that is open directly within this layer, or by its reads.
-    pub turn: Arc<RwLock<()>>,
+    is_kept: bool,
+    footprint: Footprint,
+    /// Its place in the outer layer's company, while it is open.
+    joined: Option<usize>,
+    company: Company,
+    /// While pieces run in turn: the one that is open directly within it, and its own writes that come after that one.
+    within: Option<LayerId>,
+    deferred: Steps,
+    gate: Gate,
 }
 
-impl Layer {
-    pub fn live(self: &Arc<Layer>) -> &Arc<Layer> {
-        match &self.outer {
-            Some(outer) if self.is_kept.load(Ordering::SeqCst) => outer.live(),
-            _ => self,
+/// What a piece must hold in order to be open directly within a layer.
+#[derive(Clone, Default)]
+pub(super) struct Gate {
+    /// While pieces run in turn, it is held by that piece, or by the layer's reads.
+    pub turn: Arc<RwLock<()>>,
+    /// It keeps the layer's own piece open.
+    pub tenure: Option<Weak<dyn Send + Sync>>,
+}
+
+/// All the layers of one attempt.
+pub(super) struct Layers {
+    all: Vec<Layer>,
+    /// The transaction's function has returned, so no more writes reach the attempt.
+    pub is_finished: bool,
+}
+
+impl Layers {
+    pub fn new() -> Layers {
+        Layers { all: vec![Layer::default()], is_finished: false }
+    }
+
+    fn outwards(&self, id: LayerId) -> impl Iterator<Item = LayerId> {
+        successors(Some(id), |it| self.all[*it].outer)
+    }
+
+    fn inwards(&self, from: Option<LayerId>) -> impl Iterator<Item = LayerId> {
+        successors(from, |it| self.all[*it].within)
+    }
+
+    /// The layer for which `id` stands.
+    pub fn live(&self, id: LayerId) -> LayerId {
+        self.outwards(id).find(|it| !self.all[*it].is_kept).expect("the outermost is never kept")
+    }
+
+    pub fn gate(&mut self, id: LayerId) -> &mut Gate {
+        let id = self.live(id);
+        &mut self.all[id].gate
+    }
+
+    pub fn open(&mut self, outer: LayerId, has_turn: bool) -> LayerId {
+        let (id, around) = (self.all.len(), &mut self.all[outer]);
+        around.within = has_turn.then_some(id);
+        let joined = Some(around.company.join());
+        self.all.push(Layer { outer: Some(outer), joined, ..Layer::default() });
+        id
+    }
+
+    /// Makes a piece's writes those of the layer around it.
+    pub fn keep(&mut self, id: LayerId, attempt: &mut ReadWriteSet) {
+        self.all[id].is_kept = true;
+        let steps = take(&mut self.all[id].steps);
+        self.apply_all(id, steps, attempt);
+    }
+
+    /// Ends a piece, once those that it has started have ended.
+    pub fn close(&mut self, id: LayerId, attempt: &mut ReadWriteSet) {
+        let Some((outer, joined)) = self.all[id].outer.zip(self.all[id].joined.take()) else {
+            return;
+        };
+        let (footprint, around) = (take(&mut self.all[id].footprint), &mut self.all[outer]);
+        attempt.pieces.clashed |= around.company.leave(joined, &footprint);
+        attempt.pieces.wrote.extend(footprint.written().cloned());
+        around.within = None;
+        self.take_in(outer, footprint, true);
+        self.apply_deferred(outer, attempt);
+    }
+
+    /// Ends the pieces that the transaction's function has left open, innermost first.
+    pub fn finish(&mut self, attempt: &mut ReadWriteSet) {
+        (0..self.all.len()).rev().for_each(|id| self.close(id, attempt));
+        self.is_finished = true;
+    }
+
+    pub fn note_read(&mut self, id: LayerId, read: impl FnOnce() -> Footprint) {
+        if self.is_near_pieces(id) {
+            self.take_in(self.live(id), read(), true);
         }
     }
 
-    /// A put or a delete here replaces what open pieces have written to `key` so far. Returns that, in order.
-    pub fn supersede(&self, key: &Key) -> Vec<Step> {
-        let mut replaced = Vec::new();
-        for layer in Vec::from_iter(self.within.lock().iter().filter_map(Weak::upgrade)) {
-            replaced.extend(layer.steps.lock().remove(key).unwrap_or_default());
-            replaced.extend(layer.supersede(key));
+    /// A write cannot wait for the piece whose turn it is. It comes before that piece if it can, and otherwise after.
+    pub fn write(&mut self, id: LayerId, key: Key, step: Step, attempt: &mut ReadWriteSet) {
+        let id = self.live(id);
+        if self.is_near_pieces(id) {
+            let footprint = Footprint::of_write(&key, matches!(step, Step::Write(Write::Add(_))));
+            let Layer { within, deferred, .. } = &self.all[id];
+            let comes_after = !deferred.is_empty()
+                || self.inwards(*within).any(|it| self.all[it].footprint.clashes(&footprint));
+            self.take_in(id, footprint, within.is_none());
+            if comes_after {
+                return self.all[id].deferred.entry(key).or_default().push(step);
+            }
         }
-        replaced
+        self.apply(id, key, step, attempt);
     }
 
-    pub fn note(&self, footprint: Footprint) {
-        self.company.lock().note(&footprint);
-        if self.outer.is_some() {
-            self.footprint.lock().absorb(footprint);
+    fn is_near_pieces(&self, id: LayerId) -> bool {
+        id != OUTERMOST || !self.all[id].company.is_empty()
+    }
+
+    fn take_in(&mut self, id: LayerId, footprint: Footprint, may_clash: bool) {
+        if may_clash {
+            self.all[id].company.note(&footprint);
+        }
+        if id != OUTERMOST {
+            self.all[id].footprint.absorb(footprint);
         }
     }
 
-    /// Lays what this layer and those around it have written to `key` over the attempt's own write.
-    pub fn written(&self, key: &Key, attempts: Option<Write>) -> Option<Write> {
-        let Some(outer) = &self.outer else { return attempts };
-        let before = outer.written(key, attempts);
-        self.steps.lock().get(key).into_iter().flatten().fold(before, |before, step| {
+    fn apply(&mut self, id: LayerId, key: Key, step: Step, attempt: &mut ReadWriteSet) {
+        match (id, step) {
+            (OUTERMOST, _) if self.is_finished => {}
+            (OUTERMOST, Step::Write(write)) => attempt.write(key, write),
+            (OUTERMOST, Step::Create(value)) => attempt.create(key, value),
+            (_, step) => self.all[id].steps.entry(key).or_default().push(step),
+        }
+    }
+
+    fn apply_all(&mut self, id: LayerId, all: Steps, attempt: &mut ReadWriteSet) {
+        let id = self.live(id);
+        for (key, steps) in all {
+            steps.into_iter().for_each(|step| self.apply(id, key.clone(), step, attempt));
+        }
+    }
+
+    fn apply_deferred(&mut self, id: LayerId, attempt: &mut ReadWriteSet) {
+        let deferred = take(&mut self.all[id].deferred);
+        self.apply_all(id, deferred, attempt);
+    }
+
+    /// The writes that a layer sees beyond the attempt's own, latest first.
+    fn seen_by(&self, id: LayerId) -> impl Iterator<Item = &Steps> {
+        let around = self.outwards(id).map(|it| &self.all[it].steps);
+        [&self.all[self.live(id)].deferred].into_iter().chain(around)
+    }
+
+    /// What has been written to `key`, as a layer sees it.
+    pub fn written(&self, id: LayerId, key: &Key, attempt: &ReadWriteSet) -> Option<Write> {
+        let seen = Vec::from_iter(self.seen_by(id).filter_map(|steps| steps.get(key)));
+        seen.into_iter().rev().flatten().fold(attempt.writes.get(key).cloned(), |before, step| {
             Some(match (before, step) {
                 (Some(Write::Add(sum)), Step::Write(Write::Add(amount))) => {
                     Write::Add(sum.saturating_add(*amount))
@@ -73,5 +189,18 @@ impl Layer {
                 (_, Step::Create(value)) => Write::Put(value.clone()),
             })
         })
+    }
+
+    /// The same for all the keys that are `wanted`, in their order.
+    pub fn written_to(
+        &self,
+        id: LayerId,
+        wanted: impl Fn(&Key) -> bool,
+        attempt: &ReadWriteSet,
+    ) -> Vec<(Key, Write)> {
+        let keys = attempt.writes.keys().chain(self.seen_by(id).flat_map(Steps::keys));
+        let keys = std::collections::BTreeSet::from_iter(keys.filter(|it| wanted(it)));
+        let with_write = |key: &Key| Some((key.clone(), self.written(id, key, attempt)?));
+        keys.into_iter().filter_map(with_write).collect()
     }
 }

@@ -4,12 +4,11 @@
 //! another has written, the attempt is run again on what it has read, with its pieces in turn.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use tokio::sync::OwnedRwLockWriteGuard;
 
-use super::layer::Layer;
 use super::transaction::Transaction;
+use crate::attempt::Turns;
 use crate::error::Error;
 
 /// A piece of a transaction. Dropping it takes its writes back. Its reads stay among the transaction's, since
@@ -19,8 +18,6 @@ pub struct Nested(Arc<Tenure>);
 /// A piece has not ended, for its neighbours, until those that it has started have.
 struct Tenure {
     inner: Transaction,
-    outer: Transaction,
-    joined: usize,
     _turn: Option<OwnedRwLockWriteGuard<()>>,
     _around: Option<Arc<dyn Send + Sync>>,
 }
@@ -32,21 +29,15 @@ impl Nested {
 
     /// Makes its writes those of the transaction around it.
     pub fn keep(self) {
-        let (layer, outer) = (&self.0.inner.layer, &self.0.outer);
-        let mut steps = layer.steps.lock();
-        for (key, steps) in std::mem::take(&mut *steps) {
-            steps.into_iter().for_each(|step| outer.write_in(&outer.layer, key.clone(), step));
-        }
-        layer.is_kept.store(true, Ordering::SeqCst);
+        let Transaction { layers, layer, view, .. } = &self.0.inner;
+        layers.lock().keep(*layer, &mut view.rw_set());
     }
 }
 
 impl Drop for Tenure {
     fn drop(&mut self) {
-        let footprint = std::mem::take(&mut *self.inner.layer.footprint.lock());
-        let clashes = self.outer.layer.company.lock().leave(self.joined, &footprint);
-        self.outer.view.rw_set().pieces_clashed |= clashes;
-        self.outer.layer.note(footprint);
+        let Transaction { layers, layer, view, .. } = &self.inner;
+        layers.lock().close(*layer, &mut view.rw_set());
     }
 }
 
@@ -54,24 +45,20 @@ impl Transaction {
     /// Opens a piece of this transaction. Those that are started together take effect one after another. Within a
     /// piece, use only [its own](Nested::transaction) handle.
     pub async fn nest(&self) -> Result<Nested, Error> {
-        let (mut inner, mut outer) = (self.clone(), self.clone());
-        outer.layer = self.layer.live().clone();
-        let _around = outer.layer.tenure.get().and_then(std::sync::Weak::upgrade);
-        let _turn = match self.view.pieces_take_turns {
-            true => {
-                Some(Box::pin(self.view.in_time(outer.layer.turn.clone().write_owned())).await?)
-            }
-            false => None,
+        let (outer, turn, _around) = {
+            let mut layers = self.layers.lock();
+            let gate = layers.gate(self.layer).clone();
+            (layers.live(self.layer), gate.turn, gate.tenure.and_then(|it| it.upgrade()))
         };
-        inner.layer = Arc::new(Layer { outer: Some(outer.layer.clone()), ..Layer::default() });
-        let has_company = !outer.layer.company.lock().is_empty();
-        self.view.rw_set().pieces_overlapped |= has_company;
-        let joined = outer.layer.company.lock().join();
-        if _turn.is_some() {
-            *outer.layer.within.lock() = vec![Arc::downgrade(&inner.layer)];
-        }
-        let tenure = Arc::new(Tenure { inner, outer, joined, _turn, _around });
-        tenure.inner.layer.tenure.get_or_init(|| Arc::<Tenure>::downgrade(&tenure));
+        let _turn = match self.view.turns {
+            Turns::None => None,
+            _ => Some(Box::pin(self.view.in_time(turn.write_owned())).await?),
+        };
+        let mut inner = self.clone();
+        inner.layer = self.layers.lock().open(outer, _turn.is_some());
+        let tenure = Arc::new(Tenure { inner, _turn, _around });
+        self.layers.lock().gate(tenure.inner.layer).tenure =
+            Some(Arc::<Tenure>::downgrade(&tenure));
         Ok(Nested(tenure))
     }
 }

@@ -54,7 +54,11 @@ impl Client {
         if options.idempotency_key.is_some() {
             Box::pin(self.vault().hide_key(&mut options)).await?;
         }
-        self.0.transact(&options, |view| work(Transaction::new(view))).await
+        let attempt = |view| {
+            let transaction = Transaction::new(view);
+            transaction.clone().conclude(work(transaction))
+        };
+        self.0.transact(&options, attempt).await
     }
 
     /// Reads records as a transaction of its own, without asking the vault, which calls it.
@@ -104,7 +108,8 @@ impl Client {
     {
         let view = View::detached(self.0.clone());
         self.learn_charter(TIMEOUT).await?;
-        let value = work(Transaction::new(view.clone())).await?;
+        let transaction = Transaction::new(view.clone());
+        let value = transaction.clone().conclude(work(transaction)).await?;
         Ok((value, self.0.draft(&view).await?))
     }
 

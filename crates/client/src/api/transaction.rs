@@ -2,16 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
-use futures::future::try_join_all;
+use futures::future::{FutureExt, try_join_all};
 use ledgerline_protocol::{Entry, Key, KeyRange, Value, Write};
-use tokio::sync::RwLockReadGuard;
+use parking_lot::Mutex;
+use tokio::sync::OwnedRwLockReadGuard;
 
 use super::client::Client;
 use super::footprint::Footprint;
-use super::layer::{Layer, Step};
-use crate::attempt::View;
+use super::layer::{LayerId, Layers, OUTERMOST, Step};
+use crate::attempt::{Turns, View};
 use crate::error::Error;
 use crate::link::{RangeRead, record_of, total_of};
 
@@ -28,12 +28,19 @@ use crate::link::{RangeRead, record_of, total_of};
 pub struct Transaction {
     client: Client,
     pub(super) view: Arc<View>,
-    pub(super) layer: Arc<Layer>,
+    pub(super) layers: Arc<Mutex<Layers>>,
+    pub(super) layer: LayerId,
 }
 
 impl Transaction {
     pub(super) fn new(view: Arc<View>) -> Transaction {
-        Transaction { client: Client(view.member.clone()), view, layer: Arc::default() }
+        let (client, layers) = (Client(view.member.clone()), Arc::new(Layers::new().into()));
+        Transaction { client, view, layers, layer: OUTERMOST }
+    }
+
+    /// Awaits a caller's `work` on this transaction, which may leave pieces open.
+    pub(super) fn conclude<Work: Future>(self, work: Work) -> impl Future<Output = Work::Output> {
+        work.inspect(move |_| self.layers.lock().finish(&mut self.view.rw_set()))
     }
 
     /// The client that is running this transaction.
@@ -41,11 +48,16 @@ impl Transaction {
         &self.client
     }
 
+    /// Whether this attempt's function has returned. Writes that work left running makes after that are dropped.
+    pub fn has_ended(&self) -> bool {
+        self.layers.lock().is_finished
+    }
+
     /// Reads a record.
     pub async fn get(&self, key: impl Into<Key>) -> Result<Option<Value>, Error> {
         let key = key.into();
         self.client.link().expect_counter(&key, false)?;
-        let _turn = self.turn_to_read(|it| _ = it.read.insert(key.clone())).await?;
+        let _turn = self.turn_to_read(|| Footprint::of_read(&key)).await?;
         match self.written(&key) {
             Some(Write::Put(value)) => return Ok(Some(value)),
             Some(Write::Delete) => return Ok(None),
@@ -79,9 +91,9 @@ impl Transaction {
     pub async fn counter(&self, key: impl Into<Key>) -> Result<i128, Error> {
         let key = key.into();
         self.client.link().expect_counter(&key, true)?;
-        let _turn = self.turn_to_read(|it| _ = it.read.insert(key.clone())).await?;
-        let committed = total_of(&self.view.entry(key.clone()).await?);
-        Ok(match self.written(&key) {
+        let _turn = self.turn_to_read(|| Footprint::of_read(&key)).await?;
+        let (written, committed) = (self.written(&key), total_of(&self.view.entry(key).await?));
+        Ok(match written {
             Some(Write::Add(amount)) => committed.saturating_add(amount.into()),
             _ => committed,
         })
@@ -92,16 +104,17 @@ impl Transaction {
     /// If anyone adds, changes or removes a record in the range that was read, the transaction
     /// conflicts. The range must lie within one placement group.
     pub async fn scan(&self, range: KeyRange, limit: usize) -> Result<Vec<(Key, Value)>, Error> {
-        let _turn = self.turn_to_read(|it| it.scanned.push(range.clone())).await?;
-        let mut records = Vec::new();
+        let _turn = self.turn_to_read(|| Footprint::of_scan(&range)).await?;
+        let (mut records, mut written) =
+            (Vec::new(), self.written_to(|it| range.contains(it.as_str())));
         let mut rest = Some(range);
         while let Some(range) = rest.take().filter(|_| records.len() < limit) {
-            let written = self.written_to(|key| range.contains(key.as_str()));
+            written.retain(|(key, _)| range.contains(key.as_str()));
             let deleted = written.iter().filter(|(_, write)| *write == Write::Delete).count();
             let wanted = (limit - records.len()).saturating_add(deleted);
             let found = self.read_range(range.clone(), wanted).await?;
             rest = found.rest_of(range);
-            records.extend(overlay(found, written));
+            records.extend(overlay(found, &written));
         }
         records.truncate(limit);
         Ok(records)
@@ -198,79 +211,42 @@ impl Transaction {
 
 /// The way of its reads and writes through its layers.
 impl Transaction {
-    fn note(&self, fill: impl FnOnce(&mut Footprint)) {
-        let layer = self.layer.live();
-        if layer.outer.is_some() || !layer.company.lock().is_empty() {
-            let mut footprint = Footprint::default();
-            fill(&mut footprint);
-            layer.note(footprint);
-        }
-    }
-
     /// Comes before a read that shows the transaction's own writes. Keep the result until that is over.
     async fn turn_to_read(
         &self,
-        what: impl FnOnce(&mut Footprint),
-    ) -> Result<Option<RwLockReadGuard<'_, ()>>, Error> {
-        self.note(what);
-        match self.view.pieces_take_turns {
-            true => Box::pin(self.view.in_time(self.layer.live().turn.read())).await.map(Some),
-            false => Ok(None),
-        }
+        read: impl Fn() -> Footprint,
+    ) -> Result<Option<OwnedRwLockReadGuard<()>>, Error> {
+        let turn = || self.layers.lock().gate(self.layer).turn.clone();
+        let shows_any = |read: Footprint, keys: &[Key]| keys.iter().any(|it| read.has_read(it));
+        let guard = match &self.view.turns {
+            Turns::None => None,
+            Turns::WithReadsOf(keys) if !shows_any(read(), keys) => turn().try_read_owned().ok(),
+            _ => Some(Box::pin(self.view.in_time(turn().read_owned())).await?),
+        };
+        self.layers.lock().note_read(self.layer, read);
+        Ok(guard)
     }
 
     fn take(&self, key: Key, step: Step) {
-        let is_add = matches!(step, Step::Write(Write::Add(_)));
-        // A create that is replaced still needs its key to have been free.
-        if !is_add
-            && let Some(create @ Step::Create(_)) =
-                self.layer.live().supersede(&key).into_iter().next()
-        {
-            self.write_in(&self.layer, key.clone(), create);
-        }
-        self.note(|it| {
-            if is_add { &mut it.added } else { &mut it.set }.insert(key.clone());
-        });
-        self.write_in(&self.layer, key, step);
-    }
-
-    pub(super) fn write_in(&self, layer: &Layer, key: Key, step: Step) {
-        let mut steps = layer.steps.lock();
-        match (&layer.outer, step) {
-            (Some(outer), step) if layer.is_kept.load(Ordering::SeqCst) => {
-                self.write_in(outer, key, step)
-            }
-            (Some(_), step) => steps.entry(key).or_default().push(step),
-            (None, Step::Write(write)) => self.view.rw_set().write(key, write),
-            (None, Step::Create(value)) => self.view.rw_set().create(key, value),
-        }
+        self.layers.lock().write(self.layer, key, step, &mut self.view.rw_set());
     }
 
     fn written(&self, key: &Key) -> Option<Write> {
-        let attempts = self.view.rw_set().writes.get(key).cloned();
-        self.layer.written(key, attempts)
+        self.layers.lock().written(self.layer, key, &self.view.rw_set())
     }
 
-    /// What it has written to the keys that are `wanted`, in their order.
     fn written_to(&self, wanted: impl Fn(&Key) -> bool) -> Vec<(Key, Write)> {
-        let mut keys =
-            Vec::from_iter(self.view.rw_set().writes.keys().filter(|it| wanted(it)).cloned());
-        for layer in std::iter::successors(Some(&self.layer), |it| it.outer.as_ref()) {
-            keys.extend(layer.steps.lock().keys().filter(|it| wanted(it)).cloned());
-        }
-        keys.sort();
-        keys.dedup();
-        keys.into_iter().filter_map(|key| self.written(&key).map(|write| (key, write))).collect()
+        self.layers.lock().written_to(self.layer, wanted, &self.view.rw_set())
     }
 }
 
 /// Lays what a transaction has `written` over what it has scanned.
 fn overlay(
     RangeRead { range, rows, .. }: RangeRead,
-    written: Vec<(Key, Write)>,
+    written: &[(Key, Write)],
 ) -> BTreeMap<Key, Value> {
     let mut records = BTreeMap::from_iter(rows.into_iter().map(|row| (row.key, row.value)));
-    for (key, write) in written.into_iter().filter(|(key, _)| range.contains(key.as_str())) {
+    for (key, write) in written.iter().filter(|(key, _)| range.contains(key.as_str())).cloned() {
         match write {
             Write::Put(value) => records.insert(key, value),
             Write::Delete | Write::Add(_) => records.remove(&key),

@@ -63,7 +63,7 @@ impl Member {
             let view = run.begin();
             let result = work(view.clone()).await;
             let mut rw_set = view.end();
-            if run.reruns_in_turn(&rw_set, result.is_err()) {
+            if run.reruns_in_turn(&rw_set) {
                 continue;
             }
             if let Some(idempotency) = &run.idempotency {

@@ -15,6 +15,7 @@ mod read_write_set;
 mod recovering;
 mod run;
 mod tickets;
+mod turns;
 mod view;
 
 pub use calling::Saved;
@@ -22,4 +23,6 @@ pub(crate) use idempotency::idempotency_record;
 pub use idempotency::{LOADER, is_loaded_mark, loaded_mark};
 pub(crate) use member::Member;
 pub use options::Options;
+pub(crate) use read_write_set::ReadWriteSet;
+pub(crate) use turns::Turns;
 pub(crate) use view::View;

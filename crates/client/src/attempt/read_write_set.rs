@@ -7,6 +7,7 @@ use ledgerline_protocol::{
     Digest, Draft, Entry, Key, Row, Scan, Stamp, Value, Version, Violation, Write,
 };
 
+use super::turns::Pieces;
 use crate::error::Error;
 use crate::link::{RangeRead, total_of};
 
@@ -38,9 +39,7 @@ pub(crate) struct ReadWriteSet {
     pub failed_write: Option<Error>,
     /// Why a read failed. The closure may have wrapped that error in one of its own.
     pub failed_read: Option<Error>,
-    /// Whether any of its [pieces](crate::Nested) ran side by side, and whether their order then mattered.
-    pub pieces_overlapped: bool,
-    pub pieces_clashed: bool,
+    pub pieces: Pieces,
     /// See [`Transaction::get_aside`](crate::Transaction::get_aside).
     pub aside: BTreeMap<Key, Option<Value>>,
     /// See [`Transaction::concerns`](crate::Transaction::concerns).

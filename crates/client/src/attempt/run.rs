@@ -13,6 +13,7 @@ use super::member::Member;
 use super::options::Options;
 use super::read_write_set::ReadWriteSet;
 use super::tickets::Ticket;
+use super::turns::Turns;
 use super::view::{Aside, Recall, View};
 use crate::control::{Demand, Retry, Setback, Trip};
 use crate::error::{Error, Outage};
@@ -27,7 +28,7 @@ pub(super) struct Run<'a> {
     pub retry: Retry,
     checks_rules: bool,
     pub proves: bool,
-    pieces_take_turns: bool,
+    turns: Turns,
     aside: Aside,
     pub checks: Checks,
     pub idempotency: Option<Arc<Idempotency>>,
@@ -65,7 +66,7 @@ impl<'a> Run<'a> {
             retry: Retry::new(now(), options.timeout),
             checks_rules: !options.skip_local_checks,
             proves: options.prove,
-            pieces_take_turns: false,
+            turns: Turns::None,
             aside: Aside::default(),
             checks: Checks::default(),
             idempotency: Idempotency::of(options, link.name()).map(Arc::new),
@@ -162,7 +163,7 @@ impl<'a> Run<'a> {
         Arc::new(View {
             member,
             idempotency,
-            pieces_take_turns: self.pieces_take_turns,
+            turns: self.turns.clone(),
             aside: self.aside.clone(),
             reading,
             recall,
@@ -173,14 +174,11 @@ impl<'a> Run<'a> {
 
     /// Whether an attempt is void, because its [pieces](crate::Nested) ran side by side where their order may have
     /// mattered. The next then runs them in turn, on what this one has read.
-    pub fn reruns_in_turn(&mut self, rw_set: &ReadWriteSet, has_failed: bool) -> bool {
-        let is_void = !self.pieces_take_turns
-            && (rw_set.pieces_clashed || rw_set.pieces_overlapped && has_failed);
-        if is_void {
-            (self.pieces_take_turns, self.checks.known) = (true, rw_set.seen.clone());
-            rw_set.recalled.iter().for_each(|key| _ = self.checks.known.remove(key));
-        }
-        is_void
+    pub fn reruns_in_turn(&mut self, rw_set: &ReadWriteSet) -> bool {
+        let Some(turns) = self.turns.after(&rw_set.pieces) else { return false };
+        (self.turns, self.checks.known) = (turns, rw_set.seen.clone());
+        rw_set.recalled.iter().for_each(|key| _ = self.checks.known.remove(key));
+        true
     }
 
     pub fn trust_recalled(&self, confirmed: &ReadWriteSet) {

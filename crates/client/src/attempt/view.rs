@@ -10,6 +10,7 @@ use parking_lot::{Mutex, MutexGuard};
 use super::idempotency::Idempotency;
 use super::member::Member;
 use super::read_write_set::ReadWriteSet;
+use super::turns::Turns;
 use crate::error::{Error, Outage};
 use crate::link::{RangeRead, Reading};
 use crate::time::{in_time, now};
@@ -30,7 +31,7 @@ pub(crate) type Aside = Arc<Mutex<BTreeMap<Key, Option<Value>>>>;
 pub(crate) struct View {
     pub member: Arc<Member>,
     pub idempotency: Option<Arc<Idempotency>>,
-    pub pieces_take_turns: bool,
+    pub turns: Turns,
     pub aside: Aside,
     pub(super) reading: Reading,
     pub(super) recall: Recall,
@@ -46,7 +47,7 @@ impl View {
         Arc::new(View {
             member,
             idempotency: None,
-            pieces_take_turns: false,
+            turns: Turns::WithAllReads,
             aside: Aside::default(),
             reading,
             recall,

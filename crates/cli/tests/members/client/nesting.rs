@@ -197,8 +197,63 @@ async fn neither_a_write_beside_a_piece_nor_work_that_outlives_one_is_lost() {
 }
 
 #[tokio::test]
+async fn a_write_beside_a_piece_comes_wholly_before_it_or_after_it() {
+    let cluster = start(1);
+    let (client, [chart, rate]) = (cluster.client(0).await, ["rec/r0/g/chart", "rec/r0/g/rate"]);
+    let in_its_middle = |outer: Transaction| async move {
+        let piece = outer.nest().await?;
+        let before = number(piece.transaction(), chart).await?;
+        outer.put(rate, "7");
+        outer.put(chart, "100");
+        assert_eq!(number(piece.transaction(), rate).await?, 7);
+        piece.transaction().put(chart, (before + 7).to_string());
+        piece.keep();
+        Ok(())
+    };
+    run(&client, in_its_middle).await.unwrap();
+    assert_eq!(read(&client, chart).await.unwrap(), "100");
+    let beside_one_that_never_ends = |outer: Transaction| async move {
+        let piece = outer.nest().await?;
+        piece.transaction().create(chart, "taken");
+        outer.put(chart, "200");
+        Ok(piece)
+    };
+    run(&client, beside_one_that_never_ends).await.unwrap();
+    assert_eq!(read(&client, chart).await.unwrap(), "200");
+}
+
+#[tokio::test]
+async fn pieces_that_share_a_key_can_await_a_read_around_them_and_run_alone_in_a_draft_too() {
+    let cluster = start(1);
+    let (client, key) = (cluster.client(0).await, "rec/r0/g/n");
+    let count = async |outer: &Transaction, reads_around: bool| {
+        let piece = outer.nest().await?;
+        let before = number(piece.transaction(), key).await?;
+        if reads_around { outer } else { piece.transaction() }.get("rec/r0/g/rate").await?;
+        piece.transaction().put(key, (before + 1).to_string());
+        piece.keep();
+        Ok::<_, Error>(before)
+    };
+    let twice = async |it, around| tokio::try_join!(count(&it, around), count(&it, around));
+    assert_eq!(run(&client, |it| twice(it, true)).await.unwrap().value, (0, 1));
+    let drafted = crate::common::patiently(|| client.draft(|it| twice(it, false))).await;
+    let ((first, second), _) = drafted.unwrap();
+    assert_eq!(second, first + 1);
+}
+
+#[tokio::test]
+async fn a_failure_does_not_put_pieces_in_turn() {
+    let cluster = start(1);
+    let work = |outer: Transaction| async move {
+        let _side_by_side = (outer.nest().await?, outer.nest().await?);
+        Err::<(), _>(Error::BadCursor)
+    };
+    assert_eq!(run(&cluster.client(0).await, work).await.unwrap_err(), Error::BadCursor);
+}
+
+#[tokio::test]
 #[should_panic(expected = "bug 298:")]
-async fn a_piece_that_runs_in_turn_can_await_a_read_around_it() {
+async fn a_piece_can_await_a_read_around_it_of_a_key_that_it_writes() {
     let cluster = start(1);
     let work = |outer: Transaction| async move {
         let piece = outer.nest().await?;

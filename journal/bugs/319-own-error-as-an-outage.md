@@ -1,0 +1,10 @@
+# 319. One failure among many joined functions was reported as an outage
+
+**Found by** an independent check of the clients. One of 60 gathered functions raised, at a round trip of 70 ms.
+
+**Cause.** A failed attempt was run again with its pieces in turn, in case another order would pass. That took a round
+trip for each.
+
+**Fix.** Only a clash voids an attempt. Without one, the failure is what running that piece first would give.
+
+**Test.** `a_failure_does_not_put_pieces_in_turn`.
