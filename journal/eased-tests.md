@@ -11,7 +11,7 @@ history and the code. It ran nothing and changed no test, so all that it says to
 | [A write at 150 ms](#a-write-at-150-ms) | No | Yes, and the failure has its own test |
 | [A damaged manifest](#a-damaged-manifest) | Yes, unless the store parses the manifest's edits | Not on reporting damage, but on safety |
 | [Planted bugs](#planted-bugs) | The row on marks no longer worked. The other six are not shown to be wrong | **No** |
-| [A flood at the gateway](#a-flood-at-the-gateway) | No | **No:** it asserts the opposite |
+| [A flood at the gateway](#a-flood-at-the-gateway) | No | It asserted the opposite, and is restored |
 
 ## Doubts of secondary claims
 
@@ -119,6 +119,4 @@ The test of [bug 69](bugs/69-strangers-starve-callers.md) demanded a place for a
 Since 9602f15a it has the same input, demands the refusal, and passes. The bug's page argues well that a gateway cannot tell
 the two apart. But D70 still says that strangers cannot keep callers out, so the old test was true to the promise.
 
-**Restore** `a_caller_gets_a_place_beside_a_flood_that_looks_just_like_it` in `connections/strangers.rs`, with
-`#[should_panic(expected = "bug 69:")]` and `assert_eq!(refused, [false; 2], "bug 69: a flood has kept a caller out")`.
-Count the bug as open. The present test can stay, to show that the refusal comes at once.
+**Restored** as it was, and the bug counts as open.

@@ -1,5 +1,7 @@
 # 69. A caller with no token held up every request for 10 s
 
+**Open,** for a flood that looks just like a caller: see the last section.
+
 **How it showed.** A stranger opened 2,000 connections and pipelined `HEAD /harbor/openapi.json`. Commits on another connection went
 from 3–13 ms to 10 s. Forged tokens on any route did the same, more mildly.
 
@@ -77,4 +79,4 @@ places at each of its addresses than that caller asks for: 2,048 addresses again
 caller's is. A caller that is refused learns so at once, has sent nothing, and can try again. Only something that knows more, such as a firewall or a proxy that limits each
 host behind the shared address, can do better.
 
-So it is now stated as a limit. `a_caller_is_refused_at_once_beside_a_flood_that_looks_just_like_it` shows both cases.
+`a_caller_gets_a_place_beside_a_flood_that_looks_just_like_it` shows both cases, and is expected to fail.

@@ -343,9 +343,9 @@ mod tests {
         }
     }
 
-    /// Nothing tells the two apart, so such a flood is for a firewall to stop.
     #[test]
-    fn a_caller_is_refused_at_once_beside_a_flood_that_looks_just_like_it() {
+    #[should_panic(expected = "bug 69:")]
+    fn a_caller_gets_a_place_beside_a_flood_that_looks_just_like_it() {
         let is_refused = |host: fn(usize) -> String| {
             let (strangers, now) = (Strangers::new(2_048, RESPITE), Instant::now());
             let _flood = Vec::from_iter((0..2_048).map(|it| from(&strangers, &host(it), now)));
@@ -353,7 +353,7 @@ mod tests {
         };
         let refused =
             [is_refused(|_| "10.0.0.1".into()), is_refused(|it| format!("fd00:{it:x}::1"))];
-        assert_eq!(refused, [true; 2]);
+        assert_eq!(refused, [false; 2], "bug 69: a flood has kept a caller out");
     }
 
     #[test]
