@@ -193,7 +193,8 @@ pub(crate) fn is_away(error: &sqlx::Error) -> bool {
         // A certificate that is not trusted is invalid data.
         sqlx::Error::Io(it) => it.kind() != std::io::ErrorKind::InvalidData,
         // The classes of a lost connection, of a lack of resources, and of starting or stopping.
-        _ => ["08", "53", "57"].iter().any(|it| code.starts_with(it)),
+        // And a standby is read-only until it takes over.
+        _ => ["08", "53", "57", "25006"].iter().any(|it| code.starts_with(it)),
     }
 }
 

@@ -19,6 +19,22 @@ async fn mirror_one_that_starts_while_its_database_is_down_waits_for_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn so_does_one_whose_database_is_read_only_as_in_a_failover() {
+    let setting = Setting::start(&plan(8)).await;
+    let hospital = &setting.office.exchange.hospital;
+    let [_, mirror] = setting.mirrors(hospital);
+    query(&mirror.database, "ALTER ROLE CURRENT_USER SET default_transaction_read_only = on")
+        .unwrap();
+    let database: ledgerline_mirror::Database = mirror.database.parse().unwrap();
+    let opened = ledgerline_mirror::Mirror::open(
+        hospital.clone(),
+        database.clone(),
+        std::num::NonZeroUsize::MIN,
+    );
+    assert!(opened.await.is_err_and(|error| database.is_away(&error)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn mirrors_that_start_together_on_an_empty_database_take_turns() {
     let setting = Setting::start(&plan(8)).await;
     setting.office.begin(0..4).await;
