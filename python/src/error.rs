@@ -54,7 +54,9 @@ impl From<Error> for Failure {
             }
             Error::Unavailable(_) | Error::Setup(_) => Unavailable::new_err(message),
             Error::Unknown { header, .. } => Unknown::new_err((message, encode(&header))),
-            Error::CursorExpired => CursorExpired::new_err(message),
+            Error::CursorExpired | Error::Expired(ledgerline_client::Expiry::Rights) => {
+                CursorExpired::new_err(message)
+            }
             Error::Expired(_) => Expired::new_err(message),
             Error::BadCursor | Error::RequestUnstated | Error::EmptyIdempotencyKey => {
                 PyValueError::new_err(message)

@@ -55,8 +55,8 @@ impl From<rust::Change> for Change {
 }
 
 enum Source {
-    Changes(rust::Feed),
-    Claims(Inbox),
+    Changes(Box<rust::Feed>),
+    Claims(Box<Inbox>),
 }
 
 impl Source {
@@ -94,9 +94,9 @@ impl State {
             (Some(source), _) => source,
             (None, Some(prefix)) => {
                 let prefix = stored_key(client.vault(), prefix).await?;
-                Source::Changes(client.feed(prefix.as_str(), start).await?)
+                Source::Changes(client.feed(prefix.as_str(), start).await?.into())
             }
-            (None, None) => Source::Claims(Inbox::open(client, start).await?),
+            (None, None) => Source::Claims(Inbox::open(client, start).await?.into()),
         };
         Ok(self.source.insert(source))
     }

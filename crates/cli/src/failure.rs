@@ -139,7 +139,7 @@ impl Failure {
                 );
                 Failure { header: Some(header), ..advised(Exit::Unknown, &advice) }
             }
-            Error::CursorExpired => advised(
+            Error::CursorExpired | Error::Expired(Expiry::Rights) => advised(
                 Exit::NotFound,
                 "Delete any cursor, read what is there, and then watch `--from kept`.",
             ),

@@ -4,6 +4,7 @@
 
 mod audit;
 mod claim;
+mod cursor_file;
 mod export;
 mod fhir;
 mod filing;

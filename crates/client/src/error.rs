@@ -76,7 +76,7 @@ pub enum Error {
     Setup(String),
 }
 
-/// What the replicas no longer keep.
+/// What can no longer be had.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Expiry {
     /// This does not say that it was aborted. What it wrote, if it was saved, is still there.
@@ -84,6 +84,11 @@ pub enum Expiry {
     Transaction,
     #[error("the snapshot is no longer kept: each lasts for about a minute")]
     Snapshot,
+    /// Go on as after [`Error::CursorExpired`].
+    #[error(
+        "the feed has passed over changes while this member's right to read them was withdrawn"
+    )]
+    Rights,
 }
 
 /// What made the service unavailable.

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{FromRequest, FromRequestParts, Query, Request};
-use axum::http::HeaderMap;
 use axum::http::request::Parts;
+use axum::http::{HeaderMap, Uri};
 use futures::TryStreamExt;
 use ledgerline_input::{json, weight, without_mark};
 use parking_lot::Mutex;
@@ -108,7 +108,16 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Parameters<T> 
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
-        let parsed = Query::try_from_uri(&parts.uri);
+        Parameters::of(&parts.uri)
+    }
+}
+
+impl<T: DeserializeOwned> Parameters<T> {
+    pub fn of(uri: &Uri) -> Result<Self, Problem> {
+        // The parser would put U+FFFD in the place of such bytes, and so name another key.
+        let text = percent_encoding::percent_decode_str(uri.query().unwrap_or_default());
+        text.decode_utf8().map_err(|_| malformed("the query is not UTF-8"))?;
+        let parsed = Query::try_from_uri(uri);
         parsed
             .map(|query| Parameters(query.0))
             .map_err(|rejection| malformed(rejection.body_text()))

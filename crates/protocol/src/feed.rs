@@ -80,6 +80,20 @@ pub struct Scope<'a> {
     pub(crate) table: &'a Table,
 }
 
+/// The keys of a [`Scope`] that one member may read: those that name it in one of these segments, or with `None`, all.
+#[derive(Debug, Default)]
+pub struct Readable(Vec<Option<usize>>);
+
+impl Readable {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn includes(&self, other: &Readable) -> bool {
+        self.0.contains(&None) || other.0.iter().all(|it| self.0.contains(it))
+    }
+}
+
 impl Scope<'_> {
     /// A prefix without the slash that it may end in.
     pub fn stem(prefix: &str) -> &str {
@@ -90,9 +104,8 @@ impl Scope<'_> {
         self.table.kind
     }
 
-    /// Whether there could be a key in the scope that `member` may read.
-    pub fn is_open_to(&self, member: &MemberTerms) -> bool {
-        self.table.may_read_under(self.prefix, member)
+    pub fn readable_by(&self, member: &MemberTerms) -> Readable {
+        Readable(self.table.reads_under(self.prefix, member).collect())
     }
 
     /// Whether a valid key is in the scope and `member` may read it. This runs on every key that an

@@ -61,7 +61,7 @@ pub use ed25519::Ed25519;
 pub use encoding::{DecodeError, WIRE_VERSION, decode, decode_counting, decode_stored, encode};
 pub use evidence::{Approvals, Evidence, Final, Shown};
 pub use export::{Export, SignedExport};
-pub use feed::{Change, FeedPage, FeedQuery, Place, Scope};
+pub use feed::{Change, FeedPage, FeedQuery, Place, Readable, Scope};
 pub use folder_mark::FolderMark;
 pub use hash::{Digest, Hasher};
 pub use identity::{Address, ConsortiumId, MemberId, Party, ReplicaId, Seat, ShardId};

@@ -152,12 +152,19 @@ impl Table {
         is_granted(&self.read, segments, member)
     }
 
-    /// Whether `member` may read any key that begins with these whole segments.
-    pub fn may_read_under(&self, prefix: &str, member: &MemberTerms) -> bool {
-        self.read.iter().any(|grant| {
-            let named = grant.segment.and_then(|place| prefix.split('/').nth(place));
-            grant.role.as_ref().is_none_or(|role| *role == member.role)
-                && named.is_none_or(|name| name == member.name)
+    /// For each grant by which `member` may read keys that begin with these whole segments: the later segment
+    /// that must name it, if any.
+    pub(crate) fn reads_under(
+        &self,
+        prefix: &str,
+        member: &MemberTerms,
+    ) -> impl Iterator<Item = Option<usize>> {
+        let has_role = |it: &&Grant| it.role.as_ref().is_none_or(|role| *role == member.role);
+        self.read.iter().filter(has_role).filter_map(|grant| {
+            match grant.segment.and_then(|place| prefix.split('/').nth(place)) {
+                Some(name) => (name == member.name).then_some(None),
+                None => Some(grant.segment),
+            }
         })
     }
 

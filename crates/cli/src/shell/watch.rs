@@ -1,9 +1,9 @@
 //! `ledgerline watch`: the change feed.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::os::fd::AsFd;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -12,8 +12,9 @@ use ledgerline_gateway::json::{Changed, date};
 use tempfile::NamedTempFile;
 use tokio::signal::unix::{SignalKind, signal};
 
+use super::cursor_file::CursorFile;
 use super::member::Member;
-use crate::output::{Replaced, abridged, printable, reader_has_gone, say, say_json, sync_file};
+use crate::output::{abridged, printable, reader_has_gone, say, say_json};
 use crate::patience::may_pass;
 use crate::times::parse_time;
 
@@ -61,7 +62,8 @@ fn parse_start(text: &str) -> Result<When, &'static str> {
 pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { prefix, from, cursor, once } = arguments;
     let prefix = member.stored(&prefix).await?.to_string();
-    let start = match (cursor.as_deref().map(resumption).transpose()?.flatten(), from) {
+    let (cursor, place) = cursor.map(CursorFile::open).transpose()?.unzip();
+    let start = match (place.flatten().map(Start::After), from) {
         (Some(start), _) | (None, When::At(start)) => start,
         (None, When::Ago(age)) => Start::Since(member.now().await? - age),
     };
@@ -72,7 +74,7 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
     // These are heard only between changes, so that stopping never repeats one.
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
-    watcher.keep_first_place()?;
+    watcher.keep_place()?;
     let watching =
         async { if once { watcher.catch_up(prefix).await } else { watcher.follow().await } };
     tokio::select! {
@@ -84,18 +86,10 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn resumption(path: &Path) -> anyhow::Result<Option<Start>> {
-    match Replaced::at(path).and_then(|_| ledgerline_input::read_text(path)) {
-        Ok(text) => Ok(Some(Start::After(text.trim().parse()?))),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
-    }
-}
-
 struct Watcher<'a> {
     member: &'a Member,
     feed: Feed,
-    cursor: Option<PathBuf>,
+    cursor: Option<CursorFile>,
 }
 
 impl Watcher<'_> {
@@ -138,7 +132,7 @@ impl Watcher<'_> {
     }
 
     /// On a full disk, the change is neither shown nor passed.
-    fn show(&self, change: Change) -> anyhow::Result<()> {
+    fn show(&mut self, change: Change) -> anyhow::Result<()> {
         let (draft, output) = (self.draft_place()?, output_file()?);
         let length = output.as_ref().map(File::metadata).transpose()?.map_or(0, |it| it.len());
         self.print(change).inspect_err(|_| _ = output.map(|it| it.set_len(length)))?;
@@ -157,39 +151,22 @@ impl Watcher<'_> {
         Ok(())
     }
 
-    /// If a power cut took the file's name away, the next run would begin afresh, and miss changes.
-    fn keep_first_place(&self) -> anyhow::Result<()> {
-        self.keep_place()?;
-        let Some(path) = &self.cursor else { return Ok(()) };
-        sync_file(path).with_context(|| format!("cannot write {}", path.display()))
-    }
-
-    fn keep_place(&self) -> anyhow::Result<()> {
+    fn keep_place(&mut self) -> anyhow::Result<()> {
         self.keep(self.draft_place()?)
     }
 
     fn draft_place(&self) -> anyhow::Result<Option<NamedTempFile>> {
-        let Some(path) = &self.cursor else { return Ok(None) };
-        let write = || -> io::Result<_> {
-            let mut file = NamedTempFile::new_in(std::path::absolute(path)?.with_file_name(""))?;
-            file.write_all(format!("{}\n", self.feed.cursor()).as_bytes())?;
-            file.as_file().sync_data().map(|()| Some(file))
-        };
-        write().with_context(|| format!("cannot write {}", path.display()))
+        self.cursor.as_ref().map(|file| file.draft(&self.feed.cursor())).transpose()
     }
 
-    /// The file is replaced whole, and last, so a kill or a power cut leaves the old place or the
-    /// new one, and never a place beyond what was printed.
-    fn keep(&self, draft: Option<NamedTempFile>) -> anyhow::Result<()> {
-        let Some((path, draft)) = self.cursor.as_ref().zip(draft).filter(|_| !reader_has_gone())
+    /// The place is kept last, so it is never beyond what was printed.
+    fn keep(&mut self, draft: Option<NamedTempFile>) -> anyhow::Result<()> {
+        let Some((file, draft)) = self.cursor.as_mut().zip(draft).filter(|_| !reader_has_gone())
         else {
             return Ok(());
         };
-        let replace = || -> io::Result<()> {
-            output_file()?.iter().try_for_each(File::sync_data)?;
-            Ok(draft.persist(path).map(drop)?)
-        };
-        replace().with_context(|| format!("cannot write {}", path.display()))
+        output_file()?.iter().try_for_each(File::sync_data).context("cannot sync the output")?;
+        file.keep(draft)
     }
 }
 

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
-use ledgerline_protocol::{Charter, Digest, Epoch, Hasher, Place, ShardId, decode, encode};
+use ledgerline_protocol::{
+    Charter, Digest, Epoch, Hasher, Place, ShardId, Timestamp, decode, encode,
+};
 
 use crate::error::Error;
 
@@ -26,11 +28,13 @@ pub struct Cursor {
     /// Stands for the consortium, the member and the prefix.
     feed: Check,
     pub(crate) places: BTreeMap<ShardId, Place>,
+    /// When it last moved while its member could read less of the prefix than it once could.
+    pub(crate) narrowed: Option<Timestamp>,
 }
 
 impl Cursor {
     pub(crate) fn new(feed: Digest, places: BTreeMap<ShardId, Place>) -> Cursor {
-        Cursor { feed: shorten(feed), places }
+        Cursor { feed: shorten(feed), places, narrowed: None }
     }
 
     pub(crate) fn is_of(&self, feed: Digest) -> bool {
@@ -90,7 +94,8 @@ fn checksum(body: &[u8]) -> Check {
 
 impl fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let body = encode(&(self.feed, &self.places));
+        let mut body = encode(&(self.feed, &self.places));
+        body.extend(self.narrowed.iter().flat_map(encode));
         write!(formatter, "{}{}", hex::encode(checksum(&body)), hex::encode(&body))
     }
 }
@@ -109,9 +114,10 @@ impl FromStr for Cursor {
     fn from_str(text: &str) -> Result<Cursor, Error> {
         let bytes = hex::decode(text).map_err(|_| Error::BadCursor)?;
         let checked = bytes.split_first_chunk().filter(|(check, body)| **check == checksum(body));
-        let (feed, places) =
-            checked.and_then(|(_, body)| decode(body).ok()).ok_or(Error::BadCursor)?;
-        Ok(Cursor { feed, places })
+        let (_, body) = checked.ok_or(Error::BadCursor)?;
+        let narrowed = |(feed, places, at)| Cursor { feed, places, narrowed: Some(at) };
+        let plain = decode(body).map(|(feed, places)| Cursor { feed, places, narrowed: None });
+        plain.or_else(|_| decode(body).map(narrowed)).or(Err(Error::BadCursor))
     }
 }
 
@@ -125,6 +131,8 @@ mod tests {
         let places = [(ShardId(0), Place::start_of(Epoch(9))), (ShardId(1), inside)];
         let cursor = Cursor::new(Digest([3; 32]), places.into());
         let text = cursor.to_string();
+        let narrowed = Cursor { narrowed: Some(Timestamp(5)), ..cursor.clone() };
+        assert_eq!(narrowed.to_string().parse(), Ok(narrowed));
         assert_eq!(text.parse(), Ok(cursor));
         for place in 0..text.len() {
             let other = if &text[place..=place] == "0" { "1" } else { "0" };

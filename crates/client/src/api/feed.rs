@@ -6,12 +6,13 @@ use std::time::{Duration, Instant};
 use futures::future::{BoxFuture, try_join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use ledgerline_protocol::{
-    Answer, Change, Charter, Epoch, FeedPage, FeedQuery, Hasher, Key, Place, Refusal, Scope,
-    ShardId, Target, Timestamp, Violation,
+    Answer, Change, Epoch, FeedPage, FeedQuery, Hasher, Key, Place, Refusal, Scope, ShardId,
+    Target, Timestamp,
 };
 
 use super::client::Client;
 use super::cursor::Cursor;
+use super::feed_rights::FeedRights;
 use super::snapshot::Snapshot;
 use crate::error::{Error, Outage};
 use crate::link::Reading;
@@ -72,10 +73,14 @@ pub struct Feed {
 type Fetched = Result<News, Error>;
 
 enum News {
-    /// With the epoch through which it was asked for.
-    Page(FeedPage, Epoch),
-    /// The shard has sealed nothing new, and perhaps its seals have stopped.
-    Nothing(Option<Outage>),
+    Page { page: FeedPage, through: Epoch, came: Timestamp },
+    Nothing(Lull),
+}
+
+/// A shard has sealed nothing new for the feed.
+struct Lull {
+    sealed: Epoch,
+    stoppage: Option<Outage>,
 }
 
 struct Draining {
@@ -143,22 +148,27 @@ impl Client {
         let FeedQuery { shard, through: sealed, .. } = query;
         // The answer may lie unread for as long as the feed's caller is busy.
         let (asked, through) = (now(), self.newest_epoch(shard).await?.max(sealed));
-        if through < floor {
-            return Ok(News::Nothing(self.stoppage(shard, through, asked)));
-        }
         // Its table may have come with a shard that has no seal yet.
-        if self.link().placing_in(through, shard).await?.scope(query.prefix.as_str()).is_err() {
-            return Ok(News::Nothing(self.stoppage(shard, through, asked)));
+        if through < floor
+            || self.link().placing_in(through, shard).await?.scope(query.prefix.as_str()).is_err()
+        {
+            let stoppage = self.stoppage(shard, through, asked);
+            return Ok(News::Nothing(Lull { sealed: through, stoppage }));
         }
-        Ok(News::Page(self.read_changes(FeedQuery { through, ..query }).await?, through))
+        let (page, came) = self.read_changes(FeedQuery { through, ..query }).await?;
+        Ok(News::Page { page, through, came })
     }
 
-    async fn read_changes(&self, query: FeedQuery) -> Result<FeedPage, Error> {
+    /// A page, and when it came.
+    async fn read_changes(&self, query: FeedQuery) -> Result<(FeedPage, Timestamp), Error> {
         let may_be_pruned = self.has_expired(query.from.epoch, query.through);
         let (prefix, asked) = (query.prefix.clone(), self.now());
         let target = Target::Changes(Box::new(query));
         match self.link().read(target, &Reading::outside_call(None)).await {
-            Ok(Answer::Changes(page)) => self.require_right(prefix.as_str(), asked).map(|()| *page),
+            Ok(Answer::Changes(page)) => {
+                let came = self.now();
+                self.feed_rights(&prefix).check_page(asked, came).map(|()| (*page, came))
+            }
             Ok(_) => Err(Refusal::Invalid.into()),
             Err(Error::Unavailable(Outage::Refused(Refusal::NotKept))) if may_be_pruned => {
                 Err(Error::CursorExpired)
@@ -167,22 +177,8 @@ impl Client {
         }
     }
 
-    /// Replicas cut a page by the grants of the moment. If a member has lost its right to a whole feed, its pages are
-    /// empty, and it must not move past them: the right may come back.
-    fn require_right(&self, prefix: &str, asked: Timestamp) -> Result<(), Error> {
-        let has_right = |version: &Charter| {
-            let granted = version.scope(prefix).ok().zip(version.in_good_standing(self.member()));
-            granted.is_some_and(|(scope, member)| scope.is_open_to(member))
-        };
-        let has_lost_it = |version: &Charter| !has_right(version) && version.chain().any(has_right);
-        let (chain, now, skew) = (self.charter(), self.now(), self.charter().timing().skew());
-        if has_lost_it(chain.at(now)) {
-            return Err(Violation::MayNotRead.into());
-        }
-        let earliest = chain.at(asked - 2 * skew).version();
-        let mut in_question =
-            chain.at(now + 2 * skew).chain().take_while(|it| it.version() >= earliest);
-        if in_question.any(has_lost_it) { Err(Refusal::NotReady.into()) } else { Ok(()) }
+    fn feed_rights<'a>(&'a self, prefix: &'a Key) -> FeedRights<'a> {
+        FeedRights { chain: self.charter(), member: self.member(), prefix: prefix.as_str() }
     }
 
     /// How long until `epoch` could be sealed, or if it has not begun, until it is worth a look.
@@ -212,7 +208,7 @@ impl Snapshot {
             let (mut changes, mut from) = (Vec::new(), Place::start_of(first));
             while from.epoch <= through && changes.len() <= limit {
                 let query = FeedQuery { shard, prefix: scope.prefix.into(), from, through };
-                let page = client.read_changes(query).await?;
+                let (page, _) = client.read_changes(query).await?;
                 changes.extend(page.changes);
                 from = page.next;
             }
@@ -251,8 +247,8 @@ impl Feed {
         self.sealed = self.sealed.max(epoch);
     }
 
-    /// Has [`try_next`](Self::try_next) ask a shard no more once it has passed `epoch`, so that it comes to an end
-    /// however fast others write.
+    /// Has [`try_next`](Self::try_next) wait until each shard has sealed `epoch`, and then ask it no more. So it gives
+    /// all that was saved by then, and comes to an end however fast others write.
     pub fn stop_after(&mut self, epoch: Epoch) {
         self.last = Some(epoch);
     }
@@ -261,7 +257,7 @@ impl Feed {
     /// While a shard's seals are stopped, it says so every 10 seconds, with [`Outage::SealsStopped`].
     pub async fn next(&mut self) -> Result<Change, Error> {
         self.await_charter().await?;
-        let poll = self.client.charter().timing().epoch() / POLLS_PER_EPOCH;
+        let poll = self.poll();
         loop {
             if let Some(change) = self.take_change() {
                 return Ok(change);
@@ -270,7 +266,7 @@ impl Feed {
                 let wait = self.client.until_closed(self.cursor.places[&shard].epoch);
                 self.ask(shard, if wait.is_zero() { wait } else { wait + poll });
             }
-            if let Some((shard, stoppage)) = self.receive().await? {
+            if let Some((shard, Lull { stoppage, .. })) = self.receive().await? {
                 self.ask(shard, poll);
                 if let Some(stoppage) = stoppage.filter(|_| Instant::now() >= self.warn_at) {
                     self.warn_at = Instant::now() + WARN_EVERY;
@@ -300,7 +296,10 @@ impl Feed {
             if self.asking.is_empty() {
                 return stopped.map_or(Ok(None), |outage: Outage| Err(outage.into()));
             }
-            if let Some((shard, stoppage)) = self.receive().await? {
+            let Some((shard, Lull { sealed, stoppage })) = self.receive().await? else { continue };
+            if stoppage.is_none() && self.last.is_some_and(|last| sealed < last) {
+                self.ask(shard, self.poll());
+            } else {
                 self.idle.push(shard);
                 if asked.contains(&shard) {
                     exhausted.push(shard);
@@ -308,6 +307,10 @@ impl Feed {
                 }
             }
         }
+    }
+
+    fn poll(&self) -> Duration {
+        self.client.charter().timing().epoch() / POLLS_PER_EPOCH
     }
 
     fn ask(&mut self, shard: ShardId, wait: Duration) {
@@ -323,11 +326,15 @@ impl Feed {
     }
 
     /// Takes one shard's answer. If it has nothing new, it is returned for the caller to place.
-    async fn receive(&mut self) -> Result<Option<(ShardId, Option<Outage>)>, Error> {
+    async fn receive(&mut self) -> Result<Option<(ShardId, Lull)>, Error> {
         let Some((shard, fetched)) = self.asking.next().await else { return Ok(None) };
         match fetched.inspect_err(|_| self.idle.push(shard))? {
-            News::Nothing(stoppage) => Ok(Some((shard, stoppage))),
-            News::Page(FeedPage { changes, next }, through) => {
+            News::Nothing(lull) => Ok(Some((shard, lull))),
+            News::Page { page: FeedPage { changes, next }, through, came } => {
+                let rights = self.client.feed_rights(&self.prefix);
+                rights
+                    .pass(came, &mut self.cursor.narrowed)
+                    .inspect_err(|_| self.idle.push(shard))?;
                 let charter = self.client.charter().placing_in(through);
                 let scope = charter.scope(self.prefix.as_str()).expect("the page is of this scope");
                 self.idle.extend(self.cursor.split(shard, &scope.shards, charter));

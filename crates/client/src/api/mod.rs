@@ -5,6 +5,7 @@ pub mod audit;
 pub mod client;
 pub mod cursor;
 pub mod feed;
+mod feed_rights;
 mod footprint;
 mod layer;
 pub mod listing;

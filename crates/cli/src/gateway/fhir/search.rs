@@ -3,11 +3,10 @@
 
 use std::collections::VecDeque;
 
-use axum::extract::Query;
 use axum::http::Uri;
 use futures::future::try_join_all;
 use ledgerline_client::{Client, Epoch, Listing, Snapshot};
-use ledgerline_gateway::{Problem, ProblemType};
+use ledgerline_gateway::{Parameters, Problem, ProblemType};
 use ledgerline_harbor::fhir::{claim_summary, number_in, patient_named, resource_id};
 use ledgerline_harbor::snapshot_after;
 use ledgerline_harbor::{ClaimId, Directory, Stage, Version, claims_at, refunds};
@@ -246,9 +245,9 @@ struct Search {
 impl Search {
     /// What it does not understand is refused: to ignore it would show claims that were not asked for.
     fn parse(kind: Kind, uri: &Uri) -> Result<Search, Problem> {
-        let pairs = Query::<Vec<(String, String)>>::try_from_uri(uri);
+        let Parameters(pairs) = Parameters::<Vec<(String, String)>>::of(uri)?;
         let mut search = Search { criteria: Vec::new(), count: USUAL_COUNT, cursor: None };
-        for (name, value) in pairs.map_err(|rejection| malformed(rejection.body_text()))?.0 {
+        for (name, value) in pairs {
             match name
                 .strip_suffix(":identifier")
                 .or(name.strip_suffix(".identifier"))

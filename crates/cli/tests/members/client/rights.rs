@@ -172,23 +172,37 @@ async fn a_feed_waits_for_a_table_that_comes_with_a_region() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "bug 296:")]
-async fn a_feed_misses_nothing_while_its_member_may_read_only_part_of_it() {
+async fn a_feed_says_so_if_it_has_passed_changes_that_its_member_may_read_again() {
     let tables = MEMOS
         .replace(r#"["insurer {member}"]"#, r#"["{member}", "insurer"]"#)
         .replace("look_up", "# ");
     let cluster = TestCluster::start(&with_tables(1, &tables));
     let (client, other) = (cluster.client(0).await, cluster.client(1).await);
-    let (mut feed, mut told) = (client.feed("memo", Start::Oldest).await.unwrap(), Vec::new());
-    for (role, key) in [("suspended", "memo/m1/1"), ("insurer", "memo/m1/2")] {
-        amend(&cluster, |terms| terms.members[0].role = role.into()).await;
-        let written = put(&other, key, "x").await.at;
-        cluster.wait_until_sealed();
-        feed.reach(cluster.charter().epoch_of(written));
-        while let Some(change) = until("it answers", async || feed.try_next().await.ok()).await {
+    let resume = async |prefix, start: &mut Start, written: ledgerline_client::Timestamp| {
+        let (mut feed, mut told) = (client.feed(prefix, start.clone()).await?, Vec::new());
+        feed.stop_after(cluster.charter().epoch_of(written));
+        let lasting = |it: &Result<_, _>| !matches!(it, Err(Error::Unavailable(_)));
+        while let Some(change) =
+            until("it answers", async || Some(feed.try_next().await).filter(lasting)).await?
+        {
             told.push(change.key.to_string());
         }
-    }
-    assert_eq!(told.last().unwrap(), "memo/m1/2");
-    assert!(told.len() == 2, "bug 296: it gave only {told:?}");
+        *start = Start::After(feed.cursor().to_string().parse()?);
+        Ok::<_, Error>(told)
+    };
+    let [mut whole, mut own, mut idle] = [(); 3].map(|()| Start::Oldest);
+
+    amend(&cluster, |terms| terms.members[0].role = "suspended".into()).await;
+    put(&other, "memo/m0/1", "x").await;
+    let written = put(&other, "memo/m1/1", "x").await.at;
+    assert_eq!(resume("memo", &mut whole, written).await.unwrap(), ["memo/m0/1"]);
+    assert_eq!(resume("memo/m0", &mut own, written).await.unwrap(), ["memo/m0/1"]);
+
+    amend(&cluster, |terms| terms.members[0].role = "insurer".into()).await;
+    let written = put(&other, "memo/m0/2", "x").await.at;
+    let missed = Error::Expired(ledgerline_client::Expiry::Rights);
+    assert_eq!(resume("memo", &mut whole, written).await, Err(missed));
+    assert_eq!(resume("memo/m0", &mut own, written).await.unwrap(), ["memo/m0/2"]);
+    let all = resume("memo", &mut idle, written).await.unwrap();
+    assert_eq!(all, ["memo/m0/1", "memo/m1/1", "memo/m0/2"]);
 }

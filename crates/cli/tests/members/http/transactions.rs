@@ -146,4 +146,20 @@ fn a_key_that_is_not_utf_8_is_refused() {
     let body = json!({ "writes": [put("rec/r0/g/1", "x")] }).to_string();
     let answer = gateway.json("/v1/commit", &["-H", &header, "--json", &body]);
     assert_eq!(answer["detail"], "the Idempotency-Key is not UTF-8");
+    assert_eq!(gateway.get("/v1/get?key=rec/r0/g/M%FCller")["detail"], "the query is not UTF-8");
+}
+
+#[test]
+fn a_feed_that_ends_when_it_has_caught_up_has_what_was_saved_just_before() {
+    let cluster = crate::common::TestCluster::start(&Default::default());
+    let gateway = Gateway::start(&cluster);
+    commit(&gateway, "just before", &json!({ "writes": [put("rec/r0/g/1", "x")] }));
+    let mut events = String::new();
+    eventually("it has caught up", || {
+        let mut curl = gateway.curl("/v1/feed?prefix=rec&start=oldest&once=true");
+        let output = curl.args(["--oauth2-bearer", &gateway.token]).output().unwrap();
+        events = String::from_utf8(output.stdout).unwrap();
+        events.contains(r#""caught_up":true"#)
+    });
+    assert!(events.contains("rec/r0/g/1"), "{events}");
 }

@@ -51,6 +51,7 @@ fn a_watch_that_is_stopped_resumes_with_nothing_missed_or_repeated() {
     let mut watch = desk.start("watch rec --from 10m --cursor place --json");
     let mut lines = BufReader::new(watch.0.stdout.take().unwrap()).lines().map(Result::unwrap);
     let mut keys = vec![key_in(&lines.next().unwrap())];
+    desk.fails("watch rec --cursor place --once", 1, "another `watch` is using it");
     kill_process(Pid::from_child(&watch.0), Signal::INT).unwrap();
     keys.extend(lines.map(|line| key_in(&line)));
     assert!(watch.0.wait().unwrap().success());

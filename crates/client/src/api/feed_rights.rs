@@ -1,0 +1,58 @@
+//! What a change of a member's rights means for its feeds.
+//!
+//! Replicas cut a page by the grants of the moment, and a right that is lost may come back. So a feed with no right
+//! left keeps its place. One with some left goes on, and ends if it is given more, since it has passed those changes.
+
+use ledgerline_protocol::{Charter, MemberId, Readable, Refusal, Timestamp, Violation};
+
+use crate::error::{Error, Expiry};
+
+/// One member's rights to one prefix, through all versions of a charter.
+pub(super) struct FeedRights<'a> {
+    pub chain: &'a Charter,
+    pub member: MemberId,
+    pub prefix: &'a str,
+}
+
+impl FeedRights<'_> {
+    fn under(&self, version: &Charter) -> Readable {
+        let granted = version.scope(self.prefix).ok().zip(version.in_good_standing(self.member));
+        granted.map(|(scope, member)| scope.readable_by(member)).unwrap_or_default()
+    }
+
+    fn are_narrowed(&self, version: &Charter) -> bool {
+        let left = self.under(version);
+        version.chain().any(|earlier| !left.includes(&self.under(earlier)))
+    }
+
+    /// Checks a page that was `asked` for at one time, and `came` at another. If it passes, it lacks nothing for
+    /// a withdrawn right that the member had at the second.
+    pub fn check_page(&self, asked: Timestamp, came: Timestamp) -> Result<(), Error> {
+        let (version, doubt) = (self.chain.at(came), 2 * self.chain.timing().skew());
+        let rights = self.under(version);
+        if rights.is_empty() && self.are_narrowed(version) {
+            return Err(Violation::MayNotRead.into());
+        }
+        let earliest = self.chain.at(asked - doubt).version();
+        let mut in_question =
+            self.chain.at(came + doubt).chain().take_while(|it| it.version() >= earliest);
+        match in_question.any(|it| self.are_narrowed(it) && !self.under(it).includes(&rights)) {
+            true => Err(Refusal::NotReady.into()),
+            false => Ok(()),
+        }
+    }
+
+    /// Takes in a page that `came` at this time. `narrowed` is when the feed last had one under narrowed rights.
+    pub fn pass(&self, came: Timestamp, narrowed: &mut Option<Timestamp>) -> Result<(), Error> {
+        let version = self.chain.at(came);
+        let passed = narrowed.filter(|then| *then < came).map(|it| self.under(self.chain.at(it)));
+        if passed.is_some_and(|passed| !passed.includes(&self.under(version))) {
+            return Err(Error::Expired(Expiry::Rights));
+        }
+        // The last build of level 1 could not read such a cursor.
+        if self.are_narrowed(version) && !version.level().is_first() {
+            *narrowed = Some(came).max(*narrowed);
+        }
+        Ok(())
+    }
+}
