@@ -7,11 +7,13 @@ use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
     Ack, Address, Amendment, Batch, Charter, Draft, Evidence, Header, Invalid, Kind, MemberId,
     MemberTerms, Party, Peer, Phase, Position, Proof, Proposal, Query, Reason, Refusal, ReplicaId,
-    Reply, Request, ShardId, Signer, Stamp, StartNumber, Statement, Submission, TableTerms, Target,
-    Terms, Version, Viewpoint, Violation, Write,
+    Reply, Request, Seal, SealedIds, ShardId, Signer, Stamp, StartNumber, Statement, Submission,
+    TableTerms, Target, Terms, Version, Viewpoint, Violation, Write,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Fate, Hardware, Rule, Setup, World, client, later_key, ms, raw, replica};
+use ledgerline_sim::{
+    Fate, Hardware, Rule, Setup, World, client, later_key, ms, raw, replica, secret_key,
+};
 
 const SHARD: ShardId = ShardId(0);
 const KEY: &str = "rec/r0/g/x";
@@ -361,6 +363,43 @@ fn a_change_that_is_sealed_but_not_yet_proved_holds_them_up_too() {
     assert_held_still(&mut world, &change);
 }
 
+/// Whether a replica takes a seal of the change's time by the founders' keys, which may all have leaked since. It says
+/// that only this has `committed` after the epoch that the replica has applied.
+fn takes_old_keys_seal(world: &mut World, change: &Proposal, committed: Option<&Header>) -> bool {
+    let [liar, r, ..] = cast();
+    world.take_over(liar);
+    let applied = world.seal(SHARD, world.health(r).applied).unwrap();
+    let mut report = SealedIds::new(committed.map(Header::id)).report_after(&applied);
+    while report.epoch < world.charter().epoch_of(change.terms.begins()) + 20 {
+        report = SealedIds::new([]).report_after(&report);
+    }
+    let viewpoint = Viewpoint { chain: 1, starts: [StartNumber::new(1, world.now(), 0); 6] };
+    let sign = |by: &ReplicaId| {
+        let signer = Signer::new(world.charter().consortium(), *by, &secret_key(*by));
+        signer.sign_one(viewpoint, Statement::Report(report)).signature
+    };
+    let seal = Seal { report, signatures: cast()[2..].iter().map(sign).collect() };
+    world.send(liar, r, Peer::Seal(seal));
+    world.run_within(world.hop(), |world| world.health(r).closed == report.epoch)
+}
+
+#[test]
+fn a_replica_in_doubt_takes_no_seal_of_the_new_time_that_leaves_the_change_possible() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    stop_replicas_asking(&mut world);
+    let change = expulsion(&world);
+    let proof = proof_in(submit(&mut world, &change));
+    world.run_until_sealed(proof.header.ts());
+    assert!(!takes_old_keys_seal(&mut world, &change, None), "it has applied the change");
+
+    let mut world = World::new(Setup::default());
+    world.run_until_sealed(world.now());
+    let change = expulsion(&world);
+    let held = submission(&world, &change);
+    world.stall(&held, cast());
+    assert!(!takes_old_keys_seal(&mut world, &change, Some(&held.header)), "it holds the change");
+}
+
 #[test]
 fn the_history_that_would_prove_a_change_outlasts_the_retention_period() {
     let mut setup = Setup { shards: 2, ..Setup::default() };
@@ -507,19 +546,25 @@ fn a_replica_is_in_doubt_from_the_first_message_after_its_vote() {
 
 #[test]
 fn a_replica_is_not_left_in_doubt_about_a_change_that_its_peers_have_long_forgotten() {
-    let mut setup = Setup::default();
-    setup.timing.retention_epochs = 2;
-    let mut world = World::new(setup);
-    let [away, ..] = cast();
-    let change = submission(&world, &expulsion(&world));
-    stop_replicas_asking(&mut world);
-    world.stall(&change, [away]);
-    assert_eq!(world.vote(away, &change.header), Some(Commit));
-    world.crash(away);
-    world.run_for(ms(20_000));
-    proof_in(write(&mut world, AUTHOR, KEY));
-    world.settle();
-    proof_in(write(&mut world, LODGER, KEY));
+    // Unless something commits before the change is due, empty epochs show that it has aborted.
+    for is_busy in [false, true] {
+        let mut setup = Setup::default();
+        setup.timing.retention_epochs = 2;
+        let mut world = World::new(setup);
+        let [away, ..] = cast();
+        let change = submission(&world, &expulsion(&world));
+        stop_replicas_asking(&mut world);
+        world.stall(&change, [away]);
+        assert_eq!(world.vote(away, &change.header), Some(Commit));
+        world.crash(away);
+        if is_busy {
+            proof_in(write(&mut world, AUTHOR, KEY));
+        }
+        world.run_for(ms(20_000));
+        proof_in(write(&mut world, AUTHOR, KEY));
+        world.settle();
+        proof_in(write(&mut world, LODGER, KEY));
+    }
 }
 
 /// To a client that has missed the change too, that key's word would count towards a quorum.

@@ -7,8 +7,8 @@ use std::time::Duration;
 use ledgerline_protocol::lists::LISTED_HEADERS;
 use ledgerline_protocol::quorum::RESPONSIVE;
 use ledgerline_protocol::{
-    Digest, Epoch, Header, Party, Peer, ReplicaId, Report, Seal, SealedIds, Seat, Signed, Stamp,
-    Statement, Tally, Timestamp, Verified, limits,
+    Digest, Epoch, Header, Party, Peer, Proposal, ReplicaId, Report, Seal, SealedIds, Seat, Signed,
+    Stamp, Statement, Tally, Timestamp, Verified, Version, limits,
 };
 
 use super::slices::Sliced;
@@ -76,6 +76,20 @@ fn next_report(cx: &Context, ids: &SealedIds) -> Report {
         Some(applied) => Report { shard: cx.me.shard, ..ids.report_after(&applied.report) },
         None => ids.report(cx.me.shard, cx.ledger.origin() + 1, Digest::default()),
     }
+}
+
+/// Whether `seal` shows that `epoch` follows the applied one, and that nothing has committed from then on.
+fn is_empty_from(cx: &Context, epoch: Epoch, seal: &Seal) -> bool {
+    let if_empty = Report { epoch, ..next_report(cx, &SealedIds::new([])) };
+    seal_rules::is_proved_by(if_empty, seal.report)
+}
+
+/// Whether `seal` shows that every change to the charter which we hold has aborted. Its signers vouch for the epochs
+/// of those changes, and there is no doubt who may do that.
+fn rules_out_changes(cx: &Context, seal: &Seal) -> bool {
+    let successor = Proposal::key(cx.charter.version().saturating_add(1));
+    is_empty_from(cx, cx.ledger.applied() + 1, seal)
+        && cx.ledger.version(&successor) == Version::Absent
 }
 
 pub(crate) fn on_list(
@@ -199,12 +213,9 @@ impl Epochs {
     /// Whether a later seal shows `epoch` to be empty. A run can be sealed out of order, and then it
     /// may be that no one has the seals in between, which still have to be made.
     pub fn is_in_a_gap(&self, cx: &Context, epoch: Epoch) -> bool {
-        let if_empty = || Report { epoch, ..next_report(cx, &SealedIds::new([])) };
         epoch < cx.sealed()
             && !self.seals.contains_key(&epoch)
-            && self
-                .newest_seal(cx)
-                .is_some_and(|seal| seal_rules::is_proved_by(if_empty(), seal.report))
+            && self.newest_seal(cx).is_some_and(|seal| is_empty_from(cx, epoch, seal))
     }
 
     fn may_report(&mut self, cx: &mut Context, table: &Table, epoch: Epoch) -> bool {
@@ -244,7 +255,7 @@ impl Epochs {
         // Once peers have pruned a change that aborted, only a copy of their data can end the doubt.
         let must_copy = cx.peers.oldest_kept(applied + 2) > applied + 1;
         let is_in_doubt = cx.gate.tenure.is_in_doubt(cx.charter.end_of(epoch - 1)) && !must_copy;
-        if !cx.is_of_our_line(&seal) || is_in_doubt {
+        if !cx.is_of_our_line(&seal) || (is_in_doubt && !rules_out_changes(cx, &seal)) {
             return false;
         }
         let is_near = epoch > applied && epoch <= applied + SEALS_AHEAD;

@@ -31,14 +31,13 @@ fn four_fill_a_gap_in_which_one_of_them_holds_a_write() {
 }
 
 #[test]
-#[should_panic(expected = "bug 156:")]
 fn and_one_in_which_it_holds_a_change_to_the_charter() {
     let is_filled = fill_a_gap(|world| {
         let terms = world.next_terms(world.now() + ms(500));
         let change = world.propose(terms).submission(AUTHOR, world.now() + ms(2));
         world.stall(&change, [cast()[2]]);
     });
-    assert!(is_filled, "bug 156: each waits for the others");
+    assert!(is_filled, "each waits for the others");
 }
 
 #[test]
@@ -50,4 +49,22 @@ fn one_of_four_may_restart() {
     save(&mut world, KEY, "by four");
     world.restart(r);
     assert!(saves_within_a_minute(&mut world), "bug 158: it is {:?}", world.phase(r));
+}
+
+/// Why it may not: to R, A and B this is the run above. But R's disk is old, and the two that are silent are honest.
+#[test]
+fn one_of_four_that_restarts_may_have_forgotten_a_saved_write() {
+    let (mut world, [l, r, a, b, c, d]) = (with_a_sealed_record(), cast());
+    world.corrupt(l);
+    let cuts = [a, b].map(|it| world.isolate(it));
+    let disks = [l, r].map(|it| (it, world.disk_image(it)));
+    save(&mut world, KEY, "by four");
+
+    let _ = [c, d].map(|it| world.isolate(it));
+    disks.iter().for_each(|(replica, disk)| world.roll_back(*replica, disk));
+    cuts.into_iter().for_each(|cut| world.lift(cut));
+    [l, r].into_iter().for_each(|replica| world.start(replica));
+    world.run_for(ms(20_000));
+    world.settle();
+    assert_eq!(value_at(&mut world, r, KEY).as_deref(), Some("by four"));
 }
