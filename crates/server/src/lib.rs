@@ -12,6 +12,7 @@ mod disk_watch;
 mod error;
 mod founding;
 mod intercept;
+mod listening;
 mod load;
 mod memory;
 mod metrics;

@@ -35,6 +35,8 @@ const PHASES: [(Phase, &str); 5] = [
 pub(crate) struct Metrics {
     ticks: Histogram,
     pub syncs: Histogram,
+    /// A replica is not ready unless it listens where others dial it.
+    pub is_reachable: bool,
     latest: Latest,
     next_sample: Instant,
 }
@@ -71,7 +73,7 @@ impl Metrics {
         let watched = latest.clone();
         Monitor::serve(address, registry, move || watched.is_ready())
             .map_err(|error| ServerError::Monitor(address.clone(), error))?;
-        Ok(Some(Metrics { ticks, syncs, latest, next_sample: Instant::now() }))
+        Ok(Some(Metrics { ticks, syncs, is_reachable: true, latest, next_sample: Instant::now() }))
     }
 
     pub fn tick_ended(&mut self, began: Instant, replica: &Replica<impl Store>) {
@@ -79,8 +81,9 @@ impl Metrics {
         self.ticks.observe((now - began).as_secs_f64());
         if now >= self.next_sample {
             self.next_sample = now + SAMPLE_EVERY;
-            let (health, disk, charter) =
+            let (mut health, disk, charter) =
                 (replica.health(), replica.disk_use(), replica.charter().clone());
+            health.ready &= self.is_reachable;
             let sample = Some(Arc::new(Sample { taken: now, health, disk, charter }));
             *self.latest.sample.lock() = sample;
         }

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use ledgerline_protocol::quorum::RELEASING;
 use ledgerline_protocol::{Address, Charter, Message, ReplicaId, Timestamp};
 use ledgerline_transport::{Endpoint, Event, Rejection, TransportError};
 
+use crate::listening::Listening;
 use crate::{Config, Intercept};
 
 pub(crate) type Messages = Vec<(Address, Message)>;
@@ -15,6 +16,7 @@ pub(crate) type Messages = Vec<(Address, Message)>;
 pub(crate) struct Network<I> {
     me: ReplicaId,
     endpoint: Endpoint,
+    listening: Option<Listening>,
     intercept: I,
     /// One poll's worth, after what the replica sent itself in the tick before.
     arrived: Vec<Event>,
@@ -25,11 +27,9 @@ pub(crate) struct Network<I> {
 impl<I: Intercept> Network<I> {
     pub fn listen(config: &Config, me: ReplicaId, intercept: I) -> Result<Self, TransportError> {
         let mut endpoint = Endpoint::new(config.charter.clone(), &config.key)?;
-        let address = config.listen.as_ref().unwrap_or(&config.own_terms(me).address);
-        let address = endpoint.listen(address)?;
-        tracing::info!(replica = %me, %address, "listening");
+        let listening = Listening::begin(&mut endpoint, config, me, SystemTime::now().into())?;
         let (arrived, strangers) = Default::default();
-        Ok(Network { me, endpoint, intercept, arrived, strangers })
+        Ok(Network { me, endpoint, listening, intercept, arrived, strangers })
     }
 
     /// Waits until something arrives, or until `wake` at the latest.
@@ -52,14 +52,20 @@ impl<I: Intercept> Network<I> {
         self.arrived.splice(..0, events);
     }
 
-    /// Makes sure that all that is delivered next comes from keys that count `now`.
+    /// Makes sure that all that is delivered next comes from keys that count `now`, and that we are where they look.
     pub fn govern(
         &mut self,
         chain: &Arc<Charter>,
         now: Timestamp,
         seats: &Arc<Charter>,
     ) -> Result<(), TransportError> {
+        self.listening.iter_mut().for_each(|it| it.follow(&mut self.endpoint, chain, now));
         self.endpoint.govern(chain, now, seats, &mut self.arrived)
+    }
+
+    /// Whether we listen where others dial us, as far as we can tell.
+    pub fn is_reachable(&self) -> bool {
+        self.listening.as_ref().is_none_or(Listening::is_reachable)
     }
 
     /// Whether enough peers turn our key away to show that they are done with it.
@@ -110,12 +116,12 @@ impl Network<()> {
     ) -> (Self, std::net::SocketAddr) {
         let mut endpoint = Endpoint::new(ledgerline_samples::charter().clone(), key).unwrap();
         let address = endpoint.listen("127.0.0.1:0").unwrap();
-        let (arrived, strangers) = Default::default();
-        (Network { me, endpoint, intercept: (), arrived, strangers }, address)
+        let (listening, arrived, strangers) = Default::default();
+        (Network { me, endpoint, listening, intercept: (), arrived, strangers }, address)
     }
 
     pub fn intercepted_by<I>(self, intercept: I) -> Network<I> {
-        let Network { me, endpoint, arrived, strangers, .. } = self;
-        Network { me, endpoint, intercept, arrived, strangers }
+        let Network { me, endpoint, listening, arrived, strangers, .. } = self;
+        Network { me, endpoint, listening, intercept, arrived, strangers }
     }
 }

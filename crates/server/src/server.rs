@@ -252,6 +252,7 @@ impl Server {
             return Err(ServerError::Retired(replica.charter().at(now).version()));
         }
         network.govern(replica.charter(), now, replica.seats())?;
+        self.metrics.iter_mut().for_each(|it| it.is_reachable = network.is_reachable());
         let governed = life.versions(now);
         let next_round = self.cadence.next_round(began, network.arrived());
         network.deliver(now, |from, message| life.replica.receive(from, message));
@@ -263,7 +264,8 @@ impl Server {
             return Ok(Some(Ending::Stopped));
         }
         let awaits_seed = self.seed_watch.iter().any(|it| it.is_waiting(life.replica.applied()));
-        if self.wants_threads(PARTING, began) && !life.replica.is_retired() && !awaits_seed {
+        let is_ordinary = !life.replica.is_retired() && !awaits_seed && network.is_reachable();
+        if self.wants_threads(PARTING, began) && is_ordinary {
             let screen = life.replica.screen();
             let left = side_by_side(network, log, screen, |it| self.vote(it, life, governed))?;
             network.put_back(left);

@@ -137,8 +137,15 @@ impl Endpoint {
         })
     }
 
-    /// Takes connections at `host:port` from now on, and returns the address that it bound.
+    /// Takes connections at `host:port` from now on, and returns the address that it bound. After an error it
+    /// goes on listening where it did.
     pub fn listen(&mut self, address: &str) -> Result<SocketAddr, TransportError> {
+        // Two names can stand for one port, so the old listener goes first.
+        let earlier = self.listener.take().and_then(|it| it.local_addr().ok());
+        self.bind(address).inspect_err(|_| drop(earlier.map(|it| self.bind(&it.to_string()))))
+    }
+
+    fn bind(&mut self, address: &str) -> Result<SocketAddr, TransportError> {
         let mut listener = socket::listen(address)?;
         self.poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         Ok(self.listener.insert(listener).local_addr()?)

@@ -9,6 +9,7 @@ use ledgerline_protocol::{Epoch, FeedQuery, KeyRange, Place, ReplicaId, ShardId,
 use ledgerline_storage::DataFolder;
 use serde_json::{Value, json};
 
+use crate::common::changes::{amend, commit_ahead};
 use crate::common::direct::Direct;
 use crate::common::exchange::{Exchange, save, submit};
 use crate::common::{TestCluster, eventually, replica};
@@ -78,6 +79,42 @@ fn a_replica_answers_probes_while_it_checks_a_restored_store() {
     let address = start_watched(&mut cluster, watched);
     assert_eq!((get(&address, "/healthz").0, get(&address, "/readyz").0), (200, 503));
     assert!(folder.inventory().exists(), "the check is over");
+}
+
+#[tokio::test]
+async fn a_replica_that_restarts_before_its_new_address_is_due_listens_at_the_old_one() {
+    let (mut cluster, moving) = (TestCluster::start(&Plan::new(1, 8)), replica(0, 0));
+    let new = cluster.next_shard(moving.shard).unwrap().replicas[0].address.clone();
+    commit_ahead(&cluster, 3_600, |terms| terms.shards[0].replicas[0].address = new.clone()).await;
+    cluster.wait_for(&[moving], |health| health.charter == 2).unwrap();
+    cluster.kill(moving).unwrap();
+    let earlier = cluster.log(moving).len();
+    cluster.restart(moving).unwrap();
+    let log = || cluster.log(moving).split_off(earlier);
+    eventually("it listens", || log().contains("listening"));
+    assert!(log().contains(&cluster.charter().replica(moving).address), "{}", log());
+    cluster.wait_for(&[moving], |health| health.ready).unwrap();
+}
+
+#[tokio::test]
+async fn a_replica_moves_when_its_new_address_is_due_and_is_not_ready_until_it_can() {
+    let (mut cluster, moving) = (TestCluster::start(&Plan::new(1, 8)), replica(0, 0));
+    cluster.kill(moving).unwrap();
+    std::fs::remove_file(cluster.log_path(moving)).unwrap();
+    let monitor = start_watched(&mut cluster, moving);
+    eventually("it is ready", || get(&monitor, "/readyz").0 == 200);
+    let old = cluster.charter().replica(moving).address.clone();
+    let new = cluster.next_shard(moving.shard).unwrap().replicas[0].address.clone();
+    let squatter = std::net::TcpListener::bind(&new).unwrap();
+    let chain = amend(&cluster, |terms| terms.shards[0].replicas[0].address = new.clone()).await;
+    eventually("it says why", || cluster.log(moving).contains("no member can reach it"));
+    eventually("it is not ready", || get(&monitor, "/readyz").0 == 503);
+
+    drop(squatter);
+    eventually("it is ready again", || get(&monitor, "/readyz").0 == 200);
+    cluster.follow(chain);
+    cluster.wait_for(&[moving], |health| health.ready).unwrap();
+    assert!(TcpStream::connect(old).is_err());
 }
 
 #[test]
