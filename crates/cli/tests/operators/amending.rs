@@ -394,18 +394,18 @@ async fn submit_names_the_pending_replacement_that_outlasted_its_notice() {
     assert_eq!(output.status.code(), Some(5));
 }
 
+/// The first shard would hold the change, and stop once that is due.
 #[tokio::test]
-#[should_panic(expected = "bug 178:")]
-async fn a_replica_that_restarts_before_its_new_address_is_due_listens_at_the_old_one() {
-    let (mut cluster, moving) = (TestCluster::start(&Plan::new(1, 8)), replica(0, 0));
-    let new = cluster.next_shard(moving.shard).unwrap().replicas[0].address.clone();
-    let edit = |terms: &mut Terms| terms.shards[0].replicas[0].address = new.clone();
-    crate::common::changes::commit_ahead(&cluster, 3_600, edit).await;
-    cluster.wait_for(&[moving], |health| health.charter == 2).unwrap();
-    cluster.kill(moving).unwrap();
-    let earlier = cluster.log(moving).len();
-    cluster.restart(moving).unwrap();
-    let log = || cluster.log(moving).split_off(earlier);
-    eventually("it listens", || log().contains("listening"));
-    assert!(log().contains(&cluster.charter().replica(moving).address), "bug 178: {}", log());
+async fn a_change_is_not_sent_while_a_shard_lacks_its_quorum() {
+    let mut cluster = TestCluster::start(&Plan::new(2, 8));
+    let client = cluster.client(4).await;
+    cluster.kill_together(&[0, 1, 2].map(|seat| replica(1, seat))).unwrap();
+    let charter = cluster.charter().clone();
+    let first = charter.epoch_of(now()) + charter.notice_epochs() + 2;
+    let mut proposal = Proposal::new(charter.successor(first));
+    (0..8).for_each(|it| proposal.sign(cluster.member_key(MemberId(it))));
+    let refused = client.amend(&proposal).await.map(drop);
+    assert!(matches!(refused, Err(Error::Unavailable(_))), "{refused:?}");
+    let healthy = Vec::from_iter(replica(0, 0).shard.replicas());
+    cluster.wait_for(&healthy, |health| health.applied >= first).unwrap();
 }

@@ -22,6 +22,7 @@ const FIFTH_HOLDER_AWAITED_FOR: Duration = Duration::from_secs(1);
 impl Client {
     /// Commits a signed proposal on every shard, and returns the chain with it as its newest link.
     /// It takes effect at the epoch that it names. Any member may submit it, and more than once.
+    /// It is sent only while every shard has a quorum.
     ///
     /// After any error but a denial it may have committed all the same: call this again.
     pub async fn amend(&self, proposal: &Proposal) -> Result<Arc<Charter>, Error> {
@@ -63,11 +64,13 @@ impl Client {
             {
                 return Err(Violation::BadCharter.into());
             }
-            // As far ahead as any retry. It leaves late, and copies of a rival could overtake it.
-            let ts =
-                self.link().driver().inspect(|session, now| session.aim(now, u32::MAX)).await?;
-            let submission = proposal.submission(self.member(), ts);
             let sent = async {
+                // The other shards would hold a change that one cannot decide, and stop once it is due.
+                self.check_ready().await?;
+                // As far ahead as any retry. It leaves late, and copies of a rival could overtake it.
+                let ts =
+                    self.link().driver().inspect(|session, now| session.aim(now, u32::MAX)).await?;
+                let submission = proposal.submission(self.member(), ts);
                 submission.check(&charter)?;
                 self.submit(submission).await
             };
