@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::Context;
 use ledgerline_client::{Charter, ClusterStatus, Outage, ReplicaStatus, ShardStatus, Stranded};
 use ledgerline_gateway::json::Status;
+use ledgerline_protocol::quorum::RESPONSIVE;
 use ledgerline_protocol::{Phase, ReplicaId};
 
 use super::member::Member;
@@ -17,6 +18,9 @@ use crate::failure::{Exit, Failure, SEALS_STOPPED};
 use crate::output::{printable, say, say_json, say_table};
 
 const HEADINGS: [&str; 6] = ["SHARD", "REGION", "SERVING", "SEAL LAG", "CAN TAKE", "TROUBLE"];
+
+/// Clocks that are closer than this keep no replica from starting.
+const FAR_APART: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -98,11 +102,20 @@ fn verdict(status: &ClusterStatus) -> Result<(), Failure> {
         _ if status.replicas().all(|replica| replica.health.is_none()) => {
             "No replica answered. Is the cluster running, with this charter? `ledgerline dev` starts one."
         }
+        (Some(shard), _) if clocks_differ(shard) => {
+            "Its replicas' clocks are far apart, and it may be waiting until they are set. See docs/operate/runbooks.md."
+        }
         _ => "A shard needs 4 of its 6 replicas. The charter says who runs each.",
     };
     let lost = lost.map(|shard| format!("shard {} has no quorum", shard.shard.0));
     let troubles: Vec<_> = lost.into_iter().chain(stopped.map(|it| it.to_string())).collect();
     Err(Failure::new(Exit::Unavailable, troubles.join(", and ")).advise(advice))
+}
+
+fn clocks_differ(shard: &ShardStatus) -> bool {
+    let clocks = shard.replicas.iter().filter_map(|it| Some(it.health.as_ref()?.clock));
+    let spread = clocks.clone().max().zip(clocks.clone().min()).map(|(max, min)| max.since(min));
+    clocks.count() >= RESPONSIVE && spread > Some(FAR_APART)
 }
 
 fn row(charter: &Charter, shard: &ShardStatus) -> [String; 6] {

@@ -138,6 +138,7 @@ impl<S: Store + ?Sized> Context<S> {
     /// Notes a peer's reading of its clock.
     pub fn hear_clock(&mut self, peer: ReplicaId, reading: Timestamp) {
         self.peers.hear_clock(peer.seat, reading, self.now);
+        self.peers.weigh_clocks(self.now, self.open_from(), self.charter.timing());
         self.read_clock();
     }
 
@@ -179,6 +180,13 @@ impl<S: Store + ?Sized> Context<S> {
 
     pub fn closed(&self) -> Epoch {
         self.gate.hard_state().closed
+    }
+
+    /// The end of the last epoch that we have closed. A new shard has closed none, whenever it is to be born.
+    pub fn open_from(&self) -> Timestamp {
+        let closed =
+            Some(self.closed()).filter(|it| *it >= self.charter.first_epoch(self.me.shard));
+        self.charter.end_of(closed.unwrap_or_default())
     }
 
     pub fn sealed(&self) -> Epoch {

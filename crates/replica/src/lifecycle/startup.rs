@@ -14,7 +14,7 @@ use crate::epoch::Epochs;
 use crate::io::Event;
 use crate::resolve::{self, Resolver};
 use crate::safety::sign_gate::Stage;
-use crate::safety::start_rules;
+use crate::safety::start_rules::{self, Starter};
 use crate::table::Table;
 
 const CALL_EVERY: Duration = Duration::from_millis(100);
@@ -141,7 +141,13 @@ impl Startup {
             }
             Step::Fencing(probe) => {
                 let clocks = probe.answers.by(|answer| Some(answer.clock));
-                match start_rules::fence(&clocks, cx.charter.timing().skew()) {
+                let own = Starter {
+                    seat: cx.me.seat,
+                    clock: cx.now,
+                    is_stale: cx.gate.hard_state().stale,
+                    open_from: cx.open_from(),
+                };
+                match start_rules::fence(&clocks, own, cx.charter.timing()) {
                     Some(fence) => return Some(fence),
                     None => None,
                 }

@@ -269,9 +269,7 @@ impl<S: Store> Replica<S> {
 
     /// The time before which it takes no new transaction, because its clock has been past that.
     pub fn closed_until(&self) -> Timestamp {
-        let closed = Some(self.cx.closed())
-            .filter(|it| *it >= self.cx.charter.first_epoch(self.cx.me.shard));
-        self.cx.charter.end_of(closed.unwrap_or_default())
+        self.cx.open_from()
     }
 
     /// The chain of charters. When a [`step`](Self::step) has made it longer, the driver must store

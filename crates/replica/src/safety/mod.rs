@@ -12,10 +12,11 @@
 //! | a shard reaches one verdict on a part | [`rounds`] |
 //! | a replica learns only true outcomes | [`finality`] |
 //! | a seal is exactly what committed | [`seal_rules`] |
-//! | a replica that lost its disk contradicts nothing | [`start_rules`], [`sign_gate`], [`lease`] |
+//! | a replica that lost its disk contradicts nothing | [`start_rules`], [`sign_gate`], [`lease`], [`clock_rules`] |
 //! | a store that lost a row misleads no one | [`watermark`] |
 //! | nothing commits under the wrong charter | [`tenure`] |
 
+pub(crate) mod clock_rules;
 pub(crate) mod finality;
 pub(crate) mod lease;
 pub(crate) mod read_rules;

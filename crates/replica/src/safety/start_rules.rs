@@ -9,11 +9,10 @@
 //! That holds whatever its own disk has lost, and also for two bad disks with no liar. A replica that is
 //! known to be stale counts for less only so that more bad disks than that stop a shard, and do not refound it.
 
-use std::time::Duration;
+use ledgerline_protocol::quorum::{CONSULTED, FAULTS, RESPONSIVE};
+use ledgerline_protocol::{Footing, Seat, StartNumber, Tally, Timestamp, Timing, Viewpoint};
 
-use ledgerline_protocol::quorum::{CONSULTED, FAULTS, VOUCH};
-use ledgerline_protocol::{Footing, StartNumber, Tally, Timestamp, Viewpoint};
-
+use super::clock_rules::{dissent, median};
 use super::lease::LEASE;
 
 /// Whose a whole hand-over is.
@@ -37,17 +36,36 @@ pub(crate) fn suffice(whole: &Tally<Giver>, viewpoint: &Viewpoint, has_waited: b
     in_step.count() - stale + counted >= CONSULTED
 }
 
-/// The fence, once enough peers have read their `clocks` after the hand-overs were whole. The second latest
-/// lies between two honest ones, and no replica goes by a time more than a lease and the skew past an honest one.
-pub(crate) fn fence(clocks: &Tally<Timestamp>, skew: Duration) -> Option<Timestamp> {
-    let latest = clocks.reached_by(VOUCH).filter(|_| clocks.len() >= CONSULTED)?;
-    Some(latest + LEASE + 2 * skew)
+/// What a replica that is about to set its fence knows by itself.
+#[derive(Clone, Copy)]
+pub(crate) struct Starter {
+    pub seat: Seat,
+    pub clock: Timestamp,
+    pub is_stale: bool,
+    /// The end of what it knows to be closed.
+    pub open_from: Timestamp,
+}
+
+/// The fence, once enough `peers` have read their clocks after the hand-overs were whole. The median lies between
+/// two honest ones, and no replica goes by a time more than a lease and the skew past an honest one.
+///
+/// It takes five clocks that do not dissent. A liar gains nothing by that, since a start takes four peers anyway.
+pub(crate) fn fence(peers: &Tally<Timestamp>, own: Starter, timing: &Timing) -> Option<Timestamp> {
+    let mut clocks = peers.clone();
+    clocks.insert(own.seat, own.clock);
+    // A machine that has lost its disk may well have lost the time too.
+    let is_suspect = own.is_stale || own.clock < own.open_from;
+    let time = median(if is_suspect { peers } else { &clocks })?;
+    let dissent = dissent(time, own.open_from, timing);
+    if clocks.count(|clock| !dissent.contains(clock)) < RESPONSIVE {
+        return None;
+    }
+    Some(time + LEASE + 2 * timing.skew())
 }
 
 #[cfg(test)]
 mod tests {
     use ledgerline_protocol::Footing::{New, Stale, Started, Starting};
-    use ledgerline_protocol::Seat;
 
     use super::*;
 
@@ -77,12 +95,37 @@ mod tests {
         assert!(suffice(&givers(&[Started; 5]), &viewpoint, false));
     }
 
+    /// The time that it goes by. All is in seconds, and the first 50 are closed.
+    fn time_by(peers: &[u64], own: u64, is_stale: bool) -> Option<u64> {
+        let (second, timing) = (|number: &u64| Timestamp(number * 1_000_000), Timing::default());
+        let peers = Seat::all().zip(peers.iter().map(second)).collect();
+        let (seat, clock, open_from) = (Seat::wrapping(5), second(&own), second(&50));
+        let fence = fence(&peers, Starter { seat, clock, is_stale, open_from }, &timing)?;
+        Some((fence - LEASE - 2 * timing.skew()).0 / 1_000_000)
+    }
+
     #[test]
-    fn the_fence_goes_by_the_second_latest_of_four_clocks() {
-        let clocks =
-            |readings: &[u64]| Seat::all().zip(readings.iter().copied().map(Timestamp)).collect();
-        let skew = Duration::from_micros(10);
-        assert_eq!(fence(&clocks(&[5, 7, 9]), skew), None);
-        assert_eq!(fence(&clocks(&[0, 5, 7, u64::MAX]), skew), Some(Timestamp(27) + LEASE));
+    fn a_fence_takes_four_peers_and_no_two_clocks_move_it() {
+        assert_eq!(time_by(&[], 100, true), None);
+        assert_eq!(time_by(&[100; 3], 100, false), None);
+        for [a, b] in [[0, 0], [0, 60], [0, 900], [60, 900], [900, 900]] {
+            assert_eq!(time_by(&[a, b, 100, 100, 100], 100, false), Some(100), "{a}, {b}");
+            assert_eq!(time_by(&[a, 100, 100, 100, 100], b, false), Some(100), "{a}, {b}");
+        }
+        assert_eq!(time_by(&[900, 900, 100, 100], 100, false), Some(100));
+    }
+
+    #[test]
+    fn nor_does_a_third_that_is_suspect() {
+        assert_eq!(time_by(&[0, 0, 100, 100], 0, false), Some(100));
+        assert_eq!(time_by(&[0, 0, 100, 100], 95, true), Some(100));
+    }
+
+    #[test]
+    fn a_fence_waits_for_five_clocks_that_do_not_dissent() {
+        assert_eq!(time_by(&[100, 900, 900, 900], 900, false), None);
+        assert_eq!(time_by(&[100, 100, 900, 900, 900], 900, false), None);
+        assert_eq!(time_by(&[100, 900, 900, 900, 900], 100, true), None);
+        assert_eq!(time_by(&[100, 900, 900, 900, 900], 900, false), Some(900));
     }
 }

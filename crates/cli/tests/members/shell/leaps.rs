@@ -6,7 +6,7 @@ use std::process::Command;
 use std::time::{Duration, SystemTime};
 
 use ledgerline_cluster::Plan;
-use ledgerline_protocol::{ReplicaId, Timestamp};
+use ledgerline_protocol::{Health, ReplicaId, Timestamp};
 
 use super::Desk;
 use crate::common::{BINARY, eventually, printed_by, replica};
@@ -68,6 +68,23 @@ fn a_leap_that_was_right_is_followed_once_half_have_restarted() {
         desk.cluster.restart(*restarted).unwrap();
     }
     eventually("all follow", || all.iter().all(|replica| is_ahead(&desk, *replica)));
+}
+
+#[test]
+fn a_shard_that_boots_with_four_early_clocks_says_why_it_waits_and_serves_once_they_are_set() {
+    let mut desk = with_movable_clocks();
+    let all = desk.cluster.replicas();
+    desk.cluster.kill_all().unwrap();
+    set_ahead(&desk, &all[..4], HOUR_S);
+    all.iter().for_each(|replica| desk.cluster.restart(*replica).unwrap());
+    let has_met_its_peers = |health: &Health| health.peer_starts.iter().sum::<u64>() >= 5;
+    desk.cluster.wait_for(&all, has_met_its_peers).unwrap();
+    eventually("status says so", || {
+        String::from_utf8_lossy(&desk.run("status").stderr).contains("clocks are far apart")
+    });
+    set_ahead(&desk, &all, 0);
+    desk.cluster.wait_ready().unwrap();
+    desk.said("put rec/r0/g/1 after --timeout 30s");
 }
 
 #[test]
