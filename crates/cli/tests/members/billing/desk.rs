@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -68,7 +69,11 @@ impl Desk {
     }
 
     pub fn command(&self, words: &str) -> Command {
-        let mut command = Command::new(BINARY);
+        self.command_of(BINARY.as_ref(), words)
+    }
+
+    pub fn command_of(&self, program: &Path, words: &str) -> Command {
+        let mut command = Command::new(program);
         command.args(words.split(' ')).current_dir(&self.folder).env_clear();
         command.env("LEDGERLINE_TIMEOUT", format!("{}s", PATIENCE.as_secs()));
         command

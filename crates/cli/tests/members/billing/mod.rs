@@ -28,6 +28,7 @@ mod responses;
 mod secondary;
 mod secrecy;
 mod stored;
+mod truth;
 
 use ledgerline_cluster::Plan;
 

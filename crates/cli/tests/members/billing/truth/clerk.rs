@@ -1,0 +1,168 @@
+//! Plays one history on the ledger, and keeps the books by what the hospital meant: a bill's newest entry stands.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, SystemTime};
+
+use serde::{Deserialize, Serialize};
+
+use super::bills::{Bill, Entry, Form, Purpose};
+use super::care::Worth;
+use super::contradictions::Contradiction;
+use super::forms::Draft;
+use super::history::{History, Step};
+use super::office::Office;
+
+/// What a bill should have come to.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Page {
+    pub bill: Bill,
+    /// Of each version, oldest first.
+    pub keys: Vec<String>,
+    /// The number of the newest entry that has arrived.
+    newest: usize,
+    is_waiting: bool,
+    worth: Worth,
+    refunded: i64,
+}
+
+impl Page {
+    /// What the hospital holds.
+    pub fn cents(&self) -> i64 {
+        self.worth.benefit - self.refunded
+    }
+
+    fn key(&self) -> &str {
+        self.keys.last().unwrap()
+    }
+
+    /// The insurer's command for the latest version.
+    fn command(&self, verb: &str) -> String {
+        format!("claim {verb} {} --as m{}", self.key(), self.bill.insurer)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Clerk {
+    pub history: History,
+    /// By the bill's id.
+    pub books: BTreeMap<usize, Page>,
+    /// Each entry as it was first sent, by its number.
+    sent: BTreeMap<usize, String>,
+    saved: BTreeSet<usize>,
+}
+
+impl Clerk {
+    pub fn new(history: History) -> Clerk {
+        let (books, sent, saved) = Default::default();
+        Clerk { history, books, sent, saved }
+    }
+
+    pub fn play(&mut self, office: &Office, act: usize) {
+        for step in self.history.act(act).to_vec() {
+            match step {
+                Step::Send(number) => self.send(office, number),
+                Step::Settle(bill) => self.settle(office, bill),
+                Step::Refund(bill) => self.refund(office, bill),
+            }
+        }
+    }
+
+    fn text_of(&mut self, number: usize) -> String {
+        let (patient, entry) = (&self.history.patient, &self.history.entries[number]);
+        let made = self.history.made(number).map_or_else(now, |day| format!("{day}T09:00:00Z"));
+        let key = self.books.get(&entry.bill.id).map(Page::key);
+        let draft = Draft { patient, entry, number, made, key, flaw: None };
+        self.sent.entry(number).or_insert_with(|| draft.write()).clone()
+    }
+
+    fn send(&mut self, office: &Office, number: usize) {
+        let text = self.text_of(number);
+        let Entry { bill, purpose, form, .. } = self.history.entries[number];
+        let answer = office.send(form, &text).remove(0);
+        let context = format!("{text}\n{answer}\n{:?}", self.books.get(&bill.id));
+        let is_repeat = answer["result"] == "repeated" || answer["repeated"] == true;
+        let is_refused = answer["result"] == "rejected" || answer["error"].is_string();
+        if self.saved.contains(&number) {
+            return assert!(is_repeat, "it has been saved before: {context}");
+        }
+        if self.books.get(&bill.id).is_some_and(|it| number < it.newest) {
+            return assert!(is_refused, "a newer entry has overtaken it: {context}");
+        }
+        assert!(!is_refused && !is_repeat, "it is new, and ordinary: {context}");
+
+        let parties = format!("claim/r0/{}/m7/m{}/", self.history.patient.id, bill.insurer);
+        let key = answer["claim"].as_str().map_or(format!("{parties}{number}"), String::from);
+        assert!(key.starts_with(&parties), "it is for {parties}: {context}");
+        let before = self.books.remove(&bill.id);
+        if let Some(before) = before.as_ref().filter(|_| self.history.is_reversed_at_once) {
+            office.said(&before.command("reverse"));
+        }
+        let mut keys = before.map_or(Vec::new(), |it| it.keys);
+        let (is_waiting, worth) = (purpose != Purpose::Void, Worth::default());
+        keys.extend(is_waiting.then_some(key));
+        let page = Page { bill, keys, newest: number, is_waiting, worth, refunded: 0 };
+        self.books.insert(bill.id, page);
+        self.saved.insert(number);
+    }
+
+    /// It accepts no doubt, so a hold fails the test.
+    fn settle(&mut self, office: &Office, bill: usize) {
+        let patient = &self.history.patient;
+        let plan = |it: &Page| (it.bill.insurer, patient.accounts[it.bill.account].came.year);
+        let sharing = self.books.values().filter(|it| plan(it) == plan(&self.books[&bill]));
+        let met = sharing.map(|it| it.worth.deductible).sum();
+        let page = self.books.get_mut(&bill).unwrap();
+        let Entry { services, is_denied, .. } = &self.history.entries[page.newest];
+        if !std::mem::take(&mut page.is_waiting) {
+            return;
+        }
+        if *is_denied {
+            office.said(&(page.command("deny") + " CO-16"));
+        } else {
+            let is_approved = office.said(&page.command("adjudicate")).contains("insurer owes");
+            assert!(is_approved, "{}{patient:?}", office.said(&page.command("show")));
+            office.said(&page.command("pay"));
+            page.worth = patient.worth(page.bill.insurer, services, met);
+        }
+    }
+
+    fn refund(&mut self, office: &Office, bill: usize) {
+        let page = self.books.get_mut(&bill).unwrap();
+        let dollars = page.cents() / 100 / 4;
+        if dollars > 0 {
+            office.said(&format!("claim refund {} {dollars} --as m7", page.key()));
+            page.refunded += 100 * dollars;
+        }
+    }
+
+    pub fn contradict(&self, office: &Office) {
+        let History { patient, entries, contradiction, .. } = &self.history;
+        let Contradiction { flaw, entry } = contradiction;
+        let (number, made) = (entries.len(), now());
+        let text = Draft { patient, entry, number, made, key: None, flaw: Some(*flaw) }.write();
+        let answer = office.send(entry.form, &text).remove(0);
+        if answer["result"] == "submitted" {
+            let (claim, insurer) = (answer["claim"].as_str().unwrap(), entry.bill.insurer);
+            let ruling = office.answers(&format!("claim adjudicate {claim} --as m{insurer}"));
+            let is_held = ruling[0]["detail"].to_string().contains("in doubt");
+            assert!(is_held, "{flaw:?} is neither refused nor held: {text}");
+        }
+    }
+
+    /// Sends all that has been in a file once more, as one file of each form.
+    pub fn resend(&self, office: &Office) {
+        for form in [Form::X12, Form::Fhir] {
+            let own = self.sent.iter().filter(|it| self.history.entries[*it.0].form == form);
+            let text = String::from_iter(own.map(|it| it.1.as_str()));
+            for answer in if text.is_empty() { Vec::new() } else { office.send(form, &text) } {
+                let result = answer["result"].as_str().unwrap_or("rejected");
+                assert!(["repeated", "rejected"].contains(&result), "{text}\n{answer}");
+            }
+        }
+    }
+}
+
+/// A minute ahead, so that it is after any command so far, however that has corrected its clock.
+fn now() -> String {
+    humantime::format_rfc3339_micros(SystemTime::now() + Duration::from_secs(60)).to_string()
+}

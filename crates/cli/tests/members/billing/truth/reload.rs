@@ -1,0 +1,59 @@
+//! Takes histories, half played, into a new consortium, as after the loss of a shard.
+
+#[path = "../../../../src/loading.rs"]
+#[expect(dead_code, reason = "only the command asks whether a charter is for loading")]
+mod loading;
+
+use std::fs;
+use std::path::PathBuf;
+
+use ledgerline_cluster::Plan;
+use ledgerline_harbor::origin::LOADER;
+use ledgerline_harbor::{HOSPITAL, INSURER};
+use serde::{Deserialize, Serialize};
+
+use super::clerk::Clerk;
+use super::forms::directory;
+use super::office::Office;
+use crate::common::changes::amend;
+
+/// All that outlives a consortium.
+#[derive(Serialize, Deserialize)]
+pub struct Remains {
+    export: String,
+    /// The hospital's.
+    keyring: String,
+    clerks: Vec<Clerk>,
+}
+
+fn keyring(office: &Office) -> PathBuf {
+    office.desk.cluster.dir().join("keys/m7.keyring")
+}
+
+impl Remains {
+    pub fn of(office: Office, clerks: Vec<Clerk>) -> Remains {
+        // A backup that has this has all that came before.
+        office.said("claim contract m5 99213=1");
+        office.desk.back_up_through("contract/m0/m5");
+        let export = office.desk.said("backup export backups");
+        Remains { export, keyring: fs::read_to_string(keyring(&office)).unwrap(), clerks }
+    }
+
+    pub async fn load(self) -> (Office, Vec<Clerk>) {
+        let roles = [INSURER, INSURER, LOADER, HOSPITAL, HOSPITAL, HOSPITAL, HOSPITAL, HOSPITAL];
+        let (roles, mut tables) = (roles.map(String::from).to_vec(), ledgerline_harbor::tables());
+        tables.iter_mut().for_each(|table| loading::open_for_loading(table, &roles));
+        let office = Office::found(&Plan { tables, roles, ..Plan::default() });
+        fs::write(keyring(&office), self.keyring).unwrap();
+        let (own, others): (String, String) =
+            self.export.split_inclusive('\n').partition(|it| it.contains("\"request/m7/"));
+        for (member, lines) in [("m2", others), ("m7", own)] {
+            fs::write(office.desk.folder.path().join(member), lines).unwrap();
+            office.said(&format!("import {member} --against account/m2 --as {member}"));
+        }
+        amend(&office.desk.cluster, |terms| terms.tables = ledgerline_harbor::tables()).await;
+        office.said("charter fetch --charter cluster/charter.toml --key cluster/keys/m7.key");
+        office.desk.list(directory(self.clerks.iter().map(|it| &it.history.patient)));
+        (office, self.clerks)
+    }
+}
