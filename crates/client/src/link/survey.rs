@@ -25,6 +25,9 @@ const STRAGGLER_AWAITED_FOR: Duration = Duration::from_millis(250);
 /// A clock that drifts by 500 parts in a million gains 15 ms in this time.
 const CHECK_EVERY: Duration = Duration::from_secs(30);
 
+/// A correction that is older belongs to a client that has been idle, perhaps for days, and is not used.
+const TRUSTED_FOR: Duration = Duration::from_secs(40);
+
 /// How soon it asks again if too few answered, or if replicas seem to dislike its timestamps.
 const RECHECK_AFTER: Duration = Duration::from_secs(1);
 
@@ -154,8 +157,8 @@ impl Link {
         apart(from, to) > self.charter().timing().grace() / 2
     }
 
-    /// Makes [`now`](Self::now) good, by asking `shard` if that is due. It waits only the first time
-    /// and after the member's clock has jumped, and then for a second at most.
+    /// Makes [`now`](Self::now) good, by asking `shard` if that is due. It waits only the first time,
+    /// after a rest, and after the member's clock has jumped, and then for a second at most.
     pub async fn check_clock(self: &Arc<Self>, shard: ShardId) {
         if let Some(done) = self.urgent_check(shard, CHECK_EVERY) {
             done.await;
@@ -182,7 +185,9 @@ impl Link {
     ) -> Option<Shared<BoxFuture<'static, bool>>> {
         let mut last = self.clock.check.lock();
         let (began, stepped) = (Instant::now(), stepped());
-        let is_urgent = last.as_ref().is_none_or(|check| self.is_a_jump(check.stepped, stepped));
+        let is_urgent = last.as_ref().is_none_or(|check| {
+            began - check.began > TRUSTED_FOR || self.is_a_jump(check.stepped, stepped)
+        });
         let is_due = |check: &Check| {
             let has_failed = check.done.peek() == Some(&false);
             began - check.began > if has_failed { RECHECK_AFTER } else { good_for }

@@ -19,6 +19,9 @@ use crate::done::{Done, ReadError};
 /// How often the health records are asked about a missing quorum. They do the probing.
 const QUORUM_LOOKED_FOR_EVERY: Duration = Duration::from_millis(25);
 
+/// A replica that is further behind an honest one is not working, so those that have yet to answer are awaited.
+const USUAL_LAG_EPOCHS: u64 = 2;
+
 pub(crate) enum Question {
     /// The answer proves itself, so replicas are asked one at a time.
     Receipts(ReceiptsQuery),
@@ -192,6 +195,12 @@ impl Lookup {
         let place = VOUCH + FAULTS - 1;
         self.seals.sort_by_key(|(_, seal)| Reverse(seal.as_ref().map(|seal| seal.report.epoch)));
         while self.seals.len() >= if waited { OVERLAP } else { RESPONSIVE } {
+            let epoch =
+                |place: usize| self.seals[place].1.as_ref().map_or(0, |it| it.report.epoch.0);
+            let lags = epoch(VOUCH - 1) - epoch(place) > USUAL_LAG_EPOCHS;
+            if lags && self.seals.len() < REPLICAS && context.now < self.deadline {
+                return None;
+            }
             let seal = self.seals[place].1.clone();
             match seal.map(|seal| seal.verify(context.verifier)).transpose() {
                 Ok(seal) => return Some(Done::Seal(Ok(seal))),

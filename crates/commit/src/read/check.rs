@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::{FAULTS, OVERLAP, REPLICAS, VOUCH};
+use ledgerline_protocol::quorum::{BLOCKING, FAULTS, OVERLAP, REPLICAS, VOUCH};
 use ledgerline_protocol::{
     Check, Entry, Finding, Key, Pause, ReplicaId, Reply, Request, Seat, ShardId, Tag, Tally,
     Timestamp, Viewpoint,
@@ -311,6 +311,6 @@ impl Share {
                 context.health.missed(self.shard.replica(seat), context.now);
             }
         }
-        (is_late || self.findings.count(Option::is_none) >= VOUCH).then_some(Err(Doubt::TooFew))
+        (is_late || self.findings.count(Option::is_none) >= BLOCKING).then_some(Err(Doubt::TooFew))
     }
 }

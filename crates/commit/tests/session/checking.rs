@@ -225,7 +225,6 @@ fn a_liar_cannot_take_back_its_total_while_another_shard_is_awaited() {
 }
 
 #[test]
-#[should_panic(expected = "bug 286:")]
 fn two_replicas_that_are_not_ready_do_not_end_a_check_that_four_can_clear() {
     let mut script = Script::idle();
     let check = Check::new(TS, [("note/r0/m0/1".into(), record())].into(), vec![]);
@@ -241,5 +240,5 @@ fn two_replicas_that_are_not_ready_do_not_end_a_check_that_four_can_clear() {
         &Vec::from_iter((0..6).filter(|it| !refusing.contains(it))),
         viewpoint(),
     );
-    assert!(matches!(script.done[..], [Done::Checked(Ok(_))]), "bug 286: {:?}", script.done);
+    assert!(matches!(script.done[..], [Done::Checked(Ok(_))]), "{:?}", script.done);
 }

@@ -122,7 +122,6 @@ fn receipts_are_asked_of_one_replica_after_another_until_some_verify() {
 }
 
 #[test]
-#[should_panic(expected = "bug 287:")]
 fn two_near_replicas_that_are_behind_do_not_hide_a_seal_that_four_have() {
     let mut script = Script::idle();
     let tag = script.session.newest_seal(ShardId(0), script.deadline());
@@ -133,5 +132,5 @@ fn two_near_replicas_that_are_behind_do_not_hide_a_seal_that_four_have() {
     }
     script.step();
     let [Done::Seal(Ok(Some(seal)))] = &script.done[..] else { panic!("{:?}", script.done) };
-    assert_eq!(seal.report.epoch, Epoch(99), "bug 287: it made do with the first four answers");
+    assert_eq!(seal.report.epoch, Epoch(99), "it made do with the first four answers");
 }

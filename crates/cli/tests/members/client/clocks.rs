@@ -72,7 +72,6 @@ async fn answers_that_were_slow_to_come_do_not_undo_a_correction() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "bug 174:")]
 async fn a_clock_that_has_gained_while_its_client_was_idle_is_corrected_before_it_is_used() {
     let (clocks, gain) = (Clocks::behind_by(Duration::ZERO), Duration::from_secs(7));
     let client = clocks.cluster.client(0).await;
@@ -81,5 +80,5 @@ async fn a_clock_that_has_gained_while_its_client_was_idle_is_corrected_before_i
     *clocks.ahead.lock().unwrap() = gain;
     client.check_clock(ShardId(0)).await;
     let error = client.now().since(Timestamp::from(SystemTime::now()) - gain);
-    assert!(error < gain / 2, "bug 174: it is {error:?} ahead");
+    assert!(error < gain / 2, "it is {error:?} ahead");
 }
