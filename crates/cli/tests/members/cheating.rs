@@ -304,7 +304,7 @@ async fn no_account_passes_its_limit_and_no_stranger_has_one() {
     denied(insurer, "only members have accounts", |cheat| send(cheat, "m0", "nobody", 1)).await;
 
     // Four clients of one member race to spend it all, and each goes on until it is denied.
-    let spend = async |client: Client| {
+    let spend = |client: Client| async move {
         let mut spent = 0;
         loop {
             match write(&client, |debit| send(debit, "m0", "m2", 300)).await {

@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use ledgerline_commit::{Breadth, Done};
-use ledgerline_protocol::{Draft, Epoch, KeyRange, Query, Target, Write};
+use ledgerline_protocol::{
+    Answer, Draft, Epoch, KeyRange, Query, Scan, Target, Write, scan_version,
+};
 use ledgerline_sim::{Setup, World, ms};
 
 use crate::script::*;
@@ -73,4 +75,30 @@ fn a_snapshot_is_scanned_after_a_restart_where_many_keys_have_since_been_added()
     world.heal();
     assert_all_serve_within_a_minute(&mut world, &cast());
     assert!(is_scanned(&mut world, at), "bug 175: every later key is passed");
+}
+
+#[test]
+#[should_panic(expected = "bug 320:")]
+fn a_long_scan_leaves_its_member_enough_budget_to_have_it_confirmed() {
+    let mut world = with_a_sealed_record();
+    for thousand in 0..16 {
+        write_each(&mut world, thousand..thousand + 1, &Write::Put(vec![7; 2_000].into()));
+        world.run_for(ms(1_000));
+    }
+    world.run_until_sealed(world.now() + ms(3_000));
+    let mut draft = Draft::default();
+    for thousand in 0..16 {
+        let [after, through] =
+            [0, 1].map(|it| Some(format!("{PREFIX}{:03}", thousand + it).into()));
+        let range = KeyRange { after, through, ..KeyRange::prefix(PREFIX) };
+        let target = Target::Range { range: range.clone().into(), limit: 1_000 };
+        let done = world.read(OTHER, Query { target, at: None }, Breadth::Wide);
+        let Done::Read(Ok(Answer::Rows { rows, .. })) = done else { panic!("{done:?}") };
+        draft.scans.push(Scan { range, version: scan_version(&rows) });
+    }
+    let whole = world.check(OTHER, &draft);
+    world.run_for(ms(3_000));
+    draft.scans.truncate(2);
+    assert_eq!(world.check(OTHER, &draft), Ok(()));
+    assert_eq!(whole, Ok(()), "bug 320: its check is refused");
 }
