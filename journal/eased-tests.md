@@ -1,7 +1,7 @@
 # Tests that were eased after they failed
 
 An independent check asked two things of seven changes: was the old test wrong, and is the new one as strict? It read the
-history and the code. It ran nothing and changed no test, so all that it says to restore is still to do.
+history and the code. It ran nothing and changed no test, so what it says to restore is still to do, unless marked.
 
 | test | was the old one wrong? | as strict now? |
 |---|---|---|
@@ -10,7 +10,7 @@ history and the code. It ran nothing and changed no test, so all that it says to
 | [The longest stalls, and voting](#the-longest-stalls-and-voting) | No, but the protocol that they staged is gone | **No** |
 | [A write at 150 ms](#a-write-at-150-ms) | No | Yes, and the failure has its own test |
 | [A damaged manifest](#a-damaged-manifest) | Yes, unless the store parses the manifest's edits | Not on reporting damage, but on safety |
-| [Planted bugs](#planted-bugs) | The row on marks no longer worked. The other six are not shown to be wrong | **No** |
+| [Planted bugs](#planted-bugs) | The row on marks no longer worked. The other six are not shown to be wrong | Yes, since restored |
 | [A flood at the gateway](#a-flood-at-the-gateway) | No | It asserted the opposite, and is restored |
 
 ## Doubts of secondary claims
@@ -52,14 +52,14 @@ both assertions, as expected failures of bugs 142 and 49.
 
 | test | verdict | restore |
 |---|---|---|
-| `a_reader_of_what_one_of_four_has_missed_...` | The old one was right. `also_while_seals_are_held_back` has its case as bug 143, but allows retries | With that fix, that the first attempt is saved |
-| `two_rivals_that_split_four_replicas_...` | Three against one now abort by design. But it accepts either outcome | The exact outcome of each rival, and the old 300 ms for the earlier one to end |
+| `a_reader_of_what_one_of_four_has_missed_...` | The old one was right. `also_while_seals_are_held_back` has its case as bug 143, but allows retries | Still to do, with that fix: that the first attempt is saved |
+| `two_rivals_that_split_four_replicas_...` | Three against one now abort by design. But it accepted either outcome | Done in part. Both outcomes are exact. The old 300 ms holds once the other two have been silent for a second. Before that it is 670 ms, since round 0 must outlast the grace and the skew, or a liar's no could abort any part |
 | `marks_that_split_the_votes_of_four_...` | It follows the same rule, and is exact | Nothing |
 | `a_member_that_keeps_abandoning_...` | Its count is now the quota's, and every refusal is counted | Nothing |
 | `a_liar_and_a_client_that_equivocate_together_...` | Clients no longer carry votes, so not all five can convict | Nothing |
 | `a_crowd_cannot_have_a_replica_ask_again_and_again_...` | Its upper bound is the same, and 9,000 questions still show that the attack ran | Nothing |
-| `attack_20_a_restart_makes_replicas_forget_a_reader` | It passes without marks | [A test of the marks alone](#planted-bugs) |
-| `a_replica_that_is_killed_paused_or_cut_off_...` | It would pass if the pause did nothing | A sign of the pause, such as a gap in that replica's answers |
+| `attack_20_a_restart_makes_replicas_forget_a_reader` | It passes without marks | Done: [a test of the marks alone](#planted-bugs) |
+| `a_replica_that_is_killed_paused_or_cut_off_...` | It would have passed if the pause did nothing | Done: the replica must leave a question unanswered throughout |
 
 ## A write at 150 ms
 
@@ -94,24 +94,13 @@ is beyond the faults allowed, and the old code would have emptied those stores.
 
 ## Planted bugs
 
-Since 7219898b the row "marks are lost in a restart" removes the fence as well as `cover_mark`. Every start now sets a fence,
-which aborts the test's write with or without marks, so the old row could not be caught. The fence has rows of its own. But
-no test or row is aimed at `cover_mark` alone, nor at the `mark_all` that reads it back.
+From 7219898b on, the row "marks are lost in a restart" removed the fence as well as `cover_mark`, since a start's fence
+aborted the test's write with or without marks. The same commit moved six rows on trade from an ordinary test to a sweep of
+20,000 seeds.
 
-**Restore** the row with its one edit, and give it a new test: clear a reader, replay the log, and demand that the replica's
-marks cover the reader's time. If the fence makes those marks needless, remove them and the row instead.
-
-The same commit moved six rows on trade from `a_slice_of_seeds_that_trade_passes`, which has 2,000 seeds, to a sweep of
-20,000. They no longer show that the ordinary tests would catch these bugs, and five of them guard money or quotes:
-
-- a quote is believed
-- an account need not move by its transfers
-- an index keeps its old rows
-- a budget counts only sealed debits
-- a round may state any headroom
-- a debit need not be covered
-
-**Restore** a `test` in each row. Where the slice misses the bug, name a script that catches it.
+**Restored.** The marks are not needless: a fence rests on clocks, and with sound disks nothing may.
+`a_reader_is_remembered_through_a_restart_in_which_all_clocks_go_back` catches the loss of `cover_mark` alone, and of the
+`mark_all` that reads it back. Each row on trade names a script that catches it, in `false_bills.rs` or `overdrawing.rs`.
 
 ## A flood at the gateway
 

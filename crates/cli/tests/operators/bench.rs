@@ -137,7 +137,8 @@ fn a_replica_that_is_killed_paused_or_cut_off_misses_votes_and_nothing_is_lost()
         // One that was paused finds the parts in its sockets.
         let signs = ["part_fetched", "handed_over", "caught_up"];
         let has_made_up = signs.iter().any(|event| report["events"][event].is_number());
-        assert!(has_made_up || fault == "pause", "{report}");
+        let was_silent = report["faults"][0]["was_silent"] == true;
+        assert!(if fault == "pause" { was_silent } else { has_made_up }, "{report}");
     }
 }
 

@@ -47,6 +47,9 @@ pub struct Injected {
     /// Where it cost one shard its quorum: whether each of the others saved a transaction meanwhile,
     /// unless it was in an outage of its own.
     pub other_shards_went_on: Option<bool>,
+    /// For a pause: whether the first replica that it struck left a question unanswered throughout.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub was_silent: Option<bool>,
     /// For a split: from its first epoch until the child confirmed a read.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub moved_keys_paused_ms: Option<f64>,
@@ -111,6 +114,7 @@ impl<'a> Injector<'a> {
             service_back_after_ms: None,
             sealing_after_ms: None,
             other_shards_went_on: None,
+            was_silent: None,
             moved_keys_paused_ms: None,
             shares_of_parts: None,
             trouble: None,
@@ -161,7 +165,9 @@ impl<'a> Injector<'a> {
             FaultKind::Pause | FaultKind::PauseEach | FaultKind::LoseRegion => {
                 let struck = self.struck(fault);
                 struck.iter().try_for_each(|replica| cluster.borrow().pause(*replica))?;
-                sleep(fault.length).await;
+                let asked = timeout(fault.length, self.monitor.client().health(struck[0]));
+                let (answer, ()) = tokio::join!(asked, sleep(fault.length));
+                injected.was_silent = Some(!matches!(answer, Ok(Ok(_))));
                 return Ok(struck.iter().try_for_each(|it| cluster.borrow().resume(*it))?);
             }
             FaultKind::Partition => {

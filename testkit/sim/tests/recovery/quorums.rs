@@ -188,22 +188,29 @@ fn four_replicas_whose_votes_are_split_abort_without_a_fifth() {
 }
 
 /// The earlier one has three votes, and the fourth replica holds the later one, which waits at the three.
+/// Two that have only just fallen silent may yet vote, so round 0 then outlasts the later one's wait.
 #[test]
 fn two_rivals_that_split_four_replicas_both_end_and_the_key_is_written() {
-    let (mut world, [l, r, a, b, c, d]) = (World::new(Setup::default()), cast());
-    world.take_over(l);
-    world.crash(d);
-    let earlier = world.put(AUTHOR, KEY, "earlier");
-    world.prepare(&earlier, [r, a, b]);
-    let later = world.put(OTHER, KEY, "later");
-    world.prepare(&later, [r, a, b, c]);
+    for (silence, limit, of_the_later) in [(ms(0), ms(670), Abort), (ms(1_100), ms(300), Commit)] {
+        let (mut world, [l, r, a, b, c, d]) = (World::new(Setup::default()), cast());
+        world.take_over(l);
+        world.crash(d);
+        world.run_for(silence);
+        let earlier = world.put(AUTHOR, KEY, "earlier");
+        world.prepare(&earlier, [r, a, b]);
+        let later = world.put(OTHER, KEY, "later");
+        world.prepare(&later, [r, a, b, c]);
 
-    assert!(matches!(world.commit(&earlier), Done::Committed { .. } | Done::Aborted { .. }));
-    assert!(world.run_within(ms(1_000), |world| world.outcome(&later.header).is_some()));
-    save(&mut world, KEY, "saved");
-    let took = world.now().since(later.header.ts());
-    assert!(took < ms(1_000), "{took:?}");
-    world.settle();
+        assert!(matches!(world.commit(&earlier), Done::Aborted { .. }));
+        let took = world.now().since(later.header.ts());
+        assert!(took < limit, "{took:?}");
+        assert!(world.run_within(ms(1_000), |world| world.outcome(&later.header).is_some()));
+        assert_eq!(world.outcome(&later.header), Some(of_the_later));
+        save(&mut world, KEY, "saved");
+        let took = world.now().since(later.header.ts());
+        assert!(took < ms(1_000), "{took:?}");
+        world.settle();
+    }
 }
 
 /// C has missed a deletion, and so finds a true read stale until the next seal. It is the fourth.

@@ -7,6 +7,7 @@ mod cheating;
 mod crowds;
 mod desertion;
 mod distant_calls;
+mod false_bills;
 mod hostile_payers;
 mod hot_keys;
 mod longest_stalls;

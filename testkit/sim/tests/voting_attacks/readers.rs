@@ -6,7 +6,7 @@ use ledgerline_adversary::LiarKind;
 use ledgerline_commit::{Done, Doubt};
 use ledgerline_protocol::Version::{Absent, Written};
 use ledgerline_protocol::{
-    Check, Draft, KeyRange, Reason, ReplicaId, Request, Scan, Stamp, Statement, Submission,
+    Check, Draft, KeyRange, Phase, Reason, ReplicaId, Request, Scan, Stamp, Statement, Submission,
     Timestamp, Write, scan_version,
 };
 use ledgerline_replica::Event;
@@ -142,6 +142,27 @@ fn attack_20_a_restart_makes_replicas_forget_a_reader() {
         all.into_iter().for_each(|replica| world.start(replica));
         world.run_for(ms(150));
     });
+}
+
+/// With sound disks nothing may rest on clocks, so the log must do what the fence does not.
+#[test]
+fn a_reader_is_remembered_through_a_restart_in_which_all_clocks_go_back() {
+    let reason = pass_a_late_write(draft([(X, Absent)], []), |world, all| {
+        let fences = |world: &World| all.map(|replica| world.health(replica).fence);
+        let before_the_write = fences(world);
+        // A pulse syncs the other write's verdict, for whose time a start would otherwise wait.
+        world.run_for(ms(250));
+        for replica in all {
+            world.crash(replica);
+            world.set_clock(replica, -2_000);
+        }
+        all.into_iter().for_each(|replica| world.start(replica));
+        world.run_until(|world| all.iter().all(|it| world.phase(*it) == Some(Phase::CatchingUp)));
+        all.into_iter().for_each(|replica| world.set_clock(replica, 0));
+        world.run_until(|world| all.iter().all(|replica| world.health(*replica).ready));
+        assert_eq!(fences(world), before_the_write);
+    });
+    assert_eq!(reason, Some(Reason::Overtaken));
 }
 
 #[test]
