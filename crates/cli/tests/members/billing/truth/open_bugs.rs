@@ -36,7 +36,7 @@ fn has_two_late_charges_for_a_day(history: &History) -> bool {
 fn has_one_number_in_both_formats(history: &History) -> bool {
     has_pair(history, |a, b| {
         let are_versions = a.bill.id == b.bill.id && a.purpose != Purpose::Void;
-        are_versions && !a.bill.is_renamed && (a.form, b.form) == (Form::X12, Form::Fhir)
+        are_versions && !a.bill.is_renamed && a.form != Form::Fhir && b.form == Form::Fhir
     })
 }
 
