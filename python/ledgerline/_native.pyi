@@ -132,7 +132,7 @@ class ClaimId:
 
 @final
 class Arrival:
-    """A claim in an inbox. It has no lines if its format is wrong."""
+    """A claim in an inbox. It has no lines if its format is wrong, or its body does not open."""
 
     @property
     def claim(self) -> ClaimId: ...

@@ -1,6 +1,7 @@
 //! The table `mirror`, whose one row says whose mirror it is and how far it has got.
 
 use ledgerline_client::{Charter, Client, Epoch};
+use ledgerline_harbor::origin::loaded_before;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -70,12 +71,12 @@ impl Place {
     }
 
     /// Loads everything again if the member's role or grants have changed, since feeds have left out what it
-    /// could not read.
+    /// could not read. So it does after a loader has been at work, which writes a claim's records without its status.
     pub fn follow_rights(&mut self, client: &Client, governing: &Charter) {
         let rights = |version: &Charter| {
             let role = version.in_good_standing(client.member()).map(|it| it.role.clone());
             let tables = version.terms().tables.iter().filter(|it| FOLLOWED.contains(&it.name()));
-            (role, Vec::from_iter(tables.map(|it| it.read.clone())))
+            (role, Vec::from_iter(tables.map(|it| it.read.clone())), loaded_before(version))
         };
         let mut unseen = governing.chain().take_while(|it| it.version() > self.rights);
         let is_change = |it: &&Charter| {

@@ -13,8 +13,7 @@ use crate::common::changes::amend;
 const LOADED: [&str; 8] =
     ["claim", "status", "void", "coverage", "deductible", "contract", "offer", "origin"];
 
-/// A new consortium with these `lines` of an export.
-async fn loaded_with(lines: impl Iterator<Item = Value>) -> Desk {
+async fn open_for_loading() -> Desk {
     let desk =
         Desk::beside(TestCluster::start(&Plan { tables: claims_tables(false), ..Plan::default() }));
     let open = |table: &mut TableTerms| {
@@ -26,16 +25,43 @@ async fn loaded_with(lines: impl Iterator<Item = Value>) -> Desk {
         terms.tables.iter_mut().filter(|it| LOADED.contains(&it.name())).for_each(open);
     })
     .await;
+    desk
+}
+
+/// Imports these `lines` of an export.
+fn load(desk: &Desk, lines: impl IntoIterator<Item = Value>) {
     let lines = Vec::from_iter(lines);
     for (member, tables) in [("m6", &LOADED[..]), ("m7", &["request"])] {
         let is_wanted =
             |it: &&Value| tables.contains(&it["key"].as_str().unwrap().split('/').next().unwrap());
         let text = String::from_iter(lines.iter().filter(is_wanted).map(|it| format!("{it}\n")));
         std::fs::write(desk.folder.path().join(member), text).unwrap();
-        desk.said(&format!("import {member} --as {member}"));
+        desk.said(&format!("import {member} --name {} --as {member}", lines.len()));
     }
+}
+
+async fn put_rules_in_force(desk: &Desk) {
     amend(&desk.cluster, |terms| terms.tables = claims_tables(false)).await;
-    desk
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mirror_that_has_run_during_the_loading_misses_nothing() {
+    let old = Desk::open_under(&Plan { tables: claims_tables(false), ..Plan::default() });
+    old.said(&format!("claim submit {CLAIM} --line 73721=1850 --as m7"));
+    old.said(&format!("claim void {CLAIM} --as m7"));
+    old.back_up_through("void/r0");
+    let export = old.said("backup export backups");
+    let lines =
+        export.lines().map(|it| it.parse::<Value>().unwrap()).filter(|it| it["key"].is_string());
+    let (void, rest): (Vec<_>, Vec<_>) =
+        lines.partition(|it| it["key"].as_str().unwrap().starts_with("void/"));
+    let (new, voids) =
+        (open_for_loading().await, "SELECT COUNT(*) FROM writes WHERE record LIKE 'void/%'");
+    load(&new, rest);
+    assert_eq!(new.mirrored("m7", voids), "0");
+    load(&new, void);
+    put_rules_in_force(&new).await;
+    assert_eq!(new.mirrored("m7", voids), "1");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -70,7 +96,9 @@ async fn loaded_claims_keep_their_offer_their_cover_and_their_order() {
         }
         Some(line)
     });
-    let new = loaded_with(lines).await;
+    let new = open_for_loading().await;
+    load(&new, lines);
+    put_rules_in_force(&new).await;
     assert!(new.said(&format!("claim adjudicate {}", key("bob", 2))).contains("owes $1350.00"));
     new.refuses(&format!("claim adjudicate {}", key("cy", 2)), "loaded without that time");
     new.list(json!({ "procedures": { "scan": "73721" } }));
