@@ -10,3 +10,6 @@ part and its withdrawal as too far ahead.
 round trip. If all of a shard's clocks step back by seconds within those 40 s, one call can still end as unknown.
 
 **Test.** `a_clock_that_has_gained_while_its_client_was_idle_is_corrected_before_it_is_used`.
+
+An independent check found that the first fix counted from the last question, even if that had got no answer. It now
+counts from the last answer.

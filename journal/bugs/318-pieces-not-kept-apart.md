@@ -21,3 +21,9 @@ the two special cases for puts and creates. A draft's pieces always take turns.
 
 **Test.** `client/nesting.rs` and `python/tests/test_pieces.py`. The race of threads has no test of its own: the check
 that found it saw none in 32,812 calls.
+
+**A fifth check** found three bugs in this fix. A piece that awaited a held write read the value from before it, and its
+deposit was lost. Nothing tells that from a write that merely raced, so a piece that uses a key with a held write now
+fails the call, as `Interleaved`. A piece that ended just as its transaction did could raise and be saved, so `keep` now
+says which happened. And a look-up that was left running made a later read clash, so a piece is now compared when it is
+kept.

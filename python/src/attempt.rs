@@ -77,19 +77,15 @@ fn ended() -> PyErr {
     PyRuntimeError::new_err("this transaction's function has ended")
 }
 
-/// A piece can outlive its transaction's function.
-fn require_running(transaction: &rust::Transaction) -> PyResult<()> {
-    if transaction.has_ended() { Err(ended()) } else { Ok(()) }
-}
-
 impl Transaction {
     pub fn new(runtime: Runtime, handle: Handle, ending: Ending) -> Transaction {
         Transaction { runtime, open: Mutex::new(Some((handle, ending))) }
     }
 
     fn handle(&self) -> PyResult<Handle> {
-        let handle = lock(&self.open).as_ref().map(|(it, _)| it.clone()).ok_or_else(ended)?;
-        require_running(&handle.transaction).map(|()| handle)
+        let handle = lock(&self.open).as_ref().map(|(handle, _)| handle.clone());
+        // A piece can outlive its transaction's function.
+        handle.filter(|it| !it.transaction.has_ended()).ok_or_else(ended)
     }
 
     /// Gives the transaction once it has all the writes so far.
@@ -157,8 +153,8 @@ impl Transaction {
     fn run(&self, operation: &Operation) -> PyResult<Call> {
         let (settled, running) = (self.settled()?, operation.run(self.handle()?.transaction));
         let work = async move {
-            let (transaction, reply) = (settled.await?, running.await?);
-            Ok(require_running(&transaction).map(|()| reply)?)
+            settled.await?;
+            running.await
         };
         Ok(Call::many(self.runtime, work.into_stream()))
     }
@@ -198,8 +194,7 @@ impl Transaction {
         };
         Ok(Call::new(self.runtime, async move {
             handle.settle().await?;
-            nested.keep();
-            Ok(require_running(&handle.transaction)?)
+            Ok(nested.keep().then_some(()).ok_or_else(ended)?)
         }))
     }
 

@@ -58,9 +58,10 @@ impl From<Error> for Failure {
                 CursorExpired::new_err(message)
             }
             Error::Expired(_) => Expired::new_err(message),
-            Error::BadCursor | Error::RequestUnstated | Error::EmptyIdempotencyKey => {
-                PyValueError::new_err(message)
-            }
+            Error::BadCursor
+            | Error::RequestUnstated
+            | Error::Interleaved
+            | Error::EmptyIdempotencyKey => PyValueError::new_err(message),
         })
     }
 }

@@ -109,6 +109,7 @@ impl Failure {
             Error::Denied(_)
             | Error::BrokenRule { .. }
             | Error::RequestUnstated
+            | Error::Interleaved
             | Error::EmptyIdempotencyKey => advised(Exit::Denied, ""),
             Error::Stranger => advised(Exit::Denied, "Check that --key and --charter go together."),
             Error::Unavailable(Outage::TooOld(_)) => {

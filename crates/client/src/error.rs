@@ -44,6 +44,10 @@ pub enum Error {
     #[error("the idempotency key is empty")]
     EmptyIdempotencyKey,
 
+    /// Nothing shows whether the [piece](crate::Nested) was meant to see that write, or to run alone.
+    #[error("not saved: other code wrote a record in the middle of a joined function's use of it")]
+    Interleaved,
+
     /// It is safe to try again later.
     #[error("unavailable: {0}")]
     Unavailable(Outage),
@@ -86,7 +90,7 @@ pub enum Expiry {
     Snapshot,
     /// Go on as after [`Error::CursorExpired`].
     #[error(
-        "the feed has passed over changes while this member's right to read them was withdrawn"
+        "the feed may have missed changes, since it ran while this member could read less of it"
     )]
     Rights,
 }

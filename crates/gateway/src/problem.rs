@@ -117,6 +117,7 @@ impl From<Error> for Problem {
             | Error::BrokenRule { .. }
             | Error::Stranger
             | Error::RequestUnstated
+            | Error::Interleaved
             | Error::EmptyIdempotencyKey => of_type(ProblemType::Denied),
             Error::Unavailable(Outage::Refused(Refusal::NotKept)) => {
                 Problem::new(ProblemType::NotKept, Refusal::NotKept.to_string())

@@ -43,8 +43,10 @@ pub trait Operation: Sync + BorshSerialize + Subject {
             }
             let nested = transaction.nest().await?;
             let output = self.perform(nested.transaction()).await?;
-            nested.keep();
-            Ok(output)
+            nested
+                .keep()
+                .then_some(output)
+                .ok_or(Error::Ledger(ledgerline_client::Outage::Late.into()))
         }
     }
 

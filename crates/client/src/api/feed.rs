@@ -297,7 +297,11 @@ impl Feed {
                 return stopped.map_or(Ok(None), |outage: Outage| Err(outage.into()));
             }
             let Some((shard, Lull { sealed, stoppage })) = self.receive().await? else { continue };
-            if stoppage.is_none() && self.last.is_some_and(|last| sealed < last) {
+            // A child needs a seal of its own before it can tell the history that it has inherited.
+            let (reached, floor) =
+                (self.cursor.places[&shard].epoch, self.cursor.floor(shard, self.client.charter()));
+            let has_more = |last: Epoch| reached <= last && sealed < last.max(floor);
+            if stoppage.is_none() && self.last.is_some_and(has_more) {
                 self.ask(shard, self.poll());
             } else {
                 self.idle.push(shard);

@@ -10,11 +10,18 @@ use tokio::sync::RwLock;
 
 use super::footprint::{Company, Footprint};
 use crate::attempt::ReadWriteSet;
+use crate::error::Error;
 
 /// One write, as it was asked for.
 pub(super) enum Step {
     Write(Write),
     Create(Value),
+}
+
+impl Step {
+    fn footprint(&self, key: &Key) -> Footprint {
+        Footprint::of_write(key, matches!(self, Step::Write(Write::Add(_))))
+    }
 }
 
 type Steps = BTreeMap<Key, Vec<Step>>;
@@ -89,24 +96,34 @@ impl Layers {
         id
     }
 
-    /// Makes a piece's writes those of the layer around it.
-    pub fn keep(&mut self, id: LayerId, attempt: &mut ReadWriteSet) {
+    /// Makes a piece's writes those of the layer around it, unless it is too late.
+    pub fn keep(&mut self, id: LayerId, attempt: &mut ReadWriteSet) -> bool {
         self.all[id].is_kept = true;
         let steps = take(&mut self.all[id].steps);
         self.apply_all(id, steps, attempt);
+        // What comes next comes after it. It stays open only for the pieces that it has left running.
+        if let Some(outer) = self.leave(id, attempt) {
+            self.all[id].joined = Some(self.all[outer].company.join());
+        }
+        !self.is_finished
     }
 
     /// Ends a piece, once those that it has started have ended.
     pub fn close(&mut self, id: LayerId, attempt: &mut ReadWriteSet) {
-        let Some((outer, joined)) = self.all[id].outer.zip(self.all[id].joined.take()) else {
-            return;
-        };
-        let (footprint, around) = (take(&mut self.all[id].footprint), &mut self.all[outer]);
-        attempt.pieces.clashed |= around.company.leave(joined, &footprint);
+        if let Some(outer) = self.leave(id, attempt) {
+            self.all[outer].within = None;
+            self.apply_deferred(outer, attempt);
+        }
+    }
+
+    /// Compares an open piece with its company, and returns the layer around it.
+    fn leave(&mut self, id: LayerId, attempt: &mut ReadWriteSet) -> Option<LayerId> {
+        let (outer, joined) = self.all[id].outer.zip(self.all[id].joined.take())?;
+        let footprint = take(&mut self.all[id].footprint);
+        attempt.pieces.clashed |= self.all[outer].company.leave(joined, &footprint);
         attempt.pieces.wrote.extend(footprint.written().cloned());
-        around.within = None;
         self.take_in(outer, footprint, true);
-        self.apply_deferred(outer, attempt);
+        Some(outer)
     }
 
     /// Ends the pieces that the transaction's function has left open, innermost first.
@@ -115,9 +132,24 @@ impl Layers {
         self.is_finished = true;
     }
 
-    pub fn note_read(&mut self, id: LayerId, read: impl FnOnce() -> Footprint) {
+    pub fn note_read(
+        &mut self,
+        id: LayerId,
+        read: impl FnOnce() -> Footprint,
+        attempt: &mut ReadWriteSet,
+    ) {
         if self.is_near_pieces(id) {
-            self.take_in(self.live(id), read(), true);
+            let (id, footprint) = (self.live(id), read());
+            self.require_unbroken(id, &footprint, attempt);
+            self.take_in(id, footprint, true);
+        }
+    }
+
+    /// A piece may have waited for a write that was put after it, and would then go on from a wrong value.
+    fn require_unbroken(&self, id: LayerId, next: &Footprint, attempt: &mut ReadWriteSet) {
+        let mut deferred = self.outwards(id).skip(1).flat_map(|it| &self.all[it].deferred);
+        if deferred.any(|(key, steps)| steps[0].footprint(key).clashes(next)) {
+            attempt.failed_write.get_or_insert(Error::Interleaved);
         }
     }
 
@@ -125,7 +157,8 @@ impl Layers {
     pub fn write(&mut self, id: LayerId, key: Key, step: Step, attempt: &mut ReadWriteSet) {
         let id = self.live(id);
         if self.is_near_pieces(id) {
-            let footprint = Footprint::of_write(&key, matches!(step, Step::Write(Write::Add(_))));
+            let footprint = step.footprint(&key);
+            self.require_unbroken(id, &footprint, attempt);
             let Layer { within, deferred, .. } = &self.all[id];
             let comes_after = !deferred.is_empty()
                 || self.inwards(*within).any(|it| self.all[it].footprint.clashes(&footprint));

@@ -27,10 +27,10 @@ impl Nested {
         &self.0.inner
     }
 
-    /// Makes its writes those of the transaction around it.
-    pub fn keep(self) {
+    /// Makes its writes those of the transaction around it, and says so, unless that [has ended](Transaction::has_ended).
+    pub fn keep(self) -> bool {
         let Transaction { layers, layer, view, .. } = &self.0.inner;
-        layers.lock().keep(*layer, &mut view.rw_set());
+        layers.lock().keep(*layer, &mut view.rw_set())
     }
 }
 

@@ -223,7 +223,7 @@ impl Transaction {
             Turns::WithReadsOf(keys) if !shows_any(read(), keys) => turn().try_read_owned().ok(),
             _ => Some(Box::pin(self.view.in_time(turn().read_owned())).await?),
         };
-        self.layers.lock().note_read(self.layer, read);
+        self.layers.lock().note_read(self.layer, read, &mut self.view.rw_set());
         Ok(guard)
     }
 

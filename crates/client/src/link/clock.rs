@@ -28,6 +28,7 @@ pub(crate) struct Clock {
     shown: AtomicI64,
     /// How far the machine's clock had [stepped] when replicas last told the time.
     stepped_when_told: AtomicI64,
+    told_at: Mutex<Timestamp>,
     pub(super) check: Mutex<Option<Check>>,
 }
 
@@ -103,6 +104,11 @@ impl Clock {
         ClockOffset(self.shown.load(Ordering::Relaxed))
     }
 
+    /// How long ago replicas last told the time.
+    pub fn age(&self) -> Duration {
+        now().since(*self.told_at.lock())
+    }
+
     pub fn stepped_when_told(&self) -> ClockOffset {
         ClockOffset(self.stepped_when_told.load(Ordering::Acquire))
     }
@@ -111,6 +117,7 @@ impl Clock {
     pub fn correct(&self, samples: &[Sample], skew: Duration) -> bool {
         let Some(offset) = estimate(samples, self.offset(), skew) else { return false };
         self.offset.store(offset.0, Ordering::Relaxed);
+        *self.told_at.lock() = now();
         let stepped = stepped();
         self.stepped_when_told.store(stepped.0, Ordering::Release);
         let shown = ClockOffset(offset.0.saturating_add(stepped.0));

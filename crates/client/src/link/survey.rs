@@ -185,15 +185,13 @@ impl Link {
     ) -> Option<Shared<BoxFuture<'static, bool>>> {
         let mut last = self.clock.check.lock();
         let (began, stepped) = (Instant::now(), stepped());
-        let is_urgent = last.as_ref().is_none_or(|check| {
-            began - check.began > TRUSTED_FOR || self.is_a_jump(check.stepped, stepped)
-        });
+        let is_urgent = last.as_ref().is_none_or(|check| self.is_a_jump(check.stepped, stepped));
         let is_due = |check: &Check| {
             let has_failed = check.done.peek() == Some(&false);
             began - check.began > if has_failed { RECHECK_AFTER } else { good_for }
         };
         if is_urgent || last.as_ref().is_some_and(is_due) {
-            let link = self.clone();
+            let (link, is_urgent) = (self.clone(), is_urgent || self.clock.age() > TRUSTED_FOR);
             let asking = tokio::spawn(async move { link.ask_the_time(shard).await });
             let done = asking.map(Result::unwrap_or_default).boxed().shared();
             tokio::spawn(done.clone());

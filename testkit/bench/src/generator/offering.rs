@@ -243,6 +243,7 @@ impl Generator {
                 | Error::AlreadySaved { .. }
                 | Error::KeyReused { .. }
                 | Error::RequestUnstated
+                | Error::Interleaved
                 | Error::EmptyIdempotencyKey => Outcome::Denied,
             },
             Err(harbor::Error::Missing(_) | harbor::Error::WrongStage { .. }) => Outcome::Orphaned,

@@ -103,3 +103,30 @@ async fn a_feed_with_an_end_reaches_it_although_there_is_always_more() {
         put(&client, "rec/r0/g/later", "x").await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_with_an_end_waits_for_a_child_that_has_part_of_its_history() {
+    let (mut cluster, parent) = (start(1), ledgerline_client::ShardId(0));
+    let client = cluster.client(0).await;
+    let each = |it: &Transaction| (0..20).for_each(|group| it.put(format!("rec/r0/{group}/x"), ""));
+    let last = cluster.charter().epoch_of(write(&client, patient(), each).await.unwrap().at);
+    let mut feed = client.feed("rec", ledgerline_client::Start::Oldest).await.unwrap();
+    feed.stop_after(last);
+    let child = cluster.next_shard(parent).unwrap();
+    let chain =
+        crate::common::changes::commit(&cluster, |it| it.add_child(parent, child.clone())).await;
+    let born = chain.first_epoch(ledgerline_client::ShardId(1));
+    until("the parent has split", async || client.expect_sealed(parent, born).await.ok()).await;
+    feed.reach(born);
+
+    let mut told = 0;
+    while let Ok(change) = feed.try_next().await {
+        assert!(change.is_some(), "it ended after {told} changes");
+        told += 1;
+    }
+    cluster.grow(chain, None).unwrap();
+    while until("the feed answers", async || feed.try_next().await.ok()).await.is_some() {
+        told += 1;
+    }
+    assert_eq!(told, 20);
+}

@@ -54,7 +54,7 @@ async fn pieces_run_side_by_side_unless_their_order_matters() {
         first.keep();
         count(outliving.transaction(), "rec/r0/g/a").await?;
         count(second.transaction(), "rec/r0/g/b").await?;
-        [outliving, second].into_iter().for_each(ledgerline_client::Nested::keep);
+        assert!(outliving.keep() && second.keep());
         Ok(())
     };
     run(&client, apart).await.unwrap();
@@ -197,20 +197,23 @@ async fn neither_a_write_beside_a_piece_nor_work_that_outlives_one_is_lost() {
 }
 
 #[tokio::test]
-async fn a_write_beside_a_piece_comes_wholly_before_it_or_after_it() {
+async fn a_write_beside_a_piece_comes_wholly_before_it_or_after_it_or_is_refused() {
     let cluster = start(1);
     let (client, [chart, rate]) = (cluster.client(0).await, ["rec/r0/g/chart", "rec/r0/g/rate"]);
-    let in_its_middle = |outer: Transaction| async move {
+    let beside = |outer: Transaction, updates: bool| async move {
         let piece = outer.nest().await?;
         let before = number(piece.transaction(), chart).await?;
         outer.put(rate, "7");
         outer.put(chart, "100");
         assert_eq!(number(piece.transaction(), rate).await?, 7);
-        piece.transaction().put(chart, (before + 7).to_string());
+        if updates {
+            piece.transaction().put(chart, (before + 7).to_string());
+        }
         piece.keep();
         Ok(())
     };
-    run(&client, in_its_middle).await.unwrap();
+    assert_eq!(run(&client, |it| beside(it, true)).await.unwrap_err(), Error::Interleaved);
+    run(&client, |it| beside(it, false)).await.unwrap();
     assert_eq!(read(&client, chart).await.unwrap(), "100");
     let beside_one_that_never_ends = |outer: Transaction| async move {
         let piece = outer.nest().await?;
@@ -239,6 +242,20 @@ async fn pieces_that_share_a_key_can_await_a_read_around_them_and_run_alone_in_a
     let drafted = crate::common::patiently(|| client.draft(|it| twice(it, false))).await;
     let ((first, second), _) = drafted.unwrap();
     assert_eq!(second, first + 1);
+}
+
+#[tokio::test]
+async fn a_piece_that_is_left_running_holds_up_no_read_of_what_its_starter_wrote() {
+    let cluster = start(1);
+    let work = |outer: Transaction| async move {
+        let starter = outer.nest().await?;
+        let left = starter.transaction().nest().await?;
+        starter.transaction().put("rec/r0/g/x", "x");
+        starter.keep();
+        Ok((outer.get("rec/r0/g/x").await?, left))
+    };
+    let (read, left) = run(&cluster.client(0).await, work).await.unwrap().value;
+    assert_eq!((read, left.keep()), (Some("x".into()), false));
 }
 
 #[tokio::test]

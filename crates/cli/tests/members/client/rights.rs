@@ -206,3 +206,28 @@ async fn a_feed_says_so_if_it_has_passed_changes_that_its_member_may_read_again(
     let all = resume("memo", &mut idle, written).await.unwrap();
     assert_eq!(all, ["memo/m0/1", "memo/m1/1", "memo/m0/2"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "bug 296:")]
+async fn at_level_1_a_feed_misses_nothing_while_its_member_may_read_only_part_of_it() {
+    let tables = MEMOS
+        .replace(r#"["insurer {member}"]"#, r#"["{member}", "insurer"]"#)
+        .replace("look_up", "# ");
+    let cluster = TestCluster::start(&ledgerline_cluster::Plan {
+        level: Some(ledgerline_protocol::Level::FIRST),
+        ..with_tables(1, &tables)
+    });
+    let (client, other) = (cluster.client(0).await, cluster.client(1).await);
+    let (mut feed, mut told) = (client.feed("memo", Start::Oldest).await.unwrap(), Vec::new());
+    for (role, key) in [("suspended", "memo/m1/1"), ("insurer", "memo/m1/2")] {
+        amend(&cluster, |terms| terms.members[0].role = role.into()).await;
+        let written = put(&other, key, "x").await.at;
+        cluster.wait_until_sealed();
+        feed.reach(cluster.charter().epoch_of(written));
+        while let Some(change) = until("it answers", async || feed.try_next().await.ok()).await {
+            told.push(change.key.to_string());
+        }
+    }
+    assert_eq!(told.last().unwrap(), "memo/m1/2");
+    assert!(told.len() == 2, "bug 296: it gave only {told:?}");
+}
