@@ -229,3 +229,24 @@ fn made_up_parts_in_a_hand_over_do_not_hold_a_starters_reports_back() {
     assert_eq!(world.count(r, Event::HandedOver), 20_000);
     assert!(took <= ms(4_500), "its first report took {took:?}");
 }
+
+#[test]
+#[should_panic(expected = "bug 329:")]
+fn a_restart_takes_no_longer_for_unsealed_data_that_the_replica_has() {
+    let (mut world, r) = (World::new(Setup::default()), cast()[1]);
+    stop_seals(&mut world);
+    let mut restart_after = |writes| {
+        world.set_weather(Weather::default());
+        for number in 0..writes {
+            save(&mut world, &format!("rec/r0/g/{number}"), &"x".repeat(500_000));
+        }
+        world.set_weather(Weather { latency: ms(75), ..Weather::default() });
+        world.run_for(ms(5_000));
+        let began = world.now();
+        world.kill(r);
+        start_and_await(&mut world, r);
+        world.now().since(began)
+    };
+    let [plain, behind_30_mb] = [0, 60].map(&mut restart_after);
+    assert!(behind_30_mb < plain + ms(500), "bug 329: {plain:?}, and then {behind_30_mb:?}");
+}
