@@ -10,5 +10,5 @@ trip for each.
 **Test.** `a_failure_does_not_put_pieces_in_turn`.
 
 **Cost.** As in 445b97c2, a gathered function can fail because it ran before an earlier one that it depends on. If the
-functions share a key, the rerun in turn can still use up the call's time: see [bug 298](298-piece-awaits-a-read-around-
-it.md).
+functions share a key, the rerun in turn can still use up the call's time: see
+[bug 298](298-piece-awaits-a-read-around-it.md).
