@@ -24,6 +24,8 @@ replica down. `status` says so. We chose the harm that ends with the fault.
 
 - Five early clocks and a right one look like an outage, after which the liar shows an old time. The shard must then go
   on. Six look like an outage and nothing else.
+- Four early clocks, two of them at replicas that run, still win if a right one is away for 5 s. A clock that is behind
+  what is closed sides with them too.
 - A liar beside two early clocks is the median, and can lead the shard ahead in steps of under 8 s.
 
 Only a witness from outside could tell. Members' clocks will not do, since any member may lie, and an idle shard must

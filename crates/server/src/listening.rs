@@ -1,5 +1,8 @@
 //! Listening where others dial us, which a change to the charter can move.
 
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use ledgerline_protocol::{Charter, PublicKey, ReplicaId, Timestamp};
@@ -14,8 +17,35 @@ pub(crate) struct Listening {
     me: ReplicaId,
     key: PublicKey,
     address: String,
-    /// When we last failed to move to the address that is due.
-    failed_at: Option<Timestamp>,
+    moving: Option<Move>,
+}
+
+/// An attempt to listen at another address. A slow name server must not hold up a tick, so a thread looks it up.
+struct Move {
+    to: String,
+    lookup: JoinHandle<io::Result<Vec<SocketAddr>>>,
+    is_first: bool,
+}
+
+impl Move {
+    fn begin(to: &str, is_first: bool) -> Move {
+        let name = to.to_owned();
+        let lookup = thread::spawn(move || {
+            thread::sleep(if is_first { Duration::ZERO } else { RETRY_AFTER });
+            Ok(name.to_socket_addrs()?.collect())
+        });
+        Move { to: to.to_owned(), lookup, is_first }
+    }
+
+    fn end(self, endpoint: &mut Endpoint, me: ReplicaId) -> Result<(), TransportError> {
+        let failure = |error| TransportError::Listen(self.to.clone(), error);
+        let found = self.lookup.join().expect("a lookup does not panic").map_err(failure)?;
+        let mut result = Err(failure(io::ErrorKind::AddrNotAvailable.into()));
+        for address in found {
+            result = result.or_else(|_| listen(endpoint, me, &address.to_string()));
+        }
+        result
+    }
 }
 
 fn listen(endpoint: &mut Endpoint, me: ReplicaId, address: &str) -> Result<(), TransportError> {
@@ -44,28 +74,32 @@ impl Listening {
             }
             result => result.map(|()| due),
         };
-        Ok(Some(Listening { me, key, address: address?.to_owned(), failed_at: None }))
+        Ok(Some(Listening { me, key, address: address?.to_owned(), moving: None }))
     }
 
     /// A replica that cannot move goes on, since it still dials its peers and they may need it.
     pub fn follow(&mut self, endpoint: &mut Endpoint, chain: &Charter, now: Timestamp) {
         let due = address_at(chain, self.me, &self.key, now);
-        if due == self.address {
-            self.failed_at = None;
-        } else if self.failed_at.is_none_or(|then| !(then..then + RETRY_AFTER).contains(&now)) {
-            match listen(endpoint, self.me, due) {
-                Ok(()) => (self.address, self.failed_at) = (due.to_owned(), None),
+        self.moving.take_if(|it| it.to != due);
+        if let Some(attempt) = self.moving.take_if(|it| it.lookup.is_finished()) {
+            let is_first = attempt.is_first;
+            match attempt.end(endpoint, self.me) {
+                Ok(()) => self.address = due.to_owned(),
                 Err(error) => {
-                    if self.failed_at.replace(now).is_none() {
+                    if is_first {
                         tracing::error!(%error, "no member can reach it at the charter's address");
                     }
+                    self.moving = Some(Move::begin(due, false));
                 }
             }
+        }
+        if due != self.address && self.moving.is_none() {
+            self.moving = Some(Move::begin(due, true));
         }
     }
 
     pub fn is_reachable(&self) -> bool {
-        self.failed_at.is_none()
+        self.moving.is_none()
     }
 }
 

@@ -140,7 +140,11 @@ impl Endpoint {
     /// Takes connections at `host:port` from now on, and returns the address that it bound. After an error it
     /// goes on listening where it did.
     pub fn listen(&mut self, address: &str) -> Result<SocketAddr, TransportError> {
-        // Two names can stand for one port, so the old listener goes first.
+        match self.bind(address) {
+            // Perhaps by us, under another name.
+            Err(TransportError::PortInUse(_)) if self.listener.is_some() => {}
+            result => return result,
+        }
         let earlier = self.listener.take().and_then(|it| it.local_addr().ok());
         self.bind(address).inspect_err(|_| drop(earlier.map(|it| self.bind(&it.to_string()))))
     }
