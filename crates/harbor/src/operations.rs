@@ -34,12 +34,10 @@ pub trait Operation: Sync + BorshSerialize + Subject {
     ) -> impl Future<Output = Result<Self::Output, Error>> + Send {
         async move {
             self.hospital().inspect(|hospital| transaction.concerns(hospital));
-            if transaction.is_request(|| self.request())
-                && let Some(same) = Box::pin(self.respelt(transaction.vault())).await?
-            {
-                for other in [same.request(), spelling(&same), spelling(self)] {
-                    transaction.respell_request(other);
-                }
+            if transaction.is_request(|| self.request()) {
+                let same = Box::pin(self.respelt(transaction.vault())).await?;
+                let others = same.iter().flat_map(|it| [it.request(), spelling(it)]);
+                transaction.respell_request(spelling(self), others.chain([self.request()]));
             }
             let nested = transaction.nest().await?;
             let output = self.perform(nested.transaction()).await?;

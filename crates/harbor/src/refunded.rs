@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use ledgerline_client::{Fields, Value};
+use ledgerline_client::{Fields, Key, Stamp, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::records::{split_json, value};
@@ -25,6 +25,14 @@ struct History {
 }
 
 impl Refunded {
+    /// Adds the earlier refunds that only their [traces](crate::traces) show.
+    pub(crate) fn take_in(&mut self, traces: Vec<(Key, Stamp)>) {
+        let total = |key: &Key| key.as_str().rsplit('/').next()?.parse().ok();
+        self.earlier
+            .extend(traces.iter().filter_map(|(key, stamp)| Some((stamp.ts.0, total(key)?))));
+        self.earlier.sort_by_key(|(_, total)| *total);
+    }
+
     /// The earlier refunds and the note, from a body.
     pub(crate) fn split(body: &[u8]) -> (Vec<(u64, Cents)>, &[u8]) {
         let (history, note) = split_json::<History>(body);

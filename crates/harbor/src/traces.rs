@@ -1,10 +1,12 @@
-//! The empty records that refunds and links leave for mirrors. `traces.toml` has their tables.
+//! The empty records that refunds and links leave for mirrors and 835s. `traces.toml` has their tables.
 
 use std::time::Duration;
 
-use ledgerline_client::{Charter, Client, Key, Listing, Snapshot, TableTerms, Transaction};
+use ledgerline_client::{
+    Charter, Client, Key, KeyRange, Listing, Snapshot, Stamp, TableTerms, Transaction, limits,
+};
 
-use crate::{ClaimId, HOSPITAL};
+use crate::{ClaimId, Error, HOSPITAL};
 
 pub fn tables(with_pseudonyms: bool) -> Vec<TableTerms> {
     let patient = if with_pseudonyms { "~{patient}" } else { "{patient}" };
@@ -33,8 +35,23 @@ pub(crate) fn leave(transaction: &Transaction, key: String) {
 }
 
 /// The prefix of those of a claim's refunds.
-pub fn of_refunds(claim: &ClaimId) -> String {
+pub(crate) fn of_refunds(claim: &ClaimId) -> String {
     claim.refund_key().as_str().replacen("refund", "refunded", 1) + "/"
+}
+
+/// Those that the refunds of a stored `claim` have left, with their writers.
+pub async fn read_refunds(
+    snapshot: &Snapshot,
+    claim: &ClaimId,
+) -> Result<Vec<(Key, Stamp)>, Error> {
+    let (mut found, mut more) = (Vec::new(), are_in(snapshot));
+    let mut range = KeyRange::prefix(of_refunds(claim));
+    while more {
+        let page = snapshot.read_range(range.clone(), limits::SCAN_ROWS).await?;
+        found.extend(page.rows.into_iter().map(|row| (row.key, row.stamp)));
+        (range.after, more) = (page.range.through, page.more);
+    }
+    Ok(found)
 }
 
 pub(crate) fn of_link(link: &Key) -> String {

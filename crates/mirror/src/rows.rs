@@ -133,8 +133,8 @@ impl Rows {
         }
         let id = ClaimId::from_stored(vault, subject).await?.ok_or(Error::Malformed("key"))?;
         let mut version = Version::read(&source, id).await?;
-        if version.refund.is_some() && traces::are_in(snapshot) {
-            source.note_all(traces::of_refunds(&version.id.stored(vault).await?)).await?;
+        if version.refund.is_some() {
+            source.note(traces::read_refunds(snapshot, &version.id.stored(vault).await?).await?);
         }
         let claim = version.id.claim_key();
         let shown = |table: &str| {

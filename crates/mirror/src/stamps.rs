@@ -1,6 +1,6 @@
 //! Reading Harbor's records from a snapshot, and noting which transactions wrote them.
 
-use ledgerline_client::{Charter, Entry, Key, KeyRange, Snapshot, Stamp, Value, Vault, limits};
+use ledgerline_client::{Charter, Entry, Key, Snapshot, Stamp, Value, Vault};
 use ledgerline_harbor::{Dated, Error, Source};
 use parking_lot::Mutex;
 
@@ -14,17 +14,8 @@ impl Stamped<'_> {
         Stamped { snapshot, stamps: Mutex::default() }
     }
 
-    /// Notes every record under `prefix`.
-    pub async fn note_all(&self, prefix: String) -> Result<(), Error> {
-        let mut range = KeyRange::prefix(prefix);
-        loop {
-            let page = self.snapshot.read_range(range.clone(), limits::SCAN_ROWS).await?;
-            self.stamps.lock().extend(page.rows.into_iter().map(|row| (row.key, row.stamp)));
-            if !page.more {
-                return Ok(());
-            }
-            range.after = page.range.through;
-        }
+    pub fn note(&self, found: Vec<(Key, Stamp)>) {
+        self.stamps.lock().extend(found);
     }
 
     /// Each record that was found.

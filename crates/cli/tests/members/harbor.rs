@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use ledgerline_client::{Client, Error as LedgerError, Saved, Transaction};
 use ledgerline_cluster::Plan;
 use ledgerline_harbor::{
-    Adjudicate, Claim, ClaimId, Coordinate, Denial, Error, Line, Link, Operation, Record, Referral,
-    Ruling, Stage, Status, Submit, account_key,
+    Claim, ClaimId, Coordinate, Error, Line, Link, Operation, Record, Referral, Ruling, Stage,
+    Status, Submit, account_key,
 };
 use ledgerline_protocol::{Key, KeyRange, Refusal, Target, Value, Version, Violation};
 
@@ -329,15 +329,4 @@ fn patients_stay_in_their_region_and_contracts_and_accounts_are_everywhere() {
     assert_eq!([patients.len(), contracts.len(), accounts.len()], [16; 3]);
     // Submitting and adjudicating touch the fewest shards: the patient's and the contract's.
     assert!(crossing >= 700, "{crossing}");
-}
-
-#[test]
-#[should_panic(expected = "bug 303:")]
-fn a_rulings_request_is_spelt_as_the_last_release_spelt_it() {
-    let [region, patient, provider, payer] = ["r0", "ada", "m2", "m0"].map(String::from);
-    let claim = ClaimId { region, patient, provider, payer, id: 1 };
-    let denial = |line| Denial { line: Some(line), reason: "CO-97".parse().unwrap() };
-    let ruling = Adjudicate { denials: [2, 1].map(denial).into(), ..adjudicate(&claim) };
-    let released = borsh::to_vec(&(Adjudicate::NAME, &ruling)).unwrap();
-    assert!(ruling.request() == released, "bug 303: its denials are sorted");
 }

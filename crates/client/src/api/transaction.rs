@@ -157,9 +157,9 @@ impl Transaction {
         self.view.idempotency.as_ref().is_some_and(|it| it.stands_for(&request()))
     }
 
-    /// Says that its request could also have been spelt so. If that one is saved, this is its repeat.
-    pub fn respell_request(&self, request: Vec<u8>) {
-        self.view.rw_set().spellings.push(request);
+    /// Says how its request was `typed`, and how else it could have been. If any of those is saved, this is its repeat.
+    pub fn respell_request(&self, typed: Vec<u8>, others: impl Iterator<Item = Vec<u8>>) {
+        self.view.rw_set().spellings = [typed].into_iter().chain(others).collect();
     }
 
     /// The committed state of each key that this attempt has read so far.

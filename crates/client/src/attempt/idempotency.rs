@@ -59,7 +59,9 @@ impl Idempotency {
             return rw_set.assumed_absent.retain(|key| *key != self.record);
         }
         let of_writes = digest(&self.secret, &encode(&rw_set.writes));
-        let request = self.stated.unwrap_or(of_writes);
+        // A build of level 1 knows a request only as it was typed.
+        let typed = rw_set.spellings.first().filter(|_| level.is_first());
+        let request = typed.map(|it| digest(&self.secret, it)).or(self.stated).unwrap_or(of_writes);
         let mut value = request.0.to_vec();
         if request == of_writes && level >= Level::SECOND {
             value.extend(digest(&self.secret, &encode(&rw_set.created)).0);

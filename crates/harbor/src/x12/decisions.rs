@@ -122,8 +122,14 @@ impl Period {
         if decision == Decision::Reversal && !was_advised(snapshot, &id).await? {
             return Ok(Vec::new());
         }
-        let version = Version::read(snapshot, id.clone()).await?;
-        let mut steps = steps(&version, decision, second_level(snapshot.client().charter()));
+        let mut version = Version::read(snapshot, id.clone()).await?;
+        let since = second_level(snapshot.client().charter());
+        if decision == Decision::Corrected
+            && let Some(refund) = version.refund.as_mut().filter(|it| it.at >= since)
+        {
+            refund.record.take_in(crate::traces::read_refunds(snapshot, &id).await?);
+        }
+        let mut steps = steps(&version, decision, since);
         steps.retain(|it| self.times.contains(&it.at));
         if steps.is_empty() {
             return Ok(Vec::new());

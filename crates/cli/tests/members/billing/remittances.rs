@@ -375,19 +375,32 @@ fn a_claim_with_no_note_does_not_share_its_account_number_in_another_835() {
     assert!(first[0].0 != second[0].0, "bug 291: two references have one CLP01");
 }
 
-#[test]
-#[should_panic(expected = "bug 292:")]
-fn a_second_refund_that_keeps_no_history_does_not_report_the_first_again() {
+/// The dollars in the 835s of a claim for $1,000, of which $400 is refunded by `first`, and then $100 by other software.
+fn remitted_after_two_refunds(first: &str) -> i64 {
     let (desk, mut since) = (Desk::open(), String::from("2020-01-01"));
     desk.said(&format!("claim submit {CLAIM} --line 73721=1000 --as m7"));
     desk.settle(CLAIM);
-    desk.said(&format!("claim refund {CLAIM} 400 --as m7"));
+    desk.said(first);
     let mut all = next_835(&desk, &mut since).0;
-    let refund = CLAIM.replace("claim", "refund");
-    desk.said(&format!(
-        "txn --as m7 put {refund} total=50000 add account/m7 -10000 add account/m0 10000"
-    ));
+    desk.said(&bare_refund(10_000, 50_000));
     all.extend(next_835(&desk, &mut since).0);
-    let dollars: i64 = posted(&all).iter().map(|it| it.1).sum();
-    assert!(dollars * 100 == desk.balance(), "bug 292: the 835s come to ${dollars}");
+    assert_eq!(desk.balance(), 50_000);
+    posted(&all).iter().map(|it| it.1).sum()
+}
+
+fn bare_refund(cents: u32, total: u32) -> String {
+    let refund = CLAIM.replace("claim", "refund");
+    format!("txn --as m7 put {refund} total={total} add account/m7 -{cents} add account/m0 {cents}")
+}
+
+#[test]
+fn a_second_refund_that_keeps_no_history_does_not_report_the_first_again() {
+    assert_eq!(remitted_after_two_refunds(&format!("claim refund {CLAIM} 400 --as m7")), 500);
+}
+
+#[test]
+#[should_panic(expected = "bug 292:")]
+fn nor_does_it_if_the_first_has_left_no_trace() {
+    let dollars = remitted_after_two_refunds(&bare_refund(40_000, 40_000));
+    assert!(dollars == 500, "bug 292: the 835s come to ${dollars}");
 }

@@ -137,6 +137,28 @@ fn the_order_of_a_rulings_denials_makes_no_other_request() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn at_level_1_it_is_saved_as_the_last_release_spelt_it() {
+    let level = Some(ledgerline_protocol::Level::FIRST);
+    let cluster = TestCluster::start(&ledgerline_cluster::Plan { level, ..Default::default() });
+    let exchange = Exchange::open(&cluster).await;
+    let claim = exchange.claim("r0", "ada", 1);
+    exchange.cover(&claim.coverage(), true, 0).await;
+    let lines = vec![Line::new(PROCEDURE, 100), Line::new(PROCEDURE, 200)];
+    save(&exchange.hospital, Submit::new(claim.clone(), lines)).await.unwrap();
+    let denial = |line| harbor::Denial { line: Some(line), reason: "CO-97".parse().unwrap() };
+    let ruling = &harbor::Adjudicate { denials: [2, 1].map(denial).into(), ..adjudicate(&claim) };
+    let rule = async |request| {
+        let options =
+            Options { request: Some(request), timeout: PATIENCE, ..Options::idempotent("k") };
+        let work = |it: Transaction| async move { ruling.run(&it).await };
+        exchange.insurer.transact_with(options, work).await
+    };
+    rule(ruling.request()).await.unwrap();
+    let repeat = rule(borsh::to_vec(&(harbor::Adjudicate::NAME, ruling)).unwrap()).await;
+    assert!(matches!(repeat, Err(harbor::Error::Ledger(Error::AlreadySaved { .. }))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_rulings_parts_show_no_other_hospitals_claim() {
     let cluster = start(1);
     let exchange = Exchange::open(&cluster).await;
