@@ -1,12 +1,11 @@
 //! A charter under which another consortium's exports are loaded. `docs/operate/lost-shard.md` is the runbook.
 
-use ledgerline_harbor::origin::LOADER;
-use ledgerline_protocol::{Charter, MemberId, TableTerms};
+use ledgerline_protocol::{Charter, LOADER, MemberId, MemberTerms, TableTerms};
 
 /// Rules allow steps, and an export has only where they led. So a table is loaded without them, and
 /// only by the loader. Its layout stays, so that an amendment can put the rules in force. So do its fields, since
 /// rules see none in a record that was written without them.
-pub fn open_for_loading(table: &mut TableTerms, roles: &[String]) {
+pub fn open_for_loading(table: &mut TableTerms, members: &[MemberTerms]) {
     (table.delete, table.transfer) = (None, None);
     (table.consults, table.changes, table.rules, table.create) = Default::default();
     // The rows of an index follow from the record that a write replaces, and a debit may rest on its balance.
@@ -22,7 +21,12 @@ pub fn open_for_loading(table: &mut TableTerms, roles: &[String]) {
         let mut words = table.write.iter().flat_map(|grant| grant.split_whitespace());
         let owner = words.find(|word| word.starts_with('{'));
         table.write = owner.into_iter().chain([LOADER]).map(String::from).collect();
-        table.credit = roles.iter().map(|role| (role.clone(), i64::MAX.unsigned_abs())).collect();
+        table.credit =
+            members.iter().map(|it| (it.role.clone(), i64::MAX.unsigned_abs())).collect();
+        // A credit limit needs its owner's grant, so a rule keeps the owner out.
+        let loaders = members.iter().filter(|it| it.role == LOADER);
+        let authors = Vec::from_iter(loaders.map(|it| format!("author = '{}'", it.name)));
+        table.rules.insert("the consortium is still being loaded".into(), authors.join(" or "));
     }
 }
 
@@ -32,7 +36,7 @@ pub fn is_loading(charter: &Charter, member: MemberId) -> bool {
     let is_open = |table: &TableTerms| {
         let is_public = !table.kind.is_counter() && table.read.iter().any(|it| it == "anyone");
         let is_seen = is_public || has_loader(&table.read) || has_loader(&table.look_up);
-        has_loader(&table.write) && is_seen && table.rules.is_empty()
+        has_loader(&table.write) && is_seen && (table.rules.is_empty() || !table.credit.is_empty())
     };
     charter.in_good_standing(member).is_some_and(|it| it.role == LOADER)
         && charter.terms().tables.iter().all(is_open)

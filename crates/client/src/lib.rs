@@ -59,16 +59,16 @@ pub use api::snapshot::Snapshot;
 pub use api::status::{ClusterStatus, ReplicaStatus, ShardStatus};
 pub use api::transaction::Transaction;
 pub use attempt::holding::hides_names;
-pub use attempt::{LOADER, Options, Saved, is_loaded_mark, loaded_mark};
+pub use attempt::{Options, Saved, is_loaded_mark, loaded_mark};
 pub use control::Window;
 pub use error::{Error, Expiry, Outage};
 pub use ledgerline_protocol::{
     Change, Charter, ClockOffset, Entry, Epoch, Fields, Header, Health, IDEMPOTENCY_TABLE, Key,
-    KeyRange, Kind, Level, MemberId, Proof, ProofKind, Proposal, Reason, Refusal, ReplicaId,
-    SecretKey, ShardId, Stamp, Stranded, Submission, TableTerms, Timestamp, TransactionId, Value,
-    Verified, Violation, Write, limits,
+    KeyRange, Kind, LOADER, Level, MemberId, Proof, ProofKind, Proposal, Reason, Refusal,
+    ReplicaId, SecretKey, ShardId, Stamp, Stranded, Submission, TableTerms, Timestamp,
+    TransactionId, Value, Verified, Violation, Write, limits,
 };
 pub use ledgerline_secrecy as secrecy;
 pub use ledgerline_transport::{FileError, read_charter, read_key};
 pub use link::{Commit, RangeRead, on_behalf_of};
-pub use vault::{Draft, NotSaved, SETTLING, Vault, VaultError, secrecy_tables};
+pub use vault::{Draft, NotSaved, SETTLING, Vault, VaultError, first_keys, secrecy_tables};

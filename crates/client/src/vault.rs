@@ -1,6 +1,7 @@
 //! Encrypting records so that two members can open them, and no replica can. `docs/internals/cryptography.md` is the guide.
 
 mod changing;
+mod first_keys;
 mod gifts;
 mod history;
 mod holding;
@@ -16,6 +17,7 @@ use ledgerline_protocol::{Charter, Key, Kind, PublicKey, TableTerms, Value, Viol
 use ledgerline_secrecy::{CipherKey, Context, Envelope, Locked, Published};
 
 pub use changing::{Draft, NotSaved};
+pub use first_keys::first_keys;
 pub use rotation::SETTLING;
 
 use crate::attempt::holding::{CIPHER_KEYS, NAME_KEYS, has_table};

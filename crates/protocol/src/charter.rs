@@ -18,7 +18,7 @@ pub use self::checking::CharterError;
 pub(crate) use self::checking::is_name;
 pub use self::level::{Level, Levels, UnknownLevel};
 pub use self::splits::{Owned, Split};
-pub use self::terms::{MemberTerms, ReplicaTerms, ShardTerms, Succession, Terms, Timing};
+pub use self::terms::{LOADER, MemberTerms, ReplicaTerms, ShardTerms, Succession, Terms, Timing};
 use crate::table::Table;
 use crate::{
     Amendment, ConsortiumId, Epoch, MemberId, Party, PublicKey, ReplicaId, ShardId, TableId,

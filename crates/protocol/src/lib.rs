@@ -51,7 +51,7 @@ pub use amendment::{Amendment, Endorsement, Proposal};
 pub use audit::{AuditAnswer, AuditQuery, Comparison, Tallies, Walk};
 pub use batch::{Batch, Said, SignedBatch, Step};
 pub use charter::{
-    Birth, Charter, CharterError, Level, Levels, MemberTerms, Owned, ReplicaTerms, Seated,
+    Birth, Charter, CharterError, LOADER, Level, Levels, MemberTerms, Owned, ReplicaTerms, Seated,
     ShardTerms, Split, Succession, Terms, Timing, UnknownLevel,
 };
 pub use check::{Check, Finding, Pause};

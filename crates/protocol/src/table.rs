@@ -26,7 +26,7 @@ pub(crate) use self::segments::Segments;
 pub use self::steps::Steps;
 pub use self::terms::{TableTerms, TransferTerms};
 use self::{declared::Declared, fields::Field, mistake::at};
-use crate::{CharterError, MemberTerms, ShardId, Violation, limits};
+use crate::{CharterError, LOADER, MemberTerms, ShardId, Terms, Violation, limits};
 
 /// The table that every charter has, where members record their idempotency keys.
 pub const IDEMPOTENCY_TABLE: &str = "request";
@@ -82,6 +82,7 @@ pub(crate) struct Table {
     create: Vec<Grant>,
     fields: Vec<Field>,
     declared: Declared,
+    is_loading: bool,
 }
 
 /// A table that the charter does not list serves one that it does, and no grant lets anyone write
@@ -121,13 +122,12 @@ fn braced(text: &str) -> Option<&str> {
 
 /// The tables of a charter, each followed by those that serve it. No later charter changes which
 /// those are, so all keep their numbers.
-pub(crate) fn compile(
-    listed: &[TableTerms],
-    members: &[MemberTerms],
-) -> Result<Vec<Table>, CharterError> {
+pub(crate) fn compile(charter: &Terms) -> Result<Vec<Table>, CharterError> {
+    let Terms { tables: listed, members, loading, .. } = charter;
+    let requests = TableTerms::idempotency().created_by(loading.then_some(LOADER).as_slice());
     let blame = |terms: &TableTerms, mistake| CharterError::Table(terms.pattern.clone(), mistake);
     let (mut tables, mut places) = (Vec::new(), Vec::new());
-    for terms in [TableTerms::idempotency()].iter().chain(listed) {
+    for terms in [requests].iter().chain(listed) {
         places.push(tables.len());
         tables.extend(Table::with_servants(terms).map_err(|mistake| blame(terms, mistake))?);
     }
@@ -143,6 +143,7 @@ pub(crate) fn compile(
     for (terms, place) in listed.iter().zip(places.into_iter().skip(1)) {
         let declared = Declared::compile(terms, &tables[place], &tables, members);
         tables[place].declared = declared.map_err(|mistake| blame(terms, mistake))?;
+        tables[place].is_loading = *loading;
     }
     Ok(tables)
 }
@@ -223,6 +224,7 @@ impl Table {
             create,
             fields,
             declared,
+            is_loading: false,
         };
         let region = terms.region.as_ref().map(|name| table.place(name));
         table.region = region.transpose().map_err(at(&["region"]))?;

@@ -26,6 +26,7 @@ pub struct Plan {
     pub timing: Timing,
     /// By default, the newest.
     pub level: Option<Level>,
+    pub loading: bool,
     pub liars: Vec<LiarSeat>,
     /// At first, [`development_tables`].
     pub tables: Vec<TableTerms>,
@@ -55,6 +56,7 @@ impl Plan {
             regions: 4,
             timing: Timing::default(),
             level: None,
+            loading: false,
             liars: Vec::new(),
             tables: development_tables(),
             roles: Vec::new(),
@@ -110,6 +112,7 @@ impl Topology {
         Terms {
             founded: SystemTime::now().into(),
             level: self.level.unwrap_or(Levels::BUILT.newest),
+            loading: self.loading,
             timing: self.timing,
             tables: self.tables.clone(),
             ..Terms::founding(ConsortiumId(rand::random()), shards, members)

@@ -20,6 +20,8 @@ pub struct Topology {
     pub timing: Timing,
     /// By default, the newest.
     pub level: Option<Level>,
+    #[serde(skip)]
+    pub loading: bool,
     pub shards: Vec<Placement>,
     #[serde(default = "crate::development_tables")]
     pub tables: Vec<TableTerms>,
@@ -54,6 +56,7 @@ impl Topology {
         let shards = (0..).zip(ports.chunks(REPLICAS)).map(place).collect();
         Topology {
             level: plan.level,
+            loading: plan.loading,
             members: plan.members,
             timing: plan.timing,
             shards,

@@ -72,7 +72,7 @@ pub fn export(Exporting { backup, half, charter, reconciling }: Exporting) -> an
         copy.visit_commits_after(list.whole_through(), |commits| list.note_commits(commits))?;
         list.finish()?;
     }
-    let mut rows = Rows::new(look_up);
+    let mut rows = Rows::new(look_up, charter.as_ref(), shard);
     copy.visit_entries(|key, entry| match owned.as_ref().is_none_or(|has| has(&key)) {
         true => rows.write(&key, entry),
         false => Ok(()),

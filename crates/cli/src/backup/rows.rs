@@ -1,11 +1,13 @@
 //! A shard's rows, in the form that `ledgerline import` takes.
 
+use std::collections::BTreeMap;
 use std::io::{self, BufWriter, StdoutLock, Write};
 
 use anyhow::ensure;
+use ledgerline_client::first_keys;
 use ledgerline_gateway::json::Contents;
 use ledgerline_harbor::{Dated, origin};
-use ledgerline_protocol::{Charter, Entry, Key, Proposal, Terms, Value};
+use ledgerline_protocol::{Charter, Entry, Key, Proposal, ShardId, Terms, Value};
 use ledgerline_replica::Flaw;
 use serde_json::json;
 
@@ -39,15 +41,26 @@ pub fn require_every_split(charter: &Charter, look_up: impl LookUp) -> anyhow::R
 pub struct Rows<L> {
     out: BufWriter<StdoutLock<'static>>,
     look_up: L,
+    /// What only the charter knows, and is yet to be written in its place among the rows.
+    added: BTreeMap<Key, Value>,
 }
 
 impl<L: LookUp> Rows<L> {
-    pub fn new(look_up: L) -> Rows<L> {
-        Rows { out: BufWriter::new(io::stdout().lock()), look_up }
+    pub fn new(look_up: L, charter: Option<&Charter>, shard: ShardId) -> Rows<L> {
+        let is_here =
+            |key: &Key| charter.is_some_and(|it| it.locate(key).is_ok_and(|at| at.shard == shard));
+        let added =
+            charter.into_iter().flat_map(first_keys).filter(|(key, _)| is_here(key)).collect();
+        Rows { out: BufWriter::new(io::stdout().lock()), look_up, added }
     }
 
     /// A total is text, since it has 128 bits.
     pub fn write(&mut self, key: &Key, entry: Entry) -> anyhow::Result<()> {
+        for (earlier, value) in Vec::from_iter(self.added.extract_if(..key, |_, _| true)) {
+            self.write_record(&earlier, &value)?;
+        }
+        // An earlier loading knew of an earlier charter.
+        self.added.remove(key);
         match entry {
             _ if is_internal(key) || self.follows_its_record(key)? => Ok(()),
             Entry::Absent | Entry::Counter { total: 0, .. } => Ok(()),
@@ -64,8 +77,11 @@ impl<L: LookUp> Rows<L> {
         }
     }
 
-    pub fn finish(mut self) -> io::Result<()> {
-        self.out.flush()
+    pub fn finish(mut self) -> anyhow::Result<()> {
+        std::mem::take(&mut self.added)
+            .iter()
+            .try_for_each(|(key, value)| self.write_record(key, value))?;
+        Ok(self.out.flush()?)
     }
 
     /// Whether it is the origin of a record, and so has been written anew just after that.

@@ -60,7 +60,7 @@ pub fn salvage(
         salvage.undecided().try_for_each(|(header, part)| list.note_undecided(header, part))?;
         list.finish()?;
     }
-    let mut rows = Rows::new(look_up);
+    let mut rows = Rows::new(look_up, Some(salvage.placing()), shard);
     salvage.visit_entries(|key, entry| rows.write(&key, entry))?;
     rows.finish()?;
     eprintln!(

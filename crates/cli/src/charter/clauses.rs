@@ -42,6 +42,7 @@ fn clauses(terms: &Terms) -> Vec<String> {
         level,
         births,
         splits,
+        loading,
         threshold,
         expelled,
         running_off,
@@ -61,6 +62,7 @@ fn clauses(terms: &Terms) -> Vec<String> {
         ),
     ];
     clauses.extend((!level.is_first()).then(|| format!("everyone speaks {level}")));
+    clauses.extend(loading.then(|| "a loader may create anyone's idempotency keys".into()));
     for MemberTerms { name, role, key } in members {
         clauses.push(format!("member {name}, {role}, with key {}", hex::encode(key.0)));
     }

@@ -192,14 +192,15 @@ impl Outline {
             let place = earlier.position(|it| it.name() == table.name()).unwrap_or(usize::MAX);
             tables.insert(place.min(tables.len()), table);
         }
+        let members: Vec<_> = self.members.into_iter().map(member).collect::<Result<_, _>>()?;
         if self.loading {
             ensure!(
-                self.members.iter().any(|it| it.role == LOADER),
+                members.iter().any(|it| it.role == LOADER),
                 "`loading` needs a member whose role is {LOADER}"
             );
-            let roles = Vec::from_iter(self.members.iter().map(|it| it.role.clone()));
-            tables.iter_mut().for_each(|table| open_for_loading(table, &roles));
+            tables.iter_mut().for_each(|table| open_for_loading(table, &members));
         }
+        let level = self.level.or(current.map(Charter::level)).unwrap_or(Levels::BUILT.newest);
         // A consortium that is founded anew on an old outline has only founding shards.
         let splits = (0..)
             .zip(&self.shards)
@@ -211,7 +212,8 @@ impl Outline {
             expelled: self.expelled,
             running_off: if self.loading { Vec::new() } else { self.running_off },
             succeeds: None,
-            level: self.level.or(current.map(Charter::level)).unwrap_or(Levels::BUILT.newest),
+            level,
+            loading: self.loading && current.map_or(!level.is_first(), |it| it.terms().loading),
             births: Vec::new(),
             splits: splits
                 .filter(|split| current.is_some_and(|it| !is_founding(it, split.child)))
@@ -220,7 +222,7 @@ impl Outline {
             timing: self.timing,
             tables,
             shards: self.shards.into_iter().enumerate().map(shard).collect::<Result<_, _>>()?,
-            members: self.members.into_iter().map(member).collect::<Result<_, _>>()?,
+            members,
         })
     }
 }

@@ -11,9 +11,6 @@ use super::options::Options;
 use super::read_write_set::ReadWriteSet;
 use crate::error::Error;
 
-/// The role of the member that loads what was saved from another consortium.
-pub const LOADER: &str = "loader";
-
 const LOADED: &str = "import-";
 
 pub(crate) struct Idempotency {

@@ -20,7 +20,7 @@ mod view;
 
 pub use calling::Saved;
 pub(crate) use idempotency::idempotency_record;
-pub use idempotency::{LOADER, is_loaded_mark, loaded_mark};
+pub use idempotency::{is_loaded_mark, loaded_mark};
 pub(crate) use member::Member;
 pub use options::Options;
 pub(crate) use read_write_set::ReadWriteSet;

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_protocol::{Entry, Key, Proof, Reason, Stamp, Verified};
+use ledgerline_protocol::{Entry, Key, LOADER, Proof, Reason, Stamp, Verified};
 
 use super::batching::make_room;
-use super::idempotency::{LOADER, loaded_mark};
+use super::idempotency::loaded_mark;
 use super::read_write_set::ReadWriteSet;
 use super::run::Run;
 use super::tickets::Ticket;

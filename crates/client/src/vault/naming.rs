@@ -46,7 +46,10 @@ impl<'a> Vault<'a> {
                 last.digest_keys == Vec::from_iter(names.digest_keys().map(|it| it.fingerprint()))
             );
         }
-        // With no history, an earlier file shows as a third key in the list, or as a gift under a key that is in none.
+        if let Some(first) = self.first_key().await? {
+            return Ok(first == self.identity());
+        }
+        // With neither, an earlier file shows as a third key in the list, or as a gift under a key that is in none.
         let list = self.read_apart(&[list_of(self.member())]).await?;
         let listed = Published::decode(list[0].as_deref().unwrap_or_default()).generations;
         let mut keys = vec![self.identity()];

@@ -9,7 +9,6 @@ use ledgerline_secrecy::{
 
 use super::{Draft, Vault, VaultError};
 use crate::Error;
-use crate::attempt::holding::was_loaded;
 
 /// Of the keys that one member hands back to another.
 fn returned(peer: &str) -> Context<'_> {
@@ -55,11 +54,11 @@ impl<'a> Vault<'a> {
     ) -> Result<(), Error> {
         let secrets = Vec::from_iter(self.secrets_at_hand(draft).chain(old).cloned());
         let noted = draft.history.last_with_digest_keys().cloned();
-        let first = match was_loaded(self.client.charter()) {
-            false => secrets.iter().find(|it| it.public() == self.charter_keys(self.member())[0]),
-            true if noted.is_some() => None,
-            // Neither the charter nor the history says which file was the first, so the member does.
-            true => {
+        let first = match self.first_key().await? {
+            Some(first) => secrets.iter().find(|it| it.public() == first),
+            None if noted.is_some() => None,
+            // Nothing on the ledger says which file was the first, so the member does.
+            None => {
                 if draft.before.keyring().lasting.is_none() && !old.is_empty() {
                     draft.keyring.lasting_mut().names = Names::default();
                 }

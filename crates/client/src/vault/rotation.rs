@@ -58,10 +58,12 @@ impl Vault<'_> {
         Ok(draft)
     }
 
-    /// A loaded consortium's charter has no former keys, so only the member's gifts, if it has any, can bear one out.
+    /// A loaded consortium's charter has no former keys, so any but the first is borne out only by the member's gifts, if it has any.
     async fn may_have_had_before_loading(self, key: CipherKey) -> Result<bool, Error> {
         let gifts = self.gifts_under(&[key]).await?;
-        Ok(was_loaded(self.client.charter()) && (gifts.is_empty() || gifts.contains(&true)))
+        let is_borne_out =
+            gifts.is_empty() || gifts.contains(&true) || self.first_key().await? == Some(key);
+        Ok(was_loaded(self.client.charter()) && is_borne_out)
     }
 
     /// Has everyone encrypt to the newest secret in the keyring. It is safe to repeat.

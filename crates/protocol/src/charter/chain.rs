@@ -249,6 +249,7 @@ impl Charter {
             new.level == level || *old == Terms { version, succeeds, level, ..new.clone() },
             "change nothing else when it raises the level",
         )?;
+        require(old.loading || !new.loading, "not begin loading")?;
         let timing = Timing { retention_epochs: old.timing.retention_epochs, ..new.timing };
         require(
             (old.consortium, old.founded, old.timing) == (new.consortium, new.founded, timing),

@@ -34,6 +34,8 @@ pub enum CharterError {
     Timing,
     #[error("levels begin at 1")]
     LevelZero,
+    #[error("`loading` needs level 2")]
+    Loading,
     #[error(transparent)]
     Level(#[from] UnknownLevel),
     #[error("the threshold must be at least 1, and no more than the members that are not expelled")]
@@ -126,6 +128,9 @@ impl Charter {
         if terms.level < Level::FIRST {
             return Err(CharterError::LevelZero);
         }
+        if terms.loading && terms.level < Level::SECOND {
+            return Err(CharterError::Loading);
+        }
         let (tables, table_ids, shards, regions, members, parties) = Default::default();
         let seated = Seated { version: terms.version, begins: terms.begins() };
         let mut charter = Charter {
@@ -155,7 +160,7 @@ impl Charter {
             charter.add_shard(ShardId(number as u16), shard)?;
         }
         charter.check_exchange_keys()?;
-        charter.tables = table::compile(&terms.tables, &terms.members)?;
+        charter.tables = table::compile(&terms)?;
         let names = charter.tables.iter().map(|table| table.name.clone());
         charter.table_ids = names.zip((0..=u16::MAX).map(TableId)).collect();
         Ok(charter)

@@ -32,7 +32,8 @@ impl Level {
     pub const FIRST: Level = Level(1);
 
     /// Only members have credit. Text that was stored as a body never counts as fields. A transaction's idempotency
-    /// record is not among its [`PART_KEYS`](crate::limits::PART_KEYS), and tells creates from puts.
+    /// record is not among its [`PART_KEYS`](crate::limits::PART_KEYS), and tells creates from puts. A charter may be
+    /// [`loading`](crate::Terms::loading).
     pub const SECOND: Level = Level(2);
 
     /// Stands for the next level in tests, and is in no release's [`Levels::BUILT`]. It cuts the history

@@ -15,6 +15,9 @@ use crate::{
     ConsortiumId, Digest, Epoch, ExchangeKey, Hasher, PublicKey, SecretKey, TableTerms, Timestamp,
 };
 
+/// The role of the member that loads what was saved from another consortium.
+pub const LOADER: &str = "loader";
+
 /// A charter as it is written down.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -40,6 +43,10 @@ pub struct Terms {
     /// Which of those shards took half of another's keys, in order.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub splits: Vec<Split>,
+    /// Whether another consortium's records are still being loaded. A [`LOADER`] may then create any member's
+    /// idempotency keys, and text that does not fit a table's optional fields is stored as all body.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub loading: bool,
     /// When epoch 1 begins.
     pub founded: Timestamp,
     pub timing: Timing,
@@ -55,7 +62,9 @@ const HAS_RUNNING_OFF: u8 = 2;
 const HAS_LEVEL: u8 = 4;
 const HAS_BIRTHS: u8 = 8;
 const HAS_SPLITS: u8 = 16;
-const CLAUSES: u8 = HAS_SUCCESSION | HAS_RUNNING_OFF | HAS_LEVEL | HAS_BIRTHS | HAS_SPLITS;
+const IS_LOADING: u8 = 32;
+const CLAUSES: u8 =
+    HAS_SUCCESSION | HAS_RUNNING_OFF | HAS_LEVEL | HAS_BIRTHS | HAS_SPLITS | IS_LOADING;
 
 /// Reads a clause if it `is_present`. One that then says nothing would give the same terms two encodings.
 fn clause<T: Default + PartialEq>(
@@ -79,6 +88,7 @@ impl BorshSerialize for Terms {
             level,
             births,
             splits,
+            loading,
             founded,
             timing,
             tables,
@@ -93,7 +103,8 @@ impl BorshSerialize for Terms {
             | running_off.map_or(0, |_| HAS_RUNNING_OFF)
             | level.map_or(0, |_| HAS_LEVEL)
             | births.map_or(0, |_| HAS_BIRTHS)
-            | splits.map_or(0, |_| HAS_SPLITS);
+            | splits.map_or(0, |_| HAS_SPLITS)
+            | if *loading { IS_LOADING } else { 0 };
         borsh::to_writer(&mut *writer, &(consortium, version, threshold, expelled, present))?;
         succeeds.iter().try_for_each(|it| borsh::to_writer(&mut *writer, it))?;
         running_off.iter().try_for_each(|it| borsh::to_writer(&mut *writer, it))?;
@@ -130,6 +141,7 @@ impl BorshDeserialize for Terms {
             level,
             births,
             splits,
+            loading: has(IS_LOADING),
             founded,
             timing,
             tables: at_most::<CHARTER_ENTRIES, _>(reader)?,
@@ -169,6 +181,7 @@ impl Terms {
             level: Level::FIRST,
             births: Vec::new(),
             splits: Vec::new(),
+            loading: false,
             founded: Timestamp(0),
             timing: Timing::default(),
             tables: Vec::new(),

@@ -367,9 +367,15 @@ impl Transfer {
 }
 
 impl Table {
-    /// Where no field is required, a value that begins with none has none.
+    /// Where no field is required, a value that begins with none has none. Nor has a loaded one that does not fit them,
+    /// since it is older than they are.
     fn is_all_body(&self, value: &[u8]) -> bool {
-        self.fields.iter().all(|field| field.optional && !field.begins(value))
+        let is_older = || {
+            self.is_loading
+                && Fields::of(value).and_then(|it| it.as_declared(&self.fields)).is_none()
+        };
+        self.fields.iter().all(|field| field.optional)
+            && (!self.fields.iter().any(|field| field.begins(value)) || is_older())
     }
 }
 

@@ -61,24 +61,27 @@ fn chain(level: Level) -> Charter {
 }
 
 /// Of a transaction under the amendment, while every job holds this `value`, which was `written` then.
-fn verdict(
-    level: Level,
+fn verdict(level: Level, draft: Draft, job: (&[u8], Epoch)) -> Result<(), Violation> {
+    verdict_under(&chain(level), draft, job)
+}
+
+fn verdict_under(
+    chain: &Charter,
     mut draft: Draft,
     (value, written): (&[u8], Epoch),
 ) -> Result<(), Violation> {
-    let chain = chain(level);
     let (now, stamp) =
         (chain.end_of(AFTER + 1), Stamp { ts: chain.end_of(written), ..Stamp::default() });
-    for key in draft.unread(&chain, INSURER, now) {
+    for key in draft.unread(chain, INSURER, now) {
         let is_job = key.as_str().starts_with("job/");
         draft.read(
             key,
             &if is_job { Entry::Record { stamp, value: value.into() } } else { Entry::Absent },
         );
     }
-    let built = draft.assemble(&chain, INSURER, now, [0; 32])?;
+    let built = draft.assemble(chain, INSURER, now, [0; 32])?;
     let by_its_author = built.check();
-    assert_eq!(built.into_submission().check(&chain), by_its_author);
+    assert_eq!(built.into_submission().check(chain), by_its_author);
     by_its_author
 }
 
@@ -146,4 +149,47 @@ fn no_new_charter_lets_anyone_debit_within_a_limit_what_they_may_not_read() {
     assert!(terms.require_effect(None).unwrap_err().to_string().contains("can learn its balance"));
     let in_force = Charter::new(terms).unwrap();
     assert_eq!(in_force.successor(AMENDED).require_effect(Some(&in_force)), Ok(()));
+}
+
+/// The author of every draft is its loader, and jobs have an optional field. The amendment ends the loading.
+fn loading() -> (Arc<Charter>, Charter) {
+    let mut terms = Terms { loading: true, ..founding(Level::SECOND) };
+    terms.members[0].role = "loader".into();
+    terms.tables[0].fields.insert("approved".into(), "optional yes | no".into());
+    let first = Arc::new(Charter::new(terms).unwrap());
+    let tables = chain(Level::SECOND).terms().tables.clone();
+    let terms = Terms { loading: false, tables, ..first.successor(AMENDED) };
+    let second = first.amended(amendment_at(proposal(terms), first.end_of(BEFORE))).unwrap();
+    (first, second)
+}
+
+#[test]
+fn only_a_loader_creates_anothers_idempotency_key_and_only_until_the_loading_ends() {
+    let create = |chain: &Charter| {
+        let mut draft = writing([("request/m1/it", Write::Put("".into()))]);
+        draft.read("request/m1/it".into(), &Entry::Absent);
+        verdict_under(chain, draft, (b"", BEFORE))
+    };
+    let (during, after) = loading();
+    let without_role = Charter::new(Terms { loading: true, ..founding(Level::SECOND) }).unwrap();
+    assert_eq!(create(&during), Ok(()));
+    assert_eq!([&after, &without_role].map(create), [Err(Violation::MayNotWrite); 2]);
+
+    assert!(Charter::new(Terms { loading: true, ..founding(Level::FIRST) }).is_err());
+    let (again, at) = (Terms { loading: true, ..after.successor(AFTER + 50) }, after.end_of(AFTER));
+    let refusal = Arc::new(after).amended(amendment_at(proposal(again), at)).unwrap_err();
+    assert!(refusal.to_string().contains("not begin loading"));
+}
+
+#[test]
+fn loaded_text_that_does_not_fit_its_tables_fields_stays_all_body() {
+    let ((during, after), text) = (loading(), "approved=yes by phone");
+    let write = |chain: &Charter, key: &str| {
+        verdict_under(chain, writing([(key, Write::Put(text.into()))]), (text.as_bytes(), BEFORE))
+    };
+    assert_eq!(
+        [&*during, &after].map(|it| write(it, "job/m0/1")),
+        [Ok(()), Err(Violation::Fields)]
+    );
+    assert!(matches!(write(&after, "draw/m0/1"), Err(Violation::Rule(_))));
 }

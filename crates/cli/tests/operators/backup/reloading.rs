@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::{Command, Output};
 
 use ledgerline_cluster::{Plan, trace_tables};
-use ledgerline_protocol::{Hasher, Kind, Level, TableTerms, encode};
+use ledgerline_protocol::{Hasher, Kind, Level, MemberId, SecretKey, TableTerms, encode};
 
 use super::take;
 use crate::common::changes::{add_findings, amend};
@@ -30,10 +30,14 @@ fn run_in(folder: &Path, cluster: &TestCluster, words: &str) -> Output {
 }
 
 fn export(cluster: &TestCluster) -> String {
+    export_under(cluster, Path::new("none.toml"))
+}
+
+fn export_under(cluster: &TestCluster, charter: &Path) -> String {
     cluster.wait_until_sealed();
     let mut command = Command::new(BINARY);
     command.args(["backup", "export"]).arg(take(cluster, replica(0, 0)).path);
-    printed_by(&command.env("LEDGERLINE_CHARTER", "none.toml").output().unwrap())
+    printed_by(&command.env("LEDGERLINE_CHARTER", charter).output().unwrap())
 }
 
 #[test]
@@ -91,19 +95,17 @@ fn a_reload_changes_no_answer_and_loads_nothing_twice() {
 }
 
 #[test]
-#[should_panic(expected = "bug 250:")]
-fn a_member_that_could_not_load_its_keys_does_not_pay_twice() {
+fn a_member_that_has_no_part_in_the_loading_does_not_pay_twice() {
     let old = TestCluster::start(&open_for_loading());
     let pay = "txn add acct/m1/a -7 add acct/m3/a 7 --as m1 --idempotency-key invoice";
     printed_by(&run_in(old.dir(), &old, pay));
     fs::write(old.dir().join("rows"), export(&old)).unwrap();
-    let new = old.founded_again(&open_for_loading());
+    let new = old.founded_again(&Plan { loading: true, ..open_for_loading() });
     let run = |words| run_in(old.dir(), &new, words);
-    // The loader gets as far as the member's keys.
-    run("import rows --against acct/m0/a");
+    printed_by(&run("import rows --against acct/m0/a"));
     assert_eq!(printed_by(&run("get acct/m3/a")), "7\n");
-    run(pay);
-    assert!(printed_by(&run("get acct/m3/a")) == "7\n", "bug 250: it has been paid twice");
+    assert_eq!(printed_by(&run(pay)), "Already saved.\n");
+    assert!(printed_by(&run("get acct/m3/a")) == "7\n", "it has been paid twice");
 }
 
 /// Its tables let the loader go on writing once the charter is no longer open for loading.
@@ -124,14 +126,37 @@ async fn a_reload_that_the_last_release_began_is_resumed() {
 }
 
 #[test]
-#[should_panic(expected = "bug 290:")]
 fn text_from_before_a_table_had_fields_is_loaded() {
     let mut plan = open_for_loading();
     let old = TestCluster::start(&plan);
     printed_by(&run_in(old.dir(), &old, "put rec/r0/g/1 title=a/b"));
     fs::write(old.dir().join("rows"), export(&old)).unwrap();
     plan.tables[0].fields.insert("title".into(), "optional word".into());
-    let output = run_in(old.dir(), &old.founded_again(&plan), "import rows");
-    assert!(!String::from_utf8_lossy(&output.stderr).contains("fields"), "bug 290: {output:?}");
-    printed_by(&output);
+    let new = old.founded_again(&Plan { loading: true, ..plan });
+    printed_by(&run_in(old.dir(), &new, "import rows"));
+    assert_eq!(printed_by(&run_in(old.dir(), &new, "get rec/r0/g/1")), "title=a/b\n");
+}
+
+/// It has had no keyring and no contract, so only the old charter knows of its first key.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_whose_key_was_replaced_does_not_pay_twice() {
+    let mut plan = open_for_loading();
+    plan.tables.extend(ledgerline_client::secrecy_tables(true));
+    let old = TestCluster::start(&plan);
+    let pay = "txn add acct/m1/a -7 add acct/m3/a 7 --as m1 --idempotency-key invoice";
+    printed_by(&run_in(old.dir(), &old, pay));
+    let mut keys = Vec::from_iter((0..plan.members).map(|it| old.member_key(MemberId(it)).clone()));
+    keys[1] = SecretKey::generate(rand::fill);
+    let charter = amend(&old, |terms| terms.members[1].key = keys[1].public()).await;
+    fs::write(old.charter_path(), charter.to_toml()).unwrap();
+    fs::write(old.dir().join("rows"), export_under(&old, &old.charter_path())).unwrap();
+
+    plan.tables.iter_mut().rev().take(2).for_each(|table| table.write.push("loader".into()));
+    let new = TestCluster::founded_by(keys, &Plan { loading: true, ..plan });
+    let run = |words| run_in(old.dir(), &new, words);
+    printed_by(&run("import rows --against acct/m0/a"));
+    assert!(String::from_utf8_lossy(&run(pay).stderr).contains("has been replaced"));
+    assert!(!run("keys rotate --old-key keys/m2.key --as m1").status.success());
+    printed_by(&run("keys rotate --old-key keys/m1.key --as m1"));
+    assert_eq!(printed_by(&run(pay)), "Already saved.\n");
 }
