@@ -197,6 +197,7 @@ impl Operation for Accept {
         if !is_sound && before.agreed != offered {
             return Err(Error::Malformed(Offered::NAME));
         }
+        transaction.keep_gift(&self.contract.payer).await?;
         let contract = Contract { offered, agreed: offered, schedule, calendar };
         transaction.put(self.contract.key(), contract.to_value());
         Ok(contract)

@@ -27,9 +27,6 @@ use memory::{Change, Memory, Scope, Target};
 use narrowing::Narrowing;
 use rows::{Kind, Records, Row, Rows};
 
-/// So many take two thirds of a value.
-const SPARED_ROWS_NOTED: usize = 20_000;
-
 /// An insurer's patient, by the id that the insurer has given.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Enrollee {
@@ -78,7 +75,8 @@ pub enum NotErased {
     )]
     OtherTables(Vec<String>),
     #[error(
-        "a hold was lost with a keyring, so its enrolment cannot be found to keep: place it again"
+        "a hold's name was lost with a keyring, so its enrolment cannot be found to keep: place your holds again, \
+         and end any others with `ledgerline keys release --unnamed`"
     )]
     NamelessHold,
 }
@@ -136,6 +134,7 @@ impl Erase {
                         .collect(),
                     target: Target::Period { before, held: memory.holds.clone() },
                     as_insurer: is_insurer(client),
+                    as_of: rows.as_of(),
                     spared: None,
                 }
             }
@@ -164,11 +163,9 @@ impl Erase {
         let scopes = std::slice::from_ref(&scope);
         let (survivors, spared) =
             Narrowing::apply(vault, &memory, scopes, &mut rows, &mut draft.keyring).await?;
-        scope.spared = Some(spared)
-            .filter(|it| matches!(self, Erase::Before(_)) && it.len() <= SPARED_ROWS_NOTED);
-        if memory.erasures.iter().all(|(_, earlier)| *earlier != scope) {
-            Change::Erase(scope.clone()).note_in(&mut draft);
-        }
+        scope.spared = matches!(self, Erase::Before(_)).then_some(spared);
+        Change::Erase(scope.clone()).note_in(&mut draft);
+        draft.erases.clone_from(&scope.keys);
         let after = vault.keys_with(draft.keyring.clone());
         let mut details = enrolment.iter().map(|(key, value)| Split::of(key, value));
         let kept = draft.keyring.kept.iter().filter(|it| {
@@ -202,7 +199,14 @@ async fn scope_of_patient(
     mut found: Vec<(Key, Value)>,
 ) -> Result<Scope, NotErased> {
     let (keys, peers) = Default::default();
-    let mut scope = Scope { keys, peers, target, as_insurer: is_insurer(client), spared: None };
+    let mut scope = Scope {
+        keys,
+        peers,
+        target,
+        as_insurer: is_insurer(client),
+        as_of: rows.as_of(),
+        spared: None,
+    };
     let take = |row: &Row, records: Records| {
         found.extend(records.own);
         match row.kind {
@@ -281,7 +285,7 @@ impl Consent {
             Err(NotErased::Unsettled)
         } else if !others.is_empty() {
             Err(NotErased::OtherTables(others))
-        } else if self.has_enrolments() && memory.nameless_holds() > 0 {
+        } else if self.has_enrolments() && !memory.nameless_holds().is_empty() {
             Err(NotErased::NamelessHold)
         } else {
             Ok(())

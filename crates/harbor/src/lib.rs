@@ -70,7 +70,7 @@ pub use listing::{claims_at, links, refunds};
 pub use obstacles::Obstacles;
 pub use operations::{Coordinate, Operation, Pay, Refund};
 pub use pricing::{CROSSOVER_FEE, Owed};
-pub use pseudonyms::{queue_key, reference, stored_key};
+pub use pseudonyms::{lacks_gift, queue_key, reference, stored_key};
 pub use records::{
     Cents, Claim, Contract, Coverage, Deductible, FeeSchedule, Link, OfferNumber, Payment,
     REVISIONS, Record, Referral, Response, Ruling, Stage, Status, Voided,

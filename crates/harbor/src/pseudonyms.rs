@@ -82,6 +82,18 @@ async fn reveal(
     Ok(name.filter(|it| is_segment(it) && !is_pseudonym(it)).zip(key))
 }
 
+/// Whether `key` is of a claim or a link whose insurer's pseudonyms this member has not been given. A lost shard can
+/// take a gift and leave the claims.
+pub async fn lacks_gift(vault: Vault<'_>, key: &Key) -> Result<bool, ledgerline_client::Error> {
+    let Some(id) = ClaimId::from_key(key).or_else(|| Some(ClaimId::from_link_key(key)?.0)) else {
+        return Ok(false);
+    };
+    match vault.pseudonyms(&id.payer).await {
+        Err(VaultError::Ledger(error)) => Err(error),
+        found => Ok(found == Ok(None)),
+    }
+}
+
 impl ClaimId {
     /// The claim that a key from the ledger is about, [revealed](Self::revealed).
     ///
@@ -90,6 +102,14 @@ impl ClaimId {
         match ClaimId::from_key(key).filter(|id| is_stored(vault, &id.patient)) {
             Some(id) => id.revealed(vault).await.map(Some),
             None => Ok(None),
+        }
+    }
+
+    /// The same for a listing, which one insurer's lost key must not stop. Operations take the stored form too.
+    pub async fn listed(vault: Vault<'_>, key: &Key) -> Result<Option<ClaimId>, Error> {
+        match ClaimId::from_stored(vault, key).await {
+            Err(Error::Locked(_)) if lacks_gift(vault, key).await? => Ok(ClaimId::from_key(key)),
+            id => id,
         }
     }
 

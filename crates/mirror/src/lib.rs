@@ -40,6 +40,9 @@ const STATEMENT_CLAIMS: usize = 256;
 /// After a step that takes less than this, one that is twice as long still fits in a snapshot's life.
 const QUICK_STEP: Duration = Duration::from_secs(10);
 
+/// How often it looks whether a lost key of pseudonyms has been given again.
+const GIFTS_EVERY: Duration = Duration::from_secs(30);
+
 /// While it is loading, receipts wait until so many records can share their round trips.
 const RECORDS_PER_FETCH: usize = 256;
 
@@ -110,6 +113,7 @@ pub struct Mirror {
     loaded: Option<usize>,
     /// The edition of the keyring with which the last step began.
     keyring: Option<u64>,
+    looked_for_gifts: Option<Instant>,
     /// Where the last step found or left the tables.
     reached: Option<Progress>,
     /// A step takes it, and gives it back only with no transaction open.
@@ -131,6 +135,7 @@ impl Mirror {
             largest_batch: batch,
             loaded: None,
             keyring: None,
+            looked_for_gifts: None,
             reached: None,
             connection: None,
         };
@@ -230,6 +235,10 @@ impl Mirror {
             Vec::new()
         });
         changed.extend(place.backlog.take(snapshot, self.batch).await?);
+        let looks_for_gifts = self.looked_for_gifts.is_none_or(|at| at.elapsed() >= GIFTS_EVERY);
+        if looks_for_gifts {
+            changed.extend(locked::take_given(connection, self.client.vault()).await?);
+        }
         let subjects: BTreeSet<Key> = changed.into_iter().map(rows::subject).collect();
 
         let reads = stream::iter(&subjects).map(|subject| read(snapshot, subject));
@@ -244,6 +253,7 @@ impl Mirror {
         let progress = Progress { as_of, complete, records: subjects.len() };
         place.commit(connection, snapshot.epoch(), progress, balance.try_into().ok()).await?;
         self.keyring = keyring;
+        self.looked_for_gifts = looks_for_gifts.then(Instant::now).or(self.looked_for_gifts);
         Ok(progress)
     }
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashSet};
 use ledgerline_client::{Charter, Fields, Key, Snapshot};
 use ledgerline_harbor::{
     Cents, ClaimId, Dated, Error, Line, LineRuling, Link, Record, Referral, Source, Version,
-    is_date, opened, origin, traces,
+    is_date, lacks_gift, opened, origin, traces,
 };
 use serde_json::{Value, json};
 
@@ -54,6 +54,9 @@ impl Rows {
         match rows.add_subject(snapshot, subject).await {
             Ok(()) => {}
             Err(Error::Ledger(error)) => return Err(error.into()),
+            Err(Error::Locked(_)) if lacks_gift(snapshot.vault(), subject).await? => {
+                rows.add_unreadable(subject.as_str(), locked::NO_GIFT.into());
+            }
             // It would never be read again, so the mirror waits for the key.
             Err(Error::Locked(why)) if why.is_ours_to_mend() => {
                 return Err(crate::Error::Locked(why));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CipherKey, Names, Pseudonyms, Secret};
+use crate::{CipherKey, Names, Pseudonyms, Revision, Secret};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -31,6 +31,10 @@ pub struct Lasting {
     pub names: Names,
     /// Other members' pseudonym keys, where they have given back one that the ledger does not give.
     pub given: BTreeMap<String, Pseudonyms>,
+    /// A copy of the ledger's, since a lost shard can take some of that.
+    pub history: Vec<Revision>,
+    /// The last edition that may have brought back keys which were gone.
+    pub recovered_in: u64,
     /// The keys that are gone by a loss, each with the peers from whom nothing more is awaited.
     lost: BTreeMap<CipherKey, BTreeSet<String>>,
     /// The keys that are gone by an erasure, whose secrets are never taken in again.
@@ -121,7 +125,9 @@ impl Keyring {
         let (key, lasting) = (secret.public(), self.lasting_mut());
         if !lasting.erased.contains(&key) {
             lasting.lost.remove(&key);
-            self.gone.remove(&key);
+            if self.gone.remove(&key) {
+                self.note_recovery();
+            }
             self.secrets.push(secret.clone());
         }
     }
@@ -135,7 +141,12 @@ impl Keyring {
         });
         self.keep(shared);
         self.stop_awaiting(peer);
+        self.note_recovery();
         self.kept.len() - before
+    }
+
+    pub fn note_recovery(&mut self) {
+        self.lasting_mut().recovered_in = self.edition;
     }
 
     /// Has what is still lost of the dealings with `peer` count as erased.
@@ -152,7 +163,7 @@ impl Keyring {
     }
 
     /// Two keys with one reach both stay, since a peer may have given back a false one.
-    pub(crate) fn keep(&mut self, more: impl IntoIterator<Item = Kept>) {
+    pub fn keep(&mut self, more: impl IntoIterator<Item = Kept>) {
         fn order(it: &Kept) -> (&Reach, &[u8; 32]) {
             (&it.reach, it.secret.expose())
         }

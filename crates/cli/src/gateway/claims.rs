@@ -33,6 +33,6 @@ async fn name(
     State(client): State<Client>,
     Parameters(asked): Parameters<Named>,
 ) -> Result<Json<Option<String>>, Problem> {
-    let id = ClaimId::from_stored(client.vault(), &asked.claim.into()).await.map_err(problem)?;
+    let id = ClaimId::listed(client.vault(), &asked.claim.into()).await.map_err(problem)?;
     Ok(Json(id.map(|id| id.claim_key().to_string())))
 }

@@ -583,7 +583,7 @@ async fn claims(
     let page = snapshot.list(&listing, PAGE).await?;
     let mut claims = Vec::new();
     for Listed { place, key } in &page {
-        let id = ClaimId::from_stored(client.vault(), key).await.map_err(problem)?;
+        let id = ClaimId::listed(client.vault(), key).await.map_err(problem)?;
         let since = place.split('/').next().unwrap_or_default().into();
         claims.extend(id.map(|id| Staged { claim: id.claim_key().to_string(), since }));
     }

@@ -416,7 +416,7 @@ async fn list(member: &Member, Wanted { stage, since, before }: Wanted) -> anyho
     let listing = Listing { after: since, through: before, ..claims_at(&member.client, stage) };
     let tell = async |Listed { place, key }: &Listed| {
         let since = place.split('/').next().unwrap_or_default();
-        let id = ClaimId::from_stored(member.client.vault(), key).await.map_err(advised)?;
+        let id = ClaimId::listed(member.client.vault(), key).await.map_err(advised)?;
         let Some(claim) = id.map(|id| id.claim_key().to_string()) else { return Ok(()) };
         Ok(match member.json {
             true => say_json(&json!({ "claim": claim, "since": since })),

@@ -39,6 +39,11 @@ enum Action {
         /// Give up every secret that is not here. Other members can `give-back` what those opened.
         #[arg(long)]
         lost: bool,
+        /// With an older copy and a new member key: the erasures since that copy were yours, and no thief's.
+        #[arg(long, requires = "lost")]
+        own_erasures: bool,
+        #[command(flatten)]
+        consent: Reopening,
     },
     /// Have everyone encrypt to the newest secret in your keyring.
     Publish,
@@ -56,15 +61,31 @@ enum Action {
         #[arg(value_name = "MEMBER")]
         peer: String,
         file: PathBuf,
+        #[command(flatten)]
+        consent: Reopening,
     },
     /// Accept that lost keys will not come back.
     GiveUp(GivenUp),
     /// Keep from erasure all dealings with a member, or the claims of one of an insurer's patients.
     Hold(Held),
     /// End a hold.
-    Release(Held),
+    Release {
+        #[arg(value_name = "MEMBER", required_unless_present = "unnamed")]
+        peer: Option<String>,
+        patient: Option<String>,
+        /// End the holds from a lost or stolen keyring that cover no member and no claim. `keys show` then names the rest.
+        #[arg(long, conflicts_with = "peer")]
+        unnamed: bool,
+    },
     /// Erase claims for good, by destroying their keys. The other party must do so too.
     Forget(forgetting::Arguments),
+}
+
+#[derive(clap::Args, Default)]
+struct Reopening {
+    /// Go ahead although an erasure cannot be repeated, so that what it erased may open again.
+    #[arg(long)]
+    may_reopen: bool,
 }
 
 #[derive(clap::Args)]
@@ -106,9 +127,10 @@ pub async fn run(member: &Member, Arguments { action }: Arguments) -> anyhow::Re
     }
     match action {
         Action::Show => show(member).await,
-        Action::Rotate { prepare, old_key, lost } => {
+        Action::Rotate { prepare, old_key, lost, own_erasures, consent } => {
             let old_keys = old_key.iter().map(read_key).collect::<Result<Vec<_>, _>>()?;
-            save_recovery(member, vault.rotated(&old_keys, lost).await.map_err(failed)?).await?;
+            let draft = vault.rotated(&old_keys, lost, own_erasures).await.map_err(failed)?;
+            save_recovery(member, draft, consent).await?;
             let path = member.keyring.display();
             let words =
                 format!("Added a secret to {path}. Back it up, and give it to all your clients.");
@@ -122,14 +144,14 @@ pub async fn run(member: &Member, Arguments { action }: Arguments) -> anyhow::Re
             ensure!(is_theirs, "that is not the key that {peer} has in use");
             write_file(&file, vault.give_back(&peer).await.map_err(failed)?)
         }
-        Action::Recover { peer, file } => {
+        Action::Recover { peer, file, consent } => {
             require_member(member, &peer)?;
             let given =
                 fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
             let recovered = vault.recovered(&peer, &given).await.map_err(failed);
             let (draft, keys) =
                 recovered.with_context(|| format!("cannot take that in as {peer}'s"))?;
-            save_recovery(member, draft).await?;
+            save_recovery(member, draft, consent).await?;
             tell(
                 member,
                 format!("Recovered {}.", count(keys as u64, "key")),
@@ -144,32 +166,48 @@ pub async fn run(member: &Member, Arguments { action }: Arguments) -> anyhow::Re
         }
         Action::GiveUp(_) => {
             let draft = vault.without_first_key().await.map_err(failed)?;
-            save_recovery(member, draft.context("the keyring lacks nothing that can be given up")?)
-                .await
+            let draft = draft.context("the keyring lacks nothing that can be given up")?;
+            save_recovery(member, draft, Reopening::default()).await
         }
         Action::Hold(held) => {
             save(member, &held.hold(member)?.placed(vault).await.map_err(advised)?).await
         }
-        Action::Release(held) => {
-            save(member, &held.hold(member)?.released(vault).await.map_err(advised)?).await
+        Action::Release { peer: Some(peer), patient, .. } => {
+            let hold = Held { peer, patient }.hold(member)?;
+            save(member, &hold.released(vault).await.map_err(advised)?).await
+        }
+        Action::Release { .. } => {
+            save(member, &Hold::nameless_released(vault).await.map_err(advised)?).await
         }
         Action::Forget(arguments) => forgetting::run(member, arguments).await,
     }
 }
 
 /// Saves a draft that may have regained keys, and warns of what is still amiss.
-async fn save_recovery(member: &Member, mut draft: Draft) -> anyhow::Result<()> {
+async fn save_recovery(
+    member: &Member,
+    mut draft: Draft,
+    consent: Reopening,
+) -> anyhow::Result<()> {
     let vault = member.client.vault();
+    ensure!(
+        consent.may_reopen || !draft.disowns_erasures(),
+        "nothing is changed: since this copy, something has been erased. Add --own-erasures if you \
+         did that, or --may-reopen if a thief may have"
+    );
     let checked = check_recovery(vault, &mut draft).await.map_err(advised)?;
+    ensure!(
+        consent.may_reopen || !checked.may_reopen,
+        "nothing is changed: this brings back keys under which you may have erased something, and the ledger cannot \
+         repeat that. Add --may-reopen, and then repeat any erasure of yours"
+    );
     save(member, &draft).await?;
+    vault.keep_gifts().await?;
     let [before, after] =
         [draft.before.keyring(), &draft.keyring].map(|it| it.names().cloned().unwrap_or_default());
     let is_insurer = member.charter().member(member.client.member()).role == INSURER;
     if after.private.is_none() {
-        tracing::warn!(
-            "{}. Until then, a recovery cannot repeat your erasures",
-            Locked::NoDigestKey
-        );
+        tracing::warn!("{}", Locked::NoDigestKey);
     }
     if after.pseudonyms.is_none() && is_insurer && vault.hides_names() {
         tracing::warn!("{}", Locked::NoPseudonymKey);
@@ -184,9 +222,6 @@ async fn save_recovery(member: &Member, mut draft: Draft) -> anyhow::Result<()> 
         tracing::warn!(
             "the erasures and releases since this copy may be a thief's, so repeat any that were yours"
         );
-    }
-    if checked.unrepeated_erasures > 0 {
-        tracing::warn!("what you erased when you had another role may open again");
     }
     if checked.has_split_pseudonyms {
         tracing::warn!(

@@ -20,13 +20,18 @@ pub struct Draft {
     pub keyring: Keyring,
     /// What the ledger is to remember of this change, in the application's own terms. It is encrypted.
     pub note: Option<Vec<u8>>,
+    /// The keys under which it erases what the note says.
+    pub erases: BTreeSet<CipherKey>,
     /// The copy that it began from.
     pub before: Arc<Keys>,
     pub(super) history: History,
     pub(super) list: Published,
     pub(super) disowns_after: Option<u64>,
+    pub(super) disowns_erasures: bool,
     /// The member's keys that the copy neither has nor knows to be gone.
     pub(super) missing: BTreeSet<CipherKey>,
+    /// Those under which something may have been erased since the ledger's last record.
+    unexplained: BTreeSet<CipherKey>,
     /// Of its record in the history.
     number: u64,
 }
@@ -60,6 +65,17 @@ impl Draft {
         self.disowns_after.is_some()
     }
 
+    /// Whether an erasure is among those.
+    pub fn disowns_erasures(&self) -> bool {
+        self.disowns_erasures
+    }
+
+    /// The keys under which something may have been erased, though no [note](Self::earlier_notes) says what.
+    pub fn unexplained(&self) -> BTreeSet<CipherKey> {
+        let names = self.keyring.names().cloned().unwrap_or_default();
+        self.history.unexplained(&names).chain(&self.unexplained).copied().collect()
+    }
+
     pub(super) fn is_outdated(&self) -> bool {
         self.before.keyring().edition < newest_edition(&self.list, &self.history)
     }
@@ -89,9 +105,11 @@ impl Vault<'_> {
 
     pub(super) async fn draft_of_any_copy(self) -> Result<Draft, Error> {
         let (before, name) = (self.reload(), self.client.name());
+        self.restore_history().await?;
         // In this order, a change that comes between the two makes the draft outdated.
         let list = self.published(name).await?;
-        let (history, number) = self.history().await?;
+        let (mut history, number) = self.history().await?;
+        self.complete_notes(&mut history).await?;
         let mut keyring = before.keyring().clone();
         if keyring.lasting.is_none()
             && let Some(names) = self.names_of_key_file().await?
@@ -102,17 +120,39 @@ impl Vault<'_> {
         let earlier = self.charter_keys(name).into_iter().take_while(|it| *it != self.identity());
         let all = earlier.chain(list.generations.iter().map(|it| it.key));
         let missing = all.filter(|key| !before.holds(key) && !keyring.gone.contains(key)).collect();
-        keyring.edition = keyring.edition.max(newest_edition(&list, &history)).saturating_add(1);
+        let newest = keyring.edition.max(newest_edition(&list, &history));
+        keyring.edition = newest.saturating_add(1);
+        // An earlier release records no change. Any of its editions that added no secret may have been an erasure.
+        let (edition, secrets) = history.last().map_or((0, 0), |it| (it.edition, it.secrets));
+        let rotations = self.secrets_generated(&keyring, &list).saturating_sub(secrets);
+        let has_gap = newest - edition > rotations;
+        let mut unexplained = keyring.gone.clone();
+        if before.keyring().edition < newest {
+            unexplained.extend(list.generations.iter().rev().skip(1).map(|it| it.key));
+        }
+        unexplained.retain(|key| has_gap && *key != self.identity());
         Ok(Draft {
             keyring,
             note: None,
+            erases: BTreeSet::new(),
             before,
             history,
             list,
             disowns_after: None,
+            disowns_erasures: false,
             missing,
+            unexplained,
             number,
         })
+    }
+
+    fn secrets_generated(self, keyring: &Keyring, list: &Published) -> u64 {
+        let (held, listed) = (
+            keyring.secrets.iter().map(|it| it.public()),
+            list.generations.iter().map(|it| it.key),
+        );
+        let all = BTreeSet::from_iter(held.chain(listed).chain(keyring.gone.iter().copied()));
+        all.difference(&BTreeSet::from_iter(self.charter_keys(self.member()))).count() as u64
     }
 
     /// Of all the drafts that began from one edition, at most one is ever saved.
@@ -122,10 +162,17 @@ impl Vault<'_> {
         place: &KeyringPlace,
         options: Options,
     ) -> Result<(), NotSaved> {
-        let (name, file) = (self.client.name(), place.write_draft(&draft.keyring)?);
-        let mut revision = Revision::of(&draft.keyring, file.clone(), draft.note.clone());
-        revision.disowns_after = draft.disowns_after;
-        let (record, revision) = (&revision_of(name, draft.number), &revision);
+        let (name, mut keyring) = (self.client.name(), draft.keyring.clone());
+        let mut revision = Revision::of(&keyring, draft.number, draft.note.clone());
+        (revision.disowns_after, revision.loses) = (draft.disowns_after, draft.missing.clone());
+        revision.secrets = self.secrets_generated(&keyring, &draft.list);
+        (revision.erases, revision.unexplained) = (draft.erases.clone(), draft.unexplained.clone());
+        keyring.lasting_mut().history =
+            [draft.history.revisions(), std::slice::from_ref(&revision)].concat();
+        self.save_pieces(&mut revision).await?;
+        revision.draft = place.write_draft(&keyring)?;
+        let (record, revision, file) =
+            (&revision_of(name, draft.number), &revision, &revision.draft);
         let work = |transaction: Transaction| async move {
             let found = transaction.get_many([&list_of(name), record]).await?;
             let mut list = Published::decode(found[0].as_deref().unwrap_or_default());
@@ -139,9 +186,9 @@ impl Vault<'_> {
         };
         let unfinished = |why: NotSaved| NotSaved::Unfinished(why.into());
         match self.client.transact_with(options, work).await {
-            Ok(_) => place.install(&file).map_err(|error| unfinished(error.into()))?,
+            Ok(_) => place.install(file).map_err(|error| unfinished(error.into()))?,
             Err(why @ NotSaved::Ledger(Error::Unknown { .. })) => return Err(unfinished(why)),
-            Err(why) => return Err(place.discard(&file).map_or_else(NotSaved::File, |()| why)),
+            Err(why) => return Err(place.discard(file).map_or_else(NotSaved::File, |()| why)),
         }
         self.reload();
         Ok(())

@@ -1,12 +1,12 @@
 //! The records in which members have given each other the keys of their pseudonyms.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_protocol::{Entry, Key, Timestamp, Value};
-use ledgerline_secrecy::{CipherKey, Envelope, Kept, Keys, Level, Pseudonyms, Secret};
+use ledgerline_protocol::{Entry, Hasher, IDEMPOTENCY_TABLE, Key, Timestamp, Value};
+use ledgerline_secrecy::{CipherKey, Envelope, Kept, Keys, Level, PrivateKey, Pseudonyms, Secret};
 
-use super::Vault;
 use super::naming::{GIFT_BYTES, context, gift_of};
-use crate::Error;
+use super::{Vault, VaultError};
+use crate::{Error, Transaction};
 
 const READS_AT_ONCE: usize = 32;
 const PEERS_IN_A_READ: usize = 256;
@@ -80,5 +80,60 @@ impl Vault<'_> {
             Vec::from_iter(gift.copies().filter_map(key))
         };
         Ok(all.flat_map(keys_of).collect())
+    }
+}
+
+/// A holder's own copy of a gift is under its digest key, which both its first key file and its keyring have.
+fn copy_of(owner: &str, holder: &str, key: &PrivateKey) -> Key {
+    let name =
+        Hasher::new("gift").with(&key.digest(format!("gift of {owner}").as_bytes())).finish();
+    format!("{IDEMPOTENCY_TABLE}/{holder}/gift-{name}").into()
+}
+
+/// A copy is only a spare, so a member that lacks a key for it does without.
+fn unless_locked<T: Default>(result: Result<T, VaultError>) -> Result<T, Error> {
+    result.or_else(|error| match error {
+        VaultError::Locked(_) => Ok(T::default()),
+        VaultError::Ledger(error) => Err(error),
+    })
+}
+
+impl Vault<'_> {
+    pub(super) async fn kept_gift(self, owner: &str) -> Result<Option<Pseudonyms>, Error> {
+        for key in unless_locked(self.digest_keys().await)? {
+            let copy = copy_of(owner, self.member(), &key);
+            if let Some(text) =
+                self.client.get(&copy).await?.and_then(|it| key.open(copy.as_str(), &it))
+            {
+                return Ok(Secret::from_bytes(&text).map(Pseudonyms));
+            }
+        }
+        Ok(None)
+    }
+
+    /// [Keeps](Transaction::keep_gift) each gift that this member has had, and can open.
+    pub async fn keep_gifts(self) -> Result<(), Error> {
+        if unless_locked(self.digest_keys().await)?.is_empty() {
+            return Ok(());
+        }
+        for Gift { peer, .. } in &self.gifts(false).await? {
+            self.client.transact(|it: Transaction| async move { it.keep_gift(peer).await }).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Transaction {
+    /// Copies the key of `owner`'s pseudonyms, so that this member has it after the loss of its key file or its keyring.
+    pub async fn keep_gift(&self, owner: &str) -> Result<(), Error> {
+        let vault = self.vault();
+        if let Some(key) = unless_locked(vault.digest_keys().await)?.first()
+            && let copy = copy_of(owner, vault.member(), key)
+            && self.get(&copy).await?.is_none()
+            && let Some(Pseudonyms(secret)) = unless_locked(vault.pseudonyms(owner).await)?
+        {
+            self.create(&copy, key.encrypt(copy.as_str(), secret.expose().into()));
+        }
+        Ok(())
     }
 }

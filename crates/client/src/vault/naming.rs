@@ -187,23 +187,23 @@ impl<'a> Vault<'a> {
                 Err(error) => return Err(error),
             }
         }
-        Err(why.into())
+        Ok(Some(self.kept_gift(peer).await?.ok_or(why)?))
     }
 }
 
 impl Transaction {
     /// Lets `holder` make and reverse this member's pseudonyms, for good.
     ///
-    /// It is encrypted between their key files, so that no loss of a keyring reaches it. A second copy, to the
-    /// holder's newest secret, outlasts the loss of its key file.
+    /// It is encrypted to the holder's newest secret, and from level 2 to its key file as well. At any level, the holder
+    /// can [keep](Self::keep_gift) a copy that outlasts the loss of either.
     pub async fn give_pseudonyms(&self, holder: &str) -> Result<(), VaultError> {
         let (vault, gift) = (self.vault(), gift_of(self.client().name(), holder));
         if self.get(&gift).await?.is_none() {
             vault.learn_names().await?;
             let Pseudonyms(secret) = vault.own_pseudonyms()?;
-            let mut theirs = vec![CipherKey::of_signing_key(&vault.signing_key(holder)?.0)];
+            let mut theirs = vec![vault.current(holder).await?];
             if self.client().charter().level_at(self.client().now()) >= Level::SECOND {
-                theirs.push(vault.current(holder).await?);
+                theirs.insert(0, CipherKey::of_signing_key(&vault.signing_key(holder)?.0));
                 theirs.dedup();
             }
             let copy = |key| {

@@ -16,10 +16,13 @@ impl Vault<'_> {
     /// With a new secret, and with those of any key files that the member has had before.
     ///
     /// It must be the newest copy, and then have every secret that the member has ever had, unless the rest `are_lost`.
+    /// The changes since an older copy may be a thief's, if the member's key is new, or if their author lacked a secret
+    /// of this copy's. They are then set aside, unless they `are_ours`.
     pub async fn rotated(
         self,
         old_keys: &[SecretKey],
         are_lost: bool,
+        are_ours: bool,
     ) -> Result<Draft, VaultError> {
         let mut draft = self.draft_of_any_copy().await?;
         let all = self.all_keys_of(self.member()).await?;
@@ -39,7 +42,13 @@ impl Vault<'_> {
         let is_key_new = self.charter_keys(self.member())[0] != self.identity()
             && draft.list.current(self.member(), &signing.0).is_none();
         let edition = draft.before.keyring().edition;
-        if is_key_new && edition > 0 && draft.is_outdated() {
+        let is_by_stranger = draft
+            .history
+            .since(edition)
+            .flat_map(|it| &it.loses)
+            .any(|key| draft.before.holds(key));
+        if (is_key_new || is_by_stranger) && draft.is_outdated() && !are_ours {
+            draft.disowns_erasures = draft.history.since(edition).any(|it| !it.erases.is_empty());
             draft.disowns_after = Some(edition);
             draft.history.disown_after(edition);
         }
@@ -49,7 +58,7 @@ impl Vault<'_> {
         match self.require_newest(&draft) {
             // To give up what is only out of reach would leave two keyrings, each with secrets of its own.
             Err(Locked::Unreadable) => return Err(Locked::Unreadable.into()),
-            _ if are_lost => {}
+            _ if are_lost => draft.keyring.note_recovery(),
             _ if is_nameless => return Err(Locked::Replaced.into()),
             newest => newest?,
         }
@@ -69,6 +78,7 @@ impl Vault<'_> {
     /// Has everyone encrypt to the newest secret in the keyring. It is safe to repeat.
     pub async fn publish(self, key: &SecretKey) -> Result<CipherKey, VaultError> {
         let (keys, name) = (&self.reload(), self.client.name());
+        self.restore_history().await?;
         let held = [&self.client.holding().identity].into_iter().chain(&keys.keyring().secrets);
         let (gone, held) = (&keys.keyring().gone, &Vec::from_iter(held.map(Secret::public)));
         let work = |transaction: Transaction| async move {

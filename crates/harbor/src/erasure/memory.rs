@@ -5,12 +5,12 @@
 use std::collections::BTreeSet;
 
 use ledgerline_client::secrecy::{CipherKey, Level, Pair, PrivateKey, Reach, Revision};
-use ledgerline_client::{Draft, Vault};
+use ledgerline_client::{Draft, Timestamp, Vault};
 use serde::{Deserialize, Serialize};
 
 use super::Enrollee;
-use super::rows::{Kind, Row};
-use crate::{Error, reference};
+use super::rows::{Kind, Row, Rows};
+use crate::{CoverageId, Error, reference, snapshot_after};
 
 /// What no erasure may reach.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,19 +33,21 @@ pub(super) enum Change {
 }
 
 /// What one erasure destroys: the bodies of its `target` that are between one of its `keys` and one of its `peers`.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Scope {
     pub keys: BTreeSet<CipherKey>,
     pub peers: BTreeSet<String>,
     pub target: Target,
     /// The member's role decides which claims it can list.
     pub as_insurer: bool,
-    /// The [numbers](Row::number) of the rows that a period's erasure has spared, unless they were too many. A repeat goes
+    /// It does not reach a claim that was still sent under its keys after this.
+    pub as_of: Timestamp,
+    /// The [numbers](Row::number) of the rows that a period's erasure has spared, once it has been made. A repeat goes
     /// by these, since a claim that it has erased may have changed since.
     pub spared: Option<BTreeSet<u64>>,
 }
 
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Target {
     Patient { payer: String, tags: BTreeSet<Tag> },
     Period { before: String, held: BTreeSet<Tag> },
@@ -140,10 +142,10 @@ impl Memory {
         self.tags(name).any(|it| self.holds.contains(&it))
     }
 
-    /// How many holds were placed in a keyring that has been lost, so that only their digests are left.
-    pub fn nameless_holds(&self) -> usize {
+    /// The holds that were placed in a keyring that has been lost, so that only their digests are left.
+    pub fn nameless_holds(&self) -> Vec<Tag> {
         let named = BTreeSet::from_iter(self.named_holds.iter().flat_map(|it| self.tags(it)));
-        self.holds.difference(&named).count()
+        self.holds.difference(&named).copied().collect()
     }
 
     fn is_patient(&self, scope: &Scope, patient: &str) -> bool {
@@ -160,9 +162,9 @@ impl Memory {
                 let is_held = |name: String| self.tags(&name).any(|it| held.contains(&it));
                 let is_due = match &scope.spared {
                     Some(spared) => !spared.contains(&row.number()),
-                    None => row.place < *before,
+                    None => row.kind != Kind::Open && row.place < *before,
                 };
-                row.kind != Kind::Open && is_due && !row.holds().any(is_held)
+                is_due && !row.holds().any(is_held)
             }
         }
     }
@@ -186,13 +188,14 @@ async fn stored(vault: Vault<'_>, hold: &str) -> Result<String, Error> {
 
 /// A `stored` name, and if that is of the member's own patient, the same under its other keys of pseudonyms.
 fn forms(Draft { keyring, .. }: &Draft, stored: String) -> Vec<String> {
-    let others = || {
+    let all = || {
         let (names, (payer, patient)) = (keyring.names()?, stored.split_once('/')?);
-        let patient = names.pseudonyms.as_ref()?.reveal(patient)?;
-        let all = names.other_pseudonyms.iter().filter_map(|key| key.hide(&patient));
+        let keys = || names.pseudonyms.iter().chain(&names.other_pseudonyms);
+        let patient = keys().find_map(|key| key.reveal(patient))?;
+        let all = keys().filter_map(|key| key.hide(&patient));
         Some(Vec::from_iter(all.map(|it| format!("{payer}/{it}"))))
     };
-    [others().unwrap_or_default(), vec![stored]].concat()
+    all().unwrap_or_else(|| vec![stored])
 }
 
 /// It goes by their stored form. One whose stored form cannot be had stays.
@@ -235,8 +238,33 @@ impl Hold {
         Ok(draft)
     }
 
+    /// Ends each hold whose name was lost with a keyring, unless a member or a claim bears that name. The keyring
+    /// then has it again.
+    pub async fn nameless_released(vault: Vault<'_>) -> Result<Draft, Error> {
+        let (client, mut draft) = (vault.client(), vault.draft().await?);
+        let memory = Memory::of(vault, &draft).await?;
+        let is_nameless =
+            |name: &String| memory.is_held(name) && !memory.named_holds.contains(name);
+        let members = client.charter().terms().members.iter().map(|it| it.name.clone());
+        draft.keyring.holds.extend(members.filter(is_nameless));
+        let mut found = BTreeSet::new();
+        let find = |row: &Row, _| {
+            found.extend(row.holds().filter(is_nameless));
+            Ok::<_, Error>(())
+        };
+        let mut rows = Rows::since(snapshot_after(client, client.now().date()).await?);
+        rows.each(|row| row.holds().any(|it| it.contains('/') && is_nameless(&it)), find).await?;
+        for (payer, patient) in found.iter().filter_map(|it| it.split_once('/')) {
+            let id =
+                CoverageId { region: String::new(), patient: patient.into(), payer: payer.into() };
+            draft.keyring.holds.insert(format!("{payer}/{}", id.revealed(vault).await?.patient));
+        }
+        Change::Release(Memory::of(vault, &draft).await?.nameless_holds()).note_in(&mut draft);
+        Ok(draft)
+    }
+
     /// How many holds are in force whose names were lost with a keyring.
     pub async fn count_nameless(vault: Vault<'_>) -> Result<usize, Error> {
-        Ok(Memory::of(vault, &vault.draft().await?).await?.nameless_holds())
+        Ok(Memory::of(vault, &vault.draft().await?).await?.nameless_holds().len())
     }
 }

@@ -119,17 +119,20 @@ impl<'a> Narrowing<'a> {
 
     /// Says whether the row is any scope's target.
     fn keep_row(&mut self, row: &Row, records: &Records, so_far: &Keys) -> bool {
-        let mut erasing = Vec::new();
+        let (mut erasing, mut erasing_related) = (Vec::new(), Vec::new());
         for (scope, reprieved) in self.scopes.iter().zip(&mut self.reprieved) {
             let is_reprieved = row.kind != Kind::Link && reprieved.contains(&row.id);
             if !is_reprieved && self.memory.is_target(scope, row) {
-                erasing.push(scope);
-            } else if let Target::Period { .. } = scope.target {
+                // A later correction is kept, but brings back no version that had been erased.
+                erasing.extend((records.sent < Some(scope.as_of.date())).then_some(scope));
+                erasing_related.push(scope);
+            } else if let (Target::Period { .. }, None) = (&scope.target, &scope.spared) {
                 reprieved.extend(records.earlier.iter().cloned());
                 reprieved.extend((row.kind == Kind::Refund).then(|| row.id.clone()));
             }
         }
-        [&records.own, &records.related].into_iter().for_each(|it| self.keep(it, &erasing, so_far));
+        self.keep(&records.own, &erasing, so_far);
+        self.keep(&records.related, &erasing_related, so_far);
         !erasing.is_empty()
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use ledgerline_client::secrecy::Pair;
 use ledgerline_client::{Draft, Vault};
 
 use super::memory::{Memory, Scope};
@@ -13,8 +14,8 @@ use crate::{Error, snapshot_after};
 /// What [`check_recovery`] has done to a draft.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Checked {
-    /// How many erasures it could not repeat, because they were made in another role, whose claims the member cannot list now.
-    pub unrepeated_erasures: usize,
+    /// Whether it brings back keys under which something may have been erased, by an erasure that cannot be repeated.
+    pub may_reopen: bool,
     /// Whether a key of pseudonyms was left out, because it fits none of the claims to its owner.
     pub has_dropped_pseudonyms: bool,
     /// Whether the member has claims under two keys of its own pseudonyms, and can name those of only one.
@@ -69,33 +70,66 @@ pub async fn check_recovery(vault: Vault<'_>, draft: &mut Draft) -> Result<Check
 
     // Without its digest key, an earlier recovery could not read the notes.
     let were_unread = names.digest_keys().any(|key| earlier.digest_keys().all(|it| it != key));
-    let mut memory = Memory::noted(draft);
-    memory.reconcile_holds(vault, draft).await;
-    let erasures = std::mem::take(&mut memory.erasures).into_iter();
-    let undone = erasures.filter(|(edition, scope)| {
-        were_unread || *edition > before.keyring().edition || has_regained(draft, scope)
-    });
-    let (mut scopes, others): (Vec<_>, Vec<_>) =
-        undone.map(|(_, scope)| scope).partition(|it| it.as_insurer == is_insurer(client));
-    checked.unrepeated_erasures = others.len();
-    if scopes.is_empty() {
-        return Ok(checked);
-    }
-    // The details of a held enrolment are found only by the hold's name.
-    if scopes.iter().any(|it| it.as_insurer && it.peers.contains(client.name())) {
-        memory = Memory::of(vault, draft).await?;
-        for scope in scopes.iter_mut().filter(|_| memory.nameless_holds() > 0) {
-            scope.peers.remove(client.name());
-        }
-    }
-    Narrowing::apply(vault, &memory, &scopes, &mut rows().await?, &mut draft.keyring).await?;
+    let unrepeated = repeat_erasures(vault, draft, were_unread).await?;
+    let unexplained = &draft.unexplained() & &before.keyring().gone;
+    let holds_more =
+        |scope: &Scope| has_regained(draft, scope) || scope.keys.iter().any(|it| before.holds(it));
+    checked.may_reopen = unrepeated.iter().any(holds_more)
+        || keeps_more(draft, |pair| unexplained.contains(&pair.ours));
     Ok(checked)
 }
 
+/// Gives those that it could not repeat in full: the member has another role now, or a held enrolment cannot be found.
+async fn repeat_erasures(
+    vault: Vault<'_>,
+    draft: &mut Draft,
+    were_unread: bool,
+) -> Result<Vec<Scope>, Error> {
+    let (client, mut memory) = (vault.client(), Memory::noted(draft));
+    memory.reconcile_holds(vault, draft).await;
+    let is_behind =
+        memory.erasures.iter().any(|(edition, _)| *edition > draft.before.keyring().edition);
+    let erasures = std::mem::take(&mut memory.erasures).into_iter();
+    let undone = erasures.filter(|(edition, scope)| {
+        were_unread || *edition > draft.before.keyring().edition || has_regained(draft, scope)
+    });
+    let (mut scopes, mut unrepeated): (Vec<_>, Vec<_>) =
+        undone.map(|(_, scope)| scope).partition(|it| it.as_insurer == is_insurer(client));
+    let has_enrolments = |scope: &Scope| scope.as_insurer && scope.peers.contains(client.name());
+    if scopes.iter().any(has_enrolments) {
+        memory = Memory::of(vault, draft).await?;
+        // The details of a held enrolment are found only by the hold's name.
+        for scope in
+            scopes.iter_mut().filter(|it| has_enrolments(it) && !memory.nameless_holds().is_empty())
+        {
+            unrepeated.push(Scope {
+                peers: scope.peers.take(client.name()).into_iter().collect(),
+                ..scope.clone()
+            });
+        }
+    }
+    if !scopes.is_empty() {
+        let mut rows = Rows::since(snapshot_after(client, client.now().date()).await?);
+        Narrowing::apply(vault, &memory, &scopes, &mut rows, &mut draft.keyring).await?;
+        // A copy that has been through them all loses nothing by their repeat.
+        if !were_unread && !is_behind {
+            draft.keyring.keep(draft.before.keyring().kept.clone());
+        }
+    }
+    Ok(unrepeated)
+}
+
 /// Whether a draft has any key within `scope` that its copy had not.
-fn has_regained(Draft { keyring, before, .. }: &Draft, scope: &Scope) -> bool {
-    let [now, earlier] = [keyring, before.keyring()]
-        .map(|it| it.kept.iter().filter(|kept| scope.covers(&kept.reach.pair)).count());
-    let mut secrets = keyring.secrets.iter().map(|secret| secret.public());
-    now > earlier || secrets.any(|key| scope.keys.contains(&key) && !before.holds(&key))
+fn has_regained(draft: &Draft, scope: &Scope) -> bool {
+    let mut secrets = draft.keyring.secrets.iter().map(|secret| secret.public());
+    keeps_more(draft, |pair| scope.covers(pair))
+        || secrets.any(|key| scope.keys.contains(&key) && !draft.before.holds(&key))
+}
+
+fn keeps_more(Draft { keyring, before, .. }: &Draft, is_within: impl Fn(&Pair) -> bool) -> bool {
+    let earlier = BTreeSet::from_iter(before.keyring().kept.iter().map(|it| it.secret().expose()));
+    keyring
+        .kept
+        .iter()
+        .any(|it| is_within(&it.reach.pair) && !earlier.contains(it.secret().expose()))
 }

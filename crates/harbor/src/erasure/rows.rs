@@ -1,11 +1,15 @@
 //! Going through all of a member's claims and links, and reading their records.
 
+use std::time::SystemTime;
+
 use futures::future::try_join_all;
-use ledgerline_client::{Client, Key, Listed, Listing, Snapshot, Value};
+use ledgerline_client::{Client, Key, Listed, Listing, Snapshot, Timestamp, Value};
 
 use crate::notes::Name;
 use crate::sealed::Renewed;
-use crate::{Claim, ClaimId, CoverageId, Error, Record, Stage, claims_at, links, refunds};
+use crate::{
+    Claim, ClaimId, CoverageId, Error, Record, Source, Stage, claims_at, links, origin, refunds,
+};
 
 /// So many claims are read at once, from one snapshot.
 const PAGE: usize = 128;
@@ -37,6 +41,8 @@ pub(super) struct Records {
     /// Those of its `earlier` versions, and for an insurer those of its patient's enrolment.
     pub related: Vec<(Key, Value)>,
     pub earlier: Vec<ClaimId>,
+    /// When it was sent, unless a reload has lost that.
+    pub sent: Option<SystemTime>,
 }
 
 impl Row {
@@ -66,6 +72,10 @@ pub(super) struct Rows(Snapshot);
 impl Rows {
     pub fn since(snapshot: Snapshot) -> Rows {
         Rows(snapshot)
+    }
+
+    pub fn as_of(&self) -> Timestamp {
+        self.0.as_of()
     }
 
     async fn newest(&mut self) -> Result<Renewed, Error> {
@@ -120,9 +130,18 @@ async fn present(snapshot: &Snapshot, keys: &[Key]) -> Result<Vec<(Key, Value)>,
 
 async fn records(snapshot: Snapshot, Row { id, peer, kind, .. }: &Row) -> Result<Records, Error> {
     let (member, mut all) = (snapshot.client().name(), Records::default());
+    let is_unloaded = |at: &SystemTime| *at >= origin::loaded_before(snapshot.client().charter());
     if *kind == Kind::Link {
         let key = id.link_key(if id.payer == member { peer } else { member });
+        all.sent = snapshot.dated(key.clone()).await?.map(|it| it.at).filter(is_unloaded);
         return Ok(Records { own: present(&snapshot, &[key]).await?, ..all });
+    }
+    if let Some(at) = snapshot.dated(id.claim_key()).await?.map(|it| it.at) {
+        all.sent = match is_unloaded(&at) {
+            true => Some(at),
+            false => Some(origin::time(&snapshot, origin::of_claim(id), at).await?)
+                .filter(|it| *it != at),
+        };
     }
     if id.payer == member {
         let plan = id.coverage();

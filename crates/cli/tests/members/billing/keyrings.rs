@@ -56,6 +56,13 @@ fn give_back(desk: &Desk, member: &str, from: &str) {
     desk.said(&format!("keys recover {from} given --as {member}"));
 }
 
+/// The same, but its member must not take it in unasked.
+fn give_back_in_doubt(desk: &Desk, member: &str, from: &str) {
+    let key = current_key(desk, member);
+    desk.said(&format!("keys give-back {member} given --to {key} --as {from}"));
+    desk.refuses(&format!("keys recover {from} given --as {member}"), "may have erased");
+}
+
 fn key_path(desk: &Desk, name: &str) -> PathBuf {
     desk.cluster.dir().join("keys").join(name)
 }

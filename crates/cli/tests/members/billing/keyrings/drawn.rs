@@ -16,8 +16,10 @@ enum Step {
     ReplaceKey,
     LoseKeyring,
     RestoreBackup,
+    RecoverAgain,
     Hold,
     Release,
+    ReleaseUnnamed,
     ErasePatient,
     ErasePeriod,
 }
@@ -87,10 +89,15 @@ impl Run {
                 if let Step::RestoreBackup = step {
                     fs::write(&keyring, &party.backups[patient % party.backups.len()]).unwrap();
                 }
-                self.desk.said(&format!("keys rotate --lost{} --as {member}", party.old_keys));
+                self.desk.said(&format!(
+                    "keys rotate --lost --own-erasures{} --as {member}",
+                    party.old_keys
+                ));
                 give_back(&self.desk, member, &format!("m{}", other.number));
                 party.beyond_recovery.extend(&other.erased);
             }
+            Step::RecoverAgain => give_back(&self.desk, member, &format!("m{}", other.number)),
+            Step::ReleaseUnnamed => self.change(member, "release --unnamed"),
             Step::Hold => {
                 self.change(member, &format!("hold m0 p{patient}"));
                 party.held.insert(patient);
@@ -140,6 +147,7 @@ async fn run(seed: u64) {
     let mut steps = [LoseKeyring, RestoreBackup, Hold, ErasePatient].repeat(2);
     steps.extend([Rotate, ReplaceKey, Hold, Release, ErasePeriod]);
     steps.shuffle(&mut run.random);
+    steps.extend([ReleaseUnnamed, RecoverAgain, ErasePeriod]);
     run.desk.said("claim enrol r0 p0");
     run.bill();
     for step in steps {

@@ -2,7 +2,9 @@
 
 use std::fs;
 
-use ledgerline_client::secrecy::{Binding, Context};
+use ledgerline_client::Options;
+use ledgerline_client::secrecy::{Binding, Context, KeyringPlace};
+use ledgerline_cluster::Plan;
 use ledgerline_harbor::{Adjudicate, ClaimId, Denial, Refund};
 use serde_json::json;
 
@@ -10,6 +12,7 @@ use super::{
     SETTLE, bill, busy_desk, client_of, enrol_with_details, has_details, opened, rotate_all,
 };
 use crate::billing::desk::{Desk, file};
+use crate::common::PATIENCE;
 use crate::common::changes::amend;
 use crate::common::exchange::save;
 
@@ -150,20 +153,24 @@ fn an_835_gives_the_same_reasons_after_an_erasure() {
 }
 
 #[test]
-fn a_recovery_reopens_no_erased_claim_for_having_been_refunded_since() {
+fn a_recovery_reopens_no_erased_claim_for_having_been_refunded_voided_or_corrected_since() {
     let (desk, names) = (busy_desk(), ["ada/m7/m0/1", "bob/m7/m0/1"]);
     bill(&desk, names[0], SETTLE);
     bill(&desk, names[1], &[]);
+    let amended = ["cy/m7/m0/1", "cy/m7/m0/2", "cy/m7/m0/3"];
+    amended[..2].iter().for_each(|name| bill(&desk, name, SETTLE));
     for command in ["keys rotate", FORGET_ALL, "claim refund claim/r0/ada/m7/m0/1 0.01 --as m7"] {
         desk.said(command);
     }
+    desk.said("claim void claim/r0/cy/m7/m0/1 --as m7");
+    desk.said("claim correct claim/r0/cy/m7/m0/2 3 --line 73721=1 --document cy/m7/m0/3 --as m7");
     fs::remove_file(super::key_path(&desk, "m0.keyring")).unwrap();
     super::recover(&desk, "m0", "m7");
+    assert_eq!(opened(&desk, "m0", &amended), amended[2..]);
     assert_eq!(opened(&desk, "m0", &names), names[1..]);
 }
 
 #[test]
-#[should_panic(expected = "bug 295:")]
 fn a_recovery_reopens_nothing_that_an_earlier_release_has_erased() {
     let (desk, names) = (busy_desk(), ["ada/m7/m0/1"]);
     bill(&desk, names[0], SETTLE);
@@ -172,10 +179,20 @@ fn a_recovery_reopens_nothing_that_an_earlier_release_has_erased() {
     super::edit_keyring(&desk, "m0", |keyring| {
         keyring["secrets"].as_array_mut().unwrap().remove(0);
         keyring["gone"] = json!([key]);
+        keyring["edition"] = json!(3);
     });
+    desk.said("keys publish");
     assert!(opened(&desk, "m0", &names).is_empty());
-    super::give_back(&desk, "m0", "m7");
-    assert!(opened(&desk, "m0", &names).is_empty(), "bug 295: nothing says that it was erased");
+    super::give_back_in_doubt(&desk, "m0", "m7");
+    assert!(opened(&desk, "m0", &names).is_empty());
+
+    desk.said("keys rotate");
+    fs::remove_file(super::key_path(&desk, "m0.keyring")).unwrap();
+    desk.said("keys rotate --lost");
+    super::give_back_in_doubt(&desk, "m0", "m7");
+    desk.said(FORGET_ALL);
+    desk.said("keys recover m7 given");
+    assert!(opened(&desk, "m0", &names).is_empty());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -191,6 +208,10 @@ async fn a_recovery_mends_a_claim_that_was_still_sent_under_an_erased_key() {
     submit.document = names[0].into();
     save(&hospital, submit).await.unwrap();
     super::give_back(&desk, "m0", "m7");
+    assert_eq!(opened(&desk, "m0", &names), names);
+    desk.settle("claim/r0/ada/m7/m0/1");
+    fs::remove_file(super::key_path(&desk, "m0.keyring")).unwrap();
+    super::recover(&desk, "m0", "m7");
     assert_eq!(opened(&desk, "m0", &names), names);
 }
 
@@ -229,4 +250,53 @@ fn no_recovery_brings_back_what_was_erased_or_drops_a_hold() {
     fs::remove_file(&keyring).unwrap();
     desk.said("keys rotate --lost --as m7");
     desk.refuses(&(forget("cy") + " --as m7"), "a hold covers");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_erasure_that_may_be_a_thiefs_is_neither_repeated_nor_undone_unasked() {
+    let (desk, names) = (busy_desk(), ["ada/m6/m0/1", "ada/m7/m0/1"]);
+    names.iter().for_each(|name| bill(&desk, name, SETTLE));
+    for member in ["m0", "m6", "m7"] {
+        for command in ["keys rotate --lost", FORGET_ALL] {
+            desk.said(&format!("{command} --keyring {member}.other --as {member}"));
+        }
+    }
+    super::replace_keys(&desk, [6, 7]).await;
+    fs::remove_file(super::key_path(&desk, "m7.keyring")).unwrap();
+    for (words, answer) in [
+        ("--as m0", "--may-reopen"),
+        ("--as m6 --old-key cluster/keys/m6.old", "--own-erasures"),
+        ("--as m7 --old-key cluster/keys/m7.old", "--may-reopen"),
+    ] {
+        desk.refuses(&format!("keys rotate --lost {words}"), "if a thief may have");
+        desk.said(&format!("keys rotate --lost {words} {answer}"));
+    }
+    super::give_back(&desk, "m7", "m0");
+    assert_eq!(opened(&desk, "m0", &names), names);
+    assert!(opened(&desk, "m6", &names[..1]).is_empty());
+    assert_eq!(opened(&desk, "m7", &names[1..]), names[1..]);
+}
+
+/// A period's erasure lists every claim that it spares.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_note_of_any_length_is_kept_and_outlasts_the_loss_of_its_shard() {
+    let (old, note) = (busy_desk(), Vec::from_iter((0..1_500_000_u32).map(|it| (it % 251) as u8)));
+    let (client, path) = (client_of(&old, 0).await, super::key_path(&old, "m0.keyring"));
+    let mut draft = client.vault().draft().await.unwrap();
+    draft.note = Some(note.clone());
+    let options = Options { timeout: PATIENCE, ..Options::default() };
+    client.vault().save(&draft, &KeyringPlace::of(&path), options).await.unwrap();
+    old.said("keys hold m0 ada");
+
+    let mut plan = Plan::default();
+    plan.tables
+        .iter_mut()
+        .filter(|it| it.name() == "cipherkey")
+        .for_each(|it| it.write = vec!["anyone".into()]);
+    let new = Desk::beside(old.cluster.founded_again(&plan));
+    new.said(&format!("keys publish --keyring {}", path.display()));
+    new.said("keys rotate --lost");
+    new.refuses(&forget("ada"), "a hold covers");
+    let draft = client_of(&new, 0).await.vault().draft().await.unwrap();
+    assert!(draft.earlier_notes()[0].1 == note);
 }

@@ -173,7 +173,9 @@ async fn a_hospital_that_loses_only_its_key_file_bills_on_and_a_late_digest_key_
     desk.said("keys rotate --as m7");
     desk.said("keys forget --patient m0 ada --without-waiting --as m7");
     fs::remove_file(key_path(&desk, "m7.keyring")).unwrap();
-    super::recover(&desk, "m7", "m0");
+    desk.said("keys rotate --lost --as m7");
+    super::give_back_in_doubt(&desk, "m7", "m0");
+    desk.said("keys recover m0 given --may-reopen --as m7");
     desk.said("keys rotate --old-key cluster/keys/m7.old --as m7");
     assert_eq!(opened(&desk, "m7", &names), names[1..]);
 }
@@ -231,7 +233,6 @@ async fn billing_goes_on_when_both_parties_have_lost_their_keyrings() {
     let gift = insurer.vault().encrypt(context, secret.expose()).await.unwrap();
     write(&insurer, |it| it.create(key, gift.clone())).await.unwrap();
     desk.said("claim contract m5 73721=1");
-    desk.said("claim accept m0 --as m5");
 
     for member in ["m0", "m5", "m7"] {
         fs::remove_file(key_path(&desk, &format!("{member}.keyring"))).unwrap();
@@ -244,6 +245,7 @@ async fn billing_goes_on_when_both_parties_have_lost_their_keyrings() {
     bill(&desk, "bob/m7/m0/1", SETTLE);
     desk.refuses("claim reference m0 bob --as m5", NO_PSEUDONYM_KEY);
     give_back(&desk, "m5", "m0");
+    desk.said("claim accept m0 --as m5");
     bill(&desk, "bob/m5/m0/1", SETTLE);
 }
 
@@ -280,34 +282,45 @@ async fn a_hold_goes_by_both_keys_of_pseudonyms_after_a_lost_keyring_too() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "bug 299:")]
 async fn a_thiefs_hold_stops_no_erasure_of_enrolments() {
     let desk = busy_desk();
     fs::copy(key_path(&desk, "m0.keyring"), desk.folder.path().join("stolen")).unwrap();
-    desk.said("keys hold m0 unknown --keyring stolen");
+    let held = ["ada/m7/m0/1", "bob/m6/m0/1"];
+    held.iter().for_each(|name| bill(&desk, name, SETTLE));
+    for hold in ["m0 unknown", "m0 ada", "m6"] {
+        desk.said(&format!("keys hold {hold} --keyring stolen"));
+    }
     replace_keys(&desk, [0, 6]).await;
     desk.said("keys rotate --lost --old-key cluster/keys/m0.old");
-    let done = desk.run("keys forget --before 2999-01-01 --without-waiting --including coverage");
-    assert!(done.status.success(), "bug 299: a hold without a name cannot be released");
+    let forget = "keys forget --before 2999-01-01 --without-waiting --including coverage";
+    desk.refuses(forget, "release --unnamed");
+    desk.said("keys release --unnamed");
+    assert!(desk.said("keys show").ends_with("hold on m0/ada\nhold on m6\n"));
+    desk.said(forget);
+    assert_eq!(opened(&desk, "m0", &held), held);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "bug 300:")]
-async fn at_level_1_a_hospital_that_loses_only_its_key_file_keeps_its_pseudonyms() {
+async fn at_level_1_a_hospital_that_loses_its_key_file_or_its_keyring_keeps_its_pseudonyms() {
     let desk = Desk::open_under(&Plan {
         level: Some(ledgerline_protocol::Level::FIRST),
         ..Plan::default()
     });
-    desk.said("keys rotate --as m6");
-    desk.said("claim contract m6 73721=1");
+    // m7's contract is from before its first rotation, and m6 has yet to accept its own.
+    for hospital in ["m5", "m6", "m7"] {
+        desk.said(&format!("keys rotate --as {hospital}"));
+        desk.said(&format!("claim contract {hospital} 73721=1"));
+    }
+    desk.said("claim accept m0 --as m5");
+    fs::remove_file(key_path(&desk, "m5.keyring")).unwrap();
     replace_keys(&desk, [6, 7]).await;
     desk.said("keys rotate --lost --as m6");
-    let named = desk.run("claim reference m0 ada --as m6");
-    assert!(named.status.success(), "bug 300: its gift has only one copy");
+    desk.said("keys rotate --lost --as m7");
+    let named = |member| desk.said(&format!("claim reference m0 ada --as {member}"));
+    assert_eq!(["m5", "m6", "m7"].map(named), ["m0"; 3].map(named));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "bug 301:")]
 async fn a_claim_without_its_gift_does_not_stop_its_hospitals_listing() {
     let desk = Desk::open();
     let fees = "fees=73721:100";
@@ -327,8 +340,12 @@ async fn a_claim_without_its_gift_does_not_stop_its_hospitals_listing() {
     };
     write(&desk.cluster.client(6).await, claim).await.unwrap();
     desk.cluster.wait_until_sealed();
-    let listed = desk.run("claim list submitted --as m6");
-    assert!(listed.status.success(), "bug 301: it refuses to name any claim");
+    assert!(desk.said("claim list submitted --as m6").contains(&name));
+    let query =
+        "SELECT group_concat(claim), (SELECT group_concat(record) FROM unreadable) FROM claims";
+    assert_eq!(desk.mirrored("m6", query), format!("|claim/{name}"));
+    desk.said("claim contract m6 73721=1");
+    assert_eq!(desk.mirrored("m6", query), "claim/r0/W1001/m6/m0/1|");
 }
 
 #[test]
@@ -349,6 +366,9 @@ fn what_is_lost_is_neither_remitted_nor_denied_and_a_mirror_reads_it_again_once_
     assert!(desk.remitted("CLP")[0].starts_with("CLP*A1*"));
     desk.said("keys give-up m6");
     desk.said(deny);
+    assert_eq!(desk.mirrored("m0", query), "2|A1|1");
+    give_back(&desk, "m0", "m6");
+    assert_eq!(desk.mirrored("m0", query), "2|A1|0");
 }
 
 #[test]
