@@ -195,14 +195,26 @@ impl Operation for Enrol {
         let details = self
             .details(vault, &id.coverage_key(), before.as_ref().filter(|_| !is_changed))
             .await?;
-        let value = Cover { coverage: Coverage { details, ..self.coverage }, calendar }.to_value();
+        let cover = |details| {
+            Cover { coverage: Coverage { details, ..self.coverage }, calendar: calendar.clone() }
+                .to_value()
+        };
+        let (value, bare) = (cover(details), cover(Vec::new()));
+        let aliases = Vec::from_iter(
+            id.aliases(vault).iter().filter(|it| *it != id).map(CoverageId::coverage_key),
+        );
+        let mut is_stale = before.as_ref() != Some(&value);
+        for alias in &aliases {
+            is_stale |= transaction.get(alias).await?.as_ref() != Some(&bare);
+        }
         // Otherwise its coverage keeps the timestamp of the first ending.
-        if is_changed || before.as_ref() != Some(&value) {
+        if is_changed || is_stale {
             if !is_changed && let [.., last] = &plan.periods[..] {
                 let (deductible, terms) = (last.deductible.clone(), last.terms);
                 plan.periods.push(Period { since: micros(now), active: false, deductible, terms });
             }
             transaction.put(id.coverage_key(), value);
+            aliases.iter().for_each(|alias| transaction.put(alias, bare.clone()));
         }
         if let Some((_, earlier)) = plan.periods.split_last_mut() {
             earlier.iter_mut().for_each(|period| period.deductible.details.clear());

@@ -173,6 +173,8 @@ impl Erase {
                 && it.reach.level == Level::Record
                 && scope.covers(&it.reach.pair)
         });
+        let key_files =
+            [vault.charter_keys(client.name()), Vec::from_iter(vault.first_key().await?)].concat();
         Ok(Erasure {
             keys: scope.keys.len(),
             survivors,
@@ -180,10 +182,7 @@ impl Erase {
                 .any(|it| it.is_in_the_clear() || !it.keys_in(&after).is_empty()),
             spares_other_role,
             kept: kept.count(),
-            is_in_old_key_file: vault
-                .charter_keys(client.name())
-                .iter()
-                .any(|it| scope.keys.contains(it)),
+            is_in_old_key_file: key_files.iter().any(|it| scope.keys.contains(it)),
             draft,
         })
     }

@@ -5,12 +5,13 @@
 
 mod deductible;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::try_join;
-use ledgerline_client::Transaction;
+use ledgerline_client::{Transaction, Value};
 
 use self::deductible::Taken;
 use crate::days::{DAY, Span};
@@ -72,11 +73,23 @@ impl Plan {
     }
 
     /// `None` if the patient has never been enrolled. Otherwise it has a period.
+    ///
+    /// If it has [aliases](CoverageId::aliases), the one whose coverage was written last counts for all.
     pub async fn read(transaction: &Transaction, id: &CoverageId) -> Result<Option<Plan>, Error> {
-        let (coverage, terms) = try_join!(transaction.dated(id.coverage_key()), async {
-            Ok(transaction.get(id.deductible_key()).await?)
-        })?;
-        let Some((Dated { at, record }, terms)) = coverage.zip(terms) else { return Ok(None) };
+        let mut found = Vec::new();
+        for alias in id.aliases(transaction.vault()) {
+            let (coverage, terms) = try_join!(transaction.dated(alias.coverage_key()), async {
+                Ok(transaction.get(alias.deductible_key()).await?)
+            })?;
+            found.extend(coverage.map(|it| (it, terms, alias.coverage_key())));
+        }
+        let loaded_before = origin::loaded_before(transaction.charter());
+        found.sort_by_key(|(coverage, ..)| Reverse(coverage.at.max(loaded_before)));
+        let terms = found.iter().find_map(|(_, terms, _)| terms.clone());
+        let Some(((Dated { at, record }, _, key), terms)) = found.into_iter().next().zip(terms)
+        else {
+            return Ok(None);
+        };
         let active = Coverage::from_value(&record).ok_or(Error::Malformed(Coverage::NAME))?.active;
         let mut plan = Plan::decode(id, &terms).ok_or(Error::Malformed(Deductible::NAME))?;
         let latest = plan.periods.last_mut().expect("a plan has a period");
@@ -86,7 +99,7 @@ impl Plan {
         latest.since = if active {
             latest.since.min(micros(at))
         } else {
-            micros(origin::time(transaction, origin::of_ending(&id.coverage_key()), at).await?) + 1
+            micros(origin::time(transaction, origin::of_ending(&key), at).await?) + 1
         };
         Ok(Some(plan))
     }
@@ -116,7 +129,11 @@ impl Plan {
             let terms = Vec::from_iter(self.periods.iter().map(|period| period.terms));
             (terms, &self.taken).serialize(&mut value).expect("memory takes anything");
         }
-        transaction.put(self.id.deductible_key(), value);
+        let value = Value::from(value);
+        self.id
+            .aliases(transaction.vault())
+            .iter()
+            .for_each(|it| transaction.put(it.deductible_key(), value.clone()));
     }
 
     pub fn has_terms(&self) -> bool {

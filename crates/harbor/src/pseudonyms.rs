@@ -47,6 +47,16 @@ pub(crate) fn is_stored(vault: Vault, patient: &str) -> bool {
     !vault.hides_names() || is_pseudonym(patient)
 }
 
+/// The key `in_use`, and then any other that this insurer's hospitals may bill under.
+fn keys(
+    vault: Vault,
+    payer: &str,
+    in_use: Option<Pseudonyms>,
+) -> impl Iterator<Item = Pseudonyms> + use<> {
+    let others = (payer == vault.member()).then(|| vault.second_pseudonyms());
+    in_use.into_iter().chain(others.into_iter().flatten())
+}
+
 /// Refuses a real id that only has the form of a pseudonym, and so would be stored as it is.
 pub(crate) async fn require_hidden(
     vault: Vault<'_>,
@@ -57,7 +67,7 @@ pub(crate) async fn require_hidden(
         true => vault.pseudonyms(payer).await?,
         false => None,
     };
-    match key.is_some_and(|key| key.reveal(patient).is_none()) {
+    match key.is_some() && keys(vault, payer, key).all(|key| key.reveal(patient).is_none()) {
         true => Err(denied(Violation::RealName)),
         false => Ok(()),
     }
@@ -78,14 +88,18 @@ async fn reveal(
         Err(VaultError::Locked(why)) if !why.is_ours_to_mend() => None,
         key => key?,
     };
-    let name = key.as_ref().and_then(|key| key.reveal(patient));
-    Ok(name.filter(|it| is_segment(it) && !is_pseudonym(it)).zip(key))
+    let found = keys(vault, payer, key).find_map(|key| Some((key.reveal(patient)?, key)));
+    Ok(found.filter(|(name, _)| is_segment(name) && !is_pseudonym(name)))
+}
+
+fn claim_of(key: &Key) -> Option<ClaimId> {
+    ClaimId::from_key(key).or_else(|| Some(ClaimId::from_link_key(key)?.0))
 }
 
 /// Whether `key` is of a claim or a link whose insurer's pseudonyms this member has not been given. A lost shard can
 /// take a gift and leave the claims.
 pub async fn lacks_gift(vault: Vault<'_>, key: &Key) -> Result<bool, ledgerline_client::Error> {
-    let Some(id) = ClaimId::from_key(key).or_else(|| Some(ClaimId::from_link_key(key)?.0)) else {
+    let Some(id) = claim_of(key) else {
         return Ok(false);
     };
     match vault.pseudonyms(&id.payer).await {
@@ -123,8 +137,25 @@ impl ClaimId {
             None if vault.member() == self.provider => return Err(Error::Missing(Contract::NAME)),
             None => return Err(denied(Violation::MayNotRead)),
         };
-        let patient = hide(&key, &self.patient)?;
+        self.hidden(&self.key_among(vault, key).await?)
+    }
+
+    fn hidden(&self, key: &Pseudonyms) -> Result<ClaimId, Error> {
+        let patient = hide(key, &self.patient)?;
         Ok(ClaimId { id: key.hide_number(&patient, self.id), patient, ..self.clone() })
+    }
+
+    /// The first of its insurer's [`keys`] under which it has been billed, or else the one `in_use`.
+    async fn key_among(&self, vault: Vault<'_>, in_use: Pseudonyms) -> Result<Pseudonyms, Error> {
+        let others = Vec::from_iter(keys(vault, &self.payer, None));
+        if !others.is_empty() {
+            for key in [&in_use].into_iter().chain(&others) {
+                if Box::pin(vault.client().get(self.hidden(key)?.claim_key())).await?.is_some() {
+                    return Ok(key.clone());
+                }
+            }
+        }
+        Ok(in_use)
     }
 
     /// As its parties know it, or else as it is. A hospital that has lost the key must not pass that off as an id.
@@ -133,7 +164,14 @@ impl ClaimId {
             vault.hides_names() && vault.member() == self.provider && is_pseudonym(&self.patient);
         Ok(match reveal(vault, &self.payer, &self.patient).await? {
             Some((patient, key)) => {
-                ClaimId { id: key.reveal_number(&self.patient, self.id), patient, ..self }
+                let id = ClaimId {
+                    id: key.reveal_number(&self.patient, self.id),
+                    patient,
+                    ..self.clone()
+                };
+                // A hospital with two keys must not give two claims one id.
+                let is_second = keys(vault, &self.payer, None).any(|it| it == key);
+                if is_second && id.stored(vault).await? != self { self } else { id }
             }
             None if needs_key && matches!(vault.pseudonyms(&self.payer).await, Ok(None)) => {
                 return Err(Error::Locked(Locked::NoPseudonymKey));
@@ -148,6 +186,19 @@ impl CoverageId {
     pub async fn stored(&self, vault: Vault<'_>) -> Result<CoverageId, Error> {
         let patient = reference(vault, &self.payer, &self.patient).await?;
         Ok(CoverageId { patient, ..self.clone() })
+    }
+
+    /// This stored form, and any other that the plan has for its own insurer. The one in use comes first.
+    pub(crate) fn aliases(&self, vault: Vault) -> Vec<CoverageId> {
+        let has_others = keys(vault, &self.payer, None).next().is_some();
+        let all =
+            || keys(vault, &self.payer, has_others.then(|| vault.own_pseudonyms().ok()).flatten());
+        let Some(name) = all().find_map(|key| key.reveal(&self.patient)) else {
+            return vec![self.clone()];
+        };
+        all()
+            .filter_map(|key| Some(CoverageId { patient: key.hide(&name)?, ..self.clone() }))
+            .collect()
     }
 
     /// As its insurer knows it, or else as it is.
@@ -175,7 +226,11 @@ pub async fn stored_key(vault: Vault<'_>, key: &str) -> Result<Key, Error> {
         return Ok(key.into());
     };
     let payer = segments.get(payer).filter(|it| !it.is_empty()).ok_or(Error::NoInsurer)?;
-    with_pseudonym(&vault.pseudonyms(payer).await?.ok_or(denied(Violation::MayNotRead))?, key)
+    let in_use = vault.pseudonyms(payer).await?.ok_or(denied(Violation::MayNotRead))?;
+    match claim_of(&key.into()) {
+        Some(claim) => with_pseudonym(&claim.key_among(vault, in_use).await?, key),
+        None => with_pseudonym(&in_use, key),
+    }
 }
 
 /// The same without asking anyone, for a key of the client's own patient. Any other stays as it is, so never send it.

@@ -75,6 +75,8 @@ pub enum Error {
         "it is not a mirror in this version's format: name an empty database, and it is loaded anew"
     )]
     Format,
+    #[error("the consortium is still being loaded: start the mirror once its rules are in force")]
+    Loading,
     #[error("one of its tables receipts, seals and charter is damaged")]
     Damaged,
 }
@@ -200,6 +202,11 @@ impl Mirror {
     async fn try_step(&mut self) -> Result<Option<Progress>, Error> {
         let snapshot = self.client.snapshot().await?;
         let charter = snapshot.client().governing_charter().await?;
+        // Records are loaded one by one, so a status would not tell of the rest.
+        let loaded = ledgerline_harbor::origin::loaded_before(charter);
+        if snapshot.as_of().date() < loaded {
+            return if loaded > charter.begins().date() { Err(Error::Loading) } else { Ok(None) };
+        }
         let mut connection = self.take_connection().await?;
         let mut place = Place::begin(&mut connection, &self.client).await?.ok_or(Error::Format)?;
         place.follow_rights(&self.client, charter);

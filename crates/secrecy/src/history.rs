@@ -24,6 +24,8 @@ pub struct Revision {
     #[serde(skip)]
     pub is_disowned: bool,
     pub pseudonyms: Option<Fingerprint>,
+    /// See [`Names::used`].
+    pub used: BTreeSet<Fingerprint>,
     /// Of [`Names::digest_keys`]. It is empty while one of them is missing.
     pub digest_keys: Vec<Fingerprint>,
     pub remembers_since: u64,
@@ -53,6 +55,7 @@ impl Revision {
         Revision {
             edition,
             number,
+            used: names.used.clone(),
             gone: keyring.gone.clone(),
             pseudonyms: names.pseudonyms.as_ref().map(|key| key.fingerprint()),
             digest_keys: all.map(|key| key.fingerprint()).collect(),

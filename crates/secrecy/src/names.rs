@@ -1,5 +1,7 @@
 //! The keys by which records are named. They are never rotated, or the records could not be found again.
 
+use std::collections::BTreeSet;
+
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::key_wrap::{AES_256, AesKek, KeyWrapPadded};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
@@ -23,14 +25,16 @@ pub struct Names {
     pub others: Vec<PrivateKey>,
     /// Whether it was written by a release that keeps `others`.
     pub lists_all: bool,
-    /// Further keys under which some of its patients may be stored. They serve only holds and erasures.
+    /// Further keys under which some of its patients may be stored.
     pub other_pseudonyms: Vec<Pseudonyms>,
+    /// If there are any such: which of all its keys are known to have been in use.
+    pub used: BTreeSet<Fingerprint>,
     /// When it gave up a digest key, in microseconds since 1970.
     pub remembers_since: u64,
 }
 
 /// Tells a key from any other, and gives nothing of it away.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Fingerprint(#[serde(with = "hex")] [u8; 32]);
 
 fn fingerprint(secret: &Secret) -> Fingerprint {
@@ -52,7 +56,13 @@ impl Names {
         self.private.iter().chain(&self.others)
     }
 
+    /// Those that it has enrolled patients under, or given to others, besides the one in use.
+    pub fn second_pseudonyms(&self) -> impl Iterator<Item = &Pseudonyms> {
+        self.other_pseudonyms.iter().filter(|it| self.used.contains(&it.fingerprint()))
+    }
+
     pub fn use_pseudonyms(&mut self, key: Pseudonyms) {
+        self.used.extend(self.pseudonyms.as_ref().map(Pseudonyms::fingerprint));
         self.other_pseudonyms.extend(self.pseudonyms.take());
         self.other_pseudonyms.retain(|it| *it != key);
         self.pseudonyms = Some(key);

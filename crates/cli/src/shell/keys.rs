@@ -225,7 +225,7 @@ async fn save_recovery(
     }
     if checked.has_split_pseudonyms {
         tracing::warn!(
-            "some hospitals bill under another key of your pseudonyms, and no enrolment or ending of yours reaches them"
+            "your hospitals bill under two keys of pseudonyms, so enrol again any patient whom one of them cannot find"
         );
     }
     if checked.has_dropped_pseudonyms {

@@ -23,8 +23,15 @@ pub fn hides_names(charter: &Charter) -> bool {
 
 /// Whether a consortium began with another's records, for which someone else wrote its members' lists of keys.
 pub(crate) fn was_loaded(charter: &Charter) -> bool {
-    let mut founding = charter.chain().last().into_iter().flat_map(|it| &it.terms().tables);
-    founding.any(|table| table.name() == CIPHER_KEYS && table.write != ["{member}"])
+    charter.chain().last().is_some_and(is_loading)
+}
+
+pub(crate) fn is_loading(version: &Charter) -> bool {
+    version
+        .terms()
+        .tables
+        .iter()
+        .any(|table| table.name() == CIPHER_KEYS && table.write != ["{member}"])
 }
 
 pub(crate) fn has_table(charter: &Charter, name: &str) -> bool {

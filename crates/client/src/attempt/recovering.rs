@@ -6,6 +6,7 @@ use futures::future::join_all;
 use ledgerline_protocol::{Entry, Key, LOADER, Proof, Reason, Stamp, Verified};
 
 use super::batching::make_room;
+use super::holding::is_loading;
 use super::idempotency::loaded_mark;
 use super::read_write_set::ReadWriteSet;
 use super::run::Run;
@@ -141,7 +142,8 @@ impl Run<'_> {
         let reading = Reading { deadline, ..self.reading() };
         let founders = &self.link.charter().chain().last()?.terms().members;
         if founders.iter().any(|it| it.role == LOADER)
-            && self.link.read_entry(mark, &reading).await != Ok(Entry::Absent)
+            && (is_loading(self.link.charter().at(stamp.ts))
+                || self.link.read_entry(mark, &reading).await != Ok(Entry::Absent))
         {
             return None;
         }

@@ -25,8 +25,8 @@ pub fn first_keys(charter: &Charter) -> BTreeMap<Key, Value> {
 }
 
 impl Vault<'_> {
-    /// `None` if the consortium was loaded with no record of it.
-    pub(super) async fn first_key(self) -> Result<Option<CipherKey>, Error> {
+    /// That of the member's first key file, unless the consortium was loaded with no record of it.
+    pub async fn first_key(self) -> Result<Option<CipherKey>, Error> {
         if !was_loaded(self.client.charter()) {
             return Ok(Some(self.charter_keys(self.member())[0]));
         }

@@ -146,6 +146,17 @@ impl<'a> Vault<'a> {
         self.of_names(|names| names.pseudonyms.clone().ok_or(Locked::NoPseudonymKey))
     }
 
+    /// See [`Names::second_pseudonyms`]. A member has one only if an earlier release has made one up.
+    pub fn second_pseudonyms(self) -> Vec<Pseudonyms> {
+        self.keys()
+            .keyring()
+            .names()
+            .into_iter()
+            .flat_map(Names::second_pseudonyms)
+            .cloned()
+            .collect()
+    }
+
     /// The key of `owner`'s pseudonyms, if that is this member or has [given](Transaction::give_pseudonyms) it.
     pub async fn pseudonyms(self, owner: &str) -> Result<Option<Pseudonyms>, VaultError> {
         if owner == self.client.name() {

@@ -97,6 +97,18 @@ impl<'a> Vault<'a> {
                 names.other_pseudonyms.push(key);
             }
         }
+        self.find_used_pseudonyms(draft).await
+    }
+
+    async fn find_used_pseudonyms(self, draft: &mut Draft) -> Result<(), Error> {
+        let keys = self.keys_with(draft.keyring.clone());
+        let names = &mut draft.keyring.lasting_mut().names;
+        if !names.other_pseudonyms.is_empty() {
+            names.used.extend(draft.history.revisions().iter().flat_map(|it| &it.used));
+            names.used.extend(
+                self.gifts(true).await?.iter().filter_map(|it| Some(it.open(&keys)?.fingerprint())),
+            );
+        }
         Ok(())
     }
 
@@ -175,6 +187,7 @@ impl<'a> Vault<'a> {
         if let Some(key) = in_gift.or(given.takers_pseudonyms.filter(is_noted)).or(in_first_gift) {
             self.adopt(&mut draft, key).await?;
         }
+        self.find_used_pseudonyms(&mut draft).await?;
         Ok((draft, count))
     }
 }

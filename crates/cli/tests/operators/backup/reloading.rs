@@ -149,7 +149,10 @@ async fn a_member_whose_key_was_replaced_does_not_pay_twice() {
     keys[1] = SecretKey::generate(rand::fill);
     let charter = amend(&old, |terms| terms.members[1].key = keys[1].public()).await;
     fs::write(old.charter_path(), charter.to_toml()).unwrap();
-    fs::write(old.dir().join("rows"), export_under(&old, &old.charter_path())).unwrap();
+    // The last release loaded an idempotency key with no mark. Its repeat must not get the import's proof either.
+    let rows = export_under(&old, &old.charter_path())
+        .replace(r#"{"key":"request/"#, r#"{"op":"create","key":"request/"#);
+    fs::write(old.dir().join("rows"), rows).unwrap();
 
     plan.tables.iter_mut().rev().take(2).for_each(|table| table.write.push("loader".into()));
     let new = TestCluster::founded_by(keys, &Plan { loading: true, ..plan });

@@ -144,7 +144,6 @@ async fn a_backup_from_before_the_made_up_keys_still_knows_the_requests_under_th
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "bug 294:")]
 async fn an_insurer_that_was_billed_under_two_keys_of_pseudonyms_holds_and_names_all_its_claims() {
     let desk = Desk::open();
     bill(&desk, "W1001/m7/m0/1", SETTLE);
@@ -159,8 +158,21 @@ async fn an_insurer_that_was_billed_under_two_keys_of_pseudonyms_holds_and_names
     desk.said("keys forget --before 2999-01-01 --without-waiting --including rec,once");
     assert_eq!(opened(&desk, "m0", &later), later);
     desk.said(&earlier);
-    let is_named = desk.run("claim show claim/r0/W1001/m7/m0/1").status.success();
-    assert!(is_named, "bug 294: only one key can be in use");
+    desk.said("claim show claim/r0/W1001/m7/m0/1");
+
+    // Both hospitals see an enrolment and its end, and share its deductible.
+    desk.said("claim enrol r0 ada --deductible 1.50");
+    let names = ["ada/m7/m0/1", "ada/m5/m0/1"];
+    names.iter().for_each(|name| bill(&desk, name, &["adjudicate"]));
+    assert_eq!(opened(&desk, "m0", &names), names);
+    let query = "SELECT sum(patient_owes_cents) FROM rulings WHERE claim LIKE '%/ada/%'";
+    assert_eq!(desk.mirrored("m0", query), "150");
+    desk.said("claim enrol r0 ada --lapsed");
+    for hospital in ["m5", "m7"] {
+        let submit =
+            format!("claim submit claim/r0/ada/{hospital}/m0/2 --line 73721=1 --as {hospital}");
+        desk.refuses(&submit, "cover");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
