@@ -1,11 +1,11 @@
 //! A charter under which another consortium's exports are loaded. `docs/operate/lost-shard.md` is the runbook.
 
-use ledgerline_protocol::{Charter, LOADER, MemberId, MemberTerms, TableTerms};
+use ledgerline_protocol::{Charter, LOADER, MemberId, TableTerms};
 
 /// Rules allow steps, and an export has only where they led. So a table is loaded without them, and
 /// only by the loader. Its layout stays, so that an amendment can put the rules in force. So do its fields, since
 /// rules see none in a record that was written without them.
-pub fn open_for_loading(table: &mut TableTerms, members: &[MemberTerms]) {
+pub fn open_for_loading(table: &mut TableTerms, roles: &[String], loaders: &[&str]) {
     (table.delete, table.transfer) = (None, None);
     (table.consults, table.changes, table.rules, table.create) = Default::default();
     // The rows of an index follow from the record that a write replaces, and a debit may rest on its balance.
@@ -21,11 +21,9 @@ pub fn open_for_loading(table: &mut TableTerms, members: &[MemberTerms]) {
         let mut words = table.write.iter().flat_map(|grant| grant.split_whitespace());
         let owner = words.find(|word| word.starts_with('{'));
         table.write = owner.into_iter().chain([LOADER]).map(String::from).collect();
-        table.credit =
-            members.iter().map(|it| (it.role.clone(), i64::MAX.unsigned_abs())).collect();
+        table.credit = roles.iter().map(|role| (role.clone(), i64::MAX.unsigned_abs())).collect();
         // A credit limit needs its owner's grant, so a rule keeps the owner out.
-        let loaders = members.iter().filter(|it| it.role == LOADER);
-        let authors = Vec::from_iter(loaders.map(|it| format!("author = '{}'", it.name)));
+        let authors = Vec::from_iter(loaders.iter().map(|name| format!("author = '{name}'")));
         table.rules.insert("the consortium is still being loaded".into(), authors.join(" or "));
     }
 }

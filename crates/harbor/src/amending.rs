@@ -64,6 +64,7 @@ impl Operation for Correct {
     async fn perform(&self, transaction: &Transaction) -> Result<Corrected, Error> {
         let (vault, id) = (transaction.vault(), self.with.claim.numbered(self.replaces));
         let earlier = opened_lineage(transaction, &id.stored(vault).await?).await?;
+        earlier.iter().try_for_each(|it| it.record.require_not_lost())?;
         let with = self.with.keeping(&earlier[0].record);
         let (entry, versions) =
             (with.draft(), Vec::from_iter(earlier.iter().rev().map(|it| &it.record)));

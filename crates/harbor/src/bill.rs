@@ -399,7 +399,7 @@ impl Bill {
         }
         // A new edition of an old entry may be an export of it, or may ask to change back.
         if !matches!(self.purpose, Purpose::Void(_)) && noted.1 != self.edition {
-            let story = Story::read(transaction, claim.clone()).await?;
+            let story = Story::read_known(transaction, claim.clone()).await?;
             if story.latest().void.is_some() && !self.entry.is_voided_later() {
                 return Err(Error::Revived);
             }
@@ -441,6 +441,7 @@ impl Bill {
             return Ok(None);
         }
         let version = Version::read(transaction, served.clone()).await?;
+        version.claim.record.require_not_lost()?;
         Ok(fhir::is_copy(&self.submit.document, &version).then_some(version))
     }
 }

@@ -8,7 +8,7 @@ use std::borrow::Cow;
 use ledgerline_client::secrecy::{
     Binding, Context, Envelope, Kept, Keys, Level, Locked, Pair, Secret,
 };
-use ledgerline_client::{Client, Fields, Key, Transaction, Value, Vault, VaultError, Violation};
+use ledgerline_client::{Fields, Key, Transaction, Value, Vault, VaultError, Violation};
 
 use crate::tables::declares;
 use crate::{Coverage, Deductible, Error, Record, Refunded, Response};
@@ -105,19 +105,12 @@ impl<'a> Split<'a> {
 
     /// `None` if it is to stay as it is.
     async fn encrypt(&self, vault: Vault<'_>) -> Result<Option<Vec<u8>>, VaultError> {
-        if self.body.is_empty() || !vault.encrypts() {
+        // The first release's charter has no table for encryption, but key files need none.
+        let is_wanted = vault.encrypts() || !declares(vault.client(), "claim", "place");
+        if self.body.is_empty() || !is_wanted {
             return Ok(None);
         }
         vault.encrypt(self.context_of(vault, Violation::MayNotWrite)?, &self.body).await.map(Some)
-    }
-}
-
-/// The first release's charter has no table for encryption. Its claims can still be settled and corrected, but
-/// nothing new is to join them in the clear.
-pub(crate) fn require_secrecy(client: &Client) -> Result<(), Error> {
-    match client.vault().encrypts() || declares(client, "claim", "place") {
-        true => Ok(()),
-        false => Err(Error::OldCharter("a new claim's or plan's details, which must be encrypted")),
     }
 }
 
@@ -134,9 +127,6 @@ pub async fn encrypted_details(
     key: &Key,
     details: &[u8],
 ) -> Result<Vec<u8>, Error> {
-    if !details.is_empty() {
-        require_secrecy(vault.client())?;
-    }
     let split = Split { binding: Binding { key: key.as_str(), clear: &[] }, body: details.into() };
     Ok(split.encrypt(vault).await?.unwrap_or_else(|| details.into()))
 }

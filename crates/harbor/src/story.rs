@@ -284,10 +284,17 @@ impl Story {
         Ok(story)
     }
 
-    /// `None` if there is no such claim.
+    /// For what is decided by its documents, and so must wait while their keys are lost.
+    pub(crate) async fn read_known(source: &impl Source, id: ClaimId) -> Result<Story, Error> {
+        let story = Story::read(source, id).await?;
+        story.claims().try_for_each(Claim::require_not_lost)?;
+        Ok(story)
+    }
+
+    /// The same, or `None` if there is no such claim.
     pub(crate) async fn find(source: &impl Source, id: ClaimId) -> Result<Option<Story>, Error> {
         match source.dated(id.stored(source.vault()).await?.claim_key()).await? {
-            Some(_) => Story::read(source, id).await.map(Some),
+            Some(_) => Story::read_known(source, id).await.map(Some),
             None => Ok(None),
         }
     }

@@ -122,13 +122,6 @@ impl Submit {
         } else if self.left.is_some() {
             return Err(Error::OldCharter("what is left of a claim that has no 837 or FHIR Claim"));
         }
-        let has_details =
-            claim.lines.iter().any(|it| it.date.is_some() || !it.modifiers.is_empty())
-                || claim.reference.is_some()
-                || !(claim.document.is_empty() && self.note.is_empty());
-        if earlier.is_empty() && has_details {
-            bodies::require_secrecy(client)?;
-        }
         let status = Status { stage: Stage::Submitted, note: self.note.clone() };
         bodies::create(transaction, id.claim_key(), claim.to_value()).await?;
         bodies::create(transaction, id.status_key(), status.to_value()).await?;

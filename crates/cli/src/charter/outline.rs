@@ -192,13 +192,13 @@ impl Outline {
             let place = earlier.position(|it| it.name() == table.name()).unwrap_or(usize::MAX);
             tables.insert(place.min(tables.len()), table);
         }
-        let members: Vec<_> = self.members.into_iter().map(member).collect::<Result<_, _>>()?;
         if self.loading {
-            ensure!(
-                members.iter().any(|it| it.role == LOADER),
-                "`loading` needs a member whose role is {LOADER}"
+            let loaders = Vec::from_iter(
+                self.members.iter().filter(|it| it.role == LOADER).map(|it| &*it.name),
             );
-            tables.iter_mut().for_each(|table| open_for_loading(table, &members));
+            ensure!(!loaders.is_empty(), "`loading` needs a member whose role is {LOADER}");
+            let roles = Vec::from_iter(self.members.iter().map(|it| it.role.clone()));
+            tables.iter_mut().for_each(|table| open_for_loading(table, &roles, &loaders));
         }
         let level = self.level.or(current.map(Charter::level)).unwrap_or(Levels::BUILT.newest);
         // A consortium that is founded anew on an old outline has only founding shards.
@@ -222,7 +222,7 @@ impl Outline {
             timing: self.timing,
             tables,
             shards: self.shards.into_iter().enumerate().map(shard).collect::<Result<_, _>>()?,
-            members,
+            members: self.members.into_iter().map(member).collect::<Result<_, _>>()?,
         })
     }
 }

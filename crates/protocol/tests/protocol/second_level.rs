@@ -193,3 +193,16 @@ fn loaded_text_that_does_not_fit_its_tables_fields_stays_all_body() {
     );
     assert!(matches!(write(&after, "draw/m0/1"), Err(Violation::Rule(_))));
 }
+
+#[test]
+#[should_panic(expected = "bug 312:")]
+fn a_body_that_fits_a_later_field_is_still_a_body_once_it_is_loaded() {
+    let draw = |chain: &Charter| {
+        verdict_under(
+            chain,
+            writing([("draw/m0/1", Write::Put("x".into()))]),
+            (b"approved=yes", BEFORE),
+        )
+    };
+    assert!(draw(&chain(Level::SECOND)) == draw(&loading().1), "bug 312: it has become a field");
+}

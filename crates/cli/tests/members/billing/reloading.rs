@@ -30,8 +30,10 @@ fn loaded_with(old: &Desk, lines: &[String]) -> Desk {
         write["op"] = "create".into();
         write
     };
+    // The new desk has accepted its contract, and so kept its gift, by itself.
+    let lines = lines.iter().filter(|it| !it.contains("/gift-"));
     // A claim and its status are right only together.
-    let all = json!({ "writes": Value::from_iter(lines.iter().map(create)) });
+    let all = json!({ "writes": Value::from_iter(lines.map(create)) });
     fs::write(desk.folder.path().join("survivors"), all.to_string()).unwrap();
     desk.said("import survivors --as m7");
     desk

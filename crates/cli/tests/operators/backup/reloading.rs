@@ -10,7 +10,7 @@ use ledgerline_protocol::{Hasher, Kind, Level, MemberId, SecretKey, TableTerms, 
 use super::take;
 use crate::common::changes::{add_findings, amend};
 use crate::common::exchange::write;
-use crate::common::{BINARY, TestCluster, printed_by, replica};
+use crate::common::{BINARY, TestCluster, patiently, printed_by, replica};
 
 /// m0 is the loader. The tables are not Harbor's, though one has the name of one of those.
 fn open_for_loading() -> Plan {
@@ -162,4 +162,22 @@ async fn a_member_whose_key_was_replaced_does_not_pay_twice() {
     assert!(!run("keys rotate --old-key keys/m2.key --as m1").status.success());
     printed_by(&run("keys rotate --old-key keys/m1.key --as m1"));
     assert_eq!(printed_by(&run(pay)), "Already saved.\n");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "bug 322:")]
+async fn a_transaction_that_only_read_the_lost_shard_is_not_listed_as_torn() {
+    let cluster = TestCluster::start(&Plan::new(2, 8));
+    let work = |it: ledgerline_client::Transaction| async move {
+        it.put("rec/r1/g/1", "whole");
+        it.get("rec/r0/g/1").await
+    };
+    let client = cluster.client(0).await;
+    patiently(|| client.transact(work)).await.unwrap();
+    cluster.wait_until_sealed();
+    let (mut command, list) = (Command::new(BINARY), cluster.dir().join("list"));
+    command.args(["backup", "export", "--lost=0", "--as-of=0", "--reconcile"]).arg(&list);
+    command.arg(take(&cluster, replica(1, 0)).path).arg("--charter").arg(cluster.charter_path());
+    assert!(printed_by(&command.output().unwrap()).contains("whole"));
+    assert!(!fs::read_to_string(list).unwrap().contains("saved"), "bug 322: it is listed");
 }

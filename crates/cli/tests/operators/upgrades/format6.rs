@@ -299,10 +299,7 @@ fn its_own_outline_turns_encryption_on_and_claims_in_the_clear_are_still_settled
     consortium.wait_until_serving([5, 5]);
     let claim = |id: u32| format!("claim/r0/ada/m2/m0/{id}");
     let is_clear = |id| consortium.says(&format!("get {}", claim(id))).contains("knee");
-    let submit =
-        format!("ledgerline claim submit {} --line 99213=100 --document knee --as m2", claim(3));
-    assert_fails_with(&consortium.run(&submit), "which must be encrypted");
-    consortium.says(&format!("claim submit {} --line 99213=100 --as m2", claim(5)));
+    consortium.says(&format!("claim submit {} --line 99213=100 --document knee --as m2", claim(5)));
     consortium
         .says(&format!("claim correct {} 3 --line 99213=100 --document knee --as m2", claim(5)));
     assert_fails_with(&consortium.run("ledgerline keys rotate"), "must first be amended");
@@ -323,7 +320,7 @@ fn its_own_outline_turns_encryption_on_and_claims_in_the_clear_are_still_settled
 
     consortium
         .says(&format!("claim correct {} 4 --line 99213=100 --document knee --as m2", claim(2)));
-    assert_eq!([3, 4].map(is_clear), [true, false]);
+    assert_eq!([3, 4, 5].map(is_clear), [false; 3]);
     for claim in [3, 4].map(claim) {
         consortium.says(&format!("claim adjudicate {claim}"));
         assert!(consortium.says(&format!("claim pay {claim}")).contains("Paid $80.00"));

@@ -11,7 +11,7 @@ use super::{
     SETTLE, bill, busy_desk, client_of, edit_keyring, enrol_with_details, give_back, key_path,
     opened, replace_keys,
 };
-use crate::billing::desk::{Desk, file, scan};
+use crate::billing::desk::{Desk, file, replacing, resource, scan};
 use crate::common::TestCluster;
 use crate::common::changes::amend;
 use crate::common::exchange::write;
@@ -415,4 +415,51 @@ async fn an_enrolments_details_outlast_a_lost_keyring() {
     fs::remove_file(key_path(&desk, "m0.keyring")).unwrap();
     super::recover(&desk, "m0", "m7");
     assert!(super::has_details(&desk, "ada"), "bug 227: no one can give their key back");
+}
+
+#[test]
+fn nothing_is_filed_against_a_claim_whose_key_is_lost() {
+    let desk = busy_desk();
+    desk.said("claim enrol r0 W1001");
+    let claim = desk.bill("x12", file("B1", &[&scan("A", 1, "", 9)]));
+    desk.bill("fhir", resource("F", 9));
+    fs::remove_file(key_path(&desk, "m7.keyring")).unwrap();
+    desk.said("keys rotate --lost --as m7");
+    let files = [
+        ("x12", file("B2", &[&scan("A", 7, "", 8)])),
+        ("fhir", replacing("F", resource("G", 8)).to_string()),
+    ];
+    for (format, text) in &files {
+        fs::write(desk.folder.path().join("in"), text).unwrap();
+        let output = desk.run(&format!("{format} submit in --directory directory --as m7"));
+        assert!(
+            !output.status.success() && format!("{output:?}").contains("its key is lost"),
+            "{output:?}"
+        );
+    }
+    desk.refuses(&format!("claim correct {claim} 2 --line 73721=7 --as m7"), "its key is lost");
+    give_back(&desk, "m7", "m0");
+    files
+        .iter()
+        .for_each(|(format, text)| assert_eq!(desk.submit(format, text)[0]["result"], "corrected"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_ending_under_a_made_up_key_still_counts_once_the_true_one_is_back() {
+    let desk = Desk::open();
+    make_up_keys(&desk).await;
+    desk.said("claim enrol r0 W1001 --lapsed");
+    desk.said("keys rotate --old-key cluster/keys/m0.old");
+    bill(&desk, "W1001/m7/m0/1", &["adjudicate"]);
+    assert_eq!(desk.latest("claim/r0/W1001/m7/m0/1")["stage"], "denied");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "bug 313:")]
+async fn a_keyring_with_a_made_up_digest_key_pays_no_earlier_request_again() {
+    let desk = Desk::open();
+    desk.said(&payment(1));
+    make_up_keys(&desk).await;
+    desk.run(&payment(1));
+    assert!(desk.balance() == 1000, "bug 313: it has been paid twice");
 }

@@ -42,7 +42,7 @@ impl Remains {
     pub async fn load(self) -> (Office, Vec<Clerk>) {
         let roles = [INSURER, INSURER, LOADER, HOSPITAL, HOSPITAL, HOSPITAL, HOSPITAL, HOSPITAL];
         let (roles, mut tables) = (roles.map(String::from).to_vec(), ledgerline_harbor::tables());
-        tables.iter_mut().for_each(|table| loading::open_for_loading(table, &roles));
+        tables.iter_mut().for_each(|table| loading::open_for_loading(table, &roles, &["m2"]));
         let office = Office::found(&Plan { tables, roles, ..Plan::default() });
         fs::write(keyring(&office), self.keyring).unwrap();
         let (own, others): (String, String) =
