@@ -25,8 +25,8 @@ release passes over what it does not know.
 
 A patient is named by a keyed digest, since the table is in no region. So a hold outlasts a loss, but its name does not.
 
-A thief of a member's key could note an erasure, for the member's own recovery to carry out. So when an older copy is
-first rotated under a new member key, all but the holds since that copy are set aside, with a warning.
+A thief of a member's key could note an erasure, for the member's own recovery to carry out. So where one may be a
+thief's, the member [is asked](bugs/309-thiefs-erasure.md).
 
 ## Costs and limits
 
@@ -35,9 +35,10 @@ first rotated under a new member key, all but the holds since that copy are set 
 - An operator can tell a hold from an erasure by the record's length.
 - The last release notes nothing. Its holds are noted at the next rotation, and its erasures only if they are repeated.
   If it changes a keyring, it drops the new fields.
-- A period's erasure lists the claims that it has spared, up to 20,000. Beyond that, its repeat also spares any claim that
-  has changed since. The first version always did, so a peer's refund of a cent reopened a claim.
-- With the digest key given up, the earlier notes cannot be read.
+- A period's erasure lists the claims that it has spared. The first version spared any that had changed since, so a
+  peer's refund of a cent reopened a claim.
+- Where a note is missing or cannot be read, a recovery [asks](bugs/295-erasures-not-remembered.md).
+- The keyring has a copy of the history, [for a lost shard](bugs/311-reload-forgot-holds.md).
 
 ## Checked
 

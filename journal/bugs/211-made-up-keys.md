@@ -25,7 +25,7 @@ fingerprints.
 **What cannot be mended.** Once a digest key is gone, no earlier request can be recognized: its record is named by a
 keyed digest, which exists so that no one without the key can do that. Hence the refusal, until the member says that it
 will repeat none. Escrow of that key with peers was rejected, since it would let them test guesses at the member's
-claims. What was enrolled under a stand-in must be enrolled again, and a hospital that has billed under one keeps it.
+claims. A stand-in that is stored already is [bug 313](313-made-up-digest-key.md).
 
 **Cost.** A member with two digest keys makes one more read for each keyed request or missing note.
 

@@ -12,7 +12,9 @@ pseudonyms is under a key that it does not know. `--old-key` takes a file that a
 **Cost.** Such a client reads from every shard once, before it first names a record. A member that rotated twice under
 the earlier release needs its keyring after a reload, until it next changes it.
 
-**What is left.** A member whose key was replaced, and that has never had a keyring or a contract, leaves no trace of
-its first key on the ledger. It must run `--old-key` before it repeats a request.
+**A second fix.** A member that had never had a keyring or a contract left no trace of its first key. And an independent
+check lost a keyring's history with its shard, after which a second key file passed for the first. So an export that is
+given the charter now adds `request/MEMBER/first-key` for each member whose key was replaced.
 
-**Test.** `a_loaded_consortium_does_not_take_a_later_key_file_for_the_first`.
+**Tests.** `a_loaded_consortium_does_not_take_a_later_key_file_for_the_first`, and
+`a_member_whose_key_was_replaced_does_not_pay_twice`.

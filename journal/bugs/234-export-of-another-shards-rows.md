@@ -14,8 +14,8 @@ loader's `import` refuses a record or a total that is there already.
 
 **What else was considered.** Exporting the parent's half by default would silently drop the child's when both are lost.
 A first line that states an export's share of the keys would find an overlap even where no key is in both, but would
-break every script that reads one. So an old backup with no charter, beside a half that has deleted all of its older
-rows, still goes unnoticed.
+break every script that reads one. And exports with no key in common double nothing: each is then true as of the time
+that it states. The runbook gives `export` the charter, with which it asks for the half.
 
 **Cost.** Loading reads each counter first.
 

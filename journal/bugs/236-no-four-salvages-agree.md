@@ -15,7 +15,7 @@ same tails get the same export, and one liar can add nothing. `salvage` no longe
 wrong. Having replicas fetch commits without a seal would not help one that was stopped during its cut.
 
 At first a later tail replaced its seat's earlier word, and an independent check showed a liar silencing a peer that way.
-Tails are not signed, so operators must still take only one from each other.
+Tails are not signed, so operators take only one from each other. A liar then has one word, whatever seat it names.
 
 The check that found the bug passes no tails. A second check confirmed that with them, all six exports are whole.
 

@@ -11,8 +11,8 @@ keys. And only `salvage` made a list, for one lost shard.
 history, and lists just the transactions that wrote a lost one, with those keys. `--lost` can be repeated, and `export`
 makes a list too. What no list can have is stated, with its time.
 
-**What remains.** A header does not show whether a part only read, so such a transaction is listed, with nothing to
-redo. A history does not say who deleted a record, so those are listed by key.
+**What remains** is [bug 322](322-reader-listed-as-torn.md).
+A history does not say who deleted a record, so those are listed by key.
 
 **Test.** `each_export_has_just_its_shards_rows_and_the_lists_just_what_is_torn`, in
 `crates/cli/tests/operators/backup/losing.rs`.

@@ -8,8 +8,8 @@ told the id of the import of its idempotency keys, and that one's proof overwrot
 **Fix.** `import` saves a mark with each idempotency key that it loads, and a repeat that finds one has no proof.
 `--keep` renames another consortium's files, which a lost payment that is sent again would have replaced too.
 
-**What else was considered.** Going by whether the record was written under the loading charter needs no mark, but is
-wrong for a member that loads its keys late. A longer value would make the last release's clients call every repeat
+**What else was considered.** A record that was written under the loading charter has no proof either, which serves
+the consortia that the last release loaded. That alone would miss a member that loads its keys late. A longer value would make the last release's clients call every repeat
 another request.
 
 **Cost.** One more row for each loaded key, and in a loaded consortium, one more read for each repeat. The mark may be

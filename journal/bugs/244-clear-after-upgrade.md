@@ -5,12 +5,12 @@ its amendment. A later one began in the second that `charter submit` printed, an
 
 **Cause.** A client encrypts only if the charter has the table for it, and otherwise stored what it was given.
 
-**Fix.** Under the first release's tables, Harbor refuses a new claim or enrolment that has anything to encrypt.
+**Fix.** Under the first release's tables, Harbor encrypts between the parties' key files, which needs no table. The
+last release opens such a body.
 
-**What remains.** Stored claims can still be settled and corrected, as was promised, and such a correction is in the
-clear like its claim. An upgraded consortium's keys keep their patients' ids, since no amendment can rename a key.
+**The first fix** refused new claims until the amendment. It left corrections in the clear, since those were promised.
 
-**Cost.** Billing by file waits for the amendment, as the guide already asked.
+**Cost.** Like any claim from before a first rotation, these can be erased only by replacing the key file.
 
 **Test.** `its_own_outline_turns_encryption_on_and_claims_in_the_clear_are_still_settled`, in
 `crates/cli/tests/operators/upgrades/format6.rs`.

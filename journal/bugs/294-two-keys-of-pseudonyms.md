@@ -1,14 +1,19 @@
-# 294. An insurer that was billed under a made-up pseudonym key, and under its true one, can use only one
+# 294. An insurer that was billed under a made-up pseudonym key, and under its true one, could use only one
 
-**Open.** It is what [bug 211](211-made-up-keys.md) has left in stored data, and cannot arise anew. An independent check
-of that fix found it. Hospitals with the other key see none of the insurer's later enrolments or endings, so a lapsed
-patient's claim can be approved. The insurer can name their claims only by pseudonym.
+It is what [bug 211](211-made-up-keys.md) had left in stored data, and an independent check of that fix found it.
+Hospitals with the other key saw none of the insurer's later enrolments or endings, so a lapsed patient's claim could be
+approved. The insurer could name their claims only by pseudonym.
 
-The first fix always went back to the true key, which also voided holds. Now the key with more claims stays in use, the
-command warns, and holds and erasures go by both keys. To move a hospital to the other key was rejected: its earlier
-claims would seem lost, and a resent file would bill them again. The cure is to write each enrolment under both keys,
-with one deductible between them.
+**Fix.** A keyring knows which of its keys have been in use or in a gift. A patient has one plan under all of them: the
+coverage that was written last counts, and each enrolment and deductible is written under each. A claim is named by
+whichever key it was billed under.
 
-A second check found that each rotation counted anew, and that a lost keyring took the other key with it. Both are mended.
+**What else was tried.** The first fix always went back to the true key, which voided holds. To move a hospital to the
+other key was rejected: its earlier claims would seem lost, and a resent file would bill them again.
 
-**Test,** expected to fail: `an_insurer_that_was_billed_under_two_keys_of_pseudonyms_holds_and_names_all_its_claims`.
+**Cost.** Only such an insurer pays: one or two more reads to name a claim, and one more shard in a ruling. A hospital
+cannot bill a patient who was enrolled under the other key alone, until the insurer enrols that one again. What had been
+met of a deductible under the older of two enrolments is not counted, as after any new enrolment.
+
+**Tests.** `an_insurer_that_was_billed_under_two_keys_of_pseudonyms_holds_and_names_all_its_claims`, and
+`an_ending_under_a_made_up_key_still_counts_once_the_true_one_is_back`.

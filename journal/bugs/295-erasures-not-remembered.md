@@ -1,15 +1,29 @@
-# 295. A recovery can reopen an erasure of which the ledger has no usable note
+# 295. A recovery reopened an erasure of which the ledger had no usable note
 
-**Open.** An independent check of the fix of [bug 219](219-recovery-undid-an-erasure.md) found it. It takes a peer that
-has not erased, or an older copy that should have been destroyed. Repeating the erasure mends it.
+An independent check of the fix of [bug 219](219-recovery-undid-an-erasure.md) found it, in six forms.
 
-| erasure | why it is not repeated |
+**Fix.** An erasure is repeated exactly, or the command changes nothing and asks.
+
+| erasure | now |
 |---|---|
-| By the last release | Its keyring does not tell an erased key from a lost one, and to refuse both would forfeit recoveries |
-| Since a backup that is restored under a new member key | It may be a thief's. A proof by a secret of the keyring's would not help, since that lies beside the stolen key |
-| Under a digest key that is missing | Its note cannot be read until that key is back |
-| Of a period, for a claim that is open again by a void or a correction | A repeat spares whatever is open, since that may have been sent after the erasure |
-| In a role that the member no longer has | It cannot list those claims, and warns |
-| Of a period, with over 20,000 claims spared | It is repeated, but spares the claims that have changed since |
+| Of a period, for a claim that a void or a correction has opened again | Repeated. A note has its time, so a repeat spares just what the erasure did, and what was sent since |
+| Of a period, with over 20,000 claims spared | Repeated. A note takes as many records as it needs |
+| Since a backup that is restored under a new member key | It asks whose that was: see [bug 309](309-thiefs-erasure.md) |
+| By the last release | `recover` is refused without `--may-reopen`, unless the member repeats the erasure first and nothing is left to regain |
+| Under a digest key that is missing | The same, until that key is back |
+| In a role that the member no longer has | The same |
 
-**Test,** expected to fail: `a_recovery_reopens_nothing_that_an_earlier_release_has_erased`.
+The last release's keyring does not tell an erased key from a lost one. But each of its changes raised the edition, and
+only a rotation adds a secret. So if the editions with no record outnumber the new secrets, one may have been an erasure.
+A member that only rotated, with or without `--lost`, is not asked.
+
+**What else was considered.** Giving back only the open claims would need no question, but would pass the closed ones
+off as erased in 835s. A rotation is not refused for the last release's erasures, since the backup or the key file that
+it is given opens those records by itself.
+
+**Cost.** A member that placed a hold or recovered under the last release is asked too, at each recovery of those keys.
+An erasure makes one more read for each claim, and an operator can see which keys it touched.
+
+**Tests.** `a_recovery_reopens_nothing_that_an_earlier_release_has_erased`,
+`a_recovery_reopens_no_erased_claim_for_having_been_refunded_voided_or_corrected_since`,
+`a_note_of_any_length_is_kept_and_outlasts_the_loss_of_its_shard`.

@@ -1,10 +1,11 @@
-# 299. A hold whose name is unknown cannot be released
+# 299. A hold whose name was unknown could not be released
 
-**Open.** The fix of [bug 219](219-recovery-undid-an-erasure.md) caused it, and an independent check found it. The
-ledger has only a hold's digest, so one that a thief has placed stays in force. `forget --including coverage` is then
-refused, since it cannot find that enrolment to keep.
+The fix of [bug 219](219-recovery-undid-an-erasure.md) caused it, and an independent check found it. The ledger has only
+a hold's digest, so one that a thief had placed stayed in force, and `forget --including coverage` was refused for good.
 
-To drop such holds was tried first, and destroyed a member's own held claims, which is worse. The cure is a way to
-release a hold by its digest.
+**Fix.** `keys release --unnamed` tries each such digest on the members and on the patients of the member's claims. One
+that fits has its name again, and stays. The rest end, so no claim loses a hold that way.
 
-**Test,** expected to fail: `a_thiefs_hold_stops_no_erasure_of_enrolments`.
+To drop them all unasked was tried first, and destroyed a member's own held claims.
+
+**Test.** `a_thiefs_hold_stops_no_erasure_of_enrolments`, and a step of `keyrings::drawn`.

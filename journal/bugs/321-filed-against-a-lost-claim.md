@@ -1,0 +1,11 @@
+# 321. Between a lost keyring and its recovery, claims were billed twice, or the wrong one was voided
+
+An independent check of keyrings found three forms. One claim was billed to two plans as primary. A replacement took the
+place of another sender's stay. A typed correction lost its dates.
+
+**Cause.** Filing read a claim whose key was lost as one with no document.
+
+**Fix.** Whatever is decided by an earlier claim's document is refused until `recover` or `give-up`. New accounts, and
+voids by a claim's key, go on.
+
+**Test.** `nothing_is_filed_against_a_claim_whose_key_is_lost`.
