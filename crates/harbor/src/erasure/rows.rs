@@ -139,8 +139,15 @@ async fn records(snapshot: Snapshot, Row { id, peer, kind, .. }: &Row) -> Result
     if let Some(at) = snapshot.dated(id.claim_key()).await?.map(|it| it.at) {
         all.sent = match is_unloaded(&at) {
             true => Some(at),
-            false => Some(origin::time(&snapshot, origin::of_claim(id), at).await?)
-                .filter(|it| *it != at),
+            false if id.payer == member => {
+                Some(origin::time(&snapshot, origin::of_claim(id), at).await?)
+                    .filter(|it| *it != at)
+            }
+            // A hospital cannot read an origin, but a claim that has never been closed has never been erased.
+            false => {
+                let is_new = *kind == Kind::Open && snapshot.dated(id.void_key()).await?.is_none();
+                is_new.then_some(at)
+            }
         };
     }
     if id.payer == member {
