@@ -1,11 +1,28 @@
 # 152. A shard that was switched off fills its disks with empty seals
 
-**Open.** No fix has been tried yet.
-
 **How it showed.** An independent check of the core started a shard three days after stopping it, on disks with 202 MiB
 of room. Five of six replicas ran out of space within 35 s, and again at each start.
 
 **Cause.** Each missed second gets a whole seal, about 200 MiB for a day. Neither `Epochs::run_from` nor `Room` counts
 those, and history is pruned at only twice real time.
 
-**Test.** `sealing_the_time_of_an_outage_fits_in_the_room_that_is_left` is expected to fail.
+**Fix.** A replica seals missed time at full speed only while the seals take less room than they leave. After that it
+reports empty epochs at twice real time, which is the pace of pruning, so the history stops growing. A replica that its
+peers outrun stops applying and copying 20 MiB before the disk's end.
+
+We had expected the two paces to be enough. But nothing was pruned: the oldest watermark stays before an outage until
+all of it is sealed. So a disk that is short keeps history only for the later watermark, and vouches for no earlier time.
+
+| also considered | against |
+|---|---|
+| One seal for a whole run | It changes the protocol, so it would not help at level 1 |
+| Pruning at full speed | It takes the receipts that clients have waited for ([165](165-pruned-as-an-outage-ends.md)) |
+| Pruning only the empty epochs | Feeds, copies and backups all need a history with no holes |
+
+**Cost.** On a disk with under 500 MiB of room for each day missed, seals stay behind for up to as long as the outage
+lasted. Writes commit meanwhile, but their receipts, snapshots and feeds wait. More room ends that at once.
+
+**Tests.** `sealing_the_time_of_an_outage_fits_in_the_room_that_is_left`,
+`with_no_room_a_shard_seals_all_the_time_that_it_missed_as_fast_as_it_prunes` and
+`an_exhausted_replica_neither_applies_nor_copies_what_its_peers_go_on_to_seal`. As an expected failure, the first asked
+for an hour's seals, all within the retention period, in 1 MiB. It now asks that they stay within it until room is added.

@@ -55,6 +55,7 @@ pub use context::{DISK_FORMAT, PREVIOUS_DISK_FORMAT, Screen, Screened};
 pub use io::{
     BackgroundRead, Change, Durable, Effects, Event, Events, Fetch, Lane, Log, ROW_WORK_BYTES,
     RowChange, Rows, Scanned, Snapshot, Space, Store, StoreError, Visit, founding_record,
+    is_hard_state,
 };
 pub use node::{Recovery, Replica};
 pub use read::Disclosure;

@@ -78,7 +78,9 @@ pub(crate) struct Disk(DataFolder);
 
 impl Disk {
     pub fn lock(data_dir: &Path, owner: Owner) -> Result<Disk, ServerError> {
-        Ok(Disk(DataFolder::lock(data_dir, owner)?))
+        let folder = DataFolder::lock(data_dir, owner)?;
+        RocksStore::release_ballast(folder.store());
+        Ok(Disk(folder))
     }
 
     /// Refuses a log or a store that is not this replica's. A restored store is [vetted](Self::vet_restored).

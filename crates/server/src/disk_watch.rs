@@ -17,7 +17,9 @@ const LOW_ONE_IN: u64 = 4;
 enum State {
     Ample,
     Low,
+    Rationed,
     Full,
+    Exhausted,
 }
 
 pub(crate) struct DiskWatch {
@@ -40,9 +42,11 @@ impl DiskWatch {
             return;
         }
         self.looked = now;
-        let DiskUse { store_bytes, room_bytes, committed } = disk_use();
+        let DiskUse { store_bytes, room_bytes, is_rationed, is_exhausted, committed } = disk_use();
         let state = match room_bytes {
+            _ if is_exhausted => State::Exhausted,
             0 => State::Full,
+            _ if is_rationed => State::Rationed,
             _ if room_bytes < store_bytes / LOW_ONE_IN => State::Low,
             _ => State::Ample,
         };
@@ -61,6 +65,21 @@ impl DiskWatch {
         match state {
             State::Ample => tracing::info!(store_mib, room_mib, "the disk has room again"),
             State::Low => tracing::warn!(store_mib, room_mib, writers, "the disk is nearly full"),
+            State::Rationed => {
+                tracing::warn!(
+                    store_mib,
+                    room_mib,
+                    writers,
+                    "the disk is full for those who write most"
+                )
+            }
+            State::Exhausted => {
+                tracing::warn!(
+                    store_mib,
+                    writers,
+                    "the disk is full; refusing new data, and seals too"
+                )
+            }
             State::Full => {
                 tracing::warn!(store_mib, writers, "the disk is full; refusing new data")
             }

@@ -319,7 +319,7 @@ fn require_room(store: &Path, series: &Path, earlier: Option<&Path>) -> Result<(
     if device(store)? == device(series)? {
         wanted += space::needed_bytes(tables, blobs);
     }
-    match wanted.saturating_sub(space::unused_bytes(series)) {
+    match wanted.saturating_sub(directory::unused_bytes(series)) {
         0 => Ok(()),
         lacking => Err(BackupError::NoRoom(series.to_owned(), lacking)),
     }

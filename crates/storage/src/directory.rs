@@ -40,3 +40,8 @@ pub fn replace_file(directory: &Path, name: &str, contents: &[u8]) -> io::Result
     fs::rename(draft, directory.join(name))?;
     sync(directory)
 }
+
+/// A disk that cannot say will fail the next write.
+pub fn unused_bytes(path: &Path) -> u64 {
+    rustix::fs::statvfs(path).map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+}

@@ -3,6 +3,7 @@
 mod appender;
 mod folder;
 mod format;
+mod gist;
 mod replay;
 mod writer;
 
@@ -15,6 +16,8 @@ use ledgerline_protocol::Epoch;
 use ledgerline_replica::Log;
 
 use folder::Folder;
+#[cfg(feature = "store")]
+pub(crate) use folder::LARGEST_SEGMENT_BYTES;
 use replay::{Replayed, Stop};
 use writer::{Tail, Writer};
 

@@ -5,6 +5,7 @@
 //! prefix of the batches.
 
 mod backlog;
+mod ballast;
 mod batch;
 mod census;
 mod fetching;
@@ -286,7 +287,8 @@ impl RocksStore {
         directory::create(directory).map_err(failed)?;
         manifest::drop_torn_end(directory).map_err(failed)?;
         manifest::check(directory)?;
-        let (options, cache) = options::options(removal);
+        let (mut options, cache) = options::options(removal);
+        options.set_disable_auto_compactions(!space::may_merge(directory, u64::MAX));
         let rocks = DB::open(&options, directory).map_err(classify)?;
         RocksStore::new(rocks, Some(row_key), Upkeep::new(cache, cache_bytes, removal))
     }
@@ -390,6 +392,20 @@ impl RocksStore {
     /// Whether it is still finding out which keys it has. Until then an absent one takes longer to look up.
     pub fn is_counting(&self) -> bool {
         !self.threads[0].is_finished()
+    }
+
+    /// Frees the space that a store which is not open has kept back, for a start to use.
+    pub fn release_ballast(directory: impl AsRef<Path>) {
+        ballast::release(directory.as_ref());
+    }
+
+    fn measure(&self) -> Space {
+        let Database { rocks, gauge, row_key, .. } = &*self.database;
+        let space = gauge.space(rocks);
+        if row_key.is_some() {
+            gauge.trim_ballast(rocks, space);
+        }
+        space
     }
 
     /// Removes a store that is not open, however damaged. A crash leaves all of it or none.
@@ -501,6 +517,8 @@ impl Store for RocksStore {
         let batch = Batch::new(changes);
         self.database.gaps().note_write(&batch);
         self.database.gauge.note_write(batch.bytes());
+        // Replay has no ticks to ask, and may need the ballast's room too.
+        self.space();
         self.database.backlog.push(batch);
     }
 
@@ -510,8 +528,7 @@ impl Store for RocksStore {
 
     fn space(&self) -> Space {
         let fresh = self.space.get().filter(|(measured, _)| measured.elapsed() < SPACE_LIFE);
-        let measure = || (Instant::now(), self.database.gauge.space(&self.database.rocks));
-        let (measured, space) = fresh.unwrap_or_else(measure);
+        let (measured, space) = fresh.unwrap_or_else(|| (Instant::now(), self.measure()));
         self.space.set(Some((measured, space)));
         space
     }

@@ -10,10 +10,13 @@ use std::time::Duration;
 use ledgerline_protocol::{Epoch, ShardId, Timestamp};
 use ledgerline_replica::{
     BackgroundRead, Change, Fetch, Lane, Log, ROW_WORK_BYTES, Scanned, Snapshot, Space, Store,
-    StoreError, Visit,
+    StoreError, Visit, is_hard_state,
 };
 
 type Bytes = Rc<[u8]>;
+
+/// A log that ends with more hard states than this drops the oldest of them.
+const STATES_IN_A_ROW: usize = 16;
 
 /// How a machine and its disk behave, within what their contracts allow.
 #[derive(Clone, Copy, Debug)]
@@ -114,6 +117,9 @@ impl Log for MemoryLog {
 
     fn sync(&mut self) -> io::Result<()> {
         self.powered()?;
+        let states = self.records.iter().rev().take_while(|(_, it)| is_hard_state(it)).count();
+        let first = self.records.len() - states;
+        self.records.drain(first..first + states.saturating_sub(STATES_IN_A_ROW));
         self.synced = self.records.len();
         Ok(())
     }
@@ -321,7 +327,16 @@ impl MemoryStore {
     }
 
     pub(crate) fn leave_room(&self, free_bytes: u64, reserve_bytes: u64) {
-        self.0.borrow_mut().space = Some(Space { used_bytes: 0, free_bytes, reserve_bytes });
+        let contents = &mut *self.0.borrow_mut();
+        let rows = contents.rows.iter();
+        let sizes =
+            rows.filter_map(|(key, row)| Some(key.len() + value_at(row, contents.written)?.len()));
+        let used_bytes = sizes.sum::<usize>() as u64;
+        contents.space = Some(Space { used_bytes, free_bytes, reserve_bytes, ..Space::ENDLESS });
+    }
+
+    pub(crate) fn spend(&self, left_bytes: u64) {
+        self.0.borrow_mut().space = Some(Space { free_bytes: 0, left_bytes, ..Space::ENDLESS });
     }
 
     /// Makes it fail its checksums.

@@ -62,13 +62,8 @@ fn an_attack_on_a_region_that_has_yet_to_open_is_left_out() {
 }
 
 #[test]
-#[should_panic(expected = "bug 157:")]
 fn a_replica_whose_flush_takes_four_epochs_catches_up() {
-    let seed = 1_500_917_000_464;
-    if let Some(failure) = random::sweep(seed..seed + 1, 1, 1, |_| {}).failures.first() {
-        assert!(!failure.violation.contains("CatchingUp"), "bug 157: {failure}");
-        panic!("{failure}");
-    }
+    random::run(1_500_917_000_464, false);
 }
 
 /// A long sweep fails unless these are reached, and only one seed in a thousand tries.

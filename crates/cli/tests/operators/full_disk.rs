@@ -2,6 +2,7 @@
 
 use std::process::Command;
 use std::time::Instant;
+use std::{fs, io};
 
 use ledgerline_client::{Client, Error, Outage, Transaction};
 use ledgerline_cluster::Plan;
@@ -74,6 +75,10 @@ async fn full_volumes_refuse_new_data_and_go_on_with_all_else_until_they_are_enl
         log.lines().any(|line| line.contains("the disk is full") && line.contains("writers=\"m7 "))
     };
     assert!(cluster.replicas().iter().filter(has_warned).count() >= 3);
+    let other = cluster.client(5).await;
+    patiently(|| save(&other, |it| it.put("rec/r0/other/1", vec![5; DOCUMENT_BYTES])))
+        .await
+        .unwrap();
     eventually("the shell says why it cannot save", || {
         let mut shell = Command::new(BINARY);
         shell.env("LEDGERLINE_CHARTER", cluster.charter_path());
@@ -99,26 +104,51 @@ async fn full_volumes_refuse_new_data_and_go_on_with_all_else_until_they_are_enl
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_replica_that_is_outvoted_until_its_volume_is_spent_stops_and_later_catches_up() {
+async fn a_replica_that_is_outvoted_until_its_volume_is_spent_waits_and_later_catches_up() {
     if !crate::volume::has_own_mounts() {
         return;
     }
     let small = replica(0, 0);
-    let mut cluster = start_on_volumes(|replica| *replica == small);
+    let cluster = start_on_volumes(|replica| *replica == small);
     crate::volume::resize(&cluster.data_dir(small), 50);
     let (load, hospital) = (Load::start(&cluster, 1_000).await, cluster.client(7).await);
     for number in 0..120 {
         patiently(|| put(&hospital, number)).await.unwrap();
     }
-    eventually("it has stopped", || cluster.dead() == [small]);
-    let words = cluster.last_words(small);
-    assert!(words.starts_with("error: the disk is full or failing"), "{words}");
-    assert!(cluster.log(small).contains("the disk is full; refusing new data"));
+    eventually("it has stopped storing", || {
+        cluster.log(small).contains("the disk is full; refusing new data, and seals too")
+    });
 
     crate::volume::resize(&cluster.data_dir(small), 400);
-    cluster.restart(small).unwrap();
     load.wait_for_more(100);
+    assert_eq!(cluster.dead(), []);
     load.audit(&cluster).await.assert_held_by(&cluster, small);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_shard_starts_and_reads_on_volumes_without_a_free_byte_and_writes_once_there_is_room() {
+    if !crate::volume::has_own_mounts() {
+        return;
+    }
+    let mut cluster = start_on_volumes(|_| true);
+    let hospital = cluster.client(7).await;
+    patiently(|| put(&hospital, 0)).await.unwrap();
+    cluster.kill_all().unwrap();
+    let fillers = cluster.replicas().into_iter().map(|it| cluster.data_dir(it).join("filler"));
+    let fillers = Vec::from_iter(fillers);
+    for filler in &fillers {
+        let filled = io::copy(&mut io::repeat(1), &mut fs::File::create(filler).unwrap());
+        assert_eq!(filled.unwrap_err().kind(), io::ErrorKind::StorageFull);
+    }
+
+    cluster.start(BINARY).unwrap();
+    let found = patiently(|| hospital.get(key(0))).await.unwrap();
+    assert!(found == Some(vec![0; DOCUMENT_BYTES].into()));
+    assert!(put(&hospital, 1).await.is_err());
+
+    fillers.iter().for_each(|filler| fs::remove_file(filler).unwrap());
+    patiently(|| put(&hospital, 1)).await.unwrap();
+    assert_eq!(cluster.dead(), []);
 }
 
 #[test]

@@ -51,9 +51,10 @@ impl<S: Store + ?Sized> Context<S> {
         self.gate.lease.holds(self.now)
     }
 
-    /// Whether we serve, or probably will in a moment.
+    /// Whether we serve, or probably will in a moment, and could store what we hear.
     pub fn is_listening(&self) -> bool {
         !self.is_starting()
+            && !self.ledger.room.is_brimming()
             && !self.gate.is_behind(self.ledger.applied())
             && self.gate.lease.holds(self.now - BRIEF_LAPSE)
     }

@@ -201,6 +201,9 @@ impl Epochs {
     /// Begins on the next epoch if it is sealed, and we hold all that committed in it.
     fn begin_applying(&mut self, cx: &mut Context, table: &mut Table) {
         let epoch = cx.ledger.applied() + 1;
+        if !cx.ledger.room.takes_epoch(epoch) {
+            return;
+        }
         let store = cx.ledger.metadata();
         let copy_is_ahead =
             store.copying.is_some() || store.frontier > epoch || store.base >= epoch;

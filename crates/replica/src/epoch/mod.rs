@@ -5,6 +5,7 @@ mod archive;
 mod beacon;
 mod elders;
 mod headers;
+mod pruning;
 mod receipts;
 mod seal;
 mod slices;
@@ -30,6 +31,7 @@ pub(crate) struct Epochs {
     applying: Option<apply::Applying>,
     next_slice_at: Timestamp,
     archive: archive::Archive,
+    pruning: pruning::Pruning,
     pub receipts: receipts::ReceiptCache,
 }
 

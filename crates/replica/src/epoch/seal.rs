@@ -11,6 +11,7 @@ use ledgerline_protocol::{
     Stamp, Statement, Tally, Timestamp, Verified, Version, limits,
 };
 
+use super::pruning::PRUNING_PACE;
 use super::slices::Sliced;
 use super::{Epochs, check_chain};
 use crate::admit::PASSING_WORK_BYTES;
@@ -45,6 +46,8 @@ pub(super) struct Reports {
     /// The reports that we sent last.
     run: Vec<Report>,
     round: Option<Round>,
+    /// When that began.
+    began_at: Timestamp,
 }
 
 /// Our attempt to get one epoch sealed.
@@ -90,6 +93,13 @@ fn rules_out_changes(cx: &Context, seal: &Seal) -> bool {
     let successor = Proposal::key(cx.charter.version().saturating_add(1));
     is_empty_from(cx, cx.ledger.applied() + 1, seal)
         && cx.ledger.version(&successor) == Version::Absent
+}
+
+/// Whether the disk has room to seal all the epochs that have closed as fast as we can.
+pub(super) fn may_hurry(cx: &Context) -> bool {
+    let applied = cx.ledger.applied().0;
+    let kept = applied.saturating_sub(cx.ledger.metadata().oldest.0);
+    cx.ledger.room.takes_seals(kept, cx.closed().0.saturating_sub(applied))
 }
 
 pub(crate) fn on_list(
@@ -161,6 +171,12 @@ impl Epochs {
                 round.report = report;
             }
             round => {
+                // Without room, missed time is sealed only as fast as history is pruned.
+                let due = self.reports.began_at + cx.charter.timing().epoch() / PRUNING_PACE;
+                if report.count == 0 && epoch > cx.sealed() && cx.now < due && !may_hurry(cx) {
+                    return cx.wake_by(due);
+                }
+                self.reports.began_at = cx.now;
                 *round = Some(Round { report, repeat_at, repeats: 0, listing: BySeat::default() });
                 if self.reports.run.contains(&report) {
                     return cx.wake_by(repeat_at);
@@ -185,7 +201,7 @@ impl Epochs {
     /// An empty epoch changes no state, so the empty ones after it need not wait for its seal.
     fn run_from(&self, cx: &Context, table: &Table, first: Report) -> Vec<Report> {
         let last = seal_rules::run_limit(&cx.gate, &cx.charter, first.epoch);
-        if first.count > 0 || last <= first.epoch || !self.peers_keep_up(cx) {
+        if first.count > 0 || last <= first.epoch || !may_hurry(cx) || !self.peers_keep_up(cx) {
             return vec![first];
         }
         let later = cx.stamps(first.epoch + 1, last);
@@ -219,6 +235,9 @@ impl Epochs {
     }
 
     fn may_report(&mut self, cx: &mut Context, table: &Table, epoch: Epoch) -> bool {
+        if cx.ledger.room.is_exhausted() && epoch > cx.sealed() {
+            return false;
+        }
         let first_unsettled = table.unsettled().first().map(|first| cx.epoch_of(*first));
         let is_ripe = seal_rules::may_report(&cx.gate, epoch, first_unsettled);
         // Until a copy is durable, a power loss could leave a seal that no two replicas can serve.

@@ -11,7 +11,8 @@ use super::{RowChange, Rows};
 ///
 /// After a crash it must hold a prefix of what was appended that includes everything synced, less
 /// what was pruned. If it cannot, it must say that it is damaged, never pass for a shorter log.
-/// Any error is fatal to the replica.
+/// Of [hard states](crate::is_hard_state) in a row it need keep only the last, and must not keep
+/// them without bound. Any error is fatal to the replica.
 pub trait Log {
     /// Adds a record that may be pruned once `epoch` is durable in the store.
     fn append(&mut self, epoch: Epoch, record: &[u8]) -> io::Result<()>;
@@ -109,10 +110,13 @@ pub struct Space {
     pub free_bytes: u64,
     /// So much of that is kept for transactions that add no data.
     pub reserve_bytes: u64,
+    /// How much more it can take at all, and leave the replica enough to idle and to start again.
+    pub left_bytes: u64,
 }
 
 impl Space {
-    pub const ENDLESS: Space = Space { used_bytes: 0, free_bytes: u64::MAX, reserve_bytes: 0 };
+    pub const ENDLESS: Space =
+        Space { used_bytes: 0, free_bytes: u64::MAX, reserve_bytes: 0, left_bytes: u64::MAX };
 }
 
 /// How a [`Store::scan_within`] went.

@@ -19,5 +19,5 @@ pub(crate) use own_batches::OwnBatches;
 pub(crate) use peers::{BySeat, Peers};
 pub use rows::{RowChange, Rows};
 pub(crate) use timers::{Timer, Timers};
-pub use wal_record::founding_record;
 pub(crate) use wal_record::{Citation, Cited, Name, WalRecord};
+pub use wal_record::{founding_record, is_hard_state};

@@ -43,6 +43,12 @@ pub fn founding_record() -> (Epoch, Vec<u8>) {
     (Epoch(1), encode(&WalRecord::HardState(Box::new(HardState::founded()))))
 }
 
+/// Whether an encoded record is a hard state. One makes another needless, if it follows that at once.
+pub fn is_hard_state(record: &[u8]) -> bool {
+    const VARIANT: u8 = 2;
+    record.first() == Some(&VARIANT)
+}
+
 /// Which transaction a record is about.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Name {

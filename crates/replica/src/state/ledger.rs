@@ -302,7 +302,7 @@ impl<S: Store + ?Sized> Ledger<S> {
     }
 
     pub fn measure_room(&mut self) {
-        self.room.space = self.store.space();
+        self.room.measure(self.store.space(), self.applied());
     }
 
     pub fn check(&self) -> Result<(), StoreError> {

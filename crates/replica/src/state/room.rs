@@ -1,10 +1,20 @@
 //! What the disk has room for, beside all that is on its way there.
+//!
+//! | as the disk fills, it is | and the replica |
+//! |---|---|
+//! | low | counts what each member takes |
+//! | rationed | lets none take more than it leaves |
+//! | full | votes for no new data |
+//! | spent | votes for nothing, but still decides and seals |
+//! | brimming | takes in no new transaction, but seals those that it has |
+//! | exhausted | only answers reads |
 
 use std::collections::BTreeMap;
 
 use ledgerline_protocol::{Epoch, MemberId, Part, Write};
 
 use crate::io::Space;
+use crate::safety::seal_rules::RUN_EPOCHS;
 
 /// The disk keeps room for what is unsealed this many times over. It becomes rows and history, and tables
 /// are merged. A spill is written again when the seals resume, and by each restart before then.
@@ -13,11 +23,24 @@ const UNSEALED_TIMES: u64 = 4;
 /// About what an item gains on its way into a row.
 const ROW_BYTES: usize = 64;
 
+/// More than a seal takes in the store, with the longest paths that a run gives it.
+const SEAL_BYTES: u64 = 3 << 10;
+
+const RESUMING_SEALS: u64 = 2_048;
+
+/// The disk is rationed once the room for data is less than this share of the store, and the size of the reserve.
+/// It is low from twice that.
+const RATIONED_ONE_IN: u64 = 8;
+
 #[derive(Clone, Debug)]
 pub struct DiskUse {
     pub store_bytes: u64,
     /// What is left for new data. With none, the replica votes for no transaction that adds any.
     pub room_bytes: u64,
+    /// Whether what is left is only for the members that have taken less.
+    pub is_rationed: bool,
+    /// Whether the replica has stopped storing anything.
+    pub is_exhausted: bool,
     /// The bytes of each member's parts that have committed since the start, most first. Copied epochs are left out.
     pub committed: Vec<(MemberId, u64)>,
 }
@@ -25,6 +48,8 @@ pub struct DiskUse {
 pub(crate) struct Room {
     /// As the tick began.
     pub(super) space: Space,
+    /// The epoch that was applied when the disk became exhausted, while it is.
+    exhausted_at: Option<Epoch>,
     /// All that has been written to the spill since it was last empty.
     pub(super) spilled_bytes: u64,
     /// The parts in the log, by their unapplied epochs, and in all. Those that abort never reach the spill.
@@ -32,26 +57,60 @@ pub(crate) struct Room {
     logged_bytes: u64,
     /// By member.
     committed_bytes: Vec<u64>,
+    /// What each member has had logged since the disk became low.
+    taken_bytes: BTreeMap<(MemberId, Purpose), u64>,
+}
+
+/// Each is rationed apart, so a member that can add no more can still delete, and then still propose a change.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Purpose {
+    Data,
+    ReadsAndDeletes,
+    Charter,
 }
 
 fn weight(part: &Part) -> u64 {
     (part.bytes() + part.items.len() * ROW_BYTES) as u64
 }
 
-/// A change to the charter does not count, since it may be the way out.
-fn adds_data(part: &Part) -> bool {
-    part.writes().any(|(_, write)| *write != Write::Delete) && part.charter_record().is_none()
+fn purpose(part: &Part) -> Purpose {
+    match part.charter_record() {
+        Some(_) => Purpose::Charter,
+        None if part.writes().any(|(_, write)| *write != Write::Delete) => Purpose::Data,
+        None => Purpose::ReadsAndDeletes,
+    }
 }
 
 impl Room {
     pub(super) fn new(space: Space) -> Room {
-        let (spilled_bytes, logged, logged_bytes, committed_bytes) = Default::default();
-        Room { space, spilled_bytes, logged, logged_bytes, committed_bytes }
+        let (exhausted_at, spilled_bytes, logged, logged_bytes, committed_bytes, taken_bytes) =
+            Default::default();
+        Room {
+            space,
+            exhausted_at,
+            spilled_bytes,
+            logged,
+            logged_bytes,
+            committed_bytes,
+            taken_bytes,
+        }
     }
 
-    pub fn note_logged(&mut self, epoch: Epoch, part: &Part) {
+    pub(super) fn measure(&mut self, space: Space, applied: Epoch) {
+        self.space = space;
+        let is_exhausted = space.left_bytes <= self.logged_bytes;
+        self.exhausted_at = is_exhausted.then(|| self.exhausted_at.unwrap_or(applied));
+        if !self.is_low() {
+            self.taken_bytes.clear();
+        }
+    }
+
+    pub fn note_logged(&mut self, epoch: Epoch, author: MemberId, part: &Part) {
         *self.logged.entry(epoch).or_default() += weight(part);
         self.logged_bytes += weight(part);
+        if self.is_low() {
+            *self.taken_bytes.entry((author, purpose(part))).or_default() += weight(part);
+        }
     }
 
     pub(super) fn note_applied(&mut self, epoch: Epoch) {
@@ -80,14 +139,62 @@ impl Room {
         self.spare_bytes() == 0
     }
 
-    pub fn takes(&self, part: &Part) -> bool {
-        self.bytes_for_data() > 0 || !(self.is_spent() || adds_data(part))
+    fn rationed_bytes(&self) -> u64 {
+        self.space.used_bytes / RATIONED_ONE_IN + self.space.reserve_bytes
+    }
+
+    fn is_low(&self) -> bool {
+        self.bytes_for_data() <= 2 * self.rationed_bytes()
+    }
+
+    fn is_rationed(&self) -> bool {
+        self.bytes_for_data() <= self.rationed_bytes()
+    }
+
+    /// Even an abort is logged. While seals are held up, aborts must leave the room to seal again: for the rows and
+    /// the history of what is logged, and for seals until the log is pruned.
+    pub fn is_brimming(&self) -> bool {
+        self.space.left_bytes <= 2 * self.logged_bytes + RESUMING_SEALS * SEAL_BYTES
+    }
+
+    pub fn is_exhausted(&self) -> bool {
+        self.exhausted_at.is_some()
+    }
+
+    pub fn takes(&self, author: MemberId, part: &Part) -> bool {
+        if !self.is_rationed() {
+            return true;
+        }
+        let purpose = purpose(part);
+        let taken_bytes = self.taken_bytes.get(&(author, purpose)).unwrap_or(&0) + weight(part);
+        match purpose {
+            Purpose::Data => taken_bytes <= self.bytes_for_data(),
+            _ => UNSEALED_TIMES * taken_bytes <= self.spare_bytes(),
+        }
+    }
+
+    /// An exhausted disk still takes all that we may have reported on. So a shard's last seal is applied by the
+    /// four that signed it, and they can answer reads.
+    pub fn takes_epoch(&self, epoch: Epoch) -> bool {
+        self.exhausted_at.is_none_or(|applied| epoch <= applied + RUN_EPOCHS)
+    }
+
+    /// Whether the seals of so many `missed` epochs may be made at full speed, beside those that are `kept`.
+    /// Like a member, they take no more room than they leave.
+    pub fn takes_seals(&self, kept: u64, missed: u64) -> bool {
+        missed <= RUN_EPOCHS || kept.min(2 * missed) * SEAL_BYTES < self.bytes_for_data()
     }
 
     pub fn disk_use(&self) -> DiskUse {
         let members = (0..=u16::MAX).map(MemberId).zip(self.committed_bytes.iter().copied());
         let mut committed = Vec::from_iter(members.filter(|(_, bytes)| *bytes > 0));
         committed.sort_by_key(|(_, bytes)| std::cmp::Reverse(*bytes));
-        DiskUse { store_bytes: self.space.used_bytes, room_bytes: self.bytes_for_data(), committed }
+        DiskUse {
+            store_bytes: self.space.used_bytes,
+            room_bytes: self.bytes_for_data(),
+            is_rationed: self.is_rationed(),
+            is_exhausted: self.is_exhausted(),
+            committed,
+        }
     }
 }

@@ -466,7 +466,9 @@ impl Syncer {
     }
 
     fn request_pages(&mut self, cx: &mut Context, epochs: &Epochs, replay: &mut Replay) {
-        if cx.ledger.store().is_behind() {
+        if cx.ledger.room.is_exhausted() {
+            replay.retry_at = cx.now + RETRY_AFTER;
+        } else if cx.ledger.store().is_behind() {
             replay.retry_at = cx.now + BEHIND_PAUSE;
         }
         if cx.now < replay.retry_at {

@@ -39,7 +39,7 @@ impl Table {
         entry.part_logged |= part.is_some();
         if let Some(part) = &part {
             let epoch = cx.epoch_of(entry.stamp);
-            cx.ledger.room.note_logged(epoch, part);
+            cx.ledger.room.note_logged(epoch, entry.header().author(), part);
         }
         let header = entry.header.as_ref().filter(|_| !entry.header_logged).cloned();
         entry.header_logged |= header.is_some();

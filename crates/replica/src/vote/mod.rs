@@ -188,7 +188,7 @@ impl Voter {
             entry.pending.abstains = cx.is_short_of_disk().then_some(Reason::NoRoom);
             self.abstained.insert(stamp);
             table.set_lock(cx, handle, Lock::None);
-        } else if !cx.ledger.room.takes(&part) {
+        } else if !cx.ledger.room.takes(header.author(), &part) {
             cx.events.note(Event::NoRoom);
             entry.pending.abstains = Some(Reason::NoRoom);
             table.set_lock(cx, handle, Lock::None);

@@ -14,7 +14,10 @@ use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 
 use super::appender::Appender;
-use super::format::{MAGIC, Place, Salt, SegmentHeader, VERSION, decode_checked, encode_checked};
+use super::format::{
+    Group, MAGIC, Place, SEGMENT_HEADER_BYTES, Salt, SegmentHeader, VERSION, decode_checked,
+    encode_checked,
+};
 use crate::directory;
 
 const FIRST: &str = "first";
@@ -23,14 +26,19 @@ const UNFINISHED: &str = "unfinished";
 const SEGMENT_SUFFIX: &str = ".segment";
 
 /// Enough to carry 20 MB/s from one flush of the store, and so one round of pruning, to the next.
-const SPARES: usize = 32;
+const SPARES: u64 = 32;
+
+/// Beyond the first, they take no more than this share of the disk's unused space.
+const SPARES_ONE_IN: u64 = 8;
 
 /// A file that is used again may keep old records beyond its new ones, and documents must not linger.
 const SPARE_LIFE: Duration = Duration::from_hours(24);
 
+pub const LARGEST_SEGMENT_BYTES: u64 = 8 << 20;
+
 /// Segments double from 256 KiB to 8 MiB, so that a log that is hardly used costs hardly anything.
 pub fn segment_bytes(number: u64) -> u64 {
-    (256 << 10) << number.min(5)
+    LARGEST_SEGMENT_BYTES >> 5_u64.saturating_sub(number)
 }
 
 pub struct Segment {
@@ -107,7 +115,8 @@ impl Folder {
         let file = File::create(&unfinished)?;
         file.write_all_at(&encode_checked(&first), 0)?;
         self.publish(&file, &unfinished, &self.0.join(FIRST))?;
-        self.remove_spares(first, SPARES)
+        let affordable = directory::unused_bytes(&self.0) / SPARES_ONE_IN / LARGEST_SEGMENT_BYTES;
+        self.remove_spares(first, affordable.clamp(1, SPARES) as usize)
     }
 
     pub fn remove_spares(&self, first: u64, keep: usize) -> io::Result<()> {
@@ -129,12 +138,24 @@ impl Folder {
     pub fn prepare(&self, number: u64, first: u64) -> io::Result<Segment> {
         let spare = self.numbers()?.into_iter().rfind(|number| *number < first);
         let path = spare.map_or_else(|| self.0.join(UNFINISHED), |spare| self.segment_path(spare));
-        let file = File::options().write(true).create(true).truncate(false).open(&path)?;
-        resize(&file, segment_bytes(number))?;
-        let header = SegmentHeader { magic: MAGIC, version: VERSION, number, salt: rand::random() };
-        file.write_all_at(&encode_checked(&header), 0)?;
+        let (file, segment) = begin_segment(&path, number)?;
         self.publish(&file, &path, &self.segment_path(number))?;
-        Ok(Segment { number, salt: header.salt })
+        Ok(segment)
+    }
+
+    /// Atomically and durably replaces the last segment that is in use by one that holds only `group`, and
+    /// says where that ends. It uses up the empty one that follows, and so needs no room.
+    pub fn rewrite(&self, number: u64, group: &mut Group) -> io::Result<(Segment, u64)> {
+        let unfinished = self.0.join(UNFINISHED);
+        fs::rename(self.segment_path(number + 1), &unfinished)?;
+        directory::sync(&self.0)?;
+        let (file, segment) = begin_segment(&unfinished, number)?;
+        let offset = SEGMENT_HEADER_BYTES as u64;
+        let bytes = group.pack(offset)?.finish(segment.salt, false)?;
+        file.write_all_at(bytes, offset)?;
+        self.forget_synced()?;
+        self.publish(&file, &unfinished, &self.segment_path(number))?;
+        Ok((segment, offset + bytes.len() as u64))
     }
 
     fn publish(&self, file: &File, from: &Path, to: &Path) -> io::Result<()> {
@@ -157,6 +178,15 @@ impl Folder {
     fn segment_path(&self, number: u64) -> PathBuf {
         self.0.join(format!("{number:012}{SEGMENT_SUFFIX}"))
     }
+}
+
+/// Gives the file at `path` the size and the header of an empty segment.
+fn begin_segment(path: &Path, number: u64) -> io::Result<(File, Segment)> {
+    let file = File::options().write(true).create(true).truncate(false).open(path)?;
+    resize(&file, segment_bytes(number))?;
+    let header = SegmentHeader { magic: MAGIC, version: VERSION, number, salt: rand::random() };
+    file.write_all_at(&encode_checked(&header), 0)?;
+    Ok((file, Segment { number, salt: header.salt }))
 }
 
 /// Unlike `set_len` alone, sets the blocks aside, if the file system can.

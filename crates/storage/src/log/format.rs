@@ -138,6 +138,19 @@ impl Group {
         self.records.is_empty()
     }
 
+    pub fn len(&self) -> usize {
+        self.records.len()
+    }
+
+    /// Drops the records that were pushed since it had this [`len`](Self::len).
+    pub fn truncate(&mut self, len: usize) {
+        self.records.truncate(len);
+    }
+
+    pub fn keep_through(&mut self, epoch: Epoch) {
+        self.newest = self.newest.max(epoch);
+    }
+
     pub fn is_full(&self) -> bool {
         self.records.len() >= FULL_GROUP_BYTES
     }
@@ -149,7 +162,7 @@ impl Group {
         }
         self.records.extend((record.len() as u32).to_le_bytes());
         self.records.extend(record);
-        self.newest = self.newest.max(epoch);
+        self.keep_through(epoch);
         Ok(())
     }
 

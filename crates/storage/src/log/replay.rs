@@ -104,7 +104,10 @@ fn replay_segment(file: &File, tail: &mut Tail, visit: &mut impl FnMut(&[u8])) -
         };
         let unpacked = unpack(&header, &group);
         let Some(records) = unpacked.as_deref().and_then(records) else { return Ok(false) };
-        records.into_iter().for_each(&mut *visit);
+        for record in records {
+            tail.gist.note(record)?;
+            visit(record);
+        }
         tail.offset += group.len() as u64;
         tail.newest = tail.newest.max(header.newest);
         if header.is_last {

@@ -1,5 +1,5 @@
-//! Appending to an intact log. The caller's thread only ever writes and syncs groups; a chore on
-//! another thread makes the next segment and retires the old ones.
+//! Appending to an intact log. The caller's thread writes and syncs groups, and rewrites a segment
+//! that holds little. A chore on another thread makes the next segment and retires the old ones.
 
 use std::collections::VecDeque;
 use std::fs::File;
@@ -12,17 +12,20 @@ use ledgerline_protocol::Epoch;
 use super::appender::Appender;
 use super::folder::{Folder, Segment, segment_bytes};
 use super::format::{Group, Place, SEGMENT_HEADER_BYTES, encode_checked};
+use super::gist::Gist;
 
 /// The segment that takes the next group.
 pub struct Tail {
     pub segment: Segment,
     pub offset: u64,
     pub newest: Epoch,
+    pub gist: Gist,
 }
 
 impl Tail {
     pub fn new(segment: Segment) -> Tail {
-        Tail { segment, offset: SEGMENT_HEADER_BYTES as u64, newest: Epoch(0) }
+        let gist = Gist::of_segment(segment.number);
+        Tail { segment, offset: SEGMENT_HEADER_BYTES as u64, newest: Epoch(0), gist }
     }
 
     pub fn end(&self) -> Place {
@@ -61,6 +64,7 @@ impl Writer {
 
     pub fn append(&mut self, epoch: Epoch, record: &[u8]) -> io::Result<()> {
         self.group.push(epoch, record)?;
+        self.tail.gist.note(record)?;
         if self.group.is_full() { self.sync() } else { Ok(()) }
     }
 
@@ -74,22 +78,40 @@ impl Writer {
         // Roll while another group like this one would still fit, so that the file seldom grows.
         // If the next segment is not ready, growing is still better than waiting for it.
         let is_full = end + group.finished_bytes() > segment_bytes(tail.segment.number);
-        let next = self.next.take_if(|_| is_full);
+        let mut next = self.next.take_if(|_| is_full);
         tail.newest = tail.newest.max(group.newest());
+        let is_held_up = !self.full.is_empty() && self.chore.is_none();
+        let is_rewritten = next.take_if(|_| is_held_up && !tail.gist.is_dense()).is_some();
 
         let bytes = group.finish(tail.segment.salt, next.is_some())?;
         self.appender.append(bytes)?;
         tail.offset = end;
         self.group.reset();
-        // Without this note, damage to the very last group would look like a tear.
-        self.synced.write_all_at(&encode_checked(&tail.end()), 0)?;
+        self.note_synced()?;
 
         if let Some(next) = next {
-            self.full.push_back(tail.newest);
+            self.full.push_back(self.tail.newest);
             self.tail = Tail::new(next);
             self.appender = self.folder.append_at(self.tail.end())?;
+        } else if is_rewritten {
+            self.rewrite_tail()?;
         }
         self.start_chore()
+    }
+
+    fn rewrite_tail(&mut self) -> io::Result<()> {
+        let tail = &mut self.tail;
+        let group = tail.gist.group(tail.newest);
+        (tail.segment, tail.offset) = self.folder.rewrite(tail.segment.number, group)?;
+        self.appender = self.folder.append_at(tail.end())?;
+        self.note_synced()?;
+        // Its one group has the records of many syncs, so damage to it must never pass for a tear.
+        self.synced.sync_data()
+    }
+
+    /// Without this note, damage to the very last group would look like a tear.
+    fn note_synced(&self) -> io::Result<()> {
+        self.synced.write_all_at(&encode_checked(&self.tail.end()), 0)
     }
 
     pub fn prune(&mut self, through: Epoch) -> io::Result<()> {

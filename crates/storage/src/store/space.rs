@@ -5,18 +5,32 @@
 //!                                                       |<------------- room ------------>|
 //!                                                               |<-------- free --------->|
 //! ```
+//!
+//! Some of the slack is held as [ballast](super::ballast), and its last bytes are never the store's.
 
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use ledgerline_replica::Space;
 use rocksdb::{DB, properties};
+
+use super::ballast::{self, BALLAST_BYTES};
+use crate::directory::unused_bytes;
+use crate::log::LARGEST_SEGMENT_BYTES;
 
 /// The slack is for collecting blob files, and for what even an idle replica writes until that has been done.
 /// It and the reserve each grow by this share of the store.
 const KEPT_ONE_IN: u64 = 64;
 const LEAST_SLACK_BYTES: u64 = 48 << 20;
 const LEAST_RESERVE_BYTES: u64 = 16 << 20;
+
+/// The end of the slack is for two more segments of an idle log, a run of seals, and the files that a start writes.
+const LAST_BYTES: u64 = 2 * LARGEST_SEGMENT_BYTES + (4 << 20);
+const _: () = assert!(LAST_BYTES < BALLAST_BYTES && BALLAST_BYTES < LEAST_SLACK_BYTES);
+
+/// A store this small holds no ballast on a disk with this much free, so that a trial of many replicas is cheap.
+const SMALL_STORE_BYTES: u64 = 256 << 20;
+const ROOMY_BYTES: u64 = 4 << 30;
 
 /// The backlog and the memtables hold no more.
 const MOST_UNFLUSHED_BYTES: u64 = 256 << 20;
@@ -29,13 +43,14 @@ pub fn needed_bytes(table_bytes: u64, blob_bytes: u64) -> u64 {
         + 2 * (table_bytes + blob_bytes) / KEPT_ONE_IN
 }
 
-/// A disk that cannot say will fail the next write.
-pub fn unused_bytes(path: &Path) -> u64 {
-    rustix::fs::statvfs(path).map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+/// Once the slack is in use, a merge of so many bytes begins only if it is sure to fit.
+pub fn may_merge(path: &Path, table_bytes: u64) -> bool {
+    unused_bytes(path) >= table_bytes.saturating_add(LAST_BYTES).min(LEAST_SLACK_BYTES)
 }
 
 #[derive(Default)]
 pub struct Gauge {
+    has_ballast: AtomicBool,
     table_bytes: AtomicU64,
     blob_bytes: AtomicU64,
     /// Written since the last flush began, after which the two above were measured.
@@ -57,9 +72,14 @@ impl Gauge {
         has_worked
     }
 
+    fn unused_bytes(&self, rocks: &DB) -> u64 {
+        let ballast_bytes = if self.has_ballast.load(Relaxed) { BALLAST_BYTES } else { 0 };
+        unused_bytes(rocks.path()).saturating_add(ballast_bytes)
+    }
+
     /// What is unflushed may all go to tables, which need room twice.
     pub fn room_bytes(&self, rocks: &DB) -> u64 {
-        unused_bytes(rocks.path())
+        self.unused_bytes(rocks)
             .saturating_sub(self.table_bytes.load(Relaxed) + 2 * self.unflushed_bytes())
     }
 
@@ -71,6 +91,18 @@ impl Gauge {
         let used_bytes = self.table_bytes.load(Relaxed) + self.blob_bytes.load(Relaxed);
         let share = used_bytes / KEPT_ONE_IN;
         let free_bytes = self.room_bytes(rocks).saturating_sub(LEAST_SLACK_BYTES + share);
-        Space { used_bytes, free_bytes, reserve_bytes: LEAST_RESERVE_BYTES + share }
+        let left_bytes =
+            self.unused_bytes(rocks).saturating_sub(self.unflushed_bytes() + LAST_BYTES);
+        Space { used_bytes, free_bytes, reserve_bytes: LEAST_RESERVE_BYTES + share, left_bytes }
+    }
+
+    pub fn trim_ballast(&self, rocks: &DB, space: Space) {
+        let is_wanted = space.used_bytes > SMALL_STORE_BYTES || space.free_bytes < ROOMY_BYTES;
+        if space.free_bytes == 0 {
+            self.has_ballast.store(false, Relaxed);
+            ballast::release(rocks.path());
+        } else if is_wanted && !self.has_ballast.load(Relaxed) {
+            self.has_ballast.store(ballast::hold(rocks.path()), Relaxed);
+        }
     }
 }

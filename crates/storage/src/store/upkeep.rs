@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use rocksdb::{Cache, DB, properties};
 
-use super::space::Gauge;
+use super::space::{self, Gauge};
 
 /// The cache of an empty store, and what it gains for each key: a filter takes 10 bits of it.
 pub const LEAST_CACHE_BYTES: usize = 64 << 20;
@@ -87,7 +87,10 @@ impl Upkeep {
         let file_bytes = (bytes / MOST_MERGES / 2).next_power_of_two();
         let file_bytes = file_bytes.clamp(*BLOB_FILE_BYTES.start(), *BLOB_FILE_BYTES.end());
         let period_s = ((self.removal / 4).as_secs() / merges).max(1);
+        let may_merge =
+            space::may_merge(rocks.path(), count(properties::LIVE_SST_FILES_SIZE.as_str())?);
         let settings = vec![
+            ("disable_auto_compactions", (!may_merge).to_string()),
             ("blob_garbage_collection_age_cutoff", share.min(1.0).to_string()),
             ("periodic_compaction_seconds", period_s.to_string()),
             ("blob_file_size", file_bytes.to_string()),

@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use std::{fs, io};
 
 use ledgerline_protocol::Epoch;
-use ledgerline_replica::Log;
+use ledgerline_replica::{Log, founding_record, is_hard_state};
 use ledgerline_storage::Condition::{self, Damaged, Intact};
 use ledgerline_storage::VoteLog;
 use proptest::prelude::*;
@@ -213,6 +213,99 @@ fn a_recycled_segment_never_gives_back_its_old_records() {
     drop(opened.log);
     let reopened = open(directory.path());
     assert_eq!((reopened.condition, reopened.records.end), (Intact, opened.records.end));
+}
+
+/// A log whose seals are held up, and all that it was given: hard states, and a vote after each hundredth.
+struct Idle {
+    directory: TempDir,
+    log: VoteLog,
+    written: Vec<Vec<u8>>,
+}
+
+impl Idle {
+    fn open(directory: TempDir, written: Vec<Vec<u8>>) -> Idle {
+        Idle { log: VoteLog::open(&directory, |_| {}).unwrap().0, directory, written }
+    }
+
+    fn end(&self) -> (u64, usize) {
+        synced(&fs::read(self.directory.path().join("synced")).unwrap())
+    }
+
+    fn pulse(&mut self) {
+        let number = self.written.len();
+        let state = [&founding_record().1[..], &number.to_le_bytes()].concat();
+        let vote = number.is_multiple_of(100).then(|| format!("vote {number}").into_bytes());
+        for record in [state].into_iter().chain(vote) {
+            self.log.append(Epoch(5), &record).unwrap();
+            self.written.push(record);
+        }
+        self.log.sync().unwrap();
+        self.log.prune(Epoch(4)).unwrap();
+    }
+
+    /// Goes on until segment 1 has been rewritten, and returns the file that it was.
+    fn pulse_until_rewritten(&mut self) -> Vec<u8> {
+        let mut old = None;
+        self.pulse();
+        eventually(|| {
+            let before = self.end();
+            assert!(before.0 <= 1, "the log has grown");
+            old = fs::File::open(self.directory.path().join(segment(1))).ok();
+            self.pulse();
+            self.end() < before
+        });
+        let mut bytes = Vec::new();
+        io::copy(&mut old.unwrap(), &mut bytes).unwrap();
+        bytes
+    }
+}
+
+fn without_outdated_states(mut records: Vec<Vec<u8>>) -> Vec<Vec<u8>> {
+    records.reverse();
+    records.dedup_by(|earlier, later| is_hard_state(earlier) && is_hard_state(later));
+    records
+}
+
+fn replayed(image: &Image) -> (Condition, Vec<Vec<u8>>) {
+    let mut records = Vec::new();
+    let condition = VoteLog::read(image.restore().path(), |it| records.push(it.to_vec())).unwrap();
+    (condition, without_outdated_states(records))
+}
+
+#[test]
+fn a_log_that_cannot_be_pruned_keeps_its_votes_and_does_not_grow_with_hard_states() {
+    let (mut directory, mut written) = (TempDir::new().unwrap(), Vec::new());
+    for _ in 0..3 {
+        let mut idle = Idle::open(directory, written);
+        (0..2).for_each(|_| drop(idle.pulse_until_rewritten()));
+        drop(idle.log);
+        (directory, written) = (idle.directory, idle.written);
+        let mut image = Image::take(directory.path());
+        assert_eq!(replayed(&image), (Intact, without_outdated_states(written.clone())));
+        image.file(&segment(1))[100] ^= 1;
+        assert_eq!(replayed(&image).0, Damaged);
+    }
+    assert!(is_hard_state(&founding_record().1));
+}
+
+#[test]
+fn a_crash_at_any_step_of_rewriting_a_segment_loses_nothing() {
+    let mut idle = Idle::open(TempDir::new().unwrap(), Vec::new());
+    let old = idle.pulse_until_rewritten();
+    drop(idle.log);
+    let mut replaced = Image::take(idle.directory.path());
+    replaced.file("synced").clear();
+    let mut unfinished = replaced.clone();
+    let new = std::mem::replace(unfinished.file(&segment(1)), old);
+    unfinished.0.insert("unfinished".into(), new);
+
+    for image in [unfinished, replaced] {
+        let mut again = Idle::open(image.restore(), idle.written.clone());
+        again.pulse_until_rewritten();
+        drop(again.log);
+        let expected = (Intact, without_outdated_states(again.written));
+        assert_eq!(replayed(&Image::take(again.directory.path())), expected);
+    }
 }
 
 #[test]

@@ -179,7 +179,16 @@ impl World {
 
     /// Leaves its disk only what is kept for transactions that add no data.
     pub fn leave_only_the_reserve(&mut self, replica: ReplicaId) {
-        self.node(replica).store.leave_room(16 << 20, 16 << 20);
+        self.leave_of_the_reserve(replica, 16 << 20);
+    }
+
+    pub fn leave_of_the_reserve(&mut self, replica: ReplicaId, bytes: u64) {
+        self.node(replica).store.leave_room(bytes, 16 << 20);
+    }
+
+    /// Has its store say that its reserve is spent, and that only so much of the slack is left.
+    pub fn leave_only_slack(&mut self, replica: ReplicaId, bytes: u64) {
+        self.node(replica).store.spend(bytes);
     }
 
     /// Crashes `replica`, and damages its store in a way that the store detects.

@@ -147,8 +147,8 @@ fn a_gap_is_filled_by_replicas_whose_fences_are_in_it() {
 
 #[test]
 fn an_outage_does_not_use_up_the_retention_period() {
-    // Pruning takes a step every 10 s, and its first comes before most of the outage is sealed.
-    for (afterwards, steps) in [(ms(10_000), 1), (ms(35_000), 3)] {
+    // Pruning begins half a retention period after the outage, and takes a step every 5 s.
+    for (afterwards, steps) in [(ms(10_000), 0), (ms(90_000), 1), (ms(100_000), 3)] {
         let mut setup = Setup::default();
         setup.timing.retention_epochs = 160;
         let mut world = World::new(setup);

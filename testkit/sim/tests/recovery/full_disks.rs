@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use ledgerline_adversary::LiarKind;
 use ledgerline_commit::Done;
-use ledgerline_protocol::{Draft, Entry, Reason, ReplicaId, Write};
+use ledgerline_protocol::{Draft, Entry, Reason, ReplicaId, Timing, Write};
 use ledgerline_replica::{Event, Store};
 use ledgerline_sim::{Setup, World, ms};
 
@@ -67,7 +67,6 @@ fn stored_bytes(world: &World, replica: ReplicaId) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "bug 151:")]
 fn an_idle_log_stops_growing_while_seals_are_held_up() {
     let mut world = World::new(Setup { shards: 2, ..Setup::default() });
     hold_up_seals(&mut world);
@@ -75,24 +74,99 @@ fn an_idle_log_stops_growing_while_seals_are_held_up() {
         world.run_for(ms(idle_ms));
         world.log_bytes(cast()[0])
     });
-    assert!(late <= 2 * early, "bug 151: the log has grown from {early} bytes to {late}");
+    assert!(late <= 2 * early, "the log has grown from {early} bytes to {late}");
 }
 
 #[test]
-#[should_panic(expected = "bug 152:")]
 fn sealing_the_time_of_an_outage_fits_in_the_room_that_is_left() {
     const ROOM: u64 = 1 << 20;
     let mut world = with_a_sealed_record();
     let before = stored_bytes(&world, cast()[0]);
     let last = black_out(&mut world, 3_600);
-    cast().into_iter().for_each(|replica| world.leave_room(replica, ROOM));
-    world.run_until(|world| have_applied(world, &cast(), last));
+    let mut applied = Vec::new();
+    for _ in 0..60 {
+        for replica in cast() {
+            world
+                .leave_room(replica, (before + ROOM).saturating_sub(stored_bytes(&world, replica)));
+        }
+        world.run_for(ms(1_000));
+        applied.push(world.health(cast()[0]).applied);
+    }
     let added = stored_bytes(&world, cast()[0]) - before;
-    assert!(added <= ROOM, "bug 152: an hour's empty seals took {added} bytes");
+    assert!(added <= ROOM, "an hour's empty seals took {added} bytes");
+    assert!(applied[59] > applied[29] + 45, "its seals do not gain on the clock: {applied:?}");
+    save(&mut world, KEY, "meanwhile");
+
+    cast().into_iter().for_each(|replica| world.leave_room(replica, 1 << 30));
+    world.run_until(|world| have_applied(world, &cast(), last));
+    world.settle();
 }
 
 #[test]
-#[should_panic(expected = "bug 160:")]
+fn with_no_room_a_shard_seals_all_the_time_that_it_missed_as_fast_as_it_prunes() {
+    let timing = Timing { retention_epochs: 48, ..Timing::default() };
+    let mut world = World::new(Setup { timing, ..Setup::default() });
+    world.run_for(ms(60_000));
+    let before = stored_bytes(&world, cast()[0]);
+    let last = black_out(&mut world, 600);
+    cast().into_iter().for_each(|replica| world.leave_room(replica, 0));
+    for _ in 0..32 {
+        world.run_for(ms(10_000));
+        assert!(stored_bytes(&world, cast()[0]) < before * 3 / 2);
+    }
+    assert!(have_applied(&world, &cast(), last));
+}
+
+#[test]
+fn exhausted_disks_store_nothing_and_answer_reads_until_there_is_room() {
+    let mut world = with_a_sealed_record();
+    let record = world.get(AUTHOR, KEY);
+    cast().into_iter().for_each(|replica| world.restart(replica));
+    cast().into_iter().for_each(|replica| world.leave_only_slack(replica, 0));
+    let [early, late] = [20_000, 60_000].map(|wait_ms| {
+        let refused = world.put(OTHER, KEY, "refused");
+        world.prepare(&refused, cast());
+        world.run_for(ms(wait_ms));
+        assert_eq!(world.get(AUTHOR, KEY), record);
+        cast().map(|it| (stored_bytes(&world, it), world.health(it).transactions))
+    });
+    assert_eq!(early, late);
+
+    cast().into_iter().for_each(|replica| world.leave_room(replica, 1 << 30));
+    world.run_for(ms(1_000));
+    save(&mut world, KEY, "new");
+    world.settle();
+}
+
+#[test]
+fn an_exhausted_replica_neither_applies_nor_copies_what_its_peers_go_on_to_seal() {
+    let (mut world, [small, ..]) = (with_a_sealed_record(), cast());
+    world.leave_only_slack(small, 0);
+    let [early, late] = [70_000, 10_000].map(|wait_ms| {
+        world.run_for(ms(wait_ms));
+        save(&mut world, KEY, &wait_ms.to_string());
+        stored_bytes(&world, small)
+    });
+    assert_eq!(early, late);
+    world.leave_room(small, 1 << 30);
+    world.settle();
+}
+
+#[test]
+fn a_shard_whose_aborts_filled_its_logs_in_anothers_outage_seals_again_by_itself() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    hold_up_seals(&mut world);
+    world.run_for(ms(5_000));
+    cast().into_iter().for_each(|replica| world.leave_only_slack(replica, 4 << 20));
+    let (held, refused) = (world.health(cast()[0]).transactions, world.put(OTHER, KEY, "refused"));
+    world.prepare(&refused, cast());
+    world.run_for(ms(5_000));
+    assert_eq!(world.health(cast()[0]).transactions, held);
+    world.heal();
+    world.run_until_sealed(refused.header.ts());
+}
+
+#[test]
 fn a_member_that_writes_until_it_is_refused_leaves_room_for_others() {
     const DISK: u64 = 8 << 20;
     let mut world = World::new(Setup::default());
@@ -108,5 +182,31 @@ fn a_member_that_writes_until_it_is_refused_leaves_room_for_others() {
     }
     let small = world.put(OTHER, KEY, "small");
     let done = world.commit(&small);
-    assert!(matches!(done, Done::Committed { .. }), "bug 160: {done:?}");
+    assert!(matches!(done, Done::Committed { .. }), "{done:?}");
+}
+
+#[test]
+fn a_member_that_deletes_until_it_is_refused_leaves_the_reserve_for_a_change_to_the_charter() {
+    const RESERVE: u64 = 1 << 20;
+    let mut world = World::new(Setup::default());
+    for number in 0.. {
+        for replica in cast() {
+            let left = RESERVE.saturating_sub(stored_bytes(&world, replica));
+            world.leave_of_the_reserve(replica, left);
+        }
+        let key = |it: u32| format!("rec/r0/absent/{number}-{it}-{}", "x".repeat(100)).into();
+        let writes = (0..400).map(|it| (key(it), Write::Delete)).collect();
+        let deletes = world.build(AUTHOR, &Draft { writes, ..Draft::default() });
+        match world.commit(&deletes) {
+            Done::Committed { .. } => world.run_until_sealed(deletes.header.ts()),
+            refused => {
+                assert_no_room(&refused);
+                assert!(number > 0);
+                break;
+            }
+        }
+    }
+    let change = world.propose(world.next_terms(world.now() + ms(500)));
+    let change = change.submission(OTHER, world.now() + ms(2));
+    assert_saved(&world.commit(&change));
 }

@@ -24,19 +24,29 @@ fn a_shard_takes_writes_although_another_is_down_during_a_change_to_the_charter(
 }
 
 #[test]
-#[should_panic(expected = "bug 165:")]
 fn a_receipt_can_be_had_after_an_outage_that_outlasted_the_retention_period() {
+    check_receipt_after_outage(10_000, 60_000);
+}
+
+#[test]
+fn and_after_one_that_nearly_did_or_in_a_consortium_of_any_age() {
+    for (age_ms, outage_ms) in [(50_000, 33_000), (50_000, 60_000), (0, 60_000)] {
+        check_receipt_after_outage(age_ms, outage_ms);
+    }
+}
+
+fn check_receipt_after_outage(age_ms: u64, outage_ms: u64) {
     let timing = Timing { retention_epochs: 36, ..Timing::default() };
     let mut world = World::new(Setup { shards: 2, timing, ..Setup::default() });
-    world.run_for(ms(10_000));
+    world.run_for(ms(age_ms));
     let writes = [KEY, "rec/r1/g/x"].map(|key| (key.into(), Write::Put("saved".into())));
     let submission = world.build(AUTHOR, &Draft { writes: writes.into(), ..Draft::default() });
     assert_saved(&world.commit(&submission));
     world.run_for(ms(100));
     lose_the_second_shards_quorum(&mut world);
-    world.run_for(ms(60_000));
+    world.run_for(ms(outage_ms));
     world.heal();
     world.run_for(ms(10_000));
     let done = world.finish(AUTHOR, &submission.header, Goal::Receipts);
-    assert!(matches!(done, Done::Committed { .. }), "bug 165: {done:?}");
+    assert!(matches!(done, Done::Committed { .. }), "{age_ms}, {outage_ms}: {done:?}");
 }

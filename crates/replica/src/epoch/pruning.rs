@@ -1,0 +1,108 @@
+//! Pruning the history that is past the retention period.
+//!
+//! After an outage, days of epochs are sealed in minutes, and those who waited still need what came before. So the
+//! period is measured on a clock of its own. That stands still while any shard's seals do, and then catches up at
+//! twice time's pace.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledgerline_protocol::quorum::OVERLAP;
+use ledgerline_protocol::{Epoch, Request, Seal, Seat, ShardId, Timestamp};
+
+use super::Epochs;
+use super::seal::may_hurry;
+use crate::context::Context;
+use crate::io::Event;
+
+/// History is pruned in steps of this fraction of the retention period.
+const PRUNING_STEPS: u64 = 16;
+
+/// How many times as fast as time the clock goes, while it is behind.
+pub(super) const PRUNING_PACE: u32 = 2;
+
+/// A longer wait between two heartbeats is itself an outage.
+const LONGEST_BEAT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Pruning {
+    clock: Timestamp,
+    advanced_at: Timestamp,
+    /// The newest seal that we have seen of each other shard.
+    sealed_elsewhere: BTreeMap<ShardId, Epoch>,
+    /// We ask for a newer one where that is before this epoch.
+    awaited: Epoch,
+}
+
+impl Pruning {
+    fn sealed_by(&self, shard: ShardId) -> Epoch {
+        self.sealed_elsewhere.get(&shard).copied().unwrap_or_default()
+    }
+
+    /// Moves the clock towards the end of the epoch `limit`, and returns the last that it has passed.
+    fn advance(&mut self, cx: &Context, limit: Epoch) -> Epoch {
+        let passed = cx.now.since(std::mem::replace(&mut self.advanced_at, cx.now));
+        let paced = self.clock + passed.min(LONGEST_BEAT) * PRUNING_PACE;
+        let least = self.clock.max(cx.charter.end_of(shown_by_history(cx)));
+        self.clock = paced.min(cx.charter.end_of(limit)).max(least);
+        self.epoch(cx)
+    }
+
+    fn epoch(&self, cx: &Context) -> Epoch {
+        (cx.charter.epoch_of(self.clock) - 1).min(cx.ledger.applied())
+    }
+}
+
+/// Where the clock stood when history was last pruned, here or at the peers that we copied it from.
+fn shown_by_history(cx: &Context) -> Epoch {
+    let (origin, applied) = (cx.ledger.origin(), cx.ledger.applied());
+    match cx.ledger.metadata().oldest - 1 {
+        pruned if pruned > origin => applied.min(pruned + cx.charter.retention_at(applied)),
+        _ => origin,
+    }
+}
+
+/// How much of the history that has `expired` a restart can do without. While missed time is being sealed, the oldest
+/// watermark stays before it, and a disk that is short cannot wait for that. It keeps only what the later one needs,
+/// and so vouches for no earlier time.
+fn prunable(cx: &Context, expired: Epoch) -> Epoch {
+    let later = cx.ledger.metadata().watermarks.in_memory.epoch;
+    if may_hurry(cx) { cx.prunable(expired) } else { expired.min(later) }
+}
+
+impl Epochs {
+    pub fn prune_history(&mut self, cx: &mut Context) {
+        let (pruning, applied) = (&mut self.pruning, cx.ledger.applied());
+        let step = cx.charter.retention_at(applied) / PRUNING_STEPS;
+        let through = cx.charter.expired_through(pruning.epoch(cx));
+        let shards = cx.charter.placing_in(through).shards();
+        let others = Vec::from_iter(shards.filter(|shard| *shard != cx.me.shard));
+        // Another shard may need our receipts to decide its own transactions, until it has sealed them.
+        let everywhere = others.iter().map(|it| pruning.sealed_by(*it)).fold(applied, Epoch::min);
+        // A peer that lacks a seal which we have pruned must copy all data. That takes 3 honest sources,
+        // and one may be down.
+        let shared = cx.peers.applied_by(OVERLAP).unwrap_or_default();
+        let through = prunable(cx, through.min(everywhere).min(shared));
+        if through >= cx.ledger.metadata().oldest + step && through > Epoch(0) {
+            cx.events.note(Event::HistoryPruned);
+            cx.ledger.drop_history_before(through + 1);
+        }
+
+        // Others are asked once in a step, and have another in which to answer.
+        let step = step.max(1);
+        pruning.awaited = pruning.advance(cx, applied.min(everywhere + 2 * step)) - step;
+        let seat = Seat::wrapping(cx.gate.hard_state().position.sequence);
+        for shard in others.into_iter().filter(|it| pruning.sealed_by(*it) < pruning.awaited) {
+            cx.effects.send(shard.replica(seat).into(), Request::NewestSeal { tag: 0 }.into());
+        }
+    }
+
+    pub fn on_foreign_seal(&mut self, cx: &mut Context, seal: Seal) {
+        super::elders::on_seal(cx, &seal);
+        let (shard, epoch) = (seal.report.shard, seal.report.epoch);
+        let is_news = self.pruning.sealed_by(shard) < epoch.min(self.pruning.awaited);
+        if is_news && seal.verify(&mut cx.verifier).is_ok() {
+            self.pruning.sealed_elsewhere.insert(shard, epoch);
+        }
+    }
+}
