@@ -10,8 +10,8 @@ $2,400 for $1,200.
 **Fix.** Each is noted for its patient. A new Claim is refused if its first name is a second name of a claim that
 stands, or if it shares a second name and all its lines with one.
 
-**Cost.** One more note for each further identifier or `id`, so a `transaction` Bundle holds fewer Claims. Claims that
-an earlier release stored have no such notes.
+**Cost.** One more note for each further identifier or `id`, so a `transaction` Bundle holds fewer Claims. [Older claims](293-older-claims-have-no-notes.md)
+have no such notes.
 
 **What else was considered.** Matching on a second name alone would refuse two Claims of one visit.
 

@@ -10,7 +10,7 @@
 any hospital.
 
 **Cost.** A ruling reads one key for each such claim. Rulings of an earlier release, and those after the 256th of one
-enrolment, have no note and still need their reversal.
+enrolment, have no note and [take a scan](293-older-claims-have-no-notes.md).
 
 **What else was considered.** Reversing those claims too would make the insurer's own `claim reverse` fail.
 

@@ -5,11 +5,11 @@
 | how it showed | cause | now |
 |---|---|---|
 | A higher charge, or an undated correction, passed for a restated late charge | Cents counted on any line, and an undated line met every day | Cents count only for a bare revenue code, and undated lines are held against all days |
-| A file could not move a night between two bills | The first replacement overlapped the second bill | Still so: [bug 305](305-night-moved-in-one-file.md) |
+| A file could not move a night between two bills | The first replacement overlapped the second bill | See [bug 305](305-night-moved-in-one-file.md) |
 | A second Claim for an equal test was refused | A visit's number and equal lines made one claim | Two `id`s make two |
 | A Claim could not be cancelled or edited after a correction by hand | That counted as a newer Claim, and a kept `created` as the edit's time | Neither does |
 | A relative's claim to another insurer was a second primary | Only the `CLM01` was compared | The letters of the patient's name are too |
-| A second late charge of one day was refused | Both had one name | Still so: [bug 304](304-second-late-charge.md) |
+| A second late charge of one day was refused | Both had one name | See [bug 304](304-second-late-charge.md) |
 | Two plans paid as primary across a month's end | A claim was listed under its first month | Every version is, under each |
 
 **Cost.** Two plans can still both pay as primary if the patient's name has other letters in each claim. A later check

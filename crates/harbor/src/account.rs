@@ -13,9 +13,14 @@ use futures::future::try_join_all;
 use futures::try_join;
 use ledgerline_client::secrecy::Locked;
 use ledgerline_client::{KeyRange, Transaction};
+use ledgerline_x12::Room;
 
+use crate::document::Shown;
 use crate::notes::{Name, Note, Pointer};
-use crate::{Claim, ClaimId, Error, Record, Story, opened, x12};
+use crate::{Claim, ClaimId, CoverageId, Day, Error, Line, Record, Story, opened, x12};
+
+/// In how many of its first months' lists a version is.
+const MONTHS: usize = 12;
 
 pub(crate) struct Account {
     /// Whether this insurer has had an interim bill or a late charge of it.
@@ -24,7 +29,8 @@ pub(crate) struct Account {
     pub parts: Vec<Story>,
     /// Its claims to any plan, of the same months.
     pub plans: Vec<Story>,
-    payer: String,
+    /// The plan that the entry bills.
+    plan: CoverageId,
 }
 
 /// What [`Note::Plan`] holds.
@@ -38,7 +44,7 @@ struct Listed {
 }
 
 impl Account {
-    /// That of an `entry`, and of the `versions` that it may replace, between the parties of `id`. Only 837s have one.
+    /// That of an `entry`, and of the `versions` that it may replace, between the parties of `id`.
     pub async fn read(
         transaction: &Transaction,
         id: &ClaimId,
@@ -54,7 +60,7 @@ impl Account {
         )?;
         let is_split = shared.iter().any(Option::is_some);
         let parts = if is_split { parts(transaction, id, entry, &numbers).await? } else { vec![] };
-        Ok(Account { is_split, parts, plans: plans.concat(), payer: id.payer.clone() })
+        Ok(Account { is_split, parts, plans: plans.concat(), plan: id.coverage() })
     }
 
     /// Reads its parts, for an `entry` that is an interim bill or a late charge, and may be the first such.
@@ -71,6 +77,10 @@ impl Account {
         Ok(())
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.parts.is_empty() && self.plans.is_empty()
+    }
+
     /// Leaves out the claim that has a version with this `id`.
     pub fn without(mut self, id: &ClaimId) -> Account {
         self.parts.retain(|story| !story.has(id));
@@ -78,40 +88,58 @@ impl Account {
         self
     }
 
-    /// Lists a `claim` for its account's other plans to find, wherever its earlier `versions` are not.
+    /// Lists a claim by its `first` id for the rest of its account to find, in each month of its `versions`.
     pub async fn join(
         transaction: &Transaction,
-        id: &ClaimId,
-        claim: &Claim,
+        first: &ClaimId,
         versions: &[&Claim],
     ) -> Result<(), Error> {
         let vault = transaction.vault();
-        for list in &lists_of(&[&[claim], versions].concat()) - &lists_of(versions) {
-            let count = listed(transaction, list).await?.len();
-            let key = id.stored(vault).await?.claim_key().to_string();
+        for list in lists_of(versions) {
+            let all = listed(transaction, list).await?;
+            if all.iter().any(|it| it.claim.is_to(first)) {
+                continue;
+            }
+            let key = first.stored(vault).await?.claim_key().to_string();
             let key = vault.hides_names().then_some(key);
-            let listed = Listed { payer: id.payer.clone(), claim: Pointer::to(id), key };
-            Note::Plan(list, count as u32).write(transaction, &listed)?;
+            let listed = Listed { payer: first.payer.clone(), claim: Pointer::to(first), key };
+            Note::Plan(list, all.len() as u32).write(transaction, &listed)?;
         }
         Ok(())
     }
 }
 
-/// The `CLM01`s among a claim's versions.
+pub(crate) fn has_nights(lines: &[Line]) -> bool {
+    lines.iter().any(|line| line.date.is_some() && Room::named(&line.procedure).is_some())
+}
+
+/// The `CLM01`s among a claim's versions. The reference of a stay that is typed with its nights counts as one.
 fn numbers_of(versions: &[&Claim]) -> BTreeSet<String> {
-    let sent = versions.iter().filter(|it| x12::passes_for_claim(&it.document));
+    let sent = versions.iter().filter(|it| {
+        x12::passes_for_claim(&it.document) || (it.mark.is_none() && has_nights(&it.lines))
+    });
     sent.filter_map(|it| it.reference.clone()).collect()
 }
 
-/// An account has a list for each month, so that none grows with the years. A version is in those of its first twelve.
+/// An account has a list for each month, so that none grows with the years.
 fn lists_of(versions: &[&Claim]) -> BTreeSet<Name> {
     let (numbers, mut lists) = (numbers_of(versions), BTreeSet::new());
-    for Claim { reference, lines, .. } in versions {
-        let Some(number) = reference.as_ref().filter(|it| numbers.contains(*it)) else { continue };
-        let months = BTreeSet::from_iter(lines.iter().map(|line| line.date.as_ref()?.get(..7)));
-        lists.extend(months.into_iter().take(12).map(|month| Name::of_all(&(number, month))));
+    for claim in versions {
+        let Some(number) = claim.reference.as_ref().filter(|it| numbers.contains(*it)) else {
+            continue;
+        };
+        let months = BTreeSet::from_iter(Shown::or_bare(claim).days.into_iter().flat_map(months));
+        lists.extend(months.into_iter().take(MONTHS).map(|month| Name::of_all(&(number, month))));
     }
     lists
+}
+
+/// Those of a line's days, as `2030-01`. An undated line has one with no name.
+fn months(days: Option<(Day, Day)>) -> Vec<Option<String>> {
+    let Some((first, last)) = days else { return vec![None] };
+    let count = |Day(day): Day| day / 10_000 * 12 + (day / 100 % 100).saturating_sub(1);
+    let name = |month| Some(format!("{:04}-{:02}", month / 12, month % 12 + 1));
+    (count(first)..=count(last)).take(MONTHS).map(name).collect()
 }
 
 async fn listed(transaction: &Transaction, list: Name) -> Result<Vec<Listed>, Error> {
@@ -146,7 +174,7 @@ async fn parts(
     numbers: &BTreeSet<String>,
 ) -> Result<Vec<Story>, Error> {
     let (vault, mut stories) = (transaction.vault(), Vec::<Story>::new());
-    let range = KeyRange::prefix(id.stored(vault).await?.claims_prefix());
+    let range = KeyRange::prefix(id.stored(vault).await?.prefix(Claim::NAME));
     for (key, value) in transaction.scan(range, usize::MAX).await? {
         let Some(id) = ClaimId::from_stored(vault, &key).await? else { continue };
         let (value, why) = opened(vault, &key, value).await?;

@@ -7,7 +7,7 @@ use borsh::BorshSerialize;
 use futures::try_join;
 use ledgerline_client::{Key, Transaction};
 
-use crate::amending::reverse_from;
+use crate::amending::{release_unnoted, reverse_from};
 use crate::contracts::Offered;
 use crate::days::MIDNIGHT;
 use crate::document::{Shown, doubt_of_day, other_days};
@@ -305,12 +305,11 @@ impl Adjudicate {
         if let Some(plan) = plan.as_mut().filter(|_| !is_denied) {
             doubts.extend(case.doubt(transaction, id, plan).await?);
             let periods = plan.periods_of(&lineage, &case.shown.days, billed);
-            plan.release_voided(
-                transaction,
-                &id.provider,
-                &Vec::from_iter(periods.into_iter().flatten()),
-            )
-            .await?;
+            let periods = Vec::from_iter(periods.into_iter().flatten());
+            plan.release_voided(transaction, &id.provider, &periods).await?;
+            if periods.iter().any(|period| plan.may_be_held_unnoted(*period)) {
+                release_unnoted(transaction, id, plan, &reversal).await?;
+            }
         }
 
         let (mut lines, taken) = plan

@@ -6,14 +6,18 @@
 use std::time::SystemTime;
 
 use borsh::BorshSerialize;
+use futures::future::try_join_all;
 use futures::try_join;
 use ledgerline_client::{Key, Transaction};
+use ledgerline_x12::Room;
 
 use crate::account::Account;
+use crate::account::overlap::Change;
+use crate::days::DAY;
 use crate::document::Shown;
 use crate::operations::{expect, find, require, transfer};
 use crate::plan::{Plan, micros};
-use crate::story::{lineage, opened_lineage};
+use crate::story::{first_id, lineage, opened_lineage};
 use crate::{
     Cents, Claim, ClaimId, Day, Error, Operation, Payment, REVISIONS, Record, Refunded, Response,
     Stage, Status, Submit, Voided, bodies, origin,
@@ -63,14 +67,20 @@ impl Operation for Correct {
 
     async fn perform(&self, transaction: &Transaction) -> Result<Corrected, Error> {
         let (vault, id) = (transaction.vault(), self.with.claim.numbered(self.replaces));
-        let earlier = opened_lineage(transaction, &id.stored(vault).await?).await?;
+        let stored = id.stored(vault).await?;
+        let earlier = opened_lineage(transaction, &stored).await?;
         earlier.iter().try_for_each(|it| it.record.require_not_lost())?;
         let with = self.with.keeping(&earlier[0].record);
         let (entry, versions) =
             (with.draft(), Vec::from_iter(earlier.iter().rev().map(|it| &it.record)));
-        let account = Account::read(transaction, &id, &entry, &versions).await?;
-        account.without(&id.revealed(vault).await?).admit(&entry, &versions)?;
-        Account::join(transaction, &with.claim, &entry, &versions).await?;
+        let id = id.revealed(vault).await?;
+        let account = Account::read(transaction, &id, &entry, &versions).await?.without(&id);
+        if !account.is_empty() {
+            let ruling = find::<Response>(transaction, stored.response_key()).await?;
+            account.admit(&Change::new(&entry, &versions, ruling.as_ref()))?;
+        }
+        let first = first_id(&stored, &earlier).revealed(vault).await?;
+        Account::join(transaction, &first, &[&versions[..], &[&entry]].concat()).await?;
         Correct { with, ..*self }.replace(transaction).await
     }
 }
@@ -98,8 +108,15 @@ fn date_of(procedure: &str, claim: &Claim, shown: &Shown) -> Option<Day> {
     let mut all =
         lines.filter(|(line, _)| !is_there || line.procedure == procedure).map(|it| *it.1);
     let (first, last) = all.next()??;
-    // A typed room's date is its first night.
-    let is_a_date = first == last || (is_there && shown.place.is_none());
+    // A typed room's date is its first night, which says as much as a range that the rooms fill.
+    let fills_them = |room| {
+        let alike = (0..claim.lines.len())
+            .filter(|at| (shown.rooms[*at], shown.days[*at]) == (Some(room), Some((first, last))));
+        let nights = alike.map(|at| claim.lines[at].units.thousandths() / 1_000).sum::<u32>();
+        first.start() + DAY * nights > last.start()
+    };
+    let is_a_date = first == last
+        || (is_there && (shown.place.is_none() || Room::named(procedure).is_some_and(fills_them)));
     (is_a_date && all.all(|it| it == Some((first, last)))).then_some(first)
 }
 
@@ -213,12 +230,45 @@ pub(crate) async fn reverse_from(
         if status.stage != Stage::Voided {
             break;
         }
-        let lines = response.iter().flat_map(|response| &response.lines);
-        let shows = lines.map(|line| line.deductible).sum();
+        let shows = deductible_in(response);
         taken =
             taken.saturating_add(plan.as_mut().map_or(shows, |it| it.restore(&id, shows, billed)));
         next = claim.replaces.map(|earlier| id.numbered(earlier));
         claims.push(id);
     }
     Ok(Reversal { claims, restored: taken })
+}
+
+fn deductible_in(response: Option<Response>) -> Cents {
+    response.iter().flat_map(|response| &response.lines).map(|line| line.deductible).sum()
+}
+
+/// Gives a `plan` back what is held by voided claims that it has no note of, between the parties of `id`. Those of the
+/// `reversal` have given theirs.
+pub(crate) async fn release_unnoted(
+    transaction: &Transaction,
+    id: &ClaimId,
+    plan: &mut Plan,
+    reversal: &Reversal,
+) -> Result<(), Error> {
+    // A patient has far fewer voids than claims, and most have none.
+    if transaction.scan_aside(id.prefix(Voided::NAME)).await?.is_empty() {
+        return Ok(());
+    }
+    let mut rows = transaction.scan_aside(id.prefix(Status::NAME)).await?;
+    rows.retain(|row| Status::from_value(&row.value).is_some_and(|it| it.stage == Stage::Voided));
+    let mut ids = Vec::from_iter(rows.iter().filter_map(|row| ClaimId::from_key(&row.key)));
+    ids.retain(|id| !plan.has_noted(id) && !reversal.claims.contains(id));
+    let responses = Vec::from_iter(ids.iter().map(|id| transaction.get_aside(id.response_key())));
+    for (id, response) in ids.iter().zip(try_join_all(responses).await?) {
+        let shows = deductible_in(response.and_then(|it| Response::from_value(&it)));
+        if shows > 0
+            && require::<Status>(transaction, id.status_key()).await?.stage == Stage::Voided
+        {
+            let mut lineage = lineage(transaction, id).await?;
+            origin::restore_times(transaction, id, &mut lineage).await?;
+            plan.release(id, shows, lineage[lineage.len() - 1].at);
+        }
+    }
+    Ok(())
 }

@@ -1,17 +1,21 @@
 //! A claim that has come from a billing system, which may send it any number of times.
 
-use std::collections::BTreeSet;
+mod aliases;
 
 use borsh::BorshSerialize;
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, try_join_all};
 use futures::try_join;
 use ledgerline_client::{Options, Transaction};
 
 use crate::account::Account;
-use crate::account::meaning::{Candidate, claim_meant, replaced_version};
-use crate::delivery::{Arrival, Entry, Trail, Unused};
+use crate::account::meaning::{
+    Candidate, claim_meant, is_of_another_sender, may_be_a_copy, replaced_version,
+};
+use crate::account::overlap::Change;
+use crate::delivery::{Entry, Trail, Unused};
 use crate::notes::{Name, Note, Pointer};
 use crate::pseudonyms::require_hidden;
+use crate::x12::{self, Sender};
 use crate::{Claim, ClaimId, Correct, Error, Line, Operation, Story, Submit, Version, Void, fhir};
 
 /// A FHIR or X12 claim, mapped and ready to save. Saving it again does nothing.
@@ -149,12 +153,18 @@ impl Bill {
 
     /// The claim that it replaces or voids.
     async fn target(&self, transaction: &Transaction, ids: &[Earlier]) -> Result<Target, Error> {
+        let entry = self.submit.draft();
+        let sender = Sender::of([&entry]);
+        let own = ids.iter().filter_map(|by| match by {
+            Earlier::Named(name) => Some(Earlier::Named(sender.as_ref()?.own(*name))),
+            _ => None,
+        });
+        let ids = Vec::from_iter(own.chain(ids.iter().copied()));
         let (found, named) = try_join!(
             try_join_all(ids.iter().map(|by| self.find(transaction, *by))),
             self.named(transaction, self.name),
         )?;
-        let (candidates, entry) =
-            (Vec::from_iter(found.into_iter().flatten()), self.submit.draft());
+        let candidates = Vec::from_iter(found.into_iter().flatten());
         let versions = Vec::from_iter(candidates.iter().flat_map(|it| it.story.claims()));
         let account = Account::read(transaction, self.id(), &entry, &versions).await?;
         // What has been saved needs no second look, though its account may have grown since.
@@ -199,6 +209,10 @@ impl Bill {
         {
             return self.repeat_unnoted(transaction, noted).await;
         }
+        if is_there && let Some(name) = self.further_name(transaction).await? {
+            let submit = Submit { claim: self.id().numbered(name.id()), ..self.submit.clone() };
+            return Bill { name, submit, ..self.clone() }.submit_again(transaction).await;
+        }
         let aliases = self.aliases.iter().map(|alias| self.id().numbered(alias.id()));
         let others = try_join_all(aliases.map(async |id| exists(transaction, &id).await)).await?;
         if noted.is_some() || is_there || others.contains(&true) || self.copy_of.is_some() {
@@ -212,6 +226,23 @@ impl Bill {
         Ok(Billed::new(self.id().clone(), Effect::Submitted))
     }
 
+    fn submit_again<'a>(
+        &'a self,
+        transaction: &'a Transaction,
+    ) -> BoxFuture<'a, Result<Billed, Error>> {
+        Box::pin(self.submit(transaction))
+    }
+
+    /// The next name to try for an 837 that is evidently not the claim which has its own: it is another sender's, or
+    /// one more late charge of that day.
+    async fn further_name(&self, transaction: &Transaction) -> Result<Option<Name>, Error> {
+        let entry = self.as_original().draft();
+        let Some(sender) = Sender::of([&entry]) else { return Ok(None) };
+        let first = Story::read(transaction, self.id().clone()).await?;
+        let is_further = x12::is_late_charge(&entry) || is_of_another_sender(&entry, &first);
+        Ok((is_further && !may_be_a_copy(&entry, &first)).then(|| sender.own(self.name)))
+    }
+
     /// Makes its claim, unless another has billed the same under some other name.
     async fn open(&self, transaction: &Transaction) -> Result<(), Error> {
         let submit = self.as_original();
@@ -223,42 +254,14 @@ impl Bill {
         if self.shares.is_some() {
             account.split(transaction, self.id(), &entry).await?;
         }
-        account.admit(&entry, &[])?;
+        if !account.is_empty() {
+            account.admit(&Change::new(&entry, &[], None))?;
+        }
         submit.run(transaction).await?;
         for alias in aliases {
             Note::Alias(alias).keep(transaction, Pointer::to(self.id())).await?;
         }
-        Account::join(transaction, self.id(), &entry, &[]).await
-    }
-
-    /// Where a Claim's other names are to be noted. It fails if a claim that stands is this one, under one of them.
-    ///
-    /// Several of a patient's Claims may have one second name, such as their visit's, so that takes equal lines too,
-    /// and no other `id`. The first is noted under the name, and each later one under the name and its lines.
-    async fn free_aliases(&self, transaction: &Transaction) -> Result<BTreeSet<Name>, Error> {
-        let mut free = BTreeSet::new();
-        if matches!(self.entry.arrival, Arrival::InSet(_)) {
-            return Ok(free);
-        }
-        for name in BTreeSet::from_iter([&self.name].into_iter().chain(&self.aliases)) {
-            let mut alias = Name::of_all(&(name, self.id().coverage()));
-            while let Some(noted) = Note::Alias(alias).read::<Pointer>(transaction).await? {
-                let story = Story::find(transaction, self.id().numbered(noted.id)).await?;
-                let is_this = |story: Story| {
-                    let has_its_lines = story.claims().any(|it| it.lines == self.submit.lines);
-                    let has_an_id = story.claims().any(|it| fhir::id_of(&it.document).is_some());
-                    let is_another = has_an_id && self.has_new_id(&story);
-                    story.latest().void.is_none()
-                        && (*name == self.name || (has_its_lines && !is_another))
-                };
-                if story.is_some_and(is_this) {
-                    return Err(Error::IdentifierReused);
-                }
-                alias = Name::of_all(&(alias, &self.submit.lines));
-            }
-            free.extend((*name != self.name).then_some(alias));
-        }
-        Ok(free)
+        Account::join(transaction, self.id(), &[&entry]).await
     }
 
     async fn note_share(&self, transaction: &Transaction) -> Result<(), Error> {
@@ -267,7 +270,7 @@ impl Bill {
     }
 
     async fn replace(&self, transaction: &Transaction, ids: &[Earlier]) -> Result<Billed, Error> {
-        let Target { story, account, has_free_name, has_anothers_name } =
+        let Target { story, mut account, has_free_name, has_anothers_name } =
             self.target(transaction, ids).await?;
         if let Some(noted) = self.note_among(&story) {
             return self.repeat_unnoted(transaction, noted).await;
@@ -311,13 +314,19 @@ impl Bill {
         };
         let entry = with.draft();
         let versions = Vec::from_iter(story.claims());
-        account.admit(&entry, &versions)?;
+        let change = Change::new(&entry, &versions, latest.ruling());
+        let restated = account.take_restated(&change);
+        account.admit(&change)?;
+        for claim in restated {
+            Void { claim, note: Vec::new() }.run(transaction).await?;
+        }
         Correct { replaces: latest.id.id, with }.replace(transaction).await?;
         // It takes a new name for good, or an original could bill it again.
         if is_renamed {
             Note::Claim(self.name).keep(transaction, Pointer::to(&claim)).await?;
         }
-        Account::join(transaction, &claim, &entry, &versions).await?;
+        Account::join(transaction, &story.versions[0].id, &[&versions[..], &[&entry]].concat())
+            .await?;
         let doubts = account.doubts_after(latest.claim.record.place_in_order());
         Ok(Billed { claim, effect: Effect::Corrected, doubts })
     }

@@ -286,6 +286,13 @@ impl Mark {
         })
     }
 
+    /// Whether two originals have come in one set, and had the same turn among their account's entries there.
+    pub fn is_in_the_place_of(one: &Claim, other: &Claim) -> bool {
+        let [one, other] =
+            [one, other].map(|it| Mark::with_edition(it).map(|(_, edition)| edition));
+        one.is_some() && one == other
+    }
+
     /// The `BHT04` of the 837 in which a claim came.
     pub fn day_of_set(claim: &Claim) -> Option<Day> {
         let number = Mark::with_edition(claim)?.0.made.set? / 1_000_000;
@@ -320,14 +327,9 @@ impl Trail {
     pub async fn read(transaction: &Transaction, story: &Story) -> Result<Trail, Error> {
         let (makers, latest) =
             (Vec::from_iter(story.versions.iter().map(Mark::of)), story.latest());
-        // Each new export of a correction adds one, so the last is found by doubling strides.
-        let (mut last, mut count, mut stride) = (Mark::of(latest), 0, 1);
-        while stride > 0 {
-            match Note::Mark(&latest.id, count + stride - 1).read(transaction).await? {
-                Some(mark) => (last, count, stride) = (Some(mark), count + stride, stride * 2),
-                None => stride /= 2,
-            }
-        }
+        // Each new export of a correction adds one.
+        let (noted, count) = Note::last(transaction, |it| Note::Mark(&latest.id, it)).await?;
+        let last = noted.or(Mark::of(latest));
         let is_original = story.versions.len() == 1;
         // A record that does not say is no newer than its timestamp, which can refuse an entry and lets none in.
         let time = |it: &Version| it.claim.record.typed_at.unwrap_or(micros(it.claim.at));

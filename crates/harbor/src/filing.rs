@@ -3,7 +3,7 @@
 //! Originals do not bear on each other unless they share a name, so those to one insurer share a transaction. Any
 //! other bill has one of its own, and waits for those before it that have its patient or one of its names.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -33,6 +33,9 @@ pub(crate) fn pace() -> Pace {
 }
 
 type Outcome = Result<Vec<Billed>, Error>;
+
+/// The outcomes that wait for an earlier one, by their places in the file.
+type Untold = BTreeMap<usize, Outcome>;
 
 /// What is tried as one transaction.
 #[derive(Default)]
@@ -149,6 +152,7 @@ impl Filing {
     #[expect(clippy::async_yields_async, reason = "steps begin in turn, and end in any order")]
     pub fn outcomes(self) -> impl Stream<Item = Outcome> {
         let (steps, filing) = (steps(&self.all), Arc::new(self));
+        let last = filing.clone();
         let mut ends = Vec::<Shared<oneshot::Receiver<()>>>::new();
         let begin = move |Step { places, after, .. }: Step| {
             let mut earlier = Vec::from_iter(after.into_iter().map(|number| ends[number].clone()));
@@ -173,12 +177,55 @@ impl Filing {
                 })
             }
         };
-        let (mut early, mut next) = (BTreeMap::new(), 0);
-        stream::iter(steps).then(begin).buffer_unordered(STEPS_AHEAD).flat_map(move |outcomes| {
-            early.extend(outcomes);
-            let due = std::iter::from_fn(|| early.remove(&next).inspect(|_| next += 1));
-            stream::iter(Vec::from_iter(due))
+        let ended = stream::iter(steps).then(begin).buffer_unordered(STEPS_AHEAD).boxed();
+        stream::unfold(Some((ended, Untold::new(), 0)), move |state| {
+            let filing = last.clone();
+            async move {
+                let (mut ended, mut untold, mut next) = state?;
+                let Some(outcomes) = ended.next().await else {
+                    filing.save_put_off(&mut untold).await;
+                    return Some((Vec::from_iter(untold.into_values()), None));
+                };
+                untold.extend(outcomes);
+                let mut due = Vec::new();
+                while untold.get(&next).is_some_and(|it| !filing.is_put_off(next, it)) {
+                    due.extend(untold.remove(&next));
+                    next += 1;
+                }
+                Some((due, Some((ended, untold, next))))
+            }
         })
+        .flat_map(stream::iter)
+    }
+
+    /// Whether it is a replacement that clashes with another bill, which the rest of the file may yet change.
+    fn is_put_off(&self, place: usize, outcome: &Outcome) -> bool {
+        matches!(outcome, Err(Error::BilledTwice(_)))
+            && matches!(self.all[place].0[..], [Bill { purpose: Purpose::Replace(_), .. }])
+    }
+
+    /// Tries those again once the rest is over. A later entry for the same claim supersedes one if it has been saved.
+    /// One that has failed might have, so nothing of its patient's before it is tried.
+    async fn save_put_off(&self, untold: &mut Untold) {
+        let (mut failed, mut places) = (HashSet::new(), Vec::new());
+        for (place, outcome) in untold.iter().rev().filter(|(_, it)| it.is_err()) {
+            let mut patients = self.all[*place].0.iter().map(|it| &it.id().patient);
+            if !self.is_put_off(*place, outcome) {
+                failed.extend(patients);
+            } else if !patients.any(|it| failed.contains(it)) {
+                places.insert(0, *place);
+            }
+        }
+        while !places.is_empty() {
+            let count = places.len();
+            for place in &places {
+                untold.insert(*place, self.save_alone(*place).await);
+            }
+            places.retain(|place| self.is_put_off(*place, &untold[place]));
+            if places.len() == count {
+                break;
+            }
+        }
     }
 
     fn obstacles(&self) -> MutexGuard<'_, Obstacles> {

@@ -97,10 +97,10 @@ impl ClaimId {
         self.key("claim")
     }
 
-    /// That of the keys of all its patient's claims between the same members.
-    pub(crate) fn claims_prefix(&self) -> Key {
+    /// That of a `table`'s keys for all its patient's claims between the same members.
+    pub(crate) fn prefix(&self, table: &str) -> Key {
         let ClaimId { region, patient, provider, payer, .. } = self;
-        format!("claim/{region}/{patient}/{provider}/{payer}/").into()
+        format!("{table}/{region}/{patient}/{provider}/{payer}/").into()
     }
 
     pub fn status_key(&self) -> Key {

@@ -41,6 +41,7 @@ mod sealed;
 mod story;
 mod subjects;
 mod submitting;
+mod survey;
 mod tables;
 pub mod traces;
 mod unknown;
@@ -81,6 +82,7 @@ pub use sealed::snapshot_after;
 pub use story::{Dated, Inquire, Source, Story, StoryForm, Version};
 pub use subjects::Subject;
 pub use submitting::Submit;
+pub use survey::survey;
 pub use tables::{
     AUDITOR, HOSPITAL, INSURER, admit_auditors, claims_tables, keep_contracts_everywhere, tables,
 };

@@ -76,9 +76,11 @@ pub(crate) enum Note<'a> {
     Alias(Name),
     /// One of an account's claims to any plan, which are numbered from 0.
     Plan(Name, u32),
+    /// How far the [survey](crate::survey) of the consortium that was loaded at this time had come. They are numbered from 0.
+    Survey(u64, u32),
 }
 
-impl Note<'_> {
+impl<'a> Note<'a> {
     fn key(self, transaction: &Transaction, private: Option<&PrivateKey>) -> Key {
         let Name(name) = Name::of_all(&self);
         let name = hex::encode(private.map_or(name, |key| key.digest(&name)));
@@ -106,6 +108,21 @@ impl Note<'_> {
     ) -> Result<Option<T>, Error> {
         let Some(bytes) = self.find(transaction).await? else { return Ok(None) };
         borsh::from_slice(&bytes).map(Some).map_err(|_| Error::Malformed("note"))
+    }
+
+    /// The last of a series that is numbered from 0, which is found by doubling strides, and how many there are.
+    pub async fn last<T: BorshDeserialize>(
+        transaction: &Transaction,
+        numbered: impl Fn(u32) -> Note<'a>,
+    ) -> Result<(Option<T>, u32), Error> {
+        let (mut last, mut count, mut stride) = (None, 0, 1);
+        while stride > 0 {
+            match numbered(count + stride - 1).read(transaction).await? {
+                Some(next) => (last, count, stride) = (Some(next), count + stride, stride * 2),
+                None => stride /= 2,
+            }
+        }
+        Ok((last, count))
     }
 
     pub fn write(

@@ -119,14 +119,18 @@ pub(crate) async fn opened_lineage(
     Ok(claims)
 }
 
+/// That of the first version in the `lineage` of the stored claim `id`.
+pub(crate) fn first_id(id: &ClaimId, lineage: &[Dated<Claim>]) -> ClaimId {
+    id.numbered(lineage.iter().rev().find_map(|it| it.record.replaces).unwrap_or(id.id))
+}
+
 /// The claim that `id` was before any correction, with its number.
 pub(crate) async fn first_version(
     source: &impl Source,
     id: &ClaimId,
 ) -> Result<(u64, Dated<Claim>), Error> {
     let mut claims = lineage(source, id).await?;
-    let first = claims.pop().expect("a claim is in its own lineage");
-    Ok((claims.last().and_then(|second| second.record.replaces).unwrap_or(id.id), first))
+    Ok((first_id(id, &claims).id, claims.pop().expect("a claim is in its own lineage")))
 }
 
 /// The claim `id`, and then each one before it that has been corrected.
@@ -209,6 +213,10 @@ impl Version {
 
     pub fn stage(&self) -> Stage {
         self.status.record.stage
+    }
+
+    pub(crate) fn ruling(&self) -> Option<&Response> {
+        self.response.as_ref().map(|it| &it.record)
     }
 
     /// When its refund last grew, if that was after its stage last changed.
@@ -301,6 +309,10 @@ impl Story {
 
     pub(crate) fn has(&self, id: &ClaimId) -> bool {
         self.versions.iter().any(|it| it.id == *id)
+    }
+
+    pub(crate) fn first(&self) -> &Claim {
+        &self.versions[0].claim.record
     }
 
     pub(crate) fn claims(&self) -> impl DoubleEndedIterator<Item = &Claim> {

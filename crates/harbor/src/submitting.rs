@@ -5,6 +5,8 @@ use futures::try_join;
 use ledgerline_client::{Client, Transaction};
 use ledgerline_x12::PLACES;
 
+use crate::account::overlap::Change;
+use crate::account::{Account, has_nights};
 use crate::contracts::Offered;
 use crate::document::{self, Shown};
 use crate::enrolment::Cover;
@@ -69,7 +71,7 @@ impl Submit {
         let (cover, contract, is_namesake) = try_join!(
             story::find::<Cover>(transaction, id.coverage().coverage_key()),
             require::<Contract>(transaction, id.contract().key()),
-            x12::is_namesake(transaction, &claim, &id.payer),
+            x12::is_namesake(transaction, &claim, earlier, &id.payer),
         )?;
         claim.is_namesake = is_namesake;
         let (shown, is_sound) = Shown::read(&claim)
@@ -180,7 +182,17 @@ impl Operation for Submit {
     type Output = Cents;
 
     async fn perform(&self, transaction: &Transaction) -> Result<Cents, Error> {
-        self.file(transaction, self.draft(), &[]).await
+        let allowed = self.file(transaction, self.draft(), &[]).await?;
+        // A bill has seen to its account already.
+        if self.mark.is_none() && self.reference.is_some() && has_nights(&self.lines) {
+            let place = self.place.or(self.left.as_ref().map(|_| 2));
+            let entry = Claim { place, ..self.draft() };
+            let id = &self.claim.clone().revealed(transaction.vault()).await?;
+            let account = Account::read(transaction, id, &entry, &[]).await?.without(id);
+            account.admit(&Change::new(&entry, &[], None))?;
+            Account::join(transaction, id, &[&entry]).await?;
+        }
+        Ok(allowed)
     }
 }
 

@@ -17,6 +17,7 @@ use crate::notes::Name;
 use crate::{Bill, ClaimId, Delivery, Directory, Line, Patient, Submit, Units};
 
 pub(crate) use accounts::is_namesake;
+pub(crate) use decisions::second_level;
 pub use remitting::{Remitted, remittances};
 
 /// Why a claim cannot be billed. It may quote a patient's id.
@@ -201,9 +202,18 @@ impl Sender {
         self.place.is_none() || other.place.is_none() || self.place == other.place
     }
 
-    pub fn agrees_with(&self, other: &Sender) -> bool {
+    /// Whether it is the same, whichever plan it bills.
+    pub fn is(&self, other: &Sender) -> bool {
         (&self.provider, self.is_institutional) == (&other.provider, other.is_institutional)
-            && self.has_the_place_of(other)
+    }
+
+    pub fn agrees_with(&self, other: &Sender) -> bool {
+        self.is(other) && self.has_the_place_of(other)
+    }
+
+    /// What its claim is called, if another sender's has taken this `name`.
+    pub fn own(&self, name: Name) -> Name {
+        Name::of_all(&(name, &self.provider, self.is_institutional))
     }
 }
 

@@ -87,6 +87,7 @@ pub fn problem(error: Error) -> Problem {
         | Error::Ambiguous
         | Error::OtherSender
         | Error::BilledTwice(_)
+        | Error::BesideErased(..)
         | Error::PlaceTaken(_)
         | Error::Replaced
         | Error::Enrolled(_)
@@ -146,7 +147,7 @@ fn without_stored_facts(error: &Error) -> Option<&'static str> {
         Error::Enrolled(_) => {
             "the patient is enrolled for these days, with less than that left of the deductible"
         }
-        Error::BilledTwice(_) | Error::PlaceTaken(_) => {
+        Error::BilledTwice(_) | Error::BesideErased(..) | Error::PlaceTaken(_) => {
             "not saved: another claim bills some of the same care"
         }
         _ => return None,

@@ -64,22 +64,24 @@ pub async fn run(member: &Member, Arguments { command }: Arguments) -> anyhow::R
     })
 }
 
-/// A Claim that is not saved stops no other. The exit code is that of the last such.
+/// A Claim that is not saved stops no other. The exit code is that of the last such, unless any outcome is unknown.
 async fn submit(member: &Member, path: &Path, directory: &Path) -> anyhow::Result<()> {
     let directory = files::read(directory, Directory::from_json)?;
     let bytes = std::fs::read(path).with_context(|| format!("cannot use {}", path.display()))?;
     let text = as_text(&bytes);
     let file = fhir::File::new(&text);
-    file.delivery().note(&member.client, member.options()).await.map_err(advised)?;
+    filing::prepare(member, file.delivery()).await.map_err(advised)?;
     let mut all = Vec::new();
     let mapped =
         Vec::from_iter(file.each(&directory).into_iter().map(|it| it.map(|bills| all.push(bills))));
     filing::file(member, all, |all, outcomes| {
-        let (mut outcomes, mut last) = (all.iter().zip(outcomes), None);
+        let (mut outcomes, mut last, mut unknown) = (all.iter().zip(outcomes), None, None);
         for mapped in mapped {
+            let mut is_unknown = false;
             let saved =
                 mapped.with_context(|| format!("cannot use {}", path.display())).and_then(|()| {
                     let (bills, outcome) = outcomes.next().expect("each has an outcome");
+                    is_unknown = outcome.as_ref().is_err_and(filing::is_unknown);
                     Ok(outcome
                         .map_err(|error| explain(member, bills, error))?
                         .into_iter()
@@ -89,10 +91,14 @@ async fn submit(member: &Member, path: &Path, directory: &Path) -> anyhow::Resul
                 Ok(mut all) => all
                     .try_for_each(|(billed, bill)| tell(member, billed, &bill.doubts()))
                     .map_err(Failure::while_saving)?,
-                Err(error) => last.replace(error).iter().for_each(|it| _ = report(it, member.json)),
+                Err(error) => {
+                    let kept = if is_unknown { &mut unknown } else { &mut last };
+                    kept.replace(error).iter().for_each(|it| _ = report(it, member.json));
+                }
             }
         }
-        last.map_or(Ok(()), Err)
+        last.take_if(|_| unknown.is_some()).iter().for_each(|it| _ = report(it, member.json));
+        unknown.or(last).map_or(Ok(()), Err)
     })
 }
 

@@ -4,12 +4,23 @@ use std::pin::pin;
 use std::sync::{Arc, mpsc};
 
 use futures::StreamExt;
-use ledgerline_harbor::{Billed, Bills, Error, Filing};
+use ledgerline_harbor::{Billed, Bills, Delivery, Error, Filing, survey};
 use tokio::runtime::Handle;
 
 use super::member::Member;
 
 pub type Outcomes = mpsc::IntoIter<Result<Vec<Billed>, Error>>;
+
+/// What must be noted before any of a `delivery` is saved.
+pub async fn prepare(member: &Member, delivery: &Delivery) -> Result<(), Error> {
+    delivery.note(&member.client, member.options()).await?;
+    survey(&member.client, member.options()).await
+}
+
+/// Whether it leaves open if its claim has been saved. No other error of a file may hide that.
+pub fn is_unknown(error: &Error) -> bool {
+    matches!(error, Error::Ledger(ledgerline_client::Error::Unknown { .. }))
+}
 
 /// `tell` is given the outcome of each of `all`, in their order, and stops the rest if it returns early. It has a
 /// thread of its own, so that a slow reader of its output makes no transaction run out of time.

@@ -55,9 +55,11 @@ pub fn advised(error: Error) -> anyhow::Error {
         Error::Replaced => {
             (Exit::Conflict, "The correction stands. To void it, cancel that Claim.")
         }
-        Error::Enrolled(_) | Error::OtherSender | Error::BilledTwice(_) | Error::PlaceTaken(_) => {
-            (Exit::Conflict, "")
-        }
+        Error::Enrolled(_)
+        | Error::OtherSender
+        | Error::BilledTwice(_)
+        | Error::BesideErased(..)
+        | Error::PlaceTaken(_) => (Exit::Conflict, ""),
         Error::Revived => (Exit::Conflict, "A void is final. Bill it under a new identifier."),
         Error::Remapped => (Exit::Conflict, "The first one stands. Check the directory."),
         _ => (Exit::Other, ""),

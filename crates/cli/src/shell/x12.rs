@@ -113,7 +113,7 @@ async fn bill(
     file: &x12::File<'_>,
     directory: &Directory,
 ) -> anyhow::Result<BTreeMap<&'static str, u64>> {
-    let noted = file.delivery().note(&member.client, member.options()).await;
+    let noted = filing::prepare(member, file.delivery()).await;
     noted.map_err(|error| stopped(error, "nothing was billed".into()))?;
     let mut all = Vec::new();
     let mut enter = |bill| all.push(Bills(vec![bill]));
@@ -142,7 +142,10 @@ fn tell_all(
                 (Ok(billed.remove(0)), doubts)
             }
             Ok((_, Err(error))) if Obstacles::is_outage(&error) => {
-                outage = outage.or(Some((found.position, error)));
+                outage = Some(match outage {
+                    Some((first, _)) if filing::is_unknown(&error) => (first, error),
+                    earlier => earlier.unwrap_or((found.position, error)),
+                });
                 continue;
             }
             Ok((bill, Err(error))) => (Err(explain(&error, bill.id())), Vec::new()),

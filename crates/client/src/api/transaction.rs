@@ -204,6 +204,26 @@ impl Transaction {
         Ok(found)
     }
 
+    /// Every committed record under a `prefix`, read [aside](Self::get_aside). If there is none, the call and its batch
+    /// ask only once.
+    pub async fn scan_aside(&self, prefix: Key) -> Result<Vec<ledgerline_protocol::Row>, Error> {
+        let in_batch =
+            self.view.rw_set().earlier.as_ref().is_some_and(|it| it.aside.contains_key(&prefix));
+        let is_empty = in_batch || self.view.aside.lock().contains_key(&prefix);
+        let (mut rows, mut rest) =
+            (Vec::new(), (!is_empty).then(|| KeyRange::prefix(prefix.clone())));
+        while let Some(range) = rest {
+            let found = self.view.peek_range(range.clone()).await?;
+            rest = found.rest_of(range);
+            rows.extend(found.rows);
+        }
+        if rows.is_empty() {
+            self.view.rw_set().aside.insert(prefix.clone(), None);
+            self.view.aside.lock().insert(prefix, None);
+        }
+        Ok(rows)
+    }
+
     pub(crate) async fn peek(&self, key: Key) -> Result<Option<Value>, Error> {
         self.view.peek(key).await.map(record_of)
     }

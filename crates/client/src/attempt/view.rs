@@ -122,8 +122,16 @@ impl View {
 
     /// The same from all replicas, so that two which are behind cannot hide a newer version.
     pub async fn peek_widely(&self, key: Key) -> Result<Entry, Error> {
-        let reading = Reading { breadth: ledgerline_commit::Breadth::Wide, ..self.reading.clone() };
-        self.note(self.member.link.read_entry(key, &reading).await)
+        self.note(self.member.link.read_entry(key, &self.widely()).await)
+    }
+
+    /// The same of a page of a range.
+    pub async fn peek_range(&self, range: KeyRange) -> Result<RangeRead, Error> {
+        self.note(self.member.link.fetch_range(range, usize::MAX, &self.widely()).await)
+    }
+
+    fn widely(&self) -> Reading {
+        Reading { breadth: ledgerline_commit::Breadth::Wide, ..self.reading.clone() }
     }
 
     fn target(&self, key: &Key) -> Target {

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use super::Account;
-use crate::x12::Sender;
-use crate::{Claim, Error, Story, Version, fhir};
+use crate::delivery::Mark;
+use crate::x12::{self, Sender};
+use crate::{Claim, Error, Line, Story, Version, fhir};
 
 /// A claim that one of an entry's names leads to.
 pub(crate) struct Candidate {
@@ -53,10 +54,43 @@ fn fits_alone(entry: &Claim, is_void: bool, main: &Story, parts: &[&Story]) -> b
     let distance = |story: &Story| {
         story.claims().map(|it| codes(it).symmetric_difference(&codes(entry)).count()).min()
     };
-    // A replacement that takes over the lines of a late charge comes after the void of that.
-    let mut rivals =
-        parts.iter().filter(|it| is_void || it.latest().void.is_none() || distance(it) == Some(0));
+    // A replacement of the whole account has the lines of a late charge besides its own, or comes after its void.
+    let is_taken_over = |part: &Story| match part.latest() {
+        late if late.void.is_some() => distance(part) != Some(0),
+        late => {
+            let mut rest = Claim { lines: entry.lines.clone(), ..Claim::default() };
+            let take = |line| {
+                let place = rest.lines.iter().position(|it| it == line);
+                place.map(|it| rest.lines.remove(it)).is_some()
+            };
+            x12::is_late_charge(part.first())
+                && late.claim.record.lines.iter().all(take)
+                && codes(&rest).is_superset(&codes(&main.latest().claim.record))
+        }
+    };
+    let mut rivals = parts.iter().filter(|it| is_void || !is_taken_over(it));
     fits(main) && rivals.all(|it| !fits(it) && distance(it) >= distance(main))
+}
+
+/// Whether an original `entry` may be a changed copy of a claim that has its name. Mending a line leaves its code or its
+/// charge. But a physician's part of a service has the hospital's code, with a modifier.
+pub(crate) fn may_be_a_copy(entry: &Claim, of: &Story) -> bool {
+    let is_anothers = is_of_another_sender(entry, of);
+    let are_alike = |one: &Line, other: &Line| {
+        (one.billed == other.billed && one.billed > 0)
+            || (one.procedure == other.procedure
+                && (!is_anothers || one.modifiers == other.modifiers))
+    };
+    of.claims().any(|it| {
+        it.unopened.is_some()
+            || Mark::is_in_the_place_of(entry, it)
+            || it.lines.iter().any(|one| entry.lines.iter().any(|other| are_alike(one, other)))
+    })
+}
+
+/// Whether a claim has another billing provider than an `entry`, or is of the other kind of 837.
+pub(crate) fn is_of_another_sender(entry: &Claim, story: &Story) -> bool {
+    Sender::of([entry]).zip(Sender::of(story.claims())).is_some_and(|(own, its)| !own.is(&its))
 }
 
 /// The replaced version of which a cancelled Claim is a copy, unless it may as well be of the latest.

@@ -2,50 +2,59 @@
 //!
 //! Equal lines on two claims are no proof of that: a patient may have one test twice in a day.
 
+use std::cell::LazyCell;
+
 use ledgerline_x12::{Room, share_a_night};
 
 use super::Account;
 use crate::delivery::Mark;
 use crate::document::Shown;
 use crate::x12::{self, Sender};
-use crate::{Claim, Day, Error, Line, Story};
+use crate::{Claim, ClaimId, Day, Error, Line, Response, Story};
 
 type Days = (Day, Day);
 
 /// A line that asks for payment.
+#[derive(Clone)]
 struct Service<'a> {
     line: &'a Line,
-    /// All there are, if it states none.
+    /// If it states none, those of the last version that has any, or else all there are.
     days: Days,
+    is_dated: bool,
     room: Option<Room>,
 }
 
 const ALWAYS: Days = (Day::FIRST, Day::LAST);
 
-fn services(claim: &Claim, is_denied: impl Fn(usize) -> bool) -> Vec<Service<'_>> {
+/// Those of the last of a claim's `versions`, but for the lines that its `ruling` denies.
+fn services<'a>(versions: &[&'a Claim], ruling: Option<&Response>) -> Vec<Service<'a>> {
+    let Some((claim, earlier)) = versions.split_last() else { return Vec::new() };
     let shown = Shown::or_bare(claim);
+    let is_denied =
+        |at| ruling.and_then(|it| it.lines.as_slice().get::<usize>(at)?.denial.as_ref()).is_some();
     let lines = claim.lines.iter().enumerate();
     let payable =
         lines.filter(|(at, line)| line.billed > shown.not_covered[*at] && !is_denied(*at));
+    let undated = LazyCell::new(|| period(&services(earlier, None)).unwrap_or(ALWAYS));
     let service = |(at, line): (usize, _)| Service {
         line,
-        days: shown.days[at].unwrap_or(ALWAYS),
+        days: shown.days[at].unwrap_or_else(|| *undated),
+        is_dated: shown.days[at].is_some(),
         room: shown.rooms[at],
     };
     payable.map(service).collect()
 }
 
 fn billed(claim: &Claim) -> Vec<Service<'_>> {
-    services(claim, |_| false)
+    services(&[claim], None)
 }
 
 /// Those that have been paid, or still may be.
 fn standing(story: &Story) -> Vec<Service<'_>> {
-    let latest = story.latest();
-    let ruling = |at| latest.response.as_ref()?.record.lines.get(at);
-    let is_denied =
-        |at: usize| ruling(at).is_some_and(|it: &crate::LineRuling| it.denial.is_some());
-    services(&latest.claim.record, |at| latest.void.is_some() || is_denied(at))
+    match story.latest() {
+        latest if latest.void.is_some() => Vec::new(),
+        latest => services(&Vec::from_iter(story.claims()), latest.ruling()),
+    }
 }
 
 fn period(services: &[Service]) -> Option<Days> {
@@ -80,11 +89,14 @@ impl Service<'_> {
         self.is_like(other) && meet(self.days, other.days)
     }
 
+    /// A line that has only a revenue code adds up any number of charges.
+    fn is_a_sum(&self) -> bool {
+        self.line.procedure.len() <= 4
+    }
+
     /// Whether a claim has gained it between two versions, as a line or as part of one's charge.
     fn is_added(&self, before: &[Service], after: &[Service]) -> bool {
-        let is_undated = after.iter().any(|it| it.is_like(self) && it.days == ALWAYS);
-        // A line that has only a revenue code adds up any number of charges.
-        let is_a_sum = self.line.procedure.len() <= 4;
+        let is_undated = after.iter().any(|it| it.is_like(self) && !it.is_dated);
         let [before, after] = [before, after].map(|services| {
             let is_then = |it: &Service| meet(with_discharge(it.days), with_discharge(self.days));
             let alike =
@@ -93,7 +105,7 @@ impl Service<'_> {
                 (units + u64::from(line.units.thousandths()), cents + u64::from(line.billed))
             })
         });
-        after.0 > before.0 || (is_a_sum && after.1 >= before.1 + u64::from(self.line.billed))
+        after.0 > before.0 || (self.is_a_sum() && after.1 >= before.1 + u64::from(self.line.billed))
     }
 }
 
@@ -124,49 +136,178 @@ fn bill_one_night(one: &[Service], other: &[Service]) -> bool {
     })
 }
 
-impl Account {
-    /// Refuses an `entry` that would have a service paid twice. It takes the place of these `versions`, which are
-    /// oldest first, and whose claim is not in this account.
-    pub fn admit(&self, entry: &Claim, versions: &[&Claim]) -> Result<(), Error> {
-        if self.parts.is_empty() && self.plans.is_empty() {
-            return Ok(());
+/// Whether two late charges have a service in common, so that one may be a changed copy of the other.
+fn bill_one_charge(one: &[Service], other: &[Service]) -> bool {
+    let are_one =
+        |a: &Service, b: &Service| a.may_be(b) && (!a.is_a_sum() || a.line.billed == b.line.billed);
+    one.iter().any(|a| other.iter().any(|b| are_one(a, b)))
+}
+
+/// An entry, as the next version of its claim.
+pub(crate) struct Change<'a> {
+    /// Oldest first. The last is the entry.
+    versions: Vec<&'a Claim>,
+    sender: Option<Sender>,
+    own: Vec<Service<'a>>,
+    /// What the version before it has billed, and as much of that as has not been denied.
+    before: Vec<Service<'a>>,
+    stood: Vec<Service<'a>>,
+}
+
+impl<'a> Change<'a> {
+    /// The `earlier` versions are oldest first, and the `ruling` is on the last of them.
+    pub fn new(entry: &'a Claim, earlier: &[&'a Claim], ruling: Option<&Response>) -> Change<'a> {
+        let versions = [earlier, &[entry]].concat();
+        Change {
+            sender: Sender::of(versions.iter().copied()),
+            own: services(&versions, None),
+            before: services(earlier, None),
+            stood: services(earlier, ruling),
+            versions,
         }
-        let all = [versions, &[entry]].concat();
-        let (own, before) = (billed(entry), versions.last().map_or(Vec::new(), |it| billed(it)));
-        let (sender, is_late) = (Sender::of(all.iter().copied()), x12::is_late_charge(all[0]));
-        let is_billed_by = |story: &&Story| {
-            let (first, its) = (&story.versions[0].claim.record, standing(story));
-            let newly = |clash: fn(&[Service], &[Service]) -> bool| {
-                clash(&own, &its) && !clash(&before, &its)
+    }
+
+    fn entry(&self) -> &Claim {
+        self.versions[self.versions.len() - 1]
+    }
+
+    /// A clash that stands already does not stop a correction.
+    fn newly(&self, clash: fn(&[Service], &[Service]) -> bool, other: &[Service]) -> bool {
+        clash(&self.own, other) && !clash(&self.stood, other)
+    }
+
+    /// Whether a `late` charge's service is one that it adds to a bill, which then restates the whole account.
+    fn takes_in(&self, service: &Service, late: &Claim, bills: &[&Story]) -> bool {
+        (self.versions.len() > 1 && service.is_added(&self.before, &self.own))
+            || (service.is_added(&self.stood, &self.own)
+                && has_taken_in((self.versions[0], &self.own), service, late, bills))
+    }
+
+    /// Whether it bills what another part of its account does. The `bills` are those that are no late charges.
+    fn repeats(&self, part: &Story, bills: &[&Story]) -> bool {
+        let its = standing(part);
+        self.newly(bill_one_night, &its)
+            || match [self.versions[0], part.first()].map(x12::is_late_charge) {
+                [false, false] => self.newly(bill_one_period, &its),
+                [true, true] => self.newly(bill_one_charge, &its),
+                [false, true] => its.iter().any(|it| self.takes_in(it, part.first(), bills)),
+                // That bill may have overtaken this late charge, or taken it in after a denial.
+                [true, false] => self.versions.iter().any(|late| {
+                    let (charged, bill) = (billed(late), &part.latest().claim.record);
+                    let is_older = match std::ptr::eq(*late, self.entry()) {
+                        true => Mark::is_made_before(late, bill),
+                        false => !Mark::is_made_before(bill, late),
+                    };
+                    is_older
+                        && self.own.iter().any(|it| {
+                            charged.iter().any(|then| then.may_be(it))
+                                && it.is_added(&self.stood, &self.own)
+                                && has_taken_in((part.first(), &its), it, late, bills)
+                        })
+                }),
+            }
+    }
+}
+
+/// Whether a bill, from its `first` version to what it has `now`, has taken in this `service` of a `late` charge.
+///
+/// One that is newer than the late charge has it from the start, unless that belongs to another of the account's
+/// `bills` which stands, or the service was in one that has been withdrawn.
+fn has_taken_in(
+    (first, now): (&Claim, &[Service]),
+    service: &Service,
+    late: &Claim,
+    bills: &[&Story],
+) -> bool {
+    let has_its_days = |bill: &[Service]| {
+        let days = period(bill).map(with_discharge);
+        days.is_some_and(|days| days.0 <= service.days.0 && service.days.1 <= days.1)
+    };
+    let others = || bills.iter().filter(|it| it.first() != first);
+    let is_billed_anew = Mark::is_made_before(late, first)
+        && has_its_days(now)
+        && !others().any(|it| has_its_days(&standing(it)));
+    match is_billed_anew {
+        true => service.is_added(&Vec::from_iter(others().flat_map(|it| billed(it.first()))), now),
+        false => service.is_added(&billed(first), now),
+    }
+}
+
+/// Whether two bills have a procedure in common, or both have rooms. No more is known of one that has been erased.
+fn bill_one_kind(one: &[Service], other: &[Service]) -> bool {
+    let are_alike = |a: &String, b: &String| {
+        a == b || Room::named(a).is_some_and(|room| Room::named(b) == Some(room))
+    };
+    one.iter().any(|a| other.iter().any(|b| are_alike(&a.line.procedure, &b.line.procedure)))
+}
+
+impl Account {
+    /// Takes out the late charges that a replacement restates, line for line. They are to be voided with it.
+    pub fn take_restated(&mut self, change: &Change) -> Vec<ClaimId> {
+        let entry = change.entry();
+        let (mut restated, mut counted) = (Vec::new(), change.before.clone());
+        let late = |claim| x12::is_late_charge(claim);
+        if late(change.versions[0]) || !x12::passes_for_claim(&entry.document) {
+            return restated;
+        }
+        for part in self.parts_beside(change.sender.clone()).filter(|it| late(it.first())) {
+            let (its, mut with_it) = (standing(part), counted.clone());
+            let is_restated = |it: &_| {
+                let it = Service::clone(it);
+                let is_added = entry.lines.contains(it.line) && it.is_added(&with_it, &change.own);
+                with_it.push(it);
+                is_added
             };
-            newly(bill_one_night)
-                || match (is_late, x12::is_late_charge(first)) {
-                    (false, false) => newly(bill_one_period),
-                    // A replacement restates the whole account.
-                    (false, true) => {
-                        !versions.is_empty() && its.iter().any(|it| it.is_added(&before, &own))
-                    }
-                    // It may have overtaken the late charge.
-                    (true, false) => {
-                        Mark::is_made_before(entry, &story.latest().claim.record)
-                            && own.iter().any(|it| it.is_added(&billed(first), &its))
-                    }
-                    (true, true) => newly(has_every_line),
-                }
+            if !its.is_empty()
+                && !Mark::is_made_before(entry, &part.latest().claim.record)
+                && its.iter().all(is_restated)
+            {
+                counted = with_it;
+                restated.push(part.latest().id.clone());
+            }
+        }
+        self.parts.retain(|it| !restated.contains(&it.latest().id));
+        restated
+    }
+
+    /// Refuses a `change` that would have a service paid twice. Its own claim is not in this account.
+    pub fn admit(&self, change: &Change) -> Result<(), Error> {
+        let Change { versions, sender, own, .. } = change;
+        let parts = || self.parts_beside(sender.clone());
+        let bills = Vec::from_iter(parts().filter(|it| !x12::is_late_charge(it.first())));
+        // Nothing says which kind of bill a typed one is, so only its nights count.
+        let has_its_nights = |it: &&Story| {
+            (sender.is_none() || Sender::of(it.claims()).is_none())
+                && it.latest().id.coverage() == self.plan
+                && it.first().place_in_order() == versions[0].place_in_order()
+                && change.newly(bill_one_night, &standing(it))
         };
-        if let Some(story) = self.parts_beside(sender.clone()).find(is_billed_by) {
+        let repeated = parts().find(|it| sender.is_some() && change.repeats(it, &bills));
+        if let Some(story) =
+            repeated.or_else(|| self.parts.iter().chain(&self.plans).find(has_its_nights))
+        {
             return Err(Error::BilledTwice(story.latest().id.id));
         }
-        let is_rival = |story: &&Story| {
+        for story in &self.plans {
+            let (id, claim, its) =
+                (&story.latest().id, &story.latest().claim.record, standing(story));
+            if claim.place_in_order() != versions[0].place_in_order() {
+                continue;
+            }
+            if claim.unopened.is_some() && change.newly(bill_one_kind, &its) {
+                claim.require_not_lost()?;
+                return Err(Error::BesideErased(id.id, id.payer.clone()));
+            }
             let is_alike = |its| sender.as_ref().is_some_and(|own| own.agrees_with(&its));
-            Sender::of(story.claims()).is_some_and(is_alike)
-                && story.latest().id.payer != self.payer
-                && x12::patient_of(story.claims()) == x12::patient_of(all.iter().copied())
-                && story.latest().claim.record.place_in_order() == all[0].place_in_order()
-                && standing(story).iter().any(|its| own.iter().any(|it| it.may_be(its)))
-        };
-        let rival = self.plans.iter().find(is_rival);
-        rival.map_or(Ok(()), |story| Err(Error::PlaceTaken(story.latest().id.payer.clone())))
+            if id.payer != self.plan.payer
+                && Sender::of(story.claims()).is_some_and(is_alike)
+                && x12::patient_of(story.claims()) == x12::patient_of(versions.iter().copied())
+                && its.iter().any(|its| own.iter().any(|it| it.may_be(its)))
+            {
+                return Err(Error::PlaceTaken(id.payer.clone()));
+            }
+        }
+        Ok(())
     }
 
     /// What a hospital is told when it corrects or voids its claim to the plan in this `place`.
@@ -183,8 +324,4 @@ impl Account {
         doubts.dedup();
         doubts
     }
-}
-
-fn has_every_line(one: &[Service], other: &[Service]) -> bool {
-    !other.is_empty() && other.iter().all(|its| one.iter().any(|it| it.line == its.line))
 }

@@ -153,6 +153,23 @@ impl Plan {
         taken.iter().fold(0, |sum, (_, cents)| sum.saturating_add(*cents))
     }
 
+    /// Whether rulings that have no note may hold some of a period's deductible.
+    pub fn may_be_held_unnoted(&self, period: usize) -> bool {
+        let known = self.periods[period].deductible.remaining.saturating_add(self.held(period));
+        self.whole(period).is_none_or(|whole| whole.cents > known)
+    }
+
+    pub fn has_noted(&self, id: &ClaimId) -> bool {
+        self.taken.iter().any(|it| it.claim == id.id && it.provider == id.provider)
+    }
+
+    /// Like [`restore`](Self::restore), ahead of the claim's reversal, which then finds nothing.
+    pub fn release(&mut self, id: &ClaimId, shows: Cents, billed: SystemTime) {
+        self.restore(id, shows, billed);
+        let (provider, period) = (id.provider.clone(), self.usual(billed) as u32);
+        self.taken.push(Taken { provider, claim: id.id, period, cents: 0 });
+    }
+
     /// Gives back what voided claims hold of these `periods`' deductibles. Their reversals then find nothing to restore.
     /// Only the `hospital`'s own claims may be named in the ruling's parts. A void of another's that is missed is
     /// found by the next ruling, or by its reversal.

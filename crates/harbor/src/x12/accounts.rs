@@ -7,7 +7,7 @@ use ledgerline_client::Transaction;
 use ledgerline_x12::written_account;
 
 use crate::notes::{Name, Note};
-use crate::{Claim, Error};
+use crate::{Claim, Dated, Error};
 
 /// What the billing system calls a claim, if `CLP01` has room for it. Cut short, it could be another's.
 pub(super) fn account(claim: &Claim) -> Option<String> {
@@ -19,17 +19,29 @@ pub(super) fn account(claim: &Claim) -> Option<String> {
     (account.chars().count() <= ledgerline_x12::ACCOUNT_CHARACTERS).then(|| account.into())
 }
 
-/// Whether a `claim` that has come in a file has the number of another reference's. If not, the number is now its own.
+/// Whether a `claim` has the number of a reference that none of its `earlier` versions had. If no one has that number,
+/// it is now its own.
+///
+/// A typed claim needs only its patient's shard, so it takes no part unless its document makes the number differ
+/// from its reference.
 pub(crate) async fn is_namesake(
     transaction: &Transaction,
     claim: &Claim,
+    earlier: &[Dated<Claim>],
     payer: &str,
 ) -> Result<bool, Error> {
-    let Some(account) = claim.mark.as_ref().and_then(|_| account(claim)) else { return Ok(false) };
-    let note = Note::Posting(Name::of_all(&(payer, written_account(&account))));
-    let own = Name::of_all(&claim.reference);
+    let Some(account) = account(claim).map(|it| written_account(&it)) else { return Ok(false) };
+    if claim.mark.is_none()
+        && (claim.document.is_empty() || claim.reference.as_ref() == Some(&account))
+    {
+        return Ok(false);
+    }
+    let note = Note::Posting(Name::of_all(&(payer, account)));
+    let name = |it: &Claim| Name::of_all(&it.reference);
     match note.read::<Name>(transaction).await? {
-        Some(first) => Ok(first != own),
-        None => note.write(transaction, &own).map(|()| false),
+        Some(first) => {
+            Ok(first != name(claim) && earlier.iter().all(|it| first != name(&it.record)))
+        }
+        None => note.write(transaction, &name(claim)).map(|()| false),
     }
 }

@@ -36,13 +36,12 @@ pub(super) struct Step {
     pub refunded: Cents,
 }
 
-/// Makes what is to be kept of a step, from its claim and those that this has replaced, newest first. Those are read
-/// only if the claim lacks a reference or a date.
+/// Makes what is to be kept of a step, from its claim and those that this has replaced, newest first.
 type Keep<'a, T> = &'a (dyn Fn(&Version, &[Dated<Claim>], Step) -> T + Sync);
 
 /// From when no 835 is written, and no refund made, by a build that leaves refunds out of 835s. Those that were made
 /// before count as of this moment.
-pub(super) fn second_level(charter: &Charter) -> SystemTime {
+pub(crate) fn second_level(charter: &Charter) -> SystemTime {
     let first = charter.chain().take_while(|it| it.level() >= Level::SECOND).last();
     first.map_or(Timestamp(u64::MAX), Charter::begins).date()
 }
@@ -135,11 +134,9 @@ impl Period {
             return Ok(Vec::new());
         }
         version.require_remittable()?;
-        let Claim { reference, lines, replaces, .. } = &version.claim.record;
-        let is_whole = reference.is_some() && lines.iter().all(|it| it.date.is_some());
-        let earlier = match replaces {
-            Some(_) if !is_whole => opened_lineage(snapshot, &id).await?.split_off(1),
-            _ => Vec::new(),
+        let earlier = match version.claim.record.replaces {
+            Some(_) => opened_lineage(snapshot, &id).await?.split_off(1),
+            None => Vec::new(),
         };
         earlier.iter().try_for_each(|it| it.record.require_not_lost())?;
         if decision == Decision::Corrected

@@ -66,18 +66,28 @@ impl Entry {
         let advised =
             version.payment.as_ref().map(|it| it.at).or(version.response.as_ref().map(|it| it.at));
         let inherited = earlier.iter().filter(|_| advised >= Some(second_level(charter)));
-        let named =
-            [&version.claim].into_iter().chain(inherited).find(|it| it.record.reference.is_some());
-        let account = named.and_then(|it| account(&it.record));
-        let reference =
-            named.and_then(|it| it.record.reference.clone()).filter(|_| account.is_some());
+        let all =
+            Vec::from_iter([&version.claim].into_iter().chain(inherited).map(|it| &it.record));
+        let named = all.iter().find(|it| it.reference.is_some()).map(|named| {
+            // One by hand keeps a reference without the document that says what it is.
+            let is_source =
+                |it: &&&crate::Claim| it.reference == named.reference && !it.document.is_empty();
+            all.iter().filter(is_source).min_by_key(|it| it.mark.is_none()).unwrap_or(named)
+        });
+        let account = named.and_then(|it| account(it));
+        let mut oldest_first = earlier.iter().rev().chain([&version.claim]).map(|it| &it.record);
+        let first_named = oldest_first.find(|it| account.is_some() && self::account(it) == account);
+        let reference = first_named.and_then(|it| it.reference.clone());
         // A claim that has been loaded from another consortium bears the time of its loading.
         let first = earlier.last().unwrap_or(&version.claim).at;
         let (id, billed) =
             (version.id.clone(), (first >= origin::loaded_before(charter)).then(|| Day::of(first)));
         let sent = sent(version);
-        let payer = parties::payer(&id.payer, sent.as_ref().map(|it| &it.payer), directory);
-        let payee = parties::payee(&id.provider, sent.as_ref().map(|it| &it.provider), directory);
+        let before = || all[1..].iter().find_map(|it| super::shown_by(it).ok());
+        let addressed = sent.clone().or_else(before);
+        let payer = parties::payer(&id.payer, addressed.as_ref().map(|it| &it.payer), directory);
+        let payee =
+            parties::payee(&id.provider, addressed.as_ref().map(|it| &it.provider), directory);
         let advice = advice(version, sent, step, billed);
         let advice = Advice { account: account.unwrap_or(advice.account), ..advice };
         Entry { at: step.at, id, reference, payer, payee, advice }

@@ -2,9 +2,13 @@
 
 use std::time::{Duration, SystemTime};
 
+use ledgerline_client::Level;
+use ledgerline_cluster::Plan;
 use serde_json::{Value, json};
 
 use super::desk::{Desk, file, replacing, resource, scan};
+use super::reloading::{exported, load};
+use crate::common::changes::amend;
 
 /// A line's segments, and its dollars.
 type Charge = (String, u32);
@@ -97,8 +101,9 @@ fn a_late_charge_is_paid_once_and_replaces_only_itself() {
     let (changed, whole) =
         ([visit(), scan("73721:LT")], [room(2), visit(), visit(), scan("73721")]);
     rejects(&desk, &bill(3, "7", &changed), "more than one claim");
-    rejects(&desk, &bill(3, "7", &whole), "more than one claim");
-    rejects(&desk, &bill(3, &format!("7 of {main}"), &whole), TWICE);
+    let in_part = [room(2), visit(), scan("73721")];
+    rejects(&desk, &bill(3, "7", &in_part), "more than one claim");
+    rejects(&desk, &bill(3, &format!("7 of {main}"), &in_part), TWICE);
     paid(&desk, &bill(3, &format!("7 of {late}"), &changed));
     paid(&desk, &bill(4, &format!("7 of {main}"), &[visit(), room(2)]));
     assert_eq!(desk.balance(), 450_000);
@@ -110,6 +115,14 @@ fn a_late_charge_is_paid_once_and_replaces_only_itself() {
     paid(&desk, &stay(1, "B", "1", [1, 3], &[room(2)]));
     paid(&desk, &stay(3, "B", "7", [1, 3], &[room(2), scan("73721")]));
     rejects(&desk, &stay(2, "B", "5", [1, 3], &[scan("73721")]), TWICE);
+
+    // One that restates all of a late charge takes its place.
+    let before = desk.balance();
+    paid(&desk, &stay(1, "C", "1", [1, 3], &[room(2), visit()]));
+    let late = paid(&desk, &stay(2, "C", "5", [1, 3], &[visit(), scan("73721")]));
+    paid(&desk, &stay(3, "C", "7", [1, 3], &whole));
+    assert_eq!(desk.latest(&late)["stage"], "voided");
+    assert_eq!(desk.balance() - before, 450_000);
 }
 
 #[test]
@@ -126,18 +139,24 @@ fn late_charges_and_corrections_that_add_nothing_go_through() {
 }
 
 #[test]
-#[should_panic(expected = "bug 304:")]
 fn a_days_second_late_charge_is_paid_and_only_once() {
     let desk = Desk::open();
     let bill = |hour, frequency: &str, lines: &[Charge]| stay(hour, "A", frequency, [1, 3], lines);
     paid(&desk, &bill(1, "1", &[service("99213", 50, 1)]));
     paid(&desk, &bill(2, "5", &[service("99213", 50, 2)]));
     let further = bill(3, "5", &[service("73721", 1200, 2), service("80053", 40, 2)]);
-    assert!(desk.submit("x12", &further)[0]["result"] == "submitted", "bug 304: it is rejected");
+    assert_eq!(desk.submit("x12", &further)[0]["result"], "submitted");
     paid(&desk, &further);
     for dollars in [1100, 1200] {
-        rejects(&desk, &bill(3, "5", &[service("73721", dollars, 2)]), "a different claim");
+        for hour in [3, 4] {
+            rejects(&desk, &bill(hour, "5", &[service("73721", dollars, 2)]), "a different claim");
+        }
     }
+    // A copy with its code mended, and one that has gained or lost its first day.
+    rejects(&desk, &bill(4, "5", &[service("00142", 50, 2)]), "a different claim");
+    rejects(&desk, &bill(4, "5", &[service("00142", 9, 1), service("73721", 1100, 2)]), TWICE);
+    paid(&desk, &bill(5, "5", &[service("00142", 9, 1), service("73721", 1200, 3)]));
+    rejects(&desk, &bill(6, "5", &[service("73721", 1200, 3)]), TWICE);
 }
 
 #[test]
@@ -173,10 +192,15 @@ fn a_place_is_taken_in_each_month_of_a_claim_and_for_its_own_patient() {
         rejects(&desk, &second.replace("LOVELL*ADA", "LO'VELL*Ada"), "m0 is billed");
         desk.bill("x12", second.replace("LOVELL*ADA", "LOVELL*BOB"));
     }
+    desk.bill("x12", stay(1, "C", "1", [1, 6], &[room(8)]).replace("20260301", "20260226"));
+    rejects(
+        &desk,
+        &stay(2, "C", "1", [1, 6], &[room(5)]).replace("60054", "70000"),
+        "m0 is billed",
+    );
 }
 
 #[test]
-#[should_panic(expected = "bug 305:")]
 fn one_file_can_move_a_night_from_a_later_bill_to_an_earlier_one() {
     let desk = Desk::open();
     let first = desk.bill("x12", stay(1, "A", "2", [1, 5], &[room(5)]));
@@ -184,7 +208,89 @@ fn one_file_can_move_a_night_from_a_later_bill_to_an_earlier_one() {
     let both = stay(2, "A", &format!("7 of {first}"), [1, 6], &[room(6)])
         + &stay(2, "A", &format!("7 of {last}"), [7, 9], &[room(2)]);
     let results = desk.submit("x12", both);
-    assert_eq!([0, 1].map(|it| &results[it]["result"]), ["corrected"; 2], "bug 305: {results:?}");
+    assert_eq!([0, 1].map(|it| &results[it]["result"]), ["corrected"; 2], "{results:?}");
+
+    // Neither a replacement nor an original outlives its own void.
+    let whole = |frequency: &str| stay(3, "A", frequency, [1, 9], &[room(8)]);
+    let [replacement, void, other] = [("7", &first), ("8", &first), ("8", &last)]
+        .map(|(frequency, of)| whole(&format!("{frequency} of {of}")));
+    let results = desk.submit("x12", [replacement, whole("1"), other, void, whole("8")].concat());
+    let results = Vec::from_iter(results.iter().map(|it| &it["result"]));
+    assert_eq!(results, ["rejected", "rejected", "voided", "voided", "rejected"]);
+}
+
+#[test]
+fn a_denied_bill_is_not_corrected_beside_the_one_that_has_taken_its_place() {
+    let (desk, scan) = (Desk::open(), || service("73721", 1200, 2));
+    let interim = desk.bill("x12", stay(1, "A", "2", [1, 5], &[room(5)]));
+    desk.said(&format!("claim deny {interim} CO-16"));
+    paid(&desk, &stay(2, "A", "1", [1, 9], &[room(8)]));
+    rejects(&desk, &stay(3, "A", &format!("7 of {interim}"), [1, 5], &[room(5)]), TWICE);
+    desk.refuses(&format!("claim correct {interim} 1 --line 0120=7500,5 --as m7"), TWICE);
+
+    let bill = |hour, frequency: &str, lines: &[Charge]| stay(hour, "B", frequency, [1, 3], lines);
+    let main = paid(&desk, &bill(1, "1", &[room(2)]));
+    let late = desk.bill("x12", bill(2, "5", &[scan()]));
+    desk.said(&format!("claim deny {late} CO-16"));
+    let whole = desk.bill("x12", bill(3, &format!("7 of {main}"), &[room(2), scan()]));
+    rejects(&desk, &bill(4, &format!("7 of {late}"), &[scan()]), TWICE);
+    desk.said(&format!("claim deny {whole} CO-16"));
+    paid(&desk, &bill(5, &format!("7 of {late}"), &[scan()]));
+    rejects(&desk, &bill(6, &format!("7 of {main}"), &[scan(), room(2)]), TWICE);
+}
+
+#[test]
+fn a_stay_that_is_billed_anew_does_not_repeat_its_late_charge() {
+    let (desk, visit) = (Desk::open(), || service("99213", 150, 2));
+    let bill = |hour, frequency: &str, lines: &[Charge]| stay(hour, "A", frequency, [1, 3], lines);
+    let interim = paid(&desk, &bill(1, "2", &[room(2), visit()]));
+    paid(&desk, &bill(2, "5", &[visit()]));
+    desk.said(&format!("claim void {interim} --as m7"));
+    rejects(&desk, &bill(3, "1", &[room(2), visit(), visit()]), TWICE);
+    paid(&desk, &bill(4, "1", &[room(2), visit()]));
+    assert_eq!(desk.balance(), 330_000);
+}
+
+#[test]
+fn a_stay_that_is_billed_or_corrected_by_hand_keeps_its_nights() {
+    let desk = Desk::open();
+    for (id, frequency, days) in [(1, "2", [1, 3]), (2, "4", [4, 7])] {
+        let claim = desk.bill("x12", stay(1, "A", frequency, days, &[room(3)]));
+        desk.said(&format!("claim correct {claim} {id} --line 0120=4000,3 --line 0250=9 --as m7"));
+        assert_eq!(desk.latest(&claim)["lines"][0]["date"], format!("2026-03-0{}", days[0]));
+    }
+    rejects(&desk, &stay(2, "A", "1", [1, 7], &[room(6)]), TWICE);
+
+    let typed = |id: u8, account| {
+        let bill = format!("--line 0120=3000,2,2026-03-01 --reference {account}");
+        format!("claim submit claim/r0/W1001/m7/m0/{id} {bill} --as m7")
+    };
+    desk.refuses(&typed(3, "A"), TWICE);
+    desk.said(&typed(3, "B"));
+    rejects(&desk, &stay(2, "B", "1", [1, 7], &[room(6)]), TWICE);
+    desk.bill("x12", stay(2, "B", "4", [3, 7], &[room(4)]));
+}
+
+#[test]
+fn physicians_bill_and_correct_their_own_claim_under_the_account_of_a_stay() {
+    let desk = Desk::open();
+    desk.list(json!({ "members": { "1234567893": "m7", "1245319599": "m7", "60054": "m0" } }));
+    let theirs = |file: String| file.replace("1234567893", "1245319599");
+    let hospitals = |hour, frequency, nights| {
+        stay(hour, "A", frequency, [1, 3], &[room(nights), service("73721", 1200, 2)])
+    };
+    let reading = |batch, frequency, dollars| {
+        theirs(file(batch, &[&scan("A", frequency, "", dollars).replace("73721", "73721:26")]))
+    };
+    paid(&desk, &hospitals(1, "1", 2));
+    rejects(&desk, &theirs(hospitals(2, "1", 2)), "a different claim");
+    paid(&desk, &reading("B2", 1, 200));
+    rejects(&desk, &reading("B3", 1, 190), "a different claim");
+    paid(&desk, &reading("B4", 7, 190));
+    paid(&desk, &hospitals(3, "7", 1));
+    assert_eq!(desk.balance(), 289_000);
+    desk.bill("x12", reading("B5", 8, 190));
+    assert_eq!(desk.balance(), 270_000);
 }
 
 fn to_second_plan(time: &str, frequency: u8, [first, second]: [&str; 2]) -> String {
@@ -210,11 +316,17 @@ fn an_entry_of_another_provider_kind_or_place_leaves_the_claim_that_has_its_acco
 
 /// `m1` knows the patient by another id.
 fn with_second_insurer() -> Desk {
-    let desk = Desk::open();
+    add_second_insurer(Desk::open())
+}
+
+fn add_second_insurer(desk: Desk) -> Desk {
     desk.said("claim contract m7 73721=1200 --as m1");
     desk.said("claim accept m1 --as m7");
     desk.said("claim enrol r0 Z9 --as m1");
-    desk.list(json!({ "patients": { "m1|W1001": { "region": "r0", "id": "Z9" } } }));
+    let known_as = |id| json!({ "region": "r0", "id": id });
+    desk.list(
+        json!({ "patients": { "m1|W1001": known_as("Z9"), "Patient/1": known_as("W1001") } }),
+    );
     desk
 }
 
@@ -232,6 +344,39 @@ fn a_second_plan_is_billed_as_the_primary_only_after_a_denial_or_a_void() {
         ));
         desk.bill("x12", second);
     }
+}
+
+/// They come in as an older build's would: without notes, before this one's first file, and between that and level 2.
+#[tokio::test(flavor = "multi_thread")]
+async fn claims_that_were_stored_without_notes_are_not_billed_again() {
+    let old = with_second_insurer();
+    let first = |account: &str| file(account, &[&scan(account, 1, "", 1850)]);
+    let named = |names: &[&str]| {
+        let mut claim = resource("", 100);
+        claim["identifier"] =
+            names.iter().map(|it| json!({ "system": "urn:claims", "value": it })).collect();
+        claim
+    };
+    let at_first_level = Plan { level: Some(Level::FIRST), ..Plan::default() };
+    let mut new = add_second_insurer(Desk::open_on(old.cluster.founded_again(&at_first_level)));
+    let mut loaded = Vec::new();
+    for (account, trace, name, hospital) in [("A", "T1", "F1", "m5"), ("B", "T2", "F2", "m6")] {
+        old.bill("x12", first(account));
+        old.bill("fhir", named(&[trace, name]));
+        old.said(&format!("claim contract {hospital} 99213=1"));
+        let mut lines = exported(&old, &["claim", "status"], &format!("contract/m0/{hospital}"));
+        lines.retain(|it| !loaded.contains(it));
+        new = load(new, account, &lines);
+        loaded.extend(lines);
+        if account == "B" {
+            amend(&new.cluster, |terms| terms.level = Level::SECOND).await;
+        }
+        rejects(&new, &first(account).replace("60054", "70000"), "m0 is billed");
+        assert_eq!(new.submit("fhir", named(&[name])), [Value::Null; 0]);
+    }
+    // Nor does another claim get the number by which one of them is posted.
+    let other = paid(&new, &first("T1"));
+    assert!(new.remitted("CLP")[0].starts_with(&format!("CLP*{}*", number(&other))));
 }
 
 /// The first plan denies a scan and the second pays it. Gives the result of correcting the first claim, which is paid.

@@ -12,7 +12,7 @@ use crate::common::exchange::{save, write};
 use crate::common::{eventually, patiently, replica};
 
 /// The lines of an export that are of these tables, once it has `sign` in it.
-fn exported(desk: &Desk, tables: &[&str], sign: &str) -> Vec<String> {
+pub fn exported(desk: &Desk, tables: &[&str], sign: &str) -> Vec<String> {
     let (data, mut export) = (desk.cluster.data_dir(replica(0, 0)), String::new());
     eventually("a backup has it", || {
         desk.said(&format!("backup take --data {} --to backups", data.display()));
@@ -24,7 +24,10 @@ fn exported(desk: &Desk, tables: &[&str], sign: &str) -> Vec<String> {
 }
 
 fn loaded_with(old: &Desk, lines: &[String]) -> Desk {
-    let desk = old.founded_again();
+    load(old.founded_again(), "survivors", lines)
+}
+
+pub fn load(desk: Desk, name: &str, lines: &[String]) -> Desk {
     let create = |line: &String| {
         let mut write: Value = line.parse().unwrap();
         write["op"] = "create".into();
@@ -35,7 +38,7 @@ fn loaded_with(old: &Desk, lines: &[String]) -> Desk {
     // A claim and its status are right only together.
     let all = json!({ "writes": Value::from_iter(lines.map(create)) });
     fs::write(desk.folder.path().join("survivors"), all.to_string()).unwrap();
-    desk.said("import survivors --as m7");
+    desk.said(&format!("import survivors --name {name} --as m7"));
     desk
 }
 

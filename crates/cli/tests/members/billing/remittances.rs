@@ -360,10 +360,8 @@ fn references_that_x12_cannot_write_are_not_made_one_account_number() {
     assert_eq!(Vec::from_iter(advices.iter().map(|it| &it[..6])), ["CLP*1*", "CLP*2*"]);
 }
 
-/// A typed claim leaves no note of its account, as a claim of an earlier release has left none.
 #[test]
-#[should_panic(expected = "bug 291:")]
-fn a_claim_with_no_note_does_not_share_its_account_number_in_another_835() {
+fn a_typed_claim_does_not_share_its_account_number_in_another_835() {
     let (desk, mut since) = (Desk::open(), String::from("2020-01-01"));
     let bill =
         format!("--line 73721=100 --reference urn:claims|77 --document {}", resource("77", 100));
@@ -372,7 +370,7 @@ fn a_claim_with_no_note_does_not_share_its_account_number_in_another_835() {
     let first = posted(&next_835(&desk, &mut since).0);
     desk.settle(&desk.bill("x12", file("B1", &[&scan("77", 1, "", 300)])));
     let second = posted(&next_835(&desk, &mut since).0);
-    assert!(first[0].0 != second[0].0, "bug 291: two references have one CLP01");
+    assert!(first[0].0 != second[0].0, "two references have one CLP01");
 }
 
 /// The dollars in the 835s of a claim for $1,000, of which $400 is refunded by `first`, and then $100 by other software.
@@ -403,4 +401,36 @@ fn a_second_refund_that_keeps_no_history_does_not_report_the_first_again() {
 fn nor_does_it_if_the_first_has_left_no_trace() {
     let dollars = remitted_after_two_refunds(&bare_refund(40_000, 40_000));
     assert!(dollars == 500, "bug 292: the 835s come to ${dollars}");
+}
+
+#[test]
+fn a_correction_in_another_form_is_posted_to_its_claims_account() {
+    let (desk, mut since) = (Desk::open(), String::from("2020-01-01"));
+    let sent = desk.bill("x12", file("B1", &[&scan("A", 1, "", 1000)]));
+    let [posted_as_fhir, typed] = ["B", "C"].map(|it| desk.bill("fhir", resource(it, 1000)));
+    [&sent, &posted_as_fhir, &typed].into_iter().for_each(|it| desk.settle(it));
+    let mut claim = super::desk::replacing("", resource("A", 900));
+    claim["related"][0]["claim"]["identifier"] =
+        json!({ "system": "urn:ledgerline:key", "value": sent });
+    claim["item"][0]["servicedDate"] = "2027-01-04".into();
+    desk.settle(&desk.bill("fhir", claim));
+    let number = posted_as_fhir.rsplit('/').next().unwrap();
+    desk.settle(&desk.bill("x12", file("B2", &[&scan("B", 7, number, 900)])));
+    desk.said(&format!("claim correct {typed} 1 --line 73721=900 --as m7"));
+    desk.settle(CLAIM);
+    let all = posted(&next_835(&desk, &mut since).0);
+    let total = |account| all.iter().filter(|it| it.0 == account).map(|it| it.1).sum::<i64>();
+    assert_eq!(["A", "B", "C"].map(total), [900; 3], "{all:?}");
+}
+
+#[test]
+fn a_correction_by_hand_is_remitted_to_the_npi_that_billed() {
+    let desk = Desk::open();
+    desk.list(json!({ "members": { "1234567893": "m7", "1245319599": "m7", "60054": "m0" } }));
+    let claim = desk.bill("x12", file("B1", &[&scan("A", 1, "", 1000)]));
+    desk.said(&format!("claim correct {claim} 1 --line 73721=900 --as m7"));
+    desk.settle(CLAIM);
+    desk.said("x12 remit out --directory directory");
+    let all = std::fs::read_to_string(desk.folder.path().join("out")).unwrap();
+    assert!(all.contains("XX*1234567893"), "{all}");
 }

@@ -127,17 +127,18 @@ async fn stored_claims_are_settled_before_the_charter_is_amended() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "bug 293:")]
 async fn a_stored_claim_that_is_voided_and_billed_anew_meets_the_deductible() {
     let (desk, claim) = (stored().await, "claim/r0/W1001/m7/m0/9");
     let tables = [ledgerline_harbor::claims_tables(false), ledgerline_client::secrecy_tables(true)];
     adopt(&desk, tables.concat()).await;
     desk.said("claim void claim/r0/W1001/m7/m0/1 --as m7");
     desk.said(&format!("claim submit {claim} --line 73721=1850,1,2027-01-04 --as m7"));
-    assert!(
-        owed(&desk, claim) == [80_000, 40_000],
-        "bug 293: the voided claim keeps the deductible"
+    assert_eq!(
+        owed(&desk, claim),
+        [56_000, 34_000],
+        "of $900, the deductible and a fifth of the rest"
     );
+    assert!(desk.said("claim reverse claim/r0/W1001/m7/m0/1").contains("restored $0.00"));
 }
 
 /// The amendment brings new fields, and has the insurer run off. Neither counts until it is in force.

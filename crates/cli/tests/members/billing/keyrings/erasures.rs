@@ -300,3 +300,24 @@ async fn a_note_of_any_length_is_kept_and_outlasts_the_loss_of_its_shard() {
     let draft = client_of(&new, 0).await.vault().draft().await.unwrap();
     assert!(draft.earlier_notes()[0].1 == note);
 }
+
+#[test]
+fn the_nights_of_an_erased_bill_are_not_paid_again() {
+    let desk = busy_desk();
+    for command in
+        ["contract m7 0120=1500 --from 2026-01-01", "accept m0 --as m7", "enrol r0 W1001"]
+    {
+        desk.said(&format!("claim {command}"));
+    }
+    let stay = |frequency: u8| {
+        let claim = format!(
+            "CLM*A*3000***11:A:{frequency}**A*Y*Y~DTP*434*RD8*20260301-20260303~LX*1~SV2*0120**3000*DA*2"
+        );
+        file("B1", &[&claim]).replace("005010X222A1", "005010X223A2")
+    };
+    desk.settle(&desk.bill("x12", stay(2)));
+    desk.said("keys rotate --as m7");
+    desk.said(&(forget("W1001") + " --as m7"));
+    let results = desk.submit("x12", stay(1));
+    assert!(results[0]["reason"].to_string().contains("have been erased"), "{results:?}");
+}

@@ -17,7 +17,6 @@ mod day;
 mod forms;
 mod history;
 mod office;
-mod open_bugs;
 mod released;
 mod reload;
 
@@ -35,10 +34,10 @@ use reload::Remains;
 
 const AT_ONCE: usize = 8;
 
-fn draw(mut is_wanted: impl FnMut(&History) -> bool) -> Vec<Clerk> {
+fn draw(is_wanted: impl FnMut(&History) -> bool) -> Vec<Clerk> {
     let setting = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
     let all = (setting("LEDGERLINE_FIRST_SEED", 0)..).map(History::draw);
-    let wanted = all.filter(|it| !open_bugs::are_met_by(it) && is_wanted(it));
+    let wanted = all.filter(is_wanted);
     wanted.take(setting("LEDGERLINE_DRAWS", FLAWS.len() as u64) as usize).map(Clerk::new).collect()
 }
 

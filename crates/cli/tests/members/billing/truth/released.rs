@@ -15,7 +15,7 @@ use super::care::NURSERY;
 use super::history::{History, Step};
 use super::office::Office;
 use super::reload::Remains;
-use super::{begin, draw, open_bugs, plan};
+use super::{begin, draw, plan};
 use crate::common::tools::succeed;
 
 const UNPACKED: &str =
@@ -36,12 +36,11 @@ pub fn remains() -> Remains {
     remains
 }
 
-/// Whether that release gets its first act right, and leaves no open bug to the second.
+/// Whether that release gets its first act right.
 fn is_fit(history: &History) -> bool {
     begins_in_order(history)
         && begins_with_typed_dates(history)
         && !has_a_barely_covered_baby(history)
-        && !open_bugs::are_met_by_stored(history)
 }
 
 /// That release's typed corrections kept no dates.

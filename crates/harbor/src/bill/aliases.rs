@@ -1,0 +1,80 @@
+//! Knowing a Claim again by its other names, once it has lost or changed its first.
+
+use std::collections::BTreeSet;
+
+use ledgerline_client::Transaction;
+
+use crate::delivery::Arrival;
+use crate::notes::{Name, Note, Pointer};
+use crate::survey::unnoted_before;
+use crate::{Bill, Claim, ClaimId, Day, Error, Record, Story, fhir, opened};
+
+impl Bill {
+    /// Where a Claim's other names are to be noted. It fails if a claim that stands is this one, under one of them.
+    ///
+    /// The first Claim with such a name is noted under it, and each later one under the name and its lines.
+    pub(super) async fn free_aliases(
+        &self,
+        transaction: &Transaction,
+    ) -> Result<BTreeSet<Name>, Error> {
+        let mut free = BTreeSet::new();
+        if matches!(self.entry.arrival, Arrival::InSet(_)) {
+            return Ok(free);
+        }
+        let names = BTreeSet::from_iter(self.aliases.iter().copied().chain([self.name]));
+        let mut namesakes = self.unnoted_namesakes(transaction, &names).await?;
+        for name in names {
+            let mut alias = Name::of_all(&(name, self.id().coverage()));
+            while let Some(noted) = Note::Alias(alias).read::<Pointer>(transaction).await? {
+                namesakes.push((name, self.id().numbered(noted.id)));
+                alias = Name::of_all(&(alias, &self.submit.lines));
+            }
+            free.extend((name != self.name).then_some(alias));
+        }
+        for (name, id) in namesakes {
+            if Story::find(transaction, id).await?.is_some_and(|story| self.is(&story, name)) {
+                return Err(Error::IdentifierReused);
+            }
+        }
+        Ok(free)
+    }
+
+    /// Whether it is a claim that stands, and has one of its names as a second `name`.
+    ///
+    /// Several of a patient's Claims may have one second name, such as their visit's, so that takes equal lines too,
+    /// and no other `id`.
+    fn is(&self, story: &Story, name: Name) -> bool {
+        let has_its_lines = story.claims().any(|it| it.lines == self.submit.lines);
+        let has_an_id = story.claims().any(|it| fhir::id_of(&it.document).is_some());
+        let is_another = has_an_id && self.has_new_id(story);
+        story.latest().void.is_none() && (name == self.name || (has_its_lines && !is_another))
+    }
+
+    /// The patient's originals that have one of these `names` as a second one, of those that may have no note of it.
+    /// A gateway and Python make no [survey](crate::survey), so this reads the claims themselves.
+    async fn unnoted_namesakes(
+        &self,
+        transaction: &Transaction,
+        names: &BTreeSet<Name>,
+    ) -> Result<Vec<(Name, ClaimId)>, Error> {
+        let (vault, mut all) = (transaction.vault(), Vec::new());
+        let days = self.submit.lines.iter().map(|it| it.date.as_ref()?.parse::<Day>().ok());
+        // Care is not billed before its day has begun somewhere.
+        let is_old = |end: &_| {
+            let since = days.min().flatten().and_then(|day| day.start().duration_since(*end).ok());
+            since.is_none_or(|since| since < crate::days::DAY)
+        };
+        let end = unnoted_before(transaction.client().charter()).filter(is_old);
+        let Some(end) = end else { return Ok(all) };
+        let rows =
+            transaction.scan_aside(self.id().stored(vault).await?.prefix(Claim::NAME)).await?;
+        for row in rows.into_iter().filter(|it| it.stamp.ts.date() < end) {
+            let claim = Claim::from_value(&opened(vault, &row.key, row.value).await?.0);
+            let original = claim.filter(|it| it.replaces.is_none() && it.mark.is_some());
+            let Some((claim, id)) = original.zip(ClaimId::from_key(&row.key)) else { continue };
+            let its = fhir::other_names(&claim.document).into_iter();
+            all.extend(its.filter(|it| names.contains(it)).map(|name| (name, id.clone())));
+        }
+        Ok(all)
+    }
+}
