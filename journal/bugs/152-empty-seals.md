@@ -7,7 +7,8 @@ of room. Five of six replicas ran out of space within 35 s, and again at each st
 those, and history is pruned at only twice real time.
 
 **Fix.** A replica seals missed time at full speed only while the seals take less room than they leave. After that it
-reports empty epochs at twice real time, which is the pace of pruning, so the history stops growing. A replica that its
+reports empty epochs at twice real time, which is the pace of pruning, so the history stops growing. Once pruning has
+spent a whole period among empty epochs, it passes the rest at 320 a second, and sealing follows. A replica that its
 peers outrun stops applying and copying 20 MiB before the disk's end.
 
 We had expected the two paces to be enough. But nothing was pruned: the oldest watermark stays before an outage until
@@ -19,10 +20,12 @@ all of it is sealed. So a disk that is short keeps history only for the later wa
 | Pruning at full speed | It takes the receipts that clients have waited for ([165](165-pruned-as-an-outage-ends.md)) |
 | Pruning only the empty epochs | Feeds, copies and backups all need a history with no holes |
 
-**Cost.** On a disk with under 500 MiB of room for each day missed, seals stay behind for up to as long as the outage
-lasted. Writes commit meanwhile, but their receipts, snapshots and feeds wait. More room ends that at once.
+**Cost.** On a disk with under 500 MiB of room for each day missed, seals stay behind for half of the retention
+period. With no room for one period's seals, they do for as long as the outage lasted. Writes commit meanwhile, but their
+receipts, snapshots and feeds wait. More room ends that at once.
 
 **Tests.** `sealing_the_time_of_an_outage_fits_in_the_room_that_is_left`,
+`with_little_room_missed_time_is_all_sealed_soon_after_the_last_receipts_have_expired`,
 `with_no_room_a_shard_seals_all_the_time_that_it_missed_as_fast_as_it_prunes` and
 `an_exhausted_replica_neither_applies_nor_copies_what_its_peers_go_on_to_seal`. As an expected failure, the first asked
 for an hour's seals, all within the retention period, in 1 MiB. It now asks that they stay within it until room is added.

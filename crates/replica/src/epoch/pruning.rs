@@ -14,6 +14,7 @@ use super::Epochs;
 use super::seal::may_hurry;
 use crate::context::Context;
 use crate::io::Event;
+use crate::safety::seal_rules::RUN_EPOCHS;
 
 /// History is pruned in steps of this fraction of the retention period.
 const PRUNING_STEPS: u64 = 16;
@@ -28,6 +29,8 @@ const LONGEST_BEAT: Duration = Duration::from_secs(1);
 pub(super) struct Pruning {
     clock: Timestamp,
     advanced_at: Timestamp,
+    /// How many empty epochs in a row it has passed, while our seals have been far behind.
+    empty_epochs: u64,
     /// The newest seal that we have seen of each other shard.
     sealed_elsewhere: BTreeMap<ShardId, Epoch>,
     /// We ask for a newer one where that is before this epoch.
@@ -43,9 +46,28 @@ impl Pruning {
     fn advance(&mut self, cx: &Context, limit: Epoch) -> Epoch {
         let passed = cx.now.since(std::mem::replace(&mut self.advanced_at, cx.now));
         let paced = self.clock + passed.min(LONGEST_BEAT) * PRUNING_PACE;
-        let least = self.clock.max(cx.charter.end_of(shown_by_history(cx)));
-        self.clock = paced.min(cx.charter.end_of(limit)).max(least);
+        self.clock = self.clock.max(cx.charter.end_of(shown_by_history(cx)));
+        let before = self.epoch(cx);
+        self.clock = paced.min(cx.charter.end_of(limit)).max(self.clock);
+        if cx.closed() > cx.ledger.applied() + RUN_EPOCHS {
+            self.pass_empty_epochs(cx, before + 1, limit.min(before + RUN_EPOCHS));
+        } else {
+            self.empty_epochs = 0;
+        }
         self.epoch(cx)
+    }
+
+    /// Seals that are far behind may be waiting for the room that pruning frees. So once the clock has spent a whole
+    /// period among empty epochs, it runs on to the next commit.
+    fn pass_empty_epochs(&mut self, cx: &Context, first: Epoch, last: Epoch) {
+        for epoch in (first.0..=last.0).map(Epoch) {
+            if epoch > self.epoch(cx) && self.empty_epochs < cx.charter.retention_at(epoch) {
+                break;
+            }
+            let is_empty = cx.ledger.seal_of(epoch).is_some_and(|seal| seal.report.count == 0);
+            self.empty_epochs = if is_empty { self.empty_epochs + 1 } else { 0 };
+            self.clock = self.clock.max(cx.charter.end_of(epoch));
+        }
     }
 
     fn epoch(&self, cx: &Context) -> Epoch {

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use ledgerline_adversary::LiarKind;
-use ledgerline_commit::Done;
+use ledgerline_commit::{Done, Goal};
 use ledgerline_protocol::{Draft, Entry, Reason, ReplicaId, Timing, Write};
 use ledgerline_replica::{Event, Store};
 use ledgerline_sim::{Setup, World, ms};
@@ -99,6 +99,25 @@ fn sealing_the_time_of_an_outage_fits_in_the_room_that_is_left() {
 
     cast().into_iter().for_each(|replica| world.leave_room(replica, 1 << 30));
     world.run_until(|world| have_applied(world, &cast(), last));
+    world.settle();
+}
+
+#[test]
+fn with_little_room_missed_time_is_all_sealed_soon_after_the_last_receipts_have_expired() {
+    const ROOM: u64 = 1 << 20;
+    let timing = Timing { retention_epochs: 48, ..Timing::default() };
+    let mut world = World::new(Setup { timing, ..Setup::default() });
+    let header = save(&mut world, KEY, "saved");
+    let last = black_out(&mut world, 3_600);
+    cast().into_iter().for_each(|replica| world.leave_room(replica, ROOM));
+    for second in 0..300 {
+        world.run_for(ms(1_000));
+        assert!(stored_bytes(&world, cast()[0]) <= ROOM);
+        if second == 20 {
+            assert_saved(&world.finish(AUTHOR, &header, Goal::Receipts));
+        }
+    }
+    assert!(have_applied(&world, &cast(), last));
     world.settle();
 }
 
