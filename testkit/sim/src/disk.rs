@@ -335,6 +335,10 @@ impl MemoryStore {
         contents.space = Some(Space { used_bytes, free_bytes, reserve_bytes, ..Space::ENDLESS });
     }
 
+    pub(crate) fn make_room(&self) {
+        self.0.borrow_mut().space = None;
+    }
+
     pub(crate) fn spend(&self, left_bytes: u64) {
         self.0.borrow_mut().space = Some(Space { free_bytes: 0, left_bytes, ..Space::ENDLESS });
     }

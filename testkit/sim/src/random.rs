@@ -46,6 +46,8 @@ const CROWDED_ONE_IN: u64 = 1_000;
 
 const PAID_AHEAD_ONE_IN: u64 = 32;
 
+const FILLED_ONE_IN: u64 = 16;
+
 const FEED_READS: usize = 12;
 
 /// What a run that passed leaves behind.
@@ -66,6 +68,7 @@ enum Action {
     Scheme(Option<ReplicaId>),
     Attack(Move),
     Fault,
+    FillDisks,
     PutOut(ReplicaId),
     Amend,
     Rotate(ReplicaId),
@@ -198,7 +201,11 @@ impl Run {
         if self.plan.setup.seed % HOGGED_ONE_IN == 1 {
             self.schedule(storm / 4, Action::Attack(attack_scripts::Move::Hog(0)));
         }
+        if self.plan.setup.seed % FILLED_ONE_IN == 10 && !self.plan.is_fair {
+            self.schedule(storm / 3, Action::FillDisks);
+        }
         self.run_agenda(storm);
+        self.world.make_room();
     }
 
     fn schedule_storm(&mut self) {
@@ -261,6 +268,7 @@ impl Run {
             Action::Scheme(victim) => self.scheme(victim),
             Action::Attack(next) => self.make_move(next),
             Action::Fault => self.strike(),
+            Action::FillDisks => self.fill_disks(),
             Action::PutOut(victim) => self.put_out(victim),
             Action::Amend => self.amend(),
             Action::Rotate(seat) => {

@@ -76,6 +76,13 @@ fn a_seed_that_crowds_the_locks_reaches_their_limits() {
 }
 
 #[test]
+fn some_seeds_fill_their_disks() {
+    let lacks =
+        |seed| random::run(seed, false).coverage.unreached(0).contains(&Event::NoRoom.name());
+    assert!(!(0..SEEDS_PER_CORE).all(lacks));
+}
+
+#[test]
 fn a_seed_runs_the_same_every_time_and_on_any_thread() {
     let run_all = || (0..40).map(|seed| random::run(seed, false)).collect::<Vec<_>>();
     let elsewhere = std::thread::spawn(run_all);

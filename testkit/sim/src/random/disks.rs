@@ -26,6 +26,19 @@ pub struct Backup {
 }
 
 impl Run {
+    /// Each of the first shard's disks is short in its own way, until its replica or the storm ends.
+    pub(super) fn fill_disks(&mut self) {
+        for replica in ShardId(0).replicas() {
+            match self.dice.within(0..=5) {
+                0 => self.world.leave_only_the_reserve(replica),
+                1 => self.world.leave_room(replica, 0),
+                2 => self.world.leave_only_slack(replica, 4 << 20),
+                3 => self.world.leave_only_slack(replica, 0),
+                _ => {}
+            }
+        }
+    }
+
     /// Copies the disks of a shard.
     pub(super) fn back_up(&mut self, shard: ShardId) {
         for replica in shard.replicas() {

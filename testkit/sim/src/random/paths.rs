@@ -90,7 +90,8 @@ paths! {
 }
 
 /// What a run with a liar and an outage together never draws.
-const NOT_BESIDE_AN_OUTAGE: [Path; 17] = [
+const NOT_BESIDE_AN_OUTAGE: [Path; 18] = [
+    Path::LevelRaised,
     Path::Twins,
     Path::ReplacedBesideTraitor,
     Path::Blackout,
@@ -162,6 +163,8 @@ impl Coverage {
             [Path::ShardSplit, Path::ListedAfterASplit].map(|path| Path::NAMES[path as usize]);
         let of_splits = [split, listed, Event::Swept.name()];
         let is_drawn = |name: &&str| match first_seed {
+            // No run's load fills a member's room. The scripts of `exhaustion.rs` do.
+            _ if *name == Event::PartRefused.name() => false,
             _ if of_splits.contains(name) => first_seed >= FIRST_SPLITTING_SEED,
             FIRST_GROWING_SEED.. => of_growth.contains(name),
             OUTAGES_FROM.. => !undrawn.contains(name) && !of_growth.contains(name),

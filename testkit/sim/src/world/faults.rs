@@ -186,6 +186,11 @@ impl World {
         self.node(replica).store.leave_room(bytes, 16 << 20);
     }
 
+    /// Gives every disk room without end.
+    pub fn make_room(&mut self) {
+        self.nodes.iter().for_each(|node| node.store.make_room());
+    }
+
     /// Has its store say that its reserve is spent, and that only so much of the slack is left.
     pub fn leave_only_slack(&mut self, replica: ReplicaId, bytes: u64) {
         self.node(replica).store.spend(bytes);
