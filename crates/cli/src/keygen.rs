@@ -34,6 +34,7 @@ pub fn run(Arguments { file, child_of }: Arguments) -> anyhow::Result<()> {
         .with_context(|| format!("cannot make {}", file.display()))?;
     let [signing, exchange] = [key.public().0, key.exchange_key().0].map(hex::encode);
     fs::write(&public_file, format!("{PUBLIC_PREFIX}{signing} {exchange}\n"))
+        .inspect_err(|_| _ = [&file, &public_file].map(fs::remove_file))
         .with_context(|| format!("cannot make {}", public_file.display()))?;
     say(format!(
         "Keep {} to yourself. Share {}, which holds key {signing} and exchange key {exchange}.",

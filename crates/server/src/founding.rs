@@ -27,9 +27,13 @@ pub(crate) fn found(config: &Config, parent: Option<&Path>) -> Result<(), Server
     }
     let owner = Owner { consortium: charter.consortium(), replica };
     link_parent(config, charter.terms(), replica, parent)?;
+    let disk = Disk::lock(&config.data_dir, owner)?;
+    if !disk.folder().holds_data() {
+        // So that it can be started with a charter file from before its shard.
+        disk.keep_charter(charter, 0)?;
+    }
+    drop(disk);
     DataFolder::found(&config.data_dir, owner, &config.key)?;
-    // So that it can be started with a charter file from before its shard.
-    Disk::lock(&config.data_dir, owner)?.keep_charter(charter, 0)?;
     tracing::info!(%replica, "founded; from now on start it without --found");
     Ok(())
 }

@@ -147,12 +147,17 @@ impl DataFolder {
         if folder.holds_data() {
             return Err(FolderError::Founded(folder.path));
         }
-        DataFolder::mark(&folder.log(), owner.mark(key))?;
+        // A founding that is cut short leaves no log, and so can be run again.
+        let draft = folder.log().with_added_extension("new");
+        let _ = fs::remove_dir_all(&draft);
+        DataFolder::mark(&draft, owner.mark(key))?;
         let write_log = || {
             let ((mut log, _), (epoch, record)) =
-                (VoteLog::open(folder.log(), |_| {})?, founding_record());
+                (VoteLog::open(&draft, |_| {})?, founding_record());
             log.append(epoch, &record)?;
-            log.sync()
+            log.sync()?;
+            fs::rename(&draft, folder.log())?;
+            directory::sync(path)
         };
         write_log().map_err(|error| FolderError::Unusable(folder.log(), error))
     }

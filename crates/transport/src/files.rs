@@ -47,9 +47,10 @@ pub fn read_key(path: impl AsRef<Path>) -> Result<SecretKey, FileError> {
 
 /// Makes a file that is its owner's alone from the start. It never replaces one.
 pub fn write_key(path: impl AsRef<Path>, key: &SecretKey) -> io::Result<()> {
-    let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-    file.write_all(&key.expose_hex())?;
-    file.write_all(b"\n")
+    let mut file = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
+    let written = file.write_all(&key.expose_hex()).and_then(|()| file.write_all(b"\n"));
+    // Half a key would stand in the way of the next attempt.
+    written.inspect_err(|_| _ = fs::remove_file(&path))
 }
 
 /// Leaves out whatever has the form of a secret key. An error may quote a file that was given by mistake.

@@ -152,6 +152,26 @@ async fn a_shard_starts_and_reads_on_volumes_without_a_free_byte_and_writes_once
 }
 
 #[test]
+fn founding_and_making_a_key_can_be_run_again_after_a_full_disk() {
+    if !crate::volume::has_own_mounts() {
+        return;
+    }
+    let (cluster, replica) = (TestCluster::create(&Plan::new(1, 8)), replica(0, 0));
+    let (folder, consortium) = (cluster.data_dir(replica), cluster.charter().consortium());
+    crate::volume::mount(&folder, 1);
+    fs::write(folder.join("filler"), vec![1; 1 << 20]).unwrap();
+    let key = cluster.replica_key(replica);
+    let attempt = || {
+        let founded = DataFolder::found(&folder, Owner { consortium, replica }, key);
+        [founded.is_ok(), ledgerline_transport::write_key(folder.join("key"), key).is_ok()]
+    };
+    assert_eq!(attempt(), [false; 2]);
+    fs::remove_file(folder.join("filler")).unwrap();
+    assert_eq!(attempt(), [true; 2]);
+    assert_eq!(attempt(), [false; 2], "neither replaces what is whole");
+}
+
+#[test]
 fn a_backup_leaves_its_replica_the_room_that_it_needs() {
     if !crate::volume::has_own_mounts() {
         return;
