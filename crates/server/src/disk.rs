@@ -5,9 +5,11 @@ use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
-use ledgerline_protocol::{Charter, FolderMark, ReplicaId, SecretKey};
+use ledgerline_protocol::{Charter, FolderMark, SecretKey};
 use ledgerline_replica::{Recovery, StoreError};
-use ledgerline_storage::{Condition, DataFolder, Owner, RocksStore, Seed, VoteLog};
+use ledgerline_storage::{
+    Condition, DataFolder, FolderError, Marking, Owner, RocksStore, Seed, VoteLog, is_damage,
+};
 use ledgerline_transport::{FileError, read_charter};
 
 use crate::{Config, ServerError};
@@ -59,7 +61,9 @@ fn with_later_links(data_dir: &Path, mut chain: Arc<Charter>) -> Result<Arc<Char
 fn unless_damaged(read: Result<Charter, FileError>) -> Result<Option<Charter>, FileError> {
     match read {
         Ok(chain) => Ok(Some(chain)),
-        Err(FileError::Unreadable(path, error)) if error.kind() != ErrorKind::InvalidData => {
+        Err(FileError::Unreadable(path, error))
+            if error.kind() != ErrorKind::InvalidData && !is_damage(&error) =>
+        {
             Err(FileError::Unreadable(path, error))
         }
         Err(damage) => {
@@ -83,10 +87,27 @@ impl Disk {
         Ok(Disk(folder))
     }
 
-    /// Refuses a log or a store that is not this replica's. A restored store is [vetted](Self::vet_restored).
-    pub fn check_marks(&self, config: &Config, me: ReplicaId) -> Result<(), ServerError> {
+    /// Refuses a log or a store that is not this replica's, and changes nothing. If the folder shows itself to be
+    /// ours, it makes up for any marker that has been lost. A restored store is [vetted](Self::vet_restored).
+    pub fn claim(&mut self, config: &Config, owner: Owner) -> Result<(), ServerError> {
+        let (folder, key, me) = (&mut self.0, &config.key, owner.replica);
         let operator = &config.own_terms(me).operator;
-        Ok(self.0.check_marks(|mark| mark.is_by(operator, me, &config.charter))?)
+        let markings @ [log, _] =
+            folder.markings(|mark| mark.is_by(operator, me, &config.charter))?;
+        if !markings.contains(&Marking::Ours) && !folder.has_backup_key(&key.backup_key()) {
+            folder.owner()?;
+        }
+        if markings == [Marking::Lost; 2]
+            && !RocksStore::is_written_under(&folder.store(), &key.row_key())
+        {
+            return Err(FolderError::Unmarked(folder.log()).into());
+        }
+        folder.claim(owner)?;
+        folder.finish_setting_aside()?;
+        if log == Marking::Lost {
+            self.discard_log("it has lost its mark, so it may be another's")?;
+        }
+        Ok(())
     }
 
     pub fn folder(&self) -> &DataFolder {
@@ -155,7 +176,15 @@ impl Disk {
     /// and stays.
     pub fn discard_store(&self, damage: &str) -> Result<(), ServerError> {
         tracing::warn!(damage, "the store is damaged; emptying it, to refill it from peers");
-        RocksStore::destroy(self.0.store()).map_err(ServerError::Store)
+        Ok(DataFolder::set_aside(&self.0.store()).map(drop)?)
+    }
+
+    fn discard_log(&self, damage: &str) -> Result<(), ServerError> {
+        tracing::warn!(
+            damage,
+            "the vote log is damaged; setting it aside, to rejoin as after a loss"
+        );
+        Ok(DataFolder::set_aside(&self.0.log()).map(drop)?)
     }
 
     pub fn replay_log(
@@ -169,12 +198,21 @@ impl Disk {
             records += 1;
             recovery.replay(record);
         };
-        let (log, condition) = VoteLog::open(self.0.log(), replay).map_err(ServerError::Log)?;
-        if condition == Condition::Damaged {
-            recovery.log_is_damaged();
-        }
-        tracing::info!(records, ?condition, "replayed the vote log");
-        Ok(log)
+        let damage = match VoteLog::open(self.0.log(), replay) {
+            Ok((log, condition)) => {
+                tracing::info!(records, ?condition, "replayed the vote log");
+                match condition {
+                    Condition::Intact => return Ok(log),
+                    Condition::Damaged => "it has lost records".into(),
+                }
+            }
+            Err(error) if is_damage(&error) => error.to_string(),
+            Err(error) => return Err(ServerError::Log(error)),
+        };
+        recovery.log_is_damaged();
+        self.discard_log(&damage)?;
+        DataFolder::mark(&self.0.log(), mark)?;
+        Ok(VoteLog::open(self.0.log(), |_| {}).map_err(ServerError::Log)?.0)
     }
 }
 

@@ -21,6 +21,7 @@ mod network;
 mod pipeline;
 pub mod process;
 mod read_log;
+mod remains;
 mod seeding;
 mod server;
 mod stop;

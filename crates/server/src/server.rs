@@ -21,6 +21,7 @@ use crate::metrics::Metrics;
 use crate::network::{Messages, Network};
 use crate::pipeline::{Batch, LogStage, Stages, side_by_side};
 use crate::read_log::ReadLog;
+use crate::remains::Remains;
 use crate::seeding::SeedWatch;
 use crate::stop::StopSignal;
 use crate::{Config, Intercept, ServerError};
@@ -71,8 +72,8 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
     // The port comes first, so that a clash is reported now and not after a long replay.
     let mut network = Network::listen(&config, me, intercept)?;
     let owner = Owner { consortium, replica: me };
-    let (disk, mark) = (Disk::lock(&config.data_dir, owner)?, owner.mark(&config.key));
-    disk.check_marks(&config, me)?;
+    let (mut disk, mark) = (Disk::lock(&config.data_dir, owner)?, owner.mark(&config.key));
+    disk.claim(&config, owner)?;
     disk.keep_charter(&config.charter, kept_links)?;
     if !disk.has_log() {
         tracing::warn!(
@@ -151,6 +152,7 @@ struct Life {
     /// The phase that was last reported.
     phase: Option<Phase>,
     disk_watch: DiskWatch,
+    remains: Remains,
 }
 
 impl Life {
@@ -224,6 +226,7 @@ impl Server {
             clock,
             phase: None,
             disk_watch: DiskWatch::new(Instant::now()),
+            remains: Remains::of(self.disk.folder()),
         };
         Ok((life, LogStage { log, signer, syncs }))
     }
@@ -323,6 +326,7 @@ impl Server {
         life.clock.weigh_leap(life.replica.peers_time(), life.replica.closed_until());
         self.keep_charter(life.replica.charter())?;
         self.log_reads(now, &mut life.replica);
+        life.remains.look(&life.replica)?;
         Ok(effects)
     }
 

@@ -9,6 +9,7 @@
 //! - `charter-link-<version>.toml`: each later link, so that a change writes only what it adds.
 //! - `backup-key`, `inventory`: see `inventory.rs`.
 //! - `parent`, `seeds`, `row-check`: see `seeds.rs`.
+//! - `damaged-<number>`: see `aside.rs`.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
@@ -121,6 +122,7 @@ pub struct DataFolder {
 
 impl DataFolder {
     /// Takes a folder for `owner` to write, for as long as this lives. It is created if need be.
+    /// One that has data and no owner stays so, until it is [claimed](Self::claim).
     pub fn lock(path: &Path, owner: Owner) -> Result<DataFolder, FolderError> {
         let unusable = |error| FolderError::Unusable(path.to_owned(), error);
         directory::create(path).map_err(unusable)?;
@@ -129,16 +131,20 @@ impl DataFolder {
         // That it is another's is the better complaint, even if that one is running in it.
         DataFolder::check(path, owner)?;
         locked.map_err(|error| cannot_lock(path, error))?;
-        for marker in [format!("{FORMAT_PREFIX}{DISK_FORMAT}"), owner.file_name()] {
-            File::create(path.join(marker)).map_err(unusable)?;
+        let mut folder = DataFolder { _lock: Some(lock), ..DataFolder::open(path)? };
+        if folder.owner().is_ok() || !folder.holds_data() {
+            folder.claim(owner)?;
         }
-        directory::sync(path).map_err(unusable)?;
-        Ok(DataFolder {
-            path: path.to_owned(),
-            owners: vec![owner],
-            level: DataFolder::level_in(path)?,
-            _lock: Some(lock),
-        })
+        Ok(folder)
+    }
+
+    /// Writes down whose the folder is.
+    pub fn claim(&mut self, owner: Owner) -> Result<(), FolderError> {
+        for marker in [format!("{FORMAT_PREFIX}{DISK_FORMAT}"), owner.file_name()] {
+            File::create(self.path.join(marker)).map_err(self.unusable())?;
+        }
+        self.owners = vec![owner];
+        directory::sync(&self.path).map_err(self.unusable())
     }
 
     /// Makes the folder of a founder that has never run. Any other empty folder counts as a lost disk.
@@ -162,12 +168,15 @@ impl DataFolder {
         write_log().map_err(|error| FolderError::Unusable(folder.log(), error))
     }
 
-    /// Fails unless the folder is `owner`'s, or is no one's and holds no data. It changes nothing.
+    /// Fails if the folder names another owner. It changes nothing.
     pub fn check(path: &Path, owner: Owner) -> Result<(), FolderError> {
         if !path.exists() {
             return Ok(());
         }
-        DataFolder::open(path)?.check_owner(owner)
+        match DataFolder::open(path)?.check_owner(owner) {
+            Err(FolderError::Unowned(_)) => Ok(()),
+            checked => checked,
+        }
     }
 
     pub(crate) fn check_owner(&self, owner: Owner) -> Result<(), FolderError> {

@@ -9,6 +9,14 @@ pub fn sync(directory: &Path) -> io::Result<()> {
     File::open(directory)?.sync_all()
 }
 
+/// None, if there is no such directory.
+pub fn names_in(path: &Path) -> io::Result<Vec<String>> {
+    if !path.try_exists()? {
+        return Ok(Vec::new());
+    }
+    fs::read_dir(path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+}
+
 /// Creates a directory that no other user can look into, or makes one so. All that we keep is private.
 pub fn create(directory: &Path) -> io::Result<()> {
     create_durably(directory)?;

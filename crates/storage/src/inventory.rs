@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 
 use ledgerline_protocol::{BackupKey, Digest, Hasher, encode};
 
-use crate::{DataFolder, FolderError, directory};
+use crate::{DataFolder, FolderError, directory, is_damage};
 
 const KEY_FILE: &str = "backup-key";
 const INVENTORY_FILE: &str = "inventory";
@@ -61,9 +61,13 @@ impl DataFolder {
         |error| FolderError::Unusable(self.path().to_owned(), error)
     }
 
+    pub fn has_backup_key(&self, key: &BackupKey) -> bool {
+        fs::read(self.path().join(KEY_FILE)).is_ok_and(|kept| kept == key.expose())
+    }
+
     pub fn keep_backup_key(&self, key: &BackupKey) -> Result<(), FolderError> {
         let path = self.path().join(KEY_FILE);
-        if fs::read(&path).is_ok_and(|kept| kept == key.expose()) {
+        if self.has_backup_key(key) {
             return Ok(());
         }
         let mut options = File::options();
@@ -127,7 +131,10 @@ impl DataFolder {
             return Ok(false);
         }
         let Some(vouched) = self.vouched_files(key) else { return Ok(true) };
-        Ok(!self.holds_exactly(&vouched)?)
+        match self.holds_exactly(&vouched) {
+            Err(FolderError::Unusable(_, error)) if is_damage(&error) => Ok(true),
+            holds => Ok(!holds?),
+        }
     }
 
     /// From now on the store is the replica's own, and changes.

@@ -1,6 +1,7 @@
 //! A replica's disk: the vote log, which makes its word durable, and the store, which holds what
 //! has been sealed. `ledgerline_replica::{Log, Store}` say what each must do.
 
+mod aside;
 #[cfg(feature = "store")]
 mod backup;
 mod data_folder;
@@ -14,10 +15,12 @@ mod store;
 #[cfg(feature = "store")]
 mod upgrade;
 
+pub use aside::is_damage;
 #[cfg(feature = "store")]
 pub use backup::{Backup, BackupError, Transfer};
 pub use data_folder::{DataFolder, FolderError, Owner};
 pub use log::{Condition, VoteLog};
+pub use marks::Marking;
 pub use seeds::Seed;
 #[cfg(feature = "store")]
 pub use store::{DEFAULT_CACHE_BYTES, RocksStore};

@@ -5,13 +5,12 @@
 //! `mark-<signature>`, which only the replica can make. A store may lack it, since each of its rows has a
 //! MAC. There it only keeps another replica's from being taken for damaged, and emptied.
 
-use std::fs::{self, File};
-use std::io;
-use std::path::Path;
+use std::fs::File;
+use std::path::{Path, PathBuf};
 
 use ledgerline_protocol::FolderMark;
 
-use crate::{DataFolder, FolderError, directory};
+use crate::{DataFolder, FolderError, aside, directory};
 
 const MARK_PREFIX: &str = "mark-";
 
@@ -19,11 +18,12 @@ fn mark_named(name: &str) -> Option<FolderMark> {
     hex::FromHex::from_hex(name.strip_prefix(MARK_PREFIX)?).ok().map(FolderMark)
 }
 
-fn names_in(path: &Path) -> io::Result<Vec<String>> {
-    if !path.try_exists()? {
-        return Ok(Vec::new());
-    }
-    fs::read_dir(path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+/// What a log or a store that has no one else's mark says of itself.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Marking {
+    Empty,
+    Ours,
+    Lost,
 }
 
 impl DataFolder {
@@ -39,19 +39,30 @@ impl DataFolder {
             .map_err(|error| FolderError::Unusable(path.to_owned(), error))
     }
 
-    /// Fails if the log or the store has another's mark, or the log has files and no mark.
-    pub fn check_marks(&self, is_ours: impl Fn(FolderMark) -> bool) -> Result<(), FolderError> {
-        for (path, needs_one) in [(self.log(), true), (self.store(), false)] {
-            let mut names =
-                names_in(&path).map_err(|it| FolderError::Unusable(path.clone(), it))?;
-            // It may be a volume of its own.
-            names.retain(|name| name != "lost+found");
+    /// Those of the log and of the store. It fails if either has another's mark.
+    pub fn markings(
+        &self,
+        is_ours: impl Fn(FolderMark) -> bool,
+    ) -> Result<[Marking; 2], FolderError> {
+        let marking = |path: PathBuf| {
+            let names =
+                aside::contents(&path).map_err(|it| FolderError::Unusable(path.clone(), it))?;
             let marks = Vec::from_iter(names.iter().filter_map(|name| mark_named(name)));
-            let lacks_one = needs_one && marks.is_empty() && !names.is_empty();
-            if lacks_one || !marks.into_iter().all(&is_ours) {
-                return Err(FolderError::Unmarked(path));
+            match marks[..] {
+                [] if names.is_empty() => Ok(Marking::Empty),
+                [] => Ok(Marking::Lost),
+                _ if marks.iter().copied().all(&is_ours) => Ok(Marking::Ours),
+                _ => Err(FolderError::Unmarked(path)),
             }
+        };
+        Ok([marking(self.log())?, marking(self.store())?])
+    }
+
+    /// Fails also if the log has lost its mark.
+    pub fn check_marks(&self, is_ours: impl Fn(FolderMark) -> bool) -> Result<(), FolderError> {
+        match self.markings(is_ours)? {
+            [Marking::Lost, _] => Err(FolderError::Unmarked(self.log())),
+            _ => Ok(()),
         }
-        Ok(())
     }
 }

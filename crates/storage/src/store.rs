@@ -17,6 +17,7 @@ mod manifest;
 mod options;
 mod pause;
 mod readers;
+mod reclaiming;
 mod scanning;
 mod seeding;
 pub(crate) mod space;
@@ -26,20 +27,21 @@ mod warmth;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::{ControlFlow, Range};
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
-use std::{fs, io};
 
 use ledgerline_protocol::{Epoch, RowKey, ShardId};
 use ledgerline_replica::{
     BackgroundRead, Change, Fetch, Lane, Scanned, Snapshot, Space, Store, StoreError, Visit,
 };
 use rocksdb::{DB, ErrorKind, ReadOptions, WriteBatch, properties};
+use rustix::io::Errno;
 
-use crate::directory;
+use crate::{DataFolder, aside, directory};
 use backlog::Backlog;
 use batch::{Batch, get_through, scan_through};
 use census::Census;
@@ -243,6 +245,8 @@ pub struct RocksStore {
     seeds: BTreeMap<(ShardId, Epoch), seeding::Seeding>,
     /// The one that loads the census, and the writer.
     threads: Vec<JoinHandle<()>>,
+    /// Each thread that is giving space back holds a clone.
+    reclaiming: Arc<()>,
     /// With when it was measured.
     space: Cell<Option<(Instant, Space)>>,
     flusher: Flusher,
@@ -347,6 +351,7 @@ impl RocksStore {
             pins: BTreeMap::new(),
             seeds: BTreeMap::new(),
             threads: Vec::new(),
+            reclaiming: Arc::default(),
             space: Cell::default(),
             flusher: Flusher::start(flush).map_err(failed)?,
             row_readers: Readers::new("store-rows", COLD_READERS.0),
@@ -410,12 +415,17 @@ impl RocksStore {
 
     /// Removes a store that is not open, however damaged. A crash leaves all of it or none.
     pub fn destroy(directory: impl AsRef<Path>) -> Result<(), StoreError> {
-        let directory = std::path::absolute(directory).map_err(failed)?;
-        let discarded = directory.with_added_extension("discarded");
-        unless_absent(fs::remove_dir_all(&discarded))?;
-        unless_absent(fs::rename(&directory, &discarded))?;
-        unless_absent(directory.parent().map_or(Ok(()), directory::sync))?;
-        unless_absent(fs::remove_dir_all(&discarded))
+        let aside = aside::set_aside(directory.as_ref());
+        unless_absent(aside.and_then(|it| DataFolder::delete_remains(&it)))
+    }
+
+    /// Whether the idle store in `directory` begins with a row that was written under `row_key`. It changes nothing.
+    pub fn is_written_under(directory: &Path, row_key: &RowKey) -> bool {
+        RocksStore::open_read_only(directory).is_ok_and(|store| {
+            let mut rows = store.database.rocks.raw_iterator();
+            rows.seek_to_first();
+            rows.item().is_some_and(|(key, row)| vouching::value_in(row_key, key, row).is_some())
+        })
     }
 
     fn survey(&self, survey: Survey) {
@@ -523,7 +533,11 @@ impl Store for RocksStore {
     }
 
     fn is_behind(&self) -> bool {
-        self.database.backlog.is_behind()
+        self.database.backlog.is_behind() || self.is_reclaiming()
+    }
+
+    fn reclaim(&mut self) {
+        self.start_reclaiming();
     }
 
     fn space(&self) -> Space {
@@ -569,9 +583,17 @@ impl Store for RocksStore {
 }
 
 fn classify(error: rocksdb::Error) -> StoreError {
-    // RocksDB calls a file that it has lost an I/O error, but the disk is working.
-    let is_lost = error.as_ref().contains("No such file or directory");
-    if is_lost || error.kind() == ErrorKind::Corruption {
+    // RocksDB calls a file that it has lost or cannot read an I/O error, but the rest of the disk may be working.
+    // It says what it was doing, the path, and why that failed.
+    let text = error.as_ref();
+    let doing = text.split(": ").find(|it| it.to_lowercase().starts_with("while ")).unwrap_or("");
+    let is_why = |errno| {
+        let why = io::Error::from(errno).to_string();
+        why.split(" (").next().is_some_and(|why| text.contains(why))
+    };
+    let is_unreadable = ["read", "stat "].iter().any(|verb| doing.contains(verb))
+        && aside::UNREADABLE.into_iter().any(is_why);
+    if is_why(Errno::NOENT) || is_unreadable || error.kind() == ErrorKind::Corruption {
         StoreError::Damaged(error.into_string())
     } else {
         StoreError::Failed(error.into_string())

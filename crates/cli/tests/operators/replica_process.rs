@@ -150,6 +150,65 @@ fn a_store_that_has_lost_its_mark_serves_as_it_is() {
     assert!(!cluster.log(victim).contains("the store is damaged"));
 }
 
+fn remains_in(folder: &Path) -> Vec<std::path::PathBuf> {
+    ledgerline_storage::DataFolder::open(folder).unwrap().remains()
+}
+
+/// A folder in a file's place makes every read of it fail, as a bad sector would.
+#[test]
+fn a_replica_rejoins_whichever_of_its_files_are_lost_or_unreadable() {
+    let mut cluster = TestCluster::start(&Plan::default());
+    cluster.wait_until_sealed();
+    for (seat, names, is_unreadable) in [
+        (0, &["/owner-"][..], false),
+        (1, &["/log/mark-"], false),
+        (2, &["/owner-", "/mark-", "/format-"], false),
+        (3, &[".segment"], true),
+        (4, &[".sst"], true),
+        (5, &["/MANIFEST-"], true),
+    ] {
+        let (victim, folder) = (replica(0, seat), cluster.data_dir(replica(0, seat)));
+        eventually("it has flushed its store", || has_tables(&folder.join("store")));
+        cluster.kill(victim).unwrap();
+        let mut files = Vec::from_iter(contents_of(&folder).into_keys());
+        files.retain(|file| names.iter().any(|name| file.to_string_lossy().contains(name)));
+        assert!(files.len() >= names.len());
+        for file in files {
+            fs::remove_file(&file).unwrap();
+            if is_unreadable {
+                fs::create_dir(file).unwrap();
+            }
+        }
+        cluster.restart(victim).unwrap();
+        cluster.wait_ready().unwrap();
+        eventually("the damaged files are deleted", || remains_in(&folder).is_empty());
+    }
+}
+
+fn has_tables(store: &Path) -> bool {
+    let mut files = fs::read_dir(store).unwrap().flatten();
+    files.any(|file| file.path().extension().is_some_and(|it| it == "sst"))
+}
+
+#[test]
+fn a_fault_that_strikes_all_six_deletes_nothing() {
+    let mut cluster = TestCluster::start(&Plan::default());
+    let all = Vec::from_iter((0..6).map(|seat| replica(0, seat)));
+    let folders = Vec::from_iter(all.iter().map(|it| cluster.data_dir(*it)));
+    eventually("all have flushed", || folders.iter().all(|it| has_tables(&it.join("store"))));
+    cluster.kill_all().unwrap();
+    for (victim, folder) in all.iter().zip(&folders) {
+        fs::write(folder.join("store/CURRENT"), "rot").unwrap();
+        fs::write(folder.join("log/first"), "rot").unwrap();
+        cluster.restart(*victim).unwrap();
+    }
+    cluster.wait_for(&all, |health| health.phase == Phase::Rejoining).unwrap();
+    for remains in folders.iter().map(|it| remains_in(it)) {
+        assert!(remains.iter().any(|it| has_tables(it)));
+        assert!(remains.iter().any(|it| it.join("first").exists()));
+    }
+}
+
 #[test]
 fn a_full_disk_stops_a_replica_cleanly_and_it_comes_back_once_there_is_room() {
     let mut cluster = TestCluster::start(&Plan::default());

@@ -72,6 +72,10 @@ pub trait Store: 'static {
     /// Otherwise one may come to wait.
     fn is_behind(&self) -> bool;
 
+    /// Begins to give the disk back all that deleted rows take, and [is behind](Self::is_behind) until it has. It is for
+    /// a store that is nearly empty, and has nothing pinned. One that frees rows as it deletes them has nothing to do.
+    fn reclaim(&mut self) {}
+
     /// Of a moment ago. It is asked in every tick.
     fn space(&self) -> Space;
 

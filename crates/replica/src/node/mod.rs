@@ -7,6 +7,7 @@ mod replay;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_protocol::quorum::VOUCH_SEALED;
 use ledgerline_protocol::{Address, Charter, Epoch, Health, Message, Phase, Timestamp};
 
 use crate::admit::Scheduler;
@@ -251,6 +252,12 @@ impl<S: Store> Replica<S> {
     /// Only for its operator: it shows how much business each member does.
     pub fn disk_use(&self) -> DiskUse {
         self.cx.ledger.room.disk_use()
+    }
+
+    /// Whether enough peers for a full copy say that they have all that we knew to be sealed when we started.
+    pub fn can_be_refilled(&self) -> bool {
+        let needed = self.cx.gate.resume_at().max(self.cx.ledger.origin() + 1);
+        self.lifecycle.has_probed() && self.cx.peers.applied_by(VOUCH_SEALED) >= Some(needed)
     }
 
     /// A child's driver starts it again on any seed of a later epoch than this.

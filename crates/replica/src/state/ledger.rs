@@ -106,6 +106,10 @@ impl<S: Store> Ledger<S> {
         // The log has all that was spilled, and replaying it will spill again.
         ledger.clear_spill();
         ledger.recall_recent();
+        // A full copy stores no page until the old rows' space is free, and a restart may have come first.
+        if ledger.metadata.copying == Some(Selection::Data { after: None }) {
+            ledger.store.reclaim();
+        }
         ledger
     }
 
@@ -429,6 +433,7 @@ impl<S: Store + ?Sized> Ledger<S> {
         // What was durable is being destroyed, and the store must stop claiming it.
         self.store.pin(self.origin);
         self.store.unpin(self.origin);
+        self.store.reclaim();
     }
 
     /// All that a full copy has passed has been brought up to the frontier.

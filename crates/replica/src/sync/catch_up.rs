@@ -251,6 +251,9 @@ fn next_selection(cx: &mut Context, replay: &mut Replay, at: Epoch) -> Option<Se
         cx.ledger.abandon_full_copy();
         replay.start_over(cx, CopyRanges::default());
     }
+    if cx.ledger.store().is_behind() {
+        return None;
+    }
     if cx.ledger.metadata().copying.is_some() && !is_history_due(cx, at) {
         let cursors = replay.ranges.cursors().cloned();
         let mut pages = cursors.map(|after| Selection::Data { after });

@@ -65,11 +65,15 @@ impl Gauge {
     /// Measures the files after a `flush` of all that has been written, and says whether that has worked.
     pub fn measure_after(&self, rocks: &DB, flush: impl FnOnce() -> bool) -> bool {
         let (flushed_bytes, has_worked) = (self.newer_bytes.load(Relaxed), flush());
+        self.measure(rocks);
+        self.newer_bytes.fetch_sub(flushed_bytes, Relaxed);
+        has_worked
+    }
+
+    pub fn measure(&self, rocks: &DB) {
         let bytes = |name: &str| rocks.property_int_value(name).ok().flatten().unwrap_or(0);
         self.table_bytes.store(bytes(properties::LIVE_SST_FILES_SIZE.as_str()), Relaxed);
         self.blob_bytes.store(bytes("rocksdb.live-blob-file-size"), Relaxed);
-        self.newer_bytes.fetch_sub(flushed_bytes, Relaxed);
-        has_worked
     }
 
     fn unused_bytes(&self, rocks: &DB) -> u64 {

@@ -42,20 +42,20 @@ fn filled(directory: &Path, mib: u64) -> RocksStore {
 }
 
 #[test]
-#[should_panic(expected = "bug 153:")]
 fn a_store_that_takes_over_half_of_its_disk_can_be_emptied_and_copied_again() {
-    assert!(volume::has_own_mounts(), "bug 153: it has failed with mounts of its own");
+    assert!(volume::has_own_mounts(), "it has failed with mounts of its own");
     let directory = TempDir::new().unwrap();
     volume::mount(directory.path(), 64);
     let mut store = filled(directory.path(), 40);
     store.write(vec![Change::DeleteRange { from: b"d".into(), before: b"e".into() }]);
+    store.reclaim();
+    eventually(|| !store.is_behind());
     let copied = flush(&mut store).and_then(|()| fill(&mut store, 40));
-    assert!(copied.is_ok(), "bug 153: {copied:?}");
+    assert!(copied.is_ok(), "{copied:?}");
 }
 
 /// A folder in its place makes every read of it fail, as a bad sector would.
 #[test]
-#[should_panic(expected = "bug 162:")]
 fn a_file_that_cannot_be_read_is_damage() {
     let directory = TempDir::new().unwrap();
     drop(filled(directory.path(), 4));
@@ -65,24 +65,22 @@ fn a_file_that_cannot_be_read_is_damage() {
         store.get(None, b"d00000");
         store.check()
     });
-    assert!(matches!(read, Err(StoreError::Damaged(_))), "bug 162: {read:?}");
+    assert!(matches!(read, Err(StoreError::Damaged(_))), "{read:?}");
 }
 
 #[test]
-#[should_panic(expected = "bug 163:")]
 fn a_store_on_a_volume_of_its_own_can_be_destroyed() {
-    assert!(volume::has_own_mounts(), "bug 163: it has failed with mounts of its own");
+    assert!(volume::has_own_mounts(), "it has failed with mounts of its own");
     let directory = TempDir::new().unwrap();
     let store = directory.path().join("store");
     volume::mount(&store, 64);
     drop(filled(&store, 4));
     let destroyed = RocksStore::destroy(&store);
-    assert!(destroyed.is_ok(), "bug 163: {destroyed:?}");
+    assert!(destroyed.is_ok(), "{destroyed:?}");
     assert_eq!(RocksStore::open(&store, row_key()).unwrap().get(None, b"d00000"), None);
 }
 
 #[test]
-#[should_panic(expected = "bug 164:")]
 fn a_folder_that_has_lost_its_owners_file_is_still_its_owners() {
     let directory = TempDir::new().unwrap();
     let owner = Owner { consortium: ConsortiumId([1; 16]), replica: "s0-0".parse().unwrap() };
@@ -90,5 +88,24 @@ fn a_folder_that_has_lost_its_owners_file_is_still_its_owners() {
     let name = format!("owner-s0-0-of-{}", "01".repeat(16));
     fs::remove_file(directory.path().join(name)).unwrap();
     let refusal = DataFolder::lock(directory.path(), owner).err();
-    assert!(refusal.is_none(), "bug 164: {refusal:?}");
+    assert!(refusal.is_none(), "{refusal:?}");
+}
+
+#[test]
+fn a_store_behind_a_link_is_set_aside_where_it_is_even_across_a_crash() {
+    let (data, elsewhere) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let folder = DataFolder::open(data.path()).unwrap();
+    std::os::unix::fs::symlink(&elsewhere, folder.store()).unwrap();
+    drop(filled(&folder.store(), 4));
+    let begun = folder.store().join("being-set-aside");
+    fs::create_dir(&begun).unwrap();
+    fs::rename(folder.store().join("CURRENT"), begun.join("CURRENT")).unwrap();
+
+    folder.finish_setting_aside().unwrap();
+    let has_row =
+        |it: &Path| RocksStore::open(it, row_key()).unwrap().get(None, b"d00000").is_some();
+    let [remains] = &folder.remains()[..] else { panic!("{:?}", folder.remains()) };
+    assert!(folder.store().is_symlink() && !has_row(elsewhere.path()) && has_row(remains));
+    DataFolder::delete_remains(remains).unwrap();
+    assert!(folder.remains().is_empty());
 }
