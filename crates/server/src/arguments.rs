@@ -34,8 +34,9 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE", requires = "found")]
     proposal: Option<PathBuf>,
 
-    /// With --found, for the child of a split: the data folder of the same seat of the parent.
-    #[arg(long, value_name = "DIR", requires = "found")]
+    /// For the child of a split: the data folder of the same seat of the parent. Give it with --found, and
+    /// again if the child's folder is lost before the split, unless the two are side by side.
+    #[arg(long, value_name = "DIR")]
     parent: Option<PathBuf>,
 
     /// Where to listen [default: its address in the charter]
@@ -81,11 +82,12 @@ impl Arguments {
 
     /// Runs an honest replica, until it has been told to stop or cannot go on.
     pub fn run(self) -> anyhow::Result<()> {
-        if !self.found {
-            return Ok(crate::run(self.config()?, ())?);
-        }
         let proposal = self.proposal.as_deref().map(read_proposal).transpose()?;
-        let (parent, mut config) = (self.parent.clone(), self.config()?);
+        let (found, parent, mut config) = (self.found, self.parent.clone(), self.config()?);
+        if !found {
+            parent.map_or(Ok(()), |parent| founding::name_parent(&config, &parent))?;
+            return Ok(crate::run(config, ())?);
+        }
         if let Some(proposal) = proposal {
             config.charter = founding::await_birth(&config, &proposal.terms, parent.as_deref())?;
         }

@@ -6,13 +6,13 @@ use std::time::{Duration, SystemTime};
 
 use ledgerline_commit::Session;
 use ledgerline_protocol::{
-    Address, Charter, Message, ReplicaId, ShardId, Terms, Timestamp, Verifier,
+    Address, Charter, Message, Party, ReplicaId, ShardId, Terms, Timestamp, Verifier,
 };
 use ledgerline_storage::{DataFolder, Owner};
 use ledgerline_transport::{Endpoint, Event, TransportError};
 
-use crate::disk::Disk;
-use crate::seeding::parent_of;
+use crate::disk::{Disk, longest_chain};
+use crate::seeding::link_parent;
 use crate::{Config, ServerError};
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -38,21 +38,13 @@ pub(crate) fn found(config: &Config, parent: Option<&Path>) -> Result<(), Server
     Ok(())
 }
 
-/// Makes sure that a child will be able to take its seed, before any member counts on that.
-fn link_parent(
-    config: &Config,
-    terms: &Terms,
-    me: ReplicaId,
-    path: Option<&Path>,
-) -> Result<(), ServerError> {
-    let (parent, path) = match (parent_of(terms, me), path) {
-        (None, None) => return Ok(()),
-        (Some(parent), Some(path)) => (parent, path),
-        _ => return Err(ServerError::Parent),
+/// Tells a child that has lost its folder where its parent's is.
+pub(crate) fn name_parent(config: &Config, parent: &Path) -> Result<(), ServerError> {
+    let (chain, _) = longest_chain(&config.data_dir, config.charter.clone())?;
+    let Some(Party::Replica(me)) = chain.holder(&config.key.public()) else {
+        return Err(ServerError::NotAReplica);
     };
-    let folder = DataFolder::lock(&config.data_dir, Owner { replica: me, ..parent })?;
-    folder.link_parent(path)?;
-    Ok(folder.check_parent(parent, &config.key.row_key())?)
+    link_parent(config, chain.terms(), me, Some(parent))
 }
 
 /// Returns the chain once it has `terms`, which add our shard. Meanwhile members can see that our key is in

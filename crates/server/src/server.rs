@@ -91,7 +91,7 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
     // After the monitor has started, since this may read a terabyte.
     disk.vet_restored(&config.key)?;
     disk.folder().keep_row_check(&config.key.row_key())?;
-    let seed_watch = SeedWatch::new(disk.folder(), &config, me);
+    let seed_watch = SeedWatch::new(disk.folder(), &config, me)?;
     let mac_keys = Arc::new(MacKeys::new(config.charter.clone(), me, &config.key));
     let (stop, cadence) =
         (StopSignal::listen().map_err(ServerError::Signal)?, Cadence::new(LONGEST_TICK));
@@ -247,7 +247,7 @@ impl Server {
             return Ok(Some(Ending::ClockSteppedBack(by)));
         }
         let watch = self.seed_watch.as_mut();
-        if let Some(seed) = watch.and_then(|it| it.look(self.disk.folder(), replica.applied())) {
+        if let Some(seed) = watch.and_then(|it| it.look(self.disk.folder(), replica)) {
             return Ok(Some(Ending::Seeded(seed)));
         }
         // Having the last seal is not enough: a liar may have completed it for us alone.

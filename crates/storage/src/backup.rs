@@ -326,7 +326,7 @@ fn require_room(store: &Path, series: &Path, earlier: Option<&Path>) -> Result<(
 }
 
 /// Durably copies a store, but links to those of its data files that an `earlier` copy has.
-fn copy_store(from: &Path, to: &Path, earlier: Option<&Path>) -> Result<Transfer> {
+pub(crate) fn copy_store(from: &Path, to: &Path, earlier: Option<&Path>) -> Result<Transfer> {
     directory::create(to).map_err(at(to))?;
     let mut transfer = Transfer::default();
     for file in paths_in(from).map_err(at(from))? {

@@ -1,7 +1,7 @@
 //! How the replica of a split shard's child gets its store from the same operator's replica of the parent.
 //!
 //! - `parent`, in the child's folder: a link to the parent's folder.
-//! - `seeds/<child>-<epoch>`, in the parent's: a copy of its store, which the child moves into its own folder.
+//! - `seeds/<child>-<epoch>`, in the parent's: a copy of its store, whose files the child links into its own folder.
 //! - `row-check`, in the parent's: a MAC that shows whether the child's key could read that copy.
 
 use std::fs;
@@ -55,19 +55,38 @@ impl DataFolder {
         link().map_err(self.unusable())
     }
 
+    /// The folder that the link leads to.
+    pub fn parent(&self) -> Result<PathBuf, FolderError> {
+        fs::read_link(self.path().join(PARENT)).map_err(self.unusable())
+    }
+
+    /// The folder beside this one that passes as the parent's, if only one does.
+    pub fn parent_beside(&self, owner: Owner, key: &RowKey) -> Option<PathBuf> {
+        let beside = fs::read_dir(std::path::absolute(self.path()).ok()?.parent()?).ok()?;
+        let mut found = Vec::from_iter(beside.flatten().map(|entry| entry.path()));
+        found.retain(|path| self.check_parent(path, owner, key).is_ok());
+        found.pop().filter(|_| found.is_empty())
+    }
+
     pub fn has_parent(&self) -> bool {
         self.path().join(PARENT).is_symlink()
     }
 
-    /// Fails unless a seed from the linked folder, which must be `owner`'s, could be moved here and read with `key`.
-    pub fn check_parent(&self, owner: Owner, key: &RowKey) -> Result<(), FolderError> {
-        let parent = fs::read_link(self.path().join(PARENT)).map_err(self.unusable())?;
-        let parent = DataFolder::open(&parent)?;
+    /// Fails unless a seed from `parent`, which must be `owner`'s, could be moved here and read with `key`.
+    pub fn check_parent(
+        &self,
+        parent: &Path,
+        owner: Owner,
+        key: &RowKey,
+    ) -> Result<(), FolderError> {
+        let parent = DataFolder::open(parent)?;
         parent.check_owner(owner)?;
         if !parent.has_row_key(key) {
             return Err(FolderError::NotItsChild(parent.path().to_owned()));
         }
-        let [theirs, ours] = [&parent, self].map(|folder| folder.path().join("seed-trial"));
+        // The store may be a volume of its own.
+        let ours = self.store().canonicalize().unwrap_or_else(|_| self.path().to_owned());
+        let [theirs, ours] = [parent.path(), &ours].map(|folder| folder.join("seed-trial"));
         let moved = fs::create_dir_all(&theirs).and_then(|()| fs::rename(&theirs, &ours));
         let _ = fs::remove_dir(if moved.is_ok() { ours } else { theirs });
         moved.map_err(|error| FolderError::Apart(parent.path().to_owned(), error))
@@ -86,12 +105,20 @@ impl DataFolder {
         seeds
     }
 
-    /// Makes `seed` the store. There must be none.
+    /// Makes a copy of `seed` the store, which must be empty. The seed stays, in case this folder is lost.
+    #[cfg(feature = "store")]
     pub fn take_seed(&self, seed: &Seed) -> Result<(), FolderError> {
         let take = || {
-            fs::rename(&seed.path, self.store())?;
-            directory::sync(self.path())?;
-            seed.path.parent().map_or(Ok(()), directory::sync)
+            let taken = self.path().join("seed-taken");
+            if taken.exists() {
+                fs::remove_dir_all(&taken)?;
+            }
+            crate::backup::copy_store(&seed.path, &taken, Some(&seed.path))
+                .map_err(std::io::Error::other)?;
+            let store =
+                self.store().canonicalize().or_else(|_| std::path::absolute(self.store()))?;
+            fs::rename(taken, &store)?;
+            store.parent().map_or(Ok(()), directory::sync)
         };
         take().map_err(self.unusable())
     }

@@ -59,6 +59,8 @@ pub struct World {
     states: States,
     /// The newest seed that waits for each replica of a child, in its parent's folder.
     seeds: BTreeMap<ReplicaId, (Epoch, MemoryStore)>,
+    /// The last that each has taken, since it was last crashed.
+    seeds_taken: BTreeMap<ReplicaId, Epoch>,
     /// The chance that the power fails at each step of leaving or taking a seed.
     pub(crate) seed_crashes: f64,
     bits_flipped: usize,
@@ -110,6 +112,7 @@ impl World {
             auditor: Auditor::new(charter.clone()),
             states: States::default(),
             seeds: BTreeMap::new(),
+            seeds_taken: BTreeMap::new(),
             seed_crashes: 0.0,
             bits_flipped: 0,
             disks_changed: 0,

@@ -219,7 +219,6 @@ async fn a_child_moves_to_other_operators_and_empty_disks_under_load() {
 
 /// Each seat that cannot is one fewer of the three sources that the rest of the child needs.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "bug 231:")]
 async fn a_childs_replica_that_loses_its_disk_during_the_notice_can_still_take_its_seed() {
     let (mut cluster, victim) = (start(8), replica(1, 0));
     let child = cluster.next_shard(PARENT).unwrap();
@@ -230,8 +229,48 @@ async fn a_childs_replica_that_loses_its_disk_during_the_notice_can_still_take_i
     fs::create_dir(cluster.data_dir(victim)).unwrap();
     fs::write(DataFolder::charter_in(&cluster.data_dir(victim)), chain.to_toml()).unwrap();
     cluster.restart(victim).unwrap();
-    // It may also refuse to start until it is told where its parent is.
-    let runs = cluster.wait_for(&[victim], |_| true).is_ok();
-    let has_parent = DataFolder::open(&cluster.data_dir(victim)).unwrap().has_parent();
-    assert!(has_parent || !runs, "bug 231: it runs with no way to its seed");
+    cluster.wait_for(&[victim], |_| true).unwrap();
+    let parent = cluster.data_dir(replica(0, 0));
+    assert_eq!(DataFolder::open(&cluster.data_dir(victim)).unwrap().parent().unwrap(), parent);
+
+    // With no parent beside it, it has to be told.
+    let apart = cluster.data_dir(victim).with_file_name("apart").join("child");
+    fs::create_dir_all(&apart).unwrap();
+    fs::write(DataFolder::charter_in(&apart), chain.to_toml()).unwrap();
+    let run = |flags: &[&str]| {
+        let mut command = std::process::Command::new(crate::common::BINARY);
+        command.arg("replica").args(flags).arg("--charter").arg(cluster.charter_path());
+        command.arg("--key").arg(cluster.replica_key_path(victim));
+        command.arg("--data").arg(&apart).output().unwrap()
+    };
+    assert_fails_with(&run(&["--listen", "127.0.0.1:0"]), "--parent is for the child of a split");
+    assert_fails_with(&run(&["--parent", parent.to_str().unwrap()]), "already in use");
+    let wrong = cluster.data_dir(replica(0, 1));
+    assert_fails_with(&run(&["--parent", wrong.to_str().unwrap()]), "belongs to replica s0-1");
+    assert_eq!(DataFolder::open(&apart).unwrap().parent().unwrap(), parent);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_seed_can_be_taken_again_until_every_seat_of_the_child_has_the_data() {
+    let (mut cluster, victim, absent) = (start(8), replica(1, 0), replica(1, 5));
+    let child = cluster.next_shard(PARENT).unwrap();
+    let chain = commit(&cluster, |terms| terms.add_child(PARENT, child.clone())).await;
+    // That seat leaves no seed, so its heir can have the data only from peers that have started.
+    cluster.kill(PARENT.replica(absent.seat)).unwrap();
+    cluster.grow(chain.clone(), None).unwrap();
+    cluster.kill(absent).unwrap();
+    let has_sealed = |health: &Health| health.applied > chain.first_epoch(CHILD);
+    cluster.wait_for(&[victim], has_sealed).unwrap();
+
+    cluster.kill(victim).unwrap();
+    for part in ["log", "store"] {
+        fs::remove_dir_all(cluster.data_dir(victim).join(part)).unwrap();
+    }
+    cluster.restart(victim).unwrap();
+    cluster.wait_for(&[victim], has_sealed).unwrap();
+    assert_eq!(cluster.log(victim).matches("on its parent's seed").count(), 2);
+
+    cluster.restart(absent).unwrap();
+    let folder = DataFolder::open(&cluster.data_dir(victim)).unwrap();
+    crate::common::eventually("the seed is deleted", || folder.seeds(CHILD).is_empty());
 }

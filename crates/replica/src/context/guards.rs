@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use ledgerline_protocol::{Header, Phase, ReplicaId, Stamp, Terms, Timestamp};
+use ledgerline_protocol::{Charter, Epoch, Header, Phase, ReplicaId, Stamp, Terms, Timestamp};
 
 use super::Context;
-use crate::io::Store;
+use crate::io::{Space, Store};
 use crate::safety::sign_gate::{Stage, TOLERATED_LAG_EPOCHS};
 
 /// A lease mostly lapses because ticks are long. For this long afterwards a replica goes on taking
@@ -15,6 +15,9 @@ const BRIEF_LAPSE: Duration = Duration::from_secs(2);
 /// Closed epochs whose commits may wait in memory for their seals. Nothing else of theirs may, since
 /// anyone can go on adding aborted transactions to a closed epoch.
 pub(crate) const EPOCHS_IN_MEMORY: u64 = 3;
+
+/// A disk has room for history that has expired while it could take this share of the store again.
+const ROOMY_ONE_IN: u64 = 8;
 
 impl<S: Store + ?Sized> Context<S> {
     /// Only a replica that is [`Phase::Serving`] answers reads and checks.
@@ -105,18 +108,36 @@ impl<S: Store + ?Sized> Context<S> {
     /// is the one to be replaced. A key sends none until it has the data.
     pub fn is_premature(&self, header: &Header, terms: &Terms) -> bool {
         let charter = self.charter.at(header.ts());
-        let is_awaited = |peer: ReplicaId| {
-            let (seated, known) =
-                (charter.seated(peer), self.gate.hard_state().position_of(peer.seat));
-            peer != self.me
-                && seated.begins > charter.born_at(peer.shard)
-                && known.start.seated() < seated.version
-        };
+        let is_awaited = |peer| self.awaits_successor(charter, peer);
         let is_unsealed = self.sealed_through() < charter.rekeyed_at();
         let mut seats = charter.rekeyed_by(terms);
         seats.any(|seat| {
             is_unsealed || (seat.shard == self.me.shard && seat.peers().any(is_awaited))
         })
+    }
+
+    /// Whether `charter` gives a peer a new key, which has yet to show us that it has the data.
+    fn awaits_successor(&self, charter: &Charter, peer: ReplicaId) -> bool {
+        let (seated, known) = (charter.seated(peer), self.gate.hard_state().position_of(peer.seat));
+        peer != self.me
+            && seated.begins > charter.born_at(peer.shard)
+            && known.start.seated() < seated.version
+    }
+
+    /// How far we may prune, of what has `expired`. A seat that changes hands is one source fewer for a full copy. So
+    /// from the change's commit until the successor has the data, we put no other peer in need of one. That goes
+    /// by each peer's own word, so it ends when the disk gets short.
+    pub fn spared_by_replacement(&self, expired: Epoch) -> Epoch {
+        let (new, staying): (Vec<_>, Vec<_>) =
+            self.me.peers().partition(|it| self.awaits_successor(&self.charter, *it));
+        let is_pending = !new.is_empty() || self.gate.tenure.retired_at() != Timestamp::NEVER;
+        let has_room = |it: Space| it.free_bytes > it.reserve_bytes + it.used_bytes / ROOMY_ONE_IN;
+        if !is_pending || !has_room(self.ledger.store().space()) {
+            return expired;
+        }
+        let oldest = self.ledger.metadata().oldest;
+        let applied = staying.iter().map(|it| self.peers.applied(it.seat).unwrap_or(oldest - 1));
+        applied.filter(|it| *it >= oldest - 1).fold(expired, Epoch::min)
     }
 
     /// Whether a header is well-formed and concerns this shard.

@@ -7,7 +7,7 @@ mod replay;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::VOUCH_SEALED;
+use ledgerline_protocol::quorum::{REPLICAS, VOUCH_SEALED};
 use ledgerline_protocol::{Address, Charter, Epoch, Health, Message, Phase, Timestamp};
 
 use crate::admit::Scheduler;
@@ -258,6 +258,16 @@ impl<S: Store> Replica<S> {
     pub fn can_be_refilled(&self) -> bool {
         let needed = self.cx.gate.resume_at().max(self.cx.ledger.origin() + 1);
         self.lifecycle.has_probed() && self.cx.peers.applied_by(VOUCH_SEALED) >= Some(needed)
+    }
+
+    /// Whether a child's seed is of no more use, even if we lost our disk: every peer has as much, or the history that
+    /// follows it is gone. Or whether its room is needed.
+    pub fn can_spare_seed(&self) -> bool {
+        let (cx, first) = (&self.cx, self.cx.charter.first_epoch(self.cx.me.shard));
+        cx.ledger.store().durable() >= Some(first)
+            && (cx.peers.applied_by(REPLICAS - 1) >= Some(first - 1)
+                || cx.ledger.metadata().oldest > first
+                || self.disk_use().room_bytes == 0)
     }
 
     /// A child's driver starts it again on any seed of a later epoch than this.

@@ -20,7 +20,7 @@ use ledgerline_protocol::{
 use super::Syncer;
 use super::history_cursor::HistoryCursor;
 use super::key_ranges::CopyRanges;
-use super::sources::Delays;
+use super::sources::{Delays, Flow, LONGEST_TRANSFER, longest_lately};
 use super::wanted::Wanted;
 use crate::admit::READING_BYTES_PER_S;
 use crate::context::{Context, PAGES_AT_ONCE};
@@ -42,8 +42,8 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(1);
 /// peers whose disks are slow would only slow them further.
 const USUAL_TIMES: u32 = 4;
 
-/// The most that is allowed for a page's own way over a narrow link.
-const LONGEST_TRANSFER: Duration = Duration::from_secs(30);
+/// How many peers may owe us the same page. The rest are asked only for its digest, or the copies would fill the link.
+const SENDERS: usize = 2;
 
 /// How many requests that have timed out are remembered, in case their answers were only slow.
 const OVERDUE: usize = 8;
@@ -71,6 +71,8 @@ pub(super) struct CatchUp {
     /// We go on serving while we copy what was sealed through this epoch.
     accepted: Epoch,
     delays: Delays,
+    /// As the last replay left it.
+    flow: Flow,
 }
 
 struct Replay {
@@ -89,6 +91,7 @@ struct Replay {
     usual: Duration,
     /// How long it has lately taken for a page to come and be vouched for, which a liar cannot make shorter.
     transfer: Duration,
+    flow: Flow,
     overdue: VecDeque<Overdue>,
     failures: u32,
     retry_at: Timestamp,
@@ -107,8 +110,10 @@ struct PageRequest {
     sources: usize,
     sent_at: Timestamp,
     asked_first: BySeat<bool>,
-    /// Who has been asked for the page itself.
-    asked_in_full: BySeat<bool>,
+    /// Who has been asked for the page itself, and when.
+    asked_in_full: BySeat<Option<Timestamp>>,
+    /// Whose page was not as sealed.
+    refuted: BySeat<bool>,
     widened: bool,
     /// Only its very first answer is timed, or a liar could have it widened and so seem slow.
     is_timed: bool,
@@ -140,39 +145,69 @@ impl PageRequest {
         self.answers.count(|other| other == digest) >= self.sources
     }
 
-    /// Whether `seat` was among the first to be asked, and has not given what it was asked for.
+    /// Whether `seat` was asked for the page, and may yet send it.
+    fn is_sending(&self, seat: Seat) -> bool {
+        self.asked_in_full[seat].is_some()
+            && self.pages[seat].is_none()
+            && !self.refuted[seat]
+            && self.answers.get(seat) != Some(&None)
+    }
+
+    fn senders(&self) -> usize {
+        Seat::all().filter(|seat| self.is_sending(*seat)).count()
+    }
+
+    fn has_digest_of(&self, seat: Seat) -> bool {
+        matches!(self.answers.get(seat), Some(Some(_)))
+    }
+
+    /// Whether `seat` was chosen, and has not given what it was asked for.
     fn is_owed_by(&self, seat: Seat) -> bool {
-        let lacks_page = self.asked_in_full[seat] && self.pages[seat].is_none();
-        self.asked_first[seat] && (lacks_page || !matches!(self.answers.get(seat), Some(Some(_))))
+        self.is_sending(seat) || (self.asked_first[seat] && !self.has_digest_of(seat))
+    }
+
+    fn ask(&mut self, cx: &mut Context, peer: ReplicaId, full: bool) {
+        if full {
+            self.asked_in_full[peer.seat] = Some(cx.now);
+        }
+        cx.effects.tell(peer, Peer::WantPage { tag: self.tag, query: self.query.clone(), full });
     }
 
     fn is_open_to(&self, seat: Seat) -> bool {
         (self.asked_first[seat] || self.widened) && self.pages[seat].is_none()
     }
 
-    /// Whether every peer has been asked, and has had its chance.
-    fn is_over(&self, is_late: bool) -> bool {
-        self.widened && (self.answers.len() == REPLICAS - 1 || is_late)
+    /// Whether every peer has answered, and no page is still to come.
+    fn is_exhausted(&self) -> bool {
+        self.answers.len() == REPLICAS - 1 && self.senders() == 0
     }
 }
 
 impl Replay {
     /// When a request is next to be widened, or given up.
     fn deadline(&self, request: &PageRequest) -> Timestamp {
-        let give_up_after = GIVE_UP_AFTER * (1 + self.failures.min(4)) + 2 * self.transfer;
-        let patience = if request.widened { give_up_after } else { WIDEN_AFTER };
+        if !request.widened {
+            return self.due_at(request);
+        }
+        let transfer = self.transfer.max(self.flow.delay);
+        let patience = GIVE_UP_AFTER * (1 + self.failures.min(4)) + 2 * transfer;
         request.sent_at + patience + self.usual * USUAL_TIMES
     }
 
-    /// Pages differ in size, so a long time is forgotten only slowly.
-    fn note_transfer(&mut self, took: Duration) {
-        self.transfer = took.max(self.transfer * 7 / 8).min(LONGEST_TRANSFER);
+    fn due_at(&self, request: &PageRequest) -> Timestamp {
+        request.sent_at + WIDEN_AFTER + 2 * self.flow.delay + self.usual * USUAL_TIMES
     }
 
     fn pay_for(&mut self, page: &Page, now: Timestamp) {
         let seconds = page_format::work_bytes(page) as f64 / READING_BYTES_PER_S as f64;
         self.paid_at = self.paid_at.max(now) + Duration::from_secs_f64(seconds);
         self.retry_at = self.retry_at.max(self.paid_at - QUOTA_AHEAD);
+    }
+
+    fn note_timeout(&mut self, tag: Tag, waited: Duration) {
+        self.flow.note_timeout();
+        self.overdue.push_front(Overdue { tag, waited, answers: Tally::default() });
+        self.overdue.truncate(OVERDUE);
     }
 
     /// If an honest peer's page comes too late, we did not wait long enough. When it comes does not count,
@@ -313,11 +348,14 @@ fn continues_our_chain(cx: &mut Context, page: &Page) -> bool {
 }
 
 fn widen(cx: &mut Context, request: &mut PageRequest) {
-    for peer in cx.me.peers().filter(|peer| request.pages[peer.seat].is_none()) {
-        request.asked_in_full[peer.seat] = true;
-        request.answers.remove(peer.seat);
-        let query = request.query.clone();
-        cx.effects.tell(peer, Peer::WantPage { tag: request.tag, query, full: true });
+    for peer in cx.me.peers() {
+        if request.answers.get(peer.seat) == Some(&None) {
+            request.asked_in_full[peer.seat] = None;
+            request.answers.remove(peer.seat);
+        }
+        if !request.has_digest_of(peer.seat) {
+            request.ask(cx, peer, false);
+        }
     }
     request.widened = true;
 }
@@ -400,6 +438,7 @@ impl Syncer {
             cx.ledger.rebase_full_copy();
         } else if let (true, Some(epoch)) = (done, replay.complete_at) {
             self.end_round(cx, &replay, epoch);
+            self.catch_up.flow = replay.flow;
             return end_replay(cx, table, epochs, epoch);
         }
         self.request_pages(cx, epochs, &mut replay);
@@ -435,6 +474,11 @@ impl Syncer {
         if epochs.is_applying() || cx.sealed() <= applied || cx.poll_store_is_behind() {
             return None;
         }
+        // A start ends only at a moment when all that was copied is durable, and another copy would put that off.
+        let awaits_flush = !cx.is_starting() && !cx.is_running() && applied >= cx.gate.resume_at();
+        if awaits_flush && !cx.poll_durable() {
+            return None;
+        }
         let stuck = &mut self.catch_up.stuck;
         let (_, since) =
             *stuck.insert(stuck.filter(|it| it.0 == applied).unwrap_or((applied, cx.now)));
@@ -459,6 +503,7 @@ impl Syncer {
             requests: Vec::new(),
             usual: Duration::ZERO,
             transfer: Duration::ZERO,
+            flow: std::mem::take(&mut self.catch_up.flow).unless_outdated(cx.now),
             overdue: VecDeque::new(),
             failures: 0,
             retry_at: cx.now,
@@ -485,7 +530,7 @@ impl Syncer {
             replay.retry_at = cx.now + RETRY_AFTER;
             return;
         };
-        while replay.requests.len() < PAGES_AT_ONCE
+        while replay.requests.len() < replay.flow.pages_at_once()
             && let Some(selection) = next_selection(cx, replay, at)
         {
             let request = self.request_page(cx, replay, PageQuery { at, selection });
@@ -496,27 +541,47 @@ impl Syncer {
     /// Asks the peers that are likely to answer soonest, which spreads the pages over all that are quick.
     fn request_page(&mut self, cx: &mut Context, replay: &Replay, query: PageQuery) -> PageRequest {
         let (tag, sources) = (self.fresh_tag(), sources_of(&query));
-        let (mut asked_first, mut asked_in_full) = <(BySeat<bool>, BySeat<bool>)>::default();
         let has_it = |peer: &ReplicaId| cx.peers.applied(peer.seat) >= Some(query.at);
         let mut peers: Vec<ReplicaId> = cx.me.peers().filter(has_it).collect();
         let owed_by = |seat| replay.requests.iter().filter(|it| it.is_owed_by(seat)).count();
         peers.sort_by_key(|peer| self.catch_up.delays.expected(peer.seat, owed_by(peer.seat)));
         self.catch_up.delays.fade();
-        for (number, peer) in peers.into_iter().take(sources).enumerate() {
-            (asked_first[peer.seat], asked_in_full[peer.seat]) = (true, number == 0);
-            cx.effects.tell(peer, Peer::WantPage { tag, query: query.clone(), full: number == 0 });
-        }
-        PageRequest {
+        let mut request = PageRequest {
             tag,
             query,
             sources,
             sent_at: cx.now,
-            asked_first,
-            asked_in_full,
+            asked_first: BySeat::default(),
+            asked_in_full: BySeat::default(),
+            refuted: BySeat::default(),
             widened: false,
             is_timed: false,
             answers: Tally::default(),
             pages: BySeat::default(),
+        };
+        for (number, peer) in peers.into_iter().take(sources).enumerate() {
+            request.asked_first[peer.seat] = true;
+            request.ask(cx, peer, number == 0);
+        }
+        request
+    }
+
+    /// Asks for a widened page from one more peer, which has shown that it has it.
+    fn add_sender(&self, cx: &mut Context, replay: &Replay, request: &mut PageRequest) {
+        let due_at = replay.due_at(request);
+        let most = if cx.now < due_at {
+            cx.wake_by(due_at);
+            1
+        } else {
+            SENDERS
+        };
+        let is_spare = |it: &ReplicaId| {
+            request.asked_in_full[it.seat].is_none() && request.is_seconded(it.seat)
+        };
+        let spares = cx.me.peers().filter(is_spare);
+        let best = spares.min_by_key(|it| self.catch_up.delays.expected(it.seat, 0));
+        if let Some(peer) = best.filter(|_| request.senders() < most) {
+            request.ask(cx, peer, true);
         }
     }
 
@@ -532,17 +597,20 @@ impl Syncer {
         if digest.is_some() {
             replay.note_late_answer(tag, peer.seat);
         }
-        let Replay { requests, usual, .. } = replay;
+        let Replay { requests, usual, flow, .. } = replay;
         let is_awaited = |it: &&mut PageRequest| it.tag == tag && it.is_open_to(peer.seat);
         let Some(request) = requests.iter_mut().find(is_awaited) else { return };
         if digest.is_some() && !std::mem::replace(&mut request.is_timed, true) {
             *usual = (*usual * 3 + cx.now.since(request.sent_at)) / 4;
         }
         let page = page.filter(|page| {
-            request.asked_in_full[peer.seat]
+            request.is_sending(peer.seat)
                 && Some(page_format::digest(page)) == digest
                 && page_format::documents_hold(page)
         });
+        if let (Some(_), Some(asked_at)) = (&page, request.asked_in_full[peer.seat]) {
+            flow.note_page(asked_at, cx.now);
+        }
         if !request.widened {
             self.catch_up.delays.note(peer.seat, cx.now.since(request.sent_at));
         }
@@ -558,25 +626,30 @@ impl Syncer {
             if let Some(page) = self.take_vouched_page(cx, replay, &mut request) {
                 replay.failures = 0;
                 replay.pay_for(&page, cx.now);
-                replay.note_transfer(cx.now.since(request.sent_at));
+                replay.transfer = longest_lately(replay.transfer, cx.now.since(request.sent_at));
                 if continues_our_chain(cx, &page) {
                     store_page(cx, replay, request.query, page);
                     continue;
                 }
             }
             let have_answered = request.answers.len() >= request.sources;
-            if request.is_over(is_late) {
-                if is_late && !has_failed {
-                    let PageRequest { tag, sent_at, .. } = request;
-                    let (waited, answers) = (cx.now.since(sent_at), Tally::default());
-                    replay.overdue.push_front(Overdue { tag, waited, answers });
-                    replay.overdue.truncate(OVERDUE);
+            let waited = cx.now.since(request.sent_at);
+            let was_widened = request.widened;
+            if is_late || (have_answered && !was_widened) {
+                let debtors = Seat::all().filter(|seat| request.is_owed_by(*seat));
+                debtors.for_each(|seat| self.catch_up.delays.penalize(seat, waited));
+                if !was_widened {
+                    widen(cx, &mut request);
+                }
+            }
+            if is_late && was_widened {
+                if !has_failed {
+                    replay.note_timeout(request.tag, waited);
                 }
                 has_failed = true;
-            } else if !request.widened && (have_answered || is_late) {
-                let debtors = Seat::all().filter(|seat| request.is_owed_by(*seat));
-                debtors.for_each(|seat| self.catch_up.delays.penalize(seat));
-                widen(cx, &mut request);
+            } else if request.widened && !has_failed {
+                self.add_sender(cx, replay, &mut request);
+                has_failed = request.is_exhausted();
             }
             replay.requests.push(request);
         }
@@ -597,16 +670,15 @@ impl Syncer {
             let holds = is_as_sealed(cx, replay, &request.query, &page) && seals_hold(cx, &page);
             if !holds {
                 cx.events.note(Event::PageDisputed);
-                self.catch_up.delays.penalize(seat);
-                request.asked_in_full[seat] = false;
+                self.catch_up.delays.penalize(seat, Duration::ZERO);
+                request.refuted[seat] = true;
             }
             holds.then_some((seat, page))
         })?;
         let agrees = |seat: &Seat| request.answers.get(*seat) == request.answers.get(source);
-        let has_answered = |seat: &Seat| matches!(request.answers.get(*seat), Some(Some(_)));
-        for seat in Seat::all().filter(|seat| has_answered(seat) && !agrees(seat)) {
+        for seat in Seat::all().filter(|seat| request.has_digest_of(*seat) && !agrees(seat)) {
             cx.events.note(Event::PageDisputed);
-            self.catch_up.delays.penalize(seat);
+            self.catch_up.delays.penalize(seat, Duration::ZERO);
         }
         Some(page)
     }

@@ -1,9 +1,10 @@
-//! Choosing the peers to ask for a page.
+//! Choosing the peers to ask for a page, and how many pages to ask for.
 
 use std::time::Duration;
 
-use ledgerline_protocol::Seat;
+use ledgerline_protocol::{Seat, Timestamp};
 
+use crate::context::PAGES_AT_ONCE;
 use crate::io::BySeat;
 
 /// The delay that counts against a peer for an answer that was missing or wrong.
@@ -11,6 +12,44 @@ const PENALTY: Duration = Duration::from_secs(2);
 
 /// Delays fade by one part in this many with each page that is asked for.
 const REMEMBERED_PAGES: u32 = 64;
+
+/// The most that is allowed for a page's own way over a narrow link.
+pub(super) const LONGEST_TRANSFER: Duration = Duration::from_secs(30);
+
+/// Pages differ in size, so a long time is forgotten only slowly.
+pub(super) fn longest_lately(so_far: Duration, took: Duration) -> Duration {
+    took.max(so_far * 7 / 8).min(LONGEST_TRANSFER)
+}
+
+/// What our link has been seen to carry. No page can be called back, so we begin with one at a time, and ask for
+/// one more with each that comes.
+#[derive(Default)]
+pub(super) struct Flow {
+    arrived: usize,
+    /// How long a page has lately taken to come from the peer that was asked for it.
+    pub delay: Duration,
+    last_at: Timestamp,
+}
+
+impl Flow {
+    pub fn pages_at_once(&self) -> usize {
+        PAGES_AT_ONCE.min(1 + self.arrived)
+    }
+
+    pub fn note_page(&mut self, asked_at: Timestamp, now: Timestamp) {
+        self.arrived += 1;
+        (self.delay, self.last_at) = (longest_lately(self.delay, now.since(asked_at)), now);
+    }
+
+    /// Pages that were given up may still be filling the link.
+    pub fn note_timeout(&mut self) {
+        self.arrived = 0;
+    }
+
+    pub fn unless_outdated(self, now: Timestamp) -> Flow {
+        if now < self.last_at + LONGEST_TRANSFER { self } else { Flow::default() }
+    }
+}
 
 /// The longest that each peer has lately taken. A quick answer does not make up for a slow one, or a
 /// liar would give digests promptly in order to be asked for pages.
@@ -22,8 +61,8 @@ impl Delays {
         self.0[seat] = self.0[seat].max(took);
     }
 
-    pub fn penalize(&mut self, seat: Seat) {
-        self.note(seat, PENALTY);
+    pub fn penalize(&mut self, seat: Seat, waited: Duration) {
+        self.note(seat, waited + PENALTY);
     }
 
     pub fn fade(&mut self) {

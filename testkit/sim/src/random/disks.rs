@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use ledgerline_protocol::{Message, Peer, Phase, ReplicaId, Selection, ShardId, Signed, Statement};
+use ledgerline_protocol::{Message, Peer, Phase, ReplicaId, Selection, ShardId};
 
 use super::faults::Fault;
 use super::paths::Path;
@@ -72,22 +72,8 @@ impl Run {
         if self.splits() && kin.any(|it| self.world.is_tainted(it)) {
             return None;
         }
-        let victim = self.bad_disk(preferred.shard).unwrap_or(preferred);
-        let is_the_one = |heir: &ReplicaId| self.bad_disk(heir.shard).is_none_or(|it| it == *heir);
-        self.heirs_of(victim).iter().all(is_the_one).then_some(victim)
-    }
-
-    pub(super) fn bad_disk(&self, shard: ShardId) -> Option<ReplicaId> {
-        self.troubled[usize::from(shard.0)].filter(|it| !self.has_recovered(*it))
-    }
-
-    /// The children's replicas that have never reported. Their data may still be only on the disk of `parent`, so its
-    /// loss is theirs too.
-    fn heirs_of(&self, parent: ReplicaId) -> Vec<ReplicaId> {
-        let is_report = |it: &Signed| matches!(it.statement, Statement::Report(_));
-        let heirs =
-            self.world.charter().children_of(parent.shard).map(|it| it.replica(parent.seat));
-        heirs.filter(|it| !self.world.statements(*it).iter().any(is_report)).collect()
+        let troubled = self.troubled[usize::from(preferred.shard.0)];
+        Some(troubled.filter(|it| !self.has_recovered(*it)).unwrap_or(preferred))
     }
 
     pub(super) fn has_recovered(&self, replica: ReplicaId) -> bool {
@@ -214,9 +200,7 @@ impl Run {
 
     fn disk_failed(&mut self, replica: ReplicaId, path: Path, outage: Duration) {
         self.coverage.add(path);
-        for loser in self.heirs_of(replica).into_iter().chain([replica]) {
-            self.troubled[usize::from(loser.shard.0)] = Some(loser);
-        }
+        self.troubled[usize::from(replica.shard.0)] = Some(replica);
         self.schedule(outage, Action::Start(replica));
         // Only while seals are held up is there anything to hand over.
         if self.dice.chance(0.4) || self.plan.cargo == Cargo::LargeValues {

@@ -80,9 +80,6 @@ impl Run {
         for shard in charter.shards().skip(self.plan.traitors.len()) {
             let is_child = charter.ancestor_of(shard) != shard;
             self.coverage.add(if is_child { Path::ShardSplit } else { Path::RegionOpened });
-            let parent = charter.terms().parent_of(shard);
-            self.troubled[usize::from(shard.0)] =
-                parent.and_then(|it| self.bad_disk(it)).map(|it| shard.replica(it.seat));
             if self.is_calm {
                 self.plan
                     .traitors

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use ledgerline_protocol::{Charter, Levels, ReplicaId, ShardId, ShardTerms, Terms};
 
 use crate::World;
+use crate::disk::MemoryStore;
 use crate::node::Node;
 
 impl World {
@@ -41,17 +42,22 @@ impl World {
         if self.nodes[index].is_syncing() || index != self.index_of(id) {
             return;
         }
-        let Some((applied, seed)) = self.seeds.remove(&id) else { return };
+        let Some((applied, seed)) = self.seeds.get(&id).cloned() else { return };
         let is_first_key = self.nodes[index].installed.begins() == self.charter.born_at(id.shard);
-        if is_first_key && applied > self.instance(id).applied() {
+        let is_new = self.seeds_taken.get(&id) < Some(&applied);
+        if is_first_key && is_new && applied > self.instance(id).applied() {
             self.note(|| format!("{id} starts again on its seed of epoch {applied}"));
             self.nodes[index].crash(|unsynced| unsynced);
-            self.nodes[index].store = seed;
             if self.seed_crashes > 0.0 && self.dice.chance(self.seed_crashes) {
-                // The power fails when its old store has gone, and the seed has yet to be moved.
-                self.seeds.insert(id, (applied, std::mem::take(&mut self.nodes[index].store)));
+                // The power fails when its old store has gone, and the seed has yet to be copied.
+                self.nodes[index].store = MemoryStore::default();
+            } else {
+                self.nodes[index].store = seed.duplicate();
+                self.seeds_taken.insert(id, applied);
             }
             self.start_node(index);
+        } else if self.instance(id).can_spare_seed() {
+            self.seeds.remove(&id);
         }
     }
 
@@ -63,7 +69,7 @@ impl World {
         }
     }
 
-    /// A seed is on its parent's disk until it is taken.
+    /// A seed is on its parent's disk.
     pub(super) fn lose_seeds_of(&mut self, parent: ReplicaId) {
         for child in self.charter.children_of(parent.shard) {
             self.seeds.remove(&child.replica(parent.seat));

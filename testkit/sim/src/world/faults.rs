@@ -49,6 +49,7 @@ impl World {
     pub fn crash(&mut self, replica: ReplicaId) {
         self.note(|| format!("{replica} loses power"));
         self.node_mut(replica).crash(|_| 0);
+        self.seeds_taken.remove(&replica);
         self.hint(replica, false);
     }
 

@@ -88,7 +88,6 @@ fn a_megabyte_is_not_asked_for_again_while_it_is_arriving() {
 }
 
 #[test]
-#[should_panic(expected = "bug 177:")]
 fn a_replica_whose_link_was_a_third_full_catches_up_after_a_stop_of_five_seconds() {
     let narrow = replica(0, 0);
     let mut office = Office::new(World::new(Setup::default()), narrow.into());
@@ -105,5 +104,5 @@ fn a_replica_whose_link_was_a_third_full_catches_up_after_a_stop_of_five_seconds
         office.tick();
     }
     let [behind, peer] = [narrow, replica(0, 1)].map(|it| office.world.health(it).applied);
-    assert!(behind + 4 >= peer, "bug 177: it has applied {behind}, and its peers {peer}");
+    assert!(behind + 4 >= peer, "it has applied {behind}, and its peers {peer}");
 }

@@ -513,13 +513,12 @@ fn beside_a_liar_and_a_long_absence_a_child_outlives_one_lost_disk_of_either_hal
 }
 
 #[test]
-#[should_panic(expected = "bug 159:")]
 fn and_it_outlives_one_of_each() {
     let mut world = lose_disks_around_a_split(Some(replica(0, 4)), Some(replica(1, 3)));
     world.heal();
     let serves = |world: &World, it| world.is_faulty(it) || world.phase(it) == Some(Phase::Serving);
     let has_recovered =
         world.run_within(ms(120_000), |world| CHILD.replicas().all(|it| serves(world, it)));
-    assert!(has_recovered, "bug 159: the child has stopped for good");
+    assert!(has_recovered, "the child has stopped for good");
     assert_has_what_was_missed(world);
 }

@@ -38,6 +38,7 @@ mod rounds;
 mod script;
 mod sealing;
 mod short_chains;
+mod slow_flushes;
 mod slow_pages;
 mod snapshots;
 mod starting;

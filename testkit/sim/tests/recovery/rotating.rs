@@ -587,6 +587,27 @@ fn a_shard_survives_one_lost_disk_in_a_rotation_while_a_replica_is_behind_all_th
 }
 
 #[test]
+fn it_survives_two_if_that_replica_went_away_after_the_change_was_made() {
+    let (mut world, [first, second, rotated, .., laggard]) = (with_a_short_history(), cast());
+    let mut terms = world.next_terms(world.now() + ms(30_000));
+    World::replace_in(&mut terms, rotated);
+    let begins = terms.begins();
+    let change = world.propose(terms).submission(AUTHOR, world.now() + ms(2));
+    world.commit(&change);
+    drop_peer(&mut world, |peer| matches!(peer, Peer::Page { .. }));
+    world.crash(laggard);
+    save(&mut world, KEY, "saved");
+    run_to(&mut world, begins + ms(20_000));
+    assert!(world.is_seated(rotated));
+    [first, second].into_iter().for_each(|it| world.wipe(it));
+    [first, second, laggard].into_iter().for_each(|it| world.start(it));
+    world.heal();
+    assert!(world.run_within(ms(120_000), all_serve), "the shard has stopped for good");
+    assert_eq!(value_at(&mut world, first, KEY).as_deref(), Some("saved"));
+    world.settle();
+}
+
+#[test]
 #[should_panic(expected = "bug 159:")]
 fn and_it_survives_two() {
     let mut world = with_a_short_history();
