@@ -86,11 +86,10 @@ and nothing reports it.
 If nearly all of a shard's stores were damaged so at once, the gap could have too few sources, and the shard would wait. That
 is beyond the faults allowed, and the old code would have emptied those stores.
 
-**Restore** neither assertion. Two additions would close what is left:
+**Restored** since, in place of those assertions:
 
-- Keep both old inputs, and demand `Damaged` or an earlier store, by every row and by its durable epoch.
-  `so_does_one_that_tears_the_first_record_of_several_jobs` has one of them, but looks only at the first row.
-- Start a replica on such a store, with a log that is pruned past it. [Bug 98](bugs/98-altered-rows.md) records one such trial.
+- Both old inputs, which must give `Damaged` or exactly an earlier store, by every row, that claims no durable epoch.
+- `a_store_that_has_lost_flushes_which_the_log_has_pruned_is_brought_up_from_peers`, which starts a replica on such a store.
 
 ## Planted bugs
 

@@ -1,11 +1,16 @@
 # 164. A replica that loses an empty marker file exits at every start
 
-**Open.** No fix has been tried yet.
-
 **How it showed.** An independent check of the core removed the file `owner-...`, or the log's `mark-...`, as a file
 system's repair can.
 
 **Cause.** `DataFolder::check_owner` refuses data with no owner, although the signed marks show whose it is.
 `check_marks` refuses a log with no mark, which it could take for a damaged one.
 
-**Test.** `a_folder_that_has_lost_its_owners_file_is_still_its_owners` is expected to fail.
+**Fix.** A folder that names no owner is ours if it has one of our marks, or our backup key. A log with no mark is [set
+aside](162-unreadable-file.md), and the replica rejoins as after a loss. If the store has lost its mark too, its rows
+must be under our key. Anything else is still refused, and left as it is.
+
+**Cost.** Such a log is not believed, since anyone can write one. So losing that mark counts as a stale disk.
+
+**Tests.** `a_folder_that_has_lost_its_owners_file_is_still_its_owners` and
+`a_replica_rejoins_whichever_of_its_files_are_lost_or_unreadable`. The two tests of a peer's files are unchanged.

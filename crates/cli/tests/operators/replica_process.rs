@@ -8,6 +8,7 @@ use std::process::{Command, Output};
 use ledgerline_cluster::Plan;
 use ledgerline_protocol::{Epoch, MemberId, Phase};
 
+use crate::common::load::Load;
 use crate::common::{BINARY, TestCluster, assert_fails_with, contents_of, eventually, replica};
 
 /// Runs replica s0-0 to its end, through `launcher`, which gets its flags as arguments.
@@ -188,6 +189,28 @@ fn a_replica_rejoins_whichever_of_its_files_are_lost_or_unreadable() {
 fn has_tables(store: &Path) -> bool {
     let mut files = fs::read_dir(store).unwrap().flatten();
     files.any(|file| file.path().extension().is_some_and(|it| it == "sst"))
+}
+
+/// Zeros at the end of its manifest pass for a tear, so the store is silently an earlier one.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_that_has_lost_flushes_which_the_log_has_pruned_is_brought_up_from_peers() {
+    let (mut cluster, victim) = (TestCluster::start(&Plan::default()), replica(0, 0));
+    let [store, log] = ["store", "log"].map(|it| cluster.data_dir(victim).join(it));
+    eventually("it has flushed its store", || has_tables(&store));
+    let manifest = store.join(fs::read_to_string(store.join("CURRENT")).unwrap().trim_end());
+    let early = fs::read(&manifest).unwrap().len();
+    let load = Load::start(&cluster, 200).await;
+    eventually("it has pruned its log", || log.join("first").exists());
+    cluster.kill(victim).unwrap();
+    let mut bytes = fs::read(&manifest).unwrap();
+    assert!(bytes.len() > early);
+    bytes[early..].fill(0);
+    fs::write(manifest, bytes).unwrap();
+
+    cluster.restart(victim).unwrap();
+    cluster.wait_ready().unwrap();
+    load.audit(&cluster).await.assert_held_by(&cluster, victim);
+    assert!(!cluster.log(victim).contains("is damaged"));
 }
 
 #[test]

@@ -50,34 +50,44 @@ fn flush_a_key(store: &mut RocksStore, epoch: u8, key: Vec<u8>) {
     }
 }
 
-/// The records of the second flush of four were the last in their block, and now read as zeros. More follows
-/// than one sync can have written.
-#[test]
-fn zeros_in_place_of_a_flush_do_not_pass_for_a_store_without_its_rows() {
+/// How many flushes a store has, each of one row. It must have every row of those, and no other.
+fn flushes_in(store: &RocksStore) -> u8 {
+    let rows = Vec::from_iter((1..=u8::MAX).filter_map(|key| store.get(None, &[key])));
+    assert!(rows.iter().zip(1..).all(|(row, epoch)| *row == [epoch]), "a hole: {rows:?}");
+    assert_eq!((store.durable(), store.check()), (None, Ok(())), "it claims an epoch");
+    rows.len() as u8
+}
+
+/// The records of the second flush of so many were the last in their block, and now read as zeros.
+fn flushes_left_of(flushes: u8) -> Result<u8, StoreError> {
     let folder = tempfile::tempdir().unwrap();
     let mut store = RocksStore::open(&folder, row_key()).unwrap();
     let name = fs::read_to_string(folder.path().join("CURRENT")).unwrap();
     let manifest = folder.path().join(name.trim_end());
-    let [first, second, ..] = [1, 2, 3, 4].map(|epoch| {
+    let sizes = Vec::from_iter((1..=flushes).map(|epoch| {
         flush_a_row(&mut store, epoch);
         fs::read(&manifest).unwrap().len()
-    });
+    }));
+    let (first, second) = (sizes[0], sizes[1]);
     drop(store);
     let bytes = fs::read(&manifest).unwrap();
     let zeros = vec![0; BLOCK_BYTES - first];
     fs::write(manifest, [&bytes[..first], &zeros, &bytes[second..]].concat()).unwrap();
 
-    let rows =
-        RocksStore::open(&folder, row_key()).map(|it| [1, 2, 3].map(|key| it.get(None, &[key])));
-    assert!(matches!(rows, Err(StoreError::Damaged(_))), "{rows:?}");
+    RocksStore::open(&folder, row_key()).map(|store| flushes_in(&store))
 }
 
-/// The first row of a store whose last flush but `later` ones has crossed a sector of the manifest. `harm` is
+/// Of four, more follows than one sync can have written.
+#[test]
+fn zeros_in_place_of_a_flush_do_not_pass_for_a_store_without_its_rows() {
+    let [of_three, of_four] = [3, 4].map(flushes_left_of);
+    assert!(matches!(of_three, Ok(1) | Err(StoreError::Damaged(_))), "{of_three:?}");
+    assert!(matches!(of_four, Err(StoreError::Damaged(_))), "{of_four:?}");
+}
+
+/// How many flushes a store loses, whose last but `later` ones has crossed a sector of the manifest. `harm` is
 /// given the manifest, and that flush's bytes on either side.
-fn first_row_after(
-    later: u8,
-    harm: impl Fn(&mut [u8], [Range<usize>; 2]),
-) -> Result<Option<Vec<u8>>, StoreError> {
+fn flushes_lost(later: u8, harm: impl Fn(&mut [u8], [Range<usize>; 2])) -> Result<u8, StoreError> {
     let folder = tempfile::tempdir().unwrap();
     let mut store = RocksStore::open(&folder, row_key()).unwrap();
     let name = fs::read_to_string(folder.path().join("CURRENT")).unwrap();
@@ -85,39 +95,39 @@ fn first_row_after(
     // There are too few flushes for a merge.
     flush_a_row(&mut store, 1);
     let size = || fs::read(&manifest).unwrap().len();
-    let sides = (2..6).find_map(|epoch| {
+    let crossing = (2..6).find_map(|epoch| {
         let start = size();
         flush_a_row(&mut store, epoch);
         let border = (start + 1).next_multiple_of(SECTOR_BYTES);
-        (border < size()).then(|| [start..border, border..size()])
+        (border < size()).then(|| (epoch, [start..border, border..size()]))
     });
-    (6..6 + later).for_each(|epoch| flush_a_row(&mut store, epoch));
+    let (harmed, sides) = crossing.expect("four flushes fill a sector");
+    (harmed + 1..=harmed + later).for_each(|epoch| flush_a_row(&mut store, epoch));
     drop(store);
     let mut bytes = fs::read(&manifest).unwrap();
-    harm(&mut bytes, sides.expect("four flushes fill a sector"));
+    harm(&mut bytes, sides);
     fs::write(manifest, bytes).unwrap();
-    RocksStore::open(&folder, row_key()).map(|store| store.get(None, &[1]))
+    RocksStore::open(&folder, row_key()).map(|store| harmed + later - flushes_in(&store))
 }
 
 #[test]
 fn a_power_cut_that_tears_the_last_record_costs_only_that_flush() {
     for lost in 0..2 {
-        let row = first_row_after(0, |bytes, sides| bytes[sides[lost].clone()].fill(0));
-        assert!(matches!(row, Ok(Some(_))), "{lost}: {row:?}");
+        let flushes = flushes_lost(0, |bytes, sides| bytes[sides[lost].clone()].fill(0));
+        assert!(matches!(flushes, Ok(..=1)), "{lost}: {flushes:?}");
     }
 }
 
 /// A flush and two merges may share a sync, so three sound records may follow one that is torn.
 #[test]
 fn so_does_one_that_tears_the_first_record_of_several_jobs() {
-    let row = first_row_after(1, |bytes, [head, _]| bytes[head].fill(0));
-    assert!(matches!(row, Ok(Some(_))), "{row:?}");
+    assert_eq!(flushes_lost(1, |bytes, [head, _]| bytes[head].fill(0)), Ok(2));
 }
 
 #[test]
 fn neither_a_flipped_bit_nor_zeros_before_more_than_one_syncs_records_pass_for_that() {
-    let flipped = first_row_after(0, |bytes, [head, _]| bytes[head.start] ^= 1);
-    let followed = first_row_after(2, |bytes, [head, _]| bytes[head].fill(0));
+    let flipped = flushes_lost(0, |bytes, [head, _]| bytes[head.start] ^= 1);
+    let followed = flushes_lost(2, |bytes, [head, _]| bytes[head].fill(0));
     for row in [flipped, followed] {
         assert!(matches!(row, Err(StoreError::Damaged(_))), "{row:?}");
     }
