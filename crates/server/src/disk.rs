@@ -92,11 +92,12 @@ impl Disk {
     pub fn claim(&mut self, config: &Config, owner: Owner) -> Result<(), ServerError> {
         let (folder, key, me) = (&mut self.0, &config.key, owner.replica);
         let operator = &config.own_terms(me).operator;
-        let markings @ [log, _] =
-            folder.markings(|mark| mark.is_by(operator, me, &config.charter))?;
-        if !markings.contains(&Marking::Ours) && !folder.has_backup_key(&key.backup_key()) {
+        let markings = folder.markings(|mark| mark.is_by(operator, me, &config.charter));
+        let is_marked = markings.as_ref().is_ok_and(|it| it.contains(&Marking::Ours));
+        if !is_marked && !folder.has_backup_key(&key.backup_key()) {
             folder.owner()?;
         }
+        let markings @ [log, _] = markings?;
         if markings == [Marking::Lost; 2]
             && !RocksStore::is_written_under(&folder.store(), &key.row_key())
         {
