@@ -177,6 +177,7 @@ impl Disk {
     /// and stays.
     pub fn discard_store(&self, damage: &str) -> Result<(), ServerError> {
         tracing::warn!(damage, "the store is damaged; emptying it, to refill it from peers");
+        RocksStore::release_ballast(self.0.store());
         Ok(DataFolder::set_aside(&self.0.store()).map(drop)?)
     }
 

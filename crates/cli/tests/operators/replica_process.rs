@@ -196,11 +196,17 @@ fn has_tables(store: &Path) -> bool {
 async fn a_store_that_has_lost_flushes_which_the_log_has_pruned_is_brought_up_from_peers() {
     let (mut cluster, victim) = (TestCluster::start(&Plan::default()), replica(0, 0));
     let [store, log] = ["store", "log"].map(|it| cluster.data_dir(victim).join(it));
-    eventually("it has flushed its store", || has_tables(&store));
+    let await_pruning = || {
+        let first = || fs::read(log.join("first")).ok();
+        let before = first();
+        eventually("it has pruned its log", || first() != before);
+    };
+    await_pruning();
     let manifest = store.join(fs::read_to_string(store.join("CURRENT")).unwrap().trim_end());
     let early = fs::read(&manifest).unwrap().len();
     let load = Load::start(&cluster, 200).await;
-    eventually("it has pruned its log", || log.join("first").exists());
+    // The log is pruned after a flush, and the first of these may follow the early one.
+    (0..2).for_each(|_| await_pruning());
     cluster.kill(victim).unwrap();
     let mut bytes = fs::read(&manifest).unwrap();
     assert!(bytes.len() > early);

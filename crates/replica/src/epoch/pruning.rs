@@ -105,6 +105,7 @@ impl Epochs {
         // and one may be down.
         let shared = cx.peers.applied_by(OVERLAP).unwrap_or_default();
         let through = prunable(cx, through.min(everywhere).min(shared));
+        let through = cx.spared_by_replacement(through);
         if through >= cx.ledger.metadata().oldest + step && through > Epoch(0) {
             cx.events.note(Event::HistoryPruned);
             cx.ledger.drop_history_before(through + 1);
