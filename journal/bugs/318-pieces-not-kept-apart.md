@@ -27,3 +27,6 @@ deposit was lost. Nothing tells that from a write that merely raced, so a piece 
 fails the call, as `Interleaved`. A piece that ended just as its transaction did could raise and be saved, so `keep` now
 says which happened. And a look-up that was left running made a later read clash, so a piece is now compared when it is
 kept.
+
+**A sixth** found that this last change lost an update: the piece that was left running was compared only with what came
+after its starter's end. It is now compared with all since its starter began.

@@ -65,7 +65,7 @@ impl Company {
         self.open == 0
     }
 
-    /// Returns what to give to [`leave`](Self::leave).
+    /// Returns what to give to [`clashes`](Self::clashes).
     pub fn join(&mut self) -> usize {
         self.open += 1;
         self.meanwhile.len()
@@ -78,12 +78,14 @@ impl Company {
     }
 
     /// Whether the order matters between a piece and anything that has happened since it `joined`.
-    pub fn leave(&mut self, joined: usize, piece: &Footprint) -> bool {
-        let clashes = self.meanwhile[joined..].iter().any(|it| it.clashes(piece));
+    pub fn clashes(&self, joined: usize, piece: &Footprint) -> bool {
+        self.meanwhile[joined..].iter().any(|it| it.clashes(piece))
+    }
+
+    pub fn leave(&mut self) {
         self.open -= 1;
         if self.open == 0 {
             self.meanwhile.clear();
         }
-        clashes
     }
 }

@@ -101,26 +101,25 @@ impl Layers {
         self.all[id].is_kept = true;
         let steps = take(&mut self.all[id].steps);
         self.apply_all(id, steps, attempt);
-        // What comes next comes after it. It stays open only for the pieces that it has left running.
-        if let Some(outer) = self.leave(id, attempt) {
-            self.all[id].joined = Some(self.all[outer].company.join());
-        }
+        self.compare(id, attempt);
         !self.is_finished
     }
 
     /// Ends a piece, once those that it has started have ended.
     pub fn close(&mut self, id: LayerId, attempt: &mut ReadWriteSet) {
-        if let Some(outer) = self.leave(id, attempt) {
-            self.all[outer].within = None;
+        if let Some(outer) = self.compare(id, attempt) {
+            self.all[outer].company.leave();
+            (self.all[id].joined, self.all[outer].within) = (None, None);
             self.apply_deferred(outer, attempt);
         }
     }
 
-    /// Compares an open piece with its company, and returns the layer around it.
-    fn leave(&mut self, id: LayerId, attempt: &mut ReadWriteSet) -> Option<LayerId> {
-        let (outer, joined) = self.all[id].outer.zip(self.all[id].joined.take())?;
+    /// Compares what is new in an open piece with all that has happened around it since it was opened. Returns the
+    /// layer around it.
+    fn compare(&mut self, id: LayerId, attempt: &mut ReadWriteSet) -> Option<LayerId> {
+        let (outer, joined) = self.all[id].outer.zip(self.all[id].joined)?;
         let footprint = take(&mut self.all[id].footprint);
-        attempt.pieces.clashed |= self.all[outer].company.leave(joined, &footprint);
+        attempt.pieces.clashed |= self.all[outer].company.clashes(joined, &footprint);
         attempt.pieces.wrote.extend(footprint.written().cloned());
         self.take_in(outer, footprint, true);
         Some(outer)

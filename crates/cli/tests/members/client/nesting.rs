@@ -281,6 +281,33 @@ async fn a_piece_that_is_left_running_holds_up_no_read_of_what_its_starter_wrote
 }
 
 #[tokio::test]
+async fn nor_does_it_lose_an_update_from_before_its_starter_ended() {
+    let cluster = start(1);
+    let (client, key) = (cluster.client(0).await, "rec/r0/g/n");
+    let work = |outer: Transaction| async move {
+        outer.get(key).await?;
+        let slow = async {
+            let starter = outer.nest().await?;
+            let left = starter.transaction().nest().await?;
+            let before = number(left.transaction(), key).await?;
+            tokio::task::yield_now().await;
+            starter.keep();
+            left.transaction().put(key, (before + 50).to_string());
+            Ok(left.keep())
+        };
+        let quick = async {
+            let piece = outer.nest().await?;
+            let before = number(piece.transaction(), key).await?;
+            piece.transaction().put(key, (before + 100).to_string());
+            Ok(piece.keep())
+        };
+        tokio::try_join!(slow, quick)
+    };
+    run(&client, work).await.unwrap();
+    assert_eq!(read(&client, key).await.unwrap(), "150");
+}
+
+#[tokio::test]
 async fn a_failure_does_not_put_pieces_in_turn() {
     let cluster = start(1);
     let work = |outer: Transaction| async move {
