@@ -73,6 +73,17 @@ fn unless_damaged(read: Result<Charter, FileError>) -> Result<Option<Charter>, F
     }
 }
 
+/// A damaged file may be beyond replacing until its file system is repaired. The replica can serve without this one.
+pub(crate) fn unless_unwritable(kept: Result<(), FolderError>) -> Result<(), FolderError> {
+    match kept {
+        Err(FolderError::Unusable(path, error)) if is_damage(&error) => {
+            tracing::error!(?path, %error, "backups or splits may fail until this file system is repaired");
+            Ok(())
+        }
+        kept => kept,
+    }
+}
+
 pub(crate) fn links_of(charter: &Charter) -> usize {
     charter.chain().skip(1).count()
 }
@@ -148,7 +159,7 @@ impl Disk {
     /// would be another member's word, which this replica would then repeat as its own.
     pub fn vet_restored(&self, key: &SecretKey) -> Result<(), ServerError> {
         let key = key.backup_key();
-        self.0.keep_backup_key(&key)?;
+        unless_unwritable(self.0.keep_backup_key(&key))?;
         if self.0.holds_foreign_backup(&key)? {
             self.discard_store(
                 "it was restored from a backup that is not this key's, or has been altered",
@@ -189,12 +200,20 @@ impl Disk {
         Ok(DataFolder::set_aside(&self.0.log()).map(drop)?)
     }
 
+    fn mark_log(&self, mark: FolderMark) -> Result<(), ServerError> {
+        DataFolder::mark(&self.0.log(), mark)?;
+        if let Err(error) = self.0.keep_spare_mark(mark) {
+            tracing::warn!(%error, "the log has no spare mark");
+        }
+        Ok(())
+    }
+
     pub fn replay_log(
         &self,
         recovery: &mut Recovery<RocksStore>,
         mark: FolderMark,
     ) -> Result<VoteLog, ServerError> {
-        DataFolder::mark(&self.0.log(), mark)?;
+        self.mark_log(mark)?;
         let mut records = 0_u64;
         let replay = |record: &[u8]| {
             records += 1;
@@ -213,7 +232,7 @@ impl Disk {
         };
         recovery.log_is_damaged();
         self.discard_log(&damage)?;
-        DataFolder::mark(&self.0.log(), mark)?;
+        self.mark_log(mark)?;
         Ok(VoteLog::open(self.0.log(), |_| {}).map_err(ServerError::Log)?.0)
     }
 }

@@ -13,7 +13,7 @@ use ledgerline_transport::Cadence;
 use prometheus_client::metrics::counter::Counter;
 
 use crate::clock::Clock;
-use crate::disk::{Disk, links_of, longest_chain};
+use crate::disk::{Disk, links_of, longest_chain, unless_unwritable};
 use crate::disk_watch::DiskWatch;
 use crate::load::Load;
 use crate::memory::warm_heap_aside;
@@ -90,7 +90,7 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
     let metrics = Metrics::serve(&config, lost_reads)?;
     // After the monitor has started, since this may read a terabyte.
     disk.vet_restored(&config.key)?;
-    disk.folder().keep_row_check(&config.key.row_key())?;
+    unless_unwritable(disk.folder().keep_row_check(&config.key.row_key()))?;
     let seed_watch = SeedWatch::new(disk.folder(), &config, me)?;
     let mac_keys = Arc::new(MacKeys::new(config.charter.clone(), me, &config.key));
     let (stop, cadence) =

@@ -140,7 +140,10 @@ impl DataFolder {
 
     /// Writes down whose the folder is.
     pub fn claim(&mut self, owner: Owner) -> Result<(), FolderError> {
-        for marker in [format!("{FORMAT_PREFIX}{DISK_FORMAT}"), owner.file_name()] {
+        // Its name is all that counts of one, even if it cannot be opened.
+        let names = directory::names_in(&self.path).map_err(self.unusable())?;
+        let markers = [format!("{FORMAT_PREFIX}{DISK_FORMAT}"), owner.file_name()];
+        for marker in markers.iter().filter(|it| !names.contains(it)) {
             File::create(self.path.join(marker)).map_err(self.unusable())?;
         }
         self.owners = vec![owner];
@@ -251,7 +254,7 @@ impl DataFolder {
     /// Comes before anything of that level is written.
     pub fn keep_level(&self, level: Level) -> Result<(), FolderError> {
         let name = format!("{LEVEL_PREFIX}{}", level.0);
-        if level.is_first() || self.path.join(&name).exists() {
+        if level.is_first() || directory::names_in(&self.path).is_ok_and(|it| it.contains(&name)) {
             Ok(())
         } else {
             self.keep(&name, "")

@@ -584,16 +584,19 @@ impl Store for RocksStore {
 
 fn classify(error: rocksdb::Error) -> StoreError {
     // RocksDB calls a file that it has lost or cannot read an I/O error, but the rest of the disk may be working.
-    // It says what it was doing, the path, and why that failed.
+    // It says what it was doing, the path, and why that failed, in words or by number.
     let text = error.as_ref();
     let doing = text.split(": ").find(|it| it.to_lowercase().starts_with("while ")).unwrap_or("");
-    let is_why = |errno| {
+    let is_why = |errno: Errno| {
         let why = io::Error::from(errno).to_string();
         why.split(" (").next().is_some_and(|why| text.contains(why))
+            || text.contains(&format!("error({})", errno.raw_os_error()))
     };
-    let is_unreadable = ["read", "stat "].iter().any(|verb| doing.contains(verb))
-        && aside::UNREADABLE.into_iter().any(is_why);
-    if is_why(Errno::NOENT) || is_unreadable || error.kind() == ErrorKind::Corruption {
+    let is_unreadable =
+        (doing.contains("read") || doing.contains("stat ") || text.contains("accessing file"))
+            && aside::UNREADABLE.into_iter().any(is_why);
+    let is_lost = [Errno::NOENT, Errno::UCLEAN, Errno::BADMSG].into_iter().any(is_why);
+    if is_lost || is_unreadable || error.kind() == ErrorKind::Corruption {
         StoreError::Damaged(error.into_string())
     } else {
         StoreError::Failed(error.into_string())

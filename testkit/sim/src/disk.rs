@@ -394,6 +394,13 @@ impl MemoryStore {
         }
     }
 
+    /// The values that have been written over their like.
+    pub(crate) fn repeated_bytes(&self) -> usize {
+        let contents = self.0.borrow();
+        let pairs = contents.rows.values().flat_map(|versions| versions.windows(2));
+        pairs.filter(|it| it[0].1 == it[1].1).filter_map(|it| Some(it[1].1.as_ref()?.len())).sum()
+    }
+
     /// How much its scans have loaded, since the last loss of power.
     pub fn scanned_bytes(&self) -> usize {
         self.0.borrow().scanned_bytes.get()

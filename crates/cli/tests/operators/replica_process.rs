@@ -162,8 +162,8 @@ fn a_replica_rejoins_whichever_of_its_files_are_lost_or_unreadable() {
     cluster.wait_until_sealed();
     for (seat, names, is_unreadable) in [
         (0, &["/owner-"][..], false),
-        (1, &["/log/mark-"], false),
-        (2, &["/owner-", "/mark-", "/format-"], false),
+        (1, &["/log/mark-", "/spare-mark"], false),
+        (2, &["/owner-", "/mark-", "/spare-mark", "/format-"], false),
         (3, &[".segment"], true),
         (4, &[".sst"], true),
         (5, &["/MANIFEST-"], true),
@@ -217,6 +217,20 @@ async fn a_store_that_has_lost_flushes_which_the_log_has_pruned_is_brought_up_fr
     cluster.wait_ready().unwrap();
     load.audit(&cluster).await.assert_held_by(&cluster, victim);
     assert!(!cluster.log(victim).contains("is damaged"));
+}
+
+#[test]
+fn a_shard_outlives_the_loss_of_every_empty_file_of_all_six() {
+    let mut cluster = TestCluster::start(&Plan::default());
+    cluster.wait_until_sealed();
+    cluster.kill_all().unwrap();
+    for victim in cluster.replicas() {
+        let files = contents_of(&cluster.data_dir(victim)).into_keys();
+        let empty = files.filter(|file| fs::metadata(file).unwrap().len() == 0);
+        empty.for_each(|file| fs::remove_file(file).unwrap());
+        cluster.restart(victim).unwrap();
+    }
+    cluster.wait_ready().unwrap();
 }
 
 #[test]

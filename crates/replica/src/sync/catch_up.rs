@@ -85,6 +85,8 @@ struct Replay {
     complete_at: Option<Epoch>,
     /// What is left of a full copy. The metadata has only the first, so a restart copies some again.
     ranges: CopyRanges,
+    /// Whether it has been restarted so. Rows that are written twice take room twice, for days.
+    is_resumed: bool,
     wanted: Wanted,
     requests: Vec<PageRequest>,
     /// How long the quickest peer takes to answer, which a liar cannot make longer.
@@ -379,7 +381,7 @@ fn note_history(cx: &mut Context, page: &Page, is_due: impl Fn(Epoch) -> bool) {
     }
 }
 
-fn store_page(cx: &mut Context, replay: &mut Replay, query: PageQuery, page: Page) {
+fn store_page(cx: &mut Context, replay: &mut Replay, query: PageQuery, mut page: Page) {
     let mut changes = Vec::new();
     match query.selection {
         Selection::Data { after } => {
@@ -388,6 +390,9 @@ fn store_page(cx: &mut Context, replay: &mut Replay, query: PageQuery, page: Pag
             }
             let first = replay.ranges.cursors().next().cloned();
             cx.ledger.set_copying(first.map(|after| Selection::Data { after }));
+            if replay.is_resumed {
+                page.rows.retain(|(key, value)| cx.ledger.store().get(None, key) != *value);
+            }
         }
         Selection::Keys(keys) => replay.wanted.receive(&keys, page.rows.len()),
         Selection::History { .. } => {
@@ -498,6 +503,7 @@ impl Syncer {
             kept: cx.ledger.origin() + 1,
             history: HistoryCursor::start_of((applied + 1).max(cx.ledger.metadata().oldest)),
             complete_at: None,
+            is_resumed: cx.ledger.metadata().copying.is_some(),
             ranges,
             wanted: Wanted::default(),
             requests: Vec::new(),

@@ -73,6 +73,11 @@ impl World {
         self.node(replica).store.get(None, format!("d{key}").as_bytes())
     }
 
+    /// How much its store has been given that it had already.
+    pub fn repeated_bytes(&self, replica: ReplicaId) -> usize {
+        self.nodes[self.index_of(replica)].store.repeated_bytes()
+    }
+
     pub fn store_writes(&self, replica: ReplicaId) -> u64 {
         self.node(replica).store.batches_written()
     }

@@ -109,6 +109,7 @@ fn a_copy_in_many_stretches_survives_a_forger_a_crash_and_changes_to_what_it_has
     world.run_until(|world| world.count(r, Event::FullPageCopied) >= 15);
     assert!(world.count(r, Event::CopySplit) > 0);
     world.crash(r);
+    let repeated = world.repeated_bytes(r);
     write_each(&mut world, numbers().step_by(3), &Write::Delete);
     write_each(&mut world, numbers().map(|it| it + 1), &Write::Put("new".into()));
     world.run_until_sealed(world.now());
@@ -116,6 +117,7 @@ fn a_copy_in_many_stretches_survives_a_forger_a_crash_and_changes_to_what_it_has
     world.lie(l, LiarKind::Forge);
     start_and_await(&mut world, r);
     assert_eq!(world.count(r, Event::FullCopy), 1, "it went on from where it was");
+    assert!(world.repeated_bytes(r) - repeated < 110_000, "it has stored a record twice");
     let lengths =
         ["3990", "3980", "3981"].map(|it| value_at(&mut world, r, &format!("rec/r0/g/{it}")));
     assert_eq!(lengths.map(|value| value.unwrap().len()), ["absent".len(), 110_000, "new".len()]);
