@@ -10,9 +10,9 @@ each paid $1,200.
 **Fix.** The hospital notes each account's claims, by month. A claim is refused if another insurer has one in the same
 place, for a service that it has not denied. Claims with different `CLM01`s, or from FHIR, cannot be told to be one.
 
-**Cost.** Each 837 claim writes one more note. Where there are pseudonyms, it has the claim's stored key, encrypted for
-the hospital alone. Elsewhere it has no id, and finds a claim only if both plans have one id for the patient. [Older
-claims](293-older-claims-have-no-notes.md) get theirs later.
+**Cost.** Each 837 claim writes more notes. Where there are pseudonyms, [one has its
+key](337-claims-key-left-its-region.md). Elsewhere a claim is found only if both plans have one id for the patient.
+[Older claims](293-older-claims-have-no-notes.md) get their notes later.
 
 **What else was considered.** Probing every insurer for the same name needs no note, but takes 40 reads for each claim
 and misses a patient with two ids.

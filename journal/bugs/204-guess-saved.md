@@ -17,4 +17,5 @@ acceptance. The list of inert UB-04 codes has still not been checked against its
 another payer, or Medicare's 2%, beside a share that the first plan states. That share is no guess, so those are saved.
 
 **Test.** `a_ruling_that_is_in_doubt_is_shown_and_then_saved_only_if_that_is_accepted`,
-`a_full_fee_for_a_line_that_is_covered_in_part_is_in_doubt`.
+`a_full_fee_for_a_line_that_is_covered_in_part_is_in_doubt`,
+`a_stated_share_is_paid_beside_a_doubt_which_is_told_and_adds_nothing`.

@@ -14,4 +14,6 @@ enrolment, have no note and [take a scan](293-older-claims-have-no-notes.md).
 
 **What else was considered.** Reversing those claims too would make the insurer's own `claim reverse` fail.
 
-**Test.** `what_a_voided_claim_took_goes_to_the_next_though_it_has_not_been_reversed`.
+**Test.** `what_a_voided_claim_took_goes_to_the_next_though_it_has_not_been_reversed`, and
+`a_ruling_asks_more_than_two_replicas_for_another_hospitals_void`. No vote checks that read, so it can still miss a void
+if two replicas are behind and three others are slow.

@@ -2,12 +2,18 @@
 
 **Open.** Found by us, as what is left of [bug 188](188-wrong-account-in-835.md).
 
-**How it shows.** Two claims have one identifier under different systems, and are paid in different periods. If an
-earlier release saved the first, or it was typed, both have that `CLP01`. Their `CLP07`s differ.
+**How it shows.** Two claims have one identifier under different systems, and are paid in different periods. Both have
+that `CLP01` if an earlier release saved both. So they do if it saved the first, and the second comes through a gateway
+or Python before the hospital has sent any file from the shell. Their `CLP07`s differ.
 
-**Cause.** Only a file's claim notes whose its number is, and only since that fix.
+**Cause.** Whose a number is gets settled when a claim is saved, and earlier releases did not do that.
 
-**What to try.** Have the hospital note its stored claims' numbers once, oldest first. Two that are both stored cannot
-be marked, since claims never change.
+**Fixed so far.** A typed claim notes its number too, and [the pass over stored
+claims](293-older-claims-have-no-notes.md) notes theirs.
 
-**Test.** `a_claim_with_no_note_does_not_share_its_account_number_in_another_835`, which is expected to fail.
+**What is left.** Claims never change, and the insurer cannot read the hospital's notes. So to tell two stored claims
+apart, each party would have to read all of history for each 835. That would also move a claim that has been posted
+already to another number.
+
+**Test.** `two_claims_with_no_notes_do_not_share_their_account_number_in_two_835s`, which is expected to fail, and
+`a_typed_claim_does_not_share_its_account_number_in_another_835`.

@@ -70,6 +70,10 @@ impl Failure {
             .advise("Run the same command again: it resumes, and saves nothing twice.")
     }
 
+    pub fn is_unknown(&self) -> bool {
+        self.error == Exit::Unknown
+    }
+
     pub fn exit_code(&self) -> ExitCode {
         ExitCode::from(self.error as u8)
     }

@@ -16,7 +16,7 @@ use ledgerline_client::{KeyRange, Transaction};
 use ledgerline_x12::Room;
 
 use crate::document::Shown;
-use crate::notes::{Name, Note, Pointer};
+use crate::notes::{Name, Note, Pointer, keys_noted_since};
 use crate::{Claim, ClaimId, CoverageId, Day, Error, Line, Record, Story, opened, x12};
 
 /// In how many of its first months' lists a version is.
@@ -38,9 +38,7 @@ pub(crate) struct Account {
 struct Listed {
     payer: String,
     claim: Pointer,
-    /// Its stored key, if that has a pseudonym. Without it, a claim is found only if both plans have one id for
-    /// their patient, since no id may leave its region.
-    key: Option<String>,
+    region: String,
 }
 
 impl Account {
@@ -94,19 +92,28 @@ impl Account {
         first: &ClaimId,
         versions: &[&Claim],
     ) -> Result<(), Error> {
-        let vault = transaction.vault();
-        for list in lists_of(versions) {
+        let (lists, claim) = (lists_of(versions), Pointer::to(first));
+        if !lists.is_empty() && notes_keys(transaction) {
+            let key = first.stored(transaction.vault()).await?.claim_key().to_string();
+            Note::Key(&first.region, claim).keep(transaction, key).await?;
+        }
+        for list in lists {
             let all = listed(transaction, list).await?;
-            if all.iter().any(|it| it.claim.is_to(first)) {
-                continue;
+            if all.iter().all(|it| !it.claim.is_to(first)) {
+                let ClaimId { payer, region, .. } = first.clone();
+                Note::Plan(list, all.len() as u32)
+                    .write(transaction, &Listed { payer, claim, region })?;
             }
-            let key = first.stored(vault).await?.claim_key().to_string();
-            let key = vault.hides_names().then_some(key);
-            let listed = Listed { payer: first.payer.clone(), claim: Pointer::to(first), key };
-            Note::Plan(list, all.len() as u32).write(transaction, &listed)?;
         }
         Ok(())
     }
+}
+
+/// If not, another plan's claim is found only if both have one id for their patient.
+fn notes_keys(transaction: &Transaction) -> bool {
+    let client = transaction.client();
+    transaction.vault().hides_names()
+        && keys_noted_since(client.charter().at(client.now())).is_some()
 }
 
 pub(crate) fn has_nights(lines: &[Line]) -> bool {
@@ -156,10 +163,14 @@ async fn stories_in(
     like: &ClaimId,
 ) -> Result<Vec<Story>, Error> {
     let mut stories = Vec::new();
-    for Listed { payer, claim, key } in listed(transaction, list).await? {
-        let namesake = Some(ClaimId { payer, ..like.numbered(claim.id) });
-        let id = key.and_then(|key| ClaimId::from_key(&key.into()));
-        if let Some(id) = id.or(namesake.filter(|it| claim.is_to(it))) {
+    for Listed { payer, claim, region } in listed(transaction, list).await? {
+        let mut id =
+            Some(ClaimId { payer, ..like.numbered(claim.id) }).filter(|it| claim.is_to(it));
+        if id.is_none() && notes_keys(transaction) {
+            let key = Note::Key(&region, claim).read::<String>(transaction).await?;
+            id = key.and_then(|key| ClaimId::from_key(&key.into()));
+        }
+        if let Some(id) = id {
             stories.extend(Story::find(transaction, id).await?);
         }
     }

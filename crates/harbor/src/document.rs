@@ -199,6 +199,8 @@ impl Shown {
             || (place.is_none() && may_hide_a_plan(earlier))
         {
             "it corrects a secondary claim, and does not say what the other plans have left"
+        } else if place_of(earlier).zip(claim.place).is_some_and(|(kept, stated)| kept != stated) {
+            "it gives the plan another place than the claim that it corrects"
         } else {
             return Ok(shown);
         };

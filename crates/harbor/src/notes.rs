@@ -6,15 +6,26 @@
 //! Each note has a shard of its own. So once a lost shard has been loaded from a backup, any note may
 //! have outlived its claim, or be missing beside it.
 
+use std::time::SystemTime;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_client::secrecy::PrivateKey;
-use ledgerline_client::{IDEMPOTENCY_TABLE, Key, Transaction};
+use ledgerline_client::{Charter, IDEMPOTENCY_TABLE, Key, Transaction};
 use sha2::{Digest, Sha256};
 
 use crate::{ClaimId, Error};
 
 /// Ids stay below 2^53, so that they survive every JSON reader.
 const ID_BITS: u32 = 53;
+
+const FILED: &str = "filed";
+
+/// Since when the charter has had the table for [`Note::Key`], if it has that.
+pub(crate) fn keys_noted_since(charter: &Charter) -> Option<SystemTime> {
+    let pattern = format!("{FILED}/{{region}}/{{provider}}/{{digest}}");
+    let has_it = |version: &&Charter| version.terms().tables.iter().any(|it| it.pattern == pattern);
+    Some(charter.chain().take_while(has_it).last()?.begins().date())
+}
 
 /// The digest of what something is known by. A claim's id follows from its name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -76,15 +87,21 @@ pub(crate) enum Note<'a> {
     Alias(Name),
     /// One of an account's claims to any plan, which are numbered from 0.
     Plan(Name, u32),
-    /// How far the [survey](crate::survey) of the consortium that was loaded at this time had come. They are numbered from 0.
+    /// How far the [survey](crate::survey) that began anew at this time had come. They are numbered from 0.
     Survey(u64, u32),
+    /// The stored key of a claim in this region. This note alone names a patient, so it is kept there, in [`FILED`].
+    Key(&'a str, Pointer),
 }
 
 impl<'a> Note<'a> {
     fn key(self, transaction: &Transaction, private: Option<&PrivateKey>) -> Key {
         let Name(name) = Name::of_all(&self);
         let name = hex::encode(private.map_or(name, |key| key.digest(&name)));
-        format!("{IDEMPOTENCY_TABLE}/{}/claim-{name}", transaction.client().name()).into()
+        let hospital = transaction.client().name();
+        match self {
+            Note::Key(region, _) => format!("{FILED}/{region}/{hospital}/{name}").into(),
+            _ => format!("{IDEMPOTENCY_TABLE}/{hospital}/claim-{name}").into(),
+        }
     }
 
     /// What it says, under whichever digest key it was written. That is nothing if it does not open.

@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_client::{Charter, Client, Key, Listing, Options, Transaction};
 
 use crate::account::Account;
-use crate::notes::Note;
+use crate::notes::{Note, keys_noted_since};
 use crate::plan::micros;
 use crate::sealed::Renewed;
 use crate::story::{first_id, opened_lineage};
@@ -22,7 +22,12 @@ const AT_ONCE: usize = 32;
 /// The time before which a claim may have been stored without its notes, if there has been one.
 pub(crate) fn unnoted_before(charter: &Charter) -> Option<SystemTime> {
     let founded = charter.chain().last()?.begins().date();
-    Some(x12::second_level(charter).max(origin::loaded_before(charter))).filter(|it| *it > founded)
+    Some(x12::second_level(charter).max(begins_anew(charter))).filter(|it| *it > founded)
+}
+
+/// When the consortium was loaded, or got the table for its claims' keys. What a survey did before then is not enough.
+fn begins_anew(charter: &Charter) -> SystemTime {
+    keys_noted_since(charter).into_iter().fold(origin::loaded_before(charter), Ord::max)
 }
 
 /// What [`Note::Survey`] holds.
@@ -37,7 +42,8 @@ struct Progress {
 struct Survey<'a> {
     client: &'a Client,
     options: Options,
-    /// The [time](unnoted_before) that it must reach.
+    /// When it [began anew](begins_anew), in microseconds, and the [time](unnoted_before) that it must reach.
+    start: u64,
     end: SystemTime,
     progress: Progress,
     /// How many notes of progress there are.
@@ -46,12 +52,15 @@ struct Survey<'a> {
 
 /// Writes the notes that the hospital's stored claims lack. It resumes where it was stopped.
 pub async fn survey(client: &Client, options: Options) -> Result<(), Error> {
-    client.governing_charter().await?;
-    let end = unnoted_before(client.charter()).filter(|_| client.role() == Some(crate::HOSPITAL));
+    let charter = client.governing_charter().await?;
+    let start = micros(begins_anew(charter));
+    let end = unnoted_before(charter).filter(|_| client.role() == Some(crate::HOSPITAL));
     let Some(end) = end else { return Ok(()) };
-    let read = |transaction| async move { Note::last(&transaction, |it| note(client, it)).await };
+    let read =
+        |transaction| async move { Note::last(&transaction, |it| Note::Survey(start, it)).await };
     let (progress, count) = client.transact_with(options.clone(), read).await?.value;
-    let mut survey = Survey { client, options, end, progress: progress.unwrap_or_default(), count };
+    let mut survey =
+        Survey { client, options, start, end, progress: progress.unwrap_or_default(), count };
     let through = survey.progress.through;
     if through >= micros(end) {
         return Ok(());
@@ -61,11 +70,6 @@ pub async fn survey(client: &Client, options: Options) -> Result<(), Error> {
         Err(error) if through > 0 && Obstacles::is_outage(&error) => Ok(()),
         result => result,
     }
-}
-
-/// Those of the consortium that this one was loaded from do not count.
-fn note(client: &Client, number: u32) -> Note<'static> {
-    Note::Survey(micros(origin::loaded_before(client.charter())), number)
 }
 
 impl Survey<'_> {
@@ -98,7 +102,7 @@ impl Survey<'_> {
     }
 
     async fn save(&mut self) -> Result<(), Error> {
-        let (note, progress) = (note(self.client, self.count), &self.progress);
+        let (note, progress) = (Note::Survey(self.start, self.count), &self.progress);
         let work = |transaction| async move { note.keep(&transaction, progress).await };
         self.client.transact_with(self.options.clone(), work).await?;
         self.count += 1;

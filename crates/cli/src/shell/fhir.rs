@@ -75,13 +75,11 @@ async fn submit(member: &Member, path: &Path, directory: &Path) -> anyhow::Resul
     let mapped =
         Vec::from_iter(file.each(&directory).into_iter().map(|it| it.map(|bills| all.push(bills))));
     filing::file(member, all, |all, outcomes| {
-        let (mut outcomes, mut last, mut unknown) = (all.iter().zip(outcomes), None, None);
+        let (mut outcomes, mut last) = (all.iter().zip(outcomes), None);
         for mapped in mapped {
-            let mut is_unknown = false;
             let saved =
                 mapped.with_context(|| format!("cannot use {}", path.display())).and_then(|()| {
                     let (bills, outcome) = outcomes.next().expect("each has an outcome");
-                    is_unknown = outcome.as_ref().is_err_and(filing::is_unknown);
                     Ok(outcome
                         .map_err(|error| explain(member, bills, error))?
                         .into_iter()
@@ -91,14 +89,12 @@ async fn submit(member: &Member, path: &Path, directory: &Path) -> anyhow::Resul
                 Ok(mut all) => all
                     .try_for_each(|(billed, bill)| tell(member, billed, &bill.doubts()))
                     .map_err(Failure::while_saving)?,
-                Err(error) => {
-                    let kept = if is_unknown { &mut unknown } else { &mut last };
-                    kept.replace(error).iter().for_each(|it| _ = report(it, member.json));
-                }
+                Err(error) => filing::keep_gravest(&mut last, error)
+                    .iter()
+                    .for_each(|it| _ = report(it, member.json)),
             }
         }
-        last.take_if(|_| unknown.is_some()).iter().for_each(|it| _ = report(it, member.json));
-        unknown.or(last).map_or(Ok(()), Err)
+        last.map_or(Ok(()), Err)
     })
 }
 

@@ -8,6 +8,7 @@ use ledgerline_harbor::{Billed, Bills, Delivery, Error, Filing, survey};
 use tokio::runtime::Handle;
 
 use super::member::Member;
+use crate::failure::Failure;
 
 pub type Outcomes = mpsc::IntoIter<Result<Vec<Billed>, Error>>;
 
@@ -17,9 +18,14 @@ pub async fn prepare(member: &Member, delivery: &Delivery) -> Result<(), Error> 
     survey(&member.client, member.options()).await
 }
 
-/// Whether it leaves open if its claim has been saved. No other error of a file may hide that.
-pub fn is_unknown(error: &Error) -> bool {
-    matches!(error, Error::Ledger(ledgerline_client::Error::Unknown { .. }))
+/// Keeps the error with which a file is to end, and returns any other. That is its last, unless that would hide
+/// that a claim may have been saved.
+pub fn keep_gravest(
+    kept: &mut Option<anyhow::Error>,
+    next: anyhow::Error,
+) -> Option<anyhow::Error> {
+    let is_unknown = |error: &anyhow::Error| Failure::of(error).is_unknown();
+    if kept.as_ref().is_some_and(is_unknown) { Some(next) } else { kept.replace(next) }
 }
 
 /// `tell` is given the outcome of each of `all`, in their order, and stops the rest if it returns early. It has a
@@ -41,4 +47,19 @@ pub fn file<T: Send>(
         tokio::task::block_in_place(|| Handle::current().block_on(save));
         teller.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::failure::Exit;
+
+    #[test]
+    fn no_error_before_or_after_an_unknown_outcome_hides_it() {
+        let mut kept = None;
+        let all = [Exit::Unavailable, Exit::Unknown, Exit::Denied];
+        let others = all.map(|it| keep_gravest(&mut kept, Failure::new(it, "").into()));
+        assert!(Failure::of(&kept.unwrap()).is_unknown());
+        assert_eq!(others.iter().flatten().count(), 2);
+    }
 }

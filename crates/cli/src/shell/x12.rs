@@ -114,7 +114,7 @@ async fn bill(
     directory: &Directory,
 ) -> anyhow::Result<BTreeMap<&'static str, u64>> {
     let noted = filing::prepare(member, file.delivery()).await;
-    noted.map_err(|error| stopped(error, "nothing was billed".into()))?;
+    noted.map_err(|error| stopped(advised(error), "nothing was billed".into()))?;
     let mut all = Vec::new();
     let mut enter = |bill| all.push(Bills(vec![bill]));
     let claims = Vec::from_iter(
@@ -132,6 +132,7 @@ fn tell_all(
 ) -> anyhow::Result<BTreeMap<&'static str, u64>> {
     let (bar, mut tally) = (progress_bar(Some(claims.len() as u64)), BTreeMap::new());
     let (mut outcomes, mut outage) = (all.iter().map(|bills| &bills.0[0]).zip(outcomes), None);
+    let mut first = None;
     for (found, mapped) in claims {
         let saved = mapped.map(|()| outcomes.next().expect("each bill has an outcome"));
         bar.inc(1);
@@ -142,10 +143,8 @@ fn tell_all(
                 (Ok(billed.remove(0)), doubts)
             }
             Ok((_, Err(error))) if Obstacles::is_outage(&error) => {
-                outage = Some(match outage {
-                    Some((first, _)) if filing::is_unknown(&error) => (first, error),
-                    earlier => earlier.unwrap_or((found.position, error)),
-                });
+                first.get_or_insert(found.position);
+                filing::keep_gravest(&mut outage, advised(error));
                 continue;
             }
             Ok((bill, Err(error))) => (Err(explain(&error, bill.id())), Vec::new()),
@@ -154,14 +153,14 @@ fn tell_all(
         *tally.entry(word(&fate)).or_default() += 1;
         bar.suspend(|| tell(member, found, &fate, &doubts)).map_err(Failure::while_saving)?;
     }
-    let Some((position, error)) = outage else { return Ok(tally) };
+    let Some((position, error)) = first.zip(outage) else { return Ok(tally) };
     let left = count(bar.position() - tally.values().sum::<u64>(), "claim");
     Err(stopped(error, format!("no result for {left}, the first at segment {position}")))
 }
 
-fn stopped(error: Error, context: String) -> anyhow::Error {
+fn stopped(error: anyhow::Error, context: String) -> anyhow::Error {
     let advice = "Run the same command again: it resumes, and bills nothing twice.";
-    Failure::of(&advised(error).context(context)).unadvised().advise(advice).into()
+    Failure::of(&error.context(context)).unadvised().advise(advice).into()
 }
 
 fn own(member: &Member, bill: Result<Bill, Unmapped>) -> Fate<Bill> {

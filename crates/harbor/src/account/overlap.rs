@@ -211,8 +211,7 @@ impl<'a> Change<'a> {
 
 /// Whether a bill, from its `first` version to what it has `now`, has taken in this `service` of a `late` charge.
 ///
-/// One that is newer than the late charge has it from the start, unless that belongs to another of the account's
-/// `bills` which stands, or the service was in one that has been withdrawn.
+/// One that is newer than the late charge, and takes the place of withdrawn `bills` of its days, goes on from those.
 fn has_taken_in(
     (first, now): (&Claim, &[Service]),
     service: &Service,
@@ -224,8 +223,10 @@ fn has_taken_in(
         days.is_some_and(|days| days.0 <= service.days.0 && service.days.1 <= days.1)
     };
     let others = || bills.iter().filter(|it| it.first() != first);
+    let is_then = |bill: &[Service]| period(bill).zip(period(now)).is_some_and(|(a, b)| meet(a, b));
     let is_billed_anew = Mark::is_made_before(late, first)
         && has_its_days(now)
+        && others().any(|it| has_its_days(&billed(it.first())) && is_then(&billed(it.first())))
         && !others().any(|it| has_its_days(&standing(it)));
     match is_billed_anew {
         true => service.is_added(&Vec::from_iter(others().flat_map(|it| billed(it.first()))), now),

@@ -346,6 +346,21 @@ fn a_second_plan_is_billed_as_the_primary_only_after_a_denial_or_a_void() {
     }
 }
 
+/// A claim's key grows with its patient's id, even if it is encrypted.
+#[test]
+fn no_note_outside_a_patients_region_has_the_key_of_a_claim() {
+    let (desk, long) = (Desk::open(), "W".repeat(40));
+    desk.said(&format!("claim enrol r0 {long}"));
+    let sizes = [("A", "W1001", "m5"), ("B", &long, "m6")].map(|(account, patient, hospital)| {
+        desk.bill("x12", file(account, &[&scan(account, 1, "", 1850)]).replace("W1001", patient));
+        desk.said(&format!("claim contract {hospital} 99213=1"));
+        let notes = exported(&desk, &["request"], &format!("contract/m0/{hospital}"));
+        let notes = notes.iter().filter(|it| it.contains("/m7/claim-"));
+        notes.map(|it| it.parse::<Value>().unwrap()["value"].to_string().len()).sum::<usize>()
+    });
+    assert!(sizes[0] > 0 && sizes[1] == 2 * sizes[0], "{sizes:?}");
+}
+
 /// They come in as an older build's would: without notes, before this one's first file, and between that and level 2.
 #[tokio::test(flavor = "multi_thread")]
 async fn claims_that_were_stored_without_notes_are_not_billed_again() {

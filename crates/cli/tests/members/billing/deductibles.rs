@@ -4,7 +4,7 @@ use ledgerline_client::{Options, Transaction};
 use ledgerline_harbor::{Adjudicate, ClaimId, Coverage, Deductible, Enrol, Operation};
 
 use super::desk::{CLAIM, Desk};
-use crate::common::PATIENCE;
+use crate::common::{PATIENCE, TestCluster, eventually};
 
 fn claim(id: u8) -> String {
     format!("claim/r0/W1001/m7/m0/{id}")
@@ -74,4 +74,29 @@ async fn a_renewal_is_not_backdated_by_a_ruling_in_its_transaction() {
     desk.cluster.client(0).await.transact_with(options, both).await.unwrap();
     [1, 2].into_iter().for_each(|id| desk.settle(&claim(id)));
     assert_eq!(desk.balance(), 240_000);
+}
+
+/// No vote checks that read, so two replicas that are behind must not be the only ones asked.
+#[test]
+fn a_ruling_asks_more_than_two_replicas_for_another_hospitals_void() {
+    let mut cluster = TestCluster::create(&Default::default());
+    let mut logs = Vec::new();
+    for it in cluster.replicas() {
+        let path = cluster.dir().join(format!("logs/{it}.reads")).display().to_string();
+        cluster.set_subcommand(it, vec!["replica".into(), "--read-log".into(), path.clone()]);
+        logs.push(path);
+    }
+    let (desk, other) = (Desk::open_on(cluster.serving()), "claim/r0/W1001/m6/m0/1");
+    desk.said("claim contract m6 73721=1200");
+    desk.said("claim accept m0 --as m6");
+    desk.said("claim enrol r0 W1001 --deductible 500");
+    desk.said(&format!("claim submit {other} --line 73721=1200 --as m6"));
+    desk.settle(other);
+    desk.said(&format!("claim void {other} --as m6"));
+    assert_eq!(owes(&desk, 2, 1200, "2999-01-01"), 500);
+    let was_asked = |path: &&String| {
+        let log = std::fs::read_to_string(path).unwrap_or_default();
+        log.lines().any(|it| it.contains("\"m0\"") && it.contains("void/") && it.contains("/m6/"))
+    };
+    eventually("three have been asked", || logs.iter().filter(was_asked).count() > 2);
 }

@@ -39,3 +39,21 @@ fn a_full_fee_for_a_line_that_is_covered_in_part_is_in_doubt() {
     let claim = desk.bill("x12", file("B1", &[claim]).replace("005010X222A1", "005010X223A2"));
     desk.refuses(&format!("claim adjudicate {claim}"), "line 1's SV207");
 }
+
+/// Whatever becomes of the pending $300, the first plan has left these $200.
+#[test]
+fn a_stated_share_is_paid_beside_a_doubt_which_is_told_and_adds_nothing() {
+    let desk = Desk::open();
+    for (account, rest, is_in_doubt) in
+        [("A", "CO*45*850", false), ("B", "CO*45*550~CAS*OA*133*300", true)]
+    {
+        let claim = format!(
+            "CLM*{account}*1850***11:B:1*Y*A*Y*Y~SBR*P*18*******CI~CAS*PR*2*200~CAS*{rest}~AMT*D*800~\
+             NM1*PR*2*ONE*****PI*1~LX*1~SV1*HC:73721*1850*UN*1***1~DTP*472*D8*20270104"
+        );
+        let claim = desk.bill("x12", file(account, &[&claim]).replace("SBR*P*18*G", "SBR*S*18*G"));
+        let said = desk.said(&format!("claim adjudicate {claim}"));
+        assert!(said.contains("insurer owes $200.00"), "{said}");
+        assert_eq!(said.contains("does not say who owes it"), is_in_doubt, "{said}");
+    }
+}

@@ -89,10 +89,9 @@ fn a_correction_keeps_its_claims_place_whatever_the_hospital_runs() {
     assert_eq!(desk.balance(), 15_000);
 }
 
-#[test]
-fn a_claim_that_states_no_place_keeps_the_first() {
-    let desk = Desk::open();
-    desk.write_claim(CLAIM, BILL).unwrap();
+/// Corrects a claim that states no place to a secondary one, and gives any error.
+fn move_to_second_place(desk: &Desk, document: &str) -> String {
+    desk.write_claim(CLAIM, &format!("{BILL}{document}")).unwrap();
     let key = |table, id| format!("{table}/r0/W1001/m7/m0/{id}");
     let bill =
         BILL.replace("replaces=none revision=0", "replaces=1 revision=1") + " place=2 left=1";
@@ -106,8 +105,23 @@ fn a_claim_that_states_no_place_keeps_the_first() {
         &key("status", 1),
         "stage=voided",
     ]);
-    let refused = String::from_utf8(cheat.output().unwrap().stderr).unwrap();
+    String::from_utf8(cheat.output().unwrap().stderr).unwrap()
+}
+
+#[test]
+fn a_claim_that_states_no_place_keeps_the_first() {
+    let refused = move_to_second_place(&Desk::open(), "");
     assert!(refused.contains("a correction keeps its claim's place"), "{refused}");
+}
+
+#[test]
+fn without_pseudonyms_the_insurer_holds_a_claim_to_the_place_in_its_first_document() {
+    let tables = ledgerline_harbor::claims_tables(false);
+    let desk = Desk::open_under(&ledgerline_cluster::Plan { tables, ..Default::default() });
+    let document = "\n\nNM1*85*2*H*****XX*1234567893~SBR*P~NM1*IL*1*LOVELL*ADA****MI*W1001~\
+        NM1*PR*2*P*****PI*60054~CLM*A*1850***11:B:1~LX*1~SV1*HC:73721*1850*UN*1~";
+    assert_eq!(move_to_second_place(&desk, document), "");
+    desk.refuses("claim adjudicate claim/r0/W1001/m7/m0/2", "than the claim that it corrects");
 }
 
 #[test]

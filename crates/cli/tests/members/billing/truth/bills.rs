@@ -92,7 +92,15 @@ fn pieces(patient: &Patient, account: usize, dice: &mut StdRng) -> Vec<(Bill, Ve
     let (mut spells, whole) = (care.spells.clone(), (care.came, care.left));
     let mut late = Vec::new();
     for spell in spells.iter_mut().filter(|_| care.is_stay()) {
-        let missed = spell.extract_if(.., |it| !it.is_room() && dice.random_bool(0.2));
+        // No one could tell a day's second late charge from a changed copy of the first, if it kept its code or charge.
+        let mut seen = Vec::<Service>::new();
+        let missed = spell.extract_if(.., |it| {
+            let is_alike =
+                |s: &Service| s.day == it.day && (s.code == it.code || s.dollars == it.dollars);
+            let is_missed = !it.is_room() && dice.random_bool(0.2) && !seen.iter().any(is_alike);
+            seen.extend(is_missed.then(|| it.clone()));
+            is_missed
+        });
         late.extend(missed.map(|it| (Part::Late, whole, vec![it])));
     }
     let interim = |spell: &Vec<Service>| {
