@@ -8,6 +8,10 @@
 | The stay was voided and billed anew with it, and paid | Only replacements were taken to restate an account | So is a newer original for its days, unless another bill for them stands |
 | A replacement of the whole account was rejected | Nothing could take the late charge back | One that adds all of its lines, unchanged, voids it in the same transaction |
 
+**What else was tried.** An independent check broke the first form of these in five ways. It missed a stay billed anew
+in the same set, and a copy of a restated late charge. It took an old line for a restated one, a late charge's
+correction for the stay's, and two periods that meet for one.
+
 **Cost.** A second, equal service of one day cannot come as a late charge of its own. A replacement that adds one is
 taken to restate the first, and must list both.
 

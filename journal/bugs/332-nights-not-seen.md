@@ -4,7 +4,7 @@
 
 | the first bill | cause | now |
 |---|---|---|
-| Was corrected by hand, with no dates | A room's range was not kept, and an undated room had no night | Rooms that fill their range keep its first night. The checks give any other undated line the days of the version before |
+| Was corrected by hand, with no dates | A room's range was not kept, and an undated room had no night | Rooms that still fill their range keep its first night. The checks give any other undated line the days of the version before |
 | Was typed | Only 837s had an account | A typed stay with dates has that of its reference, and shares no night with it |
 | Had been erased | It had no reference, and passed for absent | A bill of that account and month is refused if they share a procedure, or both have rooms |
 | Went to another insurer, and began in the month before | It was listed by the first day of each line | It is listed by all of them |

@@ -75,6 +75,19 @@ impl Account {
         Ok(())
     }
 
+    /// Adds the one claim that an `entry`'s reference names, which may have no note yet. No survey precedes a typed claim.
+    pub async fn add_named(
+        &mut self,
+        transaction: &Transaction,
+        id: &ClaimId,
+        entry: &Claim,
+    ) -> Result<(), Error> {
+        let Some(number) = &entry.reference else { return Ok(()) };
+        let named = id.numbered(x12::name(&id.payer, &[number]).id());
+        self.plans.extend(Story::find(transaction, named).await?);
+        Ok(())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.parts.is_empty() && self.plans.is_empty()
     }

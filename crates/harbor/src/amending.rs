@@ -19,8 +19,8 @@ use crate::operations::{expect, find, require, transfer};
 use crate::plan::{Plan, micros};
 use crate::story::{first_id, lineage, opened_lineage};
 use crate::{
-    Cents, Claim, ClaimId, Day, Error, Operation, Payment, REVISIONS, Record, Refunded, Response,
-    Stage, Status, Submit, Voided, bodies, origin,
+    Cents, Claim, ClaimId, Day, Error, Line, Operation, Payment, REVISIONS, Record, Refunded,
+    Response, Stage, Status, Submit, Voided, bodies, origin,
 };
 
 /// The hospital withdraws a claim for good. It gives back what it still holds of any payment, and
@@ -94,7 +94,8 @@ impl Submit {
         if Shown::read(&self.draft()).is_ok_and(|it| it.place.is_none()) {
             let shown = Shown::or_bare(replaced);
             for line in kept.lines.iter_mut().filter(|line| line.date.is_none()) {
-                line.date = date_of(&line.procedure, replaced, &shown).map(String::from);
+                line.date =
+                    date_of(&line.procedure, &self.lines, replaced, &shown).map(String::from);
             }
         }
         kept
@@ -102,18 +103,22 @@ impl Submit {
 }
 
 /// The one day that a claim gives this procedure, or all of its lines if it has no such. A range is none.
-fn date_of(procedure: &str, claim: &Claim, shown: &Shown) -> Option<Day> {
+fn date_of(procedure: &str, corrected: &[Line], claim: &Claim, shown: &Shown) -> Option<Day> {
     let is_there = claim.lines.iter().any(|line| line.procedure == procedure);
     let lines = claim.lines.iter().zip(&shown.days);
     let mut all =
         lines.filter(|(line, _)| !is_there || line.procedure == procedure).map(|it| *it.1);
     let (first, last) = all.next()??;
-    // A typed room's date is its first night, which says as much as a range that the rooms fill.
+    // A typed room's date is its first night, which says as much as a range that the `corrected` rooms still fill.
     let fills_them = |room| {
         let alike = (0..claim.lines.len())
             .filter(|at| (shown.rooms[*at], shown.days[*at]) == (Some(room), Some((first, last))));
         let nights = alike.map(|at| claim.lines[at].units.thousandths() / 1_000).sum::<u32>();
-        first.start() + DAY * nights > last.start()
+        let all = |lines: &[Line]| {
+            let rooms = lines.iter().filter(|it| Room::named(&it.procedure) == Some(room));
+            rooms.map(|it| u64::from(it.units.thousandths())).sum::<u64>()
+        };
+        all(corrected) == all(&claim.lines) && first.start() + DAY * nights > last.start()
     };
     let is_a_date = first == last
         || (is_there && (shown.place.is_none() || Room::named(procedure).is_some_and(fills_them)));

@@ -15,7 +15,7 @@ use crate::account::overlap::Change;
 use crate::delivery::{Entry, Trail, Unused};
 use crate::notes::{Name, Note, Pointer};
 use crate::pseudonyms::require_hidden;
-use crate::x12::{self, Sender};
+use crate::x12;
 use crate::{Claim, ClaimId, Correct, Error, Line, Operation, Story, Submit, Version, Void, fhir};
 
 /// A FHIR or X12 claim, mapped and ready to save. Saving it again does nothing.
@@ -151,17 +151,26 @@ impl Bill {
         Ok(is_meant.then_some(Candidate { story, is_by_account: matches!(by, Earlier::Named(_)) }))
     }
 
+    /// The same, with the claims that have taken [further names](Self::further_name).
+    async fn find_all(
+        &self,
+        transaction: &Transaction,
+        mut by: Earlier,
+    ) -> Result<Vec<Candidate>, Error> {
+        let mut all = Vec::new();
+        while let Some(candidate) = self.find(transaction, by).await? {
+            all.push(candidate);
+            let Earlier::Named(name) = by else { break };
+            by = Earlier::Named(name.next());
+        }
+        Ok(all)
+    }
+
     /// The claim that it replaces or voids.
     async fn target(&self, transaction: &Transaction, ids: &[Earlier]) -> Result<Target, Error> {
         let entry = self.submit.draft();
-        let sender = Sender::of([&entry]);
-        let own = ids.iter().filter_map(|by| match by {
-            Earlier::Named(name) => Some(Earlier::Named(sender.as_ref()?.own(*name))),
-            _ => None,
-        });
-        let ids = Vec::from_iter(own.chain(ids.iter().copied()));
         let (found, named) = try_join!(
-            try_join_all(ids.iter().map(|by| self.find(transaction, *by))),
+            try_join_all(ids.iter().map(|by| self.find_all(transaction, *by))),
             self.named(transaction, self.name),
         )?;
         let candidates = Vec::from_iter(found.into_iter().flatten());
@@ -237,10 +246,9 @@ impl Bill {
     /// one more late charge of that day.
     async fn further_name(&self, transaction: &Transaction) -> Result<Option<Name>, Error> {
         let entry = self.as_original().draft();
-        let Some(sender) = Sender::of([&entry]) else { return Ok(None) };
         let first = Story::read(transaction, self.id().clone()).await?;
         let is_further = x12::is_late_charge(&entry) || is_of_another_sender(&entry, &first);
-        Ok((is_further && !may_be_a_copy(&entry, &first)).then(|| sender.own(self.name)))
+        Ok((is_further && !may_be_a_copy(&entry, &first)).then(|| self.name.next()))
     }
 
     /// Makes its claim, unless another has billed the same under some other name.
@@ -317,7 +325,9 @@ impl Bill {
         let change = Change::new(&entry, &versions, latest.ruling());
         let restated = account.take_restated(&change);
         account.admit(&change)?;
+        let mut doubts = account.doubts_after(latest.claim.record.place_in_order());
         for claim in restated {
+            doubts.push(format!("it restates the late charge {}, which is now void", claim.id));
             Void { claim, note: Vec::new() }.run(transaction).await?;
         }
         Correct { replaces: latest.id.id, with }.replace(transaction).await?;
@@ -327,7 +337,6 @@ impl Bill {
         }
         Account::join(transaction, &story.versions[0].id, &[&versions[..], &[&entry]].concat())
             .await?;
-        let doubts = account.doubts_after(latest.claim.record.place_in_order());
         Ok(Billed { claim, effect: Effect::Corrected, doubts })
     }
 

@@ -40,6 +40,11 @@ impl Name {
         Name(Sha256::digest(encode(parts)).into())
     }
 
+    /// What another claim is called that would have had this name.
+    pub fn next(self) -> Name {
+        Name::of_all(&("next", self))
+    }
+
     pub fn id(self) -> u64 {
         u64::from_be_bytes(self.0.as_chunks().0[0]) >> (u64::BITS - ID_BITS)
     }

@@ -188,8 +188,9 @@ impl Operation for Submit {
             let place = self.place.or(self.left.as_ref().map(|_| 2));
             let entry = Claim { place, ..self.draft() };
             let id = &self.claim.clone().revealed(transaction.vault()).await?;
-            let account = Account::read(transaction, id, &entry, &[]).await?.without(id);
-            account.admit(&Change::new(&entry, &[], None))?;
+            let mut account = Account::read(transaction, id, &entry, &[]).await?;
+            account.add_named(transaction, id, &entry).await?;
+            account.without(id).admit(&Change::new(&entry, &[], None))?;
             Account::join(transaction, id, &[&entry]).await?;
         }
         Ok(allowed)

@@ -210,11 +210,6 @@ impl Sender {
     pub fn agrees_with(&self, other: &Sender) -> bool {
         self.is(other) && self.has_the_place_of(other)
     }
-
-    /// What its claim is called, if another sender's has taken this `name`.
-    pub fn own(&self, name: Name) -> Name {
-        Name::of_all(&(name, &self.provider, self.is_institutional))
-    }
 }
 
 fn sent_as(claim: &crate::Claim) -> Option<Claim> {

@@ -56,7 +56,11 @@ fn fits_alone(entry: &Claim, is_void: bool, main: &Story, parts: &[&Story]) -> b
     };
     // A replacement of the whole account has the lines of a late charge besides its own, or comes after its void.
     let is_taken_over = |part: &Story| match part.latest() {
-        late if late.void.is_some() => distance(part) != Some(0),
+        late if late.void.is_some() => {
+            let own = &codes(&main.latest().claim.record) - &codes(&late.claim.record);
+            distance(part) != Some(0)
+                && (codes(entry).is_superset(&own) || !x12::is_late_charge(part.first()))
+        }
         late => {
             let mut rest = Claim { lines: entry.lines.clone(), ..Claim::default() };
             let take = |line| {
@@ -73,13 +77,14 @@ fn fits_alone(entry: &Claim, is_void: bool, main: &Story, parts: &[&Story]) -> b
 }
 
 /// Whether an original `entry` may be a changed copy of a claim that has its name. Mending a line leaves its code or its
-/// charge. But a physician's part of a service has the hospital's code, with a modifier.
+/// charge. But a physician's part of a service has the hospital's code, with the modifier 26.
 pub(crate) fn may_be_a_copy(entry: &Claim, of: &Story) -> bool {
     let is_anothers = is_of_another_sender(entry, of);
+    let is_a_reading = |line: &Line| line.modifiers.iter().any(|it| it == "26");
     let are_alike = |one: &Line, other: &Line| {
         (one.billed == other.billed && one.billed > 0)
             || (one.procedure == other.procedure
-                && (!is_anothers || one.modifiers == other.modifiers))
+                && (!is_anothers || is_a_reading(one) == is_a_reading(other)))
     };
     of.claims().any(|it| {
         it.unopened.is_some()

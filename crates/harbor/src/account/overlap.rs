@@ -94,6 +94,16 @@ impl Service<'_> {
         self.line.procedure.len() <= 4
     }
 
+    /// A copy of a line keeps its days, or its charge while it gains or loses a date.
+    fn may_be_a_copy_of(&self, other: &Service) -> bool {
+        let common = (self.days.0.max(other.days.0), self.days.1.min(other.days.1));
+        self.is_like(other)
+            && match self.line.billed == other.line.billed {
+                true => [self.days, other.days].contains(&common),
+                false => self.days == other.days && !self.is_a_sum(),
+            }
+    }
+
     /// Whether a claim has gained it between two versions, as a line or as part of one's charge.
     fn is_added(&self, before: &[Service], after: &[Service]) -> bool {
         let is_undated = after.iter().any(|it| it.is_like(self) && !it.is_dated);
@@ -138,9 +148,7 @@ fn bill_one_night(one: &[Service], other: &[Service]) -> bool {
 
 /// Whether two late charges have a service in common, so that one may be a changed copy of the other.
 fn bill_one_charge(one: &[Service], other: &[Service]) -> bool {
-    let are_one =
-        |a: &Service, b: &Service| a.may_be(b) && (!a.is_a_sum() || a.line.billed == b.line.billed);
-    one.iter().any(|a| other.iter().any(|b| are_one(a, b)))
+    one.iter().any(|a| other.iter().any(|b| a.may_be_a_copy_of(b)))
 }
 
 /// An entry, as the next version of its claim.
@@ -183,35 +191,42 @@ impl<'a> Change<'a> {
                 && has_taken_in((self.versions[0], &self.own), service, late, bills))
     }
 
-    /// Whether it bills what another part of its account does. The `bills` are those that are no late charges.
-    fn repeats(&self, part: &Story, bills: &[&Story]) -> bool {
+    /// Whether it bills what another `part` of its account does, which has these `bills` and `late` charges.
+    fn repeats(&self, part: &Story, bills: &[&Story], late: &[&Story]) -> bool {
         let its = standing(part);
         self.newly(bill_one_night, &its)
             || match [self.versions[0], part.first()].map(x12::is_late_charge) {
                 [false, false] => self.newly(bill_one_period, &its),
                 [true, true] => self.newly(bill_one_charge, &its),
                 [false, true] => its.iter().any(|it| self.takes_in(it, part.first(), bills)),
-                // That bill may have overtaken this late charge, or taken it in after a denial.
-                [true, false] => self.versions.iter().any(|late| {
-                    let (charged, bill) = (billed(late), &part.latest().claim.record);
-                    let is_older = match std::ptr::eq(*late, self.entry()) {
-                        true => Mark::is_made_before(late, bill),
-                        false => !Mark::is_made_before(bill, late),
-                    };
-                    is_older
-                        && self.own.iter().any(|it| {
-                            charged.iter().any(|then| then.may_be(it))
-                                && it.is_added(&self.stood, &self.own)
-                                && has_taken_in((part.first(), &its), it, late, bills)
-                        })
-                }),
+                // That bill may have overtaken this late charge, or taken in an earlier version or copy of it.
+                [true, false] => {
+                    self.versions.iter().copied().chain(late.iter().flat_map(|it| it.claims())).any(
+                        |late| {
+                            let (charged, bill) = (billed(late), &part.latest().claim.record);
+                            let is_older = match std::ptr::eq(late, self.entry()) {
+                                true => Mark::is_made_before(late, bill),
+                                false => !Mark::is_made_before(bill, late),
+                            };
+                            is_older
+                                && self.own.iter().any(|it| {
+                                    charged.iter().any(|then| {
+                                        then.may_be(it)
+                                            && (self.versions.contains(&late)
+                                                || then.may_be_a_copy_of(it))
+                                    }) && it.is_added(&self.stood, &self.own)
+                                        && has_taken_in((part.first(), &its), it, late, bills)
+                                })
+                        },
+                    )
+                }
             }
     }
 }
 
 /// Whether a bill, from its `first` version to what it has `now`, has taken in this `service` of a `late` charge.
 ///
-/// One that is newer than the late charge, and takes the place of withdrawn `bills` of its days, goes on from those.
+/// One that is no older than the late charge, and takes the place of withdrawn `bills` of its days, goes on from those.
 fn has_taken_in(
     (first, now): (&Claim, &[Service]),
     service: &Service,
@@ -224,7 +239,7 @@ fn has_taken_in(
     };
     let others = || bills.iter().filter(|it| it.first() != first);
     let is_then = |bill: &[Service]| period(bill).zip(period(now)).is_some_and(|(a, b)| meet(a, b));
-    let is_billed_anew = Mark::is_made_before(late, first)
+    let is_billed_anew = !Mark::is_made_before(first, late)
         && has_its_days(now)
         && others().any(|it| has_its_days(&billed(it.first())) && is_then(&billed(it.first())))
         && !others().any(|it| has_its_days(&standing(it)));
@@ -255,7 +270,10 @@ impl Account {
             let (its, mut with_it) = (standing(part), counted.clone());
             let is_restated = |it: &_| {
                 let it = Service::clone(it);
-                let is_added = entry.lines.contains(it.line) && it.is_added(&with_it, &change.own);
+                let count =
+                    |all: &[Service]| all.iter().filter(|other| other.line == it.line).count();
+                let is_added =
+                    count(&change.own) > count(&with_it) && it.is_added(&with_it, &change.own);
                 with_it.push(it);
                 is_added
             };
@@ -275,15 +293,20 @@ impl Account {
     pub fn admit(&self, change: &Change) -> Result<(), Error> {
         let Change { versions, sender, own, .. } = change;
         let parts = || self.parts_beside(sender.clone());
-        let bills = Vec::from_iter(parts().filter(|it| !x12::is_late_charge(it.first())));
-        // Nothing says which kind of bill a typed one is, so only its nights count.
+        let (late, bills): (Vec<_>, Vec<_>) =
+            parts().partition(|it| x12::is_late_charge(it.first()));
+        // Nothing says which kind of bill a typed one is, so of another bill only the nights count.
         let has_its_nights = |it: &&Story| {
             (sender.is_none() || Sender::of(it.claims()).is_none())
                 && it.latest().id.coverage() == self.plan
                 && it.first().place_in_order() == versions[0].place_in_order()
                 && change.newly(bill_one_night, &standing(it))
         };
-        let repeated = parts().find(|it| sender.is_some() && change.repeats(it, &bills));
+        let repeated = late
+            .iter()
+            .chain(bills.iter().filter(|_| sender.is_some()))
+            .copied()
+            .find(|it| change.repeats(it, &bills, &late));
         if let Some(story) =
             repeated.or_else(|| self.parts.iter().chain(&self.plans).find(has_its_nights))
         {
@@ -295,7 +318,8 @@ impl Account {
             if claim.place_in_order() != versions[0].place_in_order() {
                 continue;
             }
-            if claim.unopened.is_some() && change.newly(bill_one_kind, &its) {
+            let is_a_relatives = id.payer == self.plan.payer && id.coverage() != self.plan;
+            if claim.unopened.is_some() && !is_a_relatives && change.newly(bill_one_kind, &its) {
                 claim.require_not_lost()?;
                 return Err(Error::BesideErased(id.id, id.payer.clone()));
             }

@@ -123,6 +123,15 @@ fn a_late_charge_is_paid_once_and_replaces_only_itself() {
     paid(&desk, &stay(3, "C", "7", [1, 3], &whole));
     assert_eq!(desk.latest(&late)["stage"], "voided");
     assert_eq!(desk.balance() - before, 450_000);
+    let grown = [service("00142", 9, 1), visit(), scan("73721")];
+    rejects(&desk, &stay(4, "C", "7", [1, 3], &grown), "more than one claim");
+    rejects(&desk, &stay(4, "C", "5", [1, 3], &grown), TWICE);
+
+    // A line that it had before restates nothing.
+    let main = paid(&desk, &stay(1, "D", "1", [1, 3], &[room(2), visit()]));
+    paid(&desk, &stay(2, "D", "5", [1, 3], &[visit()]));
+    let more = [room(2), visit(), service("99213", 40, 2)];
+    rejects(&desk, &stay(3, "D", &format!("7 of {main}"), [1, 3], &more), TWICE);
 }
 
 #[test]
@@ -157,6 +166,10 @@ fn a_days_second_late_charge_is_paid_and_only_once() {
     rejects(&desk, &bill(4, "5", &[service("00142", 9, 1), service("73721", 1100, 2)]), TWICE);
     paid(&desk, &bill(5, "5", &[service("00142", 9, 1), service("73721", 1200, 3)]));
     rejects(&desk, &bill(6, "5", &[service("73721", 1200, 3)]), TWICE);
+    // Periods that only meet have charges of their own.
+    for days in [[1, 3], [3, 5]] {
+        paid(&desk, &stay(1, "B", "5", days, &[("SV2*0510*HC:99213*50*UN*1".into(), 50)]));
+    }
 }
 
 #[test]
@@ -246,7 +259,9 @@ fn a_stay_that_is_billed_anew_does_not_repeat_its_late_charge() {
     let interim = paid(&desk, &bill(1, "2", &[room(2), visit()]));
     paid(&desk, &bill(2, "5", &[visit()]));
     desk.said(&format!("claim void {interim} --as m7"));
-    rejects(&desk, &bill(3, "1", &[room(2), visit(), visit()]), TWICE);
+    for hour in [2, 3] {
+        rejects(&desk, &bill(hour, "1", &[room(2), visit(), visit()]), TWICE);
+    }
     paid(&desk, &bill(4, "1", &[room(2), visit()]));
     assert_eq!(desk.balance(), 330_000);
 }
@@ -268,7 +283,13 @@ fn a_stay_that_is_billed_or_corrected_by_hand_keeps_its_nights() {
     desk.refuses(&typed(3, "A"), TWICE);
     desk.said(&typed(3, "B"));
     rejects(&desk, &stay(2, "B", "1", [1, 7], &[room(6)]), TWICE);
-    desk.bill("x12", stay(2, "B", "4", [3, 7], &[room(4)]));
+    let last = desk.bill("x12", stay(2, "B", "4", [3, 7], &[room(4)]));
+    desk.bill("x12", stay(3, "B", "5", [1, 3], &[service("73721", 1200, 2)]));
+    let whole = "--line 0120=3000,2 --line 73721=1200,1,2026-03-02";
+    desk.refuses(&format!("claim correct claim/r0/W1001/m7/m0/3 4 {whole} --as m7"), TWICE);
+    // Nothing says which of its nights are left.
+    desk.said(&format!("claim correct {last} 4 --line 0120=3000,2 --as m7"));
+    assert_eq!(desk.latest(&last)["lines"][0]["date"], Value::Null);
 }
 
 #[test]
@@ -284,8 +305,10 @@ fn physicians_bill_and_correct_their_own_claim_under_the_account_of_a_stay() {
     };
     paid(&desk, &hospitals(1, "1", 2));
     rejects(&desk, &theirs(hospitals(2, "1", 2)), "a different claim");
+    rejects(&desk, &reading("B2", 1, 1100).replace("73721:26", "73721:LT"), "a different claim");
     paid(&desk, &reading("B2", 1, 200));
     rejects(&desk, &reading("B3", 1, 190), "a different claim");
+    rejects(&desk, &reading("B3", 1, 190).replace("1245319599", "1234567893"), "a different claim");
     paid(&desk, &reading("B4", 7, 190));
     paid(&desk, &hospitals(3, "7", 1));
     assert_eq!(desk.balance(), 289_000);

@@ -320,4 +320,5 @@ fn the_nights_of_an_erased_bill_are_not_paid_again() {
     desk.said(&(forget("W1001") + " --as m7"));
     let results = desk.submit("x12", stay(1));
     assert!(results[0]["reason"].to_string().contains("have been erased"), "{results:?}");
+    desk.bill("x12", stay(1).replace("W1001", "bob"));
 }
