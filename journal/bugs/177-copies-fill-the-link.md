@@ -12,6 +12,9 @@ late, and `widen` asks all five peers for each in full. The copies make the next
 - A page is late only after twice what pages have lately taken, each timed from when its sender was asked.
 - It asks for one page at a time at first and after a timeout, and for one more with each that comes, up to 16.
 
+The same replica now serves after 40 s, of which over 10 go on its start. At 2 Mbit/s a copy still takes three times its
+size, since a page that comes after its timeout is dropped. At 1, beside a silent peer, 4 MB had not come after 170 s.
+
 **Cost.** A copy takes four round trips to reach full speed, and a page that a liar withholds takes one more.
 
 **Test.** `a_replica_whose_link_was_a_third_full_catches_up_after_a_stop_of_five_seconds`.

@@ -109,14 +109,14 @@ impl DataFolder {
     #[cfg(feature = "store")]
     pub fn take_seed(&self, seed: &Seed) -> Result<(), FolderError> {
         let take = || {
-            let taken = self.path().join("seed-taken");
+            let store =
+                self.store().canonicalize().or_else(|_| std::path::absolute(self.store()))?;
+            let taken = store.with_added_extension("seed");
             if taken.exists() {
                 fs::remove_dir_all(&taken)?;
             }
             crate::backup::copy_store(&seed.path, &taken, Some(&seed.path))
                 .map_err(std::io::Error::other)?;
-            let store =
-                self.store().canonicalize().or_else(|_| std::path::absolute(self.store()))?;
             fs::rename(taken, &store)?;
             store.parent().map_or(Ok(()), directory::sync)
         };

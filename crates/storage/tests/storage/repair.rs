@@ -5,7 +5,7 @@ use std::path::Path;
 
 use ledgerline_protocol::{ConsortiumId, Epoch, SecretKey};
 use ledgerline_replica::{Change, Store, StoreError};
-use ledgerline_storage::{DataFolder, Owner, RocksStore};
+use ledgerline_storage::{DataFolder, Owner, RocksStore, Seed};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
@@ -112,4 +112,20 @@ fn a_store_behind_a_link_is_set_aside_where_it_is_even_across_a_crash() {
     assert!(folder.store().is_symlink() && !has_row(elsewhere.path()) && has_row(remains));
     DataFolder::delete_remains(remains).unwrap();
     assert!(folder.remains().is_empty());
+}
+
+#[test]
+fn a_seed_is_taken_into_a_store_that_is_a_link_to_another_mount() {
+    if !volume::has_own_mounts() {
+        return;
+    }
+    let (data, elsewhere) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    volume::mount(data.path(), 64);
+    let [path, store] = ["seed", "store"].map(|name| elsewhere.path().join(name));
+    drop(filled(&path, 1));
+    let folder = DataFolder::open(data.path()).unwrap();
+    fs::create_dir(&store).unwrap();
+    std::os::unix::fs::symlink(store, folder.store()).unwrap();
+    folder.take_seed(&Seed { applied: Epoch(1), path }).unwrap();
+    assert!(RocksStore::open(folder.store(), row_key()).unwrap().get(None, b"d00000").is_some());
 }
