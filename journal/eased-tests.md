@@ -59,7 +59,7 @@ both assertions, as expected failures of bugs 142 and 49.
 | `a_liar_and_a_client_that_equivocate_together_...` | Clients no longer carry votes, so not all five can convict | Nothing |
 | `a_crowd_cannot_have_a_replica_ask_again_and_again_...` | Its upper bound is the same, and 9,000 questions still show that the attack ran | Nothing |
 | `attack_20_a_restart_makes_replicas_forget_a_reader` | It passes without marks | Done: [a test of the marks alone](#planted-bugs) |
-| `a_replica_that_is_killed_paused_or_cut_off_...` | It would have passed if the pause did nothing | Done: the replica must leave a question unanswered throughout |
+| `a_replica_that_is_killed_paused_or_cut_off_...` | It would have passed if the pause did nothing | Done: the replica must give no answer to a question meanwhile |
 
 ## A write at 150 ms
 

@@ -13,7 +13,8 @@ due.
 said yes, and could never learn the outcome. That is just when operators would try one, and `charter submit` looked at
 quorums only for some changes. `Client::amend` now sends nothing until a quorum of every shard serves. What is left is a
 shard that fails in the second between that check and the link, or a submitter that is hostile or of an older build and
-has a signed change.
+has a signed change. An independent check also passed it with two replicas down, beside a liar that says that it serves.
+To demand a recent seal would catch that, but would let whoever delays seals block the change that expels it.
 
 **Why the seals must wait.** Shard A has said yes, and hears nothing from B. Either B said yes too, and the author has
 its proof, or B said no. A seal lists exactly what committed, so either seal could be false. To decide in one shard, or

@@ -138,7 +138,6 @@ impl<S: Store + ?Sized> Context<S> {
     /// Notes a peer's reading of its clock.
     pub fn hear_clock(&mut self, peer: ReplicaId, reading: Timestamp) {
         self.peers.hear_clock(peer.seat, reading, self.now);
-        self.peers.weigh_clocks(self.now, self.open_from(), self.charter.timing());
         self.read_clock();
     }
 

@@ -4,6 +4,7 @@ use ledgerline_protocol::{Beacon, Epoch, Peer, ReplicaId};
 
 use super::Epochs;
 use crate::context::Context;
+use crate::safety::clock_rules::is_far_ahead;
 
 /// A peer that is no further behind than this is sent every seal that it has missed.
 const MISSED_SEALS: u64 = 8;
@@ -45,7 +46,11 @@ impl Epochs {
 
     pub fn on_beacon(&self, cx: &mut Context, peer: ReplicaId, beacon: Beacon) {
         cx.peers.hear_beacon(peer.seat, beacon, cx.now);
-        cx.hear_clock(peer, beacon.clock);
+        // A peer that its early clock keeps from starting must not move the time of those that have.
+        let is_early = is_far_ahead(beacon.clock, cx.clock, cx.charter.timing());
+        if !is_early || cx.is_starting() || cx.peers.has_started(peer.seat) {
+            cx.hear_clock(peer, beacon.clock);
+        }
         let newest = self.newest_seal(cx).filter(|seal| seal.report.epoch > beacon.sealed).cloned();
         let next = beacon.applied + 1;
         let is_stuck = next < cx.sealed() && next <= cx.ledger.applied();

@@ -3,14 +3,11 @@
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::{BLOCKING, REPLICAS, VOUCH};
-use ledgerline_protocol::{Beacon, Epoch, Seat, StartNumber, Tally, Timestamp, Timing, Watermark};
+use ledgerline_protocol::quorum::{REPLICAS, VOUCH};
+use ledgerline_protocol::{Beacon, Epoch, Seat, StartNumber, Tally, Timestamp, Watermark};
 
-use crate::safety::clock_rules::{dissent, median};
+use crate::safety::clock_rules::median;
 use crate::safety::lease::LEASE;
-
-/// For so long after a peer was last heard, as while it restarts, its clock can still hold the shard's back.
-const DISSENT_LASTS: Duration = Duration::from_secs(5);
 
 /// One value for each replica of the shard. What they have said goes in a [`Tally`] instead.
 #[derive(Clone, Debug, Default)]
@@ -33,7 +30,6 @@ impl<T> IndexMut<Seat> for BySeat<T> {
 #[derive(Clone, Copy)]
 struct PeerClock {
     last_reading: Timestamp,
-    heard_at: Timestamp,
     /// Its clock less ours at the last few readings. Delay only lowers one, so the greatest is best.
     offsets_us: [i128; 4],
 }
@@ -99,21 +95,14 @@ impl Peers {
     pub fn hear_clock(&mut self, peer: Seat, reading: Timestamp, now: Timestamp) {
         let offset_us = i128::from(reading.0) - i128::from(now.0);
         let [a, b, c, _] = self.clocks.get(peer).map_or([offset_us; 4], |clock| clock.offsets_us);
-        let offsets_us = [offset_us, a, b, c];
-        self.clocks.insert(peer, PeerClock { last_reading: reading, heard_at: now, offsets_us });
-    }
+        self.clocks
+            .insert(peer, PeerClock { last_reading: reading, offsets_us: [offset_us, a, b, c] });
 
-    /// Finds the median of all clocks, or of the dissenters if two have lately been heard or they leave no quorum.
-    pub fn weigh_clocks(&mut self, now: Timestamp, open_from: Timestamp, timing: &Timing) {
-        let mut clocks = self.clocks.clone();
-        clocks.insert(self.me, PeerClock { last_reading: now, heard_at: now, offsets_us: [0; 4] });
-        let reading = |clocks: &Tally<PeerClock>| median(&clocks.by(|it| Some(it.last_reading)));
-        let dissent = dissent(reading(&clocks).unwrap_or(now), open_from, timing);
-        let behind = clocks.by(|it| dissent.contains(&it.last_reading).then_some(*it));
-        let lately = behind.count(|it| now < it.heard_at + DISSENT_LASTS);
-        let clocks = if lately >= VOUCH || behind.len() >= BLOCKING { behind } else { clocks };
-        let offsets = clocks.by(|it| it.offsets_us.into_iter().max());
-        self.median = median(&offsets).zip(reading(&clocks));
+        let mut offsets = self.clocks.by(|clock| clock.offsets_us.into_iter().max());
+        let mut readings = self.clocks.by(|clock| Some(clock.last_reading));
+        offsets.insert(self.me, 0);
+        readings.insert(self.me, now);
+        self.median = median(&offsets).zip(median(&readings));
     }
 
     /// Our own clock, kept within `skew` of the shard's median. It never runs far past what the
@@ -128,7 +117,7 @@ impl Peers {
 
     /// The latest time that a majority of our peers have shown.
     pub fn time(&self) -> Option<Timestamp> {
-        self.clocks.by(|clock| Some(clock.last_reading)).reached_by(REPLICAS / 2)
+        self.beacons.by(|beacon| Some(beacon.clock)).reached_by(REPLICAS / 2)
     }
 
     /// The newest epoch that `count` peers say they have applied.

@@ -19,7 +19,7 @@ use crate::table::Table;
 
 const CALL_EVERY: Duration = Duration::from_millis(100);
 
-/// How long the last peer is waited for, when it could show that our peers have forgotten us.
+/// How long the last peer is waited for, when it could show that our peers have forgotten us, or a third early clock.
 const PATIENCE: Duration = Duration::from_secs(1);
 
 /// Two running copies of one replica would outbid each other for ever. So a replica that has to start
@@ -57,7 +57,7 @@ struct Probe {
     /// Shows that an answer was given after this step began.
     nonce: Option<Tag>,
     answers: Tally<Answer>,
-    /// When enough peers had first answered.
+    /// Since when the last peer has been waited for.
     heard_at: Option<Timestamp>,
 }
 
@@ -144,6 +144,8 @@ impl Startup {
                 let own = Starter {
                     seat: cx.me.seat,
                     clock: cx.now,
+                    shards_clock: cx.clock,
+                    has_waited: cx.now >= *probe.heard_at.get_or_insert(cx.now) + PATIENCE,
                     is_stale: cx.gate.hard_state().stale,
                     open_from: cx.open_from(),
                 };

@@ -1,10 +1,9 @@
-//! **Invariant: a shard's time is the median of its clocks, but it skips no time that two of them are still in.**
+//! **Invariant: a shard's time is the median of its clocks, and a third that is far ahead does not join them.**
 //!
 //! A closed epoch never opens again, and a fence never falls. So to go by early clocks stops a shard even after they
-//! are set, where to wait for late ones stops it only until then. A clock that is behind what is closed already can
-//! save nothing, and holds no one back. So late clocks matter only when a whole shard returns from an outage.
+//! are set, where a [start](super::start_rules::fence) that waits for late ones stops only until then. A replica that
+//! has started waits for no clock, since it cannot tell a late one from a slow link.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use ledgerline_protocol::{Tally, Timestamp, Timing};
@@ -17,8 +16,6 @@ pub(crate) fn median<T: Copy + Ord>(clocks: &Tally<T>) -> Option<T> {
     clocks.reached_by(clocks.len().div_ceil(2).max(1))
 }
 
-/// The readings that *dissent* from going by `time`: those that are far behind it, although the shard is `open_from`
-/// before them. While it keeps closing epochs there are none.
-pub(crate) fn dissent(time: Timestamp, open_from: Timestamp, timing: &Timing) -> Range<Timestamp> {
-    open_from..time - (timing.epoch() + timing.close_after() + MARGIN)
+pub(crate) fn is_far_ahead(clock: Timestamp, of: Timestamp, timing: &Timing) -> bool {
+    clock.since(of) > timing.epoch() + timing.close_after() + MARGIN
 }

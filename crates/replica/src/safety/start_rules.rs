@@ -12,7 +12,7 @@
 use ledgerline_protocol::quorum::{CONSULTED, FAULTS, RESPONSIVE};
 use ledgerline_protocol::{Footing, Seat, StartNumber, Tally, Timestamp, Timing, Viewpoint};
 
-use super::clock_rules::{dissent, median};
+use super::clock_rules::{is_far_ahead, median};
 use super::lease::LEASE;
 
 /// Whose a whole hand-over is.
@@ -41,6 +41,10 @@ pub(crate) fn suffice(whole: &Tally<Giver>, viewpoint: &Viewpoint, has_waited: b
 pub(crate) struct Starter {
     pub seat: Seat,
     pub clock: Timestamp,
+    /// By all the clocks that it has heard, which may be more than have answered.
+    pub shards_clock: Timestamp,
+    /// For the last peer's answer.
+    pub has_waited: bool,
     pub is_stale: bool,
     /// The end of what it knows to be closed.
     pub open_from: Timestamp,
@@ -49,15 +53,22 @@ pub(crate) struct Starter {
 /// The fence, once enough `peers` have read their clocks after the hand-overs were whole. The median lies between
 /// two honest ones, and no replica goes by a time more than a lease and the skew past an honest one.
 ///
-/// It takes five clocks that do not dissent. A liar gains nothing by that, since a start takes four peers anyway.
+/// A clock *dissents* if it is far behind that, but not behind what is closed. It takes five that do not. A liar gains
+/// nothing by that, since a start takes four peers anyway.
 pub(crate) fn fence(peers: &Tally<Timestamp>, own: Starter, timing: &Timing) -> Option<Timestamp> {
     let mut clocks = peers.clone();
     clocks.insert(own.seat, own.clock);
     // A machine that has lost its disk may well have lost the time too.
     let is_suspect = own.is_stale || own.clock < own.open_from;
     let time = median(if is_suspect { peers } else { &clocks })?;
-    let dissent = dissent(time, own.open_from, timing);
-    if clocks.count(|clock| !dissent.contains(clock)) < RESPONSIVE {
+    let dissents = |clock: Timestamp| clock >= own.open_from && is_far_ahead(time, clock, timing);
+    if clocks.count(|clock| !dissents(*clock)) < RESPONSIVE {
+        return None;
+    }
+    // Beside two that are early, the last clock says which of the two times the shard would go by.
+    let early = clocks.count(|clock| is_far_ahead(*clock, time, timing));
+    let awaits_last = early > FAULTS && clocks.len() == RESPONSIVE && !own.has_waited;
+    if awaits_last || is_far_ahead(own.shards_clock, time, timing) {
         return None;
     }
     Some(time + LEASE + 2 * timing.skew())
@@ -97,18 +108,22 @@ mod tests {
 
     /// The time that it goes by. All is in seconds, and the first 50 are closed.
     fn time_by(peers: &[u64], own: u64, is_stale: bool) -> Option<u64> {
-        let (second, timing) = (|number: &u64| Timestamp(number * 1_000_000), Timing::default());
+        let (second, timing) =
+            (|number: &u64| Timestamp(number.saturating_mul(1_000_000)), Timing::default());
         let peers = Seat::all().zip(peers.iter().map(second)).collect();
         let (seat, clock, open_from) = (Seat::wrapping(5), second(&own), second(&50));
-        let fence = fence(&peers, Starter { seat, clock, is_stale, open_from }, &timing)?;
-        Some((fence - LEASE - 2 * timing.skew()).0 / 1_000_000)
+        let (shards_clock, has_waited) = (open_from, true);
+        let own = Starter { seat, clock, shards_clock, has_waited, is_stale, open_from };
+        let time = fence(&peers, own, &timing)? - LEASE - 2 * timing.skew();
+        assert_eq!(time.0 % 1_000_000, 0);
+        Some(time.0 / 1_000_000)
     }
 
     #[test]
     fn a_fence_takes_four_peers_and_no_two_clocks_move_it() {
         assert_eq!(time_by(&[], 100, true), None);
         assert_eq!(time_by(&[100; 3], 100, false), None);
-        for [a, b] in [[0, 0], [0, 60], [0, 900], [60, 900], [900, 900]] {
+        for [a, b] in [[0, 0], [0, 60], [0, u64::MAX], [60, 900], [900, 900]] {
             assert_eq!(time_by(&[a, b, 100, 100, 100], 100, false), Some(100), "{a}, {b}");
             assert_eq!(time_by(&[a, 100, 100, 100, 100], b, false), Some(100), "{a}, {b}");
         }

@@ -47,7 +47,7 @@ pub struct Injected {
     /// Where it cost one shard its quorum: whether each of the others saved a transaction meanwhile,
     /// unless it was in an outage of its own.
     pub other_shards_went_on: Option<bool>,
-    /// For a pause: whether the first replica that it struck left a question unanswered throughout.
+    /// For a pause: whether the first replica that it struck gave no answer to a question meanwhile.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub was_silent: Option<bool>,
     /// For a split: from its first epoch until the child confirmed a read.

@@ -1,4 +1,4 @@
-//! Replicas whose clocks are an hour ahead, and are soon set right.
+//! Replicas whose clocks are far off, and are soon set right.
 
 use ledgerline_protocol::ReplicaId;
 use ledgerline_sim::{World, ms};
@@ -23,6 +23,13 @@ fn after_a_power_cut(early: usize) -> World {
     boot(&mut world, &cast()[early..], 0);
     world.run_for(ms(8_000));
     world
+}
+
+fn pause_for_13_s(world: &mut World, replicas: &[ReplicaId]) {
+    replicas.iter().for_each(|replica| world.pause(*replica));
+    world.run_for(ms(13_000));
+    replicas.iter().for_each(|replica| world.resume(*replica));
+    world.run_for(ms(2_000));
 }
 
 #[track_caller]
@@ -74,16 +81,34 @@ fn a_shard_keeps_its_time_while_four_restart_in_turn_with_early_clocks() {
         world.run_for(ms(20_000));
         save(&mut world, KEY, "meanwhile");
     }
+    pause_for_13_s(&mut world, &cast()[4..5]);
     assert_well_once_set(world);
 }
 
 #[test]
-fn and_while_three_clocks_leap_under_running_replicas() {
-    let mut world = with_a_sealed_record();
-    cast()[..3].iter().for_each(|replica| world.set_clock(*replica, HOUR_MS));
-    world.run_for(ms(20_000));
-    save(&mut world, KEY, "meanwhile");
+fn a_third_early_replica_does_not_start_before_it_hears_a_slow_one() {
+    let (mut world, [slow, _, third, ..]) = (after_a_power_cut(2), cast());
+    let delay = world.hold_if(move |packet| packet.is_from(slow) && packet.is_to(third));
+    boot(&mut world, &[third], HOUR_MS);
+    world.run_for(ms(800));
+    world.lift(delay);
+    world.run_for(ms(8_000));
     assert_well_once_set(world);
+}
+
+/// Slow links look the same.
+#[test]
+fn late_clocks_hold_no_running_shard_back_after_a_pause() {
+    for (late, dead) in [(2, 0), (1, 2)] {
+        let mut world = with_a_sealed_record();
+        world.run_for(ms(20_000));
+        boot(&mut world, &cast()[..late], -12_000);
+        world.run_for(ms(3_000));
+        cast()[6 - dead..].iter().for_each(|replica| world.crash(*replica));
+        pause_for_13_s(&mut world, &cast()[3..6 - dead]);
+        save(&mut world, KEY, "after the pause");
+        assert_well_once_set(world);
+    }
 }
 
 #[test]
