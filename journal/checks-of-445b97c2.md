@@ -26,8 +26,7 @@ The record of calls did not judge power cuts, full or damaged disks, large value
 
 - `status` exits with 6 for a healthy shard that is 600 ms away.
 - `/v1/feed?once=true` omits changes that are saved and not yet sealed. Two `watch` commands on one cursor repeat changes.
-- By reading: a mirror that runs during a reload misses voids, `x12 submit` and `fhir submit` may hide an unknown outcome, and members
-  have unlimited credit while a consortium is loading.
+- By reading: `x12 submit` and `fhir submit` may hide an unknown outcome.
 - `--found` could not be run again after a full disk. That was seen once.
 - A key that is not UTF-8 in a query reads as absent. A member whose name is also a role's shares that entry of `credit`.
 - The note by which [bug 198](bugs/198-two-primaries.md) finds another plan's claim has a claim's key, encrypted for the hospital, in a

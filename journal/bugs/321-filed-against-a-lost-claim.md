@@ -1,7 +1,7 @@
-# 321. Between a lost keyring and its recovery, claims were billed twice, or the wrong one was voided
+# 321. Between a lost keyring and its recovery, claims were billed twice, and a correction lost its dates
 
-An independent check of keyrings found three forms. One claim was billed to two plans as primary. A replacement took the
-place of another sender's stay. A typed correction lost its dates.
+An independent check of keyrings found three forms. One claim was billed to two plans as primary. A FHIR Claim was
+billed again under another identifier. A typed correction lost its dates.
 
 **Cause.** Filing read a claim whose key was lost as one with no document.
 

@@ -52,10 +52,14 @@ impl<'a> Split<'a> {
         context.and_then(|it| keys.keys_of(it, &self.body).ok()).unwrap_or_default()
     }
 
+    pub(crate) fn opened_by(&self, keys: &Keys) -> Option<Vec<u8>> {
+        keys.open(self.context(&keys.keyring().member)?, &self.body).ok()
+    }
+
     /// Whether it is a ruling's, and says only what was left of each line. Amounts are never erased.
     pub(crate) fn has_only_amounts(&self, keys: &Keys) -> bool {
         let ruling = || {
-            let body = keys.open(self.context(&keys.keyring().member)?, &self.body).ok()?;
+            let body = self.opened_by(keys)?;
             let value = [self.binding.clear, &body].concat();
             Response::from_value(&value)
                 .filter(|it| it.document.is_empty() && *it.to_value() == value)

@@ -214,6 +214,7 @@ async fn scope_of_patient(
             _ => Ok(()),
         }
     };
+    rows.look_for(&memory.named_holds);
     rows.each(|row| memory.is_target(&scope, row), take).await?;
     let (keys, identity) = (client.vault().keys(), client.vault().identity());
     for pair in found.iter().filter_map(|(key, value)| Split::of(key, value).pair_in(&keys)) {

@@ -140,7 +140,6 @@ impl Keyring {
             pair.peer == peer && self.gone.contains(&pair.ours)
         });
         self.keep(shared);
-        self.stop_awaiting(peer);
         self.note_recovery();
         self.kept.len() - before
     }
@@ -149,9 +148,10 @@ impl Keyring {
         self.lasting_mut().recovered_in = self.edition;
     }
 
-    /// Has what is still lost of the dealings with `peer` count as erased.
-    pub fn stop_awaiting(&mut self, peer: &str) {
-        for settled in self.lasting.iter_mut().flat_map(|it| it.lost.values_mut()) {
+    /// Has what is still lost of the dealings with `peer` count as erased, under any key `but` these.
+    pub fn stop_awaiting(&mut self, peer: &str, but: &[CipherKey]) {
+        let lost = self.lasting.iter_mut().flat_map(|it| &mut it.lost);
+        for (_, settled) in lost.filter(|(key, _)| !but.contains(key)) {
             settled.insert(peer.into());
         }
     }

@@ -161,7 +161,7 @@ pub async fn run(member: &Member, Arguments { action }: Arguments) -> anyhow::Re
         Action::GiveUp(GivenUp { peer: Some(peer), .. }) => {
             require_member(member, &peer)?;
             let mut draft = vault.draft().await.map_err(failed)?;
-            draft.keyring.stop_awaiting(&peer);
+            draft.keyring.stop_awaiting(&peer, &[]);
             save(member, &draft).await
         }
         Action::GiveUp(_) => {

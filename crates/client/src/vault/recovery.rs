@@ -4,7 +4,7 @@
 //! member has given the first file up, or if an earlier release made one unasked.
 
 use ledgerline_secrecy::{
-    Binding, Context, Locked, Names, PrivateKey, Pseudonyms, Returned, Secret,
+    Binding, Context, Envelope, Locked, Names, PrivateKey, Pseudonyms, Returned, Secret,
 };
 
 use super::{Draft, Vault, VaultError};
@@ -164,11 +164,16 @@ impl<'a> Vault<'a> {
     }
 
     /// With what `peer` has [given back](Self::give_back), and how many keys that adds.
-    pub async fn recovered(self, peer: &str, given: &[u8]) -> Result<(Draft, usize), VaultError> {
+    pub async fn recovered(self, peer: &str, file: &[u8]) -> Result<(Draft, usize), VaultError> {
         let given =
-            Returned::decode(&self.open(returned(peer), given).await?).ok_or(Locked::Garbled)?;
+            Returned::decode(&self.open(returned(peer), file).await?).ok_or(Locked::Garbled)?;
         let (mut draft, name) = (self.draft().await?, self.member());
         let count = draft.keyring.recover(peer, given.shared);
+        // A file has nothing of the keys that came after the one which it is encrypted to.
+        let to =
+            Envelope::parse(file).and_then(|it| Some(draft.before.pair_of(peer, &it).ok()?.ours));
+        let later = draft.list.generations.iter().map(|it| it.key).skip_while(|it| Some(*it) != to);
+        draft.keyring.stop_awaiting(peer, &Vec::from_iter(later));
         let keys = self.keys_with(draft.keyring.clone());
         if let Some((gift, key)) = self.gift(peer, name).await?.zip(given.givers_pseudonyms)
             && draft.keyring.given_by(peer).or(gift.open(&keys).as_ref()) != Some(&key)

@@ -115,17 +115,23 @@ impl Memory {
     }
 
     /// Takes out of a draft the holds that only an outdated copy still had, and notes any that the ledger lacks.
-    pub async fn reconcile_holds(&self, vault: Vault<'_>, draft: &mut Draft) {
+    pub async fn reconcile_holds(&self, vault: Vault<'_>, draft: &mut Draft) -> Result<(), Error> {
         let is_released = |hold: &str| {
             !self.is_held(hold) && self.tags(hold).any(|it| self.released.contains(&it))
         };
         drop_holds(vault, draft, is_released).await;
         // Without a key of pseudonyms, that waits for the recovery which brings it.
-        let all = Memory::of(vault, draft).await.unwrap_or_default().holds;
+        let all = match Memory::of(vault, draft).await {
+            Err(Error::Locked(_) | Error::Ledger(ledgerline_client::Error::Denied(_))) => {
+                return Ok(());
+            }
+            memory => memory?.holds,
+        };
         let unnoted = Vec::from_iter(all.difference(&self.holds).copied());
         if !unnoted.is_empty() {
             Change::Hold(unnoted).note_in(draft);
         }
+        Ok(())
     }
 
     fn tags(&self, name: &str) -> impl Iterator<Item = Tag> {

@@ -58,6 +58,8 @@ impl<'a> Narrowing<'a> {
             needed: BTreeMap::new(),
             reprieved: vec![HashSet::new(); scopes.len()],
         };
+        rows.keys = vault.keys_with(keyring.clone()).into();
+        rows.look_for(&memory.named_holds);
         this.spared = this.widest_spared().await?;
         let wide = this.result();
         let is_kept = |row: &Row| scopes.iter().any(|it| !memory.is_target(it, row));

@@ -86,7 +86,7 @@ async fn repeat_erasures(
     were_unread: bool,
 ) -> Result<Vec<Scope>, Error> {
     let (client, mut memory) = (vault.client(), Memory::noted(draft));
-    memory.reconcile_holds(vault, draft).await;
+    memory.reconcile_holds(vault, draft).await?;
     let is_behind =
         memory.erasures.iter().any(|(edition, _)| *edition > draft.before.keyring().edition);
     let erasures = std::mem::take(&mut memory.erasures).into_iter();

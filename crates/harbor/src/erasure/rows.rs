@@ -1,14 +1,18 @@
 //! Going through all of a member's claims and links, and reading their records.
 
+use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use futures::future::try_join_all;
+use ledgerline_client::secrecy::Keys;
 use ledgerline_client::{Client, Key, Listed, Listing, Snapshot, Timestamp, Value};
 
 use crate::notes::Name;
 use crate::sealed::Renewed;
 use crate::{
-    Claim, ClaimId, CoverageId, Error, Record, Source, Stage, claims_at, links, origin, refunds,
+    Claim, ClaimId, CoverageId, Error, Record, Referral, Source, Split, Stage, claims_at, links,
+    origin, refunds,
 };
 
 /// So many claims are read at once, from one snapshot.
@@ -32,6 +36,8 @@ pub(super) struct Row {
     pub kind: Kind,
     /// It begins with the time of its last change.
     pub place: String,
+    /// Of a link to this insurer: its own name for the patient, as a hold has it.
+    referred: Option<String>,
 }
 
 /// The records of a row.
@@ -51,7 +57,7 @@ impl Row {
         let (other, id) =
             link.or_else(|| ClaimId::from_key(key).map(|id| (id.provider.clone(), id)))?;
         let peer = if id.payer == member { other } else { id.payer.clone() };
-        Some(Row { id, peer, kind, place: place.clone() })
+        Some(Row { id, peer, kind, place: place.clone(), referred: None })
     }
 
     /// A short digest, which a claim shares with its refund.
@@ -63,27 +69,48 @@ impl Row {
     pub fn holds(&self) -> impl Iterator<Item = String> {
         let ClaimId { payer, provider, patient, .. } = &self.id;
         let parties = [&self.peer, payer, provider].into_iter();
-        parties.flat_map(move |party| [party.clone(), format!("{party}/{patient}")])
+        parties
+            .flat_map(move |party| [party.clone(), format!("{party}/{patient}")])
+            .chain(self.referred.clone())
     }
 }
 
-pub(super) struct Rows(Snapshot);
+pub(super) struct Rows {
+    snapshot: Snapshot,
+    /// What links are opened with.
+    pub keys: Arc<Keys>,
+    /// Holds on this insurer's patients, by the digests that links have of their plans where there are no pseudonyms.
+    held_plans: HashMap<String, String>,
+}
 
 impl Rows {
     pub fn since(snapshot: Snapshot) -> Rows {
-        Rows(snapshot)
+        Rows { keys: snapshot.client().vault().keys(), held_plans: HashMap::new(), snapshot }
+    }
+
+    pub fn look_for(&mut self, holds: &[String]) {
+        let client = self.snapshot.client();
+        for (hold, (payer, patient)) in
+            holds.iter().filter_map(|it| Some((it, it.split_once('/')?)))
+        {
+            for region in client.charter().regions().filter(|_| payer == client.name()) {
+                let [region, patient, payer] = [region, patient, payer].map(String::from);
+                self.held_plans
+                    .insert(CoverageId { region, patient, payer }.digest(), hold.clone());
+            }
+        }
     }
 
     pub fn as_of(&self) -> Timestamp {
-        self.0.as_of()
+        self.snapshot.as_of()
     }
 
     async fn newest(&mut self) -> Result<Renewed, Error> {
-        let newer = self.0.client().snapshot().await?;
-        if newer.epoch() > self.0.epoch() {
-            self.0 = newer;
+        let newer = self.snapshot.client().snapshot().await?;
+        if newer.epoch() > self.snapshot.epoch() {
+            self.snapshot = newer;
         }
-        Ok(Renewed::new(self.0.clone()))
+        Ok(Renewed::new(self.snapshot.clone()))
     }
 
     /// A claim moves only to a later stage, so in this order none is missed, although each page has a newer snapshot.
@@ -92,13 +119,14 @@ impl Rows {
         is_wanted: impl Fn(&Row) -> bool,
         mut take: impl FnMut(&Row, Records) -> Result<(), E>,
     ) -> Result<(), E> {
-        let client = self.0.client().clone();
+        let client = self.snapshot.client().clone();
         for (mut listing, kind) in listings(&client) {
             loop {
                 let sealed = self.newest().await?;
                 let page = sealed.take(&mut listing, PAGE).await?;
                 let rows = page.iter().filter_map(|it| Row::of(it, kind, client.name()));
-                let rows = Vec::from_iter(rows.filter(&is_wanted));
+                let rows = try_join_all(rows.map(|row| with_referral(&sealed, self, row))).await?;
+                let rows = Vec::from_iter(rows.into_iter().filter(&is_wanted));
                 let reads = rows.iter().map(|row| sealed.read(move |it| records(it, row)));
                 let all = try_join_all(reads).await?;
                 rows.iter().zip(all).try_for_each(|(row, records)| take(row, records))?;
@@ -121,6 +149,29 @@ impl Rows {
         });
         present(&snapshot, &Vec::from_iter(keys)).await
     }
+}
+
+/// A link's key has only the first insurer's name for its patient.
+async fn with_referral(
+    sealed: &Renewed,
+    Rows { keys, held_plans, .. }: &Rows,
+    row: Row,
+) -> Result<Row, Error> {
+    let member = &keys.keyring().member;
+    if row.kind != Kind::Link || row.id.payer == *member {
+        return Ok(row);
+    }
+    let key = &[row.id.link_key(member)];
+    let link = sealed.read(|it| async move { present(&it, key).await }).await?;
+    let referred = || {
+        let (key, value) = link.first()?;
+        let plan = Referral::split(&Split::of(key, value).opened_by(keys)?).0?.plan;
+        held_plans
+            .get(&plan)
+            .cloned()
+            .or_else(|| Some(format!("{member}/{}", plan.split('/').nth(2)?)))
+    };
+    Ok(Row { referred: referred(), ..row })
 }
 
 async fn present(snapshot: &Snapshot, keys: &[Key]) -> Result<Vec<(Key, Value)>, Error> {

@@ -181,3 +181,20 @@ async fn a_transaction_that_only_read_the_lost_shard_is_not_listed_as_torn() {
     assert!(printed_by(&command.output().unwrap()).contains("whole"));
     assert!(!fs::read_to_string(list).unwrap().contains("saved"), "bug 322: it is listed");
 }
+
+#[test]
+#[should_panic(expected = "bug 326:")]
+fn an_import_whose_mark_was_in_the_lost_shard_saves_no_line_twice() {
+    let old = TestCluster::start(&open_for_loading());
+    let import = "import totals --against acct/m1/a --as m1";
+    fs::write(old.dir().join("totals"), r#"{"key":"acct/m3/a","total":"7"}"#).unwrap();
+    printed_by(&run_in(old.dir(), &old, import));
+    let rows =
+        String::from_iter(export(&old).split_inclusive('\n').filter(|it| !it.contains("request/")));
+    fs::write(old.dir().join("rows"), rows).unwrap();
+    let new = old.founded_again(&open_for_loading());
+    let run = |words| run_in(old.dir(), &new, words);
+    printed_by(&run("import rows --against acct/m0/a"));
+    run(import);
+    assert!(printed_by(&run("get acct/m3/a")) == "7\n", "bug 326: it has been added twice");
+}

@@ -5,7 +5,7 @@ use std::fs;
 use ledgerline_client::Options;
 use ledgerline_client::secrecy::{Binding, Context, KeyringPlace};
 use ledgerline_cluster::Plan;
-use ledgerline_harbor::{Adjudicate, ClaimId, Denial, Refund};
+use ledgerline_harbor::{Adjudicate, ClaimId, Coordinate, CoverageId, Denial, Refund};
 use serde_json::json;
 
 use super::{
@@ -321,4 +321,41 @@ fn the_nights_of_an_erased_bill_are_not_paid_again() {
     let results = desk.submit("x12", stay(1));
     assert!(results[0]["reason"].to_string().contains("have been erased"), "{results:?}");
     desk.bill("x12", stay(1).replace("W1001", "bob"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_secondary_insurers_hold_on_its_own_patient_keeps_that_ones_link() {
+    let desk = busy_desk();
+    desk.said("keys rotate --as m1");
+    let (insurer, mut reads) = (client_of(&desk, 0).await, Vec::new());
+    for patient in ["ada", "bob"] {
+        desk.said(&format!("claim enrol r0 {patient} --coinsurance 20"));
+        desk.said(&format!("claim enrol r0 {patient}2 --place 2 --as m1"));
+        bill(&desk, &format!("{patient}/m7/m0/1"), SETTLE);
+        let claim = ClaimId::from_key(&format!("claim/r0/{patient}/m7/m0/1").into()).unwrap();
+        reads.push(format!(
+            "get {} --open --as m1",
+            claim.stored(insurer.vault()).await.unwrap().link_key("m1")
+        ));
+        let patient = desk.said(&format!("claim reference m1 {patient}2 --as m1")).trim().into();
+        let secondary = CoverageId { region: "r0".into(), patient, payer: "m1".into() };
+        save(&insurer, Coordinate { claim, secondary, note: Vec::new() }).await.unwrap();
+    }
+    for command in ["keys hold m1 ada2", "keys rotate", FORGET_ALL] {
+        desk.said(&format!("{command} --as m1"));
+    }
+    desk.said(&reads[0]);
+    desk.refuses(&reads[1], "has been destroyed");
+}
+
+#[test]
+#[should_panic(expected = "bug 328:")]
+fn a_list_that_a_reload_has_set_back_has_no_claim_sent_under_an_erased_key() {
+    let (desk, names) = (busy_desk(), ["ada/m7/m0/1"]);
+    let backed_up = desk.said("get cipherkey/m0 --raw");
+    for command in ["keys rotate", FORGET_ALL, &format!("put cipherkey/m0 {}", backed_up.trim())] {
+        desk.said(command);
+    }
+    bill(&desk, names[0], &[]);
+    assert!(opened(&desk, "m0", &names) == names, "bug 328: its insurer cannot open it");
 }

@@ -463,3 +463,16 @@ async fn a_keyring_with_a_made_up_digest_key_pays_no_earlier_request_again() {
     desk.run(&payment(1));
     assert!(desk.balance() == 1000, "bug 313: it has been paid twice");
 }
+
+#[test]
+fn a_file_from_an_earlier_recovery_passes_no_later_loss_off_as_an_erasure() {
+    let desk = busy_desk();
+    give_back(&desk, "m0", "m7");
+    let backup = fs::read(key_path(&desk, "m0.keyring")).unwrap();
+    desk.said("keys rotate");
+    bill(&desk, "ada/m7/m0/1", &[]);
+    fs::write(key_path(&desk, "m0.keyring"), backup).unwrap();
+    desk.said("keys rotate --lost");
+    desk.said("keys recover m7 given");
+    desk.refuses("claim deny claim/r0/ada/m7/m0/1 CO-16", "its key is lost");
+}
