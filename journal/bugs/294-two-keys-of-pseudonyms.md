@@ -6,7 +6,7 @@ approved. The insurer could name their claims only by pseudonym.
 
 **Fix.** A keyring knows which of its keys have been in use or in a gift. A patient has one plan under all of them: the
 coverage that was written last counts, and each enrolment and deductible is written under each. A claim is named by
-whichever key it was billed under.
+whichever key it was billed under. If a reload has lost the order of two that differ, rulings wait for a new enrolment.
 
 **What else was tried.** The first fix always went back to the true key, which voided holds. To move a hospital to the
 other key was rejected: its earlier claims would seem lost, and a resent file would bill them again.

@@ -15,7 +15,7 @@ An independent check of the fix of [bug 219](219-recovery-undid-an-erasure.md) f
 
 The last release's keyring does not tell an erased key from a lost one. But each of its changes raised the edition, and
 only a rotation adds a secret. So if the editions with no record outnumber the new secrets, one may have been an erasure.
-A member that only rotated, with or without `--lost`, is not asked.
+A member that only rotated, with or without `--lost`, is not asked, unless a reload has hidden its former key files.
 
 **What else was considered.** Giving back only the open claims would need no question, but would pass the closed ones
 off as erased in 835s. A rotation is not refused for the last release's erasures, since the backup or the key file that

@@ -10,7 +10,7 @@ the member's own erasures ([bug 295](295-erasures-not-remembered.md)).
 new or that change's author lacked one of the copy's secrets, the rotation is refused without `--own-erasures` or
 `--may-reopen`. Holds always stay.
 
-A thief that has the keyring too looks like the member's other machine, until the key is replaced. To ask then as well
-would put the question to everyone who restores a backup.
+Until the key is replaced, a thief looks like the member's other machine if it has the keyring too, or if the member has
+none. To ask then would put the question to everyone who recovers, so there the member gives `--may-reopen` unasked.
 
 **Test.** `an_erasure_that_may_be_a_thiefs_is_neither_repeated_nor_undone_unasked`.

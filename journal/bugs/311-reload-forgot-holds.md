@@ -9,6 +9,8 @@ patients opened again, and held ones could be destroyed.
 are missing. If both are lost, the gap makes `recover` ask, as in [bug 295](295-erasures-not-remembered.md), and
 nothing is left of a hold.
 
+At first that also ran during the loading, and an independent check stopped the loader with it.
+
 **Cost.** A keyring grows with each change.
 
 **Test.** `a_note_of_any_length_is_kept_and_outlasts_the_loss_of_its_shard`.

@@ -179,6 +179,7 @@ impl Operation for Enrol {
             Ok(None) | Err(Error::Malformed(_)) => {
                 require_hidden().await.map(|()| Plan::new(id))?
             }
+            Err(Error::TwoPlans) if self.coverage.active => Plan::new(id),
             Err(error) => return Err(error),
         };
         let is_changed = match self.coverage.active {

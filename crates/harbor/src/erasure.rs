@@ -24,7 +24,7 @@ use crate::{
     Coverage, Day, Error, HOSPITAL, INSURER, Record, Split, reference, snapshot_after, tables,
 };
 use memory::{Change, Memory, Scope, Target};
-use narrowing::Narrowing;
+use narrowing::{Narrowed, Narrowing};
 use rows::{Kind, Records, Row, Rows};
 
 /// An insurer's patient, by the id that the insurer has given.
@@ -135,6 +135,7 @@ impl Erase {
                     target: Target::Period { before, held: memory.holds.clone() },
                     as_insurer: is_insurer(client),
                     as_of: rows.as_of(),
+                    later: BTreeSet::new(),
                     spared: None,
                 }
             }
@@ -161,7 +162,7 @@ impl Erase {
         consent.check(client, &memory, &retired, &scope)?;
 
         let scopes = std::slice::from_ref(&scope);
-        let (survivors, spared) =
+        let Narrowed { survivors, spared, .. } =
             Narrowing::apply(vault, &memory, scopes, &mut rows, &mut draft.keyring).await?;
         scope.spared = matches!(self, Erase::Before(_)).then_some(spared);
         Change::Erase(scope.clone()).note_in(&mut draft);
@@ -204,6 +205,7 @@ async fn scope_of_patient(
         target,
         as_insurer: is_insurer(client),
         as_of: rows.as_of(),
+        later: BTreeSet::new(),
         spared: None,
     };
     let take = |row: &Row, records: Records| {

@@ -85,6 +85,19 @@ impl Plan {
         }
         let loaded_before = origin::loaded_before(transaction.charter());
         found.sort_by_key(|(coverage, ..)| Reverse(coverage.at.max(loaded_before)));
+        // A reload has lost their order.
+        if let [(one, terms, _), others @ ..] = &found[..]
+            && one.at < loaded_before
+        {
+            let is_active =
+                |it: &Dated<Value>| Coverage::from_value(&it.record).is_some_and(|it| it.active);
+            let differs = |(other, its, _): &(_, _, _)| {
+                is_active(other) != is_active(one) || is_active(one) && its != terms
+            };
+            if others.iter().any(differs) {
+                return Err(Error::TwoPlans);
+            }
+        }
         let terms = found.iter().find_map(|(_, terms, _)| terms.clone());
         let Some(((Dated { at, record }, _, key), terms)) = found.into_iter().next().zip(terms)
         else {

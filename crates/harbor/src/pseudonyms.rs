@@ -121,8 +121,18 @@ impl ClaimId {
 
     /// The same for a listing, which one insurer's lost key must not stop. Operations take the stored form too.
     pub async fn listed(vault: Vault<'_>, key: &Key) -> Result<Option<ClaimId>, Error> {
-        match ClaimId::from_stored(vault, key).await {
-            Err(Error::Locked(_)) if lacks_gift(vault, key).await? => Ok(ClaimId::from_key(key)),
+        match ClaimId::from_key(key).filter(|id| is_stored(vault, &id.patient)) {
+            Some(id) => id.shown(vault).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    /// [Revealed](Self::revealed), or as it is if this member [`lacks_gift`].
+    pub async fn shown(self, vault: Vault<'_>) -> Result<ClaimId, Error> {
+        match self.clone().revealed(vault).await {
+            Err(Error::Locked(_)) if Box::pin(lacks_gift(vault, &self.claim_key())).await? => {
+                Ok(self)
+            }
             id => id,
         }
     }

@@ -165,7 +165,7 @@ pub struct Version {
 }
 
 impl Version {
-    /// Its ids are [revealed](ClaimId::revealed), in whichever form `id` is.
+    /// Its ids are [shown](ClaimId::shown), in whichever form `id` is.
     pub async fn read(source: &impl Source, id: ClaimId) -> Result<Version, Error> {
         async fn other<R: Record>(
             source: &impl Source,
@@ -196,10 +196,10 @@ impl Version {
         };
         let later = void.as_mut().and_then(|void| void.record.replaced_by.as_mut());
         for number in claim.record.replaces.iter_mut().chain(later) {
-            *number = id.numbered(*number).revealed(vault).await?.id;
+            *number = id.numbered(*number).shown(vault).await?.id;
         }
         Ok(Version {
-            id: id.revealed(vault).await?,
+            id: id.shown(vault).await?,
             claim,
             status,
             response,

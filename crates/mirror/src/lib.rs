@@ -243,10 +243,19 @@ impl Mirror {
         });
         changed.extend(place.backlog.take(snapshot, self.batch).await?);
         let looks_for_gifts = self.looked_for_gifts.is_none_or(|at| at.elapsed() >= GIFTS_EVERY);
+        let vault = self.client.vault();
+        let mut subjects: BTreeSet<Key> = changed.into_iter().map(rows::subject).collect();
+        let mut renamed = match vault.second_pseudonyms().is_empty() {
+            true => locked::without_gifts(connection, vault, &subjects).await?,
+            false => subjects.clone(),
+        };
         if looks_for_gifts {
-            changed.extend(locked::take_given(connection, self.client.vault()).await?);
+            renamed.extend(locked::given_again(connection, vault).await?);
         }
-        let subjects: BTreeSet<Key> = changed.into_iter().map(rows::subject).collect();
+        for subject in renamed {
+            locked::drop_stored(connection, &subject).await?;
+            subjects.insert(subject);
+        }
 
         let reads = stream::iter(&subjects).map(|subject| read(snapshot, subject));
         let mut chunks = reads.buffer_unordered(CONCURRENT_READS).try_chunks(STATEMENT_CLAIMS);

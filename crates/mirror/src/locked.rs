@@ -1,13 +1,15 @@
 //! Records whose keys are lost. A recovery changes nothing on the ledger, so no feed names them again.
 
+use std::collections::BTreeSet;
+
 use ledgerline_client::secrecy::Locked;
 use ledgerline_client::{Key, Vault};
-use ledgerline_harbor::lacks_gift;
+use ledgerline_harbor::{ClaimId, lacks_gift, origin};
 
 use crate::Error;
 use crate::database::Connection;
 
-/// Such a record is listed by its stored key, and has no other rows, since its own key is not known.
+/// Such a record is mirrored under its stored key.
 pub(crate) const NO_GIFT: &str =
     "the key of its insurer's pseudonyms is lost, until that insurer's next offer";
 
@@ -42,8 +44,8 @@ pub(crate) async fn take_outdated(
     Ok(has_any)
 }
 
-/// Takes out of `unreadable`, and gives, the records whose insurers have given their keys again.
-pub(crate) async fn take_given(
+/// The records whose insurers have given their keys again.
+pub(crate) async fn given_again(
     connection: &mut Connection,
     vault: Vault<'_>,
 ) -> Result<Vec<Key>, Error> {
@@ -52,11 +54,55 @@ pub(crate) async fn take_given(
         connection.texts("SELECT record FROM unreadable WHERE why = $1", &[NO_GIFT]).await?
     {
         if !lacks_gift(vault, &record.as_str().into()).await? {
-            connection
-                .texts("DELETE FROM unreadable WHERE record = $1 RETURNING record", &[&record])
-                .await?;
             given.push(record.into());
         }
     }
     Ok(given)
+}
+
+/// Deletes the rows that a claim or a link has under its stored key, before it is read again and may have another.
+pub(crate) async fn drop_stored(connection: &mut Connection, subject: &Key) -> Result<(), Error> {
+    let queries: &[_] = match ClaimId::from_link_key(subject) {
+        Some((id, _)) => {
+            let query = "DELETE FROM writes WHERE claim = $1 AND record = $2 RETURNING claim";
+            connection.texts(query, &[id.claim_key().as_str(), subject.as_str()]).await?;
+            &[
+                "DELETE FROM links WHERE record = $1 RETURNING claim",
+                "DELETE FROM payments WHERE record = $1 RETURNING claim",
+            ]
+        }
+        None => &[
+            "DELETE FROM claims WHERE claim = $1 RETURNING claim",
+            "DELETE FROM lines WHERE claim = $1 RETURNING claim",
+            "DELETE FROM later_claims WHERE claim = $1 RETURNING claim",
+            "DELETE FROM rulings WHERE claim = $1 RETURNING claim",
+            "DELETE FROM payments WHERE claim = $1 AND record NOT LIKE 'link/%' RETURNING claim",
+            "DELETE FROM writes WHERE claim = $1 AND record NOT LIKE 'link/%' RETURNING claim",
+        ],
+    };
+    for query in
+        queries.iter().chain(&["DELETE FROM unreadable WHERE record = $1 RETURNING record"])
+    {
+        connection.texts(query, &[subject.as_str()]).await?;
+    }
+    Ok(())
+}
+
+/// Those of `subjects` that are listed as having [`NO_GIFT`], which only a loaded consortium can lack.
+pub(crate) async fn without_gifts(
+    connection: &mut Connection,
+    vault: Vault<'_>,
+    subjects: &BTreeSet<Key>,
+) -> Result<BTreeSet<Key>, Error> {
+    let (query, mut found) =
+        ("SELECT record FROM unreadable WHERE record = $1 AND why = $2", BTreeSet::new());
+    if origin::loaded_before(vault.client().charter()) == std::time::UNIX_EPOCH {
+        return Ok(found);
+    }
+    for subject in subjects {
+        found.extend(
+            connection.texts(query, &[subject.as_str(), NO_GIFT]).await?.into_iter().map(Key::from),
+        );
+    }
+    Ok(found)
 }

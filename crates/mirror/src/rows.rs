@@ -51,12 +51,16 @@ struct Movement<'a> {
 impl Rows {
     pub async fn read(snapshot: &Snapshot, subject: &Key) -> Result<Rows, crate::Error> {
         let mut rows = Rows::default();
+        // This comes first, so that a gift which arrives meanwhile leaves no rows under the stored key for good.
+        let vault = snapshot.vault();
+        let is_hospital =
+            vault.hides_names() && snapshot.client().role() == Some(ledgerline_harbor::HOSPITAL);
+        if is_hospital && lacks_gift(vault, subject).await? {
+            rows.add_unreadable(subject.as_str(), locked::NO_GIFT.into());
+        }
         match rows.add_subject(snapshot, subject).await {
             Ok(()) => {}
             Err(Error::Ledger(error)) => return Err(error.into()),
-            Err(Error::Locked(_)) if lacks_gift(snapshot.vault(), subject).await? => {
-                rows.add_unreadable(subject.as_str(), locked::NO_GIFT.into());
-            }
             // It would never be read again, so the mirror waits for the key.
             Err(Error::Locked(why)) if why.is_ours_to_mend() => {
                 return Err(crate::Error::Locked(why));
@@ -115,7 +119,7 @@ impl Rows {
             let link = source.dated(subject.clone()).await?.ok_or(Error::Missing(Link::NAME))?;
             // The hospital is no party to it, and keeps only the receipt.
             if id.provider == member {
-                let id = id.revealed(vault).await?;
+                let id = id.shown(vault).await?;
                 self.add_writes(source, &id, |_| id.link_key(secondary).to_string());
                 return Ok(());
             }
@@ -125,7 +129,7 @@ impl Rows {
                     Some(referral) => Some(referral.revealed(vault, &id).await?),
                     None => None,
                 };
-            let id = id.revealed(vault).await?;
+            let id = id.shown(vault).await?;
             if let Some(why) = unopened {
                 self.add_unreadable(id.link_key(secondary).as_str(), locked::why(vault, why));
             }
@@ -134,7 +138,7 @@ impl Rows {
                 .add_link(member, &id, secondary, &Dated { at: link.at, record }, referral)
                 .ok_or(Error::Malformed(Link::NAME));
         }
-        let id = ClaimId::from_stored(vault, subject).await?.ok_or(Error::Malformed("key"))?;
+        let id = ClaimId::listed(vault, subject).await?.ok_or(Error::Malformed("key"))?;
         let mut version = Version::read(&source, id).await?;
         if version.refund.is_some() {
             source.note(traces::read_refunds(snapshot, &version.id.stored(vault).await?).await?);

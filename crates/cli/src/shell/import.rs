@@ -46,6 +46,9 @@ const RESUME: &str = "Run the same command again: it resumes, and saves nothing 
 const OVERLAP: &str = "Two exports overlap, or one was loaded under another name. A backup from before a split \
                        needs `backup export --half`. If such a one is loaded already, found the consortium again.";
 
+const OWN_REQUESTS: &str = "At level 1, each member must import the lines under request/MEMBER/ itself. Run the same \
+                            command without those, or found the consortium again with no `level` in its outline.";
+
 /// The bytes of lines that a batch may always have.
 const BATCH_BYTES: u32 = 256 << 10;
 
@@ -205,6 +208,9 @@ impl Import<'_> {
             }
             Err(error @ Error::AlreadyExists { .. }) if self.is_loading => {
                 return Err(stopped_at(first, error).into());
+            }
+            Err(error @ Error::Denied(_)) if self.is_loading && batch[0].is_request() => {
+                return Err(stopped_at(first, error).unadvised().advise(OWN_REQUESTS).into());
             }
             Err(error) => {
                 let error =

@@ -83,7 +83,8 @@ enum Action {
 
 #[derive(clap::Args, Default)]
 struct Reopening {
-    /// Go ahead although an erasure cannot be repeated, so that what it erased may open again.
+    /// Go ahead although an erasure cannot be repeated, so that what it erased may open again. With `--lost`, set aside
+    /// the erasures since this copy, as a thief's.
     #[arg(long)]
     may_reopen: bool,
 }
@@ -129,7 +130,8 @@ pub async fn run(member: &Member, Arguments { action }: Arguments) -> anyhow::Re
         Action::Show => show(member).await,
         Action::Rotate { prepare, old_key, lost, own_erasures, consent } => {
             let old_keys = old_key.iter().map(read_key).collect::<Result<Vec<_>, _>>()?;
-            let draft = vault.rotated(&old_keys, lost, own_erasures).await.map_err(failed)?;
+            let are_ours = (own_erasures || consent.may_reopen).then_some(own_erasures);
+            let draft = vault.rotated(&old_keys, lost, are_ours).await.map_err(failed)?;
             save_recovery(member, draft, consent).await?;
             let path = member.keyring.display();
             let words =

@@ -13,6 +13,7 @@ use ledgerline_secrecy::{
 
 use super::history::revision_of;
 use super::{Vault, VaultError, list_of};
+use crate::attempt::holding::was_loaded;
 use crate::{Error, Options, Transaction};
 
 /// The next edition of a keyring. Nothing has changed until it is [saved](Vault::save).
@@ -125,7 +126,9 @@ impl Vault<'_> {
         // An earlier release records no change. Any of its editions that added no secret may have been an erasure.
         let (edition, secrets) = history.last().map_or((0, 0), |it| (it.edition, it.secrets));
         let rotations = self.secrets_generated(&keyring, &list).saturating_sub(secrets);
-        let has_gap = newest - edition > rotations;
+        // After a reload, former key files would pass for secrets.
+        let has_gap =
+            newest - edition > if was_loaded(self.client.charter()) { 0 } else { rotations };
         let mut unexplained = keyring.gone.clone();
         if before.keyring().edition < newest {
             unexplained.extend(list.generations.iter().rev().skip(1).map(|it| it.key));

@@ -4,7 +4,7 @@ use ledgerline_protocol::{IDEMPOTENCY_TABLE, Key};
 use ledgerline_secrecy::{History, Revision};
 
 use super::Vault;
-use crate::attempt::holding::was_loaded;
+use crate::attempt::holding::{is_loading, was_loaded};
 use crate::{Error, Transaction};
 
 /// A lost shard leaves gaps, so the history ends only where so many numbers in a row have no record.
@@ -21,8 +21,9 @@ fn piece_of(member: &str, revision: &Revision, number: usize) -> Key {
 impl Vault<'_> {
     /// Gives a loaded consortium the records that only the keyring still has.
     pub(super) async fn restore_history(self) -> Result<(), Error> {
-        let keys = self.keys();
-        let lasting = keys.keyring().lasting.iter().filter(|_| was_loaded(self.client.charter()));
+        let (keys, charter) = (self.keys(), self.client.charter());
+        let is_loaded = was_loaded(charter) && !is_loading(charter.at(self.client.now()));
+        let lasting = keys.keyring().lasting.iter().filter(|_| is_loaded);
         for mut revision in lasting.flat_map(|it| &it.history).cloned().collect::<Vec<_>>() {
             self.save_pieces(&mut revision).await?;
             self.create_if_absent(&revision_of(self.member(), revision.number), &revision.encode())

@@ -8,6 +8,7 @@ use ledgerline_secrecy::{
 };
 
 use super::{NAME_KEYS, Vault, VaultError, list_of};
+use crate::attempt::holding::was_loaded;
 use crate::attempt::idempotency_record;
 use crate::{Error, Options, Transaction};
 
@@ -184,7 +185,11 @@ impl<'a> Vault<'a> {
             (None, Some(transaction)) => transaction.get(&gift).await?,
             (body, _) => body,
         };
-        let Some(body) = body else { return Ok(None) };
+        let body = match body {
+            Some(body) => body,
+            None if was_loaded(self.client.charter()) => return Ok(self.kept_gift(peer).await?),
+            None => return Ok(None),
+        };
         let mut why = Locked::Garbled;
         for copy in body.chunks(GIFT_BYTES).take(2) {
             match self.open(context(peer, &gift), copy).await {

@@ -17,12 +17,12 @@ impl Vault<'_> {
     ///
     /// It must be the newest copy, and then have every secret that the member has ever had, unless the rest `are_lost`.
     /// The changes since an older copy may be a thief's, if the member's key is new, or if their author lacked a secret
-    /// of this copy's. They are then set aside, unless they `are_ours`.
+    /// of this copy's. They are then set aside, unless the member says whether they `are_ours`.
     pub async fn rotated(
         self,
         old_keys: &[SecretKey],
         are_lost: bool,
-        are_ours: bool,
+        are_ours: Option<bool>,
     ) -> Result<Draft, VaultError> {
         let mut draft = self.draft_of_any_copy().await?;
         let all = self.all_keys_of(self.member()).await?;
@@ -47,7 +47,7 @@ impl Vault<'_> {
             .since(edition)
             .flat_map(|it| &it.loses)
             .any(|key| draft.before.holds(key));
-        if (is_key_new || is_by_stranger) && draft.is_outdated() && !are_ours {
+        if draft.is_outdated() && !are_ours.unwrap_or(!is_key_new && !is_by_stranger) {
             draft.disowns_erasures = draft.history.since(edition).any(|it| !it.erases.is_empty());
             draft.disowns_after = Some(edition);
             draft.history.disown_after(edition);

@@ -30,6 +30,8 @@ pub(super) enum Change {
     Hold(Vec<Tag>),
     Release(Vec<Tag>),
     Erase(Scope),
+    /// The rows that a recovery has found to be later than the erasures before it. A reload can lose their times.
+    Later(BTreeSet<u64>),
 }
 
 /// What one erasure destroys: the bodies of its `target` that are between one of its `keys` and one of its `peers`.
@@ -42,6 +44,9 @@ pub(super) struct Scope {
     pub as_insurer: bool,
     /// It does not reach a claim that was still sent under its keys after this.
     pub as_of: Timestamp,
+    /// Those that are [known](Change::Later) to have been.
+    #[serde(skip)]
+    pub later: BTreeSet<u64>,
     /// The [numbers](Row::number) of the rows that a period's erasure has spared, once it has been made. A repeat goes
     /// by these, since a claim that it has erased may have changed since.
     pub spared: Option<BTreeSet<u64>>,
@@ -95,6 +100,9 @@ impl Memory {
                         .extend(tags.iter().filter(|_| edition > draft.before.keyring().edition));
                 }
                 Ok(Change::Erase(scope)) => memory.erasures.push((edition, scope)),
+                Ok(Change::Later(rows)) => {
+                    memory.erasures.iter_mut().for_each(|(_, it)| it.later.extend(&rows))
+                }
                 // It is another application's.
                 Err(_) => {}
             }

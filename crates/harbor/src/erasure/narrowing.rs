@@ -24,6 +24,14 @@ pub struct Survivors {
     pub has_met_clear: bool,
 }
 
+pub(super) struct Narrowed {
+    pub survivors: Survivors,
+    /// The numbers of the rows within the scopes that it has spared.
+    pub spared: BTreeSet<u64>,
+    /// Those among them that were spared only for having been sent later.
+    pub later: BTreeSet<u64>,
+}
+
 pub(super) struct Narrowing<'a> {
     vault: Vault<'a>,
     memory: &'a Memory,
@@ -38,7 +46,7 @@ pub(super) struct Narrowing<'a> {
 }
 
 impl<'a> Narrowing<'a> {
-    /// Makes the erasures of `scopes` in `keyring`. It also gives the numbers of the rows within them that it spares.
+    /// Makes the erasures of `scopes` in `keyring`.
     ///
     /// It goes through the records twice: to find the keys that they need, and then to try the result on them.
     pub async fn apply(
@@ -47,7 +55,7 @@ impl<'a> Narrowing<'a> {
         scopes: &'a [Scope],
         rows: &mut Rows,
         keyring: &mut Keyring,
-    ) -> Result<(Survivors, BTreeSet<u64>), Error> {
+    ) -> Result<Narrowed, Error> {
         let mut this = Narrowing {
             vault,
             memory,
@@ -76,7 +84,7 @@ impl<'a> Narrowing<'a> {
         }
 
         let (tried, mut survivors) = (this.result(), Survivors::default());
-        let mut spared = BTreeSet::new();
+        let (mut spared, mut later) = (BTreeSet::new(), BTreeSet::new());
         let try_out = |row: &Row, records: Records| {
             survivors.has_met_clear |=
                 records.own.iter().any(|(key, it)| Split::of(key, it).is_in_the_clear());
@@ -86,6 +94,8 @@ impl<'a> Narrowing<'a> {
                     all.filter_map(|(key, value)| Split::of(key, value).pair_in(&tried));
                 let is_within = pairs.any(|pair| scopes.iter().any(|it| it.covers(&pair)));
                 spared.extend(is_within.then(|| row.number()));
+                let is_later = is_within && scopes.iter().any(|it| memory.is_target(it, row));
+                later.extend(is_later.then(|| row.number()));
             } else if row.kind != Kind::Refund {
                 records.own.iter().for_each(|record| survivors.count(vault, &tried, record));
             }
@@ -93,7 +103,7 @@ impl<'a> Narrowing<'a> {
         };
         rows.each(|_| true, try_out).await?;
         *keyring = this.result().keyring().clone();
-        Ok((survivors, spared))
+        Ok(Narrowed { survivors, spared, later })
     }
 
     /// These serve other applications' records too.
@@ -126,7 +136,9 @@ impl<'a> Narrowing<'a> {
             let is_reprieved = row.kind != Kind::Link && reprieved.contains(&row.id);
             if !is_reprieved && self.memory.is_target(scope, row) {
                 // A later correction is kept, but brings back no version that had been erased.
-                erasing.extend((records.sent < Some(scope.as_of.date())).then_some(scope));
+                let is_later =
+                    records.sent >= Some(scope.as_of.date()) || scope.later.contains(&row.number());
+                erasing.extend((!is_later).then_some(scope));
                 erasing_related.push(scope);
             } else if let (Target::Period { .. }, None) = (&scope.target, &scope.spared) {
                 reprieved.extend(records.earlier.iter().cloned());

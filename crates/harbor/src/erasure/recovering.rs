@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use ledgerline_client::secrecy::Pair;
 use ledgerline_client::{Draft, Vault};
 
-use super::memory::{Memory, Scope};
+use super::memory::{Change, Memory, Scope};
 use super::narrowing::Narrowing;
 use super::rows::{Kind, Row, Rows};
 use crate::listing::is_insurer;
@@ -110,7 +110,11 @@ async fn repeat_erasures(
     }
     if !scopes.is_empty() {
         let mut rows = Rows::since(snapshot_after(client, client.now().date()).await?);
-        Narrowing::apply(vault, &memory, &scopes, &mut rows, &mut draft.keyring).await?;
+        let later =
+            Narrowing::apply(vault, &memory, &scopes, &mut rows, &mut draft.keyring).await?.later;
+        if !later.is_empty() && draft.note.is_none() {
+            Change::Later(later).note_in(draft);
+        }
         // A copy that has been through them all loses nothing by their repeat.
         if !were_unread && !is_behind {
             draft.keyring.keep(draft.before.keyring().kept.clone());

@@ -194,11 +194,8 @@ async fn records(snapshot: Snapshot, Row { id, peer, kind, .. }: &Row) -> Result
                 Some(origin::time(&snapshot, origin::of_claim(id), at).await?)
                     .filter(|it| *it != at)
             }
-            // A hospital cannot read an origin, but a claim that has never been closed has never been erased.
-            false => {
-                let is_new = *kind == Kind::Open && snapshot.dated(id.void_key()).await?.is_none();
-                is_new.then_some(at)
-            }
+            // A hospital cannot read an origin.
+            false => None,
         };
     }
     if id.payer == member {

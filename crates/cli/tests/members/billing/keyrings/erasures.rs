@@ -294,6 +294,9 @@ async fn a_note_of_any_length_is_kept_and_outlasts_the_loss_of_its_shard() {
         .filter(|it| it.name() == "cipherkey")
         .for_each(|it| it.write = vec!["anyone".into()]);
     let new = Desk::beside(old.cluster.founded_again(&plan));
+    new.said(&format!("keys show --keyring {}", path.display()));
+    assert!(!new.run("get request/m0/keyring-0").status.success(), "it is in the loader's way");
+    amend(&new.cluster, |terms| terms.tables = Plan::default().tables).await;
     new.said(&format!("keys publish --keyring {}", path.display()));
     new.said("keys rotate --lost");
     new.refuses(&forget("ada"), "a hold covers");

@@ -154,6 +154,7 @@ async fn an_insurer_that_was_billed_under_two_keys_of_pseudonyms_holds_and_names
     let later = ["W1001/m5/m0/1", "W1001/m5/m0/2"];
     later.iter().for_each(|name| bill(&desk, name, SETTLE));
     desk.said("keys hold m0 W1001");
+    desk.said("mirror m0.db --once");
     desk.said("keys rotate --old-key cluster/keys/m0.old");
     desk.said("keys forget --before 2999-01-01 --without-waiting --including rec,once");
     assert_eq!(opened(&desk, "m0", &later), later);
@@ -167,6 +168,7 @@ async fn an_insurer_that_was_billed_under_two_keys_of_pseudonyms_holds_and_names
     assert_eq!(opened(&desk, "m0", &names), names);
     let query = "SELECT sum(patient_owes_cents) FROM rulings WHERE claim LIKE '%/ada/%'";
     assert_eq!(desk.mirrored("m0", query), "150");
+    assert_eq!(desk.mirrored("m0", "SELECT sum(change_cents) FROM payments"), "-300");
     desk.said("claim enrol r0 ada --lapsed");
     for hospital in ["m5", "m7"] {
         let submit =
@@ -355,7 +357,7 @@ async fn a_claim_without_its_gift_does_not_stop_its_hospitals_listing() {
     assert!(desk.said("claim list submitted --as m6").contains(&name));
     let query =
         "SELECT group_concat(claim), (SELECT group_concat(record) FROM unreadable) FROM claims";
-    assert_eq!(desk.mirrored("m6", query), format!("|claim/{name}"));
+    assert_eq!(desk.mirrored("m6", query), format!("claim/{name}|claim/{name}"));
     desk.said("claim contract m6 73721=1");
     assert_eq!(desk.mirrored("m6", query), "claim/r0/W1001/m6/m0/1|");
 }
