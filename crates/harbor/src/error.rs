@@ -27,7 +27,9 @@ pub enum Error {
     Missing(&'static str),
     #[error("whoever wrote the {0} did not follow its format")]
     Malformed(&'static str),
-    #[error("the plan differs under two keys of pseudonyms, and a reload has lost their order: enrol the patient again")]
+    #[error(
+        "the plan differs under two keys of pseudonyms, and a reload has lost their order: enrol the patient again"
+    )]
     TwoPlans,
     #[error("not priced, since its document did not follow its format: {0}")]
     Document(String),

@@ -109,6 +109,7 @@ pub fn problem(error: Error) -> Problem {
         | Error::DeniedTwice(_)
         | Error::NoLine(_) => ProblemType::Malformed,
         Error::Malformed(_)
+        | Error::TwoPlans
         | Error::Document(_)
         | Error::InDoubt { .. }
         | Error::Locked(_)

@@ -4,6 +4,7 @@ mod copies;
 mod drawn;
 mod erasures;
 mod losses;
+mod reloads;
 
 use std::fs;
 use std::path::PathBuf;

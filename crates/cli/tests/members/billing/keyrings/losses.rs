@@ -24,7 +24,7 @@ fn payment(invoice: u8) -> String {
 }
 
 /// Gives `m0` a keyring with made-up keys, a payment under those, and a contract with `m5`.
-async fn make_up_keys(desk: &Desk) -> Value {
+pub(super) async fn make_up_keys(desk: &Desk) -> Value {
     replace_keys(desk, [0, 6]).await;
     let [old, new] = ["m0.old", "m0.key"].map(|name| {
         Secret::of_signing_seed(

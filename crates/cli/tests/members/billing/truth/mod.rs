@@ -18,7 +18,7 @@ mod forms;
 mod history;
 mod office;
 mod released;
-mod reload;
+pub mod reload;
 
 use std::collections::HashSet;
 use std::thread;

@@ -2,7 +2,7 @@
 
 #[path = "../../../../src/loading.rs"]
 #[expect(dead_code, reason = "only the command asks whether a charter is for loading")]
-mod loading;
+pub mod loading;
 
 use std::fs;
 use std::path::PathBuf;

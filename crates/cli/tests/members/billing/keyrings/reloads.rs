@@ -1,0 +1,91 @@
+//! A reload gives every record a new time, and that must change nothing that a keyring decides.
+
+use std::fs;
+
+use ledgerline_client::read_key;
+use ledgerline_cluster::Plan;
+use ledgerline_harbor::{ClaimId, Line, Submit, tables};
+
+use super::losses::make_up_keys;
+use super::{SETTLE, bill, busy_desk, client_of, give_back, key_path, opened, recover};
+use crate::billing::desk::Desk;
+use crate::billing::truth::reload::loading::open_for_loading;
+use crate::common::TestCluster;
+use crate::common::changes::amend;
+use crate::common::exchange::save;
+
+fn export(desk: &Desk) -> String {
+    desk.said("claim contract m4 99213=1");
+    desk.back_up_through("contract/m0/m4");
+    desk.said("backup export backups --charter cluster/charter.toml")
+}
+
+async fn load(old: &Desk, export: String) -> Desk {
+    let roles = ["insurer", "insurer", "loader"].into_iter().chain(["hospital"; 5]);
+    let mut plan = Plan {
+        tables: tables(),
+        roles: roles.map(String::from).collect(),
+        loading: true,
+        ..Plan::default()
+    };
+    plan.tables.iter_mut().for_each(|table| open_for_loading(table, &plan.roles, &["m2"]));
+    let keys = (0..8).map(|it| read_key(key_path(old, &format!("m{it}.key"))).unwrap());
+    let new = Desk::beside(TestCluster::founded_by(keys.collect(), &plan));
+    fs::write(new.folder.path().join("rows"), export).unwrap();
+    new.said("import rows --against account/m2 --as m2");
+    let charter =
+        amend(&new.cluster, |terms| (terms.tables, terms.loading) = (tables(), false)).await;
+    fs::write(new.cluster.charter_path(), charter.to_toml()).unwrap();
+    for member in ["m0", "m7"] {
+        let [from, to] = [old, &new].map(|it| key_path(it, &format!("{member}.keyring")));
+        if fs::copy(from, to).is_ok() {
+            new.said(&format!("keys publish --as {member}"));
+        }
+    }
+    new
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hospital_recovers_a_later_claim_but_no_erased_one_and_needs_no_lost_gift() {
+    let (old, names) = (busy_desk(), ["ada/m7/m0/1", "ada/m7/m0/2"]);
+    bill(&old, names[0], SETTLE);
+    let stale = old.folder.path().join("stale");
+    fs::copy(key_path(&old, "m7.keyring"), &stale).unwrap();
+    let running = client_of(&old, 7).await;
+    running.vault().use_keyring(stale).unwrap();
+    running.vault().current("m7").await.unwrap();
+    old.said("keys rotate --as m7");
+    old.said("keys forget --patient m0 ada --without-waiting --as m7");
+    let claim = ClaimId::from_key(&format!("claim/r0/{}", names[1]).into()).unwrap();
+    let submit =
+        Submit { document: names[1].into(), ..Submit::new(claim, vec![Line::new("73721", 100)]) };
+    save(&running, submit).await.unwrap();
+    give_back(&old, "m7", "m0");
+    old.settle(&format!("claim/r0/{}", names[1]));
+
+    let rows =
+        export(&old).split_inclusive('\n').filter(|it| !it.contains("namekey/m0/m7")).collect();
+    let new = load(&old, rows).await;
+    fs::remove_file(key_path(&new, "m7.keyring")).unwrap();
+    recover(&new, "m7", "m0");
+    assert_eq!(opened(&new, "m7", &names), names[1..]);
+
+    // With no keyring and its old key, only the member can say that the erasure was a thief's.
+    fs::remove_file(key_path(&new, "m7.keyring")).unwrap();
+    new.said("keys rotate --lost --may-reopen --as m7");
+    give_back(&new, "m7", "m0");
+    assert_eq!(opened(&new, "m7", &names), names);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plan_that_ended_under_only_one_key_of_pseudonyms_pays_nothing() {
+    let old = Desk::open();
+    make_up_keys(&old).await;
+    old.said("claim enrol r0 W1001 --lapsed");
+    old.said("keys rotate --old-key cluster/keys/m0.old");
+    let new = load(&old, export(&old)).await;
+    bill(&new, "W1001/m7/m0/1", &[]);
+    new.refuses("claim adjudicate claim/r0/W1001/m7/m0/1", "enrol the patient again");
+    new.said("claim enrol r0 W1001");
+    bill(&new, "W1001/m7/m0/2", SETTLE);
+}
