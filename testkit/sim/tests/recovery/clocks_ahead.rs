@@ -89,6 +89,7 @@ fn a_shard_keeps_its_time_while_four_restart_in_turn_with_early_clocks() {
 fn a_third_early_replica_does_not_start_before_it_hears_a_slow_one() {
     let (mut world, [slow, _, third, ..]) = (after_a_power_cut(2), cast());
     let delay = world.hold_if(move |packet| packet.is_from(slow) && packet.is_to(third));
+    world.run_for(world.hop());
     boot(&mut world, &[third], HOUR_MS);
     world.run_for(ms(800));
     world.lift(delay);
