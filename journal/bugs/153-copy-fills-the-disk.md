@@ -10,7 +10,8 @@ The copy does not look at the room.
 has ended. A start that finds a full copy with no page yet does it again. The same replica now rejoins with 411 MiB.
 
 A restart in the middle of a copy had the same effect, since it copies again all that follows the first of its 16
-stretches. It now stores no row that it has already.
+stretches. It now stores no row that it has already. A copy that waits for room also flushes, since unflushed rows
+count twice.
 
 **Cost.** A full copy begins one merge later, of tables whose rows are nearly all deleted.
 

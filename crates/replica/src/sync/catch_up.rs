@@ -87,6 +87,8 @@ struct Replay {
     ranges: CopyRanges,
     /// Whether it has been restarted so. Rows that are written twice take room twice, for days.
     is_resumed: bool,
+    /// Whether it has stored a page since it last asked for a flush.
+    is_unflushed: bool,
     wanted: Wanted,
     requests: Vec<PageRequest>,
     /// How long the quickest peer takes to answer, which a liar cannot make longer.
@@ -418,6 +420,7 @@ fn store_page(cx: &mut Context, replay: &mut Replay, query: PageQuery, mut page:
         None => Change::Delete { key },
     };
     changes.extend(page.rows.into_iter().map(change));
+    replay.is_unflushed = true;
     cx.ledger.write_copied((query.at, cx.charter.end_of(query.at)), changes);
 }
 
@@ -504,6 +507,7 @@ impl Syncer {
             history: HistoryCursor::start_of((applied + 1).max(cx.ledger.metadata().oldest)),
             complete_at: None,
             is_resumed: cx.ledger.metadata().copying.is_some(),
+            is_unflushed: false,
             ranges,
             wanted: Wanted::default(),
             requests: Vec::new(),
@@ -521,6 +525,10 @@ impl Syncer {
 
     fn request_pages(&mut self, cx: &mut Context, epochs: &Epochs, replay: &mut Replay) {
         if cx.ledger.room.is_exhausted() {
+            // Unflushed rows count twice against the room, and a copy pins no epoch that would have them flushed.
+            if std::mem::take(&mut replay.is_unflushed) {
+                cx.ledger.flush();
+            }
             replay.retry_at = cx.now + RETRY_AFTER;
         } else if cx.ledger.store().is_behind() {
             replay.retry_at = cx.now + BEHIND_PAUSE;

@@ -73,6 +73,11 @@ impl World {
         self.node(replica).store.get(None, format!("d{key}").as_bytes())
     }
 
+    /// Whether its server would delete damaged files, if it needed their room.
+    pub fn can_be_refilled(&self, replica: ReplicaId) -> bool {
+        self.instance(replica).can_be_refilled()
+    }
+
     /// How much its store has been given that it had already.
     pub fn repeated_bytes(&self, replica: ReplicaId) -> usize {
         self.nodes[self.index_of(replica)].store.repeated_bytes()
