@@ -6,7 +6,7 @@ restarts may not wait.
 **Cause.** A mirror follows only statuses, since Harbor's rules let no other record of a claim be written alone. A
 loader is bound by no rules.
 
-**Fix.** A mirror loads everything again when the loading ends, as it does when its member's rights change. One that has
-already met this bug does so once.
+**Fix.** A mirror now [refuses to run then](307-credit-while-loading.md). One that an earlier build ran loads everything
+again, once, as it does when its member's rights change.
 
 **Test.** `a_mirror_that_has_run_during_the_loading_misses_nothing`.

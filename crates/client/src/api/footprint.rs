@@ -57,7 +57,8 @@ impl Footprint {
 #[derive(Default)]
 pub(super) struct Company {
     open: usize,
-    meanwhile: Vec<Footprint>,
+    /// Each with the layer that did it.
+    meanwhile: Vec<(usize, Footprint)>,
 }
 
 impl Company {
@@ -71,15 +72,15 @@ impl Company {
         self.meanwhile.len()
     }
 
-    pub fn note(&mut self, footprint: &Footprint) {
+    pub fn note(&mut self, by: usize, footprint: &Footprint) {
         if self.open > 0 {
-            self.meanwhile.push(footprint.clone());
+            self.meanwhile.push((by, footprint.clone()));
         }
     }
 
-    /// Whether the order matters between a piece and anything that has happened since it `joined`.
-    pub fn clashes(&self, joined: usize, piece: &Footprint) -> bool {
-        self.meanwhile[joined..].iter().any(|it| it.clashes(piece))
+    /// Whether the order matters between a piece and anything that others have done since it `joined`.
+    pub fn clashes(&self, piece: usize, joined: usize, footprint: &Footprint) -> bool {
+        self.meanwhile[joined..].iter().any(|(by, it)| *by != piece && it.clashes(footprint))
     }
 
     pub fn leave(&mut self) {

@@ -119,9 +119,9 @@ impl Layers {
     fn compare(&mut self, id: LayerId, attempt: &mut ReadWriteSet) -> Option<LayerId> {
         let (outer, joined) = self.all[id].outer.zip(self.all[id].joined)?;
         let footprint = take(&mut self.all[id].footprint);
-        attempt.pieces.clashed |= self.all[outer].company.clashes(joined, &footprint);
+        attempt.pieces.clashed |= self.all[outer].company.clashes(id, joined, &footprint);
         attempt.pieces.wrote.extend(footprint.written().cloned());
-        self.take_in(outer, footprint, true);
+        self.take_in(outer, footprint, Some(id));
         Some(outer)
     }
 
@@ -140,7 +140,7 @@ impl Layers {
         if self.is_near_pieces(id) {
             let (id, footprint) = (self.live(id), read());
             self.require_unbroken(id, &footprint, attempt);
-            self.take_in(id, footprint, true);
+            self.take_in(id, footprint, Some(id));
         }
     }
 
@@ -161,7 +161,7 @@ impl Layers {
             let Layer { within, deferred, .. } = &self.all[id];
             let comes_after = !deferred.is_empty()
                 || self.inwards(*within).any(|it| self.all[it].footprint.clashes(&footprint));
-            self.take_in(id, footprint, within.is_none());
+            self.take_in(id, footprint, within.is_none().then_some(id));
             if comes_after {
                 return self.all[id].deferred.entry(key).or_default().push(step);
             }
@@ -173,9 +173,10 @@ impl Layers {
         id != OUTERMOST || !self.all[id].company.is_empty()
     }
 
-    fn take_in(&mut self, id: LayerId, footprint: Footprint, may_clash: bool) {
-        if may_clash {
-            self.all[id].company.note(&footprint);
+    /// Open pieces are compared with it, unless it is `by` no one.
+    fn take_in(&mut self, id: LayerId, footprint: Footprint, by: Option<LayerId>) {
+        if let Some(by) = by {
+            self.all[id].company.note(by, &footprint);
         }
         if id != OUTERMOST {
             self.all[id].footprint.absorb(footprint);

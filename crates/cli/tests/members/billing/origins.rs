@@ -58,9 +58,15 @@ async fn a_mirror_that_has_run_during_the_loading_misses_nothing() {
     let (new, voids) =
         (open_for_loading().await, "SELECT COUNT(*) FROM writes WHERE record LIKE 'void/%'");
     load(&new, rest);
-    assert_eq!(new.mirrored("m7", voids), "0");
+    new.refuses("mirror m7.db --once --as m7", "load");
     load(&new, void);
     put_rules_in_force(&new).await;
+    assert_eq!(new.mirrored("m7", voids), "1");
+    // The last release did run, and left its mirror so.
+    new.mirrored(
+        "m7",
+        "DELETE FROM writes; UPDATE mirror SET place = json_remove(place, '$.rights')",
+    );
     assert_eq!(new.mirrored("m7", voids), "1");
 }
 

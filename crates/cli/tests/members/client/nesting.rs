@@ -271,8 +271,9 @@ async fn a_piece_that_is_left_running_holds_up_no_read_of_what_its_starter_wrote
     let cluster = start(1);
     let work = |outer: Transaction| async move {
         let starter = outer.nest().await?;
-        let left = starter.transaction().nest().await?;
         starter.transaction().put("rec/r0/g/x", "x");
+        let left = starter.transaction().nest().await?;
+        left.transaction().get("rec/r0/g/x").await?;
         starter.keep();
         Ok((outer.get("rec/r0/g/x").await?, left))
     };
