@@ -1,6 +1,6 @@
 # 155. Five or six early clocks close the future, and the shard takes no write until it comes
 
-**Open.** Three or four that boot early now do no lasting harm by themselves. For five or six, no rule among a shard's replicas can help.
+**Open.** Three or four that boot early now do no lasting harm by themselves, if they are set in time. For five or six, no rule among a shard's replicas can help.
 
 **How it showed.** It is what was left of [bug 43](43-clocks-ahead.md). An independent check saw that three early clocks
 were enough.
@@ -18,7 +18,8 @@ A late clock in a shard that seals is behind what is closed, as is one in 1970, 
 **A wrong guess.** At first a running replica went by the dissenters if it knew of two. An independent check broke that
 three ways. A beacon that is 12 s on its way looks like a late clock, and after one pause the shard kept that time for
 good, with every clock right. Dead replicas' last readings did the same. And a paused dissenter soon fell behind what
-was closed. Only a start, which asks afresh, now waits for clocks.
+was closed. Only a start now waits for clocks. A second check blocked that for ever with one slow link, so it
+allows for the time since it first asked, and thus waits no longer than the clocks are apart.
 
 **Cost.** Four early clocks look exactly like four right ones, and two that stood still during an outage of the whole
 shard. That shard used to start, and now waits until one of the two is set, as does a shard with one such clock and a
@@ -30,7 +31,10 @@ replica down. `status` says so. Late clocks can likewise hold up a start in a ne
   on. Six look like an outage and nothing else.
 - Three or four win beside another fault. The liar, or a clock that is behind what is closed, counts among the five. And
   a third early replica starts if one of the other two is down or cut off just then.
-- Three clocks that leap under running replicas win once [the leap is followed](43-clocks-ahead.md).
+- Early clocks win once they have been wrong for as long as they are early.
+- So does a third that leaps under a running replica, once [the leap is followed](43-clocks-ahead.md). That is at once if
+  three peers show its time, even if one of those has not started.
+- A start that waits remembers the early clock of a peer that has since been stopped.
 - While three are early, clients go by their time, and calls fail until they are set.
 
 Only a witness from outside could tell. Members' clocks will not do, since any member may lie, and an idle shard must

@@ -141,11 +141,13 @@ impl Startup {
             }
             Step::Fencing(probe) => {
                 let clocks = probe.answers.by(|answer| Some(answer.clock));
+                let elapsed = cx.now.since(*probe.heard_at.get_or_insert(cx.now));
                 let own = Starter {
                     seat: cx.me.seat,
                     clock: cx.now,
                     shards_clock: cx.clock,
-                    has_waited: cx.now >= *probe.heard_at.get_or_insert(cx.now) + PATIENCE,
+                    has_waited: elapsed >= PATIENCE,
+                    elapsed,
                     is_stale: cx.gate.hard_state().stale,
                     open_from: cx.open_from(),
                 };

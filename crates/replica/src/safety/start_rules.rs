@@ -9,6 +9,8 @@
 //! That holds whatever its own disk has lost, and also for two bad disks with no liar. A replica that is
 //! known to be stale counts for less only so that more bad disks than that stop a shard, and do not refound it.
 
+use std::time::Duration;
+
 use ledgerline_protocol::quorum::{CONSULTED, FAULTS, RESPONSIVE};
 use ledgerline_protocol::{Footing, Seat, StartNumber, Tally, Timestamp, Timing, Viewpoint};
 
@@ -45,6 +47,8 @@ pub(crate) struct Starter {
     pub shards_clock: Timestamp,
     /// For the last peer's answer.
     pub has_waited: bool,
+    /// Since it first asked. An answer may have been on its way for as long.
+    pub elapsed: Duration,
     pub is_stale: bool,
     /// The end of what it knows to be closed.
     pub open_from: Timestamp,
@@ -61,7 +65,9 @@ pub(crate) fn fence(peers: &Tally<Timestamp>, own: Starter, timing: &Timing) -> 
     // A machine that has lost its disk may well have lost the time too.
     let is_suspect = own.is_stale || own.clock < own.open_from;
     let time = median(if is_suspect { peers } else { &clocks })?;
-    let dissents = |clock: Timestamp| clock >= own.open_from && is_far_ahead(time, clock, timing);
+    let dissents = |clock: Timestamp| {
+        clock >= own.open_from && is_far_ahead(time - own.elapsed, clock, timing)
+    };
     if clocks.count(|clock| !dissents(*clock)) < RESPONSIVE {
         return None;
     }
@@ -112,8 +118,8 @@ mod tests {
             (|number: &u64| Timestamp(number.saturating_mul(1_000_000)), Timing::default());
         let peers = Seat::all().zip(peers.iter().map(second)).collect();
         let (seat, clock, open_from) = (Seat::wrapping(5), second(&own), second(&50));
-        let (shards_clock, has_waited) = (open_from, true);
-        let own = Starter { seat, clock, shards_clock, has_waited, is_stale, open_from };
+        let (shards_clock, has_waited, elapsed) = (open_from, true, Duration::ZERO);
+        let own = Starter { seat, clock, shards_clock, has_waited, elapsed, is_stale, open_from };
         let time = fence(&peers, own, &timing)? - LEASE - 2 * timing.skew();
         assert_eq!(time.0 % 1_000_000, 0);
         Some(time.0 / 1_000_000)

@@ -97,6 +97,16 @@ fn a_third_early_replica_does_not_start_before_it_hears_a_slow_one() {
     assert_well_once_set(world);
 }
 
+#[test]
+fn a_start_waits_for_late_clocks_no_longer_than_they_are_late() {
+    let (mut world, [late, _down, r, ..]) = (with_a_sealed_record(), cast());
+    cast().into_iter().for_each(|replica| world.crash(replica));
+    world.run_for(ms(30_000));
+    boot(&mut world, &[late], -20_000);
+    boot(&mut world, &cast()[2..], 0);
+    assert!(world.run_within(ms(20_000), |world| has_started(world, r)));
+}
+
 /// Slow links look the same.
 #[test]
 fn late_clocks_hold_no_running_shard_back_after_a_pause() {
