@@ -86,9 +86,6 @@ impl Listening {
             match attempt.end(endpoint, self.me) {
                 Ok(()) => self.address = due.to_owned(),
                 Err(error) => {
-                    if matches!(error, TransportError::PortInUse(_)) {
-                        self.address.clear();
-                    }
                     if is_first {
                         tracing::error!(%error, "no member can reach it at the charter's address");
                     }

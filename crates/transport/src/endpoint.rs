@@ -137,15 +137,16 @@ impl Endpoint {
         })
     }
 
-    /// Takes connections at `host:port` from now on, and returns the address that it bound. If the port is in use, it
-    /// lets go of its earlier one: that may be the same under another name, or the one that the holder is moving to.
+    /// Takes connections at `host:port` from now on, and returns the address that it bound. After an error it
+    /// goes on listening where it did.
     pub fn listen(&mut self, address: &str) -> Result<SocketAddr, TransportError> {
         match self.bind(address) {
-            Err(TransportError::PortInUse(_)) if self.listener.take().is_some() => {
-                self.bind(address)
-            }
-            result => result,
+            // Perhaps by us, under another name.
+            Err(TransportError::PortInUse(_)) if self.listener.is_some() => {}
+            result => return result,
         }
+        let earlier = self.listener.take().and_then(|it| it.local_addr().ok());
+        self.bind(address).inspect_err(|_| drop(earlier.map(|it| self.bind(&it.to_string()))))
     }
 
     fn bind(&mut self, address: &str) -> Result<SocketAddr, TransportError> {
