@@ -9,7 +9,7 @@ hospital's physicians, under their own NPI and the stay's `CLM01`.
 
 **Fix.** A late charge, or another sender's claim, that is evidently no copy of the claim with its name takes the next
 name in a chain. So it is compared with each before it. A copy shares a procedure or a charge, or has the same place in
-the same set. Another sender's is not shared if just one has the modifier 26.
+the same set. The other kind of 837's is not shared if just one has the modifier 26.
 
 **Cost.** A late charge that is sent again in a new file, with every code and every charge changed, is paid again. Two
 real late charges for one procedure and day still need a replacement that has both.

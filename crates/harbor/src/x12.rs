@@ -179,7 +179,7 @@ pub(crate) fn name(payer: &str, parts: &[&str]) -> Name {
 #[derive(Clone, PartialEq, Eq)]
 pub(crate) struct Sender {
     provider: String,
-    is_institutional: bool,
+    pub is_institutional: bool,
     /// `SBR01`, unless that is `U`, for unknown.
     place: Option<String>,
 }

@@ -54,12 +54,20 @@ fn fits_alone(entry: &Claim, is_void: bool, main: &Story, parts: &[&Story]) -> b
     let distance = |story: &Story| {
         story.claims().map(|it| codes(it).symmetric_difference(&codes(entry)).count()).min()
     };
+    // Whether it has most of those of the main claim's services that a late charge lacks.
+    let keeps_the_rest = |late: &Story| {
+        let has = |claim: &Claim, line: &Line| {
+            claim.lines.iter().any(|it| (&it.procedure, &it.date) == (&line.procedure, &line.date))
+        };
+        let all = main.latest().claim.record.lines.iter();
+        let rest = Vec::from_iter(all.filter(|it| !has(&late.latest().claim.record, it)));
+        rest.is_empty() || 2 * rest.iter().filter(|it| has(entry, it)).count() > rest.len()
+    };
     // A replacement of the whole account has the lines of a late charge besides its own, or comes after its void.
     let is_taken_over = |part: &Story| match part.latest() {
         late if late.void.is_some() => {
-            let own = &codes(&main.latest().claim.record) - &codes(&late.claim.record);
             distance(part) != Some(0)
-                && (codes(entry).is_superset(&own) || !x12::is_late_charge(part.first()))
+                && (keeps_the_rest(part) || !x12::is_late_charge(part.first()))
         }
         late => {
             let mut rest = Claim { lines: entry.lines.clone(), ..Claim::default() };
@@ -68,6 +76,7 @@ fn fits_alone(entry: &Claim, is_void: bool, main: &Story, parts: &[&Story]) -> b
                 place.map(|it| rest.lines.remove(it)).is_some()
             };
             x12::is_late_charge(part.first())
+                && keeps_the_rest(part)
                 && late.claim.record.lines.iter().all(take)
                 && codes(&rest).is_superset(&codes(&main.latest().claim.record))
         }
@@ -79,12 +88,14 @@ fn fits_alone(entry: &Claim, is_void: bool, main: &Story, parts: &[&Story]) -> b
 /// Whether an original `entry` may be a changed copy of a claim that has its name. Mending a line leaves its code or its
 /// charge. But a physician's part of a service has the hospital's code, with the modifier 26.
 pub(crate) fn may_be_a_copy(entry: &Claim, of: &Story) -> bool {
-    let is_anothers = is_of_another_sender(entry, of);
+    let senders = Sender::of([entry]).zip(Sender::of(of.claims()));
+    let is_other_kind =
+        senders.is_some_and(|(own, its)| own.is_institutional != its.is_institutional);
     let is_a_reading = |line: &Line| line.modifiers.iter().any(|it| it == "26");
     let are_alike = |one: &Line, other: &Line| {
         (one.billed == other.billed && one.billed > 0)
             || (one.procedure == other.procedure
-                && (!is_anothers || is_a_reading(one) == is_a_reading(other)))
+                && (!is_other_kind || is_a_reading(one) == is_a_reading(other)))
     };
     of.claims().any(|it| {
         it.unopened.is_some()

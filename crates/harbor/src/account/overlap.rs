@@ -36,9 +36,21 @@ fn services<'a>(versions: &[&'a Claim], ruling: Option<&Response>) -> Vec<Servic
     let payable =
         lines.filter(|(at, line)| line.billed > shown.not_covered[*at] && !is_denied(*at));
     let undated = LazyCell::new(|| period(&services(earlier, None)).unwrap_or(ALWAYS));
+    // Rooms that have gained nights run past those days.
+    let lasting = |room: Option<Room>| {
+        let rooms =
+            claim.lines.iter().zip(&shown.rooms).filter(|it| room.is_some() && *it.1 == room);
+        let nights = rooms.map(|(it, _)| it.units.thousandths() / 1_000).sum::<u32>();
+        match *undated {
+            ALWAYS => ALWAYS,
+            (first, last) => {
+                (first, last.max((1..nights.min(366)).fold(first, |day, _| day.next())))
+            }
+        }
+    };
     let service = |(at, line): (usize, _)| Service {
         line,
-        days: shown.days[at].unwrap_or_else(|| *undated),
+        days: shown.days[at].unwrap_or_else(|| lasting(shown.rooms[at])),
         is_dated: shown.days[at].is_some(),
         room: shown.rooms[at],
     };
@@ -94,14 +106,12 @@ impl Service<'_> {
         self.line.procedure.len() <= 4
     }
 
-    /// A copy of a line keeps its days, or its charge while it gains or loses a date.
+    /// Its days may have been mended, but periods that only meet have services of their own.
     fn may_be_a_copy_of(&self, other: &Service) -> bool {
         let common = (self.days.0.max(other.days.0), self.days.1.min(other.days.1));
         self.is_like(other)
-            && match self.line.billed == other.line.billed {
-                true => [self.days, other.days].contains(&common),
-                false => self.days == other.days && !self.is_a_sum(),
-            }
+            && (common.0 < common.1 || [self.days, other.days].contains(&common))
+            && (!self.is_a_sum() || self.line.billed == other.line.billed)
     }
 
     /// Whether a claim has gained it between two versions, as a line or as part of one's charge.
@@ -241,7 +251,7 @@ fn has_taken_in(
     let is_then = |bill: &[Service]| period(bill).zip(period(now)).is_some_and(|(a, b)| meet(a, b));
     let is_billed_anew = !Mark::is_made_before(first, late)
         && has_its_days(now)
-        && others().any(|it| has_its_days(&billed(it.first())) && is_then(&billed(it.first())))
+        && others().any(|it| is_then(&billed(it.first())))
         && !others().any(|it| has_its_days(&standing(it)));
     match is_billed_anew {
         true => service.is_added(&Vec::from_iter(others().flat_map(|it| billed(it.first()))), now),

@@ -533,3 +533,48 @@ fn an_837_of_two_hours_ago_undoes_no_correction_by_hand() {
     desk.submit("x12", made(&time[..13], &scan("A", 7, "", 200)));
     assert!(desk.latest(&claim)["billed_cents"] == 90_000, "bug 180: the older entry stands");
 }
+
+#[test]
+fn mended_and_merged_bills_repeat_nothing_and_replace_only_their_own() {
+    let desk = Desk::open();
+    desk.list(json!({ "members": { "1234567893": "m7", "1245319599": "m7", "60054": "m0" } }));
+    let (scanned, visit) = (|day| service("73721", 1100, day), |day| service("99213", 150, day));
+    let undated = || (String::from("SV2*0610*HC:73721*1200*UN*1"), 1200);
+    let interim = [("2", [1, 3]), ("4", [3, 5])]
+        .map(|(it, days)| desk.bill("x12", stay(1, "A", it, days, &[room(2)])));
+    desk.bill("x12", stay(2, "A", "5", [1, 5], &[undated()]));
+    rejects(&desk, &stay(3, "A", "5", [1, 5], &[scanned(2)]), TWICE);
+    desk.refuses(&format!("claim correct {} 1 --line 0120=4500,3 --as m7", interim[0]), TWICE);
+    interim.iter().for_each(|it| drop(desk.said(&format!("claim void {it} --as m7"))));
+    rejects(&desk, &stay(3, "A", "1", [1, 5], &[room(4), undated()]), TWICE);
+
+    desk.bill("x12", stay(1, "B", "1", [1, 5], &[scanned(1), scanned(2), visit(1)]));
+    desk.bill("x12", stay(2, "B", "5", [1, 5], &[scanned(4)]));
+    desk.bill("x12", stay(3, "B", "7", [1, 5], &[scanned(1), scanned(2), visit(1), scanned(4)]));
+    rejects(&desk, &stay(4, "B", "7", [1, 5], &[scanned(4), visit(4)]), "more than one claim");
+
+    desk.bill("x12", file("B1", &[&scan("C", 1, "", 400).replace("73721", "73721:26")]));
+    let whole = file("B2", &[&scan("C", 1, "", 1850)]).replace("1234567893", "1245319599");
+    rejects(&desk, &whole, "a different claim");
+}
+
+#[test]
+#[should_panic(expected = "bug 346:")]
+fn an_original_does_not_repeat_the_late_charge_that_came_before_it() {
+    let (desk, scan) = (Desk::open(), || service("73721", 1200, 2));
+    desk.bill("x12", stay(1, "A", "5", [1, 3], &[scan()]));
+    let results = desk.submit("x12", stay(2, "A", "1", [1, 3], &[room(2), scan()]));
+    assert!(results[0]["result"] == "rejected", "bug 346: the scan is billed twice");
+}
+
+#[test]
+#[should_panic(expected = "bug 347:")]
+fn a_second_primary_is_rejected_under_a_charter_with_no_table_for_keys() {
+    let mut plan = Plan::default();
+    plan.tables.retain(|it| it.name() != "filed");
+    let desk = add_second_insurer(Desk::open_under(&plan));
+    let first = file("A", &[&scan("A", 1, "", 1850)]);
+    desk.bill("x12", &first);
+    let results = desk.submit("x12", first.replace("60054", "70000"));
+    assert!(results[0]["result"] == "rejected", "bug 347: both plans are billed as the first");
+}
