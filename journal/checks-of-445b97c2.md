@@ -16,24 +16,26 @@ Each check used only the shipped programs, as separate processes, on three cores
 | The second fixes of keyrings and recovery | 6 | 9, all new or worse | |
 | The second fixes of clients | 10 | 10, of which 8 were new | 2,014 nested transactions under faults |
 | The third fixes of clients, and the second of billing | 5 | 5, all new or reopened | Killed imports, and listings across a split |
+| 57e48e40, with a record of calls against the promises | 50 | 10, of which 9 were in joined functions | 114,929 calls by Python and HTTP under 130 spells of faults, with power cuts and bad disks |
+| Its keyrings and the operator's tools | 40 | 12 | Upgrades and reloads from both releases |
+| Its billing | 50 | 10 | 160 drawn histories |
+| The next fixes of clients | 15 | 8, of which 4 were new | 4,995 calls beside a liar |
+| The fixes of starts and clocks, twice | 17, 13 | 6 and 6, of which 3 and 4 were new | 28,143 calls under faults |
+| The fixes of full disks | 20 | 5, of which 4 were new | A rollback to 445b97c2 |
+| The fixes of repair and copying | 18 | 4 | 3,299 calls through damaged folders |
+| The next fixes of keyrings and recovery | 15 | 9, of which 4 were new | |
+| The next fixes of billing, twice | 7, 10 | 12 and 12, of which 8 and 7 were new | |
 
 **Each round of fixes brought new bugs,** about as many the second time as the first. Most were where a fix met stored data, an older
 build, or another fix. So the last fixes should be taken to have some too.
 
-The record of calls did not judge power cuts, full or damaged disks, large values, long scans or HTTP.
-
 ## Leads that are not settled
 
-- `status` exits with 6 for a healthy shard that is 600 ms away.
-- `/v1/feed?once=true` omits changes that are saved and not yet sealed. Two `watch` commands on one cursor repeat changes.
-- By reading: `x12 submit` and `fhir submit` may hide an unknown outcome.
-- `--found` could not be run again after a full disk. That was seen once.
-- A key that is not UTF-8 in a query reads as absent. A member whose name is also a role's shares that entry of `credit`.
-- The note by which [bug 198](bugs/198-two-primaries.md) finds another plan's claim has a claim's key, encrypted for the hospital, in a
-  table with no region. No one has judged that against the promise on regions.
 - A day of service after its own `BHT04` is accepted, and `:`, `*` and `^` in a `CLM01` become spaces.
-- A long sweep of the simulator still exits with 1 for paths that it did not reach.
+- No vote checks a ruling's read of another hospital's void, so two replicas that are behind and three slow ones can hide it.
+- One call that writes in a full shard may fail its whole batch. A transaction that does nothing is denied as empty.
+- A member whose name is also a role's shares that entry of `credit`.
+- A copy of 4 MB over 1 Mbit/s did not end in 170 s. Two replicas that swap their ports never move.
+- With under 12 MiB free, a shard's writes end as unknown. After a long outage on a small disk, its seals can lag for hours.
 - What the fixes cost has not been measured. Rulings read more keys, and their batches now split by hospital.
-- Two fixes stop short of their promises, with no test to show it. Without pseudonyms, replicas let a correction change a place that its claim
-  did not state ([210](bugs/210-two-rules-too-weak.md)). A doubt beside a stated share holds a run, but not `claim adjudicate` ([204](bugs/204-guess-saved.md)).
-- No independent check has seen the keyrings' third fixes, or what was changed after the last check above.
+- No independent check has seen what was changed in each area after its last check above.

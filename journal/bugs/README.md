@@ -86,7 +86,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 ## The gateway, and the operator's tools
 
 - [68. A caller kept its transaction out of the access log by hanging up](68-unlogged-transactions.md)
-- [69. A caller with no token held up every request for 10 s](69-strangers-starve-callers.md) (what is left is a stated limit)
+- [69. A caller with no token held up every request for 10 s](69-strangers-starve-callers.md) (**open**)
 - [70. An expired or scopeless token kept every connection and feed, and filled the log's disk](70-dead-tokens.md)
 - [71. `charter diff` hid a change to a rule, and passed terminal escapes](71-charter-diff.md)
 - [72. A replaced liar hid later liars, and its own alert never ended](72-replaced-liars-evidence.md)
@@ -175,23 +175,23 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 
 - [147. `submit` called a part that came too late a conflict, even if it broke a rule](147-late-draft-called-a-conflict.md)
 - [148. The test that kills mirrors kept them from ever catching up on a slow machine](148-mirror-test-outran-itself.md)
-- [149. A call that runs out of time can name the wrong cause](149-wrong-cause.md) (**open**)
+- [149. A call that runs out of time could name the wrong cause](149-wrong-cause.md)
 - [150. The simulator attacked a region that had yet to open, and panicked](150-simulators-own-panic.md)
-- [151. While seals are held up, an idle replica's log grows without end](151-log-grows-in-an-outage.md) (**open**)
-- [152. A shard that was switched off fills its disks with empty seals](152-empty-seals.md) (**open**)
-- [153. A replica whose disk is over half full cannot take a full copy](153-copy-fills-the-disk.md) (**open**)
-- [154. Two replicas that boot with early clocks stop the other four](154-two-early-clocks.md) (**open**)
-- [155. Three or more early clocks close the future, and the shard takes no write until it comes](155-many-early-clocks.md) (**open**)
-- [156. Four working replicas can wait for each other over a change to the charter](156-doubt-in-a-gap.md) (**open**)
-- [157. With short epochs and a slow flush, a replica can stay just too far behind to serve](157-four-epochs-behind.md) (**open**)
+- [151. While seals are held up, an idle replica's log grows without end](151-log-grows-in-an-outage.md)
+- [152. A shard that was switched off fills its disks with empty seals](152-empty-seals.md)
+- [153. A replica whose disk is over half full cannot take a full copy](153-copy-fills-the-disk.md)
+- [154. Two replicas that booted with early clocks stopped the other four](154-two-early-clocks.md)
+- [155. Five or six early clocks close the future, and the shard takes no write until it comes](155-many-early-clocks.md) (**open**)
+- [156. Four working replicas could wait for each other over a change to the charter](156-doubt-in-a-gap.md)
+- [157. With short epochs and a slow flush, a replica can stay just too far behind to serve](157-four-epochs-behind.md)
 - [158. If one of only four working replicas restarts, the shard waits for a fifth](158-one-of-four-restarts.md) (**open**)
 - [159. A key replacement or a split can leave the data on two disks, from which no one may copy](159-two-honest-disks.md) (**open**)
-- [160. One member can fill a shard's disks, and stop everyone's writes](160-one-member-fills-the-disks.md) (**open**)
+- [160. One member can fill a shard's disks, and stop everyone's writes](160-one-member-fills-the-disks.md)
 - [161. One shard's outage stops the others' seals, and during a change to the charter their writes](161-outage-spreads.md) (**open**)
-- [162. One unreadable file makes a replica exit at every start](162-unreadable-file.md) (**open**)
-- [163. A damaged store on a volume of its own is never repaired](163-store-on-its-own-volume.md) (**open**)
-- [164. A replica that loses an empty marker file exits at every start](164-lost-marker.md) (**open**)
-- [165. After a long outage, outcomes and receipts expire before they can be had](165-pruned-as-an-outage-ends.md) (**open**)
+- [162. One unreadable file makes a replica exit at every start](162-unreadable-file.md)
+- [163. A damaged store on a volume of its own is never repaired](163-store-on-its-own-volume.md)
+- [164. A replica that loses an empty marker file exits at every start](164-lost-marker.md)
+- [165. After a long outage, outcomes and receipts expire before they can be had](165-pruned-as-an-outage-ends.md)
 - [166. A few honest writers make a record unreadable](166-starved-reader.md) (**open**)
 - [167. Calls that debit an account with a credit limit never share a batch](167-debits-go-alone.md) (**open**)
 - [168. Calls that each update two busy records often end as conflicts](168-two-busy-records.md) (**open**)
@@ -200,11 +200,11 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [171. A client takes any new delay for an overload, and refuses calls](171-delay-taken-for-a-queue.md) (**open**)
 - [172. Python's calls to a healthy shard queue behind those to a shard that is down](172-one-queue-for-all-shards.md) (**open**)
 - [173. Just after every replica restarts, or at a split, calls can be shed or end as unknown](173-shed-after-a-restart.md) (**open**)
-- [174. A client whose clock has gained while it was idle gets an unknown outcome](174-idle-clients-clock.md) (**open**)
+- [174. A client whose clock had gained while it was idle got an unknown outcome](174-idle-clients-clock.md)
 - [175. A scan that must pass over many rows fails, however often it is tried](175-scan-with-no-place-to-resume.md) (**open**)
 - [176. A snapshot's scan or listing that needed over 5 s always failed](176-one-deadline-for-a-scan.md)
-- [177. After a short stop, a replica whose link was a third full never catches up](177-copies-fill-the-link.md) (**open**)
-- [178. A replica that restarts before its new address is due listens there, and says that it is ready](178-address-not-yet-due.md) (**open**)
+- [177. After a short stop, a replica whose link was a third full never catches up](177-copies-fill-the-link.md)
+- [178. A replica that restarted before its new address was due listened there, and said that it was ready](178-address-not-yet-due.md)
 - [179. A secondary plan's payment stands after the primary claim is corrected](179-secondary-outlives-primary.md) (**open**)
 - [180. An 837 that was held up for hours can undo a newer correction of another form](180-zoneless-time.md) (**open**)
 - [181. A secondary Claim that the first release stored could not be priced](181-stored-secondary-not-priced.md)
@@ -257,7 +257,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [228. A hospital that was once offered a contract can reverse that insurer's pseudonyms for good](228-one-key-for-all-pseudonyms.md) (**open**)
 - [229. An 835 that is written after an erasure can give other reasons](229-835-after-an-erasure.md) (**open**)
 - [230. At a distance, a few denied calls make most of a batch's other calls fail](230-denied-calls-cut-a-batch.md) (**open**)
-- [231. A child's replica that loses its disk during a split's notice never takes its seed](231-child-loses-its-parent.md) (**open**)
+- [231. A child's replica that loses its disk during a split's notice never takes its seed](231-child-loses-its-parent.md)
 - [232. Exports of an abandoned upgrade let `--drop-open` destroy a saved payment](232-stale-exports.md)
 - [233. A repeated step of the upgrade left a shard that neither build could run](233-converted-folder-not-ready.md)
 - [234. An export had the rows of a split's other half, and doubled balances](234-export-of-another-shards-rows.md)
@@ -276,9 +276,9 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [247. `export` sent one region's key to another region's replicas](247-bound-of-another-region.md)
 - [248. `import` saved lines that it denies alone](248-import-hides-a-wrong-line.md)
 - [249. A payment that was lost with its shard, and made again, is in two 835s](249-lost-payment-remitted-twice.md) (**open**)
-- [250. A member whose idempotency keys were not loaded pays twice](250-keys-not-loaded.md) (**open**)
+- [250. A member whose idempotency keys were not loaded paid twice](250-keys-not-loaded.md)
 - [251. A client whose file names only retired keys believes them](251-retired-keys-in-an-old-file.md) (**open**)
-- [252. A password that is written into a file as a wrong value is quoted](252-password-as-a-wrong-value.md) (**open**)
+- [252. A password that was written into a file as a wrong value was quoted](252-password-as-a-wrong-value.md)
 - [253. A token that may not read was shown what is stored](253-answers-beyond-a-token.md)
 - [254. A ruling's parts showed other hospitals' rulings](254-parts-show-other-hospitals.md)
 - [255. A role that may debit and not read was shown the balance, or denied](255-debit-without-read.md)
@@ -312,24 +312,60 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [283. A lone run at its credit limit skipped claims that fit](283-run-conflicts-with-itself.md)
 - [284. A run that had paid ended in the error that means nothing was done](284-run-says-nothing-was-done.md)
 - [285. An import's mark let another region confirm guesses at its lines](285-import-mark-confirms-guesses.md)
-- [286. Two replicas that are not ready can keep a busy balance from being read](286-two-refusals-end-a-check.md) (**open**)
-- [287. Two near replicas that are behind make a client say that the seals have stopped](287-near-laggards-hide-seals.md) (**open**)
-- [288. Two replicas that missed a member's admission turn any outage into a rejection](288-laggards-reject-a-member.md) (**open**)
+- [286. Two replicas that were not ready could keep a busy balance from being read](286-two-refusals-end-a-check.md)
+- [287. Two near replicas that were behind made a client say that the seals had stopped](287-near-laggards-hide-seals.md)
+- [288. Two replicas that missed a member's admission turned any outage into a rejection](288-laggards-reject-a-member.md)
 - [289. The shell and Python rewrote the keys of another application's table](289-anothers-keys-rewritten.md)
-- [290. A reload refuses a record from before its table had fields](290-text-from-before-a-field.md) (**open**)
+- [290. A reload refused a record from before its table had fields](290-text-from-before-a-field.md)
 - [291. A claim of an earlier release can share its `CLP01` with another](291-old-claims-share-an-account.md) (**open**)
 - [292. A second refund by other software reports the first again](292-refund-without-history.md) (**open**)
-- [293. Claims that an earlier release stored lack the notes of three checks](293-older-claims-have-no-notes.md) (**open**)
-- [294. An insurer that was billed under a made-up pseudonym key, and under its true one, can use only one](294-two-keys-of-pseudonyms.md) (**open**)
-- [295. A recovery can reopen an erasure of which the ledger has no usable note](295-erasures-not-remembered.md) (**open**)
-- [296. A feed moves past changes while its member may read only part of its prefix](296-feed-passes-a-partial-suspension.md) (**open**)
+- [293. Claims that an earlier release stored lacked the notes of three checks](293-older-claims-have-no-notes.md)
+- [294. An insurer that was billed under a made-up pseudonym key, and under its true one, could use only one](294-two-keys-of-pseudonyms.md)
+- [295. A recovery reopened an erasure of which the ledger had no usable note](295-erasures-not-remembered.md)
+- [296. A feed moved past changes in silence while its member could read only part of its prefix](296-feed-passes-a-partial-suspension.md) (**open**)
 - [297. The checks of an account refused ordinary bills](297-ordinary-bills-refused.md)
-- [298. A piece that awaits a read outside itself is never saved, if pieces share keys](298-piece-awaits-a-read-around-it.md) (**open**)
-- [299. A hold whose name is unknown cannot be released](299-hold-without-a-name.md) (**open**)
-- [300. At level 1, a hospital that loses its key file cannot bill until its insurer gives keys back](300-one-copy-of-a-gift.md) (**open**)
-- [301. A gift that went with a lost shard stops all of a hospital's listings and its mirror](301-lost-gift-stops-listings.md) (**open**)
+- [298. A piece is never saved if it awaits a read, made outside it, of a key that pieces write](298-piece-awaits-a-read-around-it.md) (**open**)
+- [299. A hold whose name was unknown could not be released](299-hold-without-a-name.md)
+- [300. At level 1, a hospital that lost its key file could not bill until its insurer gave keys back](300-one-copy-of-a-gift.md)
+- [301. A gift that went with a lost shard stopped all of a hospital's listings and its mirror](301-lost-gift-stops-listings.md)
 - [302. A mirror silently lacks the receipts of earlier refunds that an older client made](302-untraced-refunds.md) (**open**)
-- [303. The last release calls the repeat of a ruling another request, if its denials were out of order](303-old-build-misses-a-repeat.md) (**open**)
-- [304. An account's second late charge for one day is rejected](304-second-late-charge.md) (**open**)
-- [305. One file cannot move a night from a later bill to an earlier one](305-night-moved-in-one-file.md) (**open**)
+- [303. The last release called the repeat of a ruling another request, if its denials were out of order](303-old-build-misses-a-repeat.md)
+- [304. An account's second late charge for one day was rejected, and so were its physicians' bills](304-second-late-charge.md)
+- [305. One file could not move a night from a later bill to an earlier one](305-night-moved-in-one-file.md)
 - [306. A test of the gateway's limits could take the last place with its own probe](306-probe-took-a-place.md)
+- [307. While a consortium was loading, members had unlimited credit, and mirrors missed records](307-credit-while-loading.md)
+- [308. A second recovery destroyed a held claim that no erasure had named](308-repeat-erased-a-later-claim.md)
+- [309. A member's own recovery carried out a thief's erasure](309-thiefs-erasure.md)
+- [310. A mirror never read again a claim whose key was given up and then recovered](310-mirror-after-give-up.md)
+- [311. A lost shard took holds and erasures from the ledger's memory](311-reload-forgot-holds.md)
+- [312. A reload turns old text that fits a later field into that field](312-loaded-body-becomes-fields.md) (**open**)
+- [313. A keyring with a digest key that the last release made up pays an earlier request again](313-made-up-digest-key.md) (**open**)
+- [314. An HTTP feed with `once` said that it had caught up, without the newest changes](314-feed-ends-too-soon.md)
+- [315. Two `watch` commands on one cursor both showed each change](315-two-watches-one-cursor.md)
+- [316. A key that was not in UTF-8 was read as absent](316-query-not-in-utf-8.md)
+- [317. A mirror that started while PostgreSQL was read-only exited](317-mirror-exits-in-a-failover.md)
+- [318. Joined functions could still pay twice, or lose a write](318-pieces-not-kept-apart.md)
+- [319. One failure among many joined functions was reported as an outage](319-own-error-as-an-outage.md)
+- [320. A transaction that only scans 12 MB is refused on an idle shard](320-scan-uses-up-its-budget.md) (**open**)
+- [321. Between a lost keyring and its recovery, claims were billed twice, and a correction lost its dates](321-filed-against-a-lost-claim.md)
+- [322. The list to reconcile has transactions that only read the lost shard](322-reader-listed-as-torn.md) (**open**)
+- [323. A mirror that ran during a reload missed voids for good](323-mirror-during-a-reload.md)
+- [324. `watch --once` could end at a split without the child's changes](324-once-ends-before-a-child.md)
+- [325. A secondary insurer's hold on its own patient did not keep that patient's link](325-hold-missed-a-link.md)
+- [326. After a lost shard, an import from since its backup doubles or skips lines if it is repeated](326-import-torn-from-its-mark.md) (**open**)
+- [327. A file from an earlier `give-back` had later losses count as erased](327-old-file-ended-a-later-wait.md)
+- [328. After a reload, a hospital can bill under a key that its insurer has destroyed](328-reload-billed-under-an-erased-key.md) (**open**)
+- [329. While seals are held up, a restart takes longer with all that has committed since](329-slow-start-behind-held-up-seals.md) (**open**)
+- [330. A denied bill that was corrected was paid beside the bill that took its place](330-denied-bill-corrected.md)
+- [331. A late charge was paid again in a copy or a new bill, and refused in a replacement](331-late-charge-billed-again.md)
+- [332. An account's paid nights were not seen, and were paid again](332-nights-not-seen.md)
+- [333. An 835 posted a correction in another form to the wrong account or payee](333-correction-in-another-form.md)
+- [334. A replica whose disk was full exited at every start](334-no-start-on-a-full-disk.md)
+- [335. Founding that met a full disk could not be run again](335-founding-on-a-full-disk.md)
+- [336. A long sweep of the simulator failed although every seed passed](336-sweep-asks-for-undrawn-paths.md)
+- [337. A note took a claim's key out of its region](337-claims-key-left-its-region.md)
+- [338. A file's other errors hid an unknown outcome](338-file-hides-unknown-outcome.md)
+- [339. A mirror had a payment twice once its insurer's true key of pseudonyms was back](339-mirror-doubled-a-renamed-claim.md)
+- [345. A repair that needs the room deletes damaged files on its peers' word](345-deleted-on-claims.md) (**open**)
+- [346. An original that is made after its late charge can repeat it](346-original-after-its-late-charge.md) (**open**)
+- [347. Until the charter has the table `filed`, two plans with two ids for a patient can both pay as primary](347-two-primaries-before-the-amendment.md) (**open**)
