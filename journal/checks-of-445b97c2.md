@@ -32,6 +32,7 @@ build, or another fix. So the last fixes should be taken to have some too.
 ## Leads that are not settled
 
 - A day of service after its own `BHT04` is accepted, and `:`, `*` and `^` in a `CLM01` become spaces.
+- Billing's property test no longer draws two late charges of one day and price. An independent check judged that weaker.
 - No vote checks a ruling's read of another hospital's void, so two replicas that are behind and three slow ones can hide it.
 - One call that writes in a full shard may fail its whole batch. A transaction that does nothing is denied as empty.
 - A member whose name is also a role's shares that entry of `credit`.

@@ -10,3 +10,5 @@ a consortium without pseudonyms.
 pseudonyms too, and report a doubt where a listed claim cannot be found.
 
 **Test.** `a_second_primary_is_rejected_under_a_charter_with_no_table_for_keys` is expected to fail.
+
+For the same reason, voiding the primary claim then gives no warning of the secondary one.

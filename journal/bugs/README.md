@@ -369,3 +369,4 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [345. A repair that needs the room deletes damaged files on its peers' word](345-deleted-on-claims.md) (**open**)
 - [346. An original that is made after its late charge can repeat it](346-original-after-its-late-charge.md) (**open**)
 - [347. Until the charter has the table `filed`, two plans with two ids for a patient can both pay as primary](347-two-primaries-before-the-amendment.md) (**open**)
+- [348. A lawful bill is rejected if it might be a mended copy of another in its account](348-bill-taken-for-a-copy.md) (**open**)

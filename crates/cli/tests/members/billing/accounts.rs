@@ -578,3 +578,14 @@ fn a_second_primary_is_rejected_under_a_charter_with_no_table_for_keys() {
     let results = desk.submit("x12", first.replace("60054", "70000"));
     assert!(results[0]["result"] == "rejected", "bug 347: both plans are billed as the first");
 }
+
+#[test]
+#[should_panic(expected = "bug 348:")]
+fn a_second_group_of_physicians_bills_the_same_code_for_another_day() {
+    let desk = Desk::open();
+    desk.list(json!({ "members": { "1234567893": "m7", "1245319599": "m7", "60054": "m0" } }));
+    desk.bill("x12", file("B1", &[&scan("A", 1, "", 400)]));
+    let other = scan("A", 1, "", 500).replace("20270104", "20270101");
+    let results = desk.submit("x12", file("B2", &[&other]).replace("1234567893", "1245319599"));
+    assert!(results[0]["result"] != "rejected", "bug 348: {}", results[0]);
+}
