@@ -12,7 +12,8 @@ spent a whole period among empty epochs, it passes the rest at 320 a second, and
 peers outrun stops applying and copying 20 MiB before the disk's end.
 
 We had expected the two paces to be enough. But nothing was pruned: the oldest watermark stays before an outage until
-all of it is sealed. So a disk that is short keeps history only for the later watermark, and vouches for no earlier time.
+all of it is sealed. We first let a short disk prune past it, but a planted bug showed that an add could then hide a lost
+one. So it prunes past it only as far as the epochs are empty.
 
 | also considered | against |
 |---|---|
@@ -22,7 +23,8 @@ all of it is sealed. So a disk that is short keeps history only for the later wa
 
 **Cost.** On a disk with under 500 MiB of room for each day missed, seals stay behind for half of the retention
 period. With no room for one period's seals, they do for as long as the outage lasted. Writes commit meanwhile, but their
-receipts, snapshots and feeds wait. More room ends that at once.
+receipts, snapshots and feeds wait. More room ends that at once. A commit in the last 10 s before the outage, or during
+it, holds up that pruning. Such a disk may reach its end, and then only answers reads until it has room.
 
 **Tests.** `sealing_the_time_of_an_outage_fits_in_the_room_that_is_left`,
 `with_little_room_missed_time_is_all_sealed_soon_after_the_last_receipts_have_expired`,

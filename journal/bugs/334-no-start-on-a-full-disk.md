@@ -6,14 +6,14 @@
 **Cause.** The slack was only a figure, which the log, seals and other programs could all spend. Nothing stopped a
 replica from storing what its peers decided, and a start has to write several files.
 
-**Fix.** 32 MiB of the slack is a file, `store/ballast`. Each start deletes it, as does a store that is otherwise spent.
-In the last 20 MiB, which an idle log and a start may need, a replica only answers reads. It still applies up to a run of
+**Fix.** 32 MiB of the slack is a file, `store/ballast`. A store that is spent cuts it to 12, and each start deletes it.
+In the last 12 MiB, which an idle log and a start may need, a replica only answers reads. It still applies up to a run of
 epochs, so the four that signed a shard's last seal all have it. No merge begins there unless it is sure to fit.
 
 The ballast counts as part of the slack, so a disk holds as much as before. A small store on a roomy disk has none, or a
 trial of 96 replicas would take 3 GiB.
 
-**What remains.** A program that goes on writing takes the freed space too. A write that meets a full disk still ends
+**What remains.** A program that goes on writing takes what a start has freed. A write that meets a full disk still ends
 the process, which its unit starts again. A start that must spill or apply more than the ballast frees needs more room,
 as does a log on a volume of its own.
 

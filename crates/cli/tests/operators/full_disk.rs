@@ -82,7 +82,7 @@ async fn full_volumes_refuse_new_data_and_go_on_with_all_else_until_they_are_enl
     eventually("the shell says why it cannot save", || {
         let mut shell = Command::new(BINARY);
         shell.env("LEDGERLINE_CHARTER", cluster.charter_path());
-        shell.env("LEDGERLINE_KEY", cluster.member_key_path(MemberId(6)));
+        shell.env("LEDGERLINE_KEY", cluster.member_key_path(MemberId(7)));
         let output = shell.args(["put", "rec/r0/shell/1", &"x".repeat(100_000)]).output().unwrap();
         String::from_utf8_lossy(&output.stderr).contains("disks are full")
     });
@@ -133,11 +133,20 @@ async fn a_shard_starts_and_reads_on_volumes_without_a_free_byte_and_writes_once
     let mut cluster = start_on_volumes(|_| true);
     let hospital = cluster.client(7).await;
     patiently(|| put(&hospital, 0)).await.unwrap();
-    cluster.kill_all().unwrap();
     let fillers = cluster.replicas().into_iter().map(|it| cluster.data_dir(it).join("filler"));
     let fillers = Vec::from_iter(fillers);
+    // The filler also takes whatever a running replica gives up.
+    cluster.replicas().into_iter().for_each(|it| {
+        let folder = cluster.data_dir(it);
+        let _may_not_fit =
+            fs::write(folder.join("filler"), vec![1; (VOLUME_MIB as usize - 46) << 20]);
+        let ballast = || fs::metadata(folder.join("store/ballast")).map_or(0, |it| it.len());
+        eventually("it gives up ballast", || ballast() < 32 << 20 || cluster.dead().contains(&it));
+    });
+    cluster.kill_all().unwrap();
     for filler in &fillers {
-        let filled = io::copy(&mut io::repeat(1), &mut fs::File::create(filler).unwrap());
+        let mut filler = fs::File::options().append(true).open(filler).unwrap();
+        let filled = io::copy(&mut io::repeat(1), &mut filler);
         assert_eq!(filled.unwrap_err().kind(), io::ErrorKind::StorageFull);
     }
 

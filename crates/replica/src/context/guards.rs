@@ -57,9 +57,15 @@ impl<S: Store + ?Sized> Context<S> {
     /// Whether we serve, or probably will in a moment, and could store what we hear.
     pub fn is_listening(&self) -> bool {
         !self.is_starting()
-            && !self.ledger.room.is_brimming()
+            && self.has_room_to_log()
             && !self.gate.is_behind(self.ledger.applied())
             && self.gate.lease.holds(self.now - BRIEF_LAPSE)
+    }
+
+    /// While seals keep up, the log is pruned as fast as it grows.
+    fn has_room_to_log(&self) -> bool {
+        let is_held_up = self.closed() > self.ledger.applied() + EPOCHS_IN_MEMORY;
+        !(self.ledger.room.is_exhausted() || is_held_up && self.ledger.room.is_brimming())
     }
 
     pub fn is_short_of_disk(&self) -> bool {

@@ -31,6 +31,8 @@ pub(super) struct Pruning {
     advanced_at: Timestamp,
     /// How many empty epochs in a row it has passed, while our seals have been far behind.
     empty_epochs: u64,
+    /// A restart needs no history through this epoch.
+    needless: Epoch,
     /// The newest seal that we have seen of each other shard.
     sealed_elsewhere: BTreeMap<ShardId, Epoch>,
     /// We ask for a newer one where that is before this epoch.
@@ -64,15 +66,31 @@ impl Pruning {
             if epoch > self.epoch(cx) && self.empty_epochs < cx.charter.retention_at(epoch) {
                 break;
             }
-            let is_empty = cx.ledger.seal_of(epoch).is_some_and(|seal| seal.report.count == 0);
-            self.empty_epochs = if is_empty { self.empty_epochs + 1 } else { 0 };
+            self.empty_epochs = if is_empty(cx, epoch) { self.empty_epochs + 1 } else { 0 };
             self.clock = self.clock.max(cx.charter.end_of(epoch));
         }
+    }
+
+    /// How much of the history that has `expired` a restart can do without. While missed time is being sealed, the
+    /// watermark stays before it. But an empty epoch has no write to hold the store against.
+    fn prunable(&mut self, cx: &Context, expired: Epoch) -> Epoch {
+        if may_hurry(cx) {
+            return cx.prunable(expired);
+        }
+        let watermark = cx.ledger.metadata().watermarks.oldest.epoch;
+        let known = self.needless.max(watermark).max(cx.ledger.metadata().oldest - 1);
+        let later = (known.0 + 1..=expired.min(known + 4 * RUN_EPOCHS).0).map(Epoch);
+        self.needless = later.take_while(|epoch| is_empty(cx, *epoch)).last().unwrap_or(known);
+        expired.min(self.needless)
     }
 
     fn epoch(&self, cx: &Context) -> Epoch {
         (cx.charter.epoch_of(self.clock) - 1).min(cx.ledger.applied())
     }
+}
+
+fn is_empty(cx: &Context, epoch: Epoch) -> bool {
+    cx.ledger.seal_of(epoch).is_some_and(|seal| seal.report.count == 0)
 }
 
 /// Where the clock stood when history was last pruned, here or at the peers that we copied it from.
@@ -82,14 +100,6 @@ fn shown_by_history(cx: &Context) -> Epoch {
         pruned if pruned > origin => applied.min(pruned + cx.charter.retention_at(applied)),
         _ => origin,
     }
-}
-
-/// How much of the history that has `expired` a restart can do without. While missed time is being sealed, the oldest
-/// watermark stays before it, and a disk that is short cannot wait for that. It keeps only what the later one needs,
-/// and so vouches for no earlier time.
-fn prunable(cx: &Context, expired: Epoch) -> Epoch {
-    let later = cx.ledger.metadata().watermarks.in_memory.epoch;
-    if may_hurry(cx) { cx.prunable(expired) } else { expired.min(later) }
 }
 
 impl Epochs {
@@ -104,7 +114,7 @@ impl Epochs {
         // A peer that lacks a seal which we have pruned must copy all data. That takes 3 honest sources,
         // and one may be down.
         let shared = cx.peers.applied_by(OVERLAP).unwrap_or_default();
-        let through = prunable(cx, through.min(everywhere).min(shared));
+        let through = pruning.prunable(cx, through.min(everywhere).min(shared));
         let through = cx.spared_by_replacement(through);
         if through >= cx.ledger.metadata().oldest + step && through > Epoch(0) {
             cx.events.note(Event::HistoryPruned);

@@ -279,7 +279,10 @@ impl Epochs {
         }
         let is_near = epoch > applied && epoch <= applied + SEALS_AHEAD;
         let is_newest = self.newest_seal(cx).is_none_or(|newest| epoch > newest.report.epoch);
+        // It knows that it is far behind, and could not prune any more seals from its log.
+        let has_enough = cx.ledger.room.is_exhausted() && cx.sealed() > applied + RUN_EPOCHS;
         if (is_near || is_newest)
+            && !has_enough
             && !self.seals.contains_key(&epoch)
             && let Ok(seal) = seal.verify(&mut cx.verifier)
             && check_chain(cx, &seal)

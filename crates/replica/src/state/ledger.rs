@@ -213,6 +213,7 @@ impl<S: Store + ?Sized> Ledger<S> {
 
     pub fn drop_history_before(&mut self, oldest: Epoch) {
         self.metadata.oldest = oldest;
+        self.room.note_pruned();
         let (from, before) = (schema::start(schema::HISTORY), schema::history(oldest, 0));
         self.write(vec![Change::DeleteRange { from, before }]);
     }

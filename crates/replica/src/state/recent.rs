@@ -213,11 +213,9 @@ impl<S: Store + ?Sized> Ledger<S> {
         let mut written = keys.clone().filter_map(|key| Some((key, self.keys.last_write(key)?)));
         // Only a transaction that has long been undecided has a watermark from before what is in memory.
         let is_in_memory = watermark >= self.metadata().watermarks.in_memory.epoch;
-        let can_recall = watermark + 1 >= self.metadata().oldest;
         Ok(written.all(|(key, last)| self.shows(key, self.stored_stamp(key), last))
             && ranges.iter().all(|found| self.shows_range(found))
-            && (is_in_memory
-                || can_recall && self.shows_older_writes(watermark, keys, ranges, reach)?))
+            && (is_in_memory || self.shows_older_writes(watermark, keys, ranges, reach)?))
     }
 
     /// Whether a key's `row` has its `last` sealed write, or has been replaced since.

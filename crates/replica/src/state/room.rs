@@ -6,7 +6,7 @@
 //! | rationed | lets none take more than it leaves |
 //! | full | votes for no new data |
 //! | spent | votes for nothing, but still decides and seals |
-//! | brimming | takes in no new transaction, but seals those that it has |
+//! | brimming | takes in no new transaction while its seals are held up |
 //! | exhausted | only answers reads |
 
 use std::collections::BTreeMap;
@@ -25,6 +25,9 @@ const ROW_BYTES: usize = 64;
 
 /// More than a seal takes in the store, with the longest paths that a run gives it.
 const SEAL_BYTES: u64 = 3 << 10;
+
+/// Each step of pruning forgives this share of what was taken only for history.
+const FORGIVEN_ONE_IN: u64 = 8;
 
 const RESUMING_SEALS: u64 = 2_048;
 
@@ -117,6 +120,11 @@ impl Room {
         while let Some(first) = self.logged.first_entry().filter(|first| *first.key() <= epoch) {
             self.logged_bytes -= first.remove();
         }
+    }
+
+    pub(super) fn note_pruned(&mut self) {
+        let for_history = self.taken_bytes.iter_mut().filter(|((_, it), _)| *it != Purpose::Data);
+        for_history.for_each(|(_, bytes)| *bytes -= *bytes / FORGIVEN_ONE_IN);
     }
 
     pub fn note_commit(&mut self, author: MemberId, part: &Part) {

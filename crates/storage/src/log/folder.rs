@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{CWD, FallocateFlags, RenameFlags, fallocate, renameat_with};
 use rustix::io::Errno;
 
 use super::appender::Appender;
@@ -119,6 +119,11 @@ impl Folder {
         self.remove_spares(first, affordable.clamp(1, SPARES) as usize)
     }
 
+    /// Whether the log had better not take another file.
+    pub fn is_short_of_room(&self) -> bool {
+        directory::unused_bytes(&self.0) < 2 * LARGEST_SEGMENT_BYTES
+    }
+
     pub fn remove_spares(&self, first: u64, keep: usize) -> io::Result<()> {
         let spares = self.numbers()?.into_iter().filter(|number| *number < first);
         for (newer, path) in spares.rev().map(|spare| self.segment_path(spare)).enumerate() {
@@ -144,7 +149,7 @@ impl Folder {
     }
 
     /// Atomically and durably replaces the last segment that is in use by one that holds only `group`, and
-    /// says where that ends. It uses up the empty one that follows, and so needs no room.
+    /// says where that ends. It swaps files with the empty one that follows, and so needs no room.
     pub fn rewrite(&self, number: u64, group: &mut Group) -> io::Result<(Segment, u64)> {
         let unfinished = self.0.join(UNFINISHED);
         fs::rename(self.segment_path(number + 1), &unfinished)?;
@@ -154,7 +159,12 @@ impl Folder {
         let bytes = group.pack(offset)?.finish(segment.salt, false)?;
         file.write_all_at(bytes, offset)?;
         self.forget_synced()?;
-        self.publish(&file, &unfinished, &self.segment_path(number))?;
+        file.sync_all()?;
+        let path = self.segment_path(number);
+        // Not every file system can exchange two names.
+        renameat_with(CWD, &unfinished, CWD, &path, RenameFlags::EXCHANGE)
+            .or_else(|_| fs::rename(&unfinished, &path))?;
+        directory::sync(&self.0)?;
         Ok((segment, offset + bytes.len() as u64))
     }
 

@@ -78,10 +78,13 @@ impl Writer {
         // Roll while another group like this one would still fit, so that the file seldom grows.
         // If the next segment is not ready, growing is still better than waiting for it.
         let is_full = end + group.finished_bytes() > segment_bytes(tail.segment.number);
-        let mut next = self.next.take_if(|_| is_full);
+        let next = self.next.take_if(|_| is_full);
         tail.newest = tail.newest.max(group.newest());
-        let is_held_up = !self.full.is_empty() && self.chore.is_none();
-        let is_rewritten = next.take_if(|_| is_held_up && !tail.gist.is_dense()).is_some();
+        let is_rewritten = next.is_some()
+            && self.chore.is_none()
+            && !tail.gist.is_dense()
+            && (!self.full.is_empty() || self.folder.is_short_of_room());
+        let next = next.filter(|_| !is_rewritten);
 
         let bytes = group.finish(tail.segment.salt, next.is_some())?;
         self.appender.append(bytes)?;

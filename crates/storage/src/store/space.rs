@@ -9,7 +9,7 @@
 //! Some of the slack is held as [ballast](super::ballast), and its last bytes are never the store's.
 
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use ledgerline_replica::Space;
 use rocksdb::{DB, properties};
@@ -24,9 +24,10 @@ const KEPT_ONE_IN: u64 = 64;
 const LEAST_SLACK_BYTES: u64 = 48 << 20;
 const LEAST_RESERVE_BYTES: u64 = 16 << 20;
 
-/// The end of the slack is for two more segments of an idle log, a run of seals, and the files that a start writes.
-const LAST_BYTES: u64 = 2 * LARGEST_SEGMENT_BYTES + (4 << 20);
-const _: () = assert!(LAST_BYTES < BALLAST_BYTES && BALLAST_BYTES < LEAST_SLACK_BYTES);
+/// The end of the slack is for one more segment of the log, a run of seals, and the files that a start writes. As
+/// much again stays in the ballast until the next start.
+const LAST_BYTES: u64 = LARGEST_SEGMENT_BYTES + (4 << 20);
+const _: () = assert!(2 * LAST_BYTES < BALLAST_BYTES && BALLAST_BYTES < LEAST_SLACK_BYTES);
 
 /// A store this small holds no ballast on a disk with this much free, so that a trial of many replicas is cheap.
 const SMALL_STORE_BYTES: u64 = 256 << 20;
@@ -50,7 +51,7 @@ pub fn may_merge(path: &Path, table_bytes: u64) -> bool {
 
 #[derive(Default)]
 pub struct Gauge {
-    has_ballast: AtomicBool,
+    ballast_bytes: AtomicU64,
     table_bytes: AtomicU64,
     blob_bytes: AtomicU64,
     /// Written since the last flush began, after which the two above were measured.
@@ -77,8 +78,7 @@ impl Gauge {
     }
 
     fn unused_bytes(&self, rocks: &DB) -> u64 {
-        let ballast_bytes = if self.has_ballast.load(Relaxed) { BALLAST_BYTES } else { 0 };
-        unused_bytes(rocks.path()).saturating_add(ballast_bytes)
+        unused_bytes(rocks.path()).saturating_add(self.ballast_bytes.load(Relaxed))
     }
 
     /// What is unflushed may all go to tables, which need room twice.
@@ -95,18 +95,22 @@ impl Gauge {
         let used_bytes = self.table_bytes.load(Relaxed) + self.blob_bytes.load(Relaxed);
         let share = used_bytes / KEPT_ONE_IN;
         let free_bytes = self.room_bytes(rocks).saturating_sub(LEAST_SLACK_BYTES + share);
+        let kept_bytes = LAST_BYTES + self.ballast_bytes.load(Relaxed).min(LAST_BYTES);
         let left_bytes =
-            self.unused_bytes(rocks).saturating_sub(self.unflushed_bytes() + LAST_BYTES);
+            self.unused_bytes(rocks).saturating_sub(self.unflushed_bytes() + kept_bytes);
         Space { used_bytes, free_bytes, reserve_bytes: LEAST_RESERVE_BYTES + share, left_bytes }
     }
 
     pub fn trim_ballast(&self, rocks: &DB, space: Space) {
         let is_wanted = space.used_bytes > SMALL_STORE_BYTES || space.free_bytes < ROOMY_BYTES;
-        if space.free_bytes == 0 {
-            self.has_ballast.store(false, Relaxed);
-            ballast::release(rocks.path());
-        } else if is_wanted && !self.has_ballast.load(Relaxed) {
-            self.has_ballast.store(ballast::hold(rocks.path()), Relaxed);
+        let held_bytes = self.ballast_bytes.load(Relaxed);
+        let due_bytes = match space.free_bytes {
+            0 if held_bytes > 0 || space.left_bytes > 2 * LAST_BYTES => LAST_BYTES,
+            1.. if is_wanted => BALLAST_BYTES,
+            _ => held_bytes,
+        };
+        if due_bytes != held_bytes {
+            self.ballast_bytes.store(ballast::hold(rocks.path(), due_bytes), Relaxed);
         }
     }
 }

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use ledgerline_adversary::LiarKind;
 use ledgerline_commit::{Done, Goal};
-use ledgerline_protocol::{Draft, Entry, Reason, ReplicaId, Timing, Write};
+use ledgerline_protocol::{Draft, Entry, Reason, ReplicaId, Submission, Timing, Write};
 use ledgerline_replica::{Event, Store};
 use ledgerline_sim::{Setup, World, ms};
 
@@ -108,6 +108,7 @@ fn with_little_room_missed_time_is_all_sealed_soon_after_the_last_receipts_have_
     let timing = Timing { retention_epochs: 48, ..Timing::default() };
     let mut world = World::new(Setup { timing, ..Setup::default() });
     let header = save(&mut world, KEY, "saved");
+    world.run_for(ms(15_000));
     let last = black_out(&mut world, 3_600);
     cast().into_iter().for_each(|replica| world.leave_room(replica, ROOM));
     for second in 0..300 {
@@ -161,10 +162,10 @@ fn exhausted_disks_store_nothing_and_answer_reads_until_there_is_room() {
 fn an_exhausted_replica_neither_applies_nor_copies_what_its_peers_go_on_to_seal() {
     let (mut world, [small, ..]) = (with_a_sealed_record(), cast());
     world.leave_only_slack(small, 0);
-    let [early, late] = [70_000, 10_000].map(|wait_ms| {
+    let [early, late] = [140_000, 30_000].map(|wait_ms| {
         world.run_for(ms(wait_ms));
         save(&mut world, KEY, &wait_ms.to_string());
-        stored_bytes(&world, small)
+        (stored_bytes(&world, small), world.log_records(small))
     });
     assert_eq!(early, late);
     world.leave_room(small, 1 << 30);
@@ -204,6 +205,31 @@ fn a_member_that_writes_until_it_is_refused_leaves_room_for_others() {
     assert!(matches!(done, Done::Committed { .. }), "{done:?}");
 }
 
+fn many_deletes(world: &mut World, number: u32) -> Submission {
+    let key = |it: u32| format!("rec/r0/absent/{number}-{it}-{}", "x".repeat(100)).into();
+    let writes = (0..400).map(|it| (key(it), Write::Delete)).collect();
+    world.build(AUTHOR, &Draft { writes, ..Draft::default() })
+}
+
+#[test]
+fn a_member_may_delete_again_once_the_history_of_its_deletes_is_pruned() {
+    let timing = Timing { retention_epochs: 36, ..Timing::default() };
+    let mut world = World::new(Setup { timing, ..Setup::default() });
+    cast().into_iter().for_each(|replica| world.leave_of_the_reserve(replica, 1 << 20));
+    for number in 0..10 {
+        let deletes = many_deletes(&mut world, number);
+        assert_saved(&world.commit(&deletes));
+        world.run_for(ms(30_000));
+    }
+}
+
+#[test]
+fn a_shard_that_still_seals_refuses_clearly_to_the_end_of_its_slack() {
+    let mut world = with_a_sealed_record();
+    cast().into_iter().for_each(|replica| world.leave_only_slack(replica, 1 << 20));
+    assert_no_room(&write(&mut world, Write::Put("new".into())));
+}
+
 #[test]
 fn a_member_that_deletes_until_it_is_refused_leaves_the_reserve_for_a_change_to_the_charter() {
     const RESERVE: u64 = 1 << 20;
@@ -213,9 +239,7 @@ fn a_member_that_deletes_until_it_is_refused_leaves_the_reserve_for_a_change_to_
             let left = RESERVE.saturating_sub(stored_bytes(&world, replica));
             world.leave_of_the_reserve(replica, left);
         }
-        let key = |it: u32| format!("rec/r0/absent/{number}-{it}-{}", "x".repeat(100)).into();
-        let writes = (0..400).map(|it| (key(it), Write::Delete)).collect();
-        let deletes = world.build(AUTHOR, &Draft { writes, ..Draft::default() });
+        let deletes = many_deletes(&mut world, number);
         match world.commit(&deletes) {
             Done::Committed { .. } => world.run_until_sealed(deletes.header.ts()),
             refused => {

@@ -652,6 +652,14 @@ fn nor_after_a_hold_up_that_has_outlasted_the_retention_period() {
     lose_an_add_of_a_long_hold_up(|_, _| {});
 }
 
+#[test]
+fn nor_on_a_disk_that_has_no_room_for_the_seals_of_that_hold_up() {
+    lose_an_add_of_a_long_hold_up(|world, _| {
+        world.leave_room(cast()[1], 0);
+        world.run_for(ms(30_000));
+    });
+}
+
 /// The liar claims to have pruned it, and the first pages of it are lost.
 #[test]
 fn nor_after_a_full_copy_that_was_tempted_to_leave_out_its_expired_history() {
