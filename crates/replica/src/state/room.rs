@@ -61,7 +61,14 @@ pub(crate) struct Room {
     /// By member.
     committed_bytes: Vec<u64>,
     /// What each member has had logged since the disk became low.
-    taken_bytes: BTreeMap<(MemberId, Purpose), u64>,
+    taken: BTreeMap<(MemberId, Purpose), Taken>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Taken {
+    bytes: u64,
+    /// The most room for data that there has been since it began to take any.
+    most_room_bytes: u64,
 }
 
 /// Each is rationed apart, so a member that can add no more can still delete, and then still propose a change.
@@ -86,17 +93,9 @@ fn purpose(part: &Part) -> Purpose {
 
 impl Room {
     pub(super) fn new(space: Space) -> Room {
-        let (exhausted_at, spilled_bytes, logged, logged_bytes, committed_bytes, taken_bytes) =
+        let (exhausted_at, spilled_bytes, logged, logged_bytes, committed_bytes, taken) =
             Default::default();
-        Room {
-            space,
-            exhausted_at,
-            spilled_bytes,
-            logged,
-            logged_bytes,
-            committed_bytes,
-            taken_bytes,
-        }
+        Room { space, exhausted_at, spilled_bytes, logged, logged_bytes, committed_bytes, taken }
     }
 
     pub(super) fn measure(&mut self, space: Space, applied: Epoch) {
@@ -104,15 +103,21 @@ impl Room {
         let is_exhausted = space.left_bytes <= self.logged_bytes;
         self.exhausted_at = is_exhausted.then(|| self.exhausted_at.unwrap_or(applied));
         if !self.is_low() {
-            self.taken_bytes.clear();
+            self.taken.clear();
+        }
+        let room_bytes = self.bytes_for_data();
+        for taken in self.taken.values_mut() {
+            taken.most_room_bytes = taken.most_room_bytes.max(room_bytes);
         }
     }
 
     pub fn note_logged(&mut self, epoch: Epoch, author: MemberId, part: &Part) {
+        let room_bytes = self.bytes_for_data();
         *self.logged.entry(epoch).or_default() += weight(part);
         self.logged_bytes += weight(part);
         if self.is_low() {
-            *self.taken_bytes.entry((author, purpose(part))).or_default() += weight(part);
+            let first = Taken { bytes: 0, most_room_bytes: room_bytes };
+            self.taken.entry((author, purpose(part))).or_insert(first).bytes += weight(part);
         }
     }
 
@@ -123,8 +128,8 @@ impl Room {
     }
 
     pub(super) fn note_pruned(&mut self) {
-        let for_history = self.taken_bytes.iter_mut().filter(|((_, it), _)| *it != Purpose::Data);
-        for_history.for_each(|(_, bytes)| *bytes -= *bytes / FORGIVEN_ONE_IN);
+        let for_history = self.taken.iter_mut().filter(|((_, it), _)| *it != Purpose::Data);
+        for_history.for_each(|(_, taken)| taken.bytes -= taken.bytes / FORGIVEN_ONE_IN);
     }
 
     pub fn note_commit(&mut self, author: MemberId, part: &Part) {
@@ -174,7 +179,11 @@ impl Room {
             return true;
         }
         let purpose = purpose(part);
-        let taken_bytes = self.taken_bytes.get(&(author, purpose)).unwrap_or(&0) + weight(part);
+        let taken = self.taken.get(&(author, purpose)).copied().unwrap_or_default();
+        // Data that has replaced other data gives its room back.
+        let gone_bytes = taken.most_room_bytes.saturating_sub(self.bytes_for_data());
+        let most_bytes = if purpose == Purpose::Data { gone_bytes } else { u64::MAX };
+        let taken_bytes = taken.bytes.min(most_bytes) + weight(part);
         match purpose {
             Purpose::Data => taken_bytes <= self.bytes_for_data(),
             _ => UNSEALED_TIMES * taken_bytes <= self.spare_bytes(),

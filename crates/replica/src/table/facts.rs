@@ -76,6 +76,8 @@ impl Table {
         }
         if let Some(part) = part {
             entry.part_logged = true;
+            let epoch = cx.epoch_of(entry.stamp);
+            cx.ledger.room.note_logged(epoch, entry.header().author(), &part);
             self.keep_part(cx, handle, part);
         }
         self.absorb(cx, handle, fact, proofs.flatten());

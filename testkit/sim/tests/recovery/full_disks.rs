@@ -205,6 +205,31 @@ fn a_member_that_writes_until_it_is_refused_leaves_room_for_others() {
     assert!(matches!(done, Done::Committed { .. }), "{done:?}");
 }
 
+#[test]
+fn a_member_whose_writes_use_up_no_room_is_not_rationed() {
+    let mut world = World::new(Setup::default());
+    cast().into_iter().for_each(|replica| world.leave_of_the_reserve(replica, 18 << 20));
+    for _ in 0..30 {
+        let header = save(&mut world, KEY, &"x".repeat(100_000));
+        world.run_until_sealed(header.ts());
+    }
+}
+
+#[test]
+fn a_restart_keeps_the_room_that_unsealed_commits_need() {
+    let (mut world, [replica, ..]) = (World::new(Setup { shards: 2, ..Setup::default() }), cast());
+    hold_up_seals(&mut world);
+    save(&mut world, KEY, &"x".repeat(500_000));
+    let [before, after] = [(); 2].map(|()| {
+        world.leave_room(replica, 20 << 20);
+        world.run_for(ms(2_000));
+        let room_bytes = world.instance(replica).disk_use().room_bytes;
+        world.restart(replica);
+        room_bytes
+    });
+    assert_eq!(before, after);
+}
+
 fn many_deletes(world: &mut World, number: u32) -> Submission {
     let key = |it: u32| format!("rec/r0/absent/{number}-{it}-{}", "x".repeat(100)).into();
     let writes = (0..400).map(|it| (key(it), Write::Delete)).collect();
