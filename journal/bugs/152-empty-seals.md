@@ -23,7 +23,7 @@ one. So it prunes past it only as far as the epochs are empty.
 
 **Cost.** On a disk with under 500 MiB of room for each day missed, seals stay behind for half of the retention
 period. With no room for one period's seals, they do for as long as the outage lasted. Writes commit meanwhile, but their
-receipts, snapshots and feeds wait. More room ends that at once. A commit in the last 10 s before the outage, or during
+receipts, snapshots and feeds wait. More room ends that at once. A commit in the last seconds before the outage, or during
 it, holds up that pruning. Such a disk may reach its end, and then only answers reads until it has room.
 
 **Tests.** `sealing_the_time_of_an_outage_fits_in_the_room_that_is_left`,

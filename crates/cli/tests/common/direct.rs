@@ -101,6 +101,11 @@ impl Direct {
             let range = KeyRange { after, ..KeyRange::prefix(prefix) };
             let target = Target::Range { range: range.into(), limit: limits::SCAN_ROWS as u32 };
             let answer = self.read(replica, target);
+            // A long scan outruns the quota for reading, which comes back with time.
+            if matches!(answer, Err(Refusal::Throttled)) {
+                std::thread::sleep(std::time::Duration::from_millis(50));
+                continue;
+            }
             let Ok(Answer::Rows { rows, more }) = answer else { panic!("{replica}: {answer:?}") };
             all.extend(rows);
             if !more {

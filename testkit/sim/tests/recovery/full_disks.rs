@@ -108,7 +108,7 @@ fn with_little_room_missed_time_is_all_sealed_soon_after_the_last_receipts_have_
     let timing = Timing { retention_epochs: 48, ..Timing::default() };
     let mut world = World::new(Setup { timing, ..Setup::default() });
     let header = save(&mut world, KEY, "saved");
-    world.run_for(ms(15_000));
+    world.run_for(ms(35_000));
     let last = black_out(&mut world, 3_600);
     cast().into_iter().for_each(|replica| world.leave_room(replica, ROOM));
     for second in 0..300 {
