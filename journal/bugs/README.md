@@ -366,6 +366,11 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [337. A note took a claim's key out of its region](337-claims-key-left-its-region.md)
 - [338. A file's other errors hid an unknown outcome](338-file-hides-unknown-outcome.md)
 - [339. A mirror had a payment twice once its insurer's true key of pseudonyms was back](339-mirror-doubled-a-renamed-claim.md)
+- [340. A running replica gave its ballast to the program that was filling the disk](340-ballast-given-away.md)
+- [341. A replica at the end of its disk went on logging its peers' seals](341-exhausted-log-takes-seals.md)
+- [342. A full shard left outcomes unknown while it still had room to refuse](342-full-shard-gives-unknown.md)
+- [343. A member's ration never came back](343-ration-of-deletes.md)
+- [344. A restart forgot the room that unsealed commits need](344-restart-forgets-unsealed.md)
 - [345. A repair that needs the room deletes damaged files on its peers' word](345-deleted-on-claims.md) (**open**)
 - [346. An original that is made after its late charge can repeat it](346-original-after-its-late-charge.md) (**open**)
 - [347. Until the charter has the table `filed`, two plans with two ids for a patient can both pay as primary](347-two-primaries-before-the-amendment.md) (**open**)
