@@ -110,10 +110,16 @@ fn with_little_room_missed_time_is_all_sealed_soon_after_the_last_receipts_have_
     let header = save(&mut world, KEY, "saved");
     world.run_for(ms(35_000));
     let last = black_out(&mut world, 3_600);
-    cast().into_iter().for_each(|replica| world.leave_room(replica, ROOM));
     for second in 0..300 {
-        world.run_for(ms(1_000));
-        assert!(stored_bytes(&world, cast()[0]) <= ROOM);
+        // A real store measures its disk this often.
+        for _ in 0..10 {
+            for replica in cast() {
+                let stored = stored_bytes(&world, replica);
+                assert!(stored <= ROOM, "{stored} bytes after {second} s");
+                world.leave_room(replica, ROOM - stored);
+            }
+            world.run_for(ms(100));
+        }
         if second == 20 {
             assert_saved(&world.finish(AUTHOR, &header, Goal::Receipts));
         }
