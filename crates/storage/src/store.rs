@@ -288,6 +288,8 @@ impl RocksStore {
         removal: Duration,
         cache_bytes: usize,
     ) -> Result<RocksStore, StoreError> {
+        // A new gauge holds none, so any that was left would only keep merges from their room.
+        ballast::release(directory);
         directory::create(directory).map_err(failed)?;
         manifest::drop_torn_end(directory).map_err(failed)?;
         manifest::check(directory)?;
