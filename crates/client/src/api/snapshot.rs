@@ -74,7 +74,7 @@ impl Snapshot {
 
     /// See [`Transaction::read_range`](crate::Transaction::read_range).
     pub async fn read_range(&self, range: KeyRange, limit: usize) -> Result<RangeRead, Error> {
-        self.client.link().fetch_range(range, limit, &self.reading()).await
+        Ok(self.client.link().fetch_range(range, limit, &self.reading()).await?.0)
     }
 
     fn reading(&self) -> Reading {
