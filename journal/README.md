@@ -101,6 +101,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Why a long overload fed on itself](long-overload.md)
 - [One concurrency limit in the client](concurrency-limit.md). *Gone,* for [a permit for each request, and one record for each replica](permits-for-requests.md)
 - [Calls that were refused though they could have finished](needless-refusals.md), and what bound one member's rate
+- [Telling a delay from a queue](delay-or-queue.md)
 - [One client on several threads](lanes.md)
 - [Why overload left outcomes unknown](unknown-outcomes.md)
 - [Attackers that work](raids.md)

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use ledgerline_protocol::{Entry, Key, KeyRange, Target, Timestamp, Value};
+use ledgerline_protocol::{Entry, Key, KeyRange, Scan, Target, Timestamp, Value, scan_version};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::idempotency::Idempotency;
@@ -75,11 +75,12 @@ impl View {
 
     pub async fn read_range(&self, range: KeyRange, limit: usize) -> Result<RangeRead, Error> {
         self.check_time()?;
-        let (found, mut pieces) =
-            self.note(self.member.link.fetch_range(range, limit, &self.reading).await)?;
+        let found = self.note(self.member.link.fetch_range(range, limit, &self.reading).await)?;
+        let scan = Scan { range: found.range.clone(), version: scan_version(&found.rows) };
         let mut rw_set = self.rw_set();
-        pieces.retain(|piece| !rw_set.scans.contains(piece));
-        rw_set.scans.extend(pieces);
+        if !rw_set.scans.contains(&scan) {
+            rw_set.scans.push(scan);
+        }
         Ok(rw_set.inherit(found, limit.max(1)))
     }
 
@@ -126,7 +127,7 @@ impl View {
 
     /// The same of a page of a range.
     pub async fn peek_range(&self, range: KeyRange) -> Result<RangeRead, Error> {
-        Ok(self.note(self.member.link.fetch_range(range, usize::MAX, &self.widely()).await)?.0)
+        self.note(self.member.link.fetch_range(range, usize::MAX, &self.widely()).await)
     }
 
     fn widely(&self) -> Reading {

@@ -1,40 +1,22 @@
 //! One shard's concurrency limit, and how it follows the round trips.
 //!
 //! The limit is on the weight of the requests in flight. It can double in a round trip that spends no time
-//! in queues, stands still at [`QUEUEING`], and halves in a round trip that is much slower.
+//! in queues, stands still at [`QUEUEING`], and halves in a round trip that is much slower. It always has room for
+//! the [`CalmRates`].
 
 use std::time::Duration;
 
 use ledgerline_protocol::Timestamp;
 
-/// How long a round trip may spend in queues. A client cannot tell its own queue from a busy host or a store's
-/// merge, which holding back does not shorten. So this is as long as an overload's queue can be, and still
-/// drain in a few seconds.
-pub(super) const QUEUEING: Duration = Duration::from_millis(300);
-
-/// The same for a commit. Replicas fetch and finish a part that is much later, which feeds the overload: with as
-/// long as a read gets, they fell behind their seals and saved half as much. See `journal/two-shards.md`.
-const COMMIT_QUEUEING: Duration = Duration::from_millis(150);
+use super::calm::CalmRates;
+use super::distance::Distance;
+use super::trip::Trip;
 
 /// A limit starts here, and grows to this much more than twice what is in use.
 pub(super) const HEADROOM: u32 = 32;
 
-/// A shard's distance is its quickest round trip. Routes change, so it grows by one part in so many of the time
-/// that passes, divided by the square of the limit: the more we send, the likelier that a delay is our own
-/// queue. It is bounded, since an overload may last.
-const DISTANCE_DRIFT: f64 = 175.0;
-const FARTHEST: Duration = Duration::from_millis(500);
-
 /// For how long an answer, or the shedding of a request, says something about the present.
 pub(super) const RECENT: Duration = Duration::from_secs(1);
-
-/// A kind of request. Each takes its own number of hops among the replicas, and so has its own distance.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Trip {
-    Read,
-    Check,
-    Commit,
-}
 
 /// The latest round trip of one kind.
 #[derive(Clone, Copy)]
@@ -42,15 +24,8 @@ struct Sample {
     sent_at: Timestamp,
     at: Timestamp,
     took: Duration,
-    distance: Duration,
-    queueing: Duration,
-}
-
-impl Sample {
     /// By what share of itself the limit would change, if a whole round of trips were like this one.
-    fn slack(&self) -> f64 {
-        (1.0 - (self.took - self.distance).div_duration_f64(self.queueing)).max(-0.5)
-    }
+    slack: f64,
 }
 
 /// The most that has lately been in flight.
@@ -84,6 +59,8 @@ pub(super) struct Gate {
     silent_since: Timestamp,
     /// By [`Trip`].
     latest: [Option<Sample>; 3],
+    distances: [Distance; 3],
+    calm: CalmRates,
 }
 
 impl Default for Gate {
@@ -94,6 +71,9 @@ impl Default for Gate {
             peak: Peak::default(),
             silent_since: Timestamp::NEVER,
             latest: [None; 3],
+            distances: [Trip::Read, Trip::Check, Trip::Commit]
+                .map(|it| Distance::new(it.queueing())),
+            calm: CalmRates::default(),
         }
     }
 }
@@ -105,7 +85,12 @@ impl Gate {
 
     /// It is full from 1 on. A shard that has stalled gets two requests, in case the first alone is stuck.
     pub fn load(&self, now: Timestamp) -> f64 {
-        f64::from(self.used) / if self.is_stalled(now) { 2.0 } else { self.limit }
+        f64::from(self.used) / if self.is_stalled(now) { 2.0 } else { self.room() }
+    }
+
+    fn room(&self) -> f64 {
+        let takes = self.latest.map(|it| it.map_or(Duration::ZERO, |sample| sample.took));
+        self.limit.max(self.calm.room(takes))
     }
 
     /// Whether the shard's latest answer took longer than this.
@@ -115,12 +100,16 @@ impl Gate {
 
     /// Whether the limit is only slow to grow back: the shard has next to no queue, and little is in flight.
     pub fn has_spare(&self, now: Timestamp) -> bool {
-        let slack = self.recent(now).map(Sample::slack).reduce(f64::min);
+        let slack = self.recent(now).map(|it| it.slack).reduce(f64::min);
         self.used < HEADROOM && slack > Some(0.5)
     }
 
     fn recent(&self, now: Timestamp) -> impl Iterator<Item = &Sample> {
         self.latest.iter().flatten().filter(move |sample| now.since(sample.at) < RECENT)
+    }
+
+    pub fn note_call(&mut self, now: Timestamp) {
+        self.calm.note_call(self.load(now) >= 1.0, now);
     }
 
     /// Returns the weight that is counted. That is never over the limit, so a request that found the gate
@@ -129,7 +118,7 @@ impl Gate {
         if self.used == 0 {
             self.silent_since = now;
         }
-        let weight = weight.min(self.limit as u32);
+        let weight = weight.min(self.room() as u32);
         self.used += weight;
         self.peak.note(self.used, now);
         weight
@@ -140,16 +129,25 @@ impl Gate {
     }
 
     /// Notes a round trip, and returns its slack. Quick reads gain nothing while commits are slow.
-    pub fn time(&mut self, trip: Trip, took: Duration, sent_at: Timestamp, now: Timestamp) -> f64 {
-        let latest = &mut self.latest[trip as usize];
-        let drift = |it: Sample| now.since(it.at).div_f64(DISTANCE_DRIFT * self.limit.powi(2));
-        let known = latest.map_or(FARTHEST, |it| it.distance + drift(it));
-        let distance = known.min(FARTHEST).min(took);
-        let queueing = if trip == Trip::Commit { COMMIT_QUEUEING } else { QUEUEING };
-        let own = Sample { sent_at, at: now, took, distance, queueing };
+    pub fn time(
+        &mut self,
+        trip: Trip,
+        weight: u32,
+        took: Duration,
+        sent_at: Timestamp,
+        now: Timestamp,
+    ) -> f64 {
+        let (latest, distance) =
+            (&mut self.latest[trip as usize], &mut self.distances[trip as usize]);
+        distance.note(took, self.limit, sent_at, now);
+        let slack = (1.0 - (took - distance.get()).div_duration_f64(trip.queueing())).max(-0.5);
+        let own = Sample { sent_at, at: now, took, slack };
         // One that a later request has overtaken was not in a queue, but waiting for a key or a silent replica.
         let sample = *latest.insert(latest.filter(|it| it.sent_at > sent_at).unwrap_or(own));
-        self.recent(now).map(|it| it.slack().max(0.0)).fold(sample.slack(), f64::min)
+        let slack = self.recent(now).map(|it| it.slack.max(0.0)).fold(sample.slack, f64::min);
+        self.calm.note_time(took, sent_at, now);
+        self.calm.note_answer(trip, weight, slack, now);
+        slack
     }
 
     /// Notes a request that the shard did not get to in time, and returns its slack.
@@ -157,7 +155,16 @@ impl Gate {
         if self.is_stalled(now) {
             self.limit = 1.0;
         }
+        self.note_loss(now);
         -0.5
+    }
+
+    /// Notes a request that was shed or timed out. An outage says nothing of what the shard can serve afterwards.
+    pub fn note_loss(&mut self, now: Timestamp) {
+        if !self.is_stalled(now) {
+            self.calm.note_loss();
+            self.distances.iter_mut().for_each(|it| it.note_loss(now));
+        }
     }
 
     /// Changes the limit `by` so much. It stays near what has been in flight, since only that much has been
@@ -174,6 +181,7 @@ impl Gate {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::control::trip::COMMIT_QUEUEING;
 
     const NOW: Timestamp = Timestamp(1 << 40);
 
@@ -189,7 +197,7 @@ mod tests {
         for trip in trips.iter().cycle().take(20_000) {
             gate.fill(NOW);
             let slack =
-                gate.time(*trip, Duration::from_millis(ms(*trip, gate.used).into()), NOW, NOW);
+                gate.time(*trip, 1, Duration::from_millis(ms(*trip, gate.used).into()), NOW, NOW);
             gate.adjust(slack);
         }
         gate.limit as u32
@@ -199,7 +207,7 @@ mod tests {
     fn it_settles_where_the_queue_is_short_however_far_the_shard_is() {
         for distance in [1, 250, 450] {
             let gate = &mut Gate::default();
-            gate.time(Trip::Commit, Duration::from_millis(distance.into()), NOW, NOW);
+            gate.time(Trip::Commit, 1, Duration::from_millis(distance.into()), NOW, NOW);
             // The shard serves one a millisecond, and then as many as are sent.
             let limit = settles_at(gate, &[Trip::Commit], |_, used| distance + used);
             assert!(limit.abs_diff(COMMIT_QUEUEING.subsec_millis()) < 10, "{limit}");
@@ -221,11 +229,11 @@ mod tests {
     #[test]
     fn a_route_that_has_grown_much_longer_is_not_taken_for_a_queue_for_ever() {
         let (mut gate, took) = (Gate::default(), COMMIT_QUEUEING + Duration::from_millis(50));
-        gate.time(Trip::Commit, Duration::ZERO, NOW, NOW);
+        gate.time(Trip::Commit, 1, Duration::ZERO, NOW, NOW);
         for now in (0..150).map(|round| NOW + took * round) {
             gate.fill(NOW);
             for _ in 0..gate.used {
-                let slack = gate.time(Trip::Commit, took, now, now);
+                let slack = gate.time(Trip::Commit, 1, took, now, now);
                 gate.adjust(slack);
             }
         }

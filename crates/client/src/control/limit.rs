@@ -12,7 +12,8 @@ use ledgerline_commit::{Done, ReadError};
 use ledgerline_protocol::{Reason, ShardId, Timestamp};
 use smallvec::SmallVec;
 
-use super::gate::{Gate, QUEUEING, Trip};
+use super::gate::Gate;
+use super::trip::{QUEUEING, Trip};
 
 /// A request weighs 1, and 1 more for every so many bytes.
 const BYTES_PER_WEIGHT: usize = 16 << 10;
@@ -176,6 +177,9 @@ impl<T> Limit<T> {
         if demand.stage == Stage::New && self.admitted == Some(demand.call) {
             demand.stage = Stage::Begun;
         }
+        if demand.stage == Stage::New {
+            demand.shards.iter().for_each(|it| self.shard(*it).gate.note_call(now));
+        }
         let until = match demand.stage {
             // Whatever is in line at the end of an overload prolongs it.
             Stage::New if demand.shards.iter().any(|it| self.shard(*it).is_overloaded(now)) => {
@@ -255,6 +259,7 @@ impl<T> Limit<T> {
                     continue;
                 }
                 self.line(shard, &demand).note_shed();
+                self.shard(shard).gate.note_loss(now);
                 return Some((request, Err(Shed(shard))));
             }
             let mut open = self.shards.iter_mut().filter(|it| it.gate.load(now) < 1.0);
@@ -284,7 +289,7 @@ impl<T> Limit<T> {
         use Reason::{Abandoned, Closed, Throttled};
         for (shard, weight) in permit.weights {
             let gate = &mut self.shard(shard).gate;
-            let mut time = |took| gate.time(permit.trip, took + lag, permit.sent_at, now);
+            let mut time = |took| gate.time(permit.trip, weight, took + lag, permit.sent_at, now);
             let slack = match done {
                 Some(Done::Read(Ok(_)) | Done::Checked(Ok(_))) => time(now.since(permit.sent_at)),
                 Some(Done::Committed { waits, .. }) => {
@@ -306,5 +311,7 @@ impl<T> Limit<T> {
     }
 }
 
+#[cfg(test)]
+mod crowds;
 #[cfg(test)]
 mod tests;

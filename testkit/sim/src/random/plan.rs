@@ -118,7 +118,6 @@ impl Plan {
         }
         Plan {
             setup: Setup {
-                level: ledgerline_protocol::Level::FIRST,
                 seed,
                 shards,
                 members: 8,

@@ -27,7 +27,6 @@ fn failures(world: World, change: impl FnOnce(&mut World)) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "bug 171:")]
 fn no_call_is_shed_once_a_quorum_needs_clocks_that_are_behind_by_less_than_the_skew() {
     let [agreeing, apart] = [0, -240].map(|offset_ms| {
         let mut world = World::new(Setup::default());
@@ -40,7 +39,6 @@ fn no_call_is_shed_once_a_quorum_needs_clocks_that_are_behind_by_less_than_the_s
 }
 
 #[test]
-#[should_panic(expected = "bug 171:")]
 fn nor_once_the_route_has_become_longer() {
     let longer = Weather { latency: ms(100), ..Weather::default() };
     let failed = failures(World::new(Setup::default()), |world| world.set_weather(longer));
@@ -49,7 +47,6 @@ fn nor_once_the_route_has_become_longer() {
 
 /// Each then takes 300 ms to answer for a while, as one does whose caches are cold and whose machine is busy.
 #[test]
-#[should_panic(expected = "bug 173:")]
 fn nor_just_after_every_replica_has_restarted() {
     let mut calls = Calls::new(World::new(Setup::default()));
     offer(&mut calls, 0..2_000);

@@ -247,7 +247,6 @@ fn a_shard_on_a_busy_host_has_nothing_shed() {
 }
 
 #[test]
-#[should_panic(expected = "bug 171:")]
 fn nor_has_one_on_a_busier_host() {
     assert_eq!(shed_on_a_busy_host([300, 700, 400, 500]), 0, "bug 171: calls are shed");
 }

@@ -1,0 +1,142 @@
+//! Many clients' limits at one shard, which is modelled as a queue and a delay.
+
+use ledgerline_protocol::{Answer, Entry};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+
+const SECONDS: u64 = 60;
+
+/// Each function takes the time, in milliseconds.
+struct Crowd<'a> {
+    clients: usize,
+    commits_per_s: &'a dyn Fn(u64) -> u32,
+    calls_per_s: &'a dyn Fn(u64) -> u32,
+    /// What a round trip takes beside its time in the queue, in milliseconds.
+    delay: &'a dyn Fn(u64, Trip) -> u64,
+}
+
+#[derive(Debug, Default)]
+struct Results {
+    saved: u64,
+    shed: u64,
+    /// In the second half.
+    mean_queue: Duration,
+}
+
+impl Crowd<'_> {
+    /// Each call reads, and then commits.
+    fn run(&self) -> Results {
+        let ms = Duration::from_millis;
+        let mut limits = Vec::from_iter((0..self.clients).map(|_| Limit::<Demand>::new(1)));
+        let mut sent = BTreeMap::<_, (usize, Demand, Permit)>::new();
+        let (mut random, mut results) = (StdRng::seed_from_u64(0), Results::default());
+        let (mut calls, mut free_at) = (0.., Timestamp::default());
+        for time in 0..SECONDS * 1_000 {
+            let now = Timestamp(1 << 40) + ms(time);
+            for _ in 0..((self.calls_per_s)(time) + random.random_range(0..1_000)) / 1_000 {
+                let read = Demand {
+                    caller: Caller::default(),
+                    call: calls.next().unwrap(),
+                    stage: Stage::New,
+                    trip: Trip::Read,
+                    shards: [ShardId(0)].into_iter().collect(),
+                    bytes: 0,
+                    send_by: now + ms(3_000),
+                    decide_by: Timestamp::NEVER,
+                };
+                limits[random.random_range(0..self.clients)].request(read.clone(), read, now);
+            }
+            for (_, (client, demand, permit)) in sent.extract_if(..=(now, u64::MAX), |_, _| true) {
+                let limit = &mut limits[client];
+                if demand.trip == Trip::Read {
+                    let done = Done::Read(Ok(Answer::Entry(Entry::Absent)));
+                    limit.finish(permit, Some(&done), Duration::ZERO, now);
+                    let decide_by = demand.send_by + ms(1_500);
+                    let commit =
+                        Demand { stage: Stage::Begun, trip: Trip::Commit, decide_by, ..demand };
+                    limit.request(commit.clone(), commit, now);
+                } else {
+                    let waits = [(ShardId(0), now.since(permit.sent_at))].into_iter().collect();
+                    let done = Done::Committed { proof: None, fast: true, held_up: false, waits };
+                    limit.finish(permit, Some(&done), Duration::ZERO, now);
+                    results.saved += 1;
+                }
+            }
+            for (client, limit) in limits.iter_mut().enumerate() {
+                while let Some((demand, permit)) = limit.next(now) {
+                    let Ok(permit) = permit else {
+                        results.shed += 1;
+                        continue;
+                    };
+                    let commits = u32::from(demand.trip == Trip::Commit);
+                    free_at = free_at.max(now) + ms(1_000) * commits / (self.commits_per_s)(time);
+                    let answered_at = free_at + ms((self.delay)(time, demand.trip));
+                    sent.insert((answered_at, demand.call), (client, demand, permit));
+                }
+            }
+            if time >= SECONDS * 500 {
+                results.mean_queue += free_at.since(now) / (SECONDS * 500) as u32;
+            }
+        }
+        results
+    }
+}
+
+/// A number below `bound` that changes every so many milliseconds.
+fn noise(time: u64, every: u64, bound: u64) -> u64 {
+    StdRng::seed_from_u64(time / every).random_range(0..bound)
+}
+
+/// On an idle shard, answers take `delay` from the 5th second on. The second of the `rates` holds from the 8th.
+fn shed(clients: usize, rates: [u32; 2], delay: impl Fn(u64, Trip) -> u64) -> u64 {
+    let calls_per_s = &|time| rates[usize::from(time >= 8_000)];
+    let delay = &|time, trip| if time < 5_000 { 2 } else { delay(time, trip) };
+    Crowd { clients, commits_per_s: &|_| 10_000, calls_per_s, delay }.run().shed
+}
+
+fn late_clocks(_: u64, trip: Trip) -> u64 {
+    if trip == Trip::Commit { 250 } else { 2 }
+}
+
+#[test]
+fn clients_that_ask_for_no_more_than_before_shed_nothing_when_answers_become_slow() {
+    let delays: [fn(u64, Trip) -> u64; 7] = [
+        late_clocks,
+        |_, _| 145,
+        |_, trip| if trip == Trip::Commit { 400 } else { 200 },
+        |time, _| if time < 20_000 { 200 } else { 420 },
+        |time, _| [2, 240][time as usize / 3_000 % 2],
+        |time, _| (time / 50).min(400),
+        |time, _| noise(time, 200, 400),
+    ];
+    for (clients, rate) in [(1, 10), (1, 50), (1, 3_000), (20, 1_000)] {
+        assert_eq!(delays.map(|delay| shed(clients, [rate; 2], delay)), [0; 7], "at {rate}");
+    }
+}
+
+#[test]
+fn nor_does_one_that_becomes_busy_beside_a_delay_that_stands_still() {
+    assert_eq!([[2, 50], [10, 1_000]].map(|rates| shed(1, rates, late_clocks)), [0; 2]);
+}
+
+#[test]
+fn the_queue_of_a_long_overload_does_not_come_to_pass_for_distance() {
+    for (clients, rate) in [(2, 3_600), (2, 9_000), (24, 3_600), (24, 9_000)] {
+        let calls_per_s = &|time| if time < 5_000 { 2_400 } else { rate };
+        let results =
+            Crowd { clients, commits_per_s: &|_| 3_000, calls_per_s, delay: &|_, _| 2 }.run();
+        assert!(results.mean_queue < QUEUEING && results.saved > 2_800 * SECONDS, "{results:?}");
+    }
+}
+
+#[test]
+fn clients_give_up_their_calm_rates_at_a_shard_that_has_lost_half_of_its_capacity() {
+    for clients in [2, 24] {
+        let commits_per_s = &|time| if time < 5_000 { 3_000 } else { 1_500 };
+        let results =
+            Crowd { clients, commits_per_s, calls_per_s: &|_| 2_400, delay: &|_, _| 2 }.run();
+        assert!(results.mean_queue < QUEUEING, "{results:?}");
+    }
+}
