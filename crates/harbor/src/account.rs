@@ -3,12 +3,12 @@
 //! This file reads them. What follows from them is decided by pure functions: [`meaning`] says which claim and
 //! version an entry means, and [`overlap`] whether it bills what another claim does.
 
+mod lists;
 pub(crate) mod meaning;
 pub(crate) mod overlap;
 
 use std::collections::BTreeSet;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::try_join_all;
 use futures::try_join;
 use ledgerline_client::secrecy::Locked;
@@ -16,8 +16,8 @@ use ledgerline_client::{KeyRange, Transaction};
 use ledgerline_x12::Room;
 
 use crate::document::Shown;
-use crate::notes::{Name, Note, Pointer, keys_noted_since};
-use crate::{Claim, ClaimId, CoverageId, Day, Error, Line, Record, Story, opened, x12};
+use crate::notes::{Name, Note};
+use crate::{Claim, ClaimId, CoverageId, Dated, Day, Error, Line, Record, Story, opened, x12};
 
 /// In how many of its first months' lists a version is.
 const MONTHS: usize = 12;
@@ -33,14 +33,6 @@ pub(crate) struct Account {
     plan: CoverageId,
 }
 
-/// What [`Note::Plan`] holds.
-#[derive(BorshSerialize, BorshDeserialize)]
-struct Listed {
-    payer: String,
-    claim: Pointer,
-    region: String,
-}
-
 impl Account {
     /// That of an `entry`, and of the `versions` that it may replace, between the parties of `id`.
     pub async fn read(
@@ -52,9 +44,10 @@ impl Account {
         let all = [&[entry], versions].concat();
         let (numbers, lists) = (numbers_of(&all), lists_of(&all));
         let notes = numbers.iter().map(|it| Note::Shared(x12::name(&id.payer, &[it])));
+        let place = || versions.first().unwrap_or(&entry).place_in_order();
         let (shared, plans) = try_join!(
             try_join_all(notes.map(|it| it.read::<bool>(transaction))),
-            try_join_all(lists.into_iter().map(|list| stories_in(transaction, list, id))),
+            try_join_all(lists.into_iter().map(|list| lists::read(transaction, list, id, place()))),
         )?;
         let is_split = shared.iter().any(Option::is_some);
         let parts = if is_split { parts(transaction, id, entry, &numbers).await? } else { vec![] };
@@ -102,31 +95,14 @@ impl Account {
     /// Lists a claim by its `first` id for the rest of its account to find, in each month of its `versions`.
     pub async fn join(
         transaction: &Transaction,
-        first: &ClaimId,
+        first: Dated<&ClaimId>,
         versions: &[&Claim],
     ) -> Result<(), Error> {
-        let (lists, claim) = (lists_of(versions), Pointer::to(first));
-        if !lists.is_empty() && notes_keys(transaction) {
-            let key = first.stored(transaction.vault()).await?.claim_key().to_string();
-            Note::Key(&first.region, claim).keep(transaction, key).await?;
+        match lists_of(versions) {
+            lists if lists.is_empty() => Ok(()),
+            lists => lists::add(transaction, lists, first, versions[0].place_in_order()).await,
         }
-        for list in lists {
-            let all = listed(transaction, list).await?;
-            if all.iter().all(|it| !it.claim.is_to(first)) {
-                let ClaimId { payer, region, .. } = first.clone();
-                Note::Plan(list, all.len() as u32)
-                    .write(transaction, &Listed { payer, claim, region })?;
-            }
-        }
-        Ok(())
     }
-}
-
-/// If not, another plan's claim is found only if both have one id for their patient.
-fn notes_keys(transaction: &Transaction) -> bool {
-    let client = transaction.client();
-    transaction.vault().hides_names()
-        && keys_noted_since(client.charter().at(client.now())).is_some()
 }
 
 pub(crate) fn has_nights(lines: &[Line]) -> bool {
@@ -160,34 +136,6 @@ fn months(days: Option<(Day, Day)>) -> Vec<Option<String>> {
     let count = |Day(day): Day| day / 10_000 * 12 + (day / 100 % 100).saturating_sub(1);
     let name = |month| Some(format!("{:04}-{:02}", month / 12, month % 12 + 1));
     (count(first)..=count(last)).take(MONTHS).map(name).collect()
-}
-
-async fn listed(transaction: &Transaction, list: Name) -> Result<Vec<Listed>, Error> {
-    let mut all = Vec::new();
-    while let Some(next) = Note::Plan(list, all.len() as u32).read(transaction).await? {
-        all.push(next);
-    }
-    Ok(all)
-}
-
-async fn stories_in(
-    transaction: &Transaction,
-    list: Name,
-    like: &ClaimId,
-) -> Result<Vec<Story>, Error> {
-    let mut stories = Vec::new();
-    for Listed { payer, claim, region } in listed(transaction, list).await? {
-        let mut id =
-            Some(ClaimId { payer, ..like.numbered(claim.id) }).filter(|it| claim.is_to(it));
-        if id.is_none() && notes_keys(transaction) {
-            let key = Note::Key(&region, claim).read::<String>(transaction).await?;
-            id = key.and_then(|key| ClaimId::from_key(&key.into()));
-        }
-        if let Some(id) = id {
-            stories.extend(Story::find(transaction, id).await?);
-        }
-    }
-    Ok(stories)
 }
 
 /// It scans the patient's claims, since no note need have survived of those that it wants.

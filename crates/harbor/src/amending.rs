@@ -80,7 +80,8 @@ impl Operation for Correct {
             account.admit(&Change::new(&entry, &versions, ruling.as_ref()))?;
         }
         let first = first_id(&stored, &earlier).revealed(vault).await?;
-        Account::join(transaction, &first, &[&versions[..], &[&entry]].concat()).await?;
+        let first = earlier[earlier.len() - 1].with(&first);
+        Account::join(transaction, first, &[&versions[..], &[&entry]].concat()).await?;
         Correct { with, ..*self }.replace(transaction).await
     }
 }

@@ -16,7 +16,9 @@ use crate::delivery::{Entry, Trail, Unused};
 use crate::notes::{Name, Note, Pointer};
 use crate::pseudonyms::require_hidden;
 use crate::x12;
-use crate::{Claim, ClaimId, Correct, Error, Line, Operation, Story, Submit, Version, Void, fhir};
+use crate::{
+    Claim, ClaimId, Correct, Dated, Error, Line, Operation, Story, Submit, Version, Void, fhir,
+};
 
 /// A FHIR or X12 claim, mapped and ready to save. Saving it again does nothing.
 #[derive(Clone, Debug, BorshSerialize)]
@@ -269,7 +271,7 @@ impl Bill {
         for alias in aliases {
             Note::Alias(alias).keep(transaction, Pointer::to(self.id())).await?;
         }
-        Account::join(transaction, self.id(), &[&entry]).await
+        Account::join(transaction, Dated::now(transaction, self.id()), &[&entry]).await
     }
 
     async fn note_share(&self, transaction: &Transaction) -> Result<(), Error> {
@@ -335,8 +337,8 @@ impl Bill {
         if is_renamed {
             Note::Claim(self.name).keep(transaction, Pointer::to(&claim)).await?;
         }
-        Account::join(transaction, &story.versions[0].id, &[&versions[..], &[&entry]].concat())
-            .await?;
+        let first = story.versions[0].claim.with(&story.versions[0].id);
+        Account::join(transaction, first, &[&versions[..], &[&entry]].concat()).await?;
         Ok(Billed { claim, effect: Effect::Corrected, doubts })
     }
 

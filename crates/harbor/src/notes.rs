@@ -10,7 +10,7 @@ use std::time::SystemTime;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_client::secrecy::PrivateKey;
-use ledgerline_client::{Charter, IDEMPOTENCY_TABLE, Key, Transaction};
+use ledgerline_client::{Charter, Client, IDEMPOTENCY_TABLE, Key, Transaction};
 use sha2::{Digest, Sha256};
 
 use crate::{ClaimId, Error};
@@ -25,6 +25,10 @@ pub(crate) fn keys_noted_since(charter: &Charter) -> Option<SystemTime> {
     let pattern = format!("{FILED}/{{region}}/{{provider}}/{{digest}}");
     let has_it = |version: &&Charter| version.terms().tables.iter().any(|it| it.pattern == pattern);
     Some(charter.chain().take_while(has_it).last()?.begins().date())
+}
+
+pub(crate) fn has_regional_notes(client: &Client) -> bool {
+    keys_noted_since(client.charter().at(client.now())).is_some()
 }
 
 /// The digest of what something is known by. A claim's id follows from its name.

@@ -428,6 +428,16 @@ struct Movement {
 }
 
 impl<R> Dated<R> {
+    /// What a transaction is about to save.
+    pub(crate) fn now(transaction: &Transaction, record: R) -> Dated<R> {
+        Dated { at: transaction.client().now().date(), record }
+    }
+
+    /// Another `record` of the same time.
+    pub(crate) fn with<T>(&self, record: T) -> Dated<T> {
+        Dated { at: self.at, record }
+    }
+
     /// As `2030-01-31T09:30:00Z`.
     pub fn time(&self) -> String {
         humantime::format_rfc3339_seconds(self.at).to_string()

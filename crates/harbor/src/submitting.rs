@@ -191,7 +191,7 @@ impl Operation for Submit {
             let mut account = Account::read(transaction, id, &entry, &[]).await?;
             account.add_named(transaction, id, &entry).await?;
             account.without(id).admit(&Change::new(&entry, &[], None))?;
-            Account::join(transaction, id, &[&entry]).await?;
+            Account::join(transaction, Dated::now(transaction, id), &[&entry]).await?;
         }
         Ok(allowed)
     }

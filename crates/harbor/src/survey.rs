@@ -130,11 +130,12 @@ impl Survey<'_> {
             return Ok(());
         }
         let first = &first_id(id, lineage).revealed(self.client.vault()).await?;
+        let first = &lineage[lineage.len() - 1].with(first);
         let work = |transaction: Transaction| async move {
             // It would be refused if it were empty.
             transaction.get(id.claim_key()).await?;
             x12::is_namesake(&transaction, &lineage[0].record, &lineage[1..], &id.payer).await?;
-            Account::join(&transaction, first, versions).await
+            Account::join(&transaction, first.clone(), versions).await
         };
         self.client.transact_with(self.options.clone(), work).await.map(drop)
     }

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use super::Account;
+use super::overlap::meet;
 use crate::delivery::Mark;
+use crate::document::Shown;
 use crate::x12::{self, Sender};
 use crate::{Claim, Error, Line, Story, Version, fhir};
 
@@ -85,23 +87,34 @@ fn fits_alone(entry: &Claim, is_void: bool, main: &Story, parts: &[&Story]) -> b
     fits(main) && rivals.all(|it| !fits(it) && distance(it) >= distance(main))
 }
 
-/// Whether an original `entry` may be a changed copy of a claim that has its name. Mending a line leaves its code or its
-/// charge. But a physician's part of a service has the hospital's code, with the modifier 26.
+/// Whether an original `entry` may be a changed copy of a claim that has its name.
+///
+/// Mending a line changes one of its code, its day and its charge. A bill that is made again as the other kind of 837
+/// may keep only its codes or its charges. But a physician's part of a service has the hospital's code, with the
+/// modifier 26.
 pub(crate) fn may_be_a_copy(entry: &Claim, of: &Story) -> bool {
     let senders = Sender::of([entry]).zip(Sender::of(of.claims()));
     let is_other_kind =
         senders.is_some_and(|(own, its)| own.is_institutional != its.is_institutional);
     let is_a_reading = |line: &Line| line.modifiers.iter().any(|it| it == "26");
-    let are_alike = |one: &Line, other: &Line| {
-        (one.billed == other.billed && one.billed > 0)
-            || (one.procedure == other.procedure
-                && (!is_other_kind || is_a_reading(one) == is_a_reading(other)))
+    let are_alike = |one: &Line, other: &Line, day: bool| {
+        let code = one.procedure == other.procedure;
+        let charge = one.billed == other.billed && one.billed > 0;
+        match is_other_kind {
+            true => charge || (code && is_a_reading(one) == is_a_reading(other)),
+            false => (code && charge) || (day && (code || charge)),
+        }
     };
-    of.claims().any(|it| {
-        it.unopened.is_some()
-            || Mark::is_in_the_place_of(entry, it)
-            || it.lines.iter().any(|one| entry.lines.iter().any(|other| are_alike(one, other)))
-    })
+    let own_days = Shown::or_bare(entry).days;
+    let has_a_line_of = |claim: &Claim| {
+        claim.lines.iter().zip(Shown::or_bare(claim).days).any(|(one, days)| {
+            entry.lines.iter().zip(&own_days).any(|(other, own)| {
+                are_alike(one, other, days.zip(*own).is_none_or(|(days, own)| meet(days, own)))
+            })
+        })
+    };
+    of.claims()
+        .any(|it| it.unopened.is_some() || Mark::is_in_the_place_of(entry, it) || has_a_line_of(it))
 }
 
 /// Whether a claim has another billing provider than an `entry`, or is of the other kind of 837.

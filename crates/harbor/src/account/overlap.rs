@@ -73,7 +73,7 @@ fn period(services: &[Service]) -> Option<Days> {
     services.iter().map(|it| it.days).reduce(|all, it| (all.0.min(it.0), all.1.max(it.1)))
 }
 
-fn meet(one: Days, other: Days) -> bool {
+pub(super) fn meet(one: Days, other: Days) -> bool {
     one.0 <= other.1 && other.0 <= one.1
 }
 
@@ -237,6 +237,7 @@ impl<'a> Change<'a> {
 /// Whether a bill, from its `first` version to what it has `now`, has taken in this `service` of a `late` charge.
 ///
 /// One that is no older than the late charge, and takes the place of withdrawn `bills` of its days, goes on from those.
+/// A late charge comes after its bill, so one that is surely newer takes the place of a bill that was never saved.
 fn has_taken_in(
     (first, now): (&Claim, &[Service]),
     service: &Service,
@@ -251,7 +252,7 @@ fn has_taken_in(
     let is_then = |bill: &[Service]| period(bill).zip(period(now)).is_some_and(|(a, b)| meet(a, b));
     let is_billed_anew = !Mark::is_made_before(first, late)
         && has_its_days(now)
-        && others().any(|it| is_then(&billed(it.first())))
+        && (Mark::is_made_before(late, first) || others().any(|it| is_then(&billed(it.first()))))
         && !others().any(|it| has_its_days(&standing(it)));
     match is_billed_anew {
         true => service.is_added(&Vec::from_iter(others().flat_map(|it| billed(it.first()))), now),

@@ -4,6 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use ledgerline_client::Level;
 use ledgerline_cluster::Plan;
+use ledgerline_harbor::{claims_tables, traces};
 use serde_json::{Value, json};
 
 use super::desk::{Desk, file, replacing, resource, scan};
@@ -559,28 +560,45 @@ fn mended_and_merged_bills_repeat_nothing_and_replace_only_their_own() {
 }
 
 #[test]
-#[should_panic(expected = "bug 346:")]
 fn an_original_does_not_repeat_the_late_charge_that_came_before_it() {
     let (desk, scan) = (Desk::open(), || service("73721", 1200, 2));
     desk.bill("x12", stay(1, "A", "5", [1, 3], &[scan()]));
     let results = desk.submit("x12", stay(2, "A", "1", [1, 3], &[room(2), scan()]));
     assert!(results[0]["result"] == "rejected", "bug 346: the scan is billed twice");
+    desk.bill("x12", stay(3, "A", "1", [1, 3], &[room(2)]));
+
+    // The late charge may be the one that is held up.
+    desk.bill("x12", stay(2, "B", "2", [1, 3], &[room(2), scan()]));
+    rejects(&desk, &stay(1, "B", "5", [1, 3], &[scan()]), TWICE);
+    // A bill that has only been overtaken has a scan of its own.
+    desk.bill("x12", stay(2, "C", "5", [1, 3], &[scan()]));
+    desk.bill("x12", stay(1, "C", "1", [1, 3], &[room(2), scan()]));
 }
 
 #[test]
-#[should_panic(expected = "bug 347:")]
 fn a_second_primary_is_rejected_under_a_charter_with_no_table_for_keys() {
     let mut plan = Plan::default();
     plan.tables.retain(|it| it.name() != "filed");
-    let desk = add_second_insurer(Desk::open_under(&plan));
-    let first = file("A", &[&scan("A", 1, "", 1850)]);
-    desk.bill("x12", &first);
-    let results = desk.submit("x12", first.replace("60054", "70000"));
-    assert!(results[0]["result"] == "rejected", "bug 347: both plans are billed as the first");
+    rejects_a_second_primary_until_a_denial(&plan);
 }
 
 #[test]
-#[should_panic(expected = "bug 348:")]
+fn a_second_primary_is_rejected_in_a_consortium_without_pseudonyms() {
+    let tables = [claims_tables(false), traces::tables(false)].concat();
+    rejects_a_second_primary_until_a_denial(&Plan { tables, ..Plan::default() });
+}
+
+fn rejects_a_second_primary_until_a_denial(plan: &Plan) {
+    let desk = add_second_insurer(Desk::open_under(plan));
+    let first = file("A", &[&scan("A", 1, "", 1850)]);
+    let claim = desk.bill("x12", &first);
+    let results = desk.submit("x12", first.replace("60054", "70000"));
+    assert!(results[0]["result"] == "rejected", "bug 347: both plans are billed as the first");
+    desk.said(&format!("claim deny {claim} CO-22"));
+    desk.bill("x12", first.replace("60054", "70000"));
+}
+
+#[test]
 fn a_second_group_of_physicians_bills_the_same_code_for_another_day() {
     let desk = Desk::open();
     desk.list(json!({ "members": { "1234567893": "m7", "1245319599": "m7", "60054": "m0" } }));
@@ -588,4 +606,12 @@ fn a_second_group_of_physicians_bills_the_same_code_for_another_day() {
     let other = scan("A", 1, "", 500).replace("20270104", "20270101");
     let results = desk.submit("x12", file("B2", &[&other]).replace("1234567893", "1245319599"));
     assert!(results[0]["result"] != "rejected", "bug 348: {}", results[0]);
+
+    // These are the first group's claim, with only its day, its charge or its code mended.
+    let first = scan("B", 1, "", 400);
+    desk.bill("x12", file("B3", &[&first]));
+    for (old, new) in [("20270104", "20270101"), ("*400", "*500"), ("73721", "99213")] {
+        let copy = file("B4", &[&first.replace(old, new)]).replace("1234567893", "1245319599");
+        rejects(&desk, &copy, "a different claim");
+    }
 }

@@ -49,6 +49,9 @@ pub struct Bill {
     pub is_alone: bool,
     /// Whether it has another name in each form.
     pub is_renamed: bool,
+    /// Whether it is a late charge that has to go under a number of its own. See [`set_apart`].
+    #[serde(default)]
+    pub is_apart: bool,
 }
 
 /// One thing that the hospital says of a bill.
@@ -86,21 +89,37 @@ pub fn draw(patient: &Patient, account: usize, dice: &mut StdRng) -> Vec<Vec<Ent
     threads
 }
 
+/// Gives a number of its own to each late charge that no one could tell, in an 837, from care that is billed twice.
+/// The `entries` are in the order in which they were made.
+///
+/// One kind is a day's further late charge with the code or the charge of an earlier one, as a mended copy would have.
+/// The other is older than a bill with the same service, as it would be if that bill had been made again to include it.
+pub fn set_apart(entries: &mut [Entry]) {
+    let originals =
+        entries.iter().filter(|it| (it.purpose, it.form) == (Purpose::Original, Form::X12));
+    let bills = Vec::from_iter(originals.map(|it| it.bill).enumerate());
+    for (turn, late) in bills.iter().filter(|it| it.1.part == Part::Late) {
+        let care =
+            |id| entries.iter().filter(move |it| it.bill.id == id).flat_map(|it| &it.services);
+        let is_apart = bills.iter().any(|(other_turn, other)| {
+            let is_alike = |a: &Service, b: &Service| match other.part {
+                Part::Late => other_turn < turn && (a.code == b.code || a.dollars == b.dollars),
+                _ => other_turn > turn && a.code == b.code,
+            };
+            care(late.id).any(|a| care(other.id).any(|b| a.day == b.day && is_alike(a, b)))
+        });
+        let own = entries.iter_mut().filter(|it| it.bill.id == late.id);
+        own.for_each(|it| it.bill.is_apart = is_apart);
+    }
+}
+
 /// Puts each service on exactly one bill.
 fn pieces(patient: &Patient, account: usize, dice: &mut StdRng) -> Vec<(Bill, Vec<Service>)> {
     let care = &patient.accounts[account];
     let (mut spells, whole) = (care.spells.clone(), (care.came, care.left));
     let mut late = Vec::new();
     for spell in spells.iter_mut().filter(|_| care.is_stay()) {
-        // No one could tell a day's second late charge from a changed copy of the first, if it kept its code or charge.
-        let mut seen = Vec::<Service>::new();
-        let missed = spell.extract_if(.., |it| {
-            let is_alike =
-                |s: &Service| s.day == it.day && (s.code == it.code || s.dollars == it.dollars);
-            let is_missed = !it.is_room() && dice.random_bool(0.2) && !seen.iter().any(is_alike);
-            seen.extend(is_missed.then(|| it.clone()));
-            is_missed
-        });
+        let missed = spell.extract_if(.., |it| !it.is_room() && dice.random_bool(0.2));
         late.extend(missed.map(|it| (Part::Late, whole, vec![it])));
     }
     let interim = |spell: &Vec<Service>| {
@@ -121,7 +140,20 @@ fn pieces(patient: &Patient, account: usize, dice: &mut StdRng) -> Vec<(Bill, Ve
     let (insurer, is_alone) = (patient.insurer, all.len() == 1);
     let is_renamed = dice.random_bool(0.7);
     let bill = |((part, period, care), id)| {
-        (Bill { id, account, insurer, part, period, form, is_alone, is_renamed }, care)
+        (
+            Bill {
+                id,
+                account,
+                insurer,
+                part,
+                period,
+                form,
+                is_alone,
+                is_renamed,
+                is_apart: false,
+            },
+            care,
+        )
     };
     all.into_iter().zip(100 * account..).map(bill).collect()
 }

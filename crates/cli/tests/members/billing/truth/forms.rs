@@ -52,7 +52,9 @@ impl Draft<'_> {
             [first, own] if first != own && bill.is_renamed => {
                 format!("{account}-{}{own:?}", bill.id)
             }
-            forms if bill.is_alone || forms == [Form::X12; 2] => account.clone(),
+            forms if bill.is_alone || (forms == [Form::X12; 2] && !bill.is_apart) => {
+                account.clone()
+            }
             _ => format!("{account}-{}", bill.id),
         }
     }

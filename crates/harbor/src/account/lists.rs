@@ -1,0 +1,123 @@
+//! The hospital's lists of an account's claims, by which a claim to one plan finds those to the others.
+//!
+//! Each plan may have its own id for the patient, and a list is in no region, so it cannot have a claim's key.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, SystemTime};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_client::{Client, Listing, Transaction, limits};
+
+use crate::days::MIDNIGHT;
+use crate::notes::{Name, Note, Pointer, has_regional_notes};
+use crate::plan::micros;
+use crate::sealed::Renewed;
+use crate::{ClaimId, Dated, Error, Stage, Story, claims_at, snapshot_after};
+
+/// What [`Note::Plan`] holds.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Listed {
+    payer: String,
+    claim: Pointer,
+    region: String,
+    place: u8,
+    /// When the claim was stored, in microseconds since 1970.
+    since: u64,
+}
+
+async fn entries(transaction: &Transaction, list: Name) -> Result<Vec<Listed>, Error> {
+    let mut all = Vec::new();
+    while let Some(next) = Note::Plan(list, all.len() as u32).read(transaction).await? {
+        all.push(next);
+    }
+    Ok(all)
+}
+
+/// Puts a claim to the plan in this `place` on those of the `lists` that lack it.
+pub(super) async fn add(
+    transaction: &Transaction,
+    lists: BTreeSet<Name>,
+    Dated { at, record: id }: Dated<&ClaimId>,
+    place: u8,
+) -> Result<(), Error> {
+    let ClaimId { payer, region, .. } = id.clone();
+    let listed = Listed { payer, claim: Pointer::to(id), region, place, since: micros(at) };
+    if has_regional_notes(transaction.client()) {
+        let key = id.stored(transaction.vault()).await?.claim_key().to_string();
+        Note::Key(&id.region, listed.claim).keep(transaction, key).await?;
+    }
+    for list in lists {
+        let all = entries(transaction, list).await?;
+        if all.iter().all(|it| !it.claim.is_to(id)) {
+            Note::Plan(list, all.len() as u32).write(transaction, &listed)?;
+        }
+    }
+    Ok(())
+}
+
+/// The claims on a `list`. It may leave out those on which a claim `like` this one, in this `place`, cannot bear.
+pub(super) async fn read(
+    transaction: &Transaction,
+    list: Name,
+    like: &ClaimId,
+    place: u8,
+) -> Result<Vec<Story>, Error> {
+    let mut stories = Vec::new();
+    for listed in entries(transaction, list).await? {
+        let is_needed =
+            listed.place > place || (listed.place == place && listed.payer != like.payer);
+        let id = match listed.look_up(transaction, like).await? {
+            None if is_needed => Box::pin(listed.search(transaction.client())).await?,
+            id => id,
+        };
+        if let Some(id) = id {
+            stories.extend(Story::find(transaction, id).await?);
+        }
+    }
+    Ok(stories)
+}
+
+impl Listed {
+    /// Its id, if that has the patient of a claim `like` it, or has been noted.
+    async fn look_up(
+        &self,
+        transaction: &Transaction,
+        like: &ClaimId,
+    ) -> Result<Option<ClaimId>, Error> {
+        let id = ClaimId { payer: self.payer.clone(), ..like.numbered(self.claim.id) };
+        if self.claim.is_to(&id) {
+            return Ok(Some(id));
+        }
+        if !has_regional_notes(transaction.client()) {
+            return Ok(None);
+        }
+        let key = Note::Key(&self.region, self.claim).read::<String>(transaction).await?;
+        Ok(key.and_then(|key| ClaimId::from_key(&key.into())))
+    }
+
+    /// Goes through the keys of the hospital's claims that have changed since it was stored. A claim only moves on to
+    /// later stages, so it is not missed if a newer snapshot takes over.
+    async fn search(&self, client: &Client) -> Result<Option<ClaimId>, Error> {
+        let since = SystemTime::UNIX_EPOCH + Duration::from_micros(self.since);
+        let saved_by = client.now().date().min(since + MIDNIGHT);
+        let sealed = Renewed::new(snapshot_after(client, saved_by).await?);
+        for stage in Stage::ALL {
+            let after = Some(humantime::format_rfc3339_seconds(since - MIDNIGHT).to_string());
+            let mut listing = Listing { after, ..claims_at(client, stage) };
+            loop {
+                let page = sealed.take(&mut listing, limits::SCAN_ROWS).await?;
+                for id in page.iter().filter_map(|it| ClaimId::from_key(&it.key)) {
+                    if id.payer == self.payer
+                        && self.claim.is_to(&id.clone().revealed(client.vault()).await?)
+                    {
+                        return Ok(Some(id));
+                    }
+                }
+                if page.len() < limits::SCAN_ROWS {
+                    break;
+                }
+            }
+        }
+        Ok(None)
+    }
+}
