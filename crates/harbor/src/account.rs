@@ -1,8 +1,10 @@
 //! An account: the claims that a hospital has billed under one patient control number, an 837's `CLM01`.
 //!
 //! This file reads them. What follows from them is decided by pure functions: [`meaning`] says which claim and
-//! version an entry means, and [`overlap`] whether it bills what another claim does.
+//! version an entry means, and [`overlap`] whether it bills what another claim does. [`later`] keeps its
+//! claims to later plans in step.
 
+pub(crate) mod later;
 mod lists;
 pub(crate) mod meaning;
 pub(crate) mod overlap;

@@ -12,6 +12,7 @@ use ledgerline_client::{Key, Transaction};
 use ledgerline_x12::Room;
 
 use crate::account::Account;
+use crate::account::later::as_reopened;
 use crate::account::overlap::Change;
 use crate::days::DAY;
 use crate::document::Shown;
@@ -20,7 +21,7 @@ use crate::plan::{Plan, micros};
 use crate::story::{first_id, lineage, opened_lineage};
 use crate::{
     Cents, Claim, ClaimId, Day, Error, Line, Operation, Payment, REVISIONS, Record, Refunded,
-    Response, Stage, Status, Submit, Voided, bodies, origin,
+    Response, Stage, Status, Story, Submit, Version, Voided, bodies, origin,
 };
 
 /// The hospital withdraws a claim for good. It gives back what it still holds of any payment, and
@@ -31,14 +32,41 @@ pub struct Void {
     pub note: Vec<u8>,
 }
 
+/// An operation that takes a claim back, and may so reopen its account's claims to later plans.
+pub trait Amendment: Operation {
+    /// As [`perform`](Operation::perform), with what the hospital is to be told of those claims.
+    fn amend(
+        &self,
+        transaction: &Transaction,
+    ) -> impl Future<Output = Result<(Self::Output, Vec<String>), Error>> + Send;
+}
+
 impl Operation for Void {
     const NAME: &str = "void";
 
     type Output = Cents;
 
     async fn perform(&self, transaction: &Transaction) -> Result<Cents, Error> {
-        withdraw(transaction, &self.claim.stored(transaction.vault()).await?, None, &self.note)
-            .await
+        Ok(self.amend(transaction).await?.0)
+    }
+}
+
+impl Amendment for Void {
+    async fn amend(&self, transaction: &Transaction) -> Result<(Cents, Vec<String>), Error> {
+        let id = &as_reopened(transaction, self.claim.stored(transaction.vault()).await?).await?;
+        let returned = withdraw(transaction, id, None, &self.note).await?;
+        let reopen = async {
+            let story = Story::read(transaction, id.clone()).await?;
+            let (Version { id, claim, .. }, versions) =
+                (story.latest(), Vec::from_iter(story.claims()));
+            let account = Account::read(transaction, id, &claim.record, &versions).await?;
+            account.reopen_after(transaction, &story, &[], &[]).await
+        };
+        match Box::pin(reopen).await {
+            // A void needs no keyring.
+            Err(Error::Locked(_)) => Ok((returned, Vec::new())),
+            doubts => Ok((returned, doubts?)),
+        }
     }
 }
 
@@ -66,23 +94,32 @@ impl Operation for Correct {
     type Output = Corrected;
 
     async fn perform(&self, transaction: &Transaction) -> Result<Corrected, Error> {
+        Ok(self.amend(transaction).await?.0)
+    }
+}
+
+impl Amendment for Correct {
+    async fn amend(&self, transaction: &Transaction) -> Result<(Corrected, Vec<String>), Error> {
         let (vault, id) = (transaction.vault(), self.with.claim.numbered(self.replaces));
-        let stored = id.stored(vault).await?;
+        let stored = as_reopened(transaction, id.stored(vault).await?).await?;
         let earlier = opened_lineage(transaction, &stored).await?;
         earlier.iter().try_for_each(|it| it.record.require_not_lost())?;
         let with = self.with.keeping(&earlier[0].record);
         let (entry, versions) =
             (with.draft(), Vec::from_iter(earlier.iter().rev().map(|it| &it.record)));
-        let id = id.revealed(vault).await?;
+        let id = stored.clone().revealed(vault).await?;
         let account = Account::read(transaction, &id, &entry, &versions).await?.without(&id);
+        let mut doubts = Vec::new();
         if !account.is_empty() {
-            let ruling = find::<Response>(transaction, stored.response_key()).await?;
-            account.admit(&Change::new(&entry, &versions, ruling.as_ref()))?;
+            let story = Story::read(transaction, id).await?;
+            account.admit(&Change::new(&entry, &versions, story.latest().ruling()))?;
+            doubts = account.reopen_after(transaction, &story, &[], &entry.lines).await?;
         }
         let first = first_id(&stored, &earlier).revealed(vault).await?;
         let first = earlier[earlier.len() - 1].with(&first);
         Account::join(transaction, first, &[&versions[..], &[&entry]].concat()).await?;
-        Correct { with, ..*self }.replace(transaction).await
+        let typed_at = with.mark.is_none().then(|| micros(transaction.client().now().date()));
+        Ok((replace(transaction, &stored, &with, Claim { typed_at, ..entry }).await?, doubts))
     }
 }
 
@@ -126,31 +163,32 @@ fn date_of(procedure: &str, corrected: &[Line], claim: &Claim, shown: &Shown) ->
     (is_a_date && all.all(|it| it == Some((first, last)))).then_some(first)
 }
 
-impl Correct {
-    /// Saves it as it is, once its account has admitted it.
-    pub(crate) async fn replace(&self, transaction: &Transaction) -> Result<Corrected, Error> {
-        let Correct { replaces, with } = self;
-        let id = with.claim.numbered(*replaces).stored(transaction.vault()).await?;
-        let earlier = opened_lineage(transaction, &id).await?;
-        let revision = earlier[0].record.revision;
-        if revision >= REVISIONS {
-            return Err(Error::Revisions);
-        }
-        let successor = with.claim.stored(transaction.vault()).await?.id;
-        let returned = withdraw(transaction, &id, Some(successor), &with.note).await?;
-        let typed_at = with.mark.is_none().then(|| micros(transaction.client().now().date()));
-        let claim =
-            Claim { replaces: Some(id.id), revision: revision + 1, typed_at, ..with.draft() };
-        Ok(Corrected { returned, allowed: with.file(transaction, claim, &earlier).await? })
+/// Puts the `draft` of one claim in the place of another, once its account has admitted it.
+pub(crate) async fn replace(
+    transaction: &Transaction,
+    id: &ClaimId,
+    with: &Submit,
+    draft: Claim,
+) -> Result<Corrected, Error> {
+    let id = id.stored(transaction.vault()).await?;
+    let earlier = opened_lineage(transaction, &id).await?;
+    let revision = earlier[0].record.revision;
+    if revision >= REVISIONS {
+        return Err(Error::Revisions);
     }
+    let successor = with.claim.stored(transaction.vault()).await?.id;
+    let returned = withdraw(transaction, &id, Some(successor), &with.note).await?;
+    let claim = Claim { replaces: Some(id.id), revision: revision + 1, ..draft };
+    Ok(Corrected { returned, allowed: with.file(transaction, claim, &earlier).await? })
 }
 
-async fn withdraw(
+pub(crate) async fn withdraw(
     transaction: &Transaction,
     id: &ClaimId,
     replaced_by: Option<u64>,
     note: &[u8],
 ) -> Result<Cents, Error> {
+    let id = &id.stored(transaction.vault()).await?;
     let (status, payment, refunded) = try_join!(
         find::<Status>(transaction, id.status_key()),
         find::<Payment>(transaction, id.payment_key()),

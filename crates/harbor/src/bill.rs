@@ -12,13 +12,12 @@ use crate::account::meaning::{
     Candidate, claim_meant, is_of_another_sender, may_be_a_copy, replaced_version,
 };
 use crate::account::overlap::Change;
-use crate::delivery::{Entry, Trail, Unused};
+use crate::amending::{replace, withdraw};
+use crate::delivery::{Entry, Mark, Trail, Unused};
 use crate::notes::{Name, Note, Pointer};
 use crate::pseudonyms::require_hidden;
 use crate::x12;
-use crate::{
-    Claim, ClaimId, Correct, Dated, Error, Line, Operation, Story, Submit, Version, Void, fhir,
-};
+use crate::{Claim, ClaimId, Dated, Error, Line, Operation, Story, Submit, Version, fhir};
 
 /// A FHIR or X12 claim, mapped and ready to save. Saving it again does nothing.
 #[derive(Clone, Debug, BorshSerialize)]
@@ -304,6 +303,7 @@ impl Bill {
         if is_superseded {
             return Err(Error::Superseded);
         }
+        self.require_newer(ids, &story, &trail, &mark)?;
         let is_after_its_own = self.entry.comes_with(story.versions.len() - 1, &trail);
         if self.entry.is_reissue
             && !is_after_its_own
@@ -327,12 +327,12 @@ impl Bill {
         let change = Change::new(&entry, &versions, latest.ruling());
         let restated = account.take_restated(&change);
         account.admit(&change)?;
-        let mut doubts = account.doubts_after(latest.claim.record.place_in_order());
-        for claim in restated {
-            doubts.push(format!("it restates the late charge {}, which is now void", claim.id));
-            Void { claim, note: Vec::new() }.run(transaction).await?;
+        let mut doubts = account.reopen_after(transaction, &story, &restated, &entry.lines).await?;
+        for Version { id, .. } in &restated {
+            doubts.push(format!("it restates the late charge {}, which is now void", id.id));
+            withdraw(transaction, id, None, &[]).await?;
         }
-        Correct { replaces: latest.id.id, with }.replace(transaction).await?;
+        replace(transaction, &latest.id, &with, entry.clone()).await?;
         // It takes a new name for good, or an original could bill it again.
         if is_renamed {
             Note::Claim(self.name).keep(transaction, Pointer::to(&claim)).await?;
@@ -340,6 +340,24 @@ impl Bill {
         let first = story.versions[0].claim.with(&story.versions[0].id);
         Account::join(transaction, first, &[&versions[..], &[&entry]].concat()).await?;
         Ok(Billed { claim, effect: Effect::Corrected, doubts })
+    }
+
+    /// An entry that has the latest version's number was made after that, whatever the clocks say.
+    fn require_newer(
+        &self,
+        ids: &[Earlier],
+        story: &Story,
+        trail: &Trail,
+        mark: &Mark,
+    ) -> Result<(), Error> {
+        let latest = story.latest().id.id;
+        let is_named = [Earlier::Numbered(latest), Earlier::Namesake(latest)]
+            .iter()
+            .any(|it| ids.contains(it));
+        match !is_named && self.entry.may_be_superseded(mark, trail) {
+            true => Err(Error::Unordered(latest)),
+            false => Ok(()),
+        }
     }
 
     fn says_the_same_as(&self, version: &Version) -> bool {
@@ -397,8 +415,9 @@ impl Bill {
                 false => Err(Error::Replaced),
             };
         }
-        Void { claim: claim.clone(), note: Vec::new() }.run(transaction).await?;
-        let doubts = account.doubts_after(story.latest().claim.record.place_in_order());
+        self.require_newer(ids, &story, &trail, &self.entry.mark(Unused::default()))?;
+        withdraw(transaction, &claim, None, &[]).await?;
+        let doubts = account.reopen_after(transaction, &story, &[], &[]).await?;
         Ok(Billed { claim, effect: Effect::Voided, doubts })
     }
 

@@ -4,6 +4,8 @@
 //! Before any of a file is saved, the hospital notes that it has arrived. Each entry that is saved
 //! then leaves a [`Mark`] on its claim. An entry that is still missing is compared with those marks.
 
+mod made;
+
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
@@ -17,19 +19,14 @@ use crate::notes::{Name, Note};
 use crate::plan::micros;
 use crate::{Claim, ClaimId, Day, Error, Story, Version};
 
+pub(crate) use made::Made;
+pub use made::Zone;
+
 /// How many arrivals are noted in one transaction.
 const AT_ONCE: usize = 128;
 
 /// Microseconds since 1970.
 type Micros = u64;
-
-const HOUR: Micros = 3_600_000_000;
-
-/// How far a local clock can be ahead of UTC, and behind it.
-const ZONES: (Micros, Micros) = (14 * HOUR, 12 * HOUR);
-
-/// How far a billing system's time may be behind the ledger's, by rounding or by its clock.
-const DRIFT: Micros = HOUR / 60;
 
 /// What came together, in one file or one request. Nothing in it depends on the directory.
 #[derive(Debug, Default)]
@@ -162,69 +159,15 @@ impl Tally {
     }
 }
 
-/// When a billing system says that it made an entry.
-#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Made {
-    /// An 837's set, as `YYYYMMDDHHMMSS`.
-    pub set: Option<u64>,
-    /// A Claim's `created`, in milliseconds since 1970 if it has a time, and as `YYYYMMDD`.
-    pub created: Option<u64>,
-    pub day: Option<u64>,
-    /// A Claim's `meta.lastUpdated`, in milliseconds since 1970.
-    pub updated: Option<u64>,
-}
-
-/// The first and the last moment at which something can have been made.
-type Window = (Micros, Micros);
-
-impl Made {
-    /// Whether it is surely the older. Times of one kind are by one clock, and any others must be so in every zone.
-    fn is_before(self, other: Made) -> bool {
-        match self.pairs(other).next() {
-            Some(_) => self.compare(other).is_lt(),
-            None => other.window().is_some_and(|(first, _)| self.is_over_by(first)),
-        }
-    }
-
-    fn is_over_by(self, moment: Micros) -> bool {
-        self.window().is_some_and(|(_, last)| last < moment)
-    }
-
-    /// In UTC, by the latest of its times.
-    fn window(self) -> Option<Window> {
-        let local = |day: u64, since: Micros, lasting: Micros| {
-            let start = micros(Day(day.try_into().ok()?).start()) + since;
-            Some((start.saturating_sub(ZONES.0), start + lasting + ZONES.1))
-        };
-        let exact = |milliseconds: u64| {
-            let start = milliseconds.saturating_mul(1_000);
-            (start, start.saturating_add(DRIFT))
-        };
-        let all = [
-            self.set.and_then(|it| local(it / 1_000_000, it / 10_000 % 100 * HOUR, HOUR)),
-            self.created.map(exact).or(self.day.and_then(|day| local(day, 0, 24 * HOUR))),
-            self.updated.map(exact),
-        ];
-        all.into_iter().flatten().reduce(|all, it| (all.0.max(it.0), all.1.max(it.1)))
-    }
-
-    /// The times of each kind that both have.
-    fn pairs(self, other: Made) -> impl Iterator<Item = (u64, u64)> {
-        let times = |it: Made| [it.set, it.created, it.day, it.updated];
-        times(self).into_iter().zip(times(other)).filter_map(|(a, b)| a.zip(b))
-    }
-
-    fn compare(self, other: Made) -> Ordering {
-        self.pairs(other).map(|(a, b)| a.cmp(&b)).fold(Ordering::Equal, Ordering::then)
-    }
-}
-
 /// One original, correction or void, as it was sent.
 #[derive(Clone, Debug, BorshSerialize)]
 pub(crate) struct Entry {
     pub known: Known,
     pub made: Made,
     pub arrival: Arrival,
+    /// That of the directory.
+    #[borsh(skip)]
+    pub zone: Option<Zone>,
     /// Whether its set says that it has been sent before. It is then older than it seems.
     #[borsh(skip)]
     pub is_reissue: bool,
@@ -330,7 +273,7 @@ impl Trail {
         // Each new export of a correction adds one.
         let (noted, count) = Note::last(transaction, |it| Note::Mark(&latest.id, it)).await?;
         let last = noted.or(Mark::of(latest));
-        let is_original = story.versions.len() == 1;
+        let is_original = story.claims().skip(1).all(|it| it.is_reopened);
         // A record that does not say is no newer than its timestamp, which can refuse an entry and lets none in.
         let time = |it: &Version| it.claim.record.typed_at.unwrap_or(micros(it.claim.at));
         let mut versions = story.versions[usize::from(!is_original)..].iter();
@@ -339,6 +282,13 @@ impl Trail {
         let forgotten_at =
             Some(micros(transaction.vault().remembers_since())).filter(|at| began < *at);
         Ok(Trail { makers, last, count, typed_at, is_original, forgotten_at })
+    }
+
+    /// A Claim that was edited in place has kept its original's `created`, which says nothing of the edit.
+    fn time_of(&self, Mark { made, .. }: &Mark) -> Made {
+        let is_edited = made.created.is_some()
+            && self.makers[0].is_some_and(|it| it.made.created == made.created);
+        if is_edited { Made { updated: made.updated, ..Made::default() } } else { *made }
     }
 }
 
@@ -430,12 +380,24 @@ impl Entry {
 
     /// Without the notes from before some time, a file may have arrived whenever it can have been made.
     fn at_its_earliest(&self, mark: Mark, trail: &Trail) -> Mark {
-        let made = mark.made.window().map_or(0, |(first, _)| first);
+        let made = mark.made.window(None).map_or(0, |(first, _)| first);
         let goes_on = trail.last.is_some_and(|last| self.delivery.place_of(&last.entry).is_some());
         match trail.forgotten_at {
             Some(at) if made < at && !goes_on => Mark { arrived: mark.arrived.min(made), ..mark },
             _ => mark,
         }
+    }
+
+    /// Whether it may be older than its claim's last correction, which came in another form and so by another clock.
+    pub fn may_be_superseded(&self, mine: &Mark, trail: &Trail) -> bool {
+        let zone = self.zone.as_ref();
+        let corrected_by = match trail.last {
+            _ if trail.is_original => None,
+            None => trail.typed_at,
+            Some(last) if last.made.set.is_some() == mine.made.set.is_some() => None,
+            Some(last) => last.made.window(zone).map(|(_, end)| end.min(last.arrived)),
+        };
+        corrected_by.is_some_and(|at| trail.time_of(mine).may_be_before(at, mine.arrived, zone))
     }
 
     /// Whether any later entry has been saved: made later, or else later in the file, or else later
@@ -444,15 +406,7 @@ impl Entry {
         let mine = &self.at_its_earliest(*mine, trail);
         let has_waited = is_correction && trail.is_original;
         let mut corrections = trail.makers.iter().skip(1).flatten();
-        // A Claim that was edited in place has kept its original's `created`, which says nothing of the edit.
-        let is_edited = mine.made.created.is_some()
-            && trail.makers[0].is_some_and(|it| it.made.created == mine.made.created);
-        let made = if is_edited {
-            Made { updated: mine.made.updated, ..Made::default() }
-        } else {
-            mine.made
-        };
-        let is_older = |at| mine.arrived < at || made.is_over_by(at);
+        let is_older = |at| mine.arrived < at || trail.time_of(mine).is_over_by(at);
         if self.is_overtaken(trail)
             || corrections.any(|it| mine.made.is_before(it.made))
             || (!has_waited && trail.typed_at.is_some_and(is_older))

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Deserialize;
 
-use crate::Procedure;
+use crate::{Procedure, Zone};
 
 /// For FHIR, each table is keyed by a literal reference (`Organization/1`), or by an identifier or a
 /// code with its system (`http://hl7.org/fhir/sid/us-npi|1234567893`). For X12, by the bare identifier.
@@ -21,6 +21,8 @@ pub struct Directory {
     pub patients: BTreeMap<String, Patient>,
     /// If given, an X12 subscriber who is not listed is enrolled here, under their member id.
     pub region: Option<String>,
+    /// That of the billing system's times which name none.
+    pub time_zone: Option<Zone>,
     /// Codes that are not CPT, HCPCS or revenue codes, or that the contract knows by another name.
     pub procedures: BTreeMap<String, Procedure>,
     /// What an 835 says of each member, by its name in the charter.
@@ -58,6 +60,7 @@ impl Default for Directory {
             members,
             patients,
             region: None,
+            time_zone: None,
             procedures,
             organizations,
         }

@@ -13,6 +13,9 @@ use ledgerline_x12::{Charge, Extent, Findings, Remainder, Room};
 use crate::delivery::Mark;
 use crate::{Cents, Claim, ClaimId, Dated, Day, Error, Line, Response, fhir, x12};
 
+const REOPENED: &str =
+    "the claim to an earlier plan has been corrected or voided since, so less may be left";
+
 /// What a claim and its document say together.
 pub(crate) struct Shown {
     /// The plan's place among the patient's, if the document is read.
@@ -59,6 +62,7 @@ impl Shown {
     pub fn read(claim: &Claim) -> Result<Shown, Error> {
         claim.require_opened()?;
         let mut shown = Shown::bare(&claim.lines);
+        shown.doubts.extend(claim.is_reopened.then(|| REOPENED.into()));
         let procedures = Line::procedures(&claim.lines);
         let findings = if fhir::passes_for_claim(&claim.document) {
             let resource = fhir::shown_by(claim).map_err(Error::Document)?;
@@ -137,7 +141,8 @@ impl Shown {
             }
         }
         self.flaw = self.flaw.take().or(found.flaw);
-        (self.rooms, self.doubts) = (found.rooms, found.doubts);
+        self.rooms = found.rooms;
+        self.doubts.extend(found.doubts);
     }
 
     /// Checks that the earlier plans' rulings are for the patient of the claim with this `id`.

@@ -1,9 +1,9 @@
-//! A ruling, for an interface that has a person to show it to.
+//! Operations that also give their doubts, for an interface that has a person to show them to.
 
 use borsh::BorshSerialize;
-use ledgerline_client::{Key, Transaction};
+use ledgerline_client::{Key, Transaction, Vault};
 
-use crate::{Adjudicate, Error, Operation, Owed};
+use crate::{Adjudicate, Amendment, Error, Operation, Owed, Subject};
 
 /// The same request as its [`Adjudicate`], which gives what is owed, and the doubts that have been accepted.
 #[derive(Clone, Debug, BorshSerialize)]
@@ -21,5 +21,29 @@ impl Operation for WithDoubts {
     async fn perform(&self, transaction: &Transaction) -> Result<Self::Output, Error> {
         let (claim, response, doubts) = self.0.respond(transaction).await?;
         Ok((claim.owed(&response), doubts))
+    }
+}
+
+/// The same request as its void or correction, which also tells of the account's claims to later plans.
+#[derive(Clone, Debug, BorshSerialize)]
+pub struct WithLaterClaims<A>(pub A);
+
+impl<A: Amendment> Subject for WithLaterClaims<A> {
+    fn hospital(&self) -> Option<&str> {
+        self.0.hospital()
+    }
+
+    async fn respelt(&self, vault: Vault<'_>) -> Result<Option<Self>, Error> {
+        Ok(self.0.respelt(vault).await?.map(WithLaterClaims))
+    }
+}
+
+impl<A: Amendment> Operation for WithLaterClaims<A> {
+    const NAME: &'static str = A::NAME;
+
+    type Output = (A::Output, Vec<String>);
+
+    async fn perform(&self, transaction: &Transaction) -> Result<Self::Output, Error> {
+        self.0.amend(transaction).await
     }
 }

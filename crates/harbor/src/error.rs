@@ -136,6 +136,11 @@ pub enum Error {
     #[error("not saved: a later original, correction or void of this claim has superseded it")]
     Superseded,
     #[error(
+        "not saved: its time does not show it to be newer than the correction {0}. If it is, have it name that \
+         claim, or give the directory the `time_zone` of its billing system"
+    )]
+    Unordered(u64),
+    #[error(
         "not saved: it says just what an earlier correction did, which has been replaced since"
     )]
     Reverted,

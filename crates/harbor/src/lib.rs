@@ -48,14 +48,14 @@ mod unknown;
 pub mod x12;
 
 pub use adjudicating::{Adjudicate, price};
-pub use amending::{Correct, Corrected, Reverse, Void};
+pub use amending::{Amendment, Correct, Corrected, Reverse, Void};
 pub use bill::{Bill, Billed, Bills, Effect};
 pub use bodies::{Split, encrypted, encrypted_details, opened};
 pub use contracts::{Accept, Offer};
 pub use days::{Calendar, Day, Days};
-pub use delivery::Delivery;
+pub use delivery::{Delivery, Zone};
 pub use directory::{Directory, Organization, Patient};
-pub use doubting::WithDoubts;
+pub use doubting::{WithDoubts, WithLaterClaims};
 pub use enrolment::Enrol;
 pub use erasure::{
     Checked, Consent, Enrollee, Erase, Erasure, Hold, NotErased, Survivors, check_recovery,

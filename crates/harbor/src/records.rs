@@ -176,6 +176,8 @@ pub struct Claim {
     pub document: Vec<u8>,
     /// Whether an 835 would write its reference as it does another claim's, which came first.
     pub is_namesake: bool,
+    /// Whether it only copies the version before it, because the claim to an earlier plan has been taken back.
+    pub is_reopened: bool,
     /// Why its body is not known, if it is not. It then has no reference, document, modifiers or dates of lines.
     pub unopened: Option<Locked>,
 }
@@ -186,6 +188,8 @@ struct Details {
     reference: Option<String>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_namesake: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_reopened: bool,
     /// The modifiers and the date of each line.
     lines: Vec<(Vec<String>, Option<String>)>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -219,7 +223,8 @@ impl Claim {
             return String::new();
         }
         let lines = self.lines.iter().map(|it| (it.modifiers.clone(), it.date.clone())).collect();
-        let details = Details { is_namesake: self.is_namesake, reference, lines, mark, typed_at };
+        let Claim { is_namesake, is_reopened, .. } = *self;
+        let details = Details { is_namesake, is_reopened, reference, lines, mark, typed_at };
         serde_json::to_string(&details).expect("it has no maps")
     }
 }
@@ -281,6 +286,7 @@ impl Record for Claim {
             typed_at: details.typed_at,
             unopened,
             is_namesake: details.is_namesake,
+            is_reopened: details.is_reopened,
             document: document.to_vec(),
         })
     }

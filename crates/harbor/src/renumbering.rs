@@ -3,7 +3,7 @@
 use borsh::BorshSerialize;
 use ledgerline_client::{Transaction, Vault};
 
-use crate::{Correct, Corrected, Error, Operation, Subject};
+use crate::{Amendment, Correct, Corrected, Error, Operation, Subject};
 
 /// The same request as its [`Correct`], whose new number is the one that the hospital has chosen, even if the
 /// patient is named by a pseudonym. Beside one, a number is otherwise taken to be hidden already.
@@ -29,11 +29,17 @@ impl Operation for WithChosenNumber {
     type Output = Corrected;
 
     async fn perform(&self, transaction: &Transaction) -> Result<Corrected, Error> {
+        Ok(self.amend(transaction).await?.0)
+    }
+}
+
+impl Amendment for WithChosenNumber {
+    async fn amend(&self, transaction: &Transaction) -> Result<(Corrected, Vec<String>), Error> {
         let mut correct = self.0.clone();
         let earlier = correct.with.claim.numbered(correct.replaces);
         let earlier = earlier.revealed(transaction.vault()).await?;
         (correct.replaces, correct.with.claim) =
             (earlier.id, earlier.numbered(correct.with.claim.id));
-        correct.perform(transaction).await
+        correct.amend(transaction).await
     }
 }

@@ -75,6 +75,7 @@ impl<'a> File<'a> {
                 known,
                 made: made(set),
                 arrival,
+                zone: directory.time_zone.clone(),
                 is_reissue: set.is_reissue,
                 turn,
                 delivery,

@@ -92,6 +92,7 @@ pub fn problem(error: Error) -> Problem {
         | Error::Replaced
         | Error::Enrolled(_)
         | Error::Superseded
+        | Error::Unordered(_)
         | Error::Reverted
         | Error::Revived
         | Error::Remapped => ProblemType::Conflict,

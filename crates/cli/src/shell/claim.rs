@@ -7,10 +7,10 @@ mod showing;
 use anyhow::ensure;
 use ledgerline_client::{Key, Listed, Listing};
 use ledgerline_harbor::{
-    Accept, Adjudicate, Cents, ClaimId, Contract, ContractId, Correct, Corrected, Coverage,
-    CoverageId, Day, Days, Deductible, Denial, Enrol, FeeSchedule, HOSPITAL, Line, Offer,
+    Accept, Adjudicate, Amendment, Cents, ClaimId, Contract, ContractId, Correct, Corrected,
+    Coverage, CoverageId, Day, Days, Deductible, Denial, Enrol, FeeSchedule, HOSPITAL, Line, Offer,
     OfferNumber, Operation, Pay, Procedure, Reason, Refund, Reverse, Stage, Submit, Void,
-    WithDoubts, claims_at, is_date,
+    WithDoubts, WithLaterClaims, claims_at, is_date,
 };
 use serde_json::json;
 
@@ -325,13 +325,11 @@ pub async fn run(member: &Member, Arguments { action, saving }: Arguments) -> an
                 let (returned, allowed) = (dollars(returned), dollars(allowed));
                 format!("Corrected, and returned {returned}. The contract allows {allowed}.")
             };
-            clerk.operate(id.void_key(), ledgerline_harbor::WithChosenNumber(correct), tell).await
+            clerk.amend(id.void_key(), ledgerline_harbor::WithChosenNumber(correct), tell).await
         }
         Action::Void(Named { id }) => {
             let (key, void) = (id.void_key(), Void { claim: id, note: Vec::new() });
-            clerk
-                .operate(key, void, |back| format!("Voided, and returned {}.", dollars(back)))
-                .await
+            clerk.amend(key, void, |back| format!("Voided, and returned {}.", dollars(back))).await
         }
         Action::Adjudicate {
             claim: Named { id },
@@ -380,6 +378,16 @@ impl Clerk<'_> {
             format!("Adjudicated: {}.{}", ruling(&it), in_doubt(&doubts))
         };
         self.operate(key, WithDoubts(adjudicate), tell).await
+    }
+
+    async fn amend<A: Amendment>(
+        &self,
+        key: Key,
+        amendment: A,
+        words: impl FnOnce(A::Output) -> String,
+    ) -> anyhow::Result<()> {
+        let tell = |(output, doubts): (_, Vec<_>)| words(output) + &in_doubt(&doubts);
+        self.operate(key, WithLaterClaims(amendment), tell).await
     }
 
     async fn operate<O: Operation>(

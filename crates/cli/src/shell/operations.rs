@@ -56,6 +56,7 @@ pub fn advised(error: Error) -> anyhow::Error {
             (Exit::Conflict, "The correction stands. To void it, cancel that Claim.")
         }
         Error::Enrolled(_)
+        | Error::Unordered(_)
         | Error::OtherSender
         | Error::BilledTwice(_)
         | Error::BesideErased(..)

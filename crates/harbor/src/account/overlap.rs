@@ -10,7 +10,7 @@ use super::Account;
 use crate::delivery::Mark;
 use crate::document::Shown;
 use crate::x12::{self, Sender};
-use crate::{Claim, ClaimId, Day, Error, Line, Response, Story};
+use crate::{Claim, Day, Error, Line, Response, Story, Version};
 
 type Days = (Day, Day);
 
@@ -67,6 +67,10 @@ fn standing(story: &Story) -> Vec<Service<'_>> {
         latest if latest.void.is_some() => Vec::new(),
         latest => services(&Vec::from_iter(story.claims()), latest.ruling()),
     }
+}
+
+pub(super) fn stands(story: &Story) -> bool {
+    !standing(story).is_empty()
 }
 
 fn period(services: &[Service]) -> Option<Days> {
@@ -270,7 +274,7 @@ fn bill_one_kind(one: &[Service], other: &[Service]) -> bool {
 
 impl Account {
     /// Takes out the late charges that a replacement restates, line for line. They are to be voided with it.
-    pub fn take_restated(&mut self, change: &Change) -> Vec<ClaimId> {
+    pub fn take_restated(&mut self, change: &Change) -> Vec<Version> {
         let entry = change.entry();
         let (mut restated, mut counted) = (Vec::new(), change.before.clone());
         let late = |claim| x12::is_late_charge(claim);
@@ -293,10 +297,10 @@ impl Account {
                 && its.iter().all(is_restated)
             {
                 counted = with_it;
-                restated.push(part.latest().id.clone());
+                restated.push(part.latest().clone());
             }
         }
-        self.parts.retain(|it| !restated.contains(&it.latest().id));
+        self.parts.retain(|it| !restated.contains(it.latest()));
         restated
     }
 
@@ -344,20 +348,5 @@ impl Account {
             }
         }
         Ok(())
-    }
-
-    /// What a hospital is told when it corrects or voids its claim to the plan in this `place`.
-    pub fn doubts_after(&self, place: u8) -> Vec<String> {
-        let standing = self.plans.iter().filter(|it| !standing(it).is_empty()).map(Story::latest);
-        let later = standing.filter(|it| it.claim.record.place_in_order() > place);
-        let mut doubts = Vec::from_iter(later.map(|it| {
-            let (number, payer) = (it.id.id, &it.id.payer);
-            format!(
-                "claim {number} to {payer} rests on what this plan had left: correct or void it too"
-            )
-        }));
-        doubts.sort_unstable();
-        doubts.dedup();
-        doubts
     }
 }

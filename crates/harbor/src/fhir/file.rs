@@ -107,8 +107,8 @@ impl<'a> File<'a> {
         let spellings = Vec::from_iter(whole.field("entry").items().take(count));
         let bills = claims.into_iter().zip(piece.turn..).map(|((place, claim), turn)| {
             let ((known, arrival), delivery) = (self.entries[turn], self.delivery.clone());
-            let entry =
-                Entry { known, made: made(claim), arrival, is_reissue: false, turn, delivery };
+            let (made, zone) = (made(claim), directory.time_zone.clone());
+            let entry = Entry { known, made, arrival, zone, is_reissue: false, turn, delivery };
             let text = (!is_bundle).then_some(piece.text);
             let spelling = spellings.get(place).map_or(whole, |it| it.field("resource"));
             let bill = map(claim, text, spelling, all.beside(place), entry, directory);

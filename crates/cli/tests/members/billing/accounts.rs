@@ -437,11 +437,68 @@ fn a_hospital_that_corrects_a_primary_claim_is_told_of_the_secondary() {
 }
 
 #[test]
-#[should_panic(expected = "bug 179:")]
 fn two_plans_pay_no_more_than_is_allowed_after_the_primary_claim_is_corrected() {
     let desk = with_second_insurer();
     correct_the_primary(&desk);
     assert!(desk.balance() == 120_000, "bug 179: the second plan's payment stands");
+}
+
+/// The first plan pays $960 for a scan, and the second the other $240. Gives both claims.
+fn pay_in_two_shares(desk: &Desk) -> [String; 2] {
+    desk.said("claim enrol r0 W1001 --coinsurance 20 --from 2027-01-01");
+    let primary = paid(desk, &made("20270105*0900", &scan("A", 1, "", 1850)));
+    let secondary = desk.bill("x12", share_of_second_plan("20270106*0900", 1));
+    pay_as_second_plan(desk, &secondary);
+    [primary, secondary]
+}
+
+fn share_of_second_plan(time: &str, frequency: u8) -> String {
+    to_second_plan(time, frequency, ["60054", "70000"])
+        .replace("CAS*PR*96*1850", "CAS*PR*2*240")
+        .replace("AMT*D*0", "CAS*CO*45*650")
+        .replace("OI***Y***Y", "AMT*D*960")
+}
+
+fn pay_as_second_plan(desk: &Desk, claim: &str) {
+    desk.said(&format!("claim adjudicate {claim} --as m1"));
+    desk.said(&format!("claim pay {claim} --as m1"));
+    assert_eq!(desk.balance(), 120_000);
+}
+
+#[test]
+fn a_secondary_claim_is_reopened_only_if_less_may_be_left_and_waits_for_its_replacement() {
+    let desk = with_second_insurer();
+    let [_, secondary] = pay_in_two_shares(&desk);
+    paid(&desk, &made("20270107*0900", &scan("A", 7, "", 1800)));
+    assert_eq!(desk.balance(), 120_000);
+
+    paid(&desk, &made("20270107*1000", &scan("A", 7, "", 1000)));
+    paid(&desk, &made("20270107*1100", &scan("A", 7, "", 1850)));
+    assert_eq!(desk.balance(), 96_000);
+    let again = desk.submit("x12", share_of_second_plan("20270106*0900", 1));
+    assert_eq!(again[0]["result"], "repeated");
+    let copy = desk.latest(&secondary)["claim"].take();
+    desk.refuses(
+        &format!("claim adjudicate {} --as m1", copy.as_str().unwrap()),
+        "less may be left",
+    );
+    pay_as_second_plan(&desk, &desk.bill("x12", share_of_second_plan("20270108*0900", 7)));
+}
+
+#[test]
+fn a_secondary_claim_that_is_reopened_by_hand_still_answers_to_its_number() {
+    for (first, second) in [
+        ("void {}", "correct {} 1 --line 73721=1850 --left 0"),
+        ("correct {} 1 --line 73721=1000", "void {}"),
+    ] {
+        let desk = with_second_insurer();
+        let [primary, secondary] = pay_in_two_shares(&desk);
+        let said = desk.said(&format!("claim {} --as m7", first.replace("{}", &primary)));
+        assert!(said.contains("has given back any payment"), "{said}");
+        assert_eq!(desk.balance(), 0);
+        desk.said(&format!("claim {} --as m7", second.replace("{}", &secondary)));
+        desk.refuses(&format!("claim void {secondary} --as m7"), "has been voided or corrected");
+    }
 }
 
 #[test]
@@ -524,7 +581,6 @@ fn an_old_entry_undoes_no_newer_correction_of_any_form() {
 }
 
 #[test]
-#[should_panic(expected = "bug 180:")]
 fn an_837_of_two_hours_ago_undoes_no_correction_by_hand() {
     let desk = Desk::open();
     let claim = desk.bill("x12", made("20260401*0900", &scan("A", 1, "", 100)));
@@ -533,6 +589,43 @@ fn an_837_of_two_hours_ago_undoes_no_correction_by_hand() {
     let time = time.to_string().replace(['-', ':'], "").replace('T', "*");
     desk.submit("x12", made(&time[..13], &scan("A", 7, "", 200)));
     assert!(desk.latest(&claim)["billed_cents"] == 90_000, "bug 180: the older entry stands");
+}
+
+#[test]
+fn a_time_zone_or_the_latest_number_puts_an_837_after_a_correction_of_another_form() {
+    let desk = Desk::open();
+    let ago = |minutes: u64| {
+        let time = SystemTime::now() - Duration::from_secs(60 * minutes);
+        humantime::format_rfc3339_seconds(time).to_string()
+    };
+    // Arizona is 7 hours behind UTC all year.
+    let x12 = |minutes: u64, account, frequency, original: &str| {
+        let time = ago(7 * 60 + minutes).replace(['-', ':'], "").replace('T', "*");
+        made(&time[..13], &scan(account, frequency, original, 200))
+    };
+    let [a, b, c] = ["A", "B", "C"].map(|account| desk.bill("x12", x12(600, account, 1, "")));
+    desk.said(&format!("claim correct {a} 1 --line 73721=900 --as m7"));
+    desk.said(&format!("claim correct {b} 2 --line 73721=900 --as m7"));
+    let fhir = |minutes, name| {
+        let mut claim = replacing("", resource(name, 900));
+        claim["related"][0]["claim"]["identifier"] =
+            json!({ "system": "urn:ledgerline:key", "value": c });
+        claim["created"] = ago(minutes).into();
+        claim
+    };
+    desk.bill("fhir", fhir(60, "C2"));
+    for (account, frequency) in [("A", 7), ("A", 8), ("C", 7)] {
+        rejects(&desk, &x12(0, account, frequency, ""), "time_zone");
+    }
+    desk.bill("x12", x12(0, "B", 7, "2"));
+
+    desk.list(json!({ "time_zone": "America/Phoenix" }));
+    for (account, older, newer) in [("A", 30, 0), ("C", 90, 30)] {
+        rejects(&desk, &x12(older, account, 7, ""), "newer than the correction");
+        desk.bill("x12", x12(newer, account, 7, ""));
+    }
+    assert_eq!(desk.submit("fhir", fhir(45, "C3")), [Value::Null; 0]);
+    desk.bill("fhir", fhir(15, "C4"));
 }
 
 #[test]
