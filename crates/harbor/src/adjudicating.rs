@@ -15,6 +15,7 @@ use crate::operations::{expect, require};
 use crate::origin::Times;
 use crate::plan::{Plan, Uncovered};
 use crate::story::{opened_claim, opened_lineage};
+use crate::tables::declares;
 use crate::{
     Cents, Claim, ClaimId, Contract, Dated, Day, Denial, Error, FeeSchedule, Group, LineRuling,
     Operation, Reason, Record, Response, Ruling, Source, Stage, Status, bodies, origin, pricing,
@@ -326,7 +327,12 @@ impl Adjudicate {
             );
         }
         let shows = lines.iter().map(|line| line.deductible).sum();
-        let response = Response { lines, left: found, document: self.document.clone() };
+        let needs_document = found.is_some() || case.shown.not_covered.iter().any(|it| *it > 0);
+        let document = self.document.clone();
+        let mut response = Response { lines, left: found, basis: Vec::new(), document };
+        if needs_document && declares(transaction.client(), Response::NAME, "not_covered") {
+            response.basis = claim.basis(&response);
+        }
         doubts.splice(..0, claim.doubts_after(&response));
         // An insurer cannot take a ruling back. Nothing has been written up to here.
         let is_a_guess = |doubt| remainder.is_none_or(|it| !it.asides.contains(doubt));

@@ -73,7 +73,7 @@ pub use operations::{Coordinate, Operation, Pay, Refund};
 pub use pricing::{CROSSOVER_FEE, Owed};
 pub use pseudonyms::{lacks_gift, queue_key, reference, stored_key};
 pub use records::{
-    Cents, Claim, Contract, Coverage, Deductible, FeeSchedule, Link, OfferNumber, Payment,
+    Basis, Cents, Claim, Contract, Coverage, Deductible, FeeSchedule, Link, OfferNumber, Payment,
     REVISIONS, Record, Referral, Response, Ruling, Stage, Status, Voided,
 };
 pub use refunded::Refunded;

@@ -7,7 +7,7 @@ use std::cell::LazyCell;
 
 use crate::document::{Shown, shows_other_plan};
 use crate::{
-    Cents, Claim, Deductible, FeeSchedule, Group, Line, LineRuling, Reason, Response, Ruling,
+    Basis, Cents, Claim, Deductible, FeeSchedule, Group, Line, LineRuling, Reason, Response, Ruling,
 };
 
 /// What the primary insurer pays a secondary one for taking on a patient's balance.
@@ -96,6 +96,18 @@ impl Claim {
 
     /// Why each cent of each line is not in its benefit. A line's reductions and its benefit add up to its charge.
     pub fn reductions(&self, response: &Response) -> Vec<Vec<(Reason, Cents)>> {
+        // The first release noted no `left`, and put its adjustment down to other plans. A reversal must say the same.
+        let is_of_first_release = (self.place, &response.left) == (None, &None)
+            && response.basis.is_empty()
+            && shows_other_plan(&self.document);
+        let cut =
+            if is_of_first_release { (Group::Other, "23") } else { (Group::PayerInitiated, "45") };
+        let all = self.lines.iter().zip(self.basis(response)).zip(&response.lines);
+        all.map(|((line, basis), ruling)| reductions(line.billed, basis, cut, ruling)).collect()
+    }
+
+    /// That of each line: as the `response` states it, or else by the bodies that open.
+    pub(crate) fn basis(&self, response: &Response) -> Vec<Basis> {
         let shown = Shown::or_bare(self);
         // If the lines share an amount, it is the response that says which of them has it.
         let stated = self.left.as_ref().filter(|_| self.left_in_all.is_none());
@@ -104,19 +116,16 @@ impl Claim {
             .left_in_all
             .filter(|_| response.left.is_none() && eligible.len() == self.lines.len());
         let unnoted = unnoted.and_then(|_| Some(shown.shared(self)?.by_line(&eligible)));
-        let left = stated.or(response.left.as_ref()).or(unnoted.as_ref());
-        // The first release noted no `left`, and put its adjustment down to other plans. A reversal must say the same.
-        let is_of_first_release =
-            left.is_none() && self.place.is_none() && shows_other_plan(&self.document);
-        let cut =
-            if is_of_first_release { (Group::Other, "23") } else { (Group::PayerInitiated, "45") };
         let of_line = |(place, (line, ruling)): (usize, (&Line, &LineRuling))| {
-            let left = left.and_then(|left| left.get(place)).unwrap_or(&line.billed);
-            // No rule can check what a ruling notes in its body.
-            let left =
-                self.left.as_ref().and_then(|it| it.get(place)).map_or(left, |it| left.min(it));
-            let covered = shown.covered(place, line, ruling.eligible() + ruling.adjustment);
-            reductions([line.billed, *left, covered, shown.not_covered[place]], cut, ruling)
+            let own = |all: Option<&Vec<Cents>>| all?.get(place).copied();
+            let found = response.basis.get(place).copied().unwrap_or_else(|| Basis {
+                left: own(response.left.as_ref().or(unnoted.as_ref())).unwrap_or(line.billed),
+                covered: shown.covered(place, line, ruling.eligible() + ruling.adjustment),
+                not_covered: shown.not_covered[place],
+            });
+            // No rule checks what a ruling says is left.
+            let most = own(self.left.as_ref()).unwrap_or(line.billed);
+            Basis { left: own(stated).unwrap_or(found.left.min(most)), ..found }
         };
         self.lines.iter().zip(&response.lines).enumerate().map(of_line).collect()
     }
@@ -125,7 +134,8 @@ impl Claim {
 /// All that is not `left` is the earlier plans': their payments and their write-offs, which the hospital has posted.
 /// What the insurer has taken off below its contract has the reason `cut`.
 fn reductions(
-    [billed, left, covered, not_covered]: [Cents; 4],
+    billed: Cents,
+    Basis { left, covered, not_covered }: Basis,
     cut: (Group, &str),
     ruling: &LineRuling,
 ) -> Vec<(Reason, Cents)> {
@@ -193,7 +203,7 @@ mod tests {
         let claim =
             Claim { lines, left, left_in_all: Some(100), place: Some(2), ..Claim::default() };
         let lines = vec![LineRuling::denied(Reason::new(Group::Patient, "96"))];
-        let response = Response { lines, left: Some(vec![900]), document: Vec::new() };
+        let response = Response { lines, left: Some(vec![900]), ..Response::default() };
         assert_eq!(claim.owed(&response).patient(), 100);
     }
 

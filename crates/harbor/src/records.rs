@@ -8,7 +8,7 @@ use std::fmt::{Display, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_client::secrecy::{Envelope, Locked};
-use ledgerline_client::{Fields, Value};
+use ledgerline_client::{Fields, Value, limits};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -327,14 +327,44 @@ impl Ruling {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Response {
     /// One for each line of the claim.
     pub lines: Vec<LineRuling>,
     /// What the insurer has found to be left of each line, if the claim is to a later plan and does not state that.
     /// No rule checks it. It is the first line of the body, as JSON.
     pub left: Option<Vec<Cents>>,
+    /// One for each line, if only a body that can be erased would tell. No rule checks it.
+    pub basis: Vec<Basis>,
     pub document: Vec<u8>,
+}
+
+/// What a line's reductions follow from, besides its charge and its ruling.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Basis {
+    /// What the earlier plans have left of it, or else its charge.
+    pub left: Cents,
+    /// What the contract allows for it, without what the hospital says is `not_covered`.
+    pub covered: Cents,
+    pub not_covered: Cents,
+}
+
+impl Basis {
+    fn fields(all: &[Basis]) -> String {
+        let amounts = |amount: fn(&Basis) -> Cents| list(all.iter().map(amount));
+        let (left, covered) = (amounts(|it| it.left), amounts(|it| it.covered));
+        format!(" left={left} covered={covered} not_covered={}", amounts(|it| it.not_covered))
+    }
+
+    fn of_lines(fields: Fields, count: usize) -> Option<Vec<Basis>> {
+        let (mut left, mut covered) = (entries(fields, "left")?, entries(fields, "covered")?);
+        let mut not_covered = entries(fields, "not_covered")?;
+        let next = |_| {
+            let (left, covered) = (number(&mut left)?, number(&mut covered)?);
+            Some(Basis { left, covered, not_covered: number(&mut not_covered)? })
+        };
+        (0..count).map(next).collect()
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -374,7 +404,7 @@ impl Record for Response {
         let [insurer_owes, patient_owes, _] = ruling.amounts();
         let amounts = |amount: fn(&LineRuling) -> Cents| list(self.lines.iter().map(amount));
         let denials = || self.lines.iter().map(|line| line.denial.as_ref());
-        let fields = format!(
+        let mut fields = format!(
             "ruling={word} insurer_owes={insurer_owes} patient_owes={patient_owes} benefits={} \
              deductibles={} coinsurances={} adjustments={} groups={} reasons={}",
             amounts(|line| line.benefit),
@@ -384,6 +414,10 @@ impl Record for Response {
             list(denials().map(|it| it.map_or("ok", |it| it.group.code()))).to_ascii_lowercase(),
             list(denials().map(|it| it.map_or("-", |it| &it.code))),
         );
+        let basis = Basis::fields(&self.basis);
+        if !self.basis.is_empty() && fields.len() + basis.len() < limits::FIELD_BYTES {
+            fields += &basis;
+        }
         let found = self
             .left
             .clone()
@@ -407,8 +441,14 @@ impl Record for Response {
                 denial: Group::from_code(group).map(|group| Reason::new(group, code)),
             })
         };
-        let lines = entries(fields, "groups")?.map(line).collect::<Option<_>>()?;
-        Some(Response { lines, left: found.map(|it| it.left_cents), document: document.to_vec() })
+        let lines: Vec<_> = entries(fields, "groups")?.map(line).collect::<Option<_>>()?;
+        let basis = Basis::of_lines(fields, lines.len()).unwrap_or_default();
+        Some(Response {
+            lines,
+            left: found.map(|it| it.left_cents),
+            basis,
+            document: document.to_vec(),
+        })
     }
 }
 

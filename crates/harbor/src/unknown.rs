@@ -28,6 +28,7 @@ impl Version {
         let of_claim = if_gone(claim.unopened);
         let of_ruling = if_gone(self.unopened.get(Response::NAME).copied());
         match (&claim.left, claim.left_in_all) {
+            _ if !response.basis.is_empty() => None,
             (Some(_), None) => None,
             (Some(_), Some(_)) => of_ruling.or(of_claim.filter(|_| response.left.is_none())),
             (None, _) if claim.place.is_none() && of_claim.is_some() => of_ruling,
@@ -51,15 +52,16 @@ impl Version {
 
     /// Why each cent of each line is not paid, as far as that is known. The lists are empty until there is a ruling.
     pub fn reductions(&self) -> Vec<Vec<(Reason, Cents)>> {
-        let (knows_left, has_document) =
-            (self.hides_left().is_none(), if_gone(self.claim.record.unopened).is_none());
+        let knows_left = self.hides_left().is_none();
+        let knows_cover = if_gone(self.claim.record.unopened).is_none()
+            || self.ruling().is_some_and(|it| !it.basis.is_empty());
         let mut all = self.all_reductions();
         for (reductions, (_, ruling)) in all.iter_mut().zip(self.lines()) {
             reductions.retain(|(reason, _)| match reason.group() {
                 _ if ruling.is_some_and(|it| it.denial.is_some()) => knows_left,
                 Group::Patient => true,
                 Group::Other => knows_left,
-                _ => knows_left && has_document,
+                _ => knows_left && knows_cover,
             });
         }
         all

@@ -48,7 +48,7 @@ fn denied(claim: Claim) -> Version {
         id: ClaimId::from_key(&"claim/r0/ada/m1/m0/1".into()).expect("it is a key"),
         claim: dated(claim),
         status: dated(Status { stage: Stage::Denied, note: Vec::new() }),
-        response: Some(dated(Response { lines, left: None, document: Vec::new() })),
+        response: Some(dated(Response { lines, ..Response::default() })),
         payment: None,
         refund: None,
         void: None,

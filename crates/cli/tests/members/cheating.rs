@@ -48,10 +48,7 @@ fn mark_paid(cheat: &Transaction, claim: &ClaimId, amount: Cents) {
 
 fn rule(cheat: &Transaction, claim: &ClaimId, insurer_owes: Cents, adjustment: Cents) {
     let lines = vec![LineRuling { benefit: insurer_owes, adjustment, ..LineRuling::default() }];
-    cheat.create(
-        claim.response_key(),
-        Response { lines, left: None, document: Vec::new() }.to_value(),
-    );
+    cheat.create(claim.response_key(), Response { lines, ..Response::default() }.to_value());
     set_stage(cheat, claim, Stage::Approved);
 }
 
@@ -241,8 +238,7 @@ fn rulings_under_a_long_offer(exchange: &Exchange, codes: usize) -> Submission {
     let (insurer, mut draft) = (&exchange.insurer, Draft::default());
     let made_up = |value| Entry::Record { stamp: Stamp::default(), value };
     let bill = Claim { lines: vec![Line::new("free", 1); 9], offer: 1, ..Claim::default() };
-    let ruling =
-        Response { lines: vec![LineRuling::default(); 9], left: None, document: Vec::new() };
+    let ruling = Response { lines: vec![LineRuling::default(); 9], ..Response::default() };
     for claim in (1..=300).map(|id| exchange.stored_claim("r0", "bob", id)) {
         draft.read(claim.contract().offer_key(1), &made_up(fees(1).to_value()));
         draft.read(claim.claim_key(), &made_up(bill.to_value()));

@@ -301,7 +301,7 @@ fn the_response_says_how_far_the_claim_has_got() {
 
     let approved = LineRuling { benefit: 707, coinsurance: 101, ..LineRuling::default() };
     let lines = vec![approved, LineRuling::denied("CO-97".parse().unwrap())];
-    version.response = Some(dated(Response { lines, left: None, document: Vec::new() }));
+    version.response = Some(dated(Response { lines, ..Response::default() }));
     version.payment = Some(dated(Payment { amount: 707, note: Vec::new() }));
     let paid = ClaimResponse::new(&version).0;
     let totals = paid["total"].as_array().unwrap().iter().map(|it| &it["amount"]["value"]);

@@ -171,6 +171,7 @@ impl Record {
                 };
                 let lines = bill.lines.iter().map(approve).collect();
                 let response = harbor::Response {
+                    basis: Vec::new(),
                     lines,
                     left: None,
                     document: filler(random, bytes as usize),

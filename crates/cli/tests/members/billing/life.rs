@@ -353,8 +353,7 @@ async fn an_insurer_cannot_hide_a_line_or_void_a_claim_or_revive_one() {
     save(hospital, Submit::new(claim.clone(), lines)).await.unwrap();
     let rule = |cheat: &Transaction, benefits: &[Cents], from: &str, to: &str| {
         let lines = benefits.iter().map(|&benefit| LineRuling { benefit, ..Default::default() });
-        let value =
-            Response { lines: lines.collect(), left: None, document: Vec::new() }.to_value();
+        let value = Response { lines: lines.collect(), ..Response::default() }.to_value();
         cheat.create(claim.response_key(), str::from_utf8(&value).unwrap().replace(from, to));
     };
     for (benefits, from, to, why) in [

@@ -12,9 +12,9 @@ use super::{
     SETTLE, bill, busy_desk, client_of, enrol_with_details, has_details, opened, rotate_all,
 };
 use crate::billing::desk::{Desk, file};
-use crate::common::PATIENCE;
 use crate::common::changes::amend;
 use crate::common::exchange::save;
+use crate::common::{PATIENCE, TestCluster};
 
 const FORGET_ALL: &str = "keys forget --before 2999-01-01 --without-waiting";
 
@@ -100,13 +100,12 @@ const SECONDARY: &str = "*2250***11:B:1*Y*A*Y*Y~HI*ABK:M25562~SBR*P*18*******CI~
     LX*1~SV1*HC:99213*400*UN*1***1~DTP*472*D8*20270104~SVD*99999*380*HC:99213**1~CAS*PR*2*20~DTP*573*D8*20270105~\
     LX*2~SV1*HC:73721*1850*UN*1***1~DTP*472*D8*20270104~SVD*99999*1820*HC:73721**1~CAS*PR*2*30~DTP*573*D8*20270105";
 
-#[tokio::test(flavor = "multi_thread")]
-async fn what_a_patient_owes_stays_the_same_after_an_erasure_or_is_unknown() {
-    let desk = busy_desk();
+/// Of two such claims, whose lines are denied. The second ruling has a document.
+async fn owed_after_an_erasure(desk: &Desk) -> serde_json::Value {
     for command in ["contract m7 73721=1200 99213=150", "accept m0 --as m7", "enrol r0 W1001"] {
         desk.said(&format!("claim {command}"));
     }
-    let (insurer, mut claims) = (client_of(&desk, 0).await, Vec::new());
+    let (insurer, mut claims) = (client_of(desk, 0).await, Vec::new());
     for (account, document) in [("S1", ""), ("S2", "a letter")] {
         let sent = file(account, &[&format!("CLM*{account}{SECONDARY}")]);
         claims.push(desk.bill("x12", sent.replacen("SBR*P*18", "SBR*S*18", 1)));
@@ -128,14 +127,34 @@ async fn what_a_patient_owes_stays_the_same_after_an_erasure_or_is_unknown() {
     assert_eq!(owed(), json!([2000, 2000]));
     desk.said("keys rotate --as m7");
     desk.said(&(forget("W1001") + " --as m7"));
-    assert_eq!(owed(), json!([2000, null]));
+    owed()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_patient_owes_of_a_shared_amount_is_remitted_after_an_erasure() {
+    let desk = busy_desk();
+    assert_eq!(owed_after_an_erasure(&desk).await, json!([2000, 2000]));
+    let insurers = desk.remitted("CAS");
+    desk.said("x12 remit out --as m7");
+    let hospitals = fs::read_to_string(desk.folder.path().join("out")).unwrap();
+    assert_eq!(Vec::from_iter(hospitals.lines().filter(|it| it.starts_with("CAS"))), insurers);
+}
+
+/// Under the second release's tables, a ruling has no fields for its basis.
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_patient_owes_stays_the_same_after_an_erasure_or_is_unknown() {
+    let mut tables = ledgerline_harbor::tables();
+    let rulings = tables.iter_mut().find(|it| it.name() == "response").unwrap();
+    rulings.fields.retain(|name, _| name != "left" && !name.ends_with("covered"));
+    let desk = Desk::beside(TestCluster::start(&Plan { tables, ..Plan::default() }));
+    rotate_all(&desk);
+    assert_eq!(owed_after_an_erasure(&desk).await, json!([2000, null]));
     desk.refuses("x12 remit out --as m7", "has been destroyed");
     let query = "SELECT patient_owes_cents, (SELECT count(*) FROM unreadable WHERE record LIKE 'response/%') FROM rulings";
     assert_eq!(desk.mirrored("m7", query), "2000|1");
 }
 
 #[test]
-#[should_panic(expected = "bug 229:")]
 fn an_835_gives_the_same_reasons_after_an_erasure() {
     let desk = busy_desk();
     for command in ["contract m7 0120=1500", "accept m0 --as m7", "enrol r0 W1001"] {
