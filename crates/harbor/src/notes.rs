@@ -22,7 +22,7 @@ const FILED: &str = "filed";
 
 /// Since when the charter has had the table for [`Note::Key`], if it has that.
 pub(crate) fn keys_noted_since(charter: &Charter) -> Option<SystemTime> {
-    let pattern = format!("{FILED}/{{region}}/{{provider}}/{{digest}}");
+    let pattern = format!("{FILED}/{{region}}/{{member}}/{{digest}}");
     let has_it = |version: &&Charter| version.terms().tables.iter().any(|it| it.pattern == pattern);
     Some(charter.chain().take_while(has_it).last()?.begins().date())
 }
@@ -98,18 +98,23 @@ pub(crate) enum Note<'a> {
     Plan(Name, u32),
     /// How far the [survey](crate::survey) that began anew at this time had come. They are numbered from 0.
     Survey(u64, u32),
-    /// The stored key of a claim in this region. This note alone names a patient, so it is kept there, in [`FILED`].
+    /// The stored key of a claim in this region. It names a patient, so it is kept there, in [`FILED`].
     Key(&'a str, Pointer),
+    /// The time and the total of one of a claim's refunds that has left no trace, as either party's 835 has found it.
+    /// They are numbered from 0, and kept in the claim's region too.
+    Refund(&'a str, Pointer, u32),
 }
 
 impl<'a> Note<'a> {
     fn key(self, transaction: &Transaction, private: Option<&PrivateKey>) -> Key {
         let Name(name) = Name::of_all(&self);
         let name = hex::encode(private.map_or(name, |key| key.digest(&name)));
-        let hospital = transaction.client().name();
+        let member = transaction.client().name();
         match self {
-            Note::Key(region, _) => format!("{FILED}/{region}/{hospital}/{name}").into(),
-            _ => format!("{IDEMPOTENCY_TABLE}/{hospital}/claim-{name}").into(),
+            Note::Key(region, _) | Note::Refund(region, ..) => {
+                format!("{FILED}/{region}/{member}/{name}").into()
+            }
+            _ => format!("{IDEMPOTENCY_TABLE}/{member}/claim-{name}").into(),
         }
     }
 

@@ -2,11 +2,13 @@
 
 use std::time::{Duration, SystemTime};
 
-use ledgerline_client::{Fields, Key, Stamp, Value};
+use ledgerline_client::{Client, Fields, Key, Snapshot, Transaction, Value};
 use serde::{Deserialize, Serialize};
 
+use crate::notes::{Note, Pointer, has_regional_notes};
+use crate::plan::micros;
 use crate::records::{split_json, value};
-use crate::{Cents, Dated, Record, Version};
+use crate::{Cents, ClaimId, Dated, Error, Record, Version, traces};
 
 /// All of a payment's refunds, with the note of the latest.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -25,14 +27,6 @@ struct History {
 }
 
 impl Refunded {
-    /// Adds the earlier refunds that only their [traces](crate::traces) show.
-    pub(crate) fn take_in(&mut self, traces: Vec<(Key, Stamp)>) {
-        let total = |key: &Key| key.as_str().rsplit('/').next()?.parse().ok();
-        self.earlier
-            .extend(traces.iter().filter_map(|(key, stamp)| Some((stamp.ts.0, total(key)?))));
-        self.earlier.sort_by_key(|(_, total)| *total);
-    }
-
     /// The earlier refunds and the note, from a body.
     pub(crate) fn split(body: &[u8]) -> (Vec<(u64, Cents)>, &[u8]) {
         let (history, note) = split_json::<History>(body);
@@ -62,12 +56,55 @@ impl Record for Refunded {
 }
 
 impl Dated<Refunded> {
+    /// Adds the earlier refunds of the stored claim `id` that its body leaves out.
+    pub(crate) async fn recall(&mut self, snapshot: &Snapshot, id: &ClaimId) -> Result<(), Error> {
+        let total = |key: &Key| key.as_str().rsplit('/').next()?.parse().ok();
+        let traces = traces::read_refunds(snapshot, id).await?;
+        let mut known =
+            Vec::from_iter(traces.iter().filter_map(|(key, it)| Some((it.ts.0, total(key)?))));
+        let last = (micros(self.at), self.record.total);
+        let untraced = known.iter().all(|it| it.1 != last.1).then_some(last);
+        if has_regional_notes(snapshot.client()) {
+            known.extend(Box::pin(note(snapshot.client(), id, untraced)).await?);
+        }
+        self.record.earlier.extend(known);
+        self.record.earlier.sort_by_key(|(_, total)| *total);
+        Ok(())
+    }
+
     /// What the next refund has as its `earlier`.
     pub(crate) fn history(self) -> Vec<(u64, Cents)> {
         let at = self.at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         let all = self.record.earlier.into_iter().chain([(u64::MAX, self.record.total)]);
         // One that shared its transaction with the last could not know its time.
         all.map(|(micros, total)| (micros.min(at.as_micros() as u64), total)).collect()
+    }
+}
+
+/// Notes a refund that other software has left `untraced`, and that its next one would replace. A later 835 could not
+/// tell then how much has been reported. Gives those that this member has noted before.
+async fn note(
+    client: &Client,
+    id: &ClaimId,
+    untraced: Option<(u64, Cents)>,
+) -> Result<Vec<(u64, Cents)>, Error> {
+    let numbered = |number: usize| Note::Refund(&id.region, Pointer::to(id), number as u32);
+    let work = |transaction: Transaction| async move {
+        let mut noted = Vec::new();
+        while let Some(next) = numbered(noted.len()).read(&transaction).await? {
+            noted.push(next);
+        }
+        if let Some(new) = untraced.filter(|it| !noted.contains(it)) {
+            numbered(noted.len()).write(&transaction, &new)?;
+        }
+        Ok(noted)
+    };
+    match client.transact(work).await {
+        // A member that has been expelled, or has lost the key of its notes, is still owed its 835.
+        Err(Error::Locked(_) | Error::Ledger(ledgerline_client::Error::Denied(_))) => {
+            Ok(Vec::new())
+        }
+        saved => Ok(saved?.value),
     }
 }
 

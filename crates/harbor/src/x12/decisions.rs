@@ -124,9 +124,9 @@ impl Period {
         let mut version = Version::read(snapshot, id.clone()).await?;
         let since = second_level(snapshot.client().charter());
         if decision == Decision::Corrected
-            && let Some(refund) = version.refund.as_mut().filter(|it| it.at >= since)
+            && let Some(refund) = version.refund.as_mut()
         {
-            refund.record.take_in(crate::traces::read_refunds(snapshot, &id).await?);
+            refund.recall(snapshot, &id).await?;
         }
         let mut steps = steps(&version, decision, since);
         steps.retain(|it| self.times.contains(&it.at));

@@ -397,7 +397,6 @@ fn a_second_refund_that_keeps_no_history_does_not_report_the_first_again() {
 }
 
 #[test]
-#[should_panic(expected = "bug 292:")]
 fn nor_does_it_if_the_first_has_left_no_trace() {
     let dollars = remitted_after_two_refunds(&bare_refund(40_000, 40_000));
     assert!(dollars == 500, "bug 292: the 835s come to ${dollars}");
