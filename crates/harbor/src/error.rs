@@ -150,6 +150,8 @@ pub enum Error {
         "it has been saved before, but for another patient or insurer than the directory now gives"
     )]
     Remapped,
+    #[error("one of the posted 835s is not between you and one other member")]
+    OthersRemittance,
 }
 
 fn dollars(cents: Cents) -> String {

@@ -6,6 +6,7 @@ mod accounts;
 mod decisions;
 mod parties;
 mod remitting;
+mod unposted;
 
 use std::sync::Arc;
 
@@ -18,7 +19,7 @@ use crate::{Bill, ClaimId, Delivery, Directory, Line, Patient, Submit, Units};
 
 pub(crate) use accounts::is_namesake;
 pub(crate) use decisions::second_level;
-pub use remitting::{Remitted, remittances};
+pub use remitting::{Remitted, remittances, unposted};
 
 /// Why a claim cannot be billed. It may quote a patient's id.
 #[derive(Debug, thiserror::Error)]

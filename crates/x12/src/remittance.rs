@@ -107,7 +107,13 @@ pub fn written_account(account: &str) -> String {
 }
 
 impl Advice {
-    fn paid(&self) -> i64 {
+    /// Its claim, as an 835 names that, and what was billed and paid. Its reversal has the same.
+    pub fn subject(&self) -> impl Ord + use<> {
+        let billed = self.sum(|paid| paid.service.cents.into());
+        (self.control_number.clone(), written_id(&self.member), billed, self.paid())
+    }
+
+    pub(crate) fn paid(&self) -> i64 {
         self.sum(Paid::paid) - i64::from(self.refunded)
     }
 
@@ -254,11 +260,12 @@ fn advise(advice: &Advice, body: &mut Body) {
 }
 
 /// An id that had to be cut might be another's, so it is left out.
+fn written_id(id: &str) -> Option<String> {
+    Some(clean(id, 51)).filter(|id| (1..=50).contains(&id.len()))
+}
+
 fn refer(qualifier: &str, id: &str, body: &mut Body) {
-    let id = clean(id, 51);
-    if (1..=50).contains(&id.len()) {
-        body.add(&["REF", qualifier, &id]);
-    }
+    written_id(id).inspect(|id| body.add(&["REF", qualifier, id]));
 }
 
 fn name_person(role: &str, person: &Party, body: &mut Body) {

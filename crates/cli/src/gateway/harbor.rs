@@ -97,6 +97,7 @@ pub fn problem(error: Error) -> Problem {
         | Error::Revived
         | Error::Remapped => ProblemType::Conflict,
         Error::Refused(_)
+        | Error::OthersRemittance
         | Error::Lines
         | Error::NoReference
         | Error::NoInsurer

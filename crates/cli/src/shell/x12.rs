@@ -12,7 +12,7 @@ use ledgerline_harbor::x12::{self, Remitted, Unmapped};
 use ledgerline_harbor::{
     Bill, Billed, Bills, ClaimId, ContractId, Coverage, Directory, Effect, Error, Obstacles, Record,
 };
-use ledgerline_x12::{Found, Interchange, acknowledge};
+use ledgerline_x12::{Found, Interchange, Posted, acknowledge};
 use serde_json::json;
 
 use super::claim::{in_doubt, with_doubts};
@@ -69,6 +69,9 @@ struct Remitting {
     /// Lists the members' NPIs and payer ids. The 835 has none that is not listed there.
     #[arg(long, value_name = "FILE")]
     directory: Option<PathBuf>,
+    /// After a lost shard: all the 835s that have ever been posted. This one then has only what differs from them.
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "since")]
+    posted: Vec<PathBuf>,
 }
 
 pub async fn run(member: &Member, Arguments { command }: Arguments) -> anyhow::Result<()> {
@@ -84,6 +87,10 @@ fn write(path: &Path, text: &str) -> anyhow::Result<()> {
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
+fn is_same_file(one: &Path, other: &Path) -> bool {
+    fs::canonicalize(one).is_ok_and(|one| fs::canonicalize(other).is_ok_and(|other| one == other))
+}
+
 /// A claim on its way, or the reason why it is rejected.
 type Fate<T> = Result<T, String>;
 
@@ -97,10 +104,11 @@ async fn submit(member: &Member, arguments: Submitting) -> anyhow::Result<()> {
         return Err(failure.advise("To bill it anyway, add --bill-test-data.").into());
     }
     let ack = ack.unwrap_or_else(|| file.with_added_extension("999"));
-    let is_the_file = fs::canonicalize(&ack)
-        .ok()
-        .is_some_and(|ack| fs::canonicalize(&file).is_ok_and(|file| file == ack));
-    ensure!(!is_the_file, "nothing was billed: the 999 would overwrite {}", file.display());
+    ensure!(
+        !is_same_file(&ack, &file),
+        "nothing was billed: the 999 would overwrite {}",
+        file.display()
+    );
     write(&ack, &acknowledge(&interchanges, member.client.now().date()))?;
 
     let tally = bill(member, &x12::File::new(&interchanges), &directory).await?;
@@ -240,7 +248,13 @@ fn conclude(
 }
 
 async fn remit(member: &Member, arguments: Remitting) -> anyhow::Result<()> {
-    let Remitting { file, since, before, with, directory } = arguments;
+    let Remitting { file, since, before, with, directory, posted: paths } = arguments;
+    let mut posted = Vec::new();
+    for path in &paths {
+        ensure!(!is_same_file(path, &file), "the 835 would overwrite {}", path.display());
+        let read = || anyhow::Ok(Posted::read(&fs::read(path)?)?);
+        posted.extend(read().with_context(|| format!("cannot use {}", path.display()))?);
+    }
     let directory = directory.map(|path| crate::files::read(&path, Directory::from_json));
     let directory = directory.transpose()?.unwrap_or_default();
     let seconds = member.client.now().date().duration_since(SystemTime::UNIX_EPOCH)?.as_secs();
@@ -256,8 +270,11 @@ async fn remit(member: &Member, arguments: Remitting) -> anyhow::Result<()> {
         );
     }
     let snapshot = snapshot_after(&member.client, period.end).await?;
-    let all = x12::remittances(&snapshot, period.clone(), with.as_deref(), &directory);
-    let all = all.await.map_err(advised)?;
+    let all = match paths.is_empty() {
+        true => x12::remittances(&snapshot, period.clone(), with.as_deref(), &directory).await,
+        false => x12::unposted(&snapshot, period.end, with.as_deref(), &directory, posted).await,
+    };
+    let all = all.map_err(advised)?;
     write(&file, &String::from_iter(all.iter().map(|remitted| remitted.text.as_str())))?;
 
     let next = humantime::format_rfc3339(period.end).to_string();

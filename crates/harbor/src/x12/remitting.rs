@@ -6,7 +6,8 @@ use std::time::SystemTime;
 
 use ledgerline_client::{Charter, Snapshot};
 use ledgerline_x12::{
-    Address, Adjustment, Advice, Claim, Decision, Paid, Party, Remittance, Service, written_account,
+    Address, Adjustment, Advice, Claim, Decision, Paid, Party, Posted, Remittance, Service,
+    written_account,
 };
 use sha2::{Digest, Sha256};
 
@@ -33,14 +34,41 @@ pub async fn remittances(
     only: Option<&str>,
     directory: &Directory,
 ) -> Result<Vec<Remitted>, Error> {
+    Ok(write_all(due(snapshot, period.clone(), only, directory).await?, period))
+}
+
+/// The same for all time up to `end`, but only of what differs from all the 835s that have been `posted`.
+pub async fn unposted(
+    snapshot: &Snapshot,
+    end: SystemTime,
+    only: Option<&str>,
+    directory: &Directory,
+    posted: Vec<Posted>,
+) -> Result<Vec<Remitted>, Error> {
+    let due = due(snapshot, SystemTime::UNIX_EPOCH..end, only, directory).await?;
+    let mut left = super::unposted::subtract(due, posted, snapshot.client())?;
+    left.retain(|[payer, provider, _], _| only.is_none_or(|it| it == payer || it == provider));
+    // No other 835 is of an empty period, so none has its trace number.
+    Ok(write_all(left, end..end))
+}
+
+/// By their insurer, hospital and payee's id.
+pub(super) type Due = BTreeMap<[String; 3], Remittance>;
+
+async fn due(
+    snapshot: &Snapshot,
+    period: Range<SystemTime>,
+    only: Option<&str>,
+    directory: &Directory,
+) -> Result<Due, Error> {
     snapshot.client().governing_charter().await?;
     let charter = snapshot.client().charter();
     let keep = |version: &Version, earlier: &[_], step| {
         Entry::new(version, earlier, step, charter, directory)
     };
-    let mut entries = Period::new(snapshot, period.clone()).decisions(only, &keep).await?;
+    let mut entries = Period::new(snapshot, period).decisions(only, &keep).await?;
     tell_apart(&mut entries);
-    Ok(write_all(entries, period))
+    Ok(by_payee(entries))
 }
 
 /// All that is kept of a claim until the 835 is written.
@@ -109,12 +137,12 @@ fn tell_apart(entries: &mut [Entry]) {
     }
 }
 
-fn write_all(mut entries: Vec<Entry>, period: Range<SystemTime>) -> Vec<Remitted> {
+fn by_payee(mut entries: Vec<Entry>) -> Due {
     let is_reversal = |entry: &Entry| entry.advice.decision == Decision::Reversal;
     entries.sort_by_cached_key(|entry| {
         (entry.at, entry.id.claim_key(), entry.advice.refunded, is_reversal(entry))
     });
-    let mut all = BTreeMap::<[String; 3], Remittance>::new();
+    let mut all = Due::new();
     for Entry { id, payer, payee, advice, .. } in entries {
         let key = [id.payer, id.provider, payee.id.clone()];
         let new = || Remittance {
@@ -128,6 +156,10 @@ fn write_all(mut entries: Vec<Entry>, period: Range<SystemTime>) -> Vec<Remitted
         parties::prefer_fuller(&mut remittance.payee, payee);
         remittance.advices.push(advice);
     }
+    all
+}
+
+fn write_all(all: Due, period: Range<SystemTime>) -> Vec<Remitted> {
     let write = |([payer, provider, payee], mut remittance): ([String; 3], Remittance)| {
         let [start, end] = [period.start, period.end].map(humantime::format_rfc3339);
         let digest = Sha256::digest(format!("{payer}/{provider}/{payee}/{start}/{end}"));

@@ -146,16 +146,39 @@ fn a_claim_that_is_billed_anew_after_its_void_is_refused_although_its_notes_were
 }
 
 #[test]
-#[should_panic(expected = "bug 249:")]
 fn a_lost_payment_that_is_made_again_is_remitted_once() {
     let old = Desk::open();
-    let claim = old.bill("x12", file("B1", &[&scan("A", 1, "", 1000)]));
-    let new = loaded_with(&old, &exported(&old, &["claim", "status"], "status/"));
-    let [posted, next] = [old, new].map(|desk| {
-        desk.said(&format!("claim adjudicate {claim}"));
-        desk.said(&format!("claim pay {claim}"));
-        desk.remitted("CLP")
-    });
-    assert_eq!(posted.len(), 1);
-    assert!(posted != next, "bug 249: two 835s have {next:?}, and neither has a reversal");
+    let claims = [("A", 1000), ("B", 500), ("C", 300), ("D", 200)]
+        .map(|(it, dollars)| old.bill("x12", file(it, &[&scan(it, 1, "", dollars)])));
+    old.said("claim contract m5 99213=1");
+    let new = loaded_with(&old, &exported(&old, &["claim", "status"], "contract/m0/m5"));
+    // The first payment is lost, and so is a refund of the second. The last has been in no 835.
+    claims[..3].iter().for_each(|it| old.settle(it));
+    old.said(&format!("claim refund {} 100 --as m7", claims[1]));
+    claims[1..].iter().for_each(|it| new.settle(it));
+    let path = |name: &str| new.folder.path().join(name);
+    old.said(&format!("x12 remit {} --directory directory --as m7", path("posted").display()));
+    let advices = |name| {
+        let text = fs::read_to_string(path(name)).unwrap();
+        let all = text.lines().map(|it| Vec::from_iter(it.split('*'))).filter(|it| it[0] == "CLP");
+        Vec::from_iter(all.map(|it| format!("{} {}", it[1], it[4])))
+    };
+
+    let said =
+        new.said("x12 remit rest --posted posted posted --directory directory --json --as m7");
+    assert_eq!(advices("rest"), ["A -1000", "B -400", "B 500", "D 200"]);
+    new.settle(&claims[0]);
+    let since = said.parse::<Value>().unwrap()["next_since"].take();
+    new.said(&format!("x12 remit next --since {} --as m7", since.as_str().unwrap()));
+    assert_eq!(advices("next"), ["A 1000"]);
+    new.said("x12 remit none --posted next rest posted");
+    assert_eq!(advices("none"), [""; 0]);
+
+    let text = fs::read_to_string(path("posted")).unwrap();
+    let cut = &text[..text.rfind("CLP").unwrap()];
+    for (text, why) in [(cut, "not a whole 835"), (&text.replace("*m7", "*m6"), "not between you")]
+    {
+        fs::write(path("spoilt"), text).unwrap();
+        new.refuses("x12 remit out --posted spoilt --as m7", why);
+    }
 }
