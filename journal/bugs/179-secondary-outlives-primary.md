@@ -1,20 +1,35 @@
-# 179. A secondary plan's payment stands after the primary claim is corrected
+# 179. A secondary plan's payment stood after the primary claim was corrected
 
-**Open.** **Found by.** An earlier check, and shown again by an independent check of billing.
+**Open,** in part. **Found by** an earlier check, and shown again by an independent check of billing.
 
 **How it showed.** The primary denies a scan and the secondary pays $1,200. The primary claim is corrected and paid, and
 the hospital holds $2,400.
 
 **Cause.** What is left is the hospital's word when it bills. No insurer can see another's rulings.
 
-**Fix.** In part. An 837 or a Claim that corrects or voids the primary, through the shell, now names the later claims
-with its `CLM01` as a doubt. Nothing makes the hospital act, and other interfaces do not tell it.
+**Fix.** The right amount is known only at the new ruling, whose insurer can neither see the secondary nor debit the
+hospital. So it is treated as unknown. The correction or void, from any interface, *reopens* the secondary claim in the
+same transaction: the payment goes back, and a copy takes its place, whose ruling is in doubt. The hospital's next
+replacement or void acts on that copy, even by the old number. This happens only if the earlier plan is now billed for
+a service of the secondary that it had denied or not seen, or for less of one than it had allowed.
 
-**What else was considered.** None of these was built. Voiding the secondary at once would make its own replacement
-fail, since a void is final. Correcting it at once to leave nothing would take a right payment back whenever the new
-ruling is the same, or the secondary was corrected first. Refusing the correction would stop ordinary billing. The right
-amount is known only at the new ruling, whose insurer can neither see the secondary nor debit the hospital. Next to try:
-have the hospital's software correct the secondary then.
+**Cost.** If the new ruling is the same, the hospital must replace the secondary, or its insurer accept the doubt. The
+hospital's account must cover both returns. A reopened claim has nothing to refund, and uses one of its 20 corrections.
+A void now reads its claim and its account's lists. Over HTTP and in Python, only the claim's history tells of it.
 
-**Test.** `two_plans_pay_no_more_than_is_allowed_after_the_primary_claim_is_corrected`, which is expected to fail, and
-`a_hospital_that_corrects_a_primary_claim_is_told_of_the_secondary`.
+**What is left.** The payment still stands in these cases, so the hospital must correct the secondary itself:
+
+| case | why |
+|---|---|
+| The correction bills the same, and the first plan now pays more | Reopening at every correction would take a right payment back for a mended diagnosis |
+| Either claim is a FHIR Claim or was typed, or their `CLM01`s differ | Nothing links them |
+| The void is made without the keyring, or the secondary cannot be corrected | Neither may stop the first claim |
+| The second insurer runs 445b97c2 | It pays the copy without a doubt |
+
+**What else was considered.** Voiding the secondary would make its replacement fail, since a void is final. Refunding
+it would miss one that is not yet paid, and leave nothing open to show what is owed. Refusing the correction would stop
+ordinary billing. Correcting the secondary after the new ruling needs a hospital's process that watches for rulings,
+and an 837 that the hospital never wrote.
+
+**Test.** `two_plans_pay_no_more_than_is_allowed_after_the_primary_claim_is_corrected` and the two that begin
+`a_secondary_claim_`. `nor_do_two_plans_pay_more_if_the_first_has_changed_its_terms` is expected to fail.

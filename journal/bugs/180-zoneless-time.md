@@ -1,16 +1,25 @@
-# 180. An 837 that was held up for hours can undo a newer correction of another form
+# 180. An 837 that was held up for hours could undo a newer correction of another form
 
-**Open.** **Found by.** The work on the order of versions.
+**Found by** the work on the order of versions.
 
 **How it showed.** An 837 replacement is made, the claim is corrected by hand two hours later, and then the file is sent
-for the first time. It replaces the newer correction.
+for the first time. It replaced the newer correction.
 
-**Cause.** A `BHT` has no time zone, and nor has a bare `created` day. Within about half a day the order is unknown, and
-the later arrival wins.
+**Cause.** A `BHT` has no time zone, and nor has a bare `created` day. Within about half a day the order was unknown,
+and the later arrival won.
 
-**What else was considered.** Refusing whenever the order is unknown would refuse every 837 that follows a correction by
-hand on the same day. No set is made after it arrives, so a claim's earlier files bound its sender's zone. But that says
-nothing if they came late too, and refuses a good correction if `BHT05` is a constant. Neither was built. Next to try: a
-time zone in the directory, and a refusal of an unknown order where it is missing.
+**Fix.** After a correction of another form, an entry is rejected unless it is known to be the newer. It is if it gives
+that correction's number, or by its time. The directory's new `time_zone` makes that exact to two minutes.
 
-**Test.** `an_837_of_two_hours_ago_undoes_no_correction_by_hand`, which is expected to fail.
+**Cost.** Without `time_zone`, a fresh file from New York looks just like one from a clock on UTC that is five hours
+old. So for those hours it is rejected, with both ways out. A zone takes the system's `tzdata`.
+
+**What it assumes.** Without `time_zone`, a clock is not ahead of UTC unless its file arrives before its own time. X12
+is American, and allowing for 14 hours would reject each hospital's files for most of a day. A hospital east of UTC must
+give its zone.
+
+**What else was considered.** No set is made after it arrives, so a claim's earlier files bound its sender's zone. But
+that can only show an entry to be older, and never newer. The machine's own zone need not be the billing system's.
+
+**Test.** `an_837_of_two_hours_ago_undoes_no_correction_by_hand` and
+`a_time_zone_or_the_latest_number_puts_an_837_after_a_correction_of_another_form`.

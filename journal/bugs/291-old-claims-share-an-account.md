@@ -15,5 +15,10 @@ claims](293-older-claims-have-no-notes.md) notes theirs.
 apart, each party would have to read all of history for each 835. That would also move a claim that has been posted
 already to another number.
 
+**What else was considered,** and not built. Each 835's writer could note which claim it first gave each number. That
+takes a write for every claim remitted, knows nothing of an earlier release's 835s, and lets the two parties' 835s differ.
+Next to try: have the pass over stored claims leave a record that both parties can read, for a namesake that no 835 can
+have reported yet.
+
 **Test.** `two_claims_with_no_notes_do_not_share_their_account_number_in_two_835s`, which is expected to fail, and
 `a_typed_claim_does_not_share_its_account_number_in_another_835`.

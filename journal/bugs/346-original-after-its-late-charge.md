@@ -1,14 +1,20 @@
-# 346. An original that is made after its late charge can repeat it
+# 346. An original that was made after its late charge could repeat it
 
-**Open.** Found by an independent check of billing.
+**Found by** an independent check of billing.
 
-**How it shows.** An original is rejected, and its late scan is paid. The original is made again, now with that scan:
+**How it showed.** An original is rejected, and its late scan is paid. The original is made again, now with that scan:
 $5,400 for $4,200. 445b97c2 has no such check at all.
 
-**Cause.** No earlier bill was saved, so nothing says whether that is the same scan or a second one of that day.
+**Cause.** A bill was taken to restate its account only if an earlier bill had been saved.
 
-**What was tried.** Refusing every newer original with a late charge's service. The property test then had an honest
-bill refused, for a test that was done twice. Next to try: refuse only a bill for the whole stay, and teach that test
-that a late charge is made after its bill.
+**Fix.** A late charge comes after its bill. So a bill that is surely newer takes the place of one that was never saved,
+unless another stands for that day. Whichever of the two arrives second is rejected if they have a service in common.
 
-**Test.** `an_original_does_not_repeat_the_late_charge_that_came_before_it` is expected to fail.
+**Cost.** The scan may have been done twice, and nothing in the files can show that. The hospital then voids the late
+charge and bills both, or gives it another `CLM01`.
+
+**What was tried.** The same rule was once given up, because the property test made late charges before their bills.
+It still does, and now gives just those that share a service with a newer bill a number of their own. Limiting the rule
+to bills for a whole stay would have left the bug for interim ones.
+
+**Test.** `an_original_does_not_repeat_the_late_charge_that_came_before_it`.

@@ -1,14 +1,20 @@
-# 347. Until the charter has the table `filed`, two plans with two ids for a patient can both pay as primary
+# 347. Without the table `filed`, two plans with two ids for a patient could both pay as primary
 
-**Open.** Found by an independent check of billing, as the cost of the fix of [bug
-337](337-claims-key-left-its-region.md). 445b97c2 pays both too.
+**Found by** an independent check of billing, as the cost of the fix of [bug 337](337-claims-key-left-its-region.md).
+445b97c2 pays both too.
 
-**Cause.** A claim's key may be noted only in its region, and an older charter has no table for that. Nor is it noted in
-a consortium without pseudonyms.
+**Cause.** A claim's key may be noted only in its region, and an older charter has no table for that. Nor was it noted
+in a consortium without pseudonyms. A listed claim whose key was not known passed for no claim.
 
-**What was tried.** Noting it, encrypted, in a table with no region, which is bug 337. Next to try: use `filed` without
-pseudonyms too, and report a doubt where a listed claim cannot be found.
+**Fix.** `filed` is used without pseudonyms too. If a key has not been noted, the hospital looks for the claim in its own
+index, among those that have changed since that one was stored. The account's list now has that time, and the place.
 
-**Test.** `a_second_primary_is_rejected_under_a_charter_with_no_table_for_keys` is expected to fail.
+**Cost.** Until the amendment, a bill to a second primary, and a correction or void of a claim that has a secondary, wait
+for a seal and read one page for each 1,000 claims since. That counts against the call's timeout, and has not been
+measured at a large hospital's size. It happens only where the two plans' ids differ.
 
-For the same reason, voiding the primary claim then gives no warning of the secondary one.
+**What else was considered.** Noting the key in a table with no region is bug 337. Refusing beside any listed primary
+would stop the bill that follows a denial, and a doubt would not stop the payment.
+
+**Test.** `a_second_primary_is_rejected_under_a_charter_with_no_table_for_keys` and
+`a_second_primary_is_rejected_in_a_consortium_without_pseudonyms`.

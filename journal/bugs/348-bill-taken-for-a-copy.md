@@ -1,13 +1,18 @@
-# 348. A lawful bill is rejected if it might be a mended copy of another in its account
+# 348. A lawful bill was rejected if it shared only a code or a charge with another in its account
 
-**Open.** Nothing is paid wrongly, and the hospital is told.
+**Found by** an independent check of billing's fixes.
 
-**How it showed.** An independent check of billing's fixes had two groups of physicians bill one code under a stay's
-`CLM01`, three days apart. The second was rejected. So was a late charge with a test that a void, undated one had had.
-Our fix of [bug 331](331-late-charge-billed-again.md) caused that case.
+**How it showed.** Two groups of physicians bill one code under a stay's `CLM01`, three days apart. The second was
+rejected as a changed copy of the first.
 
-**Cause.** A bill that is sent again with a day or a charge mended looks just like a new one.
+**Cause.** The test for a copy ignored days.
 
-**What was tried.** We let such bills pass, and an independent check then had copies paid twice.
+**Fix.** Mending a line changes one of its code, day and charge. So in the same kind of 837, a line is a copy only if it
+keeps the other two.
 
-**Test.** `a_second_group_of_physicians_bills_the_same_code_for_another_day` is expected to fail.
+**What cannot be known.** With the same charge too, the second bill is byte for byte the first with its NPI and day
+mended. We once let such bills pass, and an independent check then had copies paid twice. It is still rejected, and so
+is a late charge that may be a void, undated one with its day filled in. Each goes through under another `CLM01`.
+[Bug 349](349-late-charge-wholly-changed.md) is the other side of that line.
+
+**Test.** `a_second_group_of_physicians_bills_the_same_code_for_another_day`.

@@ -390,7 +390,10 @@ impl Entry {
 
     /// Whether it may be older than its claim's last correction, which came in another form and so by another clock.
     pub fn may_be_superseded(&self, mine: &Mark, trail: &Trail) -> bool {
-        let zone = self.zone.as_ref();
+        // Whichever zone a hospital is in, two of its local times can be compared.
+        let are_local = mine.made.is_local() && trail.last.is_some_and(|it| it.made.is_local());
+        let zone = self.zone.clone().or(are_local.then_some(Zone::UTC));
+        let zone = zone.as_ref();
         let corrected_by = match trail.last {
             _ if trail.is_original => None,
             None => trail.typed_at,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::notes::{Note, Pointer, has_regional_notes};
 use crate::plan::micros;
 use crate::records::{split_json, value};
-use crate::{Cents, ClaimId, Dated, Error, Record, Version, traces};
+use crate::{Cents, ClaimId, Dated, Error, Record, Version, traces, x12};
 
 /// All of a payment's refunds, with the note of the latest.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -56,7 +56,8 @@ impl Record for Refunded {
 }
 
 impl Dated<Refunded> {
-    /// Adds the earlier refunds of the stored claim `id` that its body leaves out.
+    /// Adds the earlier refunds of the stored claim `id` that its body leaves out. Those from before level 2 are
+    /// reported at one time, so it does not tell them apart.
     pub(crate) async fn recall(&mut self, snapshot: &Snapshot, id: &ClaimId) -> Result<(), Error> {
         let total = |key: &Key| key.as_str().rsplit('/').next()?.parse().ok();
         let traces = traces::read_refunds(snapshot, id).await?;
@@ -67,6 +68,7 @@ impl Dated<Refunded> {
         if has_regional_notes(snapshot.client()) {
             known.extend(Box::pin(note(snapshot.client(), id, untraced)).await?);
         }
+        known.retain(|_| self.at >= x12::second_level(snapshot.client().charter()));
         self.record.earlier.extend(known);
         self.record.earlier.sort_by_key(|(_, total)| *total);
         Ok(())

@@ -35,6 +35,8 @@ impl TryFrom<String> for Zone {
 }
 
 impl Zone {
+    pub(super) const UTC: Zone = Zone(TimeZone::UTC);
+
     /// When its clocks showed this time. They show one hour twice as summer ends.
     fn when(&self, local: Micros) -> Option<Window> {
         let shown = Timestamp::from_microsecond(local.try_into().ok()?).ok()?;
@@ -69,6 +71,11 @@ impl Made {
         }
     }
 
+    /// Whether none of its times names a zone.
+    pub fn is_local(self) -> bool {
+        self.created.or(self.updated).is_none()
+    }
+
     pub fn is_over_by(self, moment: Micros) -> bool {
         self.window(None).is_some_and(|(_, last)| last < moment)
     }
@@ -77,8 +84,7 @@ impl Made {
     ///
     /// X12 is American, so a clock of no known `zone` is taken not to be ahead of UTC, unless its arrival shows that.
     pub fn may_be_before(self, moment: Micros, arrived: Micros, zone: Option<&Zone>) -> bool {
-        let in_utc =
-            || self.window(Some(&Zone(TimeZone::UTC))).filter(|it| it.0 < arrived + HOUR / 2);
+        let in_utc = || self.window(Some(&Zone::UTC)).filter(|it| it.0 < arrived + HOUR / 2);
         let window = zone.is_none().then(in_utc).flatten().or(self.window(zone));
         window.is_some_and(|(first, _)| first + MINUTE + DRIFT < moment)
     }

@@ -486,6 +486,16 @@ fn a_secondary_claim_is_reopened_only_if_less_may_be_left_and_waits_for_its_repl
 }
 
 #[test]
+#[should_panic(expected = "bug 179:")]
+fn nor_do_two_plans_pay_more_if_the_first_has_changed_its_terms() {
+    let desk = with_second_insurer();
+    pay_in_two_shares(&desk);
+    desk.said("claim enrol r0 W1001 --coinsurance 0 --from 2027-01-01");
+    paid(&desk, &made("20270107*0900", &scan("A", 7, "", 1850)));
+    assert!(desk.balance() == 120_000, "bug 179: the second plan's payment stands");
+}
+
+#[test]
 fn a_secondary_claim_that_is_reopened_by_hand_still_answers_to_its_number() {
     for (first, second) in [
         ("void {}", "correct {} 1 --line 73721=1850 --left 0"),

@@ -374,8 +374,8 @@ fn a_typed_claim_does_not_share_its_account_number_in_another_835() {
 }
 
 /// The dollars in the 835s of a claim for $1,000, of which $400 is refunded by `first`, and then $100 by other software.
-fn remitted_after_two_refunds(first: &str) -> i64 {
-    let (desk, mut since) = (Desk::open(), String::from("2020-01-01"));
+fn remitted_after_two_refunds(plan: &Plan, first: &str) -> i64 {
+    let (desk, mut since) = (Desk::open_under(plan), String::from("2020-01-01"));
     desk.said(&format!("claim submit {CLAIM} --line 73721=1000 --as m7"));
     desk.settle(CLAIM);
     desk.said(first);
@@ -393,12 +393,24 @@ fn bare_refund(cents: u32, total: u32) -> String {
 
 #[test]
 fn a_second_refund_that_keeps_no_history_does_not_report_the_first_again() {
-    assert_eq!(remitted_after_two_refunds(&format!("claim refund {CLAIM} 400 --as m7")), 500);
+    assert_eq!(
+        remitted_after_two_refunds(&Plan::default(), &format!("claim refund {CLAIM} 400 --as m7")),
+        500
+    );
 }
 
 #[test]
 fn nor_does_it_if_the_first_has_left_no_trace() {
-    let dollars = remitted_after_two_refunds(&bare_refund(40_000, 40_000));
+    let dollars = remitted_after_two_refunds(&Plan::default(), &bare_refund(40_000, 40_000));
+    assert!(dollars == 500, "bug 292: the 835s come to ${dollars}");
+}
+
+#[test]
+#[should_panic(expected = "bug 292:")]
+fn nor_does_it_under_a_charter_with_no_table_for_notes() {
+    let mut plan = Plan::default();
+    plan.tables.retain(|it| it.name() != "filed");
+    let dollars = remitted_after_two_refunds(&plan, &bare_refund(40_000, 40_000));
     assert!(dollars == 500, "bug 292: the 835s come to ${dollars}");
 }
 

@@ -141,13 +141,18 @@ async fn what_a_patient_owes_of_a_shared_amount_is_remitted_after_an_erasure() {
 }
 
 /// Under the second release's tables, a ruling has no fields for its basis.
-#[tokio::test(flavor = "multi_thread")]
-async fn what_a_patient_owes_stays_the_same_after_an_erasure_or_is_unknown() {
+fn desk_before_the_amendment() -> Desk {
     let mut tables = ledgerline_harbor::tables();
     let rulings = tables.iter_mut().find(|it| it.name() == "response").unwrap();
     rulings.fields.retain(|name, _| name != "left" && !name.ends_with("covered"));
     let desk = Desk::beside(TestCluster::start(&Plan { tables, ..Plan::default() }));
     rotate_all(&desk);
+    desk
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_patient_owes_stays_the_same_after_an_erasure_or_is_unknown() {
+    let desk = desk_before_the_amendment();
     assert_eq!(owed_after_an_erasure(&desk).await, json!([2000, null]));
     desk.refuses("x12 remit out --as m7", "has been destroyed");
     let query = "SELECT patient_owes_cents, (SELECT count(*) FROM unreadable WHERE record LIKE 'response/%') FROM rulings";
@@ -156,7 +161,16 @@ async fn what_a_patient_owes_stays_the_same_after_an_erasure_or_is_unknown() {
 
 #[test]
 fn an_835_gives_the_same_reasons_after_an_erasure() {
-    let desk = busy_desk();
+    remit_before_and_after_an_erasure(&busy_desk());
+}
+
+#[test]
+#[should_panic(expected = "bug 229:")]
+fn nor_does_an_erasure_change_the_reasons_of_an_older_ruling() {
+    remit_before_and_after_an_erasure(&desk_before_the_amendment());
+}
+
+fn remit_before_and_after_an_erasure(desk: &Desk) {
     for command in ["contract m7 0120=1500", "accept m0 --as m7", "enrol r0 W1001"] {
         desk.said(&format!("claim {command}"));
     }
