@@ -1,7 +1,5 @@
 # 175. A scan that must pass over many rows fails, however often it is tried
 
-**Open.** No fix has been tried yet.
-
 **How it showed.** Independent checks met it in four ways. Each is refused, mostly as over the member's budget, and none
 gives a wrong answer.
 
@@ -14,4 +12,25 @@ gives a wrong answer.
 
 **Cause.** A scan that reaches `RANGE_WORK_BYTES` is cut short with no place to resume from.
 
-**Test.** The three in `long_scans.rs` are expected to fail. The split has none of its own.
+**Fix.** From level 2, a replica that cannot finish a range names a key as far as which it could. The client asks for that
+much, and then for the rest, and joins the pieces into the page that it was asked for. The advice needs no quorum, since
+rows are vouched for as before. Of three advised ends it takes the middle one, which lies between two honest ones.
+Three costs were also out of proportion, and those fixes need no level.
+
+| a scan paid | now |
+|---|---|
+| for up to 128 versions of a key | 16, and then it seeks the next key |
+| for two seeks at each key that is newer than an inherited snapshot | none, unless that key has a kept row |
+| in each page of a listing, again for all that lies before each shard's next row | once, since a snapshot keeps what its last page read ahead |
+
+**Not chosen.** A partial page as the answer: replicas' costs differ, so their pages would not match. Resuming a scan in
+the next tick: a vote must see its range at one moment.
+
+**A wrong guess.** We took the advice to be enough. The listing after the split then gave 42,000 of its 210,020 rows, and
+its snapshot expired, since each page passed the other half's rows anew.
+
+**Cost and limits.** A piece is read twice, once for the advice. Each is one of a transaction's 16 ranges, so a transaction
+still cannot pass more than about 90,000 unsealed deletes. A snapshot has no such limit, but lasts a minute.
+
+**Test.** `long_scans.rs`, `pieces_make_up_the_page_that_one_answer_would_give_and_leave_no_gap`, and
+`pages_miss_nothing_and_tell_no_shard_of_another_regions_group`.

@@ -127,6 +127,11 @@ pub enum Answer {
         more: bool,
     },
     Changes(Box<FeedPage>),
+    /// From level 2: the range has too much to pass over for one request, but can be read `through` this key. It is
+    /// only advice, and says nothing of what the range holds.
+    Unfinished {
+        through: Key,
+    },
 }
 
 impl Answer {
@@ -144,6 +149,7 @@ impl Answer {
                 hasher.finish()
             }
             Answer::Changes(page) => page.digest(),
+            Answer::Unfinished { through } => Hasher::new("unfinished").with(through).finish(),
         }
     }
 }

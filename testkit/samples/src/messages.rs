@@ -144,6 +144,7 @@ fn replies() -> Named<Reply> {
         ("record", answer(Answer::Entry(Entry::Record { stamp, value: "text".into() }))),
         ("counter", answer(Answer::Entry(Entry::Counter { total: -5, adds: Digest([4; 32]) }))),
         ("rows", answer(Answer::Rows { rows, more: true })),
+        ("unfinished", answer(Answer::Unfinished { through: "rec/r0/g/9".into() })),
         ("changes", answer(Answer::Changes(Box::new(page)))),
         ("parked", Reply::Parked { tag: 1 }),
         (

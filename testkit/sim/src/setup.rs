@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    Address, Charter, ConsortiumId, Hasher, Kind, MemberId, MemberTerms, Party, ReplicaId,
+    Address, Charter, ConsortiumId, Hasher, Kind, Level, MemberId, MemberTerms, Party, ReplicaId,
     ReplicaTerms, Seat, SecretKey, ShardId, ShardTerms, StartNumber, TableTerms, Terms, Timestamp,
     Timing,
 };
@@ -27,12 +27,13 @@ pub struct Setup {
     /// Beside the three that every world has.
     pub tables: Vec<TableTerms>,
     pub hardware: Hardware,
+    pub level: Level,
 }
 
 impl Default for Setup {
     fn default() -> Self {
-        let (timing, tables, hardware) = Default::default();
-        Setup { seed: 0, shards: 1, members: 8, timing, tables, hardware }
+        let (timing, tables, hardware, level) = Default::default();
+        Setup { seed: 0, shards: 1, members: 8, timing, tables, hardware, level }
     }
 }
 
@@ -67,6 +68,7 @@ impl Setup {
         let terms = Terms {
             founded: FOUNDED,
             timing: self.timing,
+            level: self.level,
             tables: tables.into_iter().chain(self.tables.iter().cloned()).collect(),
             ..Terms::founding(consortium, shards, members)
         };

@@ -1,5 +1,7 @@
 //! Listing a table's records by one of its indexes.
 
+use std::iter::repeat_with;
+
 use futures::future::try_join_all;
 use ledgerline_protocol::{Charter, Index, Key, KeyRange, ShardId, Value};
 
@@ -25,6 +27,19 @@ pub struct Listed {
     pub place: String,
     /// Of the record.
     pub key: Key,
+}
+
+/// What has been read of one shard's rows, and not yet listed.
+#[derive(Default)]
+struct Unlisted {
+    rows: Vec<Listed>,
+    is_all: bool,
+}
+
+/// What a page has read beyond its end. Without it, each page would pass again all that lies before a shard's next row.
+pub(super) struct Leftovers {
+    next_page: Listing,
+    shards: Vec<Unlisted>,
 }
 
 impl Listing {
@@ -61,27 +76,29 @@ impl Listing {
             .then(|| bounds.map(|(place, end)| place.as_ref().map(|it| widened(it, end))))
     }
 
-    /// Each shard indexes its own records, so this merges the first `limit` rows of every shard.
+    /// Each shard indexes its own records, so this merges the first `limit` rows of every shard. It uses and
+    /// replaces the `leftovers`, which must be of the same data.
     async fn merge<Scan: Future<Output = Result<Vec<(Key, Value)>, Error>>>(
         &self,
         charter: &Charter,
         limit: usize,
+        leftovers: &mut Option<Leftovers>,
         scan: impl Fn(KeyRange) -> Scan,
     ) -> Result<Vec<Listed>, Error> {
         let index = charter.index_named(&self.index)?;
         let leading: Vec<&str> = self.leading.iter().map(String::as_str).collect();
         let (leading, scan) = (&leading, &scan);
-        let from_shard = |shard| async move {
+        let from_shard = |(shard, mut read): (ShardId, Unlisted)| async move {
             let Some([after, through]) = self.bounds_for(index, &charter.shard(shard).region)
             else {
-                return Ok(Vec::new());
+                return Ok(read);
             };
             let prefix = index.prefix(shard, leading);
+            let after = read.rows.last().map(|last| last.place.clone()).or(after);
             let [mut after, through] =
                 [after, through].map(|place| place.map(|it| Key::from(format!("{prefix}{it}"))));
             let stored_prefix = index.prefix(charter.ancestor_of(shard), leading);
-            let mut listed = Vec::new();
-            while listed.len() < limit {
+            while !read.is_all && read.rows.len() < limit {
                 let range =
                     KeyRange { prefix: prefix.as_str().into(), after, through: through.clone() };
                 let page = Vec::from_iter(scan(range).await?.iter().map(|(row, _)| Listed {
@@ -89,16 +106,27 @@ impl Listing {
                     key: index.record(row),
                 }));
                 after = page.get(limit - 1).map(|last| format!("{prefix}{}", last.place).into());
-                listed.extend(page.into_iter().filter(|it| self.admits(&it.place)));
-                if after.is_none() {
-                    break;
-                }
+                read.rows.extend(page.into_iter().filter(|it| self.admits(&it.place)));
+                read.is_all = after.is_none();
             }
-            Ok::<_, Error>(listed)
+            Ok::<_, Error>(read)
         };
-        let mut listed = try_join_all(charter.shards().map(from_shard)).await?.concat();
+        let earlier = leftovers.take().filter(|it| it.next_page == *self).into_iter();
+        let earlier = earlier.flat_map(|it| it.shards).chain(repeat_with(Unlisted::default));
+        let mut shards =
+            try_join_all(charter.shards().zip(earlier).map(from_shard).collect::<Vec<_>>()).await?;
+        let mut listed = Vec::from_iter(shards.iter().flat_map(|it| it.rows.clone()));
         listed.sort_unstable();
         listed.truncate(limit);
+        *leftovers = listed.last().filter(|_| listed.len() == limit).map(|last| {
+            for Unlisted { rows, .. } in &mut shards {
+                *rows = rows.split_off(rows.partition_point(|it| it <= last));
+            }
+            Leftovers {
+                next_page: Listing { after: Some(last.place.clone()), ..self.clone() },
+                shards,
+            }
+        });
         Ok(listed)
     }
 }
@@ -107,7 +135,11 @@ impl Snapshot {
     /// The first `limit` records of a listing. Pages of one snapshot miss and repeat nothing.
     pub async fn list(&self, listing: &Listing, limit: usize) -> Result<Vec<Listed>, Error> {
         let charter = self.client().link().placing_in(self.epoch(), ShardId(0)).await?;
-        listing.merge(charter, limit, |range| self.scan(range, limit)).await
+        let mut leftovers = self.leftovers.lock().take();
+        let page =
+            listing.merge(charter, limit, &mut leftovers, |range| self.scan(range, limit)).await;
+        *self.leftovers.lock() = leftovers;
+        page
     }
 }
 
@@ -119,12 +151,14 @@ impl Transaction {
     pub async fn list(&self, listing: &Listing, limit: usize) -> Result<Vec<Listed>, Error> {
         let charter = self.client().link().placing();
         self.view.rw_set().listed_across.insert(charter.shards().len());
-        listing.merge(charter, limit, |range| self.scan(range, limit)).await
+        listing.merge(charter, limit, &mut None, |range| self.scan(range, limit)).await
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use ledgerline_protocol::{Kind, TableTerms, Terms};
 
     use super::*;
@@ -150,13 +184,34 @@ mod tests {
         };
         for index in ["t.a", "t.b"] {
             let whole = Listing::new(index, [""; 0]);
-            let all = whole.merge(charter, 99, scan(99)).await.unwrap();
+            let all = whole.merge(charter, 99, &mut None, scan(99)).await.unwrap();
+            for limits in [[1, 1], [2, 5], [3, 1], [6, 6]] {
+                let (mut listed, mut leftovers, read) = (Vec::<Listed>::new(), None, Cell::new(0));
+                for limit in limits.into_iter().cycle() {
+                    let counted = async |range| {
+                        scan(limit)(range)
+                            .await
+                            .inspect(|it: &Vec<_>| read.update(|sum| sum + it.len()))
+                    };
+                    let next = Listing {
+                        after: listed.last().map(|it| it.place.clone()),
+                        ..whole.clone()
+                    };
+                    let page = next.merge(charter, limit, &mut leftovers, counted).await.unwrap();
+                    listed.extend_from_slice(&page);
+                    if page.len() < limit {
+                        break;
+                    }
+                }
+                assert_eq!((&listed, read.get()), (&all, all.len()), "each row is read once");
+            }
             for (first, last) in
                 (0..12).flat_map(|first| (first..12).map(move |last| (first, last)))
             {
                 let [after, through] = [first, last].map(|it| Some(all[it].place.clone()));
-                let page =
-                    Listing { after, through, ..whole.clone() }.merge(charter, 2, scan(2)).await;
+                let page = Listing { after, through, ..whole.clone() }
+                    .merge(charter, 2, &mut None, scan(2))
+                    .await;
                 assert_eq!(page.unwrap(), all[first + 1..=last.min(first + 2)]);
             }
         }

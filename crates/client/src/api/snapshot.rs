@@ -1,9 +1,13 @@
 //! Reading the whole database as it was at one seal.
 
+use std::sync::Arc;
+
 use futures::future::try_join_all;
 use ledgerline_protocol::{Entry, Epoch, Key, KeyRange, Timestamp, Value};
+use parking_lot::Mutex;
 
 use super::client::Client;
+use super::listing::Leftovers;
 use crate::error::Error;
 use crate::link::{RangeRead, Reading, record_of, total_of};
 
@@ -15,11 +19,12 @@ use crate::link::{RangeRead, Reading, record_of, total_of};
 pub struct Snapshot {
     client: Client,
     epoch: Epoch,
+    pub(super) leftovers: Arc<Mutex<Option<Leftovers>>>,
 }
 
 impl Snapshot {
     pub(crate) fn new(client: Client, epoch: Epoch) -> Snapshot {
-        Snapshot { client, epoch }
+        Snapshot { client, epoch, leftovers: Arc::default() }
     }
 
     pub fn client(&self) -> &Client {
@@ -74,7 +79,7 @@ impl Snapshot {
 
     /// See [`Transaction::read_range`](crate::Transaction::read_range).
     pub async fn read_range(&self, range: KeyRange, limit: usize) -> Result<RangeRead, Error> {
-        self.client.link().fetch_range(range, limit, &self.reading()).await
+        Ok(self.client.link().fetch_range(range, limit, &self.reading()).await?.0)
     }
 
     fn reading(&self) -> Reading {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use ledgerline_protocol::{Entry, Key, KeyRange, Scan, Target, Timestamp, Value, scan_version};
+use ledgerline_protocol::{Entry, Key, KeyRange, Target, Timestamp, Value};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::idempotency::Idempotency;
@@ -75,12 +75,11 @@ impl View {
 
     pub async fn read_range(&self, range: KeyRange, limit: usize) -> Result<RangeRead, Error> {
         self.check_time()?;
-        let found = self.note(self.member.link.fetch_range(range, limit, &self.reading).await)?;
-        let scan = Scan { range: found.range.clone(), version: scan_version(&found.rows) };
+        let (found, mut pieces) =
+            self.note(self.member.link.fetch_range(range, limit, &self.reading).await)?;
         let mut rw_set = self.rw_set();
-        if !rw_set.scans.contains(&scan) {
-            rw_set.scans.push(scan);
-        }
+        pieces.retain(|piece| !rw_set.scans.contains(piece));
+        rw_set.scans.extend(pieces);
         Ok(rw_set.inherit(found, limit.max(1)))
     }
 
@@ -127,7 +126,7 @@ impl View {
 
     /// The same of a page of a range.
     pub async fn peek_range(&self, range: KeyRange) -> Result<RangeRead, Error> {
-        self.note(self.member.link.fetch_range(range, usize::MAX, &self.widely()).await)
+        Ok(self.note(self.member.link.fetch_range(range, usize::MAX, &self.widely()).await)?.0)
     }
 
     fn widely(&self) -> Reading {

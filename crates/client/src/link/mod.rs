@@ -6,6 +6,7 @@ mod clock;
 mod driver;
 mod handle;
 mod lanes;
+mod ranges;
 mod reading;
 mod sending;
 mod shared;
@@ -13,7 +14,7 @@ mod survey;
 
 pub use call::on_behalf_of;
 pub(crate) use call::{Call, for_same_caller};
-pub use reading::RangeRead;
+pub use ranges::RangeRead;
 pub(crate) use reading::{Reading, record_of, total_of};
 pub use sending::Commit;
 pub(crate) use sending::QUORUM_AWAITED_FOR;

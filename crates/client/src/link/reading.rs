@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock};
 
 use ledgerline_commit::{Breadth, Cleared, Done, Doubt, Goal, ReadError, Session};
 use ledgerline_protocol::{
-    Answer, Charter, Check, Entry, Epoch, Header, Key, KeyRange, Proof, Query, Refusal, Report,
-    Row, ShardId, Stamp, Tag, Target, Timestamp, Value, Verified, Violation, limits,
+    Answer, Charter, Check, Entry, Epoch, Header, Key, Proof, Query, Refusal, Report, ShardId,
+    Stamp, Tag, Target, Timestamp, Value, Verified, Violation,
 };
 
 use super::call::Call;
@@ -42,23 +42,6 @@ impl Reading {
     /// Notes that other transactions hold up its call.
     pub fn waits_for_rivals(&self) {
         self.call.iter().for_each(|call| call.note_wait_for_key());
-    }
-}
-
-/// The start of a scanned range.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct RangeRead {
-    /// The range of which `rows` are all the records.
-    pub range: KeyRange,
-    pub rows: Vec<Row>,
-    /// Whether the range that was asked for goes on past this one.
-    pub more: bool,
-}
-
-impl RangeRead {
-    /// What is still to be read of the range that was `asked` for.
-    pub(crate) fn rest_of(&self, asked: KeyRange) -> Option<KeyRange> {
-        self.more.then(|| KeyRange { after: self.range.through.clone(), ..asked })
     }
 }
 
@@ -137,30 +120,6 @@ impl Link {
             Answer::Entry(entry) => Ok(entry),
             _ => Err(Refusal::Invalid.into()),
         }
-    }
-
-    pub async fn fetch_range(
-        self: &Arc<Self>,
-        range: KeyRange,
-        limit: usize,
-        reading: &Reading,
-    ) -> Result<RangeRead, Error> {
-        // A real name sorts elsewhere than its pseudonym, so it is no bound, although it would not be sent.
-        self.learn_charter_by(reading.deadline).await?;
-        let mut bounds = range.after.iter().chain(&range.through);
-        bounds.try_for_each(|bound| self.placing().require_pseudonyms_in(bound.as_str()))?;
-        // The index rows of a split's child name its ancestor, so the last of a page lies outside the prefix.
-        let is_of_index = self.charter().is_index_row(&range.prefix);
-        let mut range = if is_of_index { range } else { range.within_prefix() };
-        let limit = limit.clamp(1, limits::SCAN_ROWS) as u32;
-        let target = Target::Range { range: range.clone().into(), limit };
-        let Answer::Rows { rows, more } = self.read(target, reading).await? else {
-            return Err(Refusal::Invalid.into());
-        };
-        let stopped_at = rows.last().filter(|_| more).map(|last| last.key.clone());
-        let more = stopped_at.is_some();
-        range.through = stopped_at.or(range.through);
-        Ok(RangeRead { range, rows, more })
     }
 
     /// The shard in which the version of `key` with this `stamp` was written.

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::{BLOCKING, FAULTS, OVERLAP, REPLICAS, VOUCH};
 use ledgerline_protocol::{
-    Check, Entry, Finding, Key, Pause, ReplicaId, Reply, Request, Seat, ShardId, Tag, Tally,
-    Timestamp, Viewpoint,
+    Check, Entry, Finding, Key, Pause, Refusal, ReplicaId, Reply, Request, Seat, ShardId, Tag,
+    Tally, Timestamp, Viewpoint,
 };
 
 use super::PARKED_FOR;
@@ -96,6 +96,10 @@ impl Checker {
                 if finding == Finding::Clear && share.cleared().is_none() {
                     share.clearances.insert(from.seat, Clearance { counters, viewpoint });
                 }
+            }
+            // The pages that it confirms may have just spent our budget, which is back in a moment.
+            Reply::Refused { refusal: Refusal::Throttled, .. } => {
+                share.findings.insert(from.seat, Some(Finding::Pending));
             }
             Reply::Refused { .. } => drop(share.findings.insert(from.seat, None)),
             _ => {}

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, RESPONSIVE, VOUCH, VOUCH_SEALED};
 use ledgerline_protocol::{
-    Answer, Digest, Entry, Query, Quiet, Refusal, ReplicaId, Reply, Request, Seat, ShardId, Stamp,
-    Tag, Target, Timestamp, Version,
+    Answer, Digest, Entry, Key, KeyRange, Query, Quiet, Refusal, ReplicaId, Reply, Request, Seat,
+    ShardId, Stamp, Tag, Target, Timestamp, Version,
 };
 
 use super::quiet::QuietRead;
@@ -152,6 +152,11 @@ impl Read {
         {
             self.judge(digest, context);
             return Some(Ok(answer.clone()));
+        }
+        if chosen.is_none()
+            && let Some(through) = self.advised_end(context)
+        {
+            return Some(Ok(Answer::Unfinished { through }));
         }
         if let Some(error) = self.failure(chosen.is_some()) {
             return Some(Err(error));
@@ -326,6 +331,25 @@ impl Read {
             }
             _ => None,
         }
+    }
+
+    /// Where to end a range that replicas cannot finish, if they differ on that. The second of three lies between
+    /// honest ones, so the liar can make it neither too short nor too long. Two may be all that there are.
+    fn advised_end(&self, context: &Context) -> Option<Key> {
+        let Target::Range { range, .. } = &self.query.target else { return None };
+        let shortens = |end: &Key| {
+            let shorter = KeyRange { through: Some(end.clone()), ..(**range).clone() };
+            range.contains(end.as_str())
+                && shorter != **range
+                && context.verifier.charter().locate_range(&shorter).is_ok()
+        };
+        let mut ends = Vec::from_iter(self.answers.iter().flatten().filter_map(|it| match &it.1 {
+            Answer::Unfinished { through } if shortens(through) => Some(through),
+            _ => None,
+        }));
+        ends.sort_unstable();
+        let has_enough = ends.len() > VOUCH || self.timeouts > 2;
+        ends.get(VOUCH - 1).filter(|_| has_enough).copied().cloned()
     }
 
     fn failure(&self, has_chosen: bool) -> Option<ReadError> {

@@ -33,7 +33,7 @@ impl Level {
 
     /// Only members have credit. Text that was stored as a body never counts as fields. A transaction's idempotency
     /// record is not among its [`PART_KEYS`](crate::limits::PART_KEYS), and tells creates from puts. A charter may be
-    /// [`loading`](crate::Terms::loading).
+    /// [`loading`](crate::Terms::loading). A scan may be [unfinished](crate::Answer::Unfinished).
     pub const SECOND: Level = Level(2);
 
     /// Stands for the next level in tests, and is in no release's [`Levels::BUILT`]. It cuts the history

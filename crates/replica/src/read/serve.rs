@@ -1,7 +1,7 @@
 //! Answering a read, at once or when the write that it would miss has been decided.
 
 use ledgerline_protocol::{
-    Address, Answer, Key, MemberId, Part, Phase, Query, Quiet, Refusal, Reply, Subject, Tag,
+    Address, Answer, Key, Level, MemberId, Part, Phase, Query, Quiet, Refusal, Reply, Subject, Tag,
     Target, Timestamp, Violation,
 };
 
@@ -24,6 +24,13 @@ pub(super) struct Read {
     pub tag: Tag,
     pub query: Query,
     full: bool,
+}
+
+impl Read {
+    /// Whether its answer is sent, and not only the digest. Advice need not match another replica's.
+    fn is_sent(&self, answer: &Answer) -> bool {
+        self.full || matches!(answer, Answer::Unfinished { .. })
+    }
 }
 
 /// A read that was answered.
@@ -113,12 +120,12 @@ impl Reads {
             Answer::Entry(_) => Vec::new(),
             Answer::Rows { rows, .. } => rows.iter().map(|row| row.key.clone()).collect(),
             Answer::Changes(page) => page.changes.iter().map(|it| it.key.clone()).collect(),
+            Answer::Unfinished { through } => vec![through.clone()],
         };
-        let Read { query, full, .. } = read;
         self.disclosures.note(|| Disclosure {
             member,
-            query: query.clone(),
-            full: *full,
+            query: read.query.clone(),
+            full: read.is_sent(answer),
             keys: keys(),
         });
     }
@@ -215,8 +222,10 @@ impl Reads {
                     Some(snapshot) => cx.ledger.scan_inherited(snapshot, range, limit, reach),
                     None => cx.ledger.scan(at, range, limit, reach),
                 };
-                let (rows, more) = scanned.map_err(|CutShort| refuse_scan(cx, read.from))?;
-                Answer::Rows { rows, more }
+                let may_advise = cx.charter.level_at(cx.now) >= Level::SECOND;
+                let page =
+                    scanned.ok().filter(|it| may_advise || matches!(it, Answer::Rows { .. }));
+                page.ok_or_else(|| refuse_scan(cx, read.from))?
             }
             Target::Changes(query) => Answer::Changes(Box::new(feed_page(cx, read.from, query)?)),
         };
@@ -227,7 +236,7 @@ impl Reads {
         cx.spend_work(read.from.party(), work_bytes);
         self.disclose(read, &answer);
         let (tag, digest) = (read.tag, answer.digest());
-        let answer = read.full.then_some(answer);
+        let answer = read.is_sent(&answer).then_some(answer);
         cx.effects.reply(read.from, Reply::Answer { tag, digest, answer, quiet });
         Ok(())
     }

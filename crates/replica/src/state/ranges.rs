@@ -2,16 +2,16 @@
 //!
 //! The limits on a page bound what a scan returns, but not what it passes on the way: deleted rows,
 //! locked keys, and documents that it has no use for. So each scan has a [`Reach`], and one that gets
-//! to the end of that gives no answer at all.
+//! to the end of that gives no rows at all. It says how far a shorter one would get.
 
 use std::collections::VecDeque;
 use std::ops::{Bound, ControlFlow, Range};
 
 use ledgerline_protocol::{
-    Entry, Epoch, Key, KeyRange, Owned, Row, Scan, Stamp, limits, scan_version,
+    Answer, Entry, Epoch, Key, KeyRange, Owned, Row, Scan, Stamp, limits, scan_version,
 };
 
-use super::ledger::{KEY_WORK_BYTES, Ledger};
+use super::ledger::{KEY_WORK_BYTES, Ledger, SEEK_WORK_BYTES};
 use super::schema;
 use super::undo::Inherited;
 use crate::io::{ROW_WORK_BYTES, Store, Visit};
@@ -28,6 +28,13 @@ const LOADED_BYTES: usize = 128 << 20;
 /// A scan looks so many rows ahead at a time, or until it has loaded so much.
 const STRIDE_ROWS: usize = 128;
 const STRIDE_BYTES: usize = 256 << 10;
+
+/// After so many versions of one key, it costs less to seek the next key.
+const VERSIONS_PASSED: usize = SEEK_WORK_BYTES / ROW_WORK_BYTES;
+
+/// A scan advises a range that leaves so much of its reach unused, since other replicas may have more to pass.
+/// One that is capped has less than this from the start, and so gives no advice.
+const SLACK_BYTES: usize = RANGE_WORK_BYTES / 4;
 
 /// How much a request may pass.
 #[derive(Clone, Copy)]
@@ -91,6 +98,13 @@ impl Cursor {
     }
 }
 
+/// A key that a scan has come to.
+pub(super) struct Met {
+    pub key: Key,
+    /// Whether any space but the first has a row for it.
+    is_in_later_space: bool,
+}
+
 /// One scan, from its beginning to the end of its reach.
 pub(super) struct Walk<'a, S: ?Sized> {
     ledger: &'a Ledger<S>,
@@ -127,14 +141,15 @@ impl<'a, S: Store + ?Sized> Walk<'a, S> {
     /// Sees that the cursor has its next key at hand, if there is one.
     fn look_ahead(&self, cursor: &mut Cursor, range: &KeyRange) -> Result<(), CutShort> {
         while cursor.ahead.is_empty() && !cursor.rest.is_empty() {
-            let (mut rows, mut bytes, mut resume) = (0, 0, None);
+            let (mut rows, mut bytes, mut versions, mut resume) = (0, 0, 0, None);
             self.visit(&cursor.rest, &mut |row, value| {
                 let Some(key) = schema::key_of(row) else { return ControlFlow::Continue(()) };
                 (rows, bytes) = (rows + 1, bytes + value.len());
-                if rows == STRIDE_ROWS || bytes > STRIDE_BYTES {
+                versions = if cursor.ahead.back() == Some(&key) { versions + 1 } else { 1 };
+                if rows == STRIDE_ROWS || bytes > STRIDE_BYTES || versions == VERSIONS_PASSED {
                     resume = Some(schema::after_keyed(cursor.space, key.as_str()));
                 }
-                if range.contains(key.as_str()) && cursor.ahead.back() != Some(&key) {
+                if range.contains(key.as_str()) && versions == 1 {
                     cursor.ahead.push_back(key);
                 }
                 if resume.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
@@ -150,7 +165,7 @@ impl<'a, S: Store + ?Sized> Walk<'a, S> {
         &'b self,
         range: &'b KeyRange,
         spaces: &[u8],
-    ) -> impl Iterator<Item = Result<Key, CutShort>> + use<'a, 'b, S> {
+    ) -> impl Iterator<Item = Result<Met, CutShort>> + use<'a, 'b, S> {
         let is_used = |space: &&u8| {
             **space != schema::SPILLED_WRITES
                 || self.at.is_none() && self.ledger.spilled_through().is_some()
@@ -166,34 +181,42 @@ impl<'a, S: Store + ?Sized> Walk<'a, S> {
             let Some(key) = firsts.chain(locked.peek().copied()).min().cloned() else {
                 return Ok(None);
             };
+            let is_in_later_space = cursors.iter().skip(1).any(|it| it.ahead.front() == Some(&key));
             cursors.iter_mut().for_each(|it| _ = it.ahead.pop_front_if(|first| *first == key));
             locked.next_if_eq(&&key).inspect(|_| self.ledger.note_work(ROW_WORK_BYTES));
-            Ok(Some(key))
+            Ok(Some(Met { key, is_in_later_space }))
         };
         std::iter::from_fn(move || next().transpose())
     }
-}
 
-fn first_records(
-    keys: impl Iterator<Item = Result<Key, CutShort>>,
-    owned: Owned,
-    limit: usize,
-    entry: impl Fn(&Key) -> Entry,
-) -> Result<(Vec<Row>, bool), CutShort> {
-    let (limit, mut found, mut bytes) = (limit.clamp(1, limits::SCAN_ROWS), Vec::new(), 0);
-    for key in keys {
-        let key = key?;
-        let Some(Entry::Record { stamp, value }) = owned.has(key.as_str()).then(|| entry(&key))
-        else {
-            continue;
-        };
-        if found.len() == limit || bytes > limits::SCAN_BYTES {
-            return Ok((found, true));
+    /// The first page of a range, or else how far a page can go.
+    fn page(
+        &self,
+        (range, owned): (&KeyRange, Owned),
+        spaces: &[u8],
+        limit: usize,
+        entry: impl Fn(&Met) -> Entry,
+    ) -> Result<Answer, CutShort> {
+        let (limit, mut rows, mut bytes) = (limit.clamp(1, limits::SCAN_ROWS), Vec::new(), 0);
+        let mut within_reach = None;
+        for met in self.keys(range, spaces) {
+            let Ok(met) = met else {
+                let shorter = within_reach.filter(|key| range.through.as_ref() != Some(key));
+                return shorter.map(|through| Answer::Unfinished { through }).ok_or(CutShort);
+            };
+            let entry = owned.has(met.key.as_str()).then(|| entry(&met));
+            if self.bytes_left().is_ok_and(|left| left >= SLACK_BYTES) {
+                within_reach = Some(met.key.clone());
+            }
+            let Some(Entry::Record { stamp, value }) = entry else { continue };
+            if rows.len() == limit || bytes > limits::SCAN_BYTES {
+                return Ok(Answer::Rows { rows, more: true });
+            }
+            bytes += value.len();
+            rows.push(Row { key: met.key, stamp, value });
         }
-        bytes += value.len();
-        found.push(Row { key, stamp, value });
+        Ok(Answer::Rows { rows, more: false })
     }
-    Ok((found, false))
 }
 
 impl<S: Store + ?Sized> Ledger<S> {
@@ -202,17 +225,16 @@ impl<S: Store + ?Sized> Ledger<S> {
         Walk { ledger: self, at, until_bytes }
     }
 
-    /// The first records in a range, within the limits on a page, and whether there are more.
+    /// The first records in a range, within the limits on a page.
     pub fn scan(
         &self,
         at: Option<Epoch>,
         (range, owned): (&KeyRange, Owned),
         limit: usize,
         reach: Reach,
-    ) -> Result<(Vec<Row>, bool), CutShort> {
-        let walk = self.walk(at, reach);
-        let keys = walk.keys(range, &[schema::DATA, schema::SPILLED_WRITES]);
-        first_records(keys, owned, limit, |key| self.entry(at, key))
+    ) -> Result<Answer, CutShort> {
+        let spaces = [schema::DATA, schema::SPILLED_WRITES];
+        self.walk(at, reach).page((range, owned), &spaces, limit, |met| self.entry(at, &met.key))
     }
 
     /// The same, in a snapshot from before this process began.
@@ -222,10 +244,12 @@ impl<S: Store + ?Sized> Ledger<S> {
         (range, owned): (&KeyRange, Owned),
         limit: usize,
         reach: Reach,
-    ) -> Result<(Vec<Row>, bool), CutShort> {
+    ) -> Result<Answer, CutShort> {
         let (walk, [one, other]) = (self.walk(Some(snapshot.base), reach), schema::REPLACED);
-        let keys = walk.keys(range, &[schema::DATA, one, other]);
-        first_records(keys, owned, limit, |key| self.inherited_entry(snapshot, key))
+        walk.page((range, owned), &[schema::DATA, one, other], limit, |met| {
+            let replaced = if met.is_in_later_space { &schema::REPLACED[..] } else { &[] };
+            self.inherited_among(snapshot, &met.key, replaced)
+        })
     }
 
     /// What a range holds, if that is just what a transaction found there.
@@ -235,7 +259,8 @@ impl<S: Store + ?Sized> Ledger<S> {
         owned: Owned<'a>,
         reach: Reach,
     ) -> Result<Option<Found<'a>>, CutShort> {
-        let (rows, more) = self.scan(None, (&scan.range, owned), limits::SCAN_ROWS, reach)?;
+        let page = self.scan(None, (&scan.range, owned), limits::SCAN_ROWS, reach)?;
+        let Answer::Rows { rows, more } = page else { return Err(CutShort) };
         let still_holds = !more && scan_version(&rows) == scan.version;
         let records = rows.into_iter().map(|row| (row.key, row.stamp));
         Ok(still_holds.then(|| Found { range: &scan.range, owned, records: records.collect() }))

@@ -260,8 +260,8 @@ impl<S: Store + ?Sized> Ledger<S> {
             shows_all &= last.is_none_or(|it| self.shows(key, self.stored_stamp(key), &it));
         }
         for found in ranges {
-            for key in walk.keys(found.range, &[schema::OLDER_WRITES]) {
-                let key = key?;
+            for met in walk.keys(found.range, &[schema::OLDER_WRITES]) {
+                let key = met?.key;
                 let last =
                     last_of(&key)?.filter(|it| is_last(&key, it) && found.owned.has(key.as_str()));
                 shows_all &= last.is_none_or(|it| self.shows(&key, found.writer_of(&key), &it));

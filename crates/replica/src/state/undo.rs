@@ -190,6 +190,11 @@ impl<S: Store + ?Sized> Ledger<S> {
 
     /// A row was there at a seal if it was written before, and not replaced until after.
     pub fn inherited_entry(&self, snapshot: Inherited, key: &Key) -> Entry {
+        self.inherited_among(snapshot, key, &REPLACED)
+    }
+
+    /// The same for a key that only these `spaces` can have kept.
+    pub(super) fn inherited_among(&self, snapshot: Inherited, key: &Key, spaces: &[u8]) -> Entry {
         let Inherited { epoch, ended, base } = snapshot;
         let was_written = |row: &Vec<u8>| {
             self.note_work(KEY_WORK_BYTES + row.len());
@@ -206,7 +211,7 @@ impl<S: Store + ?Sized> Ledger<S> {
             found
         };
         let newest = self.store().get(Some(base), &schema::keyed(schema::DATA, key.as_str()));
-        let mut rows = newest.into_iter().chain(REPLACED.into_iter().filter_map(next_replaced));
+        let mut rows = newest.into_iter().chain(spaces.iter().copied().filter_map(next_replaced));
         let stored = rows.find(was_written).and_then(|row| self.parse::<Stored>(&row));
         stored.map_or(Entry::Absent, Entry::from)
     }

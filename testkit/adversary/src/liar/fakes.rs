@@ -41,6 +41,10 @@ pub fn answer(wire: &mut Wire, truth: Answer) -> Answer {
         }
         Answer::Entry(_) => Answer::Entry(Entry::Record { stamp: newest, value: value(wire) }),
         Answer::Changes(page) => Answer::Changes(Box::new(feed_page(wire, *page))),
+        // No key of the range is before this, so a client that believed it would get nowhere.
+        Answer::Unfinished { through } => {
+            Answer::Unfinished { through: through.as_str().trim_end_matches(|it| it != '/').into() }
+        }
         Answer::Rows { rows, more } if rows.is_empty() => Answer::Rows { rows, more: !more },
         Answer::Rows { rows, more } => {
             let rows = rows.into_iter().map(|row| Row { value: value(wire), ..row }).collect();

@@ -46,7 +46,9 @@ impl Stale {
             None => {
                 let before_any_write = match truth {
                     Answer::Entry(_) => Answer::Entry(Entry::Absent),
-                    Answer::Rows { .. } => Answer::Rows { rows: Vec::new(), more: false },
+                    Answer::Rows { .. } | Answer::Unfinished { .. } => {
+                        Answer::Rows { rows: Vec::new(), more: false }
+                    }
                     // It owns up to nothing, however often it is asked.
                     Answer::Changes(mut page) => {
                         page.changes.clear();

@@ -73,6 +73,7 @@ impl Auditor {
                 rows.iter().for_each(|row| self.check_written(&row.key, row.stamp, &row.value));
                 self.observations.scans.insert(scan_version(rows), rows.clone());
             }
+            (Target::Range { .. }, Answer::Unfinished { .. }) => return,
             _ => panic!("{query:?} was answered with {answer:?}"),
         }
         let is_of_listing =

@@ -118,6 +118,7 @@ impl Plan {
         }
         Plan {
             setup: Setup {
+                level: ledgerline_protocol::Level::FIRST,
                 seed,
                 shards,
                 members: 8,

@@ -1,12 +1,15 @@
 //! Scans for a few records, which must pass over many rows to find them.
 
+use std::cell::Cell;
 use std::ops::Range;
+use std::rc::Rc;
 
 use ledgerline_commit::{Breadth, Done};
 use ledgerline_protocol::{
-    Answer, Draft, Epoch, KeyRange, Query, Scan, Target, Write, scan_version,
+    Address, Answer, Draft, Epoch, Key, KeyRange, Level, Message, Query, Reply, Scan, Target,
+    Write, limits, scan_version,
 };
-use ledgerline_sim::{Setup, World, ms};
+use ledgerline_sim::{Fate, Setup, World, ms};
 
 use crate::script::*;
 
@@ -22,63 +25,110 @@ fn write_each(world: &mut World, thousands: Range<usize>, write: &Write) {
     }
 }
 
-/// Whether one of several tries is given a first page.
-fn is_scanned(world: &mut World, at: Option<Epoch>) -> bool {
-    let target = Target::Range { range: KeyRange::prefix(PREFIX).into(), limit: 1_000 };
-    (0..3).any(|_| {
-        world.run_for(ms(1_000));
-        let done = world.read(OTHER, Query { target: target.clone(), at }, Breadth::Wide);
-        matches!(done, Done::Read(Ok(_)))
-    })
+/// The first records that a reader finds, if it takes the replicas' advice and is never refused.
+fn first_records(world: &mut World, at: Option<Epoch>) -> Option<usize> {
+    let mut range = KeyRange::prefix(PREFIX);
+    world.run_for(ms(1_000));
+    for _ in 0..2 * limits::PART_SCANS {
+        let target = Target::Range { range: range.clone().into(), limit: 1_000 };
+        match world.read(OTHER, Query { target, at }, Breadth::Wide) {
+            Done::Read(Ok(Answer::Unfinished { through })) => range.through = Some(through),
+            Done::Read(Ok(Answer::Rows { rows, .. }))
+                if rows.is_empty() && range.through.is_some() =>
+            {
+                range.after = range.through.take();
+            }
+            Done::Read(Ok(Answer::Rows { rows, .. })) => return Some(rows.len()),
+            _ => break,
+        }
+    }
+    None
 }
 
-fn is_scanned_without_seals(writes: impl FnOnce(&mut World)) -> bool {
-    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+fn first_without_seals(level: Level, writes: impl FnOnce(&mut World)) -> Option<usize> {
+    let mut world = World::new(Setup { shards: 2, level, ..Setup::default() });
     hold_up_seals(&mut world);
     world.run_for(ms(4_000));
     writes(&mut world);
     world.run_until(|world| world.health(cast()[1]).transactions == 1);
-    is_scanned(&mut world, None)
+    first_records(&mut world, None)
 }
 
 #[test]
-#[should_panic(expected = "bug 175:")]
 fn records_that_were_often_updated_are_scanned_while_seals_are_held_up() {
     let after = |updates| {
-        is_scanned_without_seals(|world| {
+        first_without_seals(Level::FIRST, |world| {
             (0..updates).for_each(|_| write_each(world, 0..1, &Write::Put("x".into())));
         })
     };
-    assert!(after(1));
-    assert!(after(200), "bug 175: every version is passed");
+    assert_eq!(after(1), Some(1_000));
+    assert_eq!(after(200), Some(1_000), "every version is passed");
+}
+
+fn delete_most(world: &mut World) {
+    write_each(world, 0..41, &Write::Put("x".into()));
+    write_each(world, 0..40, &Write::Delete);
 }
 
 #[test]
-#[should_panic(expected = "bug 175:")]
 fn and_so_is_a_range_of_which_most_has_been_deleted() {
-    let is_scanned = is_scanned_without_seals(|world| {
-        write_each(world, 0..41, &Write::Put("x".into()));
-        write_each(world, 0..40, &Write::Delete);
-    });
-    assert!(is_scanned, "bug 175: every deleted key is passed");
+    assert_eq!(first_without_seals(Level::SECOND, delete_most), Some(1_000));
 }
 
 #[test]
-#[should_panic(expected = "bug 175:")]
+fn but_not_at_the_first_level_whose_clients_may_not_know_of_advice() {
+    assert_eq!(first_without_seals(Level::FIRST, delete_most), None);
+}
+
+#[test]
+fn a_liar_cannot_stop_a_reader_whose_replicas_all_give_different_advice() {
+    let lies: [fn(&Key) -> String; 4] = [
+        |_| format!("{PREFIX}0"),
+        |_| format!("{PREFIX}9"),
+        |_| "rec/r0/other/1".into(),
+        |truth| format!("{truth}2{}", "x".repeat(limits::KEY_BYTES)),
+    ];
+    let mut world = World::new(Setup { shards: 2, level: Level::SECOND, ..Setup::default() });
+    hold_up_seals(&mut world);
+    world.run_for(ms(4_000));
+    delete_most(&mut world);
+    world.run_until(|world| world.health(cast()[1]).transactions == 1);
+    let told = Rc::new(Cell::new(lies[0]));
+    let lie = told.clone();
+    world.rule(move |packet| {
+        if let Address::Replica(from) = packet.from
+            && let Message::Reply(Reply::Answer { digest, answer: Some(answer), .. }) =
+                &mut packet.message
+            && let Answer::Unfinished { through } = answer
+        {
+            *through = match from.seat.index() {
+                0 => lie.get()(through).into(),
+                seat => format!("{through}{seat}").into(),
+            };
+            *digest = answer.digest();
+        }
+        Fate::Pass
+    });
+    for lie in lies {
+        told.set(lie);
+        assert_eq!(first_records(&mut world, None), Some(1_000));
+    }
+}
+
+#[test]
 fn a_snapshot_is_scanned_after_a_restart_where_many_keys_have_since_been_added() {
     let mut world = with_a_sealed_record();
     let at = Some(world.health(cast()[0]).applied);
     write_each(&mut world, 0..12, &Write::Put("x".into()));
     world.run_until_sealed(world.now() + ms(3_000));
-    assert!(is_scanned(&mut world, at));
+    assert_eq!(first_records(&mut world, at), Some(0));
     cast().into_iter().for_each(|replica| world.kill(replica));
     world.heal();
     assert_all_serve_within_a_minute(&mut world, &cast());
-    assert!(is_scanned(&mut world, at), "bug 175: every later key is passed");
+    assert_eq!(first_records(&mut world, at), Some(0), "every later key is passed");
 }
 
 #[test]
-#[should_panic(expected = "bug 320:")]
 fn a_long_scan_leaves_its_member_enough_budget_to_have_it_confirmed() {
     let mut world = with_a_sealed_record();
     for thousand in 0..16 {
@@ -100,5 +150,5 @@ fn a_long_scan_leaves_its_member_enough_budget_to_have_it_confirmed() {
     world.run_for(ms(3_000));
     draft.scans.truncate(2);
     assert_eq!(world.check(OTHER, &draft), Ok(()));
-    assert_eq!(whole, Ok(()), "bug 320: its check is refused");
+    assert_eq!(whole, Ok(()), "its check is refused");
 }

@@ -120,10 +120,13 @@ impl Model {
         let range = range(draw);
         let keys = RECORDS.into_iter().filter(|key| range.contains(key)).map(Key::from);
         let entries = keys.map(|key| self.entry(&key, Timestamp::NEVER));
-        let (rows, _) = self
-            .ledger
-            .scan(None, (&range, ledgerline_protocol::Owned::ALL), RECORDS.len(), Reach::USUAL)
-            .unwrap();
+        let page = self.ledger.scan(
+            None,
+            (&range, ledgerline_protocol::Owned::ALL),
+            RECORDS.len(),
+            Reach::USUAL,
+        );
+        let Ok(ledgerline_protocol::Answer::Rows { rows, .. }) = page else { panic!("{page:?}") };
         let found = rows.into_iter().map(|it| Entry::Record { stamp: it.stamp, value: it.value });
         assert!(found.eq(entries.filter(|entry| *entry != Entry::Absent)));
     }
