@@ -90,13 +90,8 @@ pub(crate) async fn keep_some(
     if pending.is_empty() {
         return Ok(None);
     }
-    // A first load may go through years of claims, about which there is no use in asking.
-    let sealed = client.snapshot().await?.epoch();
-    let kept_since = client.charter().end_of(client.charter().expired_through(sealed));
-    let (recent, mut missed): (Vec<_>, _) =
-        pending.into_iter().partition(|it| it.1.ts >= kept_since);
-    let (mut kept, mut seals) = (Vec::new(), BTreeMap::new());
-    for (receipt, written) in client.receipts(&recent).await?.into_iter().zip(recent) {
+    let (mut kept, mut missed, mut seals) = (Vec::new(), Vec::new(), BTreeMap::new());
+    for (receipt, written) in client.receipts(&pending).await?.into_iter().zip(pending) {
         match receipt {
             Some(receipt) => {
                 let mut row = row(written.1, None);

@@ -9,6 +9,7 @@ use ledgerline_protocol::{
     Header, Key, Proof, Receipt, Receipts, ReceiptsQuery, Refusal, ShardId, ShardProof, Sought,
     Stamp, Verified, Verifier,
 };
+use parking_lot::Mutex;
 
 use super::client::Client;
 use crate::error::Error;
@@ -64,12 +65,25 @@ impl Client {
             let epoch = self.charter().epoch_of(sought.stamp().ts);
             by_seal.entry((epoch, shard)).or_default().push(sought);
         }
+        // Replicas prune in order, and later than the charter says after an outage. So years of older epochs need
+        // no question, once a shard has said that an expired one is gone.
+        let expired = self.charter().expired_through(self.charter().epoch_of(self.link().now()));
+        let gone_through = &Mutex::new(BTreeMap::new());
         let mut queries = Vec::new();
-        for ((epoch, shard), sought) in by_seal {
-            let ask = |sought: &[_]| {
-                self.ask_receipts(shard, ReceiptsQuery { epoch, sought: sought.into() })
-            };
-            queries.extend(sought.chunks(RECEIPTS).map(ask));
+        for ((epoch, shard), sought) in by_seal.into_iter().rev() {
+            for sought in sought.chunks(RECEIPTS) {
+                let query = ReceiptsQuery { epoch, sought: sought.into() };
+                queries.push(async move {
+                    if gone_through.lock().get(&shard).is_some_and(|gone| epoch < *gone) {
+                        return Ok(None);
+                    }
+                    let answer = self.ask_receipts(shard, query).await?;
+                    if answer.is_none() && epoch <= expired {
+                        gone_through.lock().entry(shard).or_insert(epoch);
+                    }
+                    Ok::<_, Error>(answer)
+                });
+            }
         }
         let mut answers = stream::iter(queries).buffer_unordered(QUERIES_AT_ONCE);
         let mut shares = Shares::new();

@@ -176,6 +176,30 @@ async fn it_says_which_receipts_it_missed_by_being_away() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn it_gives_up_no_receipt_that_replicas_have_kept_through_an_outage() {
+    let timing = Timing { epoch_ms: 250, retention_epochs: 200, ..Timing::default() };
+    let mut setting = Setting::start(&Plan { timing, ..plan(8) }).await;
+    let [mirror, _] = setting.mirrors(&setting.office.exchange.hospital);
+    let Setting { cluster, office, folder, .. } = &mut setting;
+    let (claim, hospital) = (office.exchange.claim("r0", "ada", 1), &office.exchange.hospital);
+    settle(&office.exchange, &claim).await;
+    let last = cluster.charter().epoch_of(std::time::SystemTime::now().into()) + 1;
+    cluster.kill_all().unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(51)).await;
+    cluster.start(crate::common::BINARY).unwrap();
+    while hospital
+        .charter()
+        .expired_through(patiently(|| hospital.snapshot()).await.unwrap().epoch())
+        < last
+    {
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+    mirror.catch_up();
+    let told = mirror.take_out(&claim, folder.path());
+    assert_eq!(Vec::from_iter(told.iter().map(|it| &it["receipt"])), ["kept"; 4]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn both_parties_have_the_receipts_of_every_refund_and_link_and_an_exact_time() {
     let setting = Setting::start(&plan(8)).await;
     let exchange = &setting.office.exchange;
