@@ -13,6 +13,9 @@ attempt has every read wait. That mends the case that was found.
 **What is left** is a read of a key that pieces do write. To answer it at once would lose the update of plain code
 beside a piece, which is worse. Nothing tells such code from a task that the piece awaits.
 
+A piece in turn cannot await a later piece either, even one that only reads. Python's
+`test_functions_that_share_a_key_can_await_another` shows that, and is expected to fail.
+
 Pieces in turn also make one by one the reads that a failure had cut short, so 60 of them at 70 ms run out of time.
 
 **Test.** `pieces_that_share_a_key_can_await_a_read_around_them_and_run_alone_in_a_draft_too`, and

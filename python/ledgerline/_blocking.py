@@ -56,7 +56,7 @@ class Transaction(BaseTransaction, _Reader):
 
     def run(self, operation: Operation[T]) -> T:
         """Makes one of Harbor's operations part of this transaction."""
-        return _wait(self._native.run(operation))
+        return _wait(self._for_writing().run(operation))
 
 
 class Snapshot(BaseSnapshot, _Reader):
@@ -104,7 +104,7 @@ class Client(BaseClient):
         with Attempts[T](self, idempotency_key, request, timeout, batch_on, prove) as attempts:
             while isinstance(step := attempts.call.wait(), _native.Transaction):
                 try:
-                    attempts.value = finished(function(Transaction(attempts.begin(step))))
+                    attempts.value = finished(function(attempts.begin(Transaction(step))))
                 except Exception as error:
                     attempts.end(error)
                 else:

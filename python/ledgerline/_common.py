@@ -2,11 +2,12 @@
 
 import inspect
 import os
+import threading
 import weakref
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
 from contextvars import ContextVar
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime
 from types import TracebackType
 from typing import Generic, Self, TypeVar
@@ -16,6 +17,7 @@ from ledgerline._native import Charter, Proof
 from ledgerline._native import Transaction as NativeTransaction
 
 T = TypeVar("T")
+Handle = TypeVar("Handle", bound="BaseTransaction")
 
 Path = str | os.PathLike[str]
 
@@ -100,19 +102,19 @@ class Attempts(AbstractContextManager["Attempts[T]"], Generic[T]):
         stated = None if request is None else _as_bytes(request)
         self.call = client._native.transact(idempotency_key, stated, timeout, batch_on, prove)
         self._count = 0
-        self._attempt: NativeTransaction | None = None
+        self._attempt: _Piece | None = None
         self._error: Exception | None = None
 
-    def begin(self, attempt: NativeTransaction) -> NativeTransaction:
+    def begin(self, attempt: Handle) -> Handle:
         self._count += 1
-        self._attempt = attempt
+        self._attempt = attempt._piece
         return attempt
 
     def end(self, error: Exception | None) -> None:
         """An exception is held back until the replicas confirm the reads that it rests on."""
         assert self._attempt
-        self._error = error
-        self._attempt.end(error is None)
+        self._error = self._attempt.refusal if error is None else error
+        self._attempt.native.end(self._error is None)
 
     def result(self, saved: tuple[Proof | None, int] | None) -> Saved[T]:
         if saved is None:
@@ -124,16 +126,34 @@ class Attempts(AbstractContextManager["Attempts[T]"], Generic[T]):
     def __exit__(self, _: object, error: object, traceback: TracebackType | None) -> None:
         self.call.close()
         if self._attempt:
-            self._attempt.end(False)
+            self._attempt.native.end(False)
 
 
-@dataclass
+@dataclass(eq=False)
 class _Piece:
     """A transaction, or a function that has joined one."""
 
     native: NativeTransaction
     outer: "_Piece | None" = None
     is_kept: bool = False
+    has_raised: bool = False
+    thread: int = field(default_factory=threading.get_ident)
+    stray_writes: int = 0
+    stray_pieces: int = 0
+    refusal: Exception | None = None
+    """Why the transaction is not to be saved, even if its function returns."""
+
+    def is_stray(self) -> bool:
+        """Whether this is another thread, with no context to show which function has started it."""
+        return self.thread != threading.get_ident() and self not in _pieces.get()
+
+    def strays(self) -> int:
+        """What such threads may have done for this one. Their own functions are siblings."""
+        return self.stray_writes + (0 if self.is_stray() else self.stray_pieces)
+
+    def around(self) -> "list[_Piece]":
+        """Outermost first."""
+        return [*self.outer.around(), self.outer] if self.outer else []
 
     def live(self) -> "_Piece":
         """Once it is kept, it stands for the transaction around it."""
@@ -159,7 +179,16 @@ class BaseTransaction:
 
     @property
     def _native(self) -> NativeTransaction:
-        return self._current.native
+        """For reads. Others may await a look-up that a function had started before it raised."""
+        piece = self._current
+        while piece.outer and piece.has_raised and piece is not self._piece.live():
+            piece = piece.outer.live()
+        return piece.native
+
+    def _for_writing(self) -> NativeTransaction:
+        piece = self._current
+        piece.stray_writes += piece.is_stray()
+        return piece.native
 
     @contextmanager
     def _joined(self, inner: NativeTransaction) -> Iterator[Self]:
@@ -167,27 +196,38 @@ class BaseTransaction:
         joined = type(self)(inner)
         piece = joined._piece = _Piece(inner, self._current)
         token = _pieces.set((*_pieces.get(), piece))
+        around = piece.around()
+        strays = [it.strays() for it in around]
         try:
             yield joined
             piece.is_kept = True
+            around[-1].stray_pieces += around[-1].is_stray()
+        except BaseException:
+            piece.has_raised = True
+            if strays != [it.strays() for it in around]:
+                around[0].refusal = ValueError(
+                    "not saved: a joined function raised, and another thread may have written on "
+                    "its behalf. Give that thread the function's own transaction"
+                )
+            raise
         finally:
             inner.end(False)
             _pieces.reset(token)
 
     def put(self, key: str, value: bytes | str) -> None:
         """Writes a record, whatever the key holds. Text is stored as UTF-8."""
-        self._native.put(key, _as_bytes(value))
+        self._for_writing().put(key, _as_bytes(value))
 
     def create(self, key: str, value: bytes | str) -> None:
         """Writes a record. If the key is taken, the transaction ends in `AlreadyExists`."""
-        self._native.create(key, _as_bytes(value))
+        self._for_writing().create(key, _as_bytes(value))
 
     def delete(self, key: str) -> None:
-        self._native.delete(key)
+        self._for_writing().delete(key)
 
     def add(self, key: str, amount: int) -> None:
         """Adds to a counter without reading it. Adds never conflict with each other."""
-        self._native.add(key, amount)
+        self._for_writing().add(key, amount)
 
 
 class BaseSnapshot:

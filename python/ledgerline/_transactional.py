@@ -35,9 +35,9 @@ def transactional(function: Callable[..., Any]) -> Callable[..., Any]:
 
     def blocking(target: Client | Transaction, /, *args: Any, **kwargs: Any) -> Any:
         if isinstance(target, Transaction):
-            with target._joined(_wait(target._native.nest())) as piece:
+            with target._joined(_wait(target._current.native.nest())) as piece:
                 value = function(piece, *args, **kwargs)
-                _wait(piece._native.keep())
+                _wait(piece._current.native.keep())
             return value
         if not isinstance(target, Client):
             raise TypeError("the first argument must be a ledgerline.Client or Transaction")
@@ -45,9 +45,9 @@ def transactional(function: Callable[..., Any]) -> Callable[..., Any]:
 
     async def awaiting(target: aio.Client | aio.Transaction, /, *args: Any, **kwargs: Any) -> Any:
         if isinstance(target, aio.Transaction):
-            with target._joined(await aio._wait(target._native.nest())) as piece:
+            with target._joined(await aio._wait(target._current.native.nest())) as piece:
                 value = awaited(await function(piece, *args, **kwargs))
-                await aio._wait(piece._native.keep())
+                await aio._wait(piece._current.native.keep())
             return value
         if not isinstance(target, aio.Client):
             raise TypeError("the first argument must be a ledgerline.aio.Client or Transaction")

@@ -61,7 +61,7 @@ class Transaction(BaseTransaction, _Reader):
 
     async def run(self, operation: Operation[T]) -> T:
         """Makes one of Harbor's operations part of this transaction."""
-        return await _wait(self._native.run(operation))
+        return await _wait(self._for_writing().run(operation))
 
 
 class Snapshot(BaseSnapshot, _Reader):
@@ -137,7 +137,7 @@ class Client(BaseClient):
         with Attempts[T](self, idempotency_key, request, timeout, batch_on, prove) as attempts:
             while isinstance(step := await result_of(attempts.call), _native.Transaction):
                 try:
-                    attempts.value = awaited(await function(Transaction(attempts.begin(step))))
+                    attempts.value = awaited(await function(attempts.begin(Transaction(step))))
                 except Exception as error:
                     attempts.end(error)
                 else:

@@ -1,12 +1,13 @@
 """Functions and operations that join a transaction run alone, and whole or not at all."""
 
 import asyncio
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
 from clusters import PATIENCE, Cluster
 
-from ledgerline import AlreadyExists, Client, Transaction, aio, harbor, transactional
+from ledgerline import AlreadyExists, Client, Transaction, Unavailable, aio, harbor, transactional
 
 
 def test_a_joined_function_that_raises_has_written_nothing(client: Client, name: str) -> None:
@@ -179,3 +180,103 @@ def test_one_that_outlives_its_transaction_is_told_so(cluster: Cluster, name: st
         assert await client.get(key) is None
 
     asyncio.run(main())
+
+
+@pytest.mark.parametrize("joins", [False, True])
+def test_nor_has_one_that_wrote_from_other_threads(client: Client, name: str, joins: bool) -> None:
+    key = f"rec/r0/{name}/paid"
+
+    def put(transaction: Transaction) -> None:
+        transaction.put(key, "x")
+
+    def work(outer: Transaction, by_own_handle: bool) -> None:
+        @transactional
+        def fail(own: Transaction) -> None:
+            with ThreadPoolExecutor() as pool:
+                handle = own if by_own_handle else outer
+                pool.submit(transactional(put) if joins else put, handle).result()
+            raise KeyError
+
+        with suppress(KeyError):
+            fail(outer)
+        outer.put(f"rec/r0/{name}/status", "refused")
+
+    client.transact(lambda it: work(it, True), timeout=PATIENCE)
+    with pytest.raises(ValueError, match="another thread"):
+        client.transact(lambda it: work(it, False), timeout=PATIENCE)
+    assert client.get(key) is None
+
+
+def test_threads_can_each_run_a_function_that_may_raise(client: Client, name: str) -> None:
+    @transactional
+    def put(transaction: Transaction, number: int) -> None:
+        transaction.get(f"rec/r0/{name}/{number}")
+        transaction.put(f"rec/r0/{name}/{number}", "x")
+        if number % 2:
+            raise KeyError
+
+    def work(transaction: Transaction) -> None:
+        with ThreadPoolExecutor(8) as pool:
+            for number in range(40):
+                pool.submit(put, transaction, number)
+
+    client.transact(work, timeout=PATIENCE)
+    rows = client.transact(lambda it: it.scan(f"rec/r0/{name}/", limit=99), timeout=PATIENCE)
+    assert len(rows.value) == 20
+
+
+def test_a_look_up_outlives_the_function_that_started_it(cluster: Cluster, name: str) -> None:
+    async def work(outer: aio.Transaction) -> bytes | None:
+        started: list[asyncio.Task[bytes | None]] = []
+
+        @transactional
+        async def fail(_: aio.Transaction) -> None:
+            started.append(asyncio.create_task(outer.get(f"rec/r0/{name}/rate")))
+            raise KeyError
+
+        outer.put(f"rec/r0/{name}/rate", "7")
+        with suppress(KeyError):
+            await fail(outer)
+        return await started[0]
+
+    assert asyncio.run(cluster.aio_client("m41").transact(work, timeout=PATIENCE)).value == b"7"
+
+
+def test_thousands_of_them_can_be_gathered(cluster: Cluster, name: str) -> None:
+    @transactional
+    async def pay(transaction: aio.Transaction, all_open: asyncio.Barrier) -> None:
+        transaction.add(f"acct/m41/{name}", -1)
+        transaction.add(f"acct/m42/{name}", 1)
+        await all_open.wait()
+
+    async def work(outer: aio.Transaction) -> None:
+        all_open = asyncio.Barrier(40_000)
+        await asyncio.gather(*(pay(outer, all_open) for _ in range(all_open.parties)))
+
+    asyncio.run(cluster.aio_client("m41").transact(work, timeout=PATIENCE))
+    assert cluster.client("m41").counter(f"acct/m41/{name}") == -40_000
+
+
+@pytest.mark.xfail(strict=True, raises=Unavailable, reason="bug 298")
+def test_functions_that_share_a_key_can_await_another(cluster: Cluster, name: str) -> None:
+    @transactional
+    async def look_up(transaction: aio.Transaction) -> bytes | None:
+        return await transaction.get(f"rec/r0/{name}/rate")
+
+    async def work(outer: aio.Transaction) -> None:
+        has_begun = asyncio.Event()
+
+        async def later() -> bytes | None:
+            await has_begun.wait()
+            return await look_up(outer)
+
+        rate = asyncio.create_task(later())
+
+        @transactional
+        async def charge(transaction: aio.Transaction) -> None:
+            has_begun.set()
+            transaction.put(f"rec/r0/{name}/last", await rate or "")
+
+        await asyncio.gather(charge(outer), charge(outer))
+
+    asyncio.run(cluster.aio_client("m41").transact(work))

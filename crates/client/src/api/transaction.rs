@@ -237,10 +237,9 @@ impl Transaction {
         read: impl Fn() -> Footprint,
     ) -> Result<Option<OwnedRwLockReadGuard<()>>, Error> {
         let turn = || self.layers.lock().gate(self.layer).turn.clone();
-        let shows_any = |read: Footprint, keys: &[Key]| keys.iter().any(|it| read.has_read(it));
         let guard = match &self.view.turns {
             Turns::None => None,
-            Turns::WithReadsOf(keys) if !shows_any(read(), keys) => turn().try_read_owned().ok(),
+            Turns::WithReadsOf(keys) if !read().has_read_any(keys) => turn().try_read_owned().ok(),
             _ => Some(Box::pin(self.view.in_time(turn().read_owned())).await?),
         };
         self.layers.lock().note_read(self.layer, read, &mut self.view.rw_set());

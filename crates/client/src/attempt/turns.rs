@@ -1,5 +1,6 @@
 //! How strictly an attempt keeps its [pieces](crate::Nested) apart, and when it is void for too little of that.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ledgerline_protocol::Key;
@@ -11,7 +12,7 @@ pub(crate) enum Turns {
     None,
     /// They take turns, and so do the reads around them of these keys, which pieces wrote in the last attempt.
     /// Other reads go ahead, since a piece may be waiting for them.
-    WithReadsOf(Arc<[Key]>),
+    WithReadsOf(Arc<BTreeSet<Key>>),
     WithAllReads,
 }
 
@@ -20,16 +21,14 @@ pub(crate) enum Turns {
 pub(crate) struct Pieces {
     /// Whether the order may have mattered between one and something that ran beside it.
     pub clashed: bool,
-    pub wrote: Vec<Key>,
+    pub wrote: BTreeSet<Key>,
 }
 
 impl Turns {
     /// The turns of the next attempt, if this one is void.
     pub fn after(&self, pieces: &Pieces) -> Option<Turns> {
         match self {
-            Turns::None if pieces.clashed => {
-                Some(Turns::WithReadsOf(pieces.wrote.as_slice().into()))
-            }
+            Turns::None if pieces.clashed => Some(Turns::WithReadsOf(pieces.wrote.clone().into())),
             Turns::WithReadsOf(_) if pieces.clashed => Some(Turns::WithAllReads),
             _ => None,
         }
