@@ -20,7 +20,7 @@ second. The last two are the mean queue in ms, when 24 clients offer 1.2 and 3 t
 | the first of those, taken back upon a slower round | 0 | 441 | 26,910 | 279 | 299 |
 | room for the rate that was served while the shard was quick | 0 | 0 | 0 | 176 | 157 |
 | that room, and a delay that *stands still* is distance | 0 | 0 | 0 | 376 | 215 |
-| **both, with the three guards below** | 0 | 0 | 0 | 232 | 179 |
+| **both, with the three guards below** | 0 | 0 | 0 | 232 | 177 |
 
 **Our wrong guess** was the obvious cure: if holding back has not helped, call the delay distance. Whoever does so in an overload keeps
 a queue on top of it. The others then find that holding back does not help, and the queue climbs to its cap.
@@ -30,7 +30,8 @@ rules and no guards, two of the simulator's overloads failed. So:
 
 - A slow round takes back a delay that had passed for distance.
 - A delay must stand still for eight rounds, and not three, within 5 s of a request that was shed or timed out.
-- The room shrinks for a client that asks for over 1.25 times what it did, and each lost request wears it away.
+- The room shrinks for a client that asks for over 1.25 times what it did, and each lost request wears it away. So do
+  answers that keep taking over 600 ms.
 
 ## What it costs
 
@@ -38,11 +39,13 @@ The simulator's overloads are as they were, and rest on their seeds as much as t
 
 | | both rules off | on |
 |---|---|---|
-| the uneven overload leaves an outcome unknown | 3 | 2 |
-| 5 s after 60 members' overload, a call takes over 250 ms | 3 | 2 |
+| the uneven overload leaves an outcome unknown | 3 | 4 |
+| 5 s after 60 members' overload, a call takes over 250 ms | 3 | 1 |
 
-In the model, the queue of a mild overload by very many clients is longer: 464 ms against 203, with 340 of them at 1.2 times. At 3 times
-it is 242 against 243. A shard that loses capacity has a longer queue until its clients begin to shed.
+The tests' own seeds pass. They failed with several of the variants that we tried on the way, so that is no evidence for this one.
+
+In the model, the queue of a mild overload by very many clients is longer: 418 ms against 203, with 340 of them at 1.2 times. At 3 times
+it is 238 against 243. And such an overload, or a loss of capacity, begins with a queue of up to 600 ms, until its clients shed: for 10 to 15 s at 1.2 times.
 
 ## What is left
 
@@ -51,5 +54,5 @@ These still shed calls in the model, though no more than before:
 | delay | who sheds |
 |---|---|
 | commits take 700 ms | clients of 50 calls a second or fewer. A distance is at most 500 ms |
-| it jumps about between 200 and 700 ms | a client whose rate rises meanwhile loses most calls. One of 10 a second loses up to a third, and twenty of 50 a second lose 2% |
+| it jumps about between 200 and 700 ms | a client whose rate rises meanwhile loses most calls. One of 10 a second loses up to a third |
 | commits take 400 ms | a client that goes from 2 calls a second to 50 within 3 s of the change loses 115 of 2,600 |
