@@ -1,11 +1,14 @@
-# 167. Calls that debit an account with a credit limit never share a batch
-
-**Open.** No fix has been tried yet.
+# 167. Calls that debit an account with a credit limit never shared a batch
 
 **How it showed.** An independent check of the clients gathered 1,000 such calls at one key. Each went alone, and about
 700 ended as conflicts.
 
-**Cause.** `Run::weigh` checks a call before its credit round has been added, and so takes it to break a rule. A fix
-must not let a later call's credit cover an earlier one's overdraft.
+**Cause.** `Run::weigh` checked a call before its credit round had been added, and so took it to break a rule.
 
-**Test.** `calls_that_debit_an_account_with_a_credit_limit_share_a_batch` is expected to fail.
+**Fix.** It checks the call beside a made-up round, and the batch gets the real one. Voters see only a batch's sum, in
+which a later credit could hide an earlier overdraft. So a call that moves such an account the other way queues again.
+
+That check also took the batch's earlier writes to date from 1970, before any table that an amendment has added.
+
+**Test.** `calls_that_debit_an_account_with_a_credit_limit_share_a_batch`, and
+`a_later_credit_does_not_hide_an_overdraft_from_the_voters`.

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_protocol::{Key, Submission, Write, limits};
+use ledgerline_protocol::{Charter, Key, Submission, Write, limits};
 use tokio::sync::watch;
 
 use super::read_cache::table_of;
@@ -44,6 +44,19 @@ impl Batch {
         self.calls > 0 && self.rw_set.parties != call.parties
     }
 
+    pub fn added_to(&self, account: &Key) -> i64 {
+        if let Some(Write::Add(sum)) = self.rw_set.writes.get(account) { *sum } else { 0 }
+    }
+
+    /// Whether it and `call` move an account with a credit limit in opposite ways. Voters see only the sum, in which
+    /// one call's credit could hide another's overdraft.
+    pub fn offsets(&self, call: &ReadWriteSet, charter: &Charter) -> bool {
+        call.writes.iter().any(|(key, write)| {
+            matches!(write, Write::Add(amount) if amount.signum() * self.added_to(key).signum() < 0)
+                && charter.locate(key).is_ok_and(|it| it.credit_line(charter).is_some())
+        })
+    }
+
     /// Adds a call that has run on top of it, and would by itself send `bytes`. Returns no seat if
     /// the two cannot be one transaction.
     pub fn take(&mut self, call: &ReadWriteSet, bytes: usize, room: usize) -> Option<Seat> {
@@ -70,6 +83,7 @@ impl Batch {
         let all = Arc::make_mut(&mut self.rw_set);
         all.parties.clone_from(&call.parties);
         all.aside.extend(call.aside.clone());
+        all.balances.extend(call.balances.clone());
         all.seen.extend(call.seen.clone());
         all.recalled.extend_from_slice(&call.recalled);
         all.scans.extend(new_scans);

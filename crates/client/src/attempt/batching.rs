@@ -7,7 +7,9 @@
 
 use std::sync::Arc;
 
-use ledgerline_protocol::{Entry, Key, Timestamp};
+use ledgerline_commit::Breadth;
+use ledgerline_protocol::{Entry, Key, Timestamp, Violation};
+use tokio::time::timeout;
 
 use super::batch::{Batch, Gathering};
 use super::member::Member;
@@ -17,7 +19,7 @@ use super::run::Run;
 use super::tickets::Ticket;
 use crate::control::{Setback, Source};
 use crate::error::{Error, Outage};
-use crate::link::{Commit, for_same_caller};
+use crate::link::{Commit, for_same_caller, total_of};
 use crate::time::now;
 
 impl Run<'_> {
@@ -43,15 +45,66 @@ impl Run<'_> {
         self.check_assumptions(rw_set).await
     }
 
+    /// Fails an attempt that has company, if it would be denied. Its reads then join the batch as those of any call
+    /// that fails do, where its writes would have had the batch cut in two.
+    pub(super) async fn screen(&mut self, call: &mut ReadWriteSet) {
+        let weighed = self.weigh(call).inspect(|bytes| call.bytes = Some(*bytes));
+        let denial = match weighed {
+            Err(Error::Denied(violation)) => Some(violation),
+            Ok(_) if self.overdraws(call).await => Some(Violation::CreditLimit),
+            _ => None,
+        };
+        // What it read for the rules may suit another charter.
+        if self.link.governing_version() == self.began_under {
+            call.failed_write = denial.map(|it| Error::from(it).named(self.link.charter()));
+        }
+    }
+
+    /// If it does, the balance that shows it becomes one of its reads. Payers can make that stale, so a call whose
+    /// batch has been aborted leaves overdrafts to be found by halving.
+    async fn overdraws(&mut self, call: &mut ReadWriteSet) -> bool {
+        if self.retry.breadth == Breadth::Wide {
+            return false;
+        }
+        for debit in self.member.debits(&call.draft()) {
+            let (account, batch) = (&debit.account, self.open_batch());
+            let added = batch.map_or(0, |it| it.added_to(account)).into();
+            if self.member.fits_round(&debit, added) {
+                continue;
+            }
+            let seen = call.seen.get(account).or_else(|| batch?.rw_set.seen.get(account));
+            let known =
+                seen.cloned().map(Some).or_else(|| batch?.rw_set.balances.get(account).cloned());
+            let balance = match known {
+                Some(known) => known,
+                None => self.look_at(account).await,
+            };
+            call.balances.insert(account.clone(), balance.clone());
+            if let Some(entry) = balance.filter(|it| debit.headroom(total_of(it) + added) < 0) {
+                call.seen.insert(debit.account, entry);
+                return true;
+            }
+        }
+        false
+    }
+
+    /// The whole batch is waiting, so it does not wait for a payer that has stalled.
+    async fn look_at(&self, account: &Key) -> Option<Entry> {
+        let (reading, patience) = (self.reading(), self.link.charter().timing().grace() * 2);
+        timeout(patience, self.link.read_entry(account.clone(), &reading)).await.ok()?.ok()
+    }
+
     /// Adds an attempt that has company to the batch, and waits for the outcome. `None` if it is to go by itself.
     pub(super) async fn join(&mut self, call: &ReadWriteSet) -> Option<Result<Commit, Setback>> {
         // It queues again behind the batch, which those after it can still join.
-        if self.open_batch().is_some_and(|batch| batch.concerns_others(call)) {
+        let must_follow =
+            |it: &Batch| it.concerns_others(call) || it.offsets(call, self.link.charter());
+        if self.open_batch().is_some_and(must_follow) {
             self.tickets.clear();
             return Some(Err(Setback::sibling()));
         }
         // One that breaks a rule goes by itself. In a batch, two such could even mend each other.
-        let bytes = self.weigh(call);
+        let bytes = call.bytes.or_else(|| self.weigh(call).ok());
         self.room = if bytes.is_some() { self.room } else { 1 };
         let (ticket, opened) = (self.tickets.first_mut()?, self.retry.deadlines.in_batch());
         let open = ticket.take_gathering();
@@ -81,10 +134,12 @@ impl Run<'_> {
     }
 
     /// The bytes that `call` would send by itself, if it keeps the rules.
-    fn weigh(&self, call: &ReadWriteSet) -> Option<usize> {
-        let submission = self.link.build(&call.as_it_ran(), now()).ok()?;
-        submission.check(self.link.charter()).ok()?;
-        Some(submission.parts.iter().map(|(_, part)| part.bytes()).sum())
+    fn weigh(&self, call: &ReadWriteSet) -> Result<usize, Error> {
+        let mut draft = call.as_it_ran(self.link.now());
+        self.member.debits(&draft).into_iter().for_each(|it| it.assume_cover(&mut draft));
+        let submission = self.link.build(&draft, self.link.now())?;
+        submission.check(self.link.charter())?;
+        Ok(submission.parts.iter().map(|(_, part)| part.bytes()).sum())
     }
 
     /// What the batch's setback means for one of its calls.
@@ -147,7 +202,7 @@ async fn send_ahead(
     until: Timestamp,
 ) -> Result<Ticket, Error> {
     let sending = tokio::spawn(for_same_caller(send(member.clone(), ticket)));
-    let sent = tokio::time::timeout(until.since(now()), sending).await;
+    let sent = timeout(until.since(now()), sending).await;
     sent.map_err(|_| Error::Conflict)?.map_err(|_| Outage::Stopped.into())
 }
 

@@ -72,6 +72,9 @@ impl Member {
             }
             if result.is_ok() {
                 view.consult(&mut rw_set).await;
+                if run.has_company() && run.checks_rules && rw_set.failed_write.is_none() {
+                    Box::pin(run.screen(&mut rw_set)).await;
+                }
             }
             // Or its batch would have to be copied to take it in.
             rw_set.earlier = None;

@@ -21,8 +21,8 @@ use crate::time::now;
 const BLIND_TRIES: u32 = 5;
 
 /// One transaction's debit of an account that has a credit limit.
-struct Debit {
-    account: Key,
+pub(super) struct Debit {
+    pub account: Key,
     amount: i128,
     line: CreditLine,
 }
@@ -34,8 +34,16 @@ impl Debit {
     }
 
     /// What it would leave to be taken from an account that holds `balance`.
-    fn headroom(&self, balance: i128) -> i128 {
+    pub fn headroom(&self, balance: i128) -> i128 {
         balance + self.line.limit - self.amount
+    }
+
+    /// Makes up a round for it, so that the rules can be applied to a `draft` which is not going to be sent.
+    pub fn assume_cover(self, draft: &mut Draft) {
+        let CreditLine { limit, round, debits, .. } = self.line;
+        let begun = CreditRound { debited: self.amount, headroom: limit, limit };
+        draft.writes.insert(round, Write::Put(begun.to_value()));
+        draft.read(debits, &Entry::Absent);
     }
 }
 
@@ -81,6 +89,12 @@ impl Member {
         Ok(turn)
     }
 
+    /// Whether a debit seems to fit its account's round, after so much has been `added` to the account.
+    pub(super) fn fits_round(&self, debit: &Debit, added: i128) -> bool {
+        let entry = self.cache.last_seen(&debit.line.round).unwrap_or(Entry::Absent);
+        debit.round(&entry).is_some_and(|round| debit.amount - added <= round.budget())
+    }
+
     async fn take_round_turn(&self, reading: &Reading) -> Result<MutexGuard<'_, ()>, Error> {
         if let Ok(turn) = self.round_turn.try_lock() {
             return Ok(turn);
@@ -92,7 +106,7 @@ impl Member {
     }
 
     /// Those of another member's account are going to be denied, and are left out.
-    fn debits(&self, draft: &Draft) -> Vec<Debit> {
+    pub(super) fn debits(&self, draft: &Draft) -> Vec<Debit> {
         let charter = self.link.charter().at(self.link.now());
         let debit = |(account, write): (&Key, &Write)| {
             let Write::Add(amount @ ..0) = write else { return None };

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Digest, Draft, Entry, Key, Row, Scan, Stamp, Value, Version, Violation, Write,
+    Digest, Draft, Entry, Key, Row, Scan, Stamp, Timestamp, Value, Version, Violation, Write,
 };
 
 use super::turns::Pieces;
@@ -42,6 +42,10 @@ pub(crate) struct ReadWriteSet {
     pub pieces: Pieces,
     /// See [`Transaction::get_aside`](crate::Transaction::get_aside).
     pub aside: BTreeMap<Key, Option<Value>>,
+    /// The accounts that were looked at for overdrafts, and what they held if that could be read. Nothing checks it.
+    pub balances: BTreeMap<Key, Option<Entry>>,
+    /// What it would send by itself, if it has been found to keep the rules.
+    pub bytes: Option<usize>,
     /// See [`Transaction::concerns`](crate::Transaction::concerns).
     pub parties: BTreeSet<String>,
     /// See [`Transaction::respell_request`](crate::Transaction::respell_request).
@@ -76,11 +80,16 @@ impl ReadWriteSet {
         draft
     }
 
-    /// The transaction that it would be if the calls before it in its batch had been saved already.
+    /// The transaction that it would be if the calls before it in its batch had been saved just `now`.
     /// It is for applying the rules to, and could never commit.
-    pub fn as_it_ran(&self) -> Draft {
+    pub fn as_it_ran(&self, now: Timestamp) -> Draft {
         let mut draft = self.draft();
-        self.inherited.iter().for_each(|(key, entry)| draft.read(key.clone(), entry));
+        for (key, mut entry) in self.inherited.clone() {
+            if let Entry::Record { stamp, .. } = &mut entry {
+                stamp.ts = now;
+            }
+            draft.read(key, &entry);
+        }
         draft
     }
 

@@ -26,7 +26,7 @@ pub(super) struct Run<'a> {
     pub link: &'a Arc<Link>,
     pub call: Arc<Call>,
     pub retry: Retry,
-    checks_rules: bool,
+    pub checks_rules: bool,
     pub proves: bool,
     turns: Turns,
     aside: Aside,
@@ -35,7 +35,7 @@ pub(super) struct Run<'a> {
     /// The newest tag that had been sent when the latest attempt began.
     pub began_after: Tag,
     /// The version of the charter that governed then.
-    began_under: u32,
+    pub began_under: u32,
     pub taken: BTreeMap<Key, Entry>,
     /// Since a conflict, it is first among this client's transactions that update these keys.
     pub tickets: Vec<Ticket>,

@@ -156,7 +156,8 @@ impl View {
     pub async fn consult(&self, rw_set: &mut ReadWriteSet) {
         let (link, mut asked) = (&self.member.link, BTreeSet::new());
         while rw_set.failed_write.is_none() {
-            let mut unread = rw_set.as_it_ran().unread(link.charter(), link.member, link.now());
+            let mut unread =
+                rw_set.as_it_ran(link.now()).unread(link.charter(), link.member, link.now());
             // An account's round is chosen last, in `credit.rs`.
             let is_listed = |key: &Key| link.charter().locate(key).is_ok_and(|it| !it.is_derived());
             unread.retain(|key| is_listed(key) && asked.insert(key.clone()));

@@ -305,7 +305,7 @@ async fn a_tables_rule_is_applied_to_each_call_as_the_calls_before_it_left_the_r
     let error = calls.remove(3).await.unwrap().unwrap_err();
     assert_eq!(error, Error::BrokenRule { table: "meter".into(), rule: "it only rises".into() });
     let saved = all_saved(calls).await;
-    assert_eq!(Vec::from_iter(saved.iter().map(|it| it.expect_commit().calls)), [4, 4, 4, 1]);
+    assert_eq!(Vec::from_iter(saved.iter().map(|it| it.expect_commit().calls)), [6; 4]);
     assert_counted(&client, &saved).await;
 }
 
@@ -568,7 +568,6 @@ async fn a_balance_that_each_call_checks_is_never_overdrawn() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "bug 167:")]
 async fn calls_that_debit_an_account_with_a_credit_limit_share_a_batch() {
     let cluster = start(1);
     let line = Line::held(&cluster.client(0).await).await;
@@ -587,7 +586,6 @@ async fn calls_that_debit_an_account_with_a_credit_limit_share_a_batch() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "bug 230:")]
 async fn calls_that_break_a_rule_do_not_cut_the_batch_around_them_in_pieces() {
     let cluster = start(1);
     let line = Line::held(&cluster.client(0).await).await;
@@ -601,4 +599,58 @@ async fn calls_that_break_a_rule_do_not_cut_the_batch_around_them_in_pieces() {
         join_all(good).await.into_iter().map(|it| it.unwrap().unwrap().expect_commit().calls);
     let largest = sizes.max().unwrap();
     assert!(largest >= 30, "bug 230: the largest batch has {largest} calls");
+}
+
+fn paying(
+    amount: i64,
+) -> impl Fn(Transaction) -> futures::future::BoxFuture<'static, Result<i64, Error>> {
+    counting_and(move |transaction| {
+        transaction.add("account/m0", -amount);
+        transaction.add("account/m2", amount);
+    })
+}
+
+#[tokio::test]
+async fn nor_do_overdrafts_and_each_is_judged_by_the_debits_before_it() {
+    let cluster = start(1);
+    let (client, charter) = (cluster.client(0).await, cluster.charter());
+    let account = "account/m0".into();
+    let tenth = charter.locate(&account).unwrap().credit_line(charter).unwrap().limit as i64 / 10;
+    let line = Line::held(&client).await;
+    let mut calls = Vec::new();
+    for tenths in [1, 11, 5, 5, 3, 2, 1, 1] {
+        calls.push(line.add(batched(), paying(tenths * tenth)).await);
+    }
+    line.release();
+    let sizes = join_all(calls).await.into_iter().map(|it| Ok(it.unwrap()?.expect_commit().calls));
+    let no = || Err(Error::Denied(Violation::CreditLimit));
+    assert_eq!(Vec::from_iter(sizes), [Ok(9), no(), Ok(9), no(), Ok(9), no(), Ok(9), no()]);
+    assert_eq!(client.counter(account).await, Ok((-10 * tenth).into()));
+}
+
+#[tokio::test]
+async fn a_later_credit_does_not_hide_an_overdraft_from_the_voters() {
+    let pots = r#"
+        [[tables]]
+        pattern = "pot/{member}"
+        kind = "counter"
+        group = ["member"]
+        read = ["{member}"]
+        write = ["{member}"]
+        credit = { m0 = 100 }
+    "#;
+    let mut plan = Plan::new(1, 8);
+    plan.tables.extend(TableTerms::from_toml(pots).unwrap());
+    let cluster = TestCluster::start(&plan);
+    let client = cluster.client(0).await;
+    let line = Line::held(&client).await;
+    let unchecked = Options { skip_local_checks: true, ..batched() };
+    let debit = line.add(unchecked, counting_and(|it| it.add("pot/m0", -150))).await;
+    let credit = line.add(batched(), counting_and(|it| it.add("pot/m0", 150))).await;
+    line.release();
+    let credit = credit.await.unwrap().unwrap();
+    match debit.await.unwrap() {
+        Ok(debit) => assert!(debit.value > credit.value, "it came first, and was saved"),
+        Err(error) => assert_eq!(error, Violation::CreditLimit.into()),
+    }
 }
