@@ -10,8 +10,8 @@ of $500.
 **Fix.** An enrolment with the same first day shares the earlier one's deductible, less what has been met. The whole
 amount is kept in the list of what has been taken, since earlier releases cannot read a longer record.
 
-**Cost.** An earlier release kept only what is left. To restate one of its enrolments with any other amount is refused,
-since a repeat cannot be told from a change. The first fix took a lower amount for the whole deductible, and an
+**Cost.** An earlier release kept only what is left, so [its rulings are counted](351-remainder-taken-for-the-whole.md).
+The first fix took a lower amount for the whole deductible, and an
 independent check showed that this lost it, or took it twice.
 
 **What else was considered.** Changing the period in place would put it behind a later lapse or enrolment.

@@ -283,7 +283,7 @@ pub(crate) async fn reverse_from(
     Ok(Reversal { claims, restored: taken })
 }
 
-fn deductible_in(response: Option<Response>) -> Cents {
+pub(crate) fn deductible_in(response: Option<Response>) -> Cents {
     response.iter().flat_map(|response| &response.lines).map(|line| line.deductible).sum()
 }
 

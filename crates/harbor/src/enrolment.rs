@@ -78,9 +78,8 @@ impl Enrol {
         let (_, last) = self.days.or_from(if earlier == 0 { Day::FIRST } else { today })?;
         let terms = Terms { days: self.days, place: self.place, ends_after: None };
         let deductible = Deductible { details, ..self.deductible };
-        let restated =
-            plan.periods.iter().rposition(|it| it.active && self.restates(it.terms.days));
-        let grant = plan.grant(restated, deductible.remaining)?;
+        let restated = self.restated(plan).pop();
+        let grant = plan.grant(restated, deductible.remaining);
         let is_the_same = |it: &Period| {
             it.terms == terms && it.deductible.coinsurance_percent == deductible.coinsurance_percent
         };
@@ -103,6 +102,12 @@ impl Enrol {
             }
         }
         Ok(())
+    }
+
+    /// The periods that it gives again.
+    fn restated(&self, plan: &Plan) -> Vec<usize> {
+        let periods = plan.periods.iter().enumerate();
+        periods.filter(|(_, it)| it.active && self.restates(it.terms.days)).map(|it| it.0).collect()
     }
 
     /// Whether it is the enrolment that has these `days`: it states the same first day, or none and the same last.
@@ -187,6 +192,8 @@ impl Operation for Enrol {
                 let details =
                     encrypted_details(vault, &id.deductible_key(), &self.deductible.details)
                         .await?;
+                let restated = self.restated(&plan);
+                plan.count_met(transaction, &restated).await?;
                 self.begin(&mut plan, details, now).map(|()| true)?
             }
             false => self.end(&mut plan, now),

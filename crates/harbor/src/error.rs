@@ -38,12 +38,6 @@ pub enum Error {
         .doubts.join("; "), dollars(*.insurer), dollars(*.patient)
     )]
     InDoubt { insurer: Cents, patient: Cents, doubts: Vec<String> },
-    #[error(
-        "an earlier release enrolled the patient for these days, and kept no count of what has been met of the \
-         deductible. That enrolment stands, with {} left. To change it, enrol from a later day, with what is then to be met",
-        dollars(*.0)
-    )]
-    Enrolled(Cents),
     #[error("the patient's coverage has lapsed")]
     NotCovered,
     #[error("the offer in force on the claim's days has no fee for procedure {0}")]

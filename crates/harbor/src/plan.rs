@@ -3,6 +3,7 @@
 //! Each enrolment is a period, and so is each ending. Of the periods that have a
 //! moment, the one that was made last counts.
 
+mod counting;
 mod deductible;
 
 use std::cmp::Reverse;
@@ -126,23 +127,29 @@ impl Plan {
         let (terms, taken): (Vec<Terms>, Vec<Taken>) = part(&mut bytes)?;
         periods.push(Period { since, active: true, deductible, terms: Terms::default() });
         periods.iter_mut().zip(terms).for_each(|(period, terms)| period.terms = terms);
-        bytes.is_empty().then(|| Plan { id: id.clone(), periods, taken })
+        let mut plan = Plan { id: id.clone(), periods, taken };
+        plan.share_changes();
+        bytes.is_empty().then_some(plan)
     }
 
     /// The record holds the latest deductible. Then come its time and the earlier periods, and then every period's
     /// terms and what has been taken. What is empty at the end is left out.
-    pub fn save(&self, transaction: &Transaction) {
+    fn encode(&self, taken: &[Taken]) -> Value {
         let (latest, earlier) = self.periods.split_last().expect("a plan has a period");
         let mut value = latest.deductible.to_value().to_vec();
-        let has_more = self.has_terms() || !self.taken.is_empty();
+        let has_more = self.has_terms() || !taken.is_empty();
         if has_more || !earlier.is_empty() {
             (latest.since, earlier).serialize(&mut value).expect("memory takes anything");
         }
         if has_more {
             let terms = Vec::from_iter(self.periods.iter().map(|period| period.terms));
-            (terms, &self.taken).serialize(&mut value).expect("memory takes anything");
+            (terms, taken).serialize(&mut value).expect("memory takes anything");
         }
-        let value = Value::from(value);
+        value.into()
+    }
+
+    pub fn save(&self, transaction: &Transaction) {
+        let value = self.encode(&self.taken_to_save());
         self.id
             .aliases(transaction.vault())
             .iter()

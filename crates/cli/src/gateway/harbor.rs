@@ -90,7 +90,6 @@ pub fn problem(error: Error) -> Problem {
         | Error::BesideErased(..)
         | Error::PlaceTaken(_)
         | Error::Replaced
-        | Error::Enrolled(_)
         | Error::Superseded
         | Error::Unordered(_)
         | Error::Reverted
@@ -147,9 +146,6 @@ fn without_stored_facts(error: &Error) -> Option<&'static str> {
         Error::Place { .. } | Error::NoLeft(_) => "the claim does not fit the plan's place",
         Error::Document(_) => "not priced, since its document did not follow its format",
         Error::InDoubt { .. } => "not saved, since the ruling is in doubt",
-        Error::Enrolled(_) => {
-            "the patient is enrolled for these days, with less than that left of the deductible"
-        }
         Error::BilledTwice(_) | Error::BesideErased(..) | Error::PlaceTaken(_) => {
             "not saved: another claim bills some of the same care"
         }

@@ -55,8 +55,7 @@ pub fn advised(error: Error) -> anyhow::Error {
         Error::Replaced => {
             (Exit::Conflict, "The correction stands. To void it, cancel that Claim.")
         }
-        Error::Enrolled(_)
-        | Error::Unordered(_)
+        Error::Unordered(_)
         | Error::OtherSender
         | Error::BilledTwice(_)
         | Error::BesideErased(..)

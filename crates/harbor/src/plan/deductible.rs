@@ -14,14 +14,15 @@ use crate::{Cents, ClaimId, CoverageId, Error};
 /// How many rulings are noted for one period if their responses tell the same. Each costs later rulings a read.
 const NOTED: usize = 256;
 
-/// The whole of a deductible of which an earlier release kept only what was left.
-const UNKNOWN: Cents = Cents::MAX;
+/// No provider has this name.
+const AS_SAVED: &str = "/";
 
 /// What a ruling has taken of one period's deductible.
 ///
-/// One with no `provider` is that period's whole deductible, and its `claim` is the first period to have had that. The
-/// record can have no other list, since earlier releases must read it.
-#[derive(BorshSerialize, BorshDeserialize)]
+/// One with no `provider` is that period's whole deductible, and its `claim` is the first period to have had that. One
+/// of [`AS_SAVED`] is what the periods that share it had left. The record can have no other list, since earlier releases
+/// must read it.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Taken {
     provider: String,
     claim: u64,
@@ -66,30 +67,48 @@ impl Plan {
     }
 
     /// A `whole` deductible for a new period, less what has been met in the one that it has `restated`.
-    pub fn grant(&self, restated: Option<usize>, whole: Cents) -> Result<Grant, Error> {
-        let Some(period) = restated else {
-            return Ok(Grant {
-                first: self.periods.len() as u64,
-                whole,
-                remaining: whole,
-                restated,
-            });
-        };
-        let left = self.periods[period].deductible.remaining;
-        match self.whole(period).map_or((period as u64, UNKNOWN), |it| (it.claim, it.cents)) {
-            (_, UNKNOWN) if whole != left => Err(Error::Enrolled(left)),
-            (first, UNKNOWN) => Ok(Grant { first, whole: UNKNOWN, remaining: left, restated }),
-            (first, before) => {
-                let met = before.saturating_sub(left).max(self.held(period));
-                Ok(Grant { first, whole, remaining: whole.saturating_sub(met), restated })
-            }
-        }
+    pub fn grant(&self, restated: Option<usize>, whole: Cents) -> Grant {
+        let (first, met) = restated.map_or((self.periods.len() as u64, 0), |period| {
+            let before = self.whole(period).expect("it has been counted");
+            let met = before.cents.saturating_sub(self.periods[period].deductible.remaining);
+            (before.claim, met.max(self.held(period)))
+        });
+        Grant { first, whole, remaining: whole.saturating_sub(met), restated }
+    }
+
+    /// An earlier release kept only what was left of a deductible.
+    pub(super) fn is_counted(&self, period: usize) -> bool {
+        self.whole(period).is_some()
+    }
+
+    /// Notes a ruling that took just what its response `shows`.
+    pub(super) fn note_as_shown(&mut self, id: &ClaimId, shows: Cents, billed: SystemTime) {
+        let (provider, period) = (id.provider.clone(), self.usual(billed) as u32);
+        self.taken.push(Taken { provider, claim: id.id, period, cents: shows });
+    }
+
+    /// Makes one deductible of those of `periods`, all of whose rulings are noted.
+    pub(super) fn count(&mut self, periods: &[usize]) {
+        let (Some(&first), Some(&last)) = (periods.first(), periods.last()) else { return };
+        let noted = self.taken.iter().filter(|it| it.is_ruling_in(periods)).map(|it| it.cents);
+        let left = self.periods[last].deductible.remaining;
+        let whole = noted.fold(left, Cents::saturating_add);
+        self.taken.retain(|it| !it.provider.is_empty() || !periods.contains(&(it.period as usize)));
+        self.join(periods.to_vec(), first as u64, whole, left);
     }
 
     pub fn give(&mut self, period: usize, Grant { first, whole, remaining, restated }: Grant) {
         let mut sharing = restated.map_or(Vec::new(), |it| self.sharing(it));
         sharing.retain(|it| *it != period);
         sharing.push(period);
+        self.join(sharing, first, whole, remaining);
+    }
+
+    /// What is held is noted as the last period's. That is in force, and an earlier release gives back to no other.
+    fn join(&mut self, sharing: Vec<usize>, first: u64, whole: Cents, remaining: Cents) {
+        let period = *sharing.last().expect("a period has it");
+        let rulings = self.taken.iter_mut().filter(|it| it.is_ruling_in(&sharing));
+        rulings.for_each(|it| it.period = period as u32);
         self.taken.retain(|it| !it.provider.is_empty() || it.claim != first);
         self.taken.extend(sharing.into_iter().map(|period| Taken {
             provider: String::new(),
@@ -98,6 +117,32 @@ impl Plan {
             cents: whole,
         }));
         self.leave(period, remaining);
+    }
+
+    /// The list as it is stored.
+    pub(super) fn taken_to_save(&self) -> Vec<Taken> {
+        let is_first = |it: &&Taken| it.provider.is_empty() && it.claim == u64::from(it.period);
+        let firsts = self.taken.iter().filter(is_first).map(|it| it.period as usize);
+        let as_saved = firsts.filter(|it| self.sharing(*it).len() > 1).filter_map(|period| {
+            let cents = self.periods.get(period)?.deductible.remaining;
+            Some(Taken { provider: AS_SAVED.into(), claim: 0, period: period as u32, cents })
+        });
+        self.taken.iter().cloned().chain(as_saved).collect()
+    }
+
+    /// An earlier release takes from one period, and gives back to one. This does the same to all that share with it.
+    pub(super) fn share_changes(&mut self) {
+        for saved in Vec::from_iter(self.taken.extract_if(.., |it| it.provider == AS_SAVED)) {
+            let (period, mut given, mut taken): (_, Cents, Cents) = (saved.period as usize, 0, 0);
+            for other in self.sharing(period).into_iter().filter_map(|it| self.periods.get(it)) {
+                given =
+                    given.saturating_add(other.deductible.remaining.saturating_sub(saved.cents));
+                taken =
+                    taken.saturating_add(saved.cents.saturating_sub(other.deductible.remaining));
+            }
+            self.leave(period, saved.cents.saturating_add(given).saturating_sub(taken));
+            self.give_back(period, 0);
+        }
     }
 
     /// Splits what is `allowed` by a period's terms, and lowers its deductible.
@@ -166,8 +211,7 @@ impl Plan {
     /// Like [`restore`](Self::restore), ahead of the claim's reversal, which then finds nothing.
     pub fn release(&mut self, id: &ClaimId, shows: Cents, billed: SystemTime) {
         self.restore(id, shows, billed);
-        let (provider, period) = (id.provider.clone(), self.usual(billed) as u32);
-        self.taken.push(Taken { provider, claim: id.id, period, cents: 0 });
+        self.note_as_shown(id, 0, billed);
     }
 
     /// Gives back what voided claims hold of these `periods`' deductibles. Their reversals then find nothing to restore.
@@ -217,16 +261,57 @@ mod tests {
     use super::*;
     use crate::{Deductible, Record};
 
+    fn claim() -> ClaimId {
+        ClaimId::from_key(&"claim/r0/ada/m7/m0/1".into()).unwrap()
+    }
+
+    fn with_left(remaining: Cents) -> Plan {
+        let left = Deductible { remaining, coinsurance_percent: 0, details: Vec::new() };
+        Plan::decode(&claim().coverage(), &left.to_value()).unwrap()
+    }
+
     #[test]
     fn what_an_earlier_release_has_left_of_a_deductible_never_passes_for_the_whole() {
-        let id = ClaimId::from_key(&"claim/r0/ada/m7/m0/1".into()).unwrap();
-        let left = Deductible { remaining: 100, coinsurance_percent: 0, details: Vec::new() };
-        let mut plan = Plan::decode(&id.coverage(), &left.to_value()).unwrap();
+        let mut plan = with_left(100);
+        plan.note_as_shown(&claim(), 400, SystemTime::UNIX_EPOCH);
+        plan.count(&[0]);
         for _ in 0..2 {
-            assert!([50, 500].iter().all(|whole| plan.grant(Some(0), *whole).is_err()));
-            plan.give(0, plan.grant(Some(0), 100).unwrap());
+            assert_eq!(
+                [50, 100, 500, 700].map(|whole| plan.grant(Some(0), whole).remaining),
+                [0, 0, 100, 300]
+            );
+            plan.give(0, plan.grant(Some(0), 500));
         }
-        plan.restore(&id, 400, SystemTime::UNIX_EPOCH);
+        plan.restore(&claim(), 400, SystemTime::UNIX_EPOCH);
         assert_eq!(plan.periods[0].deductible.remaining, 500);
+    }
+
+    #[test]
+    fn what_an_earlier_release_does_to_one_period_counts_for_all_that_share_its_deductible() {
+        for (changed, expected) in
+            [([500, 200], 500), ([200, 50], 50), ([500, 0], 300), ([0, 0], 0), ([900, 200], 500)]
+        {
+            let mut plan = with_left(200);
+            plan.join(vec![0], 0, 500, 200);
+            plan.periods.append(&mut with_left(500).periods);
+            plan.give(1, plan.grant(Some(0), 500));
+            let taken = plan.taken_to_save();
+            plan.periods
+                .iter_mut()
+                .zip(changed)
+                .for_each(|(it, left)| it.deductible.remaining = left);
+            let read = Plan::decode(&claim().coverage(), &plan.encode(&taken)).unwrap();
+            assert_eq!([0, 1].map(|it| read.periods[it].deductible.remaining), [expected; 2]);
+        }
+    }
+
+    #[test]
+    fn and_it_finds_a_rulings_note_under_the_period_that_is_in_force() {
+        let mut plan = with_left(200);
+        plan.note(&claim(), [(0, 300)].into(), 300, SystemTime::UNIX_EPOCH);
+        plan.count(&[0]);
+        plan.periods.append(&mut with_left(500).periods);
+        plan.give(1, plan.grant(Some(0), 500));
+        assert!(plan.taken.iter().any(|it| it.is_ruling_in(&[1]) && it.cents == 300));
     }
 }

@@ -1,7 +1,10 @@
 //! A deductible is taken exactly once.
 
 use ledgerline_client::{Options, Transaction};
-use ledgerline_harbor::{Adjudicate, ClaimId, Coverage, Deductible, Enrol, Operation};
+use ledgerline_cluster::Plan;
+use ledgerline_harbor::{
+    Adjudicate, ClaimId, Coverage, Day, Days, Deductible, Enrol, Operation, claims_tables,
+};
 
 use super::desk::{CLAIM, Desk};
 use crate::common::{PATIENCE, TestCluster, eventually};
@@ -38,6 +41,44 @@ fn an_enrolment_that_is_given_again_keeps_what_has_been_met() {
     desk.said(&format!("claim void {CLAIM} --as m7"));
     desk.said(&format!("claim reverse {CLAIM}"));
     assert_eq!(owes(&desk, 6, 900, day), 50);
+}
+
+/// Leaves the plan's record as an earlier release would, with nothing after its one period's terms.
+async fn forget_what_was_met(desk: &Desk) {
+    let key = &ClaimId::from_key(&CLAIM.replace("W1001", "ada").into())
+        .unwrap()
+        .coverage()
+        .deductible_key();
+    let forget = |transaction: Transaction| async move {
+        type Kept = (Deductible, u64, Vec<u8>, Vec<(Days, Option<u8>, Option<Day>)>);
+        let record = transaction.get(key.clone()).await?.unwrap();
+        let kept: Kept = borsh::BorshDeserialize::deserialize(&mut &record[..]).unwrap();
+        transaction.put(key.clone(), borsh::to_vec(&(kept, 0_u32)).unwrap());
+        Ok::<_, ledgerline_client::Error>(())
+    };
+    let options = Options { timeout: PATIENCE, ..Options::default() };
+    desk.cluster.client(0).await.transact_with(options, forget).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_does_one_that_an_earlier_release_made() {
+    let desk = Desk::open_under(&Plan { tables: claims_tables(false), ..Plan::default() });
+    let enrol = |dollars: u32| {
+        desk.said(&format!("claim enrol r0 ada --from 2025-01-01 --deductible {dollars}"))
+    };
+    let owes = |id, dollars: u32| {
+        let claim = claim(id).replace("W1001", "ada");
+        desk.said(&format!("claim submit {claim} --line 73721={dollars},1,2025-06-01 --as m7"));
+        desk.settle(&claim);
+        desk.latest(&claim)["ruling"]["patient_owes_cents"].as_u64().unwrap() / 100
+    };
+    enrol(1_000);
+    assert_eq!(owes(1, 500), 500);
+    for (id, whole, owed) in [(2, 500, 0), (3, 700, 200), (4, 700, 0)] {
+        forget_what_was_met(&desk).await;
+        enrol(whole);
+        assert_eq!(owes(id, 900), owed);
+    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! The time at which a claim was loaded into a new consortium never passes for that of its submission.
 
-use ledgerline_client::TableTerms;
+use ledgerline_client::{Level, TableTerms};
 use ledgerline_cluster::Plan;
 use ledgerline_harbor::claims_tables;
 use ledgerline_harbor::origin::LOADER;
@@ -9,9 +9,20 @@ use serde_json::{Value, json};
 use super::desk::{CLAIM, Desk, replacing, resource};
 use crate::common::TestCluster;
 use crate::common::changes::amend;
+use crate::common::tools::succeed;
 
-const LOADED: [&str; 8] =
-    ["claim", "status", "void", "coverage", "deductible", "contract", "offer", "origin"];
+const LOADED: [&str; 10] = [
+    "claim",
+    "status",
+    "void",
+    "coverage",
+    "deductible",
+    "contract",
+    "offer",
+    "origin",
+    "response",
+    "payment",
+];
 
 async fn open_for_loading() -> Desk {
     let desk =
@@ -114,4 +125,47 @@ async fn loaded_claims_keep_their_offer_their_cover_and_their_order() {
     new.said("claim accept m0 --as m7");
     new.said(&format!("claim correct {CLAIM} 2 --line 73721:RT=1850 --as m7"));
     assert!(new.said(&format!("claim adjudicate {}", key("W1001", 2))).contains("owes $1200.00"));
+}
+
+/// The `CLP01` of a correction with no reference, as an earlier release wrote them, that was paid at this `level`.
+async fn account_before_and_after_a_reload(level: Level) -> [String; 2] {
+    let old = Desk::open_under(&Plan {
+        tables: claims_tables(false),
+        level: Some(level),
+        ..Plan::default()
+    });
+    old.said(&format!("claim submit {CLAIM} --line 73721=150 --reference A7 --as m7"));
+    let key = |table: &str, id: u8| format!("{table}/r0/W1001/m7/m0/{id}");
+    let record = "procedures=73721 units=1000 charges=90000 offer=1 replaces=1 revision=1 place=1";
+    let mut correct = old.command("txn --as m7");
+    correct.args([
+        "create",
+        &key("claim", 2),
+        record,
+        "create",
+        &key("status", 2),
+        "stage=submitted",
+    ]);
+    correct.args(["create", &key("void", 1), "returned=0 replaced_by=2"]);
+    succeed(correct.args(["put", &key("status", 1), "stage=voided"]));
+    old.settle(&key("claim", 2));
+    old.back_up_through("payment/r0");
+    let (export, new) = (old.said("backup export backups"), open_for_loading().await);
+    let lines = export.lines().map(|it| it.parse::<Value>().unwrap());
+    load(&new, lines.filter(|it| it["key"].is_string()));
+    put_rules_in_force(&new).await;
+    [old, new].map(|desk| desk.remitted("CLP")[0].split('*').nth(1).unwrap().into())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_older_correction_keeps_the_account_that_it_was_posted_to() {
+    assert_eq!(account_before_and_after_a_reload(Level::FIRST).await, ["2", "2"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "bug 352:")]
+async fn also_if_it_was_paid_after_the_level_was_raised() {
+    let [before, after] = account_before_and_after_a_reload(Level::SECOND).await;
+    assert_eq!(before, "A7");
+    assert_eq!(after, "A7", "bug 352: it goes by its number");
 }

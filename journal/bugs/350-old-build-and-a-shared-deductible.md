@@ -1,0 +1,16 @@
+# 350. An insurer's older client lost a deductible that two periods shared
+
+**Found by.** An independent check of the rolling upgrade. Our fix of [bug 206](206-repeated-enrolment.md) caused it.
+
+**How it showed.** An enrolment was given again with an end. A client of 445b97c2 then reversed the patient's only claim,
+or ruled on its correction. The claim that stood took $0 of a deductible of $500.
+
+**Cause.** Each period that shares a deductible holds a copy of what is left. The older client gave back to the first
+period's copy alone, and rulings went by the second's.
+
+**Fix.** Rulings are noted under the newest of those periods, so an older client gives back where it takes. The record also
+says what the copies held when it was saved. Whatever has since been done to one is done to all when it is next read.
+
+**Limit.** Until then, an older client that rules on days of both periods can take from each copy, as in bug 206.
+
+**Test.** `what_an_earlier_release_does_to_one_period_counts_for_all_that_share_its_deductible`, and the next.
