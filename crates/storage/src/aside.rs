@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::io::Errno;
 
+use crate::backup::FROZEN;
 use crate::{DataFolder, FolderError, directory};
 
 const PREFIX: &str = "damaged-";
@@ -56,7 +57,9 @@ pub(crate) fn set_aside(folder: &Path) -> io::Result<PathBuf> {
 /// The names of the files of a log or a store, if there is one.
 pub(crate) fn contents(folder: &Path) -> io::Result<Vec<String>> {
     let mut names = directory::names_in(folder)?;
-    names.retain(|name| !(name == "lost+found" || name == UNFINISHED || name.starts_with(PREFIX)));
+    names.retain(|name| {
+        !["lost+found", UNFINISHED, FROZEN].contains(&&**name) && !name.starts_with(PREFIX)
+    });
     Ok(names)
 }
 

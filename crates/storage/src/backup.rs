@@ -20,8 +20,8 @@ use crate::{Condition, DataFolder, FolderError, Owner, RocksStore, VoteLog, dire
 const PATIENCE: Duration = Duration::from_secs(120);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
-/// In the data folder, since links cannot cross file systems.
-const FROZEN: &str = "frozen-for-backup";
+/// The lock in the data folder, and the links in the store's own, which may be another file system.
+pub(crate) const FROZEN: &str = "frozen-for-backup";
 const UNFINISHED: &str = "unfinished";
 
 #[derive(Debug, thiserror::Error)]
@@ -77,8 +77,8 @@ impl Backup {
     pub fn take(data: &Path, series: &Path) -> Result<(Backup, Transfer)> {
         let data = DataFolder::open(data)?;
         fs::metadata(data.store()).map_err(at(&data.store()))?;
-        let (owner, frozen) = (data.owner()?, data.path().join(FROZEN));
-        let _locks = (lock_private(&frozen, data.path())?, lock_private(series, data.path())?);
+        let (owner, lock) = (data.owner()?, data.path().join(FROZEN));
+        let _locks = (lock_private(&lock, data.path())?, lock_private(series, data.path())?);
         if let Some(newest) = newest_in(series)? {
             // One of another format is only not built on.
             let checked = DataFolder::open_either(&newest).and_then(|it| it.check_owner(owner));
@@ -86,15 +86,18 @@ impl Backup {
                 return Err(foreign.into());
             }
         }
-        let (frozen, live) = (frozen.join("store"), frozen.join("live"));
+        let links = data.store().join(FROZEN);
+        // A backup that was killed has left its links, which an earlier release kept in the lock.
+        paths_in(&lock).map_err(at(&lock))?.iter().chain([&links]).try_for_each(|it| remove(it))?;
+        fs::create_dir(&links).map_err(at(&links))?;
+        let (frozen, live) = (links.join("store"), links.join("live"));
         let taken = freeze_at_seal(&data.store(), &frozen).and_then(|report| {
             // The output of a merge that is under way has been linked too, and is no part of the store.
-            remove(&live)?;
             RocksStore::link_live_files(&frozen, &live).map_err(Flaw::from)?;
             Backup::add(&data, &live, series, report.epoch)
         });
         // Until they go, the links keep the space of files that the replica has deleted.
-        remove(&frozen).and(remove(&live)).and(remove(&series.join(UNFINISHED)))?;
+        remove(&links).and(remove(&series.join(UNFINISHED)))?;
         taken
     }
 
@@ -249,7 +252,6 @@ fn is_data_file(path: &Path) -> bool {
 }
 
 fn freeze_at_seal(store: &Path, frozen: &Path) -> Result<Report> {
-    remove(frozen)?;
     fs::create_dir(frozen).map_err(at(frozen))?;
     let deadline = Instant::now() + PATIENCE;
     while Instant::now() < deadline {

@@ -294,7 +294,10 @@ impl RocksStore {
         manifest::drop_torn_end(directory).map_err(failed)?;
         manifest::check(directory)?;
         let (mut options, cache) = options::options(removal);
-        options.set_disable_auto_compactions(!space::may_merge(directory, u64::MAX));
+        options.set_disable_auto_compactions(!space::may_merge(
+            directory,
+            space::table_bytes_in(directory),
+        ));
         let rocks = DB::open(&options, directory).map_err(classify)?;
         RocksStore::new(rocks, Some(row_key), Upkeep::new(cache, cache_bytes, removal))
     }

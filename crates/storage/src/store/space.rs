@@ -8,6 +8,7 @@
 //!
 //! Some of the slack is held as [ballast](super::ballast), and its last bytes are never the store's.
 
+use std::fs;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -44,9 +45,17 @@ pub fn needed_bytes(table_bytes: u64, blob_bytes: u64) -> u64 {
         + 2 * (table_bytes + blob_bytes) / KEPT_ONE_IN
 }
 
-/// Once the slack is in use, a merge of so many bytes begins only if it is sure to fit.
-pub fn may_merge(path: &Path, table_bytes: u64) -> bool {
-    unused_bytes(path) >= table_bytes.saturating_add(LAST_BYTES).min(LEAST_SLACK_BYTES)
+/// Any merge may be of all the tables, and one that runs out of room stops the store. That room is kept from new data, but
+/// a replica whose peers outvote it goes on storing.
+pub fn may_merge(store: &Path, table_bytes: u64) -> bool {
+    unused_bytes(store) >= table_bytes.saturating_add(LAST_BYTES)
+}
+
+/// Of a store that is not open.
+pub fn table_bytes_in(store: &Path) -> u64 {
+    let files = fs::read_dir(store).into_iter().flatten().flatten();
+    let tables = files.filter(|it| it.path().extension().is_some_and(|it| it == "sst"));
+    tables.filter_map(|it| Some(it.metadata().ok()?.len())).sum()
 }
 
 #[derive(Default)]
@@ -112,5 +121,17 @@ impl Gauge {
         if due_bytes != held_bytes {
             self.ballast_bytes.store(ballast::hold(rocks.path(), due_bytes), Relaxed);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_merge_begins_on_a_disk_that_could_not_hold_all_tables_again() {
+        let store = tempfile::tempdir().unwrap();
+        assert!(may_merge(store.path(), 1));
+        assert!(!may_merge(store.path(), 8 * unused_bytes(store.path())));
     }
 }

@@ -1,8 +1,9 @@
 //! The runbooks that restore a backup, and starts on folders that are empty by mistake.
 
 use std::io::Write;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -19,6 +20,7 @@ use ledgerline_transport::read_key;
 
 use super::{check, list_again, lose_and_restore, restore, take, text};
 use crate::common::tampering::tamper_as;
+use crate::common::tools::succeed;
 use crate::common::{
     TestCluster, assert_fails_with, eventually, files_in, ledgerline, patiently, printed_by,
     replica,
@@ -69,6 +71,24 @@ fn a_backup_can_be_restored_although_a_file_was_growing_while_it_was_taken() {
     cluster.restart(owner).unwrap();
     cluster.wait_ready().unwrap();
     assert!(!cluster.log(owner).contains("emptying it"));
+}
+
+#[test]
+fn a_store_on_a_volume_of_its_own_is_backed_up() {
+    let (mut cluster, owner) = (TestCluster::start(&Plan::default()), replica(0, 0));
+    cluster.wait_until_sealed();
+    cluster.kill_together(&[owner]).unwrap();
+    let (store, device) =
+        (cluster.data_dir(owner).join("store"), |it: &Path| it.metadata().unwrap().dev());
+    let places = ["/dev/shm", env!("CARGO_TARGET_TMPDIR")].map(Path::new);
+    let volume =
+        tempfile::tempdir_in(places.iter().find(|it| device(it) != device(&store)).unwrap())
+            .unwrap();
+    succeed(Command::new("mv").args([&store, volume.path()]));
+    std::os::unix::fs::symlink(volume.path().join("store"), &store).unwrap();
+    cluster.restart(owner).unwrap();
+    cluster.wait_ready().unwrap();
+    printed_by(&check(&cluster, &take(&cluster, owner).path, &[]));
 }
 
 /// As when the newest backup has a file that cannot be read, and its operator turns to another.
