@@ -9,7 +9,7 @@ each of 8 starts. With the same file reading as zeros, it refilled its store.
 A failed write still stops the replica, as does a want of memory, descriptors or permission.
 
 One fault may strike all six, so a damaged log or store is no longer deleted at once. It goes to a folder `damaged-*`,
-until the replica is ready again, or until three peers say that they have the data and its disk has no room.
+until the replica is ready again, or until its disk has no room and [peers have given every page](345-deleted-on-claims.md).
 
 **Cost.** The disk holds both copies during a repair, as far as it can. A passing error in a read costs a whole copy.
 

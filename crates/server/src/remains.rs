@@ -3,25 +3,43 @@
 use std::path::PathBuf;
 use std::{mem, thread};
 
-use ledgerline_replica::Replica;
+use ledgerline_protocol::Phase;
+use ledgerline_replica::{Recovery, Replica};
 use ledgerline_storage::{DataFolder, RocksStore};
 
 use crate::ServerError;
 
-pub(crate) struct Remains(Vec<PathBuf>);
+pub(crate) struct Remains {
+    logs: Vec<PathBuf>,
+    stores: Vec<PathBuf>,
+}
 
 impl Remains {
-    pub fn of(folder: &DataFolder) -> Remains {
-        Remains(folder.remains())
+    /// Finds them, and tells the replica that is about to start.
+    pub fn of(folder: &DataFolder, recovery: &mut Recovery<RocksStore>) -> Remains {
+        let folders = folder.remains();
+        if !folders.is_empty() {
+            recovery.keeps_damaged_files();
+        }
+        let (logs, stores) = folders.into_iter().partition(|it| DataFolder::has_votes(it));
+        Remains { logs, stores }
     }
 
     /// They stay until they have been replaced, or peers can replace them and that takes their room.
     pub fn look(&mut self, replica: &Replica<RocksStore>) -> Result<(), ServerError> {
         let are_in_the_way = || replica.can_be_refilled() && replica.disk_use().room_bytes == 0;
-        if self.0.is_empty() || !(replica.health().ready || are_in_the_way()) {
+        let are_gone = self.logs.is_empty() && self.stores.is_empty();
+        if are_gone || !(replica.health().ready || are_in_the_way()) {
             return Ok(());
         }
-        let folders = mem::take(&mut self.0);
+        let mut folders = mem::take(&mut self.stores);
+        // What is unsealed is in no page, but in the hand-overs that end a start.
+        if !matches!(replica.phase(), Phase::Starting | Phase::Rejoining) {
+            folders.append(&mut self.logs);
+        }
+        if folders.is_empty() {
+            return Ok(());
+        }
         let delete = move || {
             for folder in folders {
                 match DataFolder::delete_remains(&folder) {

@@ -217,6 +217,7 @@ impl Server {
         let started = Instant::now();
         recovery.time_with(Box::new(move || started.elapsed()));
         let log = self.disk.replay_log(&mut recovery, self.mark)?;
+        let remains = Remains::of(self.disk.folder(), &mut recovery);
         let signer =
             Signer::new(self.config.charter.consortium(), self.mac_keys.owner(), &self.config.key);
         let (syncs, mut clock) =
@@ -226,7 +227,7 @@ impl Server {
             clock,
             phase: None,
             disk_watch: DiskWatch::new(Instant::now()),
-            remains: Remains::of(self.disk.folder()),
+            remains,
         };
         Ok((life, LogStage { log, signer, syncs }))
     }

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use rustix::io::Errno;
 
 use crate::backup::FROZEN;
+use crate::log::SEGMENT_SUFFIX;
 use crate::{DataFolder, FolderError, directory};
 
 const PREFIX: &str = "damaged-";
@@ -83,6 +84,14 @@ impl DataFolder {
             let _ = fs::remove_file(folder.join(name));
         }
         fs::remove_dir_all(folder)
+    }
+
+    /// Whether these [remains](Self::remains) are a log's.
+    pub fn has_votes(remains: &Path) -> bool {
+        directory::names_in(remains)
+            .unwrap_or_default()
+            .iter()
+            .any(|it| it.ends_with(SEGMENT_SUFFIX))
     }
 
     /// The folders that have been set aside.

@@ -17,7 +17,7 @@ use ledgerline_replica::Log;
 
 use folder::Folder;
 #[cfg(feature = "store")]
-pub(crate) use folder::LARGEST_SEGMENT_BYTES;
+pub(crate) use folder::{LARGEST_SEGMENT_BYTES, SEGMENT_SUFFIX};
 use replay::{Replayed, Stop};
 use writer::{Tail, Writer};
 

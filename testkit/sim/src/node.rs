@@ -143,6 +143,8 @@ impl Node {
         assert!(self.process.is_none(), "{} is running already", self.id);
         let mut recovery = Recovery::new(self.mac_keys.clone(), verifier, self.store.clone(), seed);
         recovery.speak(self.levels);
+        // Any copy that runs out of room is then rehearsed.
+        recovery.keeps_damaged_files();
         // No simulation is large enough to spill for want of memory.
         recovery.spill_beyond(0);
         let (job, mut readings) = (self.job, 0..);

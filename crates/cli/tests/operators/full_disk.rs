@@ -11,7 +11,8 @@ use ledgerline_storage::{DataFolder, Owner};
 
 use crate::common::load::Load;
 use crate::common::{
-    BINARY, PATIENCE, TestCluster, assert_fails_with, eventually, patiently, printed_by, replica,
+    BINARY, PATIENCE, TestCluster, assert_fails_with, eventually, files_in, patiently, printed_by,
+    replica,
 };
 
 const VOLUME_MIB: u64 = 160;
@@ -157,6 +158,34 @@ async fn a_shard_starts_and_reads_on_volumes_without_a_free_byte_and_writes_once
 
     fillers.iter().for_each(|filler| fs::remove_file(filler).unwrap());
     patiently(|| put(&hospital, 1)).await.unwrap();
+    assert_eq!(cluster.dead(), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_store_is_refilled_on_a_volume_that_cannot_hold_it_twice() {
+    if !crate::volume::has_own_mounts() {
+        return;
+    }
+    let small = replica(0, 0);
+    let mut cluster = start_on_volumes(|replica| *replica == small);
+    let (folder, hospital) = (cluster.data_dir(small), cluster.client(7).await);
+    crate::volume::resize(&folder, 600);
+    for number in 0..320 {
+        patiently(|| put(&hospital, number)).await.unwrap();
+    }
+    eventually("it has flushed them", || {
+        let files = files_in(&folder.join("store")).into_iter();
+        let blobs = files.filter(|it| it.extension() == Some("blob".as_ref()));
+        blobs.flat_map(fs::metadata).map(|it| it.len()).sum::<u64>() > 150 << 20
+    });
+    cluster.kill(small).unwrap();
+    fs::write(folder.join("store/CURRENT"), "rot").unwrap();
+    fs::remove_dir_all(folder.join("log")).unwrap();
+    crate::volume::resize(&folder, 290);
+
+    cluster.restart(small).unwrap();
+    cluster.wait_ready().unwrap();
+    assert!(cluster.log(small).contains("deleted the damaged files"));
     assert_eq!(cluster.dead(), []);
 }
 

@@ -7,7 +7,7 @@ mod replay;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::{REPLICAS, VOUCH_SEALED};
+use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{Address, Charter, Epoch, Health, Message, Phase, Timestamp};
 
 use crate::admit::Scheduler;
@@ -254,10 +254,10 @@ impl<S: Store> Replica<S> {
         self.cx.ledger.room.disk_use()
     }
 
-    /// Whether enough peers for a full copy say that they have all that we knew to be sealed when we started.
+    /// Whether peers have given every page that a [damaged store](Recovery::keeps_damaged_files) may hold. It finds
+    /// that out only once it lacks the room to copy them.
     pub fn can_be_refilled(&self) -> bool {
-        let needed = self.cx.gate.resume_at().max(self.cx.ledger.origin() + 1);
-        self.lifecycle.has_probed() && self.cx.peers.applied_by(VOUCH_SEALED) >= Some(needed)
+        self.syncer.has_rehearsed()
     }
 
     /// Whether a child's seed is of no more use, even if we lost our disk: every peer has as much, or the history that

@@ -65,6 +65,11 @@ impl<S: Store> Recovery<S> {
         self.0.lifecycle.note_damaged_log();
     }
 
+    /// Its disk holds the files of a damaged log or store, whose room it may need. See [`Replica::can_be_refilled`].
+    pub fn keeps_damaged_files(&mut self) {
+        self.0.syncer.note_remains();
+    }
+
     pub fn start(self, now: Timestamp) -> Replica<S> {
         let mut replica = self.0;
         (replica.cx.now, replica.cx.effects) = (now, Effects::default());

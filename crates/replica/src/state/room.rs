@@ -147,6 +147,10 @@ impl Room {
         self.spare_bytes().saturating_sub(self.space.reserve_bytes)
     }
 
+    pub fn is_full(&self) -> bool {
+        self.bytes_for_data() == 0
+    }
+
     /// Every part takes some room, even one that only reads.
     pub fn is_spent(&self) -> bool {
         self.spare_bytes() == 0

@@ -20,6 +20,7 @@ use ledgerline_protocol::{
 use super::Syncer;
 use super::history_cursor::HistoryCursor;
 use super::key_ranges::CopyRanges;
+use super::rehearsal::Rehearsal;
 use super::sources::{Delays, Flow, LONGEST_TRANSFER, longest_lately};
 use super::wanted::Wanted;
 use crate::admit::READING_BYTES_PER_S;
@@ -73,6 +74,9 @@ pub(super) struct CatchUp {
     delays: Delays,
     /// As the last replay left it.
     flow: Flow,
+    /// Whether damaged files were taking up room when we started.
+    has_remains: bool,
+    rehearsal: Option<Rehearsal>,
 }
 
 struct Replay {
@@ -110,6 +114,8 @@ struct Replay {
 struct PageRequest {
     tag: Tag,
     query: PageQuery,
+    /// Whether the page is only for the [`Rehearsal`].
+    is_rehearsed: bool,
     /// How many peers are asked at first, and must agree.
     sources: usize,
     sent_at: Timestamp,
@@ -228,6 +234,15 @@ impl Replay {
         self.requests.iter().any(|request| is_it(&request.query.selection))
     }
 
+    fn awaits_history(&self) -> bool {
+        self.awaits(|asked| matches!(asked, Selection::History { .. }))
+    }
+
+    fn next_data(&self, ranges: &CopyRanges) -> Option<Selection> {
+        let mut pages = ranges.cursors().cloned().map(|after| Selection::Data { after });
+        pages.find(|page| !self.awaits(|asked| asked == page))
+    }
+
     /// The store has been emptied.
     fn start_over(&mut self, cx: &Context, ranges: CopyRanges) {
         (self.history, self.complete_at) = (HistoryCursor::start_of(cx.ledger.origin() + 1), None);
@@ -260,8 +275,8 @@ fn end_replay(cx: &mut Context, table: &mut Table, epochs: &mut Epochs, epoch: E
 
 /// An epoch that enough peers say they have reached. They may not all have kept its snapshot, so
 /// each failure moves on to another.
-fn choose_snapshot(cx: &Context, epochs: &Epochs, failures: u32) -> Option<Epoch> {
-    let least = cx.ledger.metadata().frontier.max(cx.ledger.applied() + 1);
+fn choose_snapshot(cx: &Context, epochs: &Epochs, least: Epoch, failures: u32) -> Option<Epoch> {
+    let least = least.max(cx.ledger.metadata().frontier).max(cx.ledger.applied() + 1);
     // A copy cannot be abandoned, and one of two sources may be a liar that will not finish it.
     // In a gap there is another way on, and it may be that no honest replica but one is past it.
     // That way is gone once an honest peer has pruned its seals, which it does only when 3 others are past.
@@ -294,14 +309,12 @@ fn next_selection(cx: &mut Context, replay: &mut Replay, at: Epoch) -> Option<Se
         return None;
     }
     if cx.ledger.metadata().copying.is_some() && !is_history_due(cx, at) {
-        let cursors = replay.ranges.cursors().cloned();
-        let mut pages = cursors.map(|after| Selection::Data { after });
-        return pages.find(|page| !replay.awaits(|asked| asked == page));
+        return replay.next_data(&replay.ranges);
     }
     if replay.complete_at >= Some(at) {
         return replay.wanted.ask(cx, at).map(Selection::Keys);
     }
-    if replay.awaits(|asked| matches!(asked, Selection::History { .. })) {
+    if replay.awaits_history() {
         return None;
     }
     // After a full copy, the history from before it is only wanted as far as it is still kept.
@@ -316,6 +329,17 @@ fn next_selection(cx: &mut Context, replay: &mut Replay, at: Epoch) -> Option<Se
         replay.history = HistoryCursor::start_of(kept);
     }
     Some(replay.history.selection())
+}
+
+fn next_to_rehearse(
+    cx: &Context,
+    rehearsal: &mut Rehearsal,
+    replay: &Replay,
+    at: Epoch,
+) -> Option<Selection> {
+    let kept = replay.kept.max(dispensable_before(cx, at));
+    let history = if replay.awaits_history() { None } else { rehearsal.next_history(kept) };
+    history.or_else(|| replay.next_data(&rehearsal.ranges))
 }
 
 /// Whether a full copy must bring what it has up to the snapshot `at`, before it takes more data.
@@ -365,11 +389,17 @@ fn widen(cx: &mut Context, request: &mut PageRequest) {
 }
 
 /// Whether a page is what the seals say, as far as they cover it.
-fn is_as_sealed(cx: &Context, replay: &Replay, query: &PageQuery, page: &Page) -> bool {
+fn is_as_sealed(
+    cx: &Context,
+    replay: &Replay,
+    history: HistoryCursor,
+    query: &PageQuery,
+    page: &Page,
+) -> bool {
     match &query.selection {
         Selection::Data { .. } => true,
         Selection::Keys(keys) => replay.wanted.is_met_by(keys, page),
-        Selection::History { .. } => replay.history.after(page, cx, query.at).is_some(),
+        Selection::History { .. } => history.after(page, cx, query.at).is_some(),
     }
 }
 
@@ -424,7 +454,26 @@ fn store_page(cx: &mut Context, replay: &mut Replay, query: PageQuery, mut page:
     cx.ledger.write_copied((query.at, cx.charter.end_of(query.at)), changes);
 }
 
+impl CatchUp {
+    /// The rehearsal, if it must take the copy's place for now. A store that is being refilled pauses as soon as the
+    /// disk is full, and so leaves the room to merge its tables.
+    fn due_rehearsal(&mut self, cx: &Context) -> Option<&mut Rehearsal> {
+        let (room, is_refilling) = (&cx.ledger.room, cx.ledger.metadata().seal.is_none());
+        let is_due = self.has_remains && (room.is_exhausted() || is_refilling && room.is_full());
+        let rehearsal = is_due.then(|| self.rehearsal.get_or_insert_with(|| Rehearsal::new(cx)));
+        rehearsal.filter(|it| !it.is_over())
+    }
+}
+
 impl Syncer {
+    pub fn note_remains(&mut self) {
+        self.catch_up.has_remains = true;
+    }
+
+    pub fn has_rehearsed(&self) -> bool {
+        self.catch_up.rehearsal.as_ref().is_some_and(Rehearsal::is_over)
+    }
+
     pub fn cancel_catch_up(&mut self, cx: &mut Context) {
         if self.catch_up.replay.take().is_some() {
             cx.ledger.write(vec![schema::clear(schema::WANTED)]);
@@ -524,11 +573,17 @@ impl Syncer {
     }
 
     fn request_pages(&mut self, cx: &mut Context, epochs: &Epochs, replay: &mut Replay) {
-        if cx.ledger.room.is_exhausted() {
-            // Unflushed rows count twice against the room, and a copy pins no epoch that would have them flushed.
-            if std::mem::take(&mut replay.is_unflushed) {
-                cx.ledger.flush();
+        let rehearsed = self.catch_up.due_rehearsal(cx).map(|it| it.through);
+        let lacks_room = rehearsed.is_some() || cx.ledger.room.is_exhausted();
+        // Unflushed rows count twice against the room, and a copy pins no epoch that would have them flushed.
+        if lacks_room && std::mem::take(&mut replay.is_unflushed) {
+            cx.ledger.flush();
+        }
+        if let Some(through) = rehearsed {
+            if replay.at.is_some_and(|at| at < through) {
+                replay.fail(cx.now);
             }
+        } else if lacks_room {
             replay.retry_at = cx.now + RETRY_AFTER;
         } else if cx.ledger.store().is_behind() {
             replay.retry_at = cx.now + BEHIND_PAUSE;
@@ -537,18 +592,22 @@ impl Syncer {
             return;
         }
         if replay.at.is_none() {
-            replay.at = choose_snapshot(cx, epochs, replay.failures);
+            replay.at = choose_snapshot(cx, epochs, rehearsed.unwrap_or_default(), replay.failures);
             replay.kept = cx.peers.oldest_kept(replay.at.unwrap_or_default());
         }
         let Some(at) = replay.at.filter(|at| cx.poll_seeds_before(*at)) else {
             replay.retry_at = cx.now + RETRY_AFTER;
             return;
         };
-        while replay.requests.len() < replay.flow.pages_at_once()
-            && let Some(selection) = next_selection(cx, replay, at)
-        {
+        let is_rehearsed = rehearsed.is_some();
+        while replay.requests.len() < replay.flow.pages_at_once() {
+            let next = match self.catch_up.rehearsal.as_mut().filter(|_| is_rehearsed) {
+                Some(rehearsal) => next_to_rehearse(cx, rehearsal, replay, at),
+                None => next_selection(cx, replay, at),
+            };
+            let Some(selection) = next else { break };
             let request = self.request_page(cx, replay, PageQuery { at, selection });
-            replay.requests.push(request);
+            replay.requests.push(PageRequest { is_rehearsed, ..request });
         }
     }
 
@@ -563,6 +622,7 @@ impl Syncer {
         let mut request = PageRequest {
             tag,
             query,
+            is_rehearsed: false,
             sources,
             sent_at: cx.now,
             asked_first: BySeat::default(),
@@ -642,7 +702,10 @@ impl Syncer {
                 replay.pay_for(&page, cx.now);
                 replay.transfer = longest_lately(replay.transfer, cx.now.since(request.sent_at));
                 if continues_our_chain(cx, &page) {
-                    store_page(cx, replay, request.query, page);
+                    match self.catch_up.rehearsal.as_mut().filter(|_| request.is_rehearsed) {
+                        Some(rehearsal) => rehearsal.pass(cx, &request.query, &page),
+                        None => store_page(cx, replay, request.query, page),
+                    }
                     continue;
                 }
             }
@@ -678,10 +741,13 @@ impl Syncer {
         replay: &Replay,
         request: &mut PageRequest,
     ) -> Option<Page> {
+        let rehearsal = self.catch_up.rehearsal.as_ref().filter(|_| request.is_rehearsed);
+        let history = rehearsal.map_or(replay.history, |it| it.history);
         let (source, page) = Seat::all().find_map(|seat| {
             let is_seconded = request.is_seconded(seat);
             let page = request.pages[seat].take_if(|_| is_seconded)?;
-            let holds = is_as_sealed(cx, replay, &request.query, &page) && seals_hold(cx, &page);
+            let holds =
+                is_as_sealed(cx, replay, history, &request.query, &page) && seals_hold(cx, &page);
             if !holds {
                 cx.events.note(Event::PageDisputed);
                 self.catch_up.delays.penalize(seat, Duration::ZERO);

@@ -7,6 +7,7 @@ mod catch_up;
 mod history_cursor;
 mod key_ranges;
 mod page_server;
+mod rehearsal;
 mod salvage;
 mod scrub;
 mod sources;

@@ -23,7 +23,7 @@ use crate::directory;
 const FIRST: &str = "first";
 const SYNCED: &str = "synced";
 const UNFINISHED: &str = "unfinished";
-const SEGMENT_SUFFIX: &str = ".segment";
+pub const SEGMENT_SUFFIX: &str = ".segment";
 
 /// Enough to carry 20 MB/s from one flush of the store, and so one round of pruning, to the next.
 const SPARES: u64 = 32;

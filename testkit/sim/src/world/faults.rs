@@ -197,6 +197,12 @@ impl World {
         self.node(replica).store.spend(bytes);
     }
 
+    /// Crashes `replica`, and gives it an empty store, as its server does once it has found damage.
+    pub fn set_store_aside(&mut self, replica: ReplicaId) {
+        self.crash(replica);
+        self.node_mut(replica).store = Default::default();
+    }
+
     /// Crashes `replica`, and damages its store in a way that the store detects.
     pub fn damage_store(&mut self, replica: ReplicaId) {
         self.crash(replica);

@@ -8,6 +8,7 @@ mod altered_rows;
 mod batches;
 mod beacons;
 mod clocks_ahead;
+mod damaged_files;
 mod dear_reads;
 mod empty_epochs;
 mod evidence;

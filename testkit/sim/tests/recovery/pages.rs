@@ -338,15 +338,3 @@ fn a_copy_ends_though_its_only_two_sources_have_pruned_unequally() {
     world.heal();
     world.settle();
 }
-
-/// So it is with peers that have yet to find their own damage.
-#[test]
-#[should_panic(expected = "bug 345:")]
-fn peers_that_claim_the_data_but_can_give_no_page_do_not_let_damaged_files_go() {
-    let (mut world, [_, r, ..]) = (with_a_sealed_record(), cast());
-    drop_peer(&mut world, |peer| matches!(peer, Peer::Page { .. }));
-    world.wipe(r);
-    world.start(r);
-    let deletes = world.run_within(ms(5_000), |world| world.can_be_refilled(r));
-    assert!(!deletes, "bug 345: it would delete what no peer can replace");
-}
