@@ -16,4 +16,10 @@ pseudonym. It does so alone, from the id. Whoever can do that can also try every
 Only the last two help. Both need other tables, which no amendment can give, and neither takes back a key that has been
 given.
 
+**Why no fix exists in this design.** A hospital can bill any enrolled patient from the moment of an offer, while the
+insurer's clients are down, and no replica may learn the id. So its own secrets and the ledger's public answers suffice
+to compute the pseudonym of any id. Replicas hold no secret that could enter into that, so the hospital can repeat the
+computation offline, for every id, and nothing that happens later can make it forget how. Any cure must give up one of
+those: it needs the insurer online, or a threshold key among the replicas, or new keys for every stored record.
+
 **Test,** expected to fail: `a_hospital_that_was_only_offered_a_contract_cannot_name_a_patient`.

@@ -1,12 +1,20 @@
-# 328. After a reload, a hospital can bill under a key that its insurer has destroyed
+# 328. After a reload, a hospital could bill under a key that its insurer had destroyed
 
-**Open.** An independent check of recovery had an insurer rotate and erase after the last backup, so that the reload set
-its list of keys back. A hospital that resumed first saved a claim which the insurer could open only after `give-back`.
+An independent check of recovery had an insurer rotate and erase after the last backup, so that the reload set its list
+of keys back. A hospital that resumed first saved a claim which the insurer could open only after `give-back`.
 
-The runbook now has members run `keys publish` before any client starts, but nothing enforces it. A hospital cannot tell
-that the list is old, since only the insurer's keyring knows of the newer key.
+**Cause.** The runbook has members run `keys publish` before any client starts, but nothing enforced it.
 
-**What to try.** Refuse to encrypt to a list that bears the time of the loading. That would stop billing to every member
-of a consortium that is loaded already, until each has published again, so it needs a clause in the charter.
+**Fix.** In a consortium that was founded with the clause `loading`, `publish` puts that consortium's id in the list, and
+no one encrypts to another member's list that lacks it. The clause takes level 2, so no consortium that is loaded already
+has it. A key file's own key needs no such mark, since it is never erased. Nor does an expelled member's list.
 
-**Test,** expected to fail: `a_list_that_a_reload_has_set_back_has_no_claim_sent_under_an_erased_key`.
+| option | why not |
+|---|---|
+| Go by the time of the list's record | `keys hold` writes the record again, with the old keys |
+| Fall back on the key file's key | Such claims could not be erased until that file is replaced, and no one would be told |
+
+**Cost.** After a reload, a member with a keyring gets no claim or ruling until it has published. A run skips its claims.
+
+**Test.** `a_list_that_a_reload_has_set_back_has_no_claim_sent_under_an_erased_key`. It used to put the old list back by
+hand, and now goes through a real reload.

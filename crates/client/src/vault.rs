@@ -53,6 +53,12 @@ pub struct Vault<'a> {
     transaction: Option<&'a Transaction>,
 }
 
+struct Newest {
+    key: CipherKey,
+    /// Whether a loader wrote its list. The member may have erased that key after the backup.
+    may_be_set_back: bool,
+}
+
 impl Client {
     pub fn vault(&self) -> Vault<'_> {
         Vault { client: self, transaction: None }
@@ -82,12 +88,16 @@ impl<'a> Vault<'a> {
 
     /// A body for this member and the context's peer, under the newest key of each.
     pub async fn encrypt(self, context: Context<'_>, text: &[u8]) -> Result<Vec<u8>, VaultError> {
-        let pair = try_join!(self.current(self.client.name()), self.current(context.peer))?;
-        match self.keys().encrypt(pair.into(), context, text) {
+        let (ours, theirs) = try_join!(self.current(self.member()), self.newest(context.peer))?;
+        if theirs.may_be_set_back {
+            return Err(Locked::Unpublished.into());
+        }
+        let pair = [ours, theirs.key];
+        match self.keys().encrypt(pair, context, text) {
             Err(Locked::Missing) => {}
             body => return Ok(body?),
         }
-        match self.reload().encrypt(pair.into(), context, text) {
+        match self.reload().encrypt(pair, context, text) {
             Err(Locked::Missing) => Err(self.unless_unreadable(Locked::Missing).into()),
             body => Ok(body?),
         }
@@ -143,6 +153,10 @@ impl<'a> Vault<'a> {
 
     /// The key that a member has last published, or else that which the charter has for it.
     pub async fn current(self, member: &str) -> Result<CipherKey, Error> {
+        Ok(self.newest(member).await?.key)
+    }
+
+    async fn newest(self, member: &str) -> Result<Newest, Error> {
         // The client's file may name a key that has leaked. A transaction has seen to that already.
         if self.transaction.is_none() {
             Box::pin(self.client.learn_charter(Options::default().timeout)).await?;
@@ -153,13 +167,31 @@ impl<'a> Vault<'a> {
             && at.elapsed() < FRESH_FOR
             && *signer == signing
         {
-            return Ok(*key);
+            return Ok(Newest { key: *key, may_be_set_back: false });
         }
         let (at, published) = (Instant::now(), Box::pin(self.published(member)).await?);
         let key = published.current(member, &signing.0);
+        // A key file's key is never erased, a member knows of its own erasures, and an expelled one cannot publish.
+        let may_be_set_back = key.is_some()
+            && self.loaded_consortium().is_some_and(|it| it != published.consortium)
+            && member != self.member()
+            && self.is_in_good_standing(member);
         let key = key.unwrap_or_else(|| CipherKey::of_signing_key(&signing.0));
-        known().insert(member.into(), (at, signing, key));
-        Ok(key)
+        if !may_be_set_back {
+            known().insert(member.into(), (at, signing, key));
+        }
+        Ok(Newest { key, may_be_set_back })
+    }
+
+    /// Its id, if it was founded with the clause `loading`. That takes level 2, so all its clients know to state it.
+    fn loaded_consortium(self) -> Option<Vec<u8>> {
+        let founding = self.client.charter().chain().last()?;
+        founding.terms().loading.then(|| founding.consortium().0.into())
+    }
+
+    fn is_in_good_standing(self, member: &str) -> bool {
+        let charter = self.client.charter().at(self.client.now());
+        charter.member_named(member).is_some_and(|it| charter.in_good_standing(it).is_some())
     }
 
     async fn published(self, member: &str) -> Result<Published, Error> {

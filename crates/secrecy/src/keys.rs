@@ -65,6 +65,11 @@ pub enum Locked {
          `ledgerline keys rotate --old-key FILE`, or if that is gone, see `ledgerline keys give-up --help`"
     )]
     NoDigestKey,
+    #[error(
+        "the other party's list of keys may have been set back by a reload: that member must run \
+         `ledgerline keys publish`"
+    )]
+    Unpublished,
 }
 
 impl Locked {
@@ -72,7 +77,7 @@ impl Locked {
     ///
     /// An author can bring about any of the others, so they must hold up no other record.
     pub fn is_ours_to_mend(self) -> bool {
-        !matches!(self, Locked::Garbled | Locked::Erased | Locked::Lost)
+        !matches!(self, Locked::Garbled | Locked::Erased | Locked::Lost | Locked::Unpublished)
     }
 }
 

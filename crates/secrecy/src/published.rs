@@ -21,13 +21,16 @@ pub struct Published {
     signature: Vec<u8>,
     /// That of the member's newest [keyring](crate::Keyring). It is not signed.
     pub edition: u64,
+    /// The loaded consortium in which it was published, if any. It is not signed either.
+    #[serde(default, with = "hex", skip_serializing_if = "Vec::is_empty")]
+    pub consortium: Vec<u8>,
 }
 
 impl Published {
     pub fn sign(member: &str, generations: Vec<Generation>, seed: &[u8; 32]) -> Published {
         let pair = Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are a seed");
         let signature = pair.sign(&message(member, &generations)).as_ref().to_vec();
-        Published { generations, signature, edition: 0 }
+        Published { generations, signature, ..Published::default() }
     }
 
     /// What is no such record lists no key.

@@ -208,7 +208,7 @@ async fn save_recovery(
     let [before, after] =
         [draft.before.keyring(), &draft.keyring].map(|it| it.names().cloned().unwrap_or_default());
     let is_insurer = member.charter().member(member.client.member()).role == INSURER;
-    if after.private.is_none() {
+    if after.private.is_none() || vault.digest_keys().await == Err(Locked::NoDigestKey.into()) {
         tracing::warn!("{}", Locked::NoDigestKey);
     }
     if after.pseudonyms.is_none() && is_insurer && vault.hides_names() {

@@ -80,8 +80,8 @@ impl<'a> Vault<'a> {
             return Ok(Vec::new());
         }
         self.learn_names().await?;
-        if self.may_have_dropped_digest_keys() {
-            Box::pin(self.require_noted_digest_keys()).await?;
+        if self.may_lack_digest_keys() {
+            Box::pin(self.require_all_digest_keys()).await?;
         }
         Ok(self.of_names(|names| match names.private {
             Some(_) => Ok(names.digest_keys().cloned().collect()),
@@ -89,26 +89,29 @@ impl<'a> Vault<'a> {
         })?)
     }
 
-    /// An earlier release keeps only one when it changes a keyring. A member with its first key file has no more.
-    fn may_have_dropped_digest_keys(self) -> bool {
+    /// A member with its first key file has only the one that it gives.
+    fn may_lack_digest_keys(self) -> bool {
         let (holding, keys) = (self.client.holding(), self.keys());
         holding.names.get().is_none_or(Option::is_none)
-            && keys.keyring().names().is_some_and(|it| !it.lists_all)
             && *holding.confirmed_edition.lock() != Some(keys.keyring().edition)
     }
 
-    async fn require_noted_digest_keys(self) -> Result<(), VaultError> {
-        let (keys, (history, _)) = (self.keys(), self.history().await?);
-        let here = Vec::from_iter(
-            keys.keyring()
-                .names()
-                .into_iter()
-                .flat_map(Names::digest_keys)
-                .map(PrivateKey::fingerprint),
-        );
-        let mut noted = history.last_with_digest_keys().into_iter().flat_map(|it| &it.digest_keys);
-        if !noted.all(|it| here.contains(it)) {
-            return Err(Locked::NoDigestKey.into());
+    /// An earlier release keeps only one when it changes a keyring, and makes one up when it has none.
+    async fn require_all_digest_keys(self) -> Result<(), VaultError> {
+        let keys = self.keys();
+        let Some(names) = keys.keyring().names() else { return Ok(()) };
+        let is_made_up = self.has_made_up_digest_key(keys.keyring()).await?;
+        if is_made_up || !names.lists_all {
+            let (history, _) = self.history().await?;
+            let (noted, here) = (
+                history.last_with_digest_keys(),
+                Vec::from_iter(names.digest_keys().map(PrivateKey::fingerprint)),
+            );
+            let has_dropped =
+                noted.iter().flat_map(|it| &it.digest_keys).any(|it| !here.contains(it));
+            if has_dropped || is_made_up && noted.is_none_or(|it| it.remembers_since == 0) {
+                return Err(Locked::NoDigestKey.into());
+            }
         }
         *self.client.holding().confirmed_edition.lock() = Some(keys.keyring().edition);
         Ok(())

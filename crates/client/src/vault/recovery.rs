@@ -4,7 +4,7 @@
 //! member has given the first file up, or if an earlier release made one unasked.
 
 use ledgerline_secrecy::{
-    Binding, Context, Envelope, Locked, Names, PrivateKey, Pseudonyms, Returned, Secret,
+    Binding, Context, Envelope, Keyring, Locked, Names, PrivateKey, Pseudonyms, Returned, Secret,
 };
 
 use super::{Draft, Vault, VaultError};
@@ -33,6 +33,23 @@ impl<'a> Vault<'a> {
 
     fn is_stand_in(self, draft: &Draft, key: &Pseudonyms) -> bool {
         self.stand_ins(draft).iter().any(|it| it.pseudonyms.as_ref() == Some(key))
+    }
+
+    /// Whether all its digest keys are stand-ins, although its member has not given up the true one. A key counts as
+    /// one only if a later key file's secret is seen to give it, so a true key never does.
+    pub(super) async fn has_made_up_digest_key(self, keyring: &Keyring) -> Result<bool, Error> {
+        let names = keyring.names().filter(|it| it.private.is_some() && it.remembers_since == 0);
+        let Some(names) = names else { return Ok(false) };
+        let files = self.charter_keys(self.member());
+        let file_of = |key: &PrivateKey| {
+            let mut secrets = keyring.secrets.iter().chain([&self.client.holding().identity]);
+            let secret = secrets.find(|it| Names::of(it).private.as_ref() == Some(key))?;
+            Some(secret.public()).filter(|it| files.contains(it))
+        };
+        let Some(sources) = names.digest_keys().map(file_of).collect::<Option<Vec<_>>>() else {
+            return Ok(false);
+        };
+        Ok(!sources.contains(&self.first_key().await?.unwrap_or(files[0])))
     }
 
     /// Gives `draft` the digest keys that the ledger knows of, or else leaves it without one in use.
@@ -135,14 +152,23 @@ impl<'a> Vault<'a> {
     /// No earlier request is then known by its idempotency key. A pseudonym key that another member has is not replaced.
     pub async fn without_first_key(self) -> Result<Option<Draft>, VaultError> {
         let (mut draft, gifts) = (self.draft().await?, self.gifts(true).await?);
+        let (is_made_up, first) =
+            (self.has_made_up_digest_key(&draft.keyring).await?, self.first_key().await?);
+        let first =
+            self.secrets_at_hand(&draft).find(|it| Some(it.public()) == first).map(Names::of);
         let (new, names) =
             (Names::of(&self.client.holding().identity), &mut draft.keyring.lasting_mut().names);
         let needs_pseudonyms = names.pseudonyms.is_none() && gifts.is_empty();
         if needs_pseudonyms {
             names.pseudonyms = new.pseudonyms;
         }
+        match first.filter(|_| is_made_up) {
+            Some(first) => names.also_look_under(first.private),
+            None if is_made_up => names.remembers_since = self.client.now().0,
+            None => {}
+        }
         if names.private.is_some() {
-            return Ok(needs_pseudonyms.then_some(draft));
+            return Ok((needs_pseudonyms || is_made_up).then_some(draft));
         }
         let others = std::mem::take(&mut names.others);
         (names.private, names.remembers_since) = (new.private, self.client.now().0);

@@ -99,6 +99,7 @@ impl Vault<'_> {
             let newest = all[all.len() - 1].key;
             let mut signed = Published::sign(name, all, key.expose_seed());
             signed.edition = keys.keyring().edition;
+            signed.consortium = self.loaded_consortium().unwrap_or_default();
             transaction.put(list_of(name), signed.encode());
             Ok(newest)
         };

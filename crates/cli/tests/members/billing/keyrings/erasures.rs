@@ -383,15 +383,3 @@ async fn a_secondary_insurers_hold_on_its_own_patient_keeps_that_ones_link() {
     desk.said(&reads[0]);
     desk.refuses(&reads[1], "has been destroyed");
 }
-
-#[test]
-#[should_panic(expected = "bug 328:")]
-fn a_list_that_a_reload_has_set_back_has_no_claim_sent_under_an_erased_key() {
-    let (desk, names) = (busy_desk(), ["ada/m7/m0/1"]);
-    let backed_up = desk.said("get cipherkey/m0 --raw");
-    for command in ["keys rotate", FORGET_ALL, &format!("put cipherkey/m0 {}", backed_up.trim())] {
-        desk.said(command);
-    }
-    bill(&desk, names[0], &[]);
-    assert!(opened(&desk, "m0", &names) == names, "bug 328: its insurer cannot open it");
-}

@@ -23,6 +23,11 @@ fn payment(invoice: u8) -> String {
     format!("txn add account/m0 -500 add account/m7 500 --idempotency-key invoice-{invoice}")
 }
 
+fn as_the_last_release_leaves_it(keyring: &mut Value) {
+    let lasting = &mut keyring["lasting"];
+    *lasting = json!({ "pseudonyms": lasting["pseudonyms"], "private": lasting["private"] });
+}
+
 /// Gives `m0` a keyring with made-up keys, a payment under those, and a contract with `m5`.
 pub(super) async fn make_up_keys(desk: &Desk) -> Value {
     replace_keys(desk, [0, 6]).await;
@@ -37,12 +42,16 @@ pub(super) async fn make_up_keys(desk: &Desk) -> Value {
         "member": "m0", "edition": 1, "lasting": { "pseudonyms": pseudonyms, "private": private },
         "secrets": [Secret::generate()], "gone": [old.public()], "kept": [], "holds": [],
     });
-    fs::write(key_path(desk, "m0.keyring"), keyring.to_string()).unwrap();
+    // That release went on to use them, as this one does only once the true ones are given up.
+    let mut given_up = keyring.clone();
+    given_up["lasting"]["remembers_since"] = json!(1);
+    fs::write(key_path(desk, "m0.keyring"), given_up.to_string()).unwrap();
     for command in
         ["keys publish", &payment(2), "claim contract m5 73721=1", "claim accept m0 --as m5"]
     {
         desk.said(command);
     }
+    fs::write(key_path(desk, "m0.keyring"), keyring.to_string()).unwrap();
     keyring
 }
 
@@ -114,9 +123,7 @@ async fn a_keyring_with_made_up_keys_goes_on_working_and_can_be_mended() {
     edit_keyring(&desk, "m0", |written| assert_eq!(fields(written), fields(&keyring)));
 
     // And if it changes one, it drops what it does not know.
-    edit_keyring(&desk, "m0", |it| {
-        it["lasting"] = json!({ "pseudonyms": it["lasting"]["pseudonyms"], "private": it["lasting"]["private"] })
-    });
+    edit_keyring(&desk, "m0", as_the_last_release_leaves_it);
     desk.refuses(&payment(1), NO_DIGEST_KEY);
     desk.said("keys hold m7");
     assert!(desk.said(&payment(1)).contains("Already saved"));
@@ -129,7 +136,11 @@ async fn a_backup_from_before_the_made_up_keys_still_knows_the_requests_under_th
     let backup = fs::read(key_path(&desk, "m0.keyring")).unwrap();
     replace_keys(&desk, [0, 6]).await;
     let key = ledgerline_client::read_key(key_path(&desk, "m0.key")).unwrap();
-    let names = Names { lists_all: true, ..Names::of(&Secret::of_signing_seed(key.expose_seed())) };
+    let names = Names {
+        lists_all: true,
+        remembers_since: 1,
+        ..Names::of(&Secret::of_signing_seed(key.expose_seed()))
+    };
     let first = desk.said("keys show")[..64].to_owned();
     edit_keyring(&desk, "m0", |it| {
         it["lasting"] = json!(names);
@@ -457,13 +468,33 @@ async fn an_ending_under_a_made_up_key_still_counts_once_the_true_one_is_back() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "bug 313:")]
 async fn a_keyring_with_a_made_up_digest_key_pays_no_earlier_request_again() {
     let desk = Desk::open();
     desk.said(&payment(1));
     make_up_keys(&desk).await;
     desk.run(&payment(1));
     assert!(desk.balance() == 1000, "bug 313: it has been paid twice");
+
+    // The rotation that follows an upgrade does not make it pass for true.
+    desk.said("keys rotate");
+    desk.refuses(&payment(1), NO_DIGEST_KEY);
+    desk.said("keys give-up --first-key");
+    assert!(desk.said(&payment(2)).contains("Already saved"));
+    edit_keyring(&desk, "m0", as_the_last_release_leaves_it);
+    desk.said(&payment(3));
+    assert_eq!(desk.balance(), 1500);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_true_digest_key_is_not_refused_although_its_key_file_is_gone() {
+    let desk = Desk::open();
+    desk.said(&payment(1));
+    desk.said("keys rotate");
+    replace_keys(&desk, [0, 6]).await;
+    desk.said("keys rotate --lost");
+    edit_keyring(&desk, "m0", as_the_last_release_leaves_it);
+    assert!(desk.said(&payment(1)).contains("Already saved"));
+    desk.refuses("keys give-up --first-key", "lacks nothing");
 }
 
 #[test]

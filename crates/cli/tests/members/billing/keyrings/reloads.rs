@@ -21,6 +21,16 @@ fn export(desk: &Desk) -> String {
 }
 
 async fn load(old: &Desk, export: String) -> Desk {
+    let new = load_unpublished(old, export).await;
+    for member in ["m0", "m7"] {
+        if key_path(&new, &format!("{member}.keyring")).exists() {
+            new.said(&format!("keys publish --as {member}"));
+        }
+    }
+    new
+}
+
+async fn load_unpublished(old: &Desk, export: String) -> Desk {
     let roles = ["insurer", "insurer", "loader"].into_iter().chain(["hospital"; 5]);
     let mut plan = Plan {
         tables: tables(),
@@ -38,8 +48,8 @@ async fn load(old: &Desk, export: String) -> Desk {
     fs::write(new.cluster.charter_path(), charter.to_toml()).unwrap();
     for member in ["m0", "m7"] {
         let [from, to] = [old, &new].map(|it| key_path(it, &format!("{member}.keyring")));
-        if fs::copy(from, to).is_ok() {
-            new.said(&format!("keys publish --as {member}"));
+        if from.exists() {
+            fs::copy(from, to).unwrap();
         }
     }
     new
@@ -88,4 +98,27 @@ async fn a_plan_that_ended_under_only_one_key_of_pseudonyms_pays_nothing() {
     new.refuses("claim adjudicate claim/r0/W1001/m7/m0/1", "enrol the patient again");
     new.said("claim enrol r0 W1001");
     bill(&new, "W1001/m7/m0/2", SETTLE);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_list_that_a_reload_has_set_back_has_no_claim_sent_under_an_erased_key() {
+    let (old, names) = (busy_desk(), ["ada/m7/m0/1", "ada/m5/m0/1"]);
+    old.said("claim contract m5 73721=1");
+    old.said("claim accept m0 --as m5");
+    let rows = export(&old);
+    old.said("keys rotate");
+    old.said("keys forget --before 2999-01-01 --without-waiting");
+    let new = load_unpublished(&old, rows).await;
+    let submit = format!("claim submit claim/r0/{} --line 73721=1 --document x --as m7", names[0]);
+    new.refuses(&submit, "keys publish");
+    // This rewrites the list, but not its keys.
+    new.said("keys hold m4");
+    new.refuses(&submit, "keys publish");
+    new.said("keys publish");
+    names.iter().for_each(|name| bill(&new, name, &[]));
+    assert!(opened(&new, "m0", &names) == names, "bug 328: its insurer cannot open it");
+
+    // A hospital that has not published holds up no other's claims.
+    new.refuses("claim run adjudicate", "1 claim skipped");
+    assert!(new.said("claim history claim/r0/ada/m5/m0/1").contains("adjudicated"));
 }
