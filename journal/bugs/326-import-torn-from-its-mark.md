@@ -1,13 +1,32 @@
-# 326. After a lost shard, an import from since its backup doubles or skips lines if it is repeated
+# 326. After a lost shard, an import from since its backup doubled or skipped lines if it was repeated
 
-**Open.** An independent check of recovery found it. A batch's mark may be in another shard than its lines, so either can
-outlive the other. The transaction is on the list to reconcile, but its author cannot tell which lines it had.
+An independent check of recovery found it.
 
-Nothing that survives says which lines a lost mark stood for, so no fix exists for imports that have been made. A mark
-beside the batch's first line would still miss a batch that spans shards. A refusal cannot be aimed, since an import
-with no mark looks new.
+**Cause.** A batch's mark may be in another shard than its lines, so either can outlive the other. An import whose mark
+is lost looks new, and one whose lines are lost looks done.
 
-**What to try.** Give a batch one mark in each shard that it writes, which a split keeps beside its lines, and have a
-repeat that finds only some of them refuse and name the lines.
+**Fix.** A mark has an empty twin in each other shard that its batch writes. An export that is told of the loss looks
+for marks and twins from after the backup, in its rows and its history, and adds a record that says that their import
+is torn. A repeat finds that record, refuses, and changes nothing. Earlier imports, new ones, and ones that were lost
+whole all run as before.
 
-**Test,** expected to fail: `an_import_whose_mark_was_in_the_lost_shard_saves_no_line_twice`.
+Lines can still survive with no trace of their import, in three ways that the export can tell from the charter:
+
+- The backup is from level 1, whose clients may write no twins.
+- The shard is of a region that opened later, and so holds no marks, and two shards that do are lost, or the only one.
+- The shard has been split from a lost one since the backup, and its history does not reach back so far.
+
+It then says so for every member, and each import is refused unless `--new` vouches that it had not begun by then.
+
+| option | why not |
+|---|---|
+| The repeat compares marks and twins by itself | A split parts a twin from its lines, and a repeat that cuts its batches otherwise passes over surviving marks |
+| Save just the lines that were lost | A line can span shards, and the runbook has squared its accounts by then |
+| Refuse every import after a reload | Scripts would always pass `--new` |
+
+**Cost.** One empty record for each further shard of a batch. In a loaded consortium, two reads for each import. An import
+from after the backup is refused even if it happened to lose nothing.
+
+**Tests.** `an_import_whose_mark_was_in_the_lost_shard_saves_no_line_twice`, which used to strip the marks from an export
+by hand, and now loses a real shard after 24 imports. And
+`after_a_loss_that_may_have_left_no_trace_of_an_import_only_new_ones_run`.

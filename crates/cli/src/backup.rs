@@ -5,6 +5,7 @@ mod opening;
 mod reconcile;
 mod rows;
 mod salvage;
+mod torn_imports;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

@@ -8,7 +8,7 @@ mod cursor_file;
 mod export;
 mod fhir;
 mod filing;
-mod import;
+pub mod import;
 mod keys;
 mod list;
 mod member;

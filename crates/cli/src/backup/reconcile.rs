@@ -17,6 +17,7 @@ use serde_json::{Value, json};
 
 use super::opening::create_private;
 use super::rows::{is_internal, write_line};
+use super::torn_imports::TornImports;
 use crate::charter::time;
 
 #[derive(clap::Args)]
@@ -39,6 +40,7 @@ pub struct List<'a> {
     shard: ShardId,
     /// Each with the last epoch that it has kept.
     lost: BTreeMap<ShardId, Epoch>,
+    imports: TornImports,
 }
 
 impl Reconciling {
@@ -70,7 +72,8 @@ impl Reconciling {
             }
         }
         let out = BufWriter::new(create_private(&path)?);
-        let mut list = List { out, charter, shard, lost };
+        let imports = TornImports::new(charter, shard, oldest, &lost);
+        let mut list = List { out, charter, shard, lost, imports };
         list.state_gaps(oldest)?;
         Ok(Some(list))
     }
@@ -104,11 +107,15 @@ impl List<'_> {
     pub fn note_commits(&mut self, commits: Commits) -> anyhow::Result<()> {
         let Commits { transactions, deleted, is_sealed } = commits;
         for (header, keys) in transactions.iter().filter(|(it, _)| !it.changes_charter()) {
+            keys.iter().for_each(|key| self.imports.note(key, header.ts()));
             let lost = self.lost_among(keys, header);
             let heirs = self.heirs_beside_lost(header);
             let keys = (!is_sealed).then(|| keys.iter().map(Key::as_str).collect());
             let mut line = if !lost.is_empty() || heirs.iter().any(Vec::is_empty) {
-                self.describe("saved", header, keys)
+                let mut line = self.describe("saved", header, keys);
+                // A header does not say whether a part wrote anything.
+                line["torn"] = if lost.is_empty() { "unknown" } else { "yes" }.into();
+                line
             } else if heirs.iter().any(|it| !it.contains(&self.shard)) {
                 self.describe("elsewhere", header, keys)
             } else {
@@ -139,8 +146,9 @@ impl List<'_> {
         write_line(&mut self.out, line)
     }
 
-    pub fn finish(mut self) -> anyhow::Result<()> {
-        Ok(self.out.flush()?)
+    pub fn finish(mut self) -> anyhow::Result<TornImports> {
+        self.out.flush()?;
+        Ok(self.imports)
     }
 
     fn has_forgotten(&self, shard: ShardId, header: &Header) -> bool {

@@ -1,17 +1,19 @@
 //! A shard's rows, in the form that `ledgerline import` takes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufWriter, StdoutLock, Write};
 
 use anyhow::ensure;
 use ledgerline_client::first_keys;
 use ledgerline_gateway::json::Contents;
 use ledgerline_harbor::{Dated, origin};
-use ledgerline_protocol::{Charter, Entry, Key, Proposal, ShardId, Terms, Value};
+use ledgerline_protocol::{Charter, Entry, Key, Proposal, ShardId, Terms, Timestamp, Value};
 use ledgerline_replica::Flaw;
 use serde_json::json;
 
+use super::torn_imports::TornImports;
 use crate::output::ascii_json;
+use crate::shell::import::{ALL_BODY, marks};
 
 /// Gives what a key holds in the data that is being exported.
 pub trait LookUp: Fn(&Key) -> Result<Entry, Flaw> {}
@@ -38,24 +40,38 @@ pub fn require_every_split(charter: &Charter, look_up: impl LookUp) -> anyhow::R
     Ok(())
 }
 
-pub struct Rows<L> {
+pub struct Rows<'a, L> {
     out: BufWriter<StdoutLock<'static>>,
     look_up: L,
-    /// What only the charter knows, and is yet to be written in its place among the rows.
+    charter: Option<&'a Charter>,
+    /// What the rows themselves would not say, and is yet to be written in its place among them.
     added: BTreeMap<Key, Value>,
+    imports: TornImports,
+    /// The tables that have text which would pass for fields.
+    with_old_text: BTreeSet<String>,
 }
 
-impl<L: LookUp> Rows<L> {
-    pub fn new(look_up: L, charter: Option<&Charter>, shard: ShardId) -> Rows<L> {
+impl<'a, L: LookUp> Rows<'a, L> {
+    pub fn new(
+        look_up: L,
+        charter: Option<&'a Charter>,
+        shard: ShardId,
+        imports: TornImports,
+    ) -> Self {
         let is_here =
             |key: &Key| charter.is_some_and(|it| it.locate(key).is_ok_and(|at| at.shard == shard));
         let added =
             charter.into_iter().flat_map(first_keys).filter(|(key, _)| is_here(key)).collect();
-        Rows { out: BufWriter::new(io::stdout().lock()), look_up, added }
+        let (out, with_old_text) = (BufWriter::new(io::stdout().lock()), BTreeSet::new());
+        Rows { out, look_up, charter, added, imports, with_old_text }
     }
 
     /// A total is text, since it has 128 bits.
     pub fn write(&mut self, key: &Key, entry: Entry) -> anyhow::Result<()> {
+        if let Entry::Record { stamp, .. } = &entry {
+            self.imports.note(key, stamp.ts);
+        }
+        self.add_flags();
         for (earlier, value) in Vec::from_iter(self.added.extract_if(..key, |_, _| true)) {
             self.write_record(&earlier, &value)?;
         }
@@ -64,6 +80,14 @@ impl<L: LookUp> Rows<L> {
         match entry {
             _ if is_internal(key) || self.follows_its_record(key)? => Ok(()),
             Entry::Absent | Entry::Counter { total: 0, .. } => Ok(()),
+            Entry::Record { stamp, value } if self.is_old_text(key, &value, stamp.ts) => {
+                self.with_old_text.extend(key.as_str().split('/').next().map(String::from));
+                let value = Contents::from(&value);
+                write_line(
+                    &mut self.out,
+                    json!({ "all_body": true, "key": key.as_str(), "value": value }),
+                )
+            }
             Entry::Record { stamp, value } => {
                 self.write_record(key, &value)?;
                 let Some(key) = origin::key_of(key, &value) else { return Ok(()) };
@@ -78,10 +102,25 @@ impl<L: LookUp> Rows<L> {
     }
 
     pub fn finish(mut self) -> anyhow::Result<()> {
+        for table in &self.with_old_text {
+            eprintln!("The table {table} needs a step of its own. {ALL_BODY}");
+        }
+        self.add_flags();
         std::mem::take(&mut self.added)
             .iter()
             .try_for_each(|(key, value)| self.write_record(key, value))?;
         Ok(self.out.flush()?)
+    }
+
+    fn add_flags(&mut self) {
+        let flags = std::mem::take(&mut self.imports.flags);
+        self.added.extend(flags.into_iter().map(|key| (key, marks::TORN.into())));
+    }
+
+    fn is_old_text(&self, key: &Key, value: &Value, written: Timestamp) -> bool {
+        self.charter.is_some_and(|charter| {
+            charter.locate(key).is_ok_and(|at| at.is_body_only_by_age(value, written, charter))
+        })
     }
 
     /// Whether it is the origin of a record, and so has been written anew just after that.

@@ -10,7 +10,7 @@
 
 mod batching;
 mod lines;
-mod marks;
+pub mod marks;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -22,7 +22,7 @@ use anyhow::{Context, anyhow};
 use clap::builder::NonEmptyStringValueParser;
 use futures::future::try_join_all;
 use ledgerline_client::{Error, Key, Transaction, Value, VaultError, Window};
-use ledgerline_protocol::Digest;
+use ledgerline_protocol::{Digest, LOADER, Violation};
 use serde_json::json;
 
 use self::lines::{Counter, Line, Lines};
@@ -49,6 +49,13 @@ const OVERLAP: &str = "Two exports overlap, or one was loaded under another name
 const OWN_REQUESTS: &str = "At level 1, each member must import the lines under request/MEMBER/ itself. Run the same \
                             command without those, or found the consortium again with no `level` in its outline.";
 
+const TORN: &str =
+    "Compare the file with the ledger, and import the lines that are missing under another --name.";
+
+pub const ALL_BODY: &str = "Text that is older than its table's fields would pass for them. Found the new consortium \
+                        with no `fields` in that table, and import just the lines that have \"all_body\". Then \
+                        add the fields by an amendment that keeps `loading`, and import the whole exports.";
+
 /// The bytes of lines that a batch may always have.
 const BATCH_BYTES: u32 = 256 << 10;
 
@@ -64,6 +71,10 @@ pub struct Arguments {
     /// The account that takes the other side of each total in its zero-sum table.
     #[arg(long, value_name = "KEY")]
     against: Vec<String>,
+
+    /// Say that this import had not begun when a shard was lost. It is asked for if the ledger cannot tell.
+    #[arg(long)]
+    new: bool,
 }
 
 struct Import<'a> {
@@ -76,10 +87,12 @@ struct Import<'a> {
     saved_earlier: u64,
     /// Whether it is the loader's, under a charter that is open for loading.
     is_loading: bool,
+    /// A line that another export had too. The loader may not read a member's records, so only creating it shows that.
+    is_there: Option<u64>,
 }
 
 pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { file: path, name, against } = arguments;
+    let Arguments { file: path, name, against, new } = arguments;
     let mut tables = BTreeSet::new();
     if !against.iter().all(|key| tables.insert(lines::table_of(key))) {
         return Err(Failure::new(Exit::Usage, "--against names two accounts of one table").into());
@@ -100,8 +113,10 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
         batch_lines: usize::MAX,
         saved_earlier: 0,
         is_loading: false,
+        is_there: None,
     };
     let marks = import.begin().await?;
+    import.require_untorn(&marks, new).await?;
 
     let bar = progress_bar(length);
     while import.step(&marks).await? {
@@ -149,6 +164,29 @@ impl Import<'_> {
         Ok(member.patiently(find).await.map_err(|error| stopped_at(1, error))??)
     }
 
+    async fn require_untorn(&self, marks: &Marks, is_new: bool) -> anyhow::Result<()> {
+        let (client, name) = (&self.member.client, &self.name);
+        let founders = client.charter().chain().last().map(|it| &it.terms().members);
+        if marks.are_of_export || founders.into_iter().flatten().all(|it| it.role != LOADER) {
+            return Ok(());
+        }
+        let keys = [marks.torn(), marks::any_torn(client.name())];
+        let read = async || try_join_all(keys.iter().map(|key| client.get(key))).await;
+        let found = self.member.patiently(read).await;
+        let failure = match &found.map_err(|error| stopped_at(1, error))?[..] {
+            [Some(_), _] => Failure::other(format!(
+                "an import named \"{name}\" ran after a lost shard's backup, and may have lost any of its lines"
+            ))
+            .advise(TORN),
+            [_, Some(_)] if !is_new => Failure::other(format!(
+                "a shard has been lost, and with it any record of whether \"{name}\" was imported after its backup"
+            ))
+            .advise("If it was not, add --new. If it was, import only the lines that are missing, under another --name."),
+            _ => return Ok(()),
+        };
+        Err(failure.into())
+    }
+
     /// Saves or skips one batch, and says whether there may be more.
     async fn step(&mut self, marks: &Marks) -> anyhow::Result<bool> {
         let (member, first) = (self.member, self.lines.done() + 1);
@@ -168,11 +206,13 @@ impl Import<'_> {
         }
 
         // Each attempt cuts its batch anew, since the one before may have met a newer charter.
-        let size = Cell::new(1);
+        let (size, is_there) = (Cell::new(1), self.is_there == Some(first));
         let work = |transaction| {
-            size.set(batching::unrelated(lines, self.batch_lines, &member.client));
+            let most = if is_there { 1 } else { self.batch_lines };
+            size.set(batching::unrelated(lines, most, &member.client));
             let batch = &lines[..size.get()];
-            save(transaction, (&key, marks.value(batch)), batch, self.is_loading)
+            let unsaved = if is_there { &[] } else { batch };
+            save(transaction, (&key, marks.value(batch)), unsaved, self.is_loading)
         };
 
         // A batch whose outcome was unknown is safe to repeat, and then finds its own mark.
@@ -205,6 +245,12 @@ impl Import<'_> {
             {
                 self.batch_lines = size / 2;
                 return Ok(true);
+            }
+            Err(Error::AlreadyExists { .. }) if batch[0].is_torn_flag() && !is_there => {
+                self.is_there = Some(first);
+            }
+            Err(error @ Error::Denied(_)) if batch[0].all_body().is_some() && self.is_loading => {
+                return Err(stopped_at(first, error).unadvised().advise(ALL_BODY).into());
             }
             Err(error @ Error::AlreadyExists { .. }) if self.is_loading => {
                 return Err(stopped_at(first, error).into());
@@ -275,9 +321,26 @@ async fn save(
             require_unloaded(&transaction, counters.filter_map(Counter::changed).collect()).await?;
         }
         transaction.create(key, mark);
-        batch.iter().for_each(|line| line.apply(&transaction, is_loading));
+        for twin in marks::twins(transaction.client().charter(), key, batch) {
+            transaction.create(twin, "");
+        }
+        for line in batch {
+            match line.all_body().filter(|_| is_loading) {
+                Some(key) if is_loaded_as_body(&transaction, key).await? => {}
+                _ => line.apply(&transaction, is_loading),
+            }
+        }
     }
     Ok(found)
+}
+
+/// Once its table has fields, it must have been.
+async fn is_loaded_as_body(transaction: &Transaction, key: &str) -> Result<bool, Error> {
+    let tables = &transaction.client().charter().terms().tables;
+    if tables.iter().all(|it| it.name() != lines::table_of(key) || it.fields.is_empty()) {
+        return Ok(false);
+    }
+    transaction.get(key).await?.map(|_| true).ok_or(Violation::Fields.into())
 }
 
 /// Loads all but the rest of a total that is too large for one add. Each instalment has a mark of its own.

@@ -402,6 +402,14 @@ impl Location<'_> {
         Fields(if self.table.is_all_body(line.as_bytes()) || was_body() { "" } else { line })
     }
 
+    /// Whether rules see no fields in a record that was `written` then, but would if it were written now.
+    pub fn is_body_only_by_age(&self, value: &[u8], written: Timestamp, charter: &Charter) -> bool {
+        let line = Fields::quote(value);
+        !self.table.is_all_body(value)
+            && self.fields_of_line(line.0, written, charter).0.is_empty()
+            && line.as_declared(&self.table.fields).is_some()
+    }
+
     pub(crate) fn has_fields(&self) -> bool {
         !self.table.fields.is_empty()
     }

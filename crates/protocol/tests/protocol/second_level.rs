@@ -195,14 +195,14 @@ fn loaded_text_that_does_not_fit_its_tables_fields_stays_all_body() {
 }
 
 #[test]
-#[should_panic(expected = "bug 312:")]
-fn a_body_that_fits_a_later_field_is_still_a_body_once_it_is_loaded() {
-    let draw = |chain: &Charter| {
-        verdict_under(
-            chain,
-            writing([("draw/m0/1", Write::Put("x".into()))]),
-            (b"approved=yes", BEFORE),
-        )
+fn only_old_text_that_fits_a_later_field_is_a_body_by_its_age_alone() {
+    let is_so = |level, value: &str, written| {
+        let (chain, key) = (chain(level), "job/m0/1".into());
+        let place = chain.locate(&key).unwrap();
+        place.is_body_only_by_age(value.as_bytes(), chain.end_of(written), &chain)
     };
-    assert!(draw(&chain(Level::SECOND)) == draw(&loading().1), "bug 312: it has become a field");
+    assert!(is_so(Level::SECOND, "approved=yes", BEFORE));
+    assert!(!is_so(Level::SECOND, "approved=yes", AFTER));
+    assert!(!is_so(Level::FIRST, "approved=yes", BEFORE));
+    assert!(!["", "text", "approved=by phone"].iter().any(|it| is_so(Level::SECOND, it, BEFORE)));
 }

@@ -11,6 +11,8 @@ use ledgerline_protocol::{Digest, Hasher, IDEMPOTENCY_TABLE};
 use serde::Deserialize;
 use tokio::sync::mpsc::{Receiver, Sender, channel};
 
+use super::marks::says_torn;
+
 pub fn table_of(key: &str) -> &str {
     key.split('/').next().unwrap_or_default()
 }
@@ -43,6 +45,9 @@ enum Content {
 struct Record {
     key: String,
     value: Contents,
+    /// Whether it is older than its table's fields, and would now pass for those.
+    #[serde(default)]
+    all_body: bool,
 }
 
 /// A counter, as a backup's export has it.
@@ -135,6 +140,19 @@ impl Line {
         }
     }
 
+    /// Its key, if it is a record of an export that must be loaded while its table has no fields.
+    pub fn all_body(&self) -> Option<&str> {
+        match &self.content {
+            Content::Record(Record { key, all_body: true, .. }) => Some(key),
+            _ => None,
+        }
+    }
+
+    /// Whether it says that an import is torn.
+    pub fn is_torn_flag(&self) -> bool {
+        self.is_request() && matches!(&self.content, Content::Record(it) if says_torn(&it.key))
+    }
+
     /// The one that it is the total of.
     pub fn counter(&self) -> Option<&Counter> {
         if let Content::Total(counter) = &self.content { Some(counter) } else { None }
@@ -143,7 +161,7 @@ impl Line {
     /// While a consortium `is_loading`, a record replaces none.
     pub fn apply(&self, transaction: &Transaction, is_loading: bool) {
         match &self.content {
-            Content::Record(Record { key, value }) => {
+            Content::Record(Record { key, value, .. }) => {
                 let key = Key::from(key.as_str());
                 match transaction.client().charter().locate(&key).map(|at| at.kind()) {
                     Ok(Kind::WriteOnce) => transaction.create(&key, value),
@@ -152,7 +170,7 @@ impl Line {
                 }
             }
             Content::OldMark => {}
-            Content::Request(Record { key, value }, mark) => {
+            Content::Request(Record { key, value, .. }, mark) => {
                 transaction.create(key.as_str(), value);
                 transaction.create(mark, "loaded");
             }

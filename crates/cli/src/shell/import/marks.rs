@@ -5,16 +5,24 @@
 //!
 //! That table has no region, so a mark must not confirm a guess at a line. From level 2 its digest is salted with the
 //! import's name, under the member's digest key if it has one. Its own key depends on no secret, so a mark is always found.
+//!
+//! A lost shard may take a batch's lines and leave its mark, or the reverse. So the mark has an empty **twin** in each
+//! other shard that the batch writes. An export that finds either, from after the lost shard's backup, says that the
+//! import is [torn].
 
-use ledgerline_client::{Client, Key, Value, VaultError};
+use std::collections::BTreeSet;
+
+use ledgerline_client::{Charter, Client, Key, ShardId, Value, VaultError};
 use ledgerline_protocol::{Digest, Hasher, IDEMPOTENCY_TABLE, Level, decode, encode};
 
 use super::lines::Line;
 
+pub const TORN: &str = "torn";
+
 /// What is being imported. Another consortium's exports hold the marks of that one's own loading, so the marks for
 /// loading them are named for this consortium too.
 #[derive(Clone, Copy)]
-pub enum Source<'a> {
+pub(super) enum Source<'a> {
     File,
     /// The loader's part of the exports.
     ExportedRows,
@@ -22,8 +30,9 @@ pub enum Source<'a> {
     ExportedRequests(Option<&'a str>),
 }
 
-pub struct Marks {
+pub(super) struct Marks {
     prefix: String,
+    pub are_of_export: bool,
     /// Those that a mark's digest may have. New marks have the first.
     salts: Vec<Option<Vec<u8>>>,
 }
@@ -61,12 +70,17 @@ impl Marks {
                 other => matches!(other, Source::ExportedRows),
             };
         let is_older = may_be_older && client.get(format!("{}-1", prefix(false))).await?.is_some();
-        Ok(Marks { prefix: prefix(is_export && !is_older), salts })
+        Ok(Marks { prefix: prefix(is_export && !is_older), are_of_export: is_export, salts })
     }
 
     /// Of the batch that begins at this line.
     pub fn key(&self, line: u64) -> Key {
         format!("{}-{line}", self.prefix).into()
+    }
+
+    /// See [`torn`].
+    pub fn torn(&self) -> Key {
+        format!("{}-{TORN}", self.prefix).into()
     }
 
     pub fn value(&self, batch: &[Line]) -> Vec<u8> {
@@ -87,6 +101,53 @@ impl Marks {
         let value = |salt| encode(&(batch.len() as u64, salted_digest(salt, batch)));
         !batch.is_empty() && self.salts.iter().any(|salt| value(salt)[..] == mark[..])
     }
+}
+
+/// The shards that can hold a mark. Those of a region that opened later cannot.
+pub fn holders(charter: &Charter) -> Vec<ShardId> {
+    charter.scope(IDEMPOTENCY_TABLE).expect("every charter has it").shards
+}
+
+/// For a shard that can hold none, it is enough that the mark is in two others.
+pub(super) fn twins(charter: &Charter, mark: &Key, batch: &[Line]) -> Vec<Key> {
+    let shard_of = |key: &Key| Some(charter.locate(key).ok()?.shard);
+    let Some(home) = shard_of(mark) else { return Vec::new() };
+    let mut written = BTreeSet::new();
+    for key in batch.iter().flat_map(Line::writes).map(|(key, _)| Key::from(key)) {
+        if let Ok(place) = charter.locate(&key) {
+            written.extend(charter.shards().filter(|it| *it != home && place.is_in(*it)));
+        }
+    }
+    let others = holders(charter).into_iter().filter(|it| *it != home);
+    let mut wanted = Vec::from_iter(others.clone().filter(|it| written.contains(it)));
+    if wanted.is_empty() && !written.is_empty() {
+        wanted.extend(others.take(1));
+    }
+    let twin_in = |shard| {
+        let mut all = (0..=u32::MAX).map(|number| Key::from(format!("{mark}.{number}")));
+        all.find(|twin| shard_of(twin) == Some(shard))
+    };
+    wanted.into_iter().filter_map(twin_in).collect()
+}
+
+/// For a mark or a twin, the record that says that its import is torn.
+pub fn torn(mark: &str) -> Option<Key> {
+    let (member, name) =
+        mark.strip_prefix(IDEMPOTENCY_TABLE)?.strip_prefix('/')?.split_once('/')?;
+    let (hash, _) = name.strip_prefix("import-")?.split_once('-')?;
+    let is_hash = hash.len() == 2 * size_of::<Digest>();
+    is_hash.then(|| format!("{IDEMPOTENCY_TABLE}/{member}/import-{hash}-{TORN}").into())
+}
+
+/// The record that says that an import of this member's may be torn, and have left no trace.
+pub fn any_torn(member: &str) -> Key {
+    format!("{IDEMPOTENCY_TABLE}/{member}/import-{TORN}").into()
+}
+
+/// Whether it is a record of either kind. Several shards' exports may have the same.
+pub(super) fn says_torn(key: &str) -> bool {
+    let any = key.split('/').nth(1).map(any_torn);
+    torn(key).into_iter().chain(any).any(|it| it.as_str() == key)
 }
 
 fn salted_digest(salt: &Option<Vec<u8>>, batch: &[Line]) -> Digest {

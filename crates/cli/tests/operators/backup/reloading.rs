@@ -1,16 +1,17 @@
 //! Loading exports into a new consortium, and then that one's into a third.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::process::{Command, Output};
 
 use ledgerline_cluster::{Plan, trace_tables};
-use ledgerline_protocol::{Hasher, Kind, Level, MemberId, SecretKey, TableTerms, encode};
+use ledgerline_protocol::{Hasher, Kind, Level, MemberId, SecretKey, TableTerms, Terms, encode};
 
 use super::take;
 use crate::common::changes::{add_findings, amend};
 use crate::common::exchange::write;
-use crate::common::{BINARY, TestCluster, patiently, printed_by, replica};
+use crate::common::{BINARY, TestCluster, assert_fails_with, patiently, printed_by, replica};
 
 /// m0 is the loader. The tables are not Harbor's, though one has the name of one of those.
 fn open_for_loading() -> Plan {
@@ -179,22 +180,120 @@ async fn a_transaction_that_only_read_the_lost_shard_is_not_listed_as_torn() {
     command.args(["backup", "export", "--lost=0", "--as-of=0", "--reconcile"]).arg(&list);
     command.arg(take(&cluster, replica(1, 0)).path).arg("--charter").arg(cluster.charter_path());
     assert!(printed_by(&command.output().unwrap()).contains("whole"));
-    assert!(!fs::read_to_string(list).unwrap().contains("saved"), "bug 322: it is listed");
+    let list = fs::read_to_string(list).unwrap();
+    assert!(
+        list.lines().filter(|it| it.contains("saved")).all(|it| it.contains(r#""torn":"unknown""#))
+    );
+    assert!(!list.contains("saved"), "bug 322: it is listed");
+}
+
+/// Runs some imports after the backup of one of two shards, loses that shard, and loads the rest.
+fn reload_after_imports(level: Level) -> (TestCluster, TestCluster) {
+    let plan = Plan { shards: 2, ..open_for_loading() };
+    let old = TestCluster::at_level(&plan, level);
+    let import = |number| {
+        let line = format!(r#"{{"key":"acct/m3/{number}","total":"7"}}"#);
+        fs::write(old.dir().join(format!("totals-{number}")), line).unwrap();
+        printed_by(&run_in(old.dir(), &old, &import_of(number)));
+    };
+    import(0);
+    old.wait_until_sealed();
+    let lost = take(&old, replica(0, 0));
+    (1..=IMPORTS).for_each(import);
+    old.wait_until_sealed();
+    let rows = [&lost, &take(&old, replica(1, 0))].map(|backup| {
+        let mut command = Command::new(BINARY);
+        command.args(["backup", "export", "--lost=0", "--reconcile=list"]).arg(&backup.path);
+        command.arg(format!("--as-of={}", lost.epoch)).arg("--charter").arg(old.charter_path());
+        printed_by(&command.current_dir(old.dir()).output().unwrap())
+    });
+    // As from a third shard, which knows of the same imports.
+    let again = String::from_iter(rows[1].split_inclusive('\n').filter(|it| it.contains("torn")));
+    fs::write(old.dir().join("rows"), rows.concat() + &again).unwrap();
+    let new = old.founded_again(&Plan { loading: true, ..plan });
+    for _ in 0..2 {
+        printed_by(&run_in(old.dir(), &new, "import rows --against acct/m0/a"));
+    }
+    fs::write(old.dir().join("totals-99"), r#"{"key":"acct/m3/99","total":"7"}"#).unwrap();
+    (old, new)
+}
+
+/// Enough that their marks and their lines fall in every way.
+const IMPORTS: u8 = 24;
+
+fn import_of(number: u8) -> String {
+    format!("import totals-{number} --against acct/m1/{number} --as m1")
 }
 
 #[test]
-#[should_panic(expected = "bug 326:")]
 fn an_import_whose_mark_was_in_the_lost_shard_saves_no_line_twice() {
+    let (old, new) = reload_after_imports(Level::SECOND);
+    let run = |words: &str| run_in(old.dir(), &new, words);
+    let mut ways = BTreeSet::new();
+    for number in 1..=IMPORTS {
+        let total = || printed_by(&run(&format!("get acct/m3/{number}")));
+        let (before, repeat) = (total(), run(&import_of(number)));
+        if repeat.status.success() {
+            assert!(total() == "7\n", "bug 326: it has been added twice, or skipped");
+        } else {
+            assert_fails_with(&repeat, "may have lost any of its lines");
+            assert_eq!(total(), before);
+        }
+        ways.insert((before, repeat.status.success()));
+    }
+    assert_eq!(ways.len(), 3, "{ways:?}");
+    assert!(printed_by(&run(&import_of(0))).starts_with("Imported 0 lines."));
+    assert_eq!(printed_by(&run(&import_of(99))), "Imported 1 line.\n");
+}
+
+/// The last release's imports leave no twins.
+#[test]
+fn after_a_loss_that_may_have_left_no_trace_of_an_import_only_new_ones_run() {
+    let (old, new) = reload_after_imports(Level::FIRST);
+    let run = |words: String| run_in(old.dir(), &new, &words);
+    assert_fails_with(&run(import_of(99)), "add --new");
+    assert_eq!(printed_by(&run(import_of(99) + " --new")), "Imported 1 line.\n");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_body_that_fits_a_later_field_is_still_a_body_once_it_is_loaded() {
+    let add_field = |tables: &mut Vec<TableTerms>| {
+        tables[0].fields.insert("approved".into(), "optional yes | no".into());
+    };
+    let add_rule = |terms: &mut Terms| {
+        let table = &mut terms.tables[1];
+        table.consults.insert("job".into(), "rec/{region}/{group}/{id}".into());
+        table.rules.insert("approval".into(), "job.approved = 'yes'".into());
+        terms.loading = false;
+    };
     let old = TestCluster::start(&open_for_loading());
-    let import = "import totals --against acct/m1/a --as m1";
-    fs::write(old.dir().join("totals"), r#"{"key":"acct/m3/a","total":"7"}"#).unwrap();
-    printed_by(&run_in(old.dir(), &old, import));
-    let rows =
-        String::from_iter(export(&old).split_inclusive('\n').filter(|it| !it.contains("request/")));
+    let run = |cluster: &TestCluster, words: &str| run_in(old.dir(), cluster, words);
+    let draws = |cluster: &TestCluster| {
+        [1, 2].map(|job| run(cluster, &format!("txn create once/r0/g/{job} x")).status.success())
+    };
+    printed_by(&run(&old, "put rec/r0/g/1 approved=yes"));
+    let charter = amend(&old, |terms| {
+        add_field(&mut terms.tables);
+        add_rule(terms);
+    });
+    fs::write(old.charter_path(), charter.await.to_toml()).unwrap();
+    printed_by(&run(&old, "put rec/r0/g/2 approved=yes"));
+    let rows = export_under(&old, &old.charter_path());
+    assert_eq!(draws(&old), [false, true]);
+    let bodies = String::from_iter(rows.split_inclusive('\n').filter(|it| it.contains("all_body")));
+    fs::write(old.dir().join("bodies"), bodies).unwrap();
     fs::write(old.dir().join("rows"), rows).unwrap();
-    let new = old.founded_again(&open_for_loading());
-    let run = |words| run_in(old.dir(), &new, words);
-    printed_by(&run("import rows --against acct/m0/a"));
-    run(import);
-    assert!(printed_by(&run("get acct/m3/a")) == "7\n", "bug 326: it has been added twice");
+
+    let mut plan = Plan { loading: true, ..open_for_loading() };
+    let new = old.founded_again(&plan);
+    printed_by(&run(&new, "import bodies"));
+    amend(&new, |terms| add_field(&mut terms.tables)).await;
+    printed_by(&run(&new, "import rows"));
+    amend(&new, add_rule).await;
+    assert!(draws(&new) == [false, true], "bug 312: it has become a field");
+
+    add_field(&mut plan.tables);
+    let refusal = run(&old.founded_again(&plan), "import rows");
+    assert!(!refusal.status.success());
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("would pass for them"));
 }
