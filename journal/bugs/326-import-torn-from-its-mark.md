@@ -8,7 +8,7 @@ is lost looks new, and one whose lines are lost looks done.
 **Fix.** A mark has an empty twin in each other shard that its batch writes. An export that is told of the loss looks
 for marks and twins from after the backup, in its rows and its history, and adds a record that says that their import
 is torn. A repeat finds that record, refuses, and changes nothing. Earlier imports, new ones, and ones that were lost
-whole all run as before.
+whole all run as before. Idempotency keys had the same fault: see [bug 357](357-idempotency-key-in-a-lost-shard.md).
 
 Lines can still survive with no trace of their import, in three ways that the export can tell from the charter:
 

@@ -14,7 +14,7 @@ has it. A key file's own key needs no such mark, since it is never erased. Nor d
 | Go by the time of the list's record | `keys hold` writes the record again, with the old keys |
 | Fall back on the key file's key | Such claims could not be erased until that file is replaced, and no one would be told |
 
-**Cost.** After a reload, a member with a keyring gets no claim or ruling until it has published. A run skips its claims.
+**Cost.** After a reload, a member with a keyring is sent nothing encrypted until it has published.
 
 **Test.** `a_list_that_a_reload_has_set_back_has_no_claim_sent_under_an_erased_key`. It used to put the old list back by
 hand, and now goes through a real reload.

@@ -1,11 +1,11 @@
 //! `ledgerline backup`: taking, checking and restoring copies of a replica's store.
 
 mod export;
+mod lost_requests;
 mod opening;
 mod reconcile;
 mod rows;
 mod salvage;
-mod torn_imports;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

@@ -59,7 +59,9 @@ pub use api::snapshot::Snapshot;
 pub use api::status::{ClusterStatus, ReplicaStatus, ShardStatus};
 pub use api::transaction::Transaction;
 pub use attempt::holding::hides_names;
-pub use attempt::{Options, Saved, is_loaded_mark, loaded_mark};
+pub use attempt::{
+    Options, Saved, is_loaded_mark, loaded_mark, request_shards, twinned_record, twins,
+};
 pub use control::Window;
 pub use error::{Error, Expiry, Outage};
 pub use ledgerline_protocol::{
@@ -71,4 +73,6 @@ pub use ledgerline_protocol::{
 pub use ledgerline_secrecy as secrecy;
 pub use ledgerline_transport::{FileError, read_charter, read_key};
 pub use link::{Commit, RangeRead, on_behalf_of};
-pub use vault::{Draft, NotSaved, SETTLING, Vault, VaultError, first_keys, secrecy_tables};
+pub use vault::{
+    Draft, FormerRole, NotSaved, SETTLING, Vault, VaultError, past_records, secrecy_tables,
+};

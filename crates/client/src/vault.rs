@@ -1,11 +1,11 @@
 //! Encrypting records so that two members can open them, and no replica can. `docs/internals/cryptography.md` is the guide.
 
 mod changing;
-mod first_keys;
 mod gifts;
 mod history;
 mod holding;
 mod naming;
+mod past;
 mod recovery;
 mod rotation;
 
@@ -14,13 +14,13 @@ use std::time::{Duration, Instant};
 use futures::future::BoxFuture;
 use futures::try_join;
 use ledgerline_protocol::{Charter, Key, Kind, PublicKey, TableTerms, Value, Violation};
-use ledgerline_secrecy::{CipherKey, Context, Envelope, Locked, Published};
+use ledgerline_secrecy::{CipherKey, Context, Envelope, Keys, Locked, Published};
 
 pub use changing::{Draft, NotSaved};
-pub use first_keys::first_keys;
+pub use past::{FormerRole, past_records};
 pub use rotation::SETTLING;
 
-use crate::attempt::holding::{CIPHER_KEYS, NAME_KEYS, has_table};
+use crate::attempt::holding::{CIPHER_KEYS, NAME_KEYS, has_table, was_loaded};
 use crate::{Client, Error, Options, Transaction};
 
 /// For how long a client goes on encrypting to the key that it has last seen published.
@@ -109,35 +109,39 @@ impl<'a> Vault<'a> {
             text => return Ok(text?),
         };
         let text = keys.open(context, body);
-        // Its author must not be able to stop this member by naming a key that never was, or is yet to take over.
         if let (Err(Locked::Missing), Some(envelope)) = (&text, Envelope::parse(body)) {
-            let (name, identity) = (self.member(), self.identity());
-            let published = Box::pin(self.published(name)).await?.generations;
-            let earlier = self.charter_keys(name).into_iter().take_while(|it| *it != identity);
-            let mut all = earlier.chain(published.iter().map(|it| it.key));
-            return Err(
-                match all.any(|it| keys.pair_with(it, context.peer, &envelope).is_some()) {
-                    true => self.unless_unreadable(Locked::Missing).into(),
-                    false => Locked::Garbled.into(),
-                },
-            );
+            return Err(Box::pin(self.why_missing(&keys, context.peer, &envelope)).await?.into());
         }
         Ok(text?)
+    }
+
+    /// An author must not be able to stop this member by naming a key that never was, or is yet to take over.
+    async fn why_missing(
+        self,
+        keys: &Keys,
+        peer: &str,
+        envelope: &Envelope<'_>,
+    ) -> Result<Locked, Error> {
+        let listed = self.published(self.member()).await?.generations;
+        let mut all = self.former_keys().await?;
+        all.extend(listed.iter().map(|it| it.key));
+        // After a reload, a secret that was lost with those may be in no list.
+        let may_be_unlisted = was_loaded(self.client.charter());
+        let is_lacking = |key: &CipherKey| !keys.holds(key) && !keys.keyring().gone.contains(key);
+        let is_named = |key: &CipherKey| keys.pair_with(*key, peer, envelope).is_some();
+        Ok(if all.iter().any(|key| is_named(key) || may_be_unlisted && is_lacking(key)) {
+            self.unless_unreadable(Locked::Missing)
+        } else if may_be_unlisted && keys.keyring().awaits_any_from(peer) {
+            Locked::Lost
+        } else {
+            Locked::Garbled
+        })
     }
 
     /// Every key that a member has had, in the charter or of its own publishing.
     pub async fn all_keys_of(self, member: &str) -> Result<Vec<CipherKey>, Error> {
         let published = self.published(member).await?.generations;
         Ok(self.charter_keys(member).into_iter().chain(published.iter().map(|it| it.key)).collect())
-    }
-
-    /// Oldest first.
-    fn signing_keys(self, member: &str) -> Vec<PublicKey> {
-        let key_in = |charter: &Charter| Some(charter.member(charter.member_named(member)?).key);
-        let mut keys = Vec::from_iter(self.client.charter().chain().filter_map(key_in));
-        keys.dedup();
-        keys.reverse();
-        keys
     }
 
     /// The one that is in force.
@@ -148,7 +152,7 @@ impl<'a> Vault<'a> {
 
     /// Those of a member's key files, oldest first.
     pub fn charter_keys(self, member: &str) -> Vec<CipherKey> {
-        self.signing_keys(member).iter().map(|key| CipherKey::of_signing_key(&key.0)).collect()
+        key_files_of(self.client.charter(), member)
     }
 
     /// The key that a member has last published, or else that which the charter has for it.
@@ -218,6 +222,13 @@ impl<'a> Vault<'a> {
             None => self.client.get(key).await,
         }
     }
+}
+
+fn key_files_of(charter: &Charter, member: &str) -> Vec<CipherKey> {
+    let key_in = |charter: &Charter| Some(charter.member(charter.member_named(member)?).key);
+    let mut keys = Vec::from_iter(charter.chain().filter_map(key_in));
+    keys.dedup();
+    keys.iter().rev().map(|key| CipherKey::of_signing_key(&key.0)).collect()
 }
 
 fn list_of(member: &str) -> Key {

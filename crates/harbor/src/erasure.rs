@@ -13,11 +13,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ledgerline_client::secrecy::{CipherKey, Level, Locked};
-use ledgerline_client::{Charter, Client, Draft, Key, SETTLING, Snapshot, Timestamp, Value};
+use ledgerline_client::{
+    Charter, Client, Draft, FormerRole, Key, SETTLING, Snapshot, Timestamp, Value,
+};
 
 pub use memory::Hold;
 pub use narrowing::Survivors;
-pub use recovering::{Checked, check_recovery};
+pub use recovering::{Checked, check_recovery, give_back};
 
 use crate::listing::is_insurer;
 use crate::{
@@ -75,7 +77,7 @@ pub enum NotErased {
     )]
     OtherTables(Vec<String>),
     #[error(
-        "a hold's name was lost with a keyring, so its enrolment cannot be found to keep: place your holds again, \
+        "a hold's name was lost with a keyring, so what it covers cannot all be found: place your holds again, \
          and end any others with `ledgerline keys release --unnamed`"
     )]
     NamelessHold,
@@ -158,7 +160,8 @@ impl Erase {
             }
         };
         scope.keys.remove(&vault.identity());
-        let spares_other_role = spare_other_role(client, &retired, &mut scope);
+        let spares_other_role =
+            spare_other_role(client, &vault.former_roles().await?, &retired, &mut scope);
         consent.check(client, &memory, &retired, &scope)?;
 
         let scopes = std::slice::from_ref(&scope);
@@ -174,8 +177,7 @@ impl Erase {
                 && it.reach.level == Level::Record
                 && scope.covers(&it.reach.pair)
         });
-        let key_files =
-            [vault.charter_keys(client.name()), Vec::from_iter(vault.first_key().await?)].concat();
+        let key_files = vault.former_keys().await?;
         Ok(Erasure {
             keys: scope.keys.len(),
             survivors,
@@ -212,6 +214,7 @@ async fn scope_of_patient(
         found.extend(records.own);
         match row.kind {
             _ if row.holds().any(|it| memory.is_held(&it)) => Err(NotErased::Held),
+            _ if memory.may_hold_unseen(row) => Err(NotErased::NamelessHold),
             Kind::Open => Err(NotErased::Open),
             _ => Ok(()),
         }
@@ -240,19 +243,29 @@ fn has_been(client: &Client, member: &str, role: &str) -> bool {
 
 /// Takes out of `scope` whatever may open the claims of a role that the member no longer has, and says whether
 /// some of its target may be among those.
-fn spare_other_role(client: &Client, retired: &Retired, scope: &mut Scope) -> bool {
+fn spare_other_role(
+    client: &Client,
+    former: &[FormerRole],
+    retired: &Retired,
+    scope: &mut Scope,
+) -> bool {
     let (charter, name) = (client.charter().at(client.now()), client.name());
     let other = if scope.as_insurer { HOSPITAL } else { INSURER };
-    let ever_since = charter.chain().take_while(|it| !has_role(it, name, other)).last();
-    let until = ever_since.map_or(Timestamp(u64::MAX), Charter::begins);
+    let ends = former.iter().filter(|it| it.member == name && it.role == other).map(|it| it.until);
+    let until = ends
+        .chain(has_role(charter, name, other).then_some(Timestamp(u64::MAX)))
+        .max()
+        .unwrap_or_default();
+    let was_insurer = |member: &str| {
+        has_been(client, member, INSURER)
+            || former.iter().any(|it| it.member == member && it.role == INSURER)
+    };
     let starts = [Timestamp(0)].into_iter().chain(retired.iter().map(|(_, at)| *at));
     let used = retired.iter().zip(starts).filter(|(_, start)| *start < until);
     let used = BTreeSet::from_iter(used.map(|((key, _), _)| *key));
     let is_touched = !scope.keys.is_disjoint(&used);
     match scope.as_insurer {
-        true => {
-            scope.peers.retain(|it| !is_touched || it == name || !has_been(client, it, INSURER))
-        }
+        true => scope.peers.retain(|it| !is_touched || it == name || !was_insurer(it)),
         false => scope.keys.retain(|key| !used.contains(key)),
     }
     match &scope.target {

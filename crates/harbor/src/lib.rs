@@ -59,6 +59,7 @@ pub use doubting::{WithDoubts, WithLaterClaims};
 pub use enrolment::Enrol;
 pub use erasure::{
     Checked, Consent, Enrollee, Erase, Erasure, Hold, NotErased, Survivors, check_recovery,
+    give_back,
 };
 pub use error::Error;
 pub use filing::Filing;

@@ -156,6 +156,11 @@ impl Keyring {
         }
     }
 
+    /// Whether any key is lost that `peer` has yet to give back.
+    pub fn awaits_any_from(&self, peer: &str) -> bool {
+        self.lasting.iter().flat_map(|it| it.lost.values()).any(|settled| !settled.contains(peer))
+    }
+
     /// Whether its key is lost, and the peer has yet to give it back.
     pub(crate) fn awaits(&self, pair: &Pair) -> bool {
         let settled = self.lasting.as_ref().and_then(|it| it.lost.get(&pair.ours));

@@ -7,9 +7,9 @@ use anyhow::{bail, ensure};
 use ledgerline_protocol::{Epoch, Key, Report, ShardId, Terms};
 use ledgerline_transport::read_charter;
 
+use super::lost_requests::LostRequests;
 use super::reconcile::Reconciling;
 use super::rows::{Rows, newest_terms, require_every_split};
-use super::torn_imports::TornImports;
 use crate::charter::time;
 
 #[derive(clap::Args)]
@@ -67,14 +67,14 @@ pub fn export(Exporting { backup, half, charter, reconciling }: Exporting) -> an
     }
     let owned = terms.map(|terms| terms.owned_by(shard)).transpose()?;
 
-    let mut imports = TornImports::default();
+    let mut requests = LostRequests::default();
     if let Some(charter) = &charter
         && let Some(mut list) = reconciling.begin(charter, shard, copy.oldest())?
     {
         copy.visit_commits_after(list.whole_through(), |commits| list.note_commits(commits))?;
-        imports = list.finish()?;
+        requests = list.finish()?;
     }
-    let mut rows = Rows::new(look_up, charter.as_ref(), shard, imports);
+    let mut rows = Rows::new(look_up, charter.as_ref(), shard, requests);
     copy.visit_entries(|key, entry| match owned.as_ref().is_none_or(|has| has(&key)) {
         true => rows.write(&key, entry),
         false => Ok(()),

@@ -15,9 +15,9 @@ use ledgerline_protocol::{Charter, Epoch, Header, Key, Part, ShardId};
 use ledgerline_replica::Commits;
 use serde_json::{Value, json};
 
+use super::lost_requests::LostRequests;
 use super::opening::create_private;
 use super::rows::{is_internal, write_line};
-use super::torn_imports::TornImports;
 use crate::charter::time;
 
 #[derive(clap::Args)]
@@ -40,7 +40,7 @@ pub struct List<'a> {
     shard: ShardId,
     /// Each with the last epoch that it has kept.
     lost: BTreeMap<ShardId, Epoch>,
-    imports: TornImports,
+    requests: LostRequests,
 }
 
 impl Reconciling {
@@ -72,8 +72,8 @@ impl Reconciling {
             }
         }
         let out = BufWriter::new(create_private(&path)?);
-        let imports = TornImports::new(charter, shard, oldest, &lost);
-        let mut list = List { out, charter, shard, lost, imports };
+        let requests = LostRequests::new(charter, shard, oldest, &lost);
+        let mut list = List { out, charter, shard, lost, requests };
         list.state_gaps(oldest)?;
         Ok(Some(list))
     }
@@ -107,7 +107,7 @@ impl List<'_> {
     pub fn note_commits(&mut self, commits: Commits) -> anyhow::Result<()> {
         let Commits { transactions, deleted, is_sealed } = commits;
         for (header, keys) in transactions.iter().filter(|(it, _)| !it.changes_charter()) {
-            keys.iter().for_each(|key| self.imports.note(key, header.ts()));
+            keys.iter().for_each(|key| self.requests.note(key, header.ts()));
             let lost = self.lost_among(keys, header);
             let heirs = self.heirs_beside_lost(header);
             let keys = (!is_sealed).then(|| keys.iter().map(Key::as_str).collect());
@@ -146,9 +146,9 @@ impl List<'_> {
         write_line(&mut self.out, line)
     }
 
-    pub fn finish(mut self) -> anyhow::Result<TornImports> {
+    pub fn finish(mut self) -> anyhow::Result<LostRequests> {
         self.out.flush()?;
-        Ok(self.imports)
+        Ok(self.requests)
     }
 
     fn has_forgotten(&self, shard: ShardId, header: &Header) -> bool {

@@ -4,14 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufWriter, StdoutLock, Write};
 
 use anyhow::ensure;
-use ledgerline_client::first_keys;
+use ledgerline_client::{past_records, twinned_record};
 use ledgerline_gateway::json::Contents;
 use ledgerline_harbor::{Dated, origin};
-use ledgerline_protocol::{Charter, Entry, Key, Proposal, ShardId, Terms, Timestamp, Value};
+use ledgerline_protocol::{
+    Charter, Entry, Key, Proposal, ShardId, Terms, Timestamp, Value, limits,
+};
 use ledgerline_replica::Flaw;
 use serde_json::json;
 
-use super::torn_imports::TornImports;
+use super::lost_requests::LostRequests;
 use crate::output::ascii_json;
 use crate::shell::import::{ALL_BODY, marks};
 
@@ -46,7 +48,7 @@ pub struct Rows<'a, L> {
     charter: Option<&'a Charter>,
     /// What the rows themselves would not say, and is yet to be written in its place among them.
     added: BTreeMap<Key, Value>,
-    imports: TornImports,
+    requests: LostRequests,
     /// The tables that have text which would pass for fields.
     with_old_text: BTreeSet<String>,
 }
@@ -56,30 +58,45 @@ impl<'a, L: LookUp> Rows<'a, L> {
         look_up: L,
         charter: Option<&'a Charter>,
         shard: ShardId,
-        imports: TornImports,
+        requests: LostRequests,
     ) -> Self {
         let is_here =
             |key: &Key| charter.is_some_and(|it| it.locate(key).is_ok_and(|at| at.shard == shard));
         let added =
-            charter.into_iter().flat_map(first_keys).filter(|(key, _)| is_here(key)).collect();
+            charter.into_iter().flat_map(past_records).filter(|(key, _)| is_here(key)).collect();
         let (out, with_old_text) = (BufWriter::new(io::stdout().lock()), BTreeSet::new());
-        Rows { out, look_up, charter, added, imports, with_old_text }
+        Rows { out, look_up, charter, added, requests, with_old_text }
     }
 
     /// A total is text, since it has 128 bits.
     pub fn write(&mut self, key: &Key, entry: Entry) -> anyhow::Result<()> {
         if let Entry::Record { stamp, .. } = &entry {
-            self.imports.note(key, stamp.ts);
+            self.requests.note(key, stamp.ts);
         }
         self.add_flags();
         for (earlier, value) in Vec::from_iter(self.added.extract_if(..key, |_, _| true)) {
             self.write_record(&earlier, &value)?;
         }
-        // An earlier loading knew of an earlier charter.
-        self.added.remove(key);
+        let added = self.added.remove(key).filter(|it| it[..] != *marks::TORN.as_bytes());
         match entry {
             _ if is_internal(key) || self.follows_its_record(key)? => Ok(()),
             Entry::Absent | Entry::Counter { total: 0, .. } => Ok(()),
+            // An earlier loading knew of an earlier charter.
+            Entry::Record { value, .. } if let Some(added) = added => self.write_record(
+                key,
+                &value
+                    .iter()
+                    .chain(added.iter())
+                    .copied()
+                    .take(limits::VALUE_BYTES)
+                    .collect::<Vec<_>>()
+                    .into(),
+            ),
+            Entry::Record { stamp, value } if let Some(record) = twinned_record(key.as_str()) => {
+                let is_lost =
+                    self.charter.is_some_and(|it| self.requests.has_lost(it, &record, stamp.ts));
+                if is_lost { self.write_record(&record, &value) } else { Ok(()) }
+            }
             Entry::Record { stamp, value } if self.is_old_text(key, &value, stamp.ts) => {
                 self.with_old_text.extend(key.as_str().split('/').next().map(String::from));
                 let value = Contents::from(&value);
@@ -113,7 +130,7 @@ impl<'a, L: LookUp> Rows<'a, L> {
     }
 
     fn add_flags(&mut self) {
-        let flags = std::mem::take(&mut self.imports.flags);
+        let flags = std::mem::take(&mut self.requests.flags);
         self.added.extend(flags.into_iter().map(|key| (key, marks::TORN.into())));
     }
 

@@ -12,10 +12,10 @@ use ledgerline_server::longest_chain;
 use ledgerline_storage::{Backup, RocksStore};
 use ledgerline_transport::read_charter;
 
+use super::lost_requests::LostRequests;
 use super::opening::{create_private, open};
 use super::reconcile::Reconciling;
 use super::rows::{Rows, require_every_split};
-use super::torn_imports::TornImports;
 use crate::output::count;
 
 #[derive(clap::Args)]
@@ -56,13 +56,13 @@ pub fn salvage(
     let look_up = |key: &Key| salvage.entry(key);
     require_every_split(&charter, look_up)?;
 
-    let mut imports = TornImports::default();
+    let mut requests = LostRequests::default();
     if let Some(mut list) = reconciling.begin(&charter, shard, copy.oldest())? {
         salvage.visit_commits_after(list.whole_through(), |commits| list.note_commits(commits))?;
         salvage.undecided().try_for_each(|(header, part)| list.note_undecided(header, part))?;
-        imports = list.finish()?;
+        requests = list.finish()?;
     }
-    let mut rows = Rows::new(look_up, Some(salvage.placing()), shard, imports);
+    let mut rows = Rows::new(look_up, Some(salvage.placing()), shard, requests);
     salvage.visit_entries(|key, entry| rows.write(&key, entry))?;
     rows.finish()?;
     eprintln!(

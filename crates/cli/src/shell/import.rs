@@ -21,7 +21,7 @@ use std::time::Instant;
 use anyhow::{Context, anyhow};
 use clap::builder::NonEmptyStringValueParser;
 use futures::future::try_join_all;
-use ledgerline_client::{Error, Key, Transaction, Value, VaultError, Window};
+use ledgerline_client::{Error, Key, Transaction, Value, VaultError, Window, twins};
 use ledgerline_protocol::{Digest, LOADER, Violation};
 use serde_json::json;
 
@@ -246,7 +246,7 @@ impl Import<'_> {
                 self.batch_lines = size / 2;
                 return Ok(true);
             }
-            Err(Error::AlreadyExists { .. }) if batch[0].is_torn_flag() && !is_there => {
+            Err(Error::AlreadyExists { .. }) if batch[0].is_request() && !is_there => {
                 self.is_there = Some(first);
             }
             Err(error @ Error::Denied(_)) if batch[0].all_body().is_some() && self.is_loading => {
@@ -321,7 +321,9 @@ async fn save(
             require_unloaded(&transaction, counters.filter_map(Counter::changed).collect()).await?;
         }
         transaction.create(key, mark);
-        for twin in marks::twins(transaction.client().charter(), key, batch) {
+        let written =
+            Vec::from_iter(batch.iter().flat_map(Line::writes).map(|(key, _)| key.into()));
+        for twin in twins(transaction.client().charter(), key, &written) {
             transaction.create(twin, "");
         }
         for line in batch {

@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use ledgerline_client::secrecy::{KeyringPlace, Locked};
 use ledgerline_client::{Draft, Timestamp, VaultError, read_key};
 use ledgerline_gateway::json::date;
-use ledgerline_harbor::{Enrollee, Hold, INSURER, check_recovery};
+use ledgerline_harbor::{Enrollee, Hold, INSURER, check_recovery, give_back};
 use serde_json::json;
 
 use self::steps::{not_saved, require_member, save, tell};
@@ -74,6 +74,7 @@ enum Action {
         peer: Option<String>,
         patient: Option<String>,
         /// End the holds from a lost or stolen keyring that cover no member and no claim. `keys show` then names the rest.
+        /// Without pseudonyms, first place again any that covers only a link to you.
         #[arg(long, conflicts_with = "peer")]
         unnamed: bool,
     },
@@ -144,7 +145,7 @@ pub async fn run(member: &Member, Arguments { action }: Arguments) -> anyhow::Re
             require_member(member, &peer)?;
             let is_theirs = vault.current(&peer).await?.to_string().eq_ignore_ascii_case(to.trim());
             ensure!(is_theirs, "that is not the key that {peer} has in use");
-            write_file(&file, vault.give_back(&peer).await.map_err(failed)?)
+            write_file(&file, give_back(vault, &peer).await.map_err(advised)?)
         }
         Action::Recover { peer, file, consent } => {
             require_member(member, &peer)?;

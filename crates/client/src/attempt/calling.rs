@@ -67,8 +67,11 @@ impl Member {
                 continue;
             }
             if let Some(idempotency) = &run.idempotency {
-                let level = self.link.charter().level_at(self.link.now());
-                idempotency.fill_in(&mut rw_set, result.is_ok(), level);
+                idempotency.fill_in(
+                    &mut rw_set,
+                    result.is_ok(),
+                    self.link.charter().at(self.link.now()),
+                );
             }
             if result.is_ok() {
                 view.consult(&mut rw_set).await;

@@ -5,10 +5,13 @@
 //! which tells a repeat from another request that came with the same key. If the request is the transaction's
 //! writes, then from level 2 a second digest says which of them it created.
 
-use ledgerline_protocol::{Digest, Hasher, IDEMPOTENCY_TABLE, Key, Level, Value, Write, encode};
+use ledgerline_protocol::{
+    Charter, Digest, Hasher, IDEMPOTENCY_TABLE, Key, Level, Value, Write, encode,
+};
 
 use super::options::Options;
 use super::read_write_set::ReadWriteSet;
+use super::twins::twins;
 use crate::error::Error;
 
 const LOADED: &str = "import-";
@@ -45,7 +48,8 @@ impl Idempotency {
     /// So only if it reads nothing, and runs to its end, can its writes stand for the request.
     /// Otherwise there is nothing to tell a repeat by: the record is left out, and the call fails
     /// for its own reason.
-    pub fn fill_in(&self, rw_set: &mut ReadWriteSet, succeeded: bool, level: Level) {
+    pub fn fill_in(&self, rw_set: &mut ReadWriteSet, succeeded: bool, charter: &Charter) {
+        let level = charter.level();
         rw_set.created.remove(&self.record);
         rw_set.writes.remove(&self.record);
         let is_unstated = rw_set.has_read() && rw_set.failed_write.is_none();
@@ -63,7 +67,15 @@ impl Idempotency {
         if request == of_writes && level >= Level::SECOND {
             value.extend(digest(&self.secret, &encode(&rw_set.created)).0);
         }
-        rw_set.writes.insert(self.record.clone(), Write::Put(value.into()));
+        let write = Write::Put(value.into());
+        // At the first level a twin would count among the transaction's keys.
+        if succeeded && level >= Level::SECOND {
+            for twin in twins(charter, &self.record, rw_set.writes.keys()) {
+                rw_set.assumed_absent.push(twin.clone());
+                rw_set.writes.insert(twin, write.clone());
+            }
+        }
+        rw_set.writes.insert(self.record.clone(), write);
     }
 
     /// Whether the record that an earlier transaction `saved` is of the same request as this one.
@@ -91,6 +103,12 @@ pub fn loaded_mark(record: &str) -> Option<Key> {
     let is_hash =
         hash.len() == 2 * size_of::<Digest>() && hash.bytes().all(|it| it.is_ascii_hexdigit());
     is_hash.then(|| format!("{IDEMPOTENCY_TABLE}/{member}/{LOADED}{hash}").into())
+}
+
+/// The idempotency key's record of which this is a [twin](twins), if it is one.
+pub fn twinned_record(twin: &str) -> Option<Key> {
+    let (record, _) = twin.rsplit_once('.')?;
+    loaded_mark(record).map(|_| record.into())
 }
 
 pub fn is_loaded_mark(key: &str) -> bool {

@@ -16,13 +16,15 @@ mod recovering;
 mod run;
 mod tickets;
 mod turns;
+mod twins;
 mod view;
 
 pub use calling::Saved;
 pub(crate) use idempotency::idempotency_record;
-pub use idempotency::{is_loaded_mark, loaded_mark};
+pub use idempotency::{is_loaded_mark, loaded_mark, twinned_record};
 pub(crate) use member::Member;
 pub use options::Options;
 pub(crate) use read_write_set::ReadWriteSet;
 pub(crate) use turns::Turns;
+pub use twins::{request_shards, twins};
 pub(crate) use view::View;

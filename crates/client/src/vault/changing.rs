@@ -117,8 +117,7 @@ impl Vault<'_> {
         {
             keyring.lasting_mut().names = names.clone();
         }
-        // The charter may have a key that has yet to take over.
-        let earlier = self.charter_keys(name).into_iter().take_while(|it| *it != self.identity());
+        let earlier = self.former_keys().await?.into_iter();
         let all = earlier.chain(list.generations.iter().map(|it| it.key));
         let missing = all.filter(|key| !before.holds(key) && !keyring.gone.contains(key)).collect();
         let newest = keyring.edition.max(newest_edition(&list, &history));

@@ -23,6 +23,11 @@ impl Gift {
         self.body.chunks(GIFT_BYTES).take(2)
     }
 
+    pub fn peers_keys(&self, keys: &Keys) -> impl Iterator<Item = CipherKey> {
+        self.copies()
+            .filter_map(|it| Some(keys.pair_of(&self.peer, &Envelope::parse(it)?).ok()?.theirs))
+    }
+
     pub fn open(&self, keys: &Keys) -> Option<Pseudonyms> {
         let text =
             self.copies().find_map(|it| keys.open(context(&self.peer, &self.key), it).ok())?;

@@ -3,12 +3,19 @@
 //! A member's [`Names`] come from its first key file. Those of a later file are *stand-ins*. A keyring has one if its
 //! member has given the first file up, or if an earlier release made one unasked.
 
+use std::collections::BTreeSet;
+
 use ledgerline_secrecy::{
-    Binding, Context, Envelope, Keyring, Locked, Names, PrivateKey, Pseudonyms, Returned, Secret,
+    Binding, CipherKey, Context, Envelope, Keyring, Locked, Names, PrivateKey, Pseudonyms,
+    Returned, Secret,
 };
 
 use super::{Draft, Vault, VaultError};
 use crate::Error;
+use crate::attempt::holding::was_loaded;
+
+/// The most that one peer's file can add to a member's list. A reload takes off only those since a backup.
+const UNLISTED_KEYS: usize = 16;
 
 /// Of the keys that one member hands back to another.
 fn returned(peer: &str) -> Context<'_> {
@@ -79,9 +86,10 @@ impl<'a> Vault<'a> {
                 if draft.before.keyring().lasting.is_none() && !old.is_empty() {
                     draft.keyring.lasting_mut().names = Names::default();
                 }
-                let listed = &draft.list.generations;
-                old.iter()
-                    .min_by_key(|it| listed.iter().position(|listed| listed.key == it.public()))
+                let (listed, files) = (&draft.list.generations, self.charter_keys(self.member()));
+                let rank = |key| (key == files[0], listed.iter().position(|it| it.key == key));
+                let candidates = old.iter().filter(|it| !files[1..].contains(&it.public()));
+                candidates.min_by_key(|it| rank(it.public()))
             }
         };
         let first = first.map(Names::of).unwrap_or_default();
@@ -178,12 +186,25 @@ impl<'a> Vault<'a> {
 
     /// All the keys that this member has in common with `peer`, encrypted to that one's [current](Self::current) key.
     pub async fn give_back(self, peer: &str) -> Result<Vec<u8>, VaultError> {
+        self.give_back_with(peer, BTreeSet::new()).await
+    }
+
+    /// The same, with further keys of the peer's that records are `under`. A reload can take those off its list.
+    pub async fn give_back_with(
+        self,
+        peer: &str,
+        mut under: BTreeSet<CipherKey>,
+    ) -> Result<Vec<u8>, VaultError> {
         // An older copy may have keys that have been erased since.
         let (keys, name) = (self.draft().await?.before, self.member());
-        let theirs = self.gift(peer, name).await?.and_then(|it| it.open(&keys));
+        let gifts = [self.gift(name, peer).await?, self.gift(peer, name).await?];
+        under.extend(gifts.iter().flatten().flat_map(|it| it.peers_keys(&keys)));
+        under.extend(self.all_keys_of(peer).await?);
+        let [ours, theirs] = gifts;
+        let theirs = theirs.and_then(|it| it.open(&keys));
         let all = Returned {
-            shared: keys.shared_with(peer, &self.all_keys_of(peer).await?),
-            givers_pseudonyms: self.gift(name, peer).await?.and(self.own_pseudonyms().ok()),
+            shared: keys.shared_with(peer, &Vec::from_iter(under)),
+            givers_pseudonyms: ours.and(self.own_pseudonyms().ok()),
             takers_pseudonyms: keys.keyring().given_by(peer).cloned().or(theirs),
         };
         self.encrypt(returned(peer), &all.encode()).await
@@ -194,6 +215,16 @@ impl<'a> Vault<'a> {
         let given =
             Returned::decode(&self.open(returned(peer), file).await?).ok_or(Locked::Garbled)?;
         let (mut draft, name) = (self.draft().await?, self.member());
+        if was_loaded(self.client.charter()) {
+            let listed = self.all_keys_of(name).await?;
+            let named = BTreeSet::from_iter(given.shared.iter().map(|it| it.reach.pair.ours));
+            let is_known = |key: &_| {
+                listed.contains(key) || draft.before.holds(key) || draft.keyring.gone.contains(key)
+            };
+            let unlisted =
+                named.into_iter().filter(|key| !is_known(key)).take(UNLISTED_KEYS).collect();
+            draft.keyring.lose(&unlisted);
+        }
         let count = draft.keyring.recover(peer, given.shared);
         // A file has nothing of the keys that came after the one which it is encrypted to.
         let to =

@@ -67,11 +67,11 @@ impl Vault<'_> {
         Ok(draft)
     }
 
-    /// A loaded consortium's charter has no former keys, so any but the first is borne out only by the member's gifts, if it has any.
+    /// A loaded consortium's charter has no former keys, so one that no record has is borne out only by the member's gifts, if it has any.
     async fn may_have_had_before_loading(self, key: CipherKey) -> Result<bool, Error> {
         let gifts = self.gifts_under(&[key]).await?;
         let is_borne_out =
-            gifts.is_empty() || gifts.contains(&true) || self.first_key().await? == Some(key);
+            gifts.is_empty() || gifts.contains(&true) || self.former_keys().await?.contains(&key);
         Ok(was_loaded(self.client.charter()) && is_borne_out)
     }
 
@@ -89,6 +89,13 @@ impl Vault<'_> {
                 if all.iter().all(|it| it.key != *key) {
                     all.push(Generation { key: *key, since: self.client.now().0 });
                 }
+            }
+            // A recovery may have found keys that no list had. They are older than any that is held.
+            if let Some(newest) = all.iter().rposition(|it| keys.holds(&it.key))
+                && newest + 1 < all.len()
+            {
+                let key = all.remove(newest).key;
+                all.push(Generation { key, since: self.client.now().0 });
             }
             if !all.iter().all(|it| keys.holds(&it.key) || gone.contains(&it.key)) {
                 return Err(VaultError::Locked(self.unless_unreadable(Locked::Missing)));

@@ -162,6 +162,11 @@ impl Memory {
         self.holds.difference(&named).copied().collect()
     }
 
+    /// Whether a hold that has lost its name may cover a link whose patient only that name would show.
+    pub fn may_hold_unseen(&self, row: &Row) -> bool {
+        row.hides_its_patient && !self.nameless_holds().is_empty()
+    }
+
     fn is_patient(&self, scope: &Scope, patient: &str) -> bool {
         let Target::Patient { payer, tags } = &scope.target else { return false };
         self.tags(&format!("{payer}/{patient}")).any(|it| tags.contains(&it))
@@ -176,7 +181,9 @@ impl Memory {
                 let is_held = |name: String| self.tags(&name).any(|it| held.contains(&it));
                 let is_due = match &scope.spared {
                     Some(spared) => !spared.contains(&row.number()),
-                    None => row.kind != Kind::Open && row.place < *before,
+                    None => {
+                        row.kind != Kind::Open && row.place < *before && !self.may_hold_unseen(row)
+                    }
                 };
                 is_due && !row.holds().any(is_held)
             }

@@ -7,9 +7,9 @@ use ledgerline_client::{Draft, Vault};
 
 use super::memory::{Change, Memory, Scope};
 use super::narrowing::Narrowing;
-use super::rows::{Kind, Row, Rows};
+use super::rows::{Kind, Records, Row, Rows};
 use crate::listing::is_insurer;
-use crate::{Error, snapshot_after};
+use crate::{Error, Split, origin, snapshot_after};
 
 /// What [`check_recovery`] has done to a draft.
 #[derive(Clone, Copy, Debug, Default)]
@@ -20,6 +20,22 @@ pub struct Checked {
     pub has_dropped_pseudonyms: bool,
     /// Whether the member has claims under two keys of its own pseudonyms, and can name those of only one.
     pub has_split_pseudonyms: bool,
+}
+
+/// As [`Vault::give_back`]. In a loaded consortium it goes through the claims with `peer`, for keys that no list has.
+pub async fn give_back(vault: Vault<'_>, peer: &str) -> Result<Vec<u8>, Error> {
+    let (client, keys, mut under) = (vault.client(), vault.keys(), BTreeSet::new());
+    if origin::loaded_before(client.charter()) > std::time::UNIX_EPOCH {
+        let note = |_: &Row, records: Records| {
+            let pairs =
+                records.own.iter().filter_map(|(key, value)| Split::of(key, value).pair_in(&keys));
+            under.extend(pairs.map(|it| it.theirs));
+            Ok::<_, Error>(())
+        };
+        let mut rows = Rows::since(snapshot_after(client, client.now().date()).await?);
+        rows.each(|row| row.peer == peer, note).await?;
+    }
+    Ok(vault.give_back_with(peer, under).await?)
 }
 
 /// Takes out of a `draft` whatever it should not have regained from a backup, a key file or another member.

@@ -38,6 +38,8 @@ pub(super) struct Row {
     pub place: String,
     /// Of a link to this insurer: its own name for the patient, as a hold has it.
     referred: Option<String>,
+    /// Whether it is such a link, with only a digest of that name, which is none of a named hold's.
+    pub hides_its_patient: bool,
 }
 
 /// The records of a row.
@@ -57,7 +59,7 @@ impl Row {
         let (other, id) =
             link.or_else(|| ClaimId::from_key(key).map(|id| (id.provider.clone(), id)))?;
         let peer = if id.payer == member { other } else { id.payer.clone() };
-        Some(Row { id, peer, kind, place: place.clone(), referred: None })
+        Some(Row { id, peer, kind, place: place.clone(), referred: None, hides_its_patient: false })
     }
 
     /// A short digest, which a claim shares with its refund.
@@ -163,15 +165,13 @@ async fn with_referral(
     }
     let key = &[row.id.link_key(member)];
     let link = sealed.read(|it| async move { present(&it, key).await }).await?;
-    let referred = || {
-        let (key, value) = link.first()?;
-        let plan = Referral::split(&Split::of(key, value).opened_by(keys)?).0?.plan;
-        held_plans
-            .get(&plan)
-            .cloned()
-            .or_else(|| Some(format!("{member}/{}", plan.split('/').nth(2)?)))
-    };
-    Ok(Row { referred: referred(), ..row })
+    let plan = link.first().and_then(|(key, value)| {
+        Some(Referral::split(&Split::of(key, value).opened_by(keys)?).0?.plan)
+    });
+    let Some(plan) = plan else { return Ok(row) };
+    let named = plan.split('/').nth(2).map(|patient| format!("{member}/{patient}"));
+    let referred = held_plans.get(&plan).cloned().or(named);
+    Ok(Row { hides_its_patient: referred.is_none(), referred, ..row })
 }
 
 async fn present(snapshot: &Snapshot, keys: &[Key]) -> Result<Vec<(Key, Value)>, Error> {

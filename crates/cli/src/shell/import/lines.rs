@@ -11,8 +11,6 @@ use ledgerline_protocol::{Digest, Hasher, IDEMPOTENCY_TABLE};
 use serde::Deserialize;
 use tokio::sync::mpsc::{Receiver, Sender, channel};
 
-use super::marks::says_torn;
-
 pub fn table_of(key: &str) -> &str {
     key.split('/').next().unwrap_or_default()
 }
@@ -146,11 +144,6 @@ impl Line {
             Content::Record(Record { key, all_body: true, .. }) => Some(key),
             _ => None,
         }
-    }
-
-    /// Whether it says that an import is torn.
-    pub fn is_torn_flag(&self) -> bool {
-        self.is_request() && matches!(&self.content, Content::Record(it) if says_torn(&it.key))
     }
 
     /// The one that it is the total of.

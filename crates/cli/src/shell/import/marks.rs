@@ -6,13 +6,11 @@
 //! That table has no region, so a mark must not confirm a guess at a line. From level 2 its digest is salted with the
 //! import's name, under the member's digest key if it has one. Its own key depends on no secret, so a mark is always found.
 //!
-//! A lost shard may take a batch's lines and leave its mark, or the reverse. So the mark has an empty **twin** in each
-//! other shard that the batch writes. An export that finds either, from after the lost shard's backup, says that the
-//! import is [torn].
+//! A lost shard may take a batch's lines and leave its mark, or the reverse. So the mark has an empty [twin](ledgerline_client::twins)
+//! in each other shard that the batch writes. An export that finds either, from after the lost shard's backup, says
+//! that the import is [torn].
 
-use std::collections::BTreeSet;
-
-use ledgerline_client::{Charter, Client, Key, ShardId, Value, VaultError};
+use ledgerline_client::{Client, Key, Value, VaultError};
 use ledgerline_protocol::{Digest, Hasher, IDEMPOTENCY_TABLE, Level, decode, encode};
 
 use super::lines::Line;
@@ -103,33 +101,6 @@ impl Marks {
     }
 }
 
-/// The shards that can hold a mark. Those of a region that opened later cannot.
-pub fn holders(charter: &Charter) -> Vec<ShardId> {
-    charter.scope(IDEMPOTENCY_TABLE).expect("every charter has it").shards
-}
-
-/// For a shard that can hold none, it is enough that the mark is in two others.
-pub(super) fn twins(charter: &Charter, mark: &Key, batch: &[Line]) -> Vec<Key> {
-    let shard_of = |key: &Key| Some(charter.locate(key).ok()?.shard);
-    let Some(home) = shard_of(mark) else { return Vec::new() };
-    let mut written = BTreeSet::new();
-    for key in batch.iter().flat_map(Line::writes).map(|(key, _)| Key::from(key)) {
-        if let Ok(place) = charter.locate(&key) {
-            written.extend(charter.shards().filter(|it| *it != home && place.is_in(*it)));
-        }
-    }
-    let others = holders(charter).into_iter().filter(|it| *it != home);
-    let mut wanted = Vec::from_iter(others.clone().filter(|it| written.contains(it)));
-    if wanted.is_empty() && !written.is_empty() {
-        wanted.extend(others.take(1));
-    }
-    let twin_in = |shard| {
-        let mut all = (0..=u32::MAX).map(|number| Key::from(format!("{mark}.{number}")));
-        all.find(|twin| shard_of(twin) == Some(shard))
-    };
-    wanted.into_iter().filter_map(twin_in).collect()
-}
-
 /// For a mark or a twin, the record that says that its import is torn.
 pub fn torn(mark: &str) -> Option<Key> {
     let (member, name) =
@@ -142,12 +113,6 @@ pub fn torn(mark: &str) -> Option<Key> {
 /// The record that says that an import of this member's may be torn, and have left no trace.
 pub fn any_torn(member: &str) -> Key {
     format!("{IDEMPOTENCY_TABLE}/{member}/import-{TORN}").into()
-}
-
-/// Whether it is a record of either kind. Several shards' exports may have the same.
-pub(super) fn says_torn(key: &str) -> bool {
-    let any = key.split('/').nth(1).map(any_torn);
-    torn(key).into_iter().chain(any).any(|it| it.as_str() == key)
 }
 
 fn salted_digest(salt: &Option<Vec<u8>>, batch: &[Line]) -> Digest {

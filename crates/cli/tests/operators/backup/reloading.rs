@@ -187,19 +187,19 @@ async fn a_transaction_that_only_read_the_lost_shard_is_not_listed_as_torn() {
     assert!(!list.contains("saved"), "bug 322: it is listed");
 }
 
-/// Runs some imports after the backup of one of two shards, loses that shard, and loads the rest.
-fn reload_after_imports(level: Level) -> (TestCluster, TestCluster) {
+/// Takes one `step` before the backup of one of two shards and more after it, loses that shard, and loads the rest.
+fn reload_after(level: Level, step: fn(u8) -> String) -> (TestCluster, TestCluster) {
     let plan = Plan { shards: 2, ..open_for_loading() };
     let old = TestCluster::at_level(&plan, level);
-    let import = |number| {
+    for number in (0..=STEPS).chain([99]) {
         let line = format!(r#"{{"key":"acct/m3/{number}","total":"7"}}"#);
         fs::write(old.dir().join(format!("totals-{number}")), line).unwrap();
-        printed_by(&run_in(old.dir(), &old, &import_of(number)));
-    };
-    import(0);
+    }
+    let take_step = |number| drop(printed_by(&run_in(old.dir(), &old, &step(number))));
+    take_step(0);
     old.wait_until_sealed();
     let lost = take(&old, replica(0, 0));
-    (1..=IMPORTS).for_each(import);
+    (1..=STEPS).for_each(take_step);
     old.wait_until_sealed();
     let rows = [&lost, &take(&old, replica(1, 0))].map(|backup| {
         let mut command = Command::new(BINARY);
@@ -214,12 +214,11 @@ fn reload_after_imports(level: Level) -> (TestCluster, TestCluster) {
     for _ in 0..2 {
         printed_by(&run_in(old.dir(), &new, "import rows --against acct/m0/a"));
     }
-    fs::write(old.dir().join("totals-99"), r#"{"key":"acct/m3/99","total":"7"}"#).unwrap();
     (old, new)
 }
 
 /// Enough that their marks and their lines fall in every way.
-const IMPORTS: u8 = 24;
+const STEPS: u8 = 24;
 
 fn import_of(number: u8) -> String {
     format!("import totals-{number} --against acct/m1/{number} --as m1")
@@ -227,10 +226,10 @@ fn import_of(number: u8) -> String {
 
 #[test]
 fn an_import_whose_mark_was_in_the_lost_shard_saves_no_line_twice() {
-    let (old, new) = reload_after_imports(Level::SECOND);
+    let (old, new) = reload_after(Level::SECOND, import_of);
     let run = |words: &str| run_in(old.dir(), &new, words);
     let mut ways = BTreeSet::new();
-    for number in 1..=IMPORTS {
+    for number in 1..=STEPS {
         let total = || printed_by(&run(&format!("get acct/m3/{number}")));
         let (before, repeat) = (total(), run(&import_of(number)));
         if repeat.status.success() {
@@ -246,10 +245,33 @@ fn an_import_whose_mark_was_in_the_lost_shard_saves_no_line_twice() {
     assert_eq!(printed_by(&run(&import_of(99))), "Imported 1 line.\n");
 }
 
+fn repeat_payments_after_a_reload(level: Level) {
+    let payment =
+        |it| format!("txn add acct/m1/{it} -7 add acct/m3/{it} 7 --as m1 --idempotency-key {it}");
+    let (old, new) = reload_after(level, payment);
+    let said = |words: String| printed_by(&run_in(old.dir(), &new, &words));
+    for number in 0..=STEPS {
+        said(payment(number));
+        let totals = ["m1", "m3"].map(|it| said(format!("get acct/{it}/{number}")));
+        assert!(!totals.concat().contains("14"), "bug 357: it has been paid twice");
+    }
+}
+
+#[test]
+fn a_payment_whose_idempotency_key_was_in_the_lost_shard_is_not_made_again() {
+    repeat_payments_after_a_reload(Level::SECOND);
+}
+
+#[test]
+#[should_panic(expected = "bug 357:")]
+fn nor_is_one_from_the_first_level() {
+    repeat_payments_after_a_reload(Level::FIRST);
+}
+
 /// The last release's imports leave no twins.
 #[test]
 fn after_a_loss_that_may_have_left_no_trace_of_an_import_only_new_ones_run() {
-    let (old, new) = reload_after_imports(Level::FIRST);
+    let (old, new) = reload_after(Level::FIRST, import_of);
     let run = |words: String| run_in(old.dir(), &new, &words);
     assert_fails_with(&run(import_of(99)), "add --new");
     assert_eq!(printed_by(&run(import_of(99) + " --new")), "Imported 1 line.\n");

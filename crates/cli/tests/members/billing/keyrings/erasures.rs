@@ -383,3 +383,29 @@ async fn a_secondary_insurers_hold_on_its_own_patient_keeps_that_ones_link() {
     desk.said(&reads[0]);
     desk.refuses(&reads[1], "has been destroyed");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn without_pseudonyms_a_hold_that_has_lost_its_name_still_keeps_a_link() {
+    let tables =
+        [ledgerline_harbor::claims_tables(false), ledgerline_client::secrecy_tables(false)]
+            .concat();
+    let desk = Desk::open_under(&Plan { tables, ..Plan::default() });
+    desk.said("claim enrol r0 ada --coinsurance 20");
+    for command in ["keys rotate", "claim enrol r0 ada2 --place 2", "keys hold m1 ada2"] {
+        desk.said(&format!("{command} --as m1"));
+    }
+    bill(&desk, "ada/m7/m0/1", SETTLE);
+    let claim = ClaimId::from_key(&"claim/r0/ada/m7/m0/1".into()).unwrap();
+    let read = format!("get {} --open --as m1", claim.link_key("m1"));
+    let secondary = CoverageId { region: "r0".into(), patient: "ada2".into(), payer: "m1".into() };
+    save(&client_of(&desk, 0).await, Coordinate { claim, secondary, note: Vec::new() })
+        .await
+        .unwrap();
+    fs::remove_file(super::key_path(&desk, "m1.keyring")).unwrap();
+    desk.said("keys rotate --lost --as m1");
+    let key = client_of(&desk, 0).await.vault().current("m1").await.unwrap();
+    desk.said(&format!("keys give-back m1 given --to {key}"));
+    desk.said("keys recover m0 given --as m1");
+    desk.said(&format!("{FORGET_ALL} --as m1"));
+    desk.said(&read);
+}

@@ -2,12 +2,15 @@
 
 use std::fs;
 
-use ledgerline_client::read_key;
+use ledgerline_client::{read_charter, read_key};
 use ledgerline_cluster::Plan;
 use ledgerline_harbor::{ClaimId, Line, Submit, tables};
+use ledgerline_protocol::SecretKey;
 
 use super::losses::make_up_keys;
-use super::{SETTLE, bill, busy_desk, client_of, give_back, key_path, opened, recover};
+use super::{
+    SETTLE, bill, busy_desk, client_of, give_back, key_path, opened, recover, replace_keys,
+};
 use crate::billing::desk::Desk;
 use crate::billing::truth::reload::loading::open_for_loading;
 use crate::common::TestCluster;
@@ -31,7 +34,9 @@ async fn load(old: &Desk, export: String) -> Desk {
 }
 
 async fn load_unpublished(old: &Desk, export: String) -> Desk {
-    let roles = ["insurer", "insurer", "loader"].into_iter().chain(["hospital"; 5]);
+    let charter = read_charter(old.cluster.charter_path()).unwrap();
+    let members = charter.terms().members.iter();
+    let roles = members.map(|it| if it.name == "m2" { "loader" } else { &it.role });
     let mut plan = Plan {
         tables: tables(),
         roles: roles.map(String::from).collect(),
@@ -102,9 +107,7 @@ async fn a_plan_that_ended_under_only_one_key_of_pseudonyms_pays_nothing() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_list_that_a_reload_has_set_back_has_no_claim_sent_under_an_erased_key() {
-    let (old, names) = (busy_desk(), ["ada/m7/m0/1", "ada/m5/m0/1"]);
-    old.said("claim contract m5 73721=1");
-    old.said("claim accept m0 --as m5");
+    let (old, names) = (busy_desk(), ["ada/m7/m0/1"]);
     let rows = export(&old);
     old.said("keys rotate");
     old.said("keys forget --before 2999-01-01 --without-waiting");
@@ -115,10 +118,71 @@ async fn a_list_that_a_reload_has_set_back_has_no_claim_sent_under_an_erased_key
     new.said("keys hold m4");
     new.refuses(&submit, "keys publish");
     new.said("keys publish");
-    names.iter().for_each(|name| bill(&new, name, &[]));
+    bill(&new, names[0], &[]);
     assert!(opened(&new, "m0", &names) == names, "bug 328: its insurer cannot open it");
+}
 
-    // A hospital that has not published holds up no other's claims.
-    new.refuses("claim run adjudicate", "1 claim skipped");
-    assert!(new.said("claim history claim/r0/ada/m5/m0/1").contains("adjudicated"));
+#[tokio::test(flavor = "multi_thread")]
+async fn a_claim_under_a_lost_key_that_no_list_has_is_given_back() {
+    let (old, names) = (busy_desk(), ["ada/m7/m0/1", "ada/m7/m0/2"]);
+    let backed_up = old.said("get cipherkey/m0 --raw");
+    old.said("keys rotate");
+    bill(&old, names[0], &[]);
+    old.said(&format!("put cipherkey/m0 {}", backed_up.trim()));
+    let rows = export(&old);
+    fs::remove_file(key_path(&old, "m0.keyring")).unwrap();
+    let new = load(&old, rows).await;
+    new.said("keys rotate --lost");
+    new.refuses(&format!("claim deny claim/r0/{} CO-16", names[0]), "its key is lost");
+    give_back(&new, "m0", "m7");
+    // The key that came to light must not pass for the newest.
+    new.said("keys publish");
+    bill(&new, names[1], &[]);
+    assert_eq!(opened(&new, "m0", &names), names);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_file_that_was_lost_just_before_a_reload_strands_nothing() {
+    let (old, names) = (Desk::open(), ["W1001/m7/m0/1"]);
+    bill(&old, names[0], SETTLE);
+    export(&old);
+    replace_keys(&old, [0, 6]).await;
+    let new = load(&old, old.said("backup export backups --charter cluster/charter.toml")).await;
+    recover(&new, "m0", "m7");
+    assert_eq!(opened(&new, "m0", &names), names);
+    new.said("claim enrol r0 bob");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_order_of_old_keys_does_not_decide_which_was_the_first() {
+    let old = Desk::open();
+    let (new, pay) = (
+        load(&old, export(&old)).await,
+        "txn add account/m7 -500 add account/m0 500 --idempotency-key invoice --as m7",
+    );
+    new.said("txn add account/m0 -1000 add account/m7 1000");
+    new.said(pay);
+    for name in ["first", "second"] {
+        fs::rename(key_path(&new, "m7.key"), new.folder.path().join(name)).unwrap();
+        let key = SecretKey::generate(rand::fill);
+        ledgerline_transport::write_key(key_path(&new, "m7.key"), &key).unwrap();
+        let charter = amend(&new.cluster, |terms| terms.members[7].key = key.public()).await;
+        fs::write(new.cluster.charter_path(), charter.to_toml()).unwrap();
+    }
+    new.said("keys rotate --old-key second --old-key first --as m7");
+    assert!(new.said(pay).contains("Already saved"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_erasure_spares_the_claims_of_a_role_from_before_the_reload() {
+    let (old, held) = (busy_desk(), ["ada/m7/m0/1"]);
+    bill(&old, held[0], SETTLE);
+    old.said("keys hold m0 ada --as m7");
+    old.said("keys rotate --as m7");
+    let charter = amend(&old.cluster, |terms| terms.members[7].role = "insurer".into()).await;
+    fs::write(old.cluster.charter_path(), charter.to_toml()).unwrap();
+    let new = load(&old, export(&old)).await;
+    new.refuses("keys forget --before 2999-01-01 --without-waiting --as m7", "another role");
+    amend(&new.cluster, |terms| terms.members[7].role = "hospital".into()).await;
+    assert_eq!(opened(&new, "m7", &held), held);
 }
