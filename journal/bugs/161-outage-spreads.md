@@ -9,6 +9,9 @@ healthy shards.
 snapshots, feeds and receipts. If it is a change to the charter, no replica can tell which charter governs once it is
 due.
 
+A split waits for a seal too. An independent check stopped another region during one's notice, and the keys that were to
+move could not be read or written until that region was back.
+
 **What was mended.** A change that was submitted at any time *during* an outage stopped every shard: the healthy ones
 said yes, and could never learn the outcome. That is just when operators would try one, and `charter submit` looked at
 quorums only for some changes. `Client::amend` now sends nothing until a quorum of every shard serves. What is left is a

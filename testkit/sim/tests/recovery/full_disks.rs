@@ -284,3 +284,53 @@ fn a_member_that_deletes_until_it_is_refused_leaves_the_reserve_for_a_change_to_
     let change = change.submission(OTHER, world.now() + ms(2));
     assert_saved(&world.commit(&change));
 }
+
+#[test]
+#[should_panic(expected = "bug 369:")]
+fn a_split_is_refused_if_the_disks_cannot_hold_both_halves() {
+    let (mut world, [replica, ..]) = (World::new(Setup::default()), cast());
+    let header = save(&mut world, KEY, &"x".repeat(500_000));
+    world.run_until_sealed(header.ts());
+    let stored = stored_bytes(&world, replica);
+    cast().into_iter().for_each(|replica| world.leave_room(replica, stored / 2));
+    let mut terms = world.next_terms(world.now() + ms(5_000));
+    World::split_in(&mut terms, replica.shard);
+    let change = world.propose(terms).submission(AUTHOR, world.now() + ms(2));
+    let done = world.commit(&change);
+    assert!(!matches!(done, Done::Committed { .. }), "bug 369: nothing checks the room");
+}
+
+#[test]
+#[should_panic(expected = "bug 370:")]
+fn the_seals_of_a_full_shard_that_idles_leave_its_reserve_for_deletes() {
+    const RESERVE: u64 = 256 << 10;
+    let mut world = with_a_sealed_record();
+    let before = stored_bytes(&world, cast()[0]);
+    for _ in 0..600 {
+        for replica in cast() {
+            let left = (before + RESERVE).saturating_sub(stored_bytes(&world, replica));
+            world.leave_of_the_reserve(replica, left);
+        }
+        world.run_for(ms(1_000));
+    }
+    let done = write(&mut world, Write::Delete);
+    assert!(matches!(done, Done::Committed { .. }), "bug 370: {done:?}");
+}
+
+#[test]
+#[should_panic(expected = "bug 371:")]
+fn an_exhausted_replica_stores_no_more_for_being_restarted() {
+    let (mut world, [small, ..]) = (with_a_sealed_record(), cast());
+    world.leave_only_slack(small, 0);
+    world.run_for(ms(140_000));
+    let [early, late] = [(); 2].map(|()| {
+        for _ in 0..3 {
+            world.kill(small);
+            save(&mut world, KEY, &"x".repeat(500_000));
+            world.start(small);
+            world.run_for(ms(6_000));
+        }
+        stored_bytes(&world, small) + world.log_bytes(small) as u64
+    });
+    assert!(late < early + 100_000, "bug 371: {early} bytes have become {late}");
+}

@@ -1,4 +1,4 @@
-# 358. A store on a volume of its own could not be backed up
+# 353. A store on a volume of its own could not be backed up
 
 **How it showed.** An independent check of the operator's tools got "Invalid cross-device link" from `backup take`.
 

@@ -1,4 +1,4 @@
-# 359. A merge ran an outvoted replica's disk out
+# 354. A merge ran an outvoted replica's disk out
 
 **How it showed.** An independent check of the core gave two replicas smaller disks, and loaded small records. They exited
 14 and 8 times with "No space left on device", although no other program wrote there.
