@@ -36,7 +36,9 @@ replica down. `status` says so. Late clocks can likewise hold up a start in a ne
   three peers show its time, even if one of those has not started.
 - A start that waits remembers the early clock of a peer that has since been stopped.
 - Our fix caused this one. Operators who set all six clocks forward by over 8 s, and restart in turn, stop the shard from
-  the third restart until the fifth. The fix stays, since that harm ends when they go on.
+  the third restart until the fifth. The fix stays, since that harm ends when they go on. No rule can let the third
+  or fourth start: so far, the run is the very one in which only those four clocks are early. Clients might ignore the
+  clock of a replica that has not started, which would cover the third restart but not the fourth. That is untried.
 - While three are early, clients go by their time, and calls fail until they are set.
 
 Only a witness from outside could tell. Members' clocks will not do, since any member may lie, and an idle shard must

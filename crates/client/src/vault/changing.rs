@@ -128,6 +128,10 @@ impl Vault<'_> {
         // After a reload, former key files would pass for secrets.
         let has_gap =
             newest - edition > if was_loaded(self.client.charter()) { 0 } else { rotations };
+        // Nor does it tell a loss from an erasure. If there has been no erasure, all that is gone was lost.
+        if history.last().is_none() && !has_gap && !keyring.gone.is_empty() {
+            keyring.lose(&keyring.gone.clone());
+        }
         let mut unexplained = keyring.gone.clone();
         if before.keyring().edition < newest {
             unexplained.extend(list.generations.iter().rev().skip(1).map(|it| it.key));

@@ -509,3 +509,15 @@ fn a_file_from_an_earlier_recovery_passes_no_later_loss_off_as_an_erasure() {
     desk.said("keys recover m7 given");
     desk.refuses("claim deny claim/r0/ada/m7/m0/1 CO-16", "its key is lost");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_that_the_last_release_gave_up_as_lost_does_not_pass_for_erased() {
+    let (desk, names) = (Desk::open(), ["W1001/m7/m0/1"]);
+    bill(&desk, names[0], &[]);
+    let patient = desk.said("claim reference m0 W1001");
+    make_up_keys(&desk).await;
+    desk.said("keys rotate");
+    desk.refuses(&format!("get claim/r0/{}/m7/m0/1 --open", patient.trim()), "its key is lost");
+    give_back(&desk, "m0", "m7");
+    assert_eq!(opened(&desk, "m0", &names), names);
+}
