@@ -4,12 +4,12 @@
 //! bank's, so one that is lost, half applied or applied twice shows.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use ledgerline_client::{Client, Error, Transaction};
-use ledgerline_protocol::{Answer, Entry, Key, KeyRange, ReplicaId, Target, Value};
+use ledgerline_protocol::{Answer, Entry, Key, KeyRange, ReplicaId, Target, Timestamp, Value};
 use tokio::task::JoinHandle;
 
 use super::direct::Direct;
@@ -31,8 +31,16 @@ struct Shared {
     value_bytes: usize,
     regions: Vec<String>,
     saved: AtomicU64,
-    failed: AtomicU64,
+    failures: Mutex<Vec<Failure>>,
     stop: AtomicBool,
+}
+
+/// A call that has ended in an error.
+#[derive(Clone, Debug)]
+pub struct Failure {
+    pub keys: Vec<Key>,
+    pub called_at: Timestamp,
+    pub error: Error,
 }
 
 /// What a writer was told.
@@ -63,7 +71,7 @@ impl Load {
             value_bytes,
             regions,
             saved: 0.into(),
-            failed: 0.into(),
+            failures: Mutex::default(),
             stop: false.into(),
         });
         let mut writers = Vec::new();
@@ -81,7 +89,11 @@ impl Load {
 
     /// How many calls have ended in any error so far.
     pub fn failed(&self) -> u64 {
-        self.shared.failed.load(Ordering::Relaxed)
+        self.failures().len() as u64
+    }
+
+    pub fn failures(&self) -> Vec<Failure> {
+        self.shared.failures.lock().unwrap().clone()
     }
 
     #[track_caller]
@@ -147,14 +159,20 @@ impl Writer {
                 transaction.add(BANK, 1);
                 std::future::ready(Ok(()))
             };
-            let told = match self.client.transact(write).await {
+            let (called_at, result) = (self.client.now(), self.client.transact(write).await);
+            let told = match &result {
                 Ok(_) => Told::Saved,
                 Err(Error::Unknown { .. }) => Told::Unknown,
                 Err(Error::Conflict | Error::Unavailable(_)) => Told::NotSaved,
                 Err(error) => panic!("no fault excuses this: {error}"),
             };
             self.shared.saved.fetch_add((told == Told::Saved).into(), Ordering::Relaxed);
-            self.shared.failed.fetch_add((told != Told::Saved).into(), Ordering::Relaxed);
+            if let Err(error) = result {
+                let records =
+                    self.prefixes().into_iter().map(|it| self.record(&it, self.told.len()).0);
+                let keys = records.chain([self.account(), BANK.into()]).collect();
+                self.shared.failures.lock().unwrap().push(Failure { keys, called_at, error });
+            }
             self.told.push(told);
             tokio::time::sleep(PAUSE).await;
         }

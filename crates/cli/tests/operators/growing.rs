@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use ledgerline_client::{
     Client, Error, Feed, Listing, Options, Outcome, Start, Transaction, Verdict,
@@ -13,7 +14,7 @@ use tokio::task::JoinHandle;
 
 use crate::common::changes::{commit, until_in_force};
 use crate::common::exchange::{Exchange, save, submit};
-use crate::common::load::Load;
+use crate::common::load::{Failure, Load};
 use crate::common::{PATIENCE, TestCluster, ledgerline, patiently, printed_by, replica};
 
 const STAYS: &str = r#"
@@ -71,6 +72,43 @@ impl Admissions {
     }
 }
 
+/// Writers of one key each, so that a split leaves some of them alone.
+struct Bystanders {
+    stop: Arc<AtomicBool>,
+    writers: Vec<JoinHandle<Vec<Failure>>>,
+}
+
+impl Bystanders {
+    fn keys() -> impl Iterator<Item = Key> {
+        (0..8).map(|group| format!("rec/r0/bystander{group}/k").into())
+    }
+
+    fn start(client: Client) -> Bystanders {
+        let stop = Arc::<AtomicBool>::default();
+        let writers =
+            Self::keys().map(|key| tokio::spawn(Self::write(client.clone(), key, stop.clone())));
+        Bystanders { writers: writers.collect(), stop }
+    }
+
+    async fn write(client: Client, key: Key, stop: Arc<AtomicBool>) -> Vec<Failure> {
+        let (key, mut failures) = (&key, Vec::new());
+        let update = |it: Transaction| async move { it.get(key).await.map(|_| it.put(key, "")) };
+        while !stop.load(Ordering::Relaxed) {
+            let called_at = client.now();
+            if let Err(error) = client.transact(update).await {
+                failures.push(Failure { keys: vec![key.clone()], called_at, error });
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        failures
+    }
+
+    async fn end(self) -> Vec<Failure> {
+        self.stop.store(true, Ordering::Relaxed);
+        futures::future::try_join_all(self.writers).await.unwrap().concat()
+    }
+}
+
 async fn admit(transaction: Transaction) -> Result<(usize, Key), Error> {
     let (client, number) =
         (transaction.client(), transaction.list(&ward(), usize::MAX).await?.len());
@@ -114,6 +152,7 @@ async fn grow_under_load(region: &str) {
     let (exchange, client, idle) =
         (Exchange::open(&cluster).await, cluster.client(5).await, cluster.client(5).await);
     let (load, admissions) = (Load::start(&cluster, 200).await, Admissions::start(&cluster).await);
+    let bystanders = Bystanders::start(cluster.client(4).await);
     let mut feed = client.feed("stay", Start::Oldest).await.unwrap();
     let put = |it: Transaction| {
         it.put("rec/r0/g/k", "old");
@@ -140,7 +179,19 @@ async fn grow_under_load(region: &str) {
     cluster.restart(replica(1, 3)).unwrap();
     cluster.wait_ready().unwrap();
     load.wait_for_more(50);
-    assert!(load.failed() == 0 || region == "r0", "only keys that move may pause");
+    let moves = |key: &Key| chain.locate(key).unwrap().shard != ShardId(0);
+    assert!(!Bystanders::keys().all(|key| moves(&key)));
+    let is_in_force = |time| chain.at(time).version() == chain.version();
+    for failure in [load.failures(), bystanders.end().await].concat() {
+        let (called_at, timeout) = (failure.called_at, Options::default().timeout);
+        let is_in_pause =
+            is_in_force(called_at + timeout) && !is_in_force(called_at - Duration::from_secs(10));
+        assert!(
+            failure.keys.iter().any(moves) && is_in_pause,
+            "only keys that move may pause: {failure:?}"
+        );
+        assert!(!matches!(failure.error, Error::Unknown { .. }), "{failure:?}");
+    }
 
     let admitted = Vec::from_iter(admissions.end().await);
     load.audit(&cluster).await.assert_held_by(&cluster, replica(1, 3));
