@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-use ledgerline_client::{self as rust, Key, Options, Outcome, Pace, Value};
+use ledgerline_client::{self as rust, Admission, Key, Options, Outcome, Value};
 use ledgerline_harbor::run::Run;
 use ledgerline_harbor::{Error, stored_key};
 use ledgerline_protocol::{Header, decode};
@@ -27,7 +27,7 @@ const CALLS_AT_ONCE: u32 = 256;
 pub struct Client {
     pub runtime: Runtime,
     pub client: rust::Client,
-    pace: Pace,
+    admission: Admission,
 }
 
 impl Client {
@@ -36,16 +36,13 @@ impl Client {
         T: for<'py> IntoPyObject<'py> + Send + 'static,
         Read: Future<Output = Result<T, Error>> + Send,
     {
-        let (pace, client) = (self.pace.clone(), self.client.clone());
+        let (admission, client) = (self.admission.clone(), self.client.clone());
         Call::new(self.runtime, async move {
-            loop {
-                let turn = pace.turn_unless_stuck().await?;
-                let found = Box::pin(read(client.clone())).await;
-                let error = if let Err(Error::Ledger(error)) = &found { Some(error) } else { None };
-                if transaction::is_over(turn, error) {
-                    return Ok(found?);
-                }
-            }
+            let found = admission.run(
+                move || read(client.clone()),
+                |found| if let Err(Error::Ledger(error)) = found { Some(error) } else { None },
+            );
+            Ok(found.await??)
         })
     }
 }
@@ -67,7 +64,7 @@ impl IdempotencyKey {
 
 impl Drop for Client {
     fn drop(&mut self) {
-        self.runtime.release((self.client.clone(), self.pace.clone()));
+        self.runtime.release((self.client.clone(), self.admission.clone()));
     }
 }
 
@@ -80,7 +77,7 @@ impl Client {
         let (runtime, key) = (Runtime::of_this_process()?, rust::read_key(key)?);
         let client = runtime.tokio()?.block_on(rust::Client::connect(charter.0.clone(), &key))?;
         client.vault().use_keyring(keyring).map_err(invalid)?;
-        Ok(Client { runtime, client, pace: Pace::new(CALLS_AT_ONCE) })
+        Ok(Client { runtime, client, admission: Admission::new(CALLS_AT_ONCE) })
     }
 
     fn name(&self) -> &str {
@@ -125,8 +122,8 @@ impl Client {
             let timeout = Duration::try_from_secs_f64(seconds).map_err(invalid)?;
             options.timeout = timeout.min(LONGEST_TIMEOUT);
         }
-        let pace = timeout.is_none().then(|| self.pace.clone());
-        Ok(transaction::transact(self.runtime, self.client.clone(), options, pace))
+        let admission = timeout.is_none().then(|| self.admission.clone());
+        Ok(transaction::transact(self.runtime, self.client.clone(), options, admission))
     }
 
     fn run(&self, task: String, since: Option<SystemTime>) -> PyResult<Call> {

@@ -4,7 +4,7 @@ use std::task::Poll;
 
 use futures::channel::{mpsc, oneshot};
 use futures::{FutureExt, SinkExt, StreamExt, stream};
-use ledgerline_client::{self as rust, Options, Pace, Turn};
+use ledgerline_client::{self as rust, Admission, Options};
 
 use crate::attempt::{Ending, Handle, Transaction};
 use crate::call::{Call, Reply};
@@ -34,15 +34,8 @@ impl From<rust::Error> for Stop {
     }
 }
 
-/// Ends a call's turn. One that was shed, and so never sent, may wait for another.
-pub fn is_over(turn: Turn, error: Option<&rust::Error>) -> bool {
-    use rust::Error::{Conflict, Unavailable, Unknown};
-    match error {
-        Some(Unavailable(rust::Outage::Overloaded)) => return !turn.may_queue_again(),
-        Some(Conflict | Unavailable(_) | Unknown { .. }) => {}
-        _ => turn.served(),
-    }
-    true
+fn ledger_error<T>(result: &Result<T, Stop>) -> Option<&rust::Error> {
+    if let Err(Stop::Ledger(error)) = result { Some(error) } else { None }
 }
 
 /// Yields a [`Transaction`] for each attempt, and then the [`Proof`] with the number of calls that
@@ -51,7 +44,7 @@ pub fn transact(
     runtime: Runtime,
     client: rust::Client,
     options: Options,
-    pace: Option<Pace>,
+    admission: Option<Admission>,
 ) -> Call {
     let (lender, mut attempts) = mpsc::channel(1);
     let lend = move |transaction| {
@@ -65,16 +58,10 @@ pub fn transact(
         }
     };
     let run = async move {
-        let saved = loop {
-            // Boxed, so that a call takes little memory while it waits.
-            let call = || Box::pin(client.transact_with(options.clone(), lend.clone()));
-            let Some(pace) = &pace else { break call().await };
-            let turn = pace.turn_unless_stuck().await?;
-            let saved = call().await;
-            if is_over(turn, if let Err(Stop::Ledger(error)) = &saved { Some(error) } else { None })
-            {
-                break saved;
-            }
+        let call = || client.transact_with(options.clone(), lend.clone());
+        let saved = match admission {
+            Some(admission) => admission.run(call, ledger_error).await?,
+            None => Box::pin(call()).await,
         };
         match saved {
             Ok(saved) => {

@@ -51,7 +51,6 @@ def test_an_unknown_is_not_run_again_and_is_told_apart_from_unavailable(
     assert client.get(key) == b"1"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 172")
 def test_a_call_to_a_healthy_shard_does_not_queue_behind_an_outage(tmp_path: Path) -> None:
     async def put(client: aio.Client, key: str) -> None:
         async def work(transaction: aio.Transaction) -> None:

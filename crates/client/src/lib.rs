@@ -47,6 +47,7 @@ mod link;
 mod time;
 mod vault;
 
+pub use api::admission::Admission;
 pub use api::audit::{ShardAudit, Verdict};
 pub use api::client::Client;
 pub use api::cursor::Cursor;

@@ -1,5 +1,6 @@
 //! What a member's program calls.
 
+pub mod admission;
 mod amend;
 pub mod audit;
 pub mod client;

@@ -78,6 +78,15 @@ impl Turn {
         is_in_crowd && self.pace.state.lock().served_at > self.began
     }
 
+    /// Ends it, and waits for another. The call is still one of a crowd when only the last of that are left.
+    pub async fn queue_again(self) -> Result<Turn, Error> {
+        let pace = self.pace.clone();
+        drop(self);
+        let mut turn = pace.turn_unless_stuck().await?;
+        turn.has_waited = true;
+        Ok(turn)
+    }
+
     /// Ends it, and tells those who wait that the ledger answers.
     pub fn served(self) {
         self.pace.state.lock().served_at = Instant::now();
@@ -123,6 +132,16 @@ mod tests {
         pace.turn(1).await.served();
         assert!(!shed.may_queue_again());
         let _last = pace.turn(1).await;
+        assert!(shed.may_queue_again());
+    }
+
+    #[tokio::test]
+    async fn the_last_of_a_crowd_are_given_more_time_for_as_long_as_others_are_served() {
+        let pace = Pace::new(2);
+        let shed = pace.turn(2).await.queue_again().await.unwrap();
+        assert!(!shed.may_queue_again());
+        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        pace.turn(1).await.served();
         assert!(shed.may_queue_again());
     }
 

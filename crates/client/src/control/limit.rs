@@ -276,6 +276,10 @@ impl<T> Limit<T> {
         self.expiries.first().map_or(Timestamp::NEVER, |(until, _)| *until)
     }
 
+    pub fn is_stalled(&mut self, shard: ShardId, now: Timestamp) -> bool {
+        self.shard(shard).gate.is_stalled(now)
+    }
+
     /// Stops counting a request in a shard that has no work to do for it.
     pub fn release(&mut self, permit: &mut Permit, shard: ShardId, now: Timestamp) {
         if let Some(place) = permit.weights.iter().position(|(it, _)| *it == shard) {

@@ -5,14 +5,26 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
+use futures::FutureExt;
 use ledgerline_protocol::{ShardId, Timestamp};
 
 use super::driver::{Ended, Start};
 use super::handle::Handle;
 use crate::control::{Caller, Demand, Stage, Trip};
+use crate::error::Outage;
 
 tokio::task_local! {
     static CALLER: Caller;
+    static WATCHER: Arc<dyn Watcher>;
+}
+
+/// It sees each request of a call first. One that it does not allow is shed.
+pub(crate) trait Watcher: Send + Sync {
+    fn allows(&self, driver: &Handle, shards: &[ShardId]) -> bool;
+}
+
+pub(crate) fn watched<F: Future>(by: Arc<dyn Watcher>, work: F) -> impl Future<Output = F::Output> {
+    WATCHER.scope(by, work)
 }
 
 fn caller() -> Caller {
@@ -39,6 +51,7 @@ pub(crate) fn for_same_caller<F: Future>(work: F) -> impl Future<Output = F::Out
 pub(crate) struct Call {
     pub driver: Handle,
     caller: Caller,
+    watcher: Option<Arc<dyn Watcher>>,
     number: u64,
     has_begun: AtomicBool,
     is_retrying: AtomicBool,
@@ -52,6 +65,7 @@ impl Call {
         Arc::new(Call {
             driver: driver.clone(),
             caller: caller(),
+            watcher: WATCHER.try_with(Arc::clone).ok(),
             number: CALLS.fetch_add(1, Relaxed),
             has_begun: has_begun.into(),
             is_retrying: false.into(),
@@ -84,7 +98,13 @@ impl Call {
 
     /// See [`Handle::run`].
     pub fn run(&self, demand: Option<Demand>, start: Start) -> impl Future<Output = Ended> {
-        futures::FutureExt::inspect(self.driver.run(demand, start), |ended| {
+        let ended = match self.watcher.as_ref().zip(demand.as_ref()) {
+            Some((watcher, demand)) if !watcher.allows(&self.driver, &demand.shards) => {
+                std::future::ready(Ended::unsent(Outage::Overloaded.into())).left_future()
+            }
+            _ => self.driver.run(demand, start).right_future(),
+        };
+        ended.inspect(|ended| {
             self.has_begun.store(true, Relaxed);
             self.waited_for_key.fetch_or(ended.waited_for_key, Relaxed);
         })

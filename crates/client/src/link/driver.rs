@@ -289,6 +289,10 @@ impl Driver {
         }
     }
 
+    pub fn is_stuck(&mut self, shard: ShardId, now: Timestamp) -> bool {
+        self.limit.is_stalled(shard, now) || self.lost_quorum(shard, now).is_some()
+    }
+
     pub fn lost_quorum(&mut self, shard: ShardId, now: Timestamp) -> Option<Outage> {
         (!self.session.reachable(shard, now)).then_some(Outage::NoQuorum(shard))
     }

@@ -79,6 +79,11 @@ impl Handle {
         self.query(move |driver| driver.lost_quorum(shard, now())).await == Ok(None)
     }
 
+    /// Any of `shards` that lacks its quorum, or has stopped answering.
+    pub async fn stuck_among(&self, shards: Vec<ShardId>) -> Option<ShardId> {
+        self.query(|driver| shards.into_iter().find(|it| driver.is_stuck(*it, now()))).await.ok()?
+    }
+
     /// Fails if replicas are turning this driver away, or if it has stopped.
     pub async fn check_welcome(&self) -> Result<(), Error> {
         let rejection = self.query(|driver| driver.rejection(None)).await?;

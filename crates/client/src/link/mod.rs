@@ -13,7 +13,8 @@ mod shared;
 mod survey;
 
 pub use call::on_behalf_of;
-pub(crate) use call::{Call, for_same_caller};
+pub(crate) use call::{Call, Watcher, for_same_caller, watched};
+pub(crate) use handle::Handle;
 pub use ranges::RangeRead;
 pub(crate) use reading::{Reading, record_of, total_of};
 pub use sending::Commit;
