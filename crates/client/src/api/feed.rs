@@ -57,6 +57,9 @@ pub struct Feed {
     client: Client,
     prefix: Key,
     cursor: Cursor,
+    /// What the cursor notes from level 2 on, and the epochs at which it was resumed, until the first page.
+    narrowed: Option<Timestamp>,
+    resumed_at: Vec<Epoch>,
     /// Every shard is in exactly one of these three.
     idle: Vec<ShardId>,
     asking: FuturesUnordered<BoxFuture<'static, (ShardId, Fetched)>>,
@@ -102,7 +105,10 @@ impl Client {
         // outage, and leaves the charter to its first page.
         let needs_charter = match start {
             // Its shards and its prefix may be newer than this client's charter.
-            Start::After(cursor) if cursor.is_of(feed) => return Ok(Feed::new(self, stem, cursor)),
+            Start::After(cursor) if cursor.is_of(feed) => {
+                let resumed_at = cursor.places.values().map(|it| it.epoch).collect();
+                return Ok(Feed { resumed_at, ..Feed::new(self, stem, cursor) });
+            }
             Start::Now | Start::AsAt(_) | Start::Kept => true,
             Start::After(_) | Start::Oldest | Start::Since(_) => false,
         };
@@ -225,6 +231,8 @@ impl Feed {
             client: client.clone(),
             prefix: prefix.into(),
             idle: cursor.places.keys().copied().collect(),
+            narrowed: cursor.narrowed,
+            resumed_at: Vec::new(),
             cursor,
             asking: FuturesUnordered::new(),
             draining: None,
@@ -336,9 +344,14 @@ impl Feed {
             News::Nothing(lull) => Ok(Some((shard, lull))),
             News::Page { page: FeedPage { changes, next }, through, came } => {
                 let rights = self.client.feed_rights(&self.prefix);
-                rights
-                    .pass(came, &mut self.cursor.narrowed)
-                    .inspect_err(|_| self.idle.push(shard))?;
+                let presumed =
+                    self.resumed_at.drain(..).filter_map(|it| rights.presumed_narrowed(it));
+                self.narrowed = self.narrowed.max(presumed.max());
+                rights.pass(came, &mut self.narrowed).inspect_err(|_| self.idle.push(shard))?;
+                // The last build of level 1 could not read such a cursor.
+                if !self.client.charter().level_at(came).is_first() {
+                    self.cursor.narrowed = self.narrowed;
+                }
                 let charter = self.client.charter().placing_in(through);
                 let scope = charter.scope(self.prefix.as_str()).expect("the page is of this scope");
                 self.idle.extend(self.cursor.split(shard, &scope.shards, charter));

@@ -3,7 +3,9 @@
 //! Replicas cut a page by the grants of the moment, and a right that is lost may come back. So a feed with no right
 //! left keeps its place. One with some left goes on, and ends if it is given more, since it has passed those changes.
 
-use ledgerline_protocol::{Charter, MemberId, Readable, Refusal, Timestamp, Violation};
+use std::time::Duration;
+
+use ledgerline_protocol::{Charter, Epoch, MemberId, Readable, Refusal, Timestamp, Violation};
 
 use crate::error::{Error, Expiry};
 
@@ -42,6 +44,14 @@ impl FeedRights<'_> {
         }
     }
 
+    /// A cursor of level 1 has no note of narrowed rights. One that has `reached` a time of such rights is taken to have
+    /// moved then.
+    pub fn presumed_narrowed(&self, reached: Epoch) -> Option<Timestamp> {
+        let time = self.chain.end_of(reached.max(Epoch(1)) - 1) - Duration::from_micros(1);
+        let version = self.chain.at(time);
+        (version.level().is_first() && self.are_narrowed(version)).then_some(time)
+    }
+
     /// Takes in a page that `came` at this time. `narrowed` is when the feed last had one under narrowed rights.
     pub fn pass(&self, came: Timestamp, narrowed: &mut Option<Timestamp>) -> Result<(), Error> {
         let version = self.chain.at(came);
@@ -49,8 +59,7 @@ impl FeedRights<'_> {
         if passed.is_some_and(|passed| !passed.includes(&self.under(version))) {
             return Err(Error::Expired(Expiry::Rights));
         }
-        // The last build of level 1 could not read such a cursor.
-        if self.are_narrowed(version) && !version.level().is_first() {
+        if self.are_narrowed(version) {
             *narrowed = Some(came).max(*narrowed);
         }
         Ok(())

@@ -173,10 +173,30 @@ async fn a_feed_waits_for_a_table_that_comes_with_a_region() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_feed_says_so_if_it_has_passed_changes_that_its_member_may_read_again() {
+    resume_after_a_suspension(with_shared_memos(None)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_does_one_of_level_1() {
+    resume_after_a_suspension(with_shared_memos(Some(ledgerline_protocol::Level::FIRST))).await;
+}
+
+fn with_shared_memos(level: Option<ledgerline_protocol::Level>) -> TestCluster {
     let tables = MEMOS
         .replace(r#"["insurer {member}"]"#, r#"["{member}", "insurer"]"#)
         .replace("look_up", "# ");
-    let cluster = TestCluster::start(&with_tables(1, &tables));
+    TestCluster::start(&ledgerline_cluster::Plan { level, ..with_tables(1, &tables) })
+}
+
+async fn next_key(feed: &mut ledgerline_client::Feed) -> Result<String, Error> {
+    let lasting = |it: &Result<_, _>| !matches!(it, Err(Error::Unavailable(_)));
+    Ok(until("it answers", async || feed.try_next().await.transpose().filter(lasting))
+        .await?
+        .key
+        .to_string())
+}
+
+async fn resume_after_a_suspension(cluster: TestCluster) {
     let (client, other) = (cluster.client(0).await, cluster.client(1).await);
     let resume = async |prefix, start: &mut Start, written: ledgerline_client::Timestamp| {
         let (mut feed, mut told) = (client.feed(prefix, start.clone()).await?, Vec::new());
@@ -208,26 +228,32 @@ async fn a_feed_says_so_if_it_has_passed_changes_that_its_member_may_read_again(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "bug 296:")]
-async fn at_level_1_a_feed_misses_nothing_while_its_member_may_read_only_part_of_it() {
-    let tables = MEMOS
-        .replace(r#"["insurer {member}"]"#, r#"["{member}", "insurer"]"#)
-        .replace("look_up", "# ");
-    let cluster = TestCluster::start(&ledgerline_cluster::Plan {
-        level: Some(ledgerline_protocol::Level::FIRST),
-        ..with_tables(1, &tables)
-    });
+async fn so_does_one_of_level_1_that_keeps_running() {
+    let cluster = with_shared_memos(Some(ledgerline_protocol::Level::FIRST));
     let (client, other) = (cluster.client(0).await, cluster.client(1).await);
-    let (mut feed, mut told) = (client.feed("memo", Start::Oldest).await.unwrap(), Vec::new());
-    for (role, key) in [("suspended", "memo/m1/1"), ("insurer", "memo/m1/2")] {
-        amend(&cluster, |terms| terms.members[0].role = role.into()).await;
-        let written = put(&other, key, "x").await.at;
+    let mut feed = client.feed("memo", Start::Oldest).await.unwrap();
+    amend(&cluster, |terms| terms.members[0].role = "suspended".into()).await;
+    put(&other, "memo/m1/1", "x").await;
+    put(&other, "memo/m0/1", "x").await;
+    assert_eq!(next_key(&mut feed).await.unwrap(), "memo/m0/1");
+    amend(&cluster, |terms| terms.members[0].role = "insurer".into()).await;
+    put(&other, "memo/m1/2", "x").await;
+    assert_eq!(next_key(&mut feed).await, Err(Error::Expired(ledgerline_client::Expiry::Rights)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "bug 296:")]
+async fn so_does_a_cursor_of_level_1_that_was_kept_while_it_was_catching_up() {
+    let cluster = with_shared_memos(Some(ledgerline_protocol::Level::FIRST));
+    let (client, other) = (cluster.client(0).await, cluster.client(1).await);
+    for key in ["memo/m1/1", "memo/m0/1", "memo/m0/2"] {
+        put(&other, key, "x").await;
         cluster.wait_until_sealed();
-        feed.reach(cluster.charter().epoch_of(written));
-        while let Some(change) = until("it answers", async || feed.try_next().await.ok()).await {
-            told.push(change.key.to_string());
-        }
     }
-    assert_eq!(told.last().unwrap(), "memo/m1/2");
-    assert!(told.len() == 2, "bug 296: it gave only {told:?}");
+    amend(&cluster, |terms| terms.members[0].role = "suspended".into()).await;
+    let mut feed = client.feed("memo", Start::Oldest).await.unwrap();
+    assert_eq!(next_key(&mut feed).await.unwrap(), "memo/m0/1");
+    amend(&cluster, |terms| terms.members[0].role = "insurer".into()).await;
+    let next = next_key(&mut client.feed("memo", Start::After(feed.cursor())).await.unwrap()).await;
+    assert_ne!(next.as_deref(), Ok("memo/m0/2"), "bug 296: it has passed memo/m1/1 in silence");
 }
