@@ -9,7 +9,8 @@ mod lists;
 pub(crate) mod meaning;
 pub(crate) mod overlap;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 
 use futures::future::try_join_all;
 use futures::try_join;
@@ -19,7 +20,9 @@ use ledgerline_x12::Room;
 
 use crate::document::Shown;
 use crate::notes::{Name, Note};
-use crate::{Claim, ClaimId, CoverageId, Dated, Day, Error, Line, Record, Story, opened, x12};
+use crate::{
+    Claim, ClaimId, CoverageId, Dated, Day, Error, Line, Record, Story, fhir, opened, x12,
+};
 
 /// In how many of its first months' lists a version is.
 const MONTHS: usize = 12;
@@ -52,7 +55,17 @@ impl Account {
             try_join_all(lists.into_iter().map(|list| lists::read(transaction, list, id, place()))),
         )?;
         let is_split = shared.iter().any(Option::is_some);
-        let parts = if is_split { parts(transaction, id, entry, &numbers).await? } else { vec![] };
+        let mut parts =
+            if is_split { parts(transaction, id, entry, &numbers).await? } else { vec![] };
+        let mut heads = associates_of(&all, id);
+        for number in &heads {
+            parts.extend(Story::find(transaction, id.numbered(*number)).await?);
+        }
+        let resources = versions.iter().filter(|it| fhir::passes_for_claim(&it.document));
+        heads.extend(resources.filter_map(|it| Some(Name::of(it.reference.as_ref()?).id())));
+        for number in heads {
+            parts.extend(lists::read(transaction, parts_of(id, number), id, place()).await?);
+        }
         Ok(Account { is_split, parts, plans: plans.concat(), plan: id.coverage() })
     }
 
@@ -100,10 +113,12 @@ impl Account {
         first: Dated<&ClaimId>,
         versions: &[&Claim],
     ) -> Result<(), Error> {
-        match lists_of(versions) {
-            lists if lists.is_empty() => Ok(()),
-            lists => lists::add(transaction, lists, first, versions[0].place_in_order()).await,
+        let (mut lists, id) = (lists_of(versions), first.record);
+        lists.extend(associates_of(versions, id).into_iter().map(|number| parts_of(id, number)));
+        if lists.is_empty() {
+            return Ok(());
         }
+        lists::add(transaction, lists, first, versions[0].place_in_order()).await
     }
 }
 
@@ -117,6 +132,20 @@ fn numbers_of(versions: &[&Claim]) -> BTreeSet<String> {
         x12::passes_for_claim(&it.document) || (it.mark.is_none() && has_nights(&it.lines))
     });
     sent.filter_map(|it| it.reference.clone()).collect()
+}
+
+/// A FHIR Claim has no `CLM01`. Its account is that of the Claims with these numbers, if it is a part of theirs.
+fn associates_of(versions: &[&Claim], id: &ClaimId) -> BTreeSet<u64> {
+    versions
+        .iter()
+        .filter_map(|it| fhir::Part::of(&it.document))
+        .flat_map(|it| it.numbers(id))
+        .collect()
+}
+
+/// The list of the parts of the Claim with this `number`.
+fn parts_of(like: &ClaimId, number: u64) -> Name {
+    Name::of_all(&("parts", like.numbered(number)))
 }
 
 /// An account has a list for each month, so that none grows with the years.
@@ -149,6 +178,7 @@ async fn parts(
 ) -> Result<Vec<Story>, Error> {
     let (vault, mut stories) = (transaction.vault(), Vec::<Story>::new());
     let range = KeyRange::prefix(id.stored(vault).await?.prefix(Claim::NAME));
+    let mut all = BTreeMap::new();
     for (key, value) in transaction.scan(range, usize::MAX).await? {
         let Some(id) = ClaimId::from_stored(vault, &key).await? else { continue };
         let (value, why) = opened(vault, &key, value).await?;
@@ -156,12 +186,17 @@ async fn parts(
         if why == Some(Locked::Lost) {
             return Err(Error::Locked(Locked::Lost));
         }
-        let is_wanted = Claim::from_value(&value).is_some_and(|it| {
-            it.reference.as_ref().is_some_and(|number| numbers.contains(number))
-                && overlap::is_near(&it, entry)
-        });
-        if is_wanted && !stories.iter().any(|story| story.has(&id)) {
-            stories.push(Story::read(transaction, id).await?);
+        let stored = ClaimId::from_key(&key).map(|it| it.id);
+        all.extend(stored.zip(Claim::from_value(&value).map(|claim| (id, claim))));
+    }
+    for (id, claim) in all.values() {
+        // A replacement may have brought both a new `CLM01` and new days.
+        let mut lineage = successors(Some(claim), |it| Some(&all.get(&it.replaces?)?.1));
+        let is_wanted = lineage
+            .any(|it| it.reference.as_ref().is_some_and(|it| numbers.contains(it)))
+            && overlap::is_near(claim, entry);
+        if is_wanted && !stories.iter().any(|story| story.has(id)) {
+            stories.push(Story::read(transaction, id.clone()).await?);
         }
     }
     Ok(stories)

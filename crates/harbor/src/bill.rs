@@ -303,7 +303,6 @@ impl Bill {
         if is_superseded {
             return Err(Error::Superseded);
         }
-        self.require_newer(ids, &story, &trail, &mark)?;
         let is_after_its_own = self.entry.comes_with(story.versions.len() - 1, &trail);
         if self.entry.is_reissue
             && !is_after_its_own
@@ -311,6 +310,7 @@ impl Bill {
         {
             return Err(Error::Reverted);
         }
+        self.require_newer(ids, &story, &trail, &mark)?;
         if has_anothers_name {
             return Err(Error::IdentifierReused);
         }

@@ -59,7 +59,7 @@ impl Day {
         Day::of(self.start() + DAY).max(Day(self.0.saturating_add(1)))
     }
 
-    fn previous(self) -> Day {
+    pub(crate) fn previous(self) -> Day {
         let before = Day(self.0.saturating_sub(1));
         if self.start() > SystemTime::UNIX_EPOCH { Day::of(self.start() - DAY) } else { before }
     }

@@ -223,10 +223,14 @@ impl Mark {
     /// Whether the entry that made `one` is surely older than `other`.
     pub fn is_made_before(one: &Claim, other: &Claim) -> bool {
         let made = |claim| Mark::with_edition(claim).map(|(mark, _)| mark.made);
-        made(one).is_some_and(|one| {
-            made(other).is_some_and(|it| one.is_before(it))
-                || other.typed_at.is_some_and(|at| one.is_over_by(at))
-        })
+        match (made(one), made(other)) {
+            (Some(one), Some(other)) => one.is_before(other),
+            (Some(one), None) => other.typed_at.is_some_and(|at| one.is_over_by(at)),
+            (None, other) => one
+                .typed_at
+                .zip(other.and_then(|it| it.window(None)))
+                .is_some_and(|(at, it)| at < it.0),
+        }
     }
 
     /// Whether two originals have come in one set, and had the same turn among their account's entries there.
@@ -388,8 +392,13 @@ impl Entry {
         }
     }
 
-    /// Whether it may be older than its claim's last correction, which came in another form and so by another clock.
+    /// Whether it may be older than its claim's last correction, which came by another clock, or beside which its own
+    /// time says nothing.
     pub fn may_be_superseded(&self, mine: &Mark, trail: &Trail) -> bool {
+        if self.is_reissue || (matches!(self.arrival, Arrival::InSet(_)) && self.made.set.is_none())
+        {
+            return !trail.is_original && !self.comes_with(trail.makers.len() - 1, trail);
+        }
         // Whichever zone a hospital is in, two of its local times can be compared.
         let are_local = mine.made.is_local() && trail.last.is_some_and(|it| it.made.is_local());
         let zone = self.zone.clone().or(are_local.then_some(Zone::UTC));

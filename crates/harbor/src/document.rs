@@ -26,6 +26,11 @@ pub(crate) struct Shown {
     pub days: Vec<Option<(Day, Day)>>,
     /// The kind of room that each line bills, if any.
     pub rooms: Vec<Option<Room>>,
+    /// Whether each line has only a revenue code, and so adds up any number of charges.
+    pub sums: Vec<bool>,
+    /// The days that the whole claim is for, and that of the discharge.
+    pub period: Option<(Day, Day)>,
+    pub discharge: Option<Day>,
     /// The first day on which the document shows that the care had been billed or ruled on.
     written: Option<Day>,
     /// What the hospital itself says is not covered of each line.
@@ -50,6 +55,9 @@ impl Shown {
             remainder: None,
             days,
             rooms: vec![None; lines.len()],
+            sums: lines.iter().map(|it| it.procedure.len() <= 4).collect(),
+            period: None,
+            discharge: None,
             written: None,
             not_covered,
             uncovered_units: vec![0; lines.len()],
@@ -79,6 +87,12 @@ impl Shown {
             shown.not_covered = sent.services.iter().map(|it| it.not_covered).collect();
             shown.uncovered_units =
                 sent.services.iter().map(|it| it.uncovered_thousandths).collect();
+            // A directory may have given the code another name.
+            shown
+                .sums
+                .iter_mut()
+                .zip(&sent.services)
+                .for_each(|(is, it)| *is |= it.procedure.len() <= 4);
             shown.place = Some(x12::place(&sent));
             shown.remainder = sent.earlier.map(|earlier| earlier.remainder);
             findings
@@ -141,6 +155,8 @@ impl Shown {
             }
         }
         self.flaw = self.flaw.take().or(found.flaw);
+        let [first, last] = found.period.each_ref().map(|it| it.as_ref().map(day));
+        (self.period, self.discharge) = (first.zip(last), found.discharge.as_ref().map(day));
         self.rooms = found.rooms;
         self.doubts.extend(found.doubts);
     }
@@ -263,6 +279,10 @@ pub(crate) fn shows_other_plan(document: &[u8]) -> bool {
 }
 
 impl Claim {
+    pub(crate) fn is_late_charge(&self) -> bool {
+        x12::is_late_charge(self) || fhir::Part::of(&self.document).is_some_and(|it| it.is_late)
+    }
+
     pub(crate) fn require_opened(&self) -> Result<(), Error> {
         self.unopened.map_or(Ok(()), |why| match why {
             Locked::Garbled => Err(Error::Document(why.to_string())),

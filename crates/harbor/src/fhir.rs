@@ -10,6 +10,7 @@ mod case;
 mod file;
 mod inventory;
 mod other_plans;
+mod part;
 mod parties;
 mod procedure;
 mod purpose;
@@ -24,6 +25,7 @@ pub use bill::{Flaw, is_claim};
 pub(crate) use bill::{id_of, is_copy, is_correction, is_same, other_names, without_system};
 pub use case::{Action, Settle};
 pub use file::{File, Receive, Rejected, read, read_all};
+pub(crate) use part::Part;
 pub(crate) use parties::check_patient;
 pub use parties::patient_named;
 #[cfg(test)]

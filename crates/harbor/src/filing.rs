@@ -15,7 +15,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::bill::Purpose;
 use crate::notes::Name;
-use crate::{Bill, Billed, Bills, Error, Obstacles, Operation};
+use crate::{Bill, Billed, Bills, Error, Obstacles, Operation, fhir};
 
 /// The most originals in one transaction, and the most bytes of their documents.
 pub(crate) const TOGETHER: usize = 64;
@@ -60,6 +60,12 @@ impl Bill {
         [self.name, self.entry.known.name]
             .into_iter()
             .chain(self.shares)
+            .chain(
+                fhir::Part::of(&self.submit.document)
+                    .into_iter()
+                    .flat_map(|it| it.names)
+                    .map(|it| Name::of(&it)),
+            )
             .chain(self.submit.reference.as_deref().map(Name::of))
             .chain(self.aliases.iter().copied())
     }

@@ -218,14 +218,14 @@ fn sent_as(claim: &crate::Claim) -> Option<Claim> {
     Claim::from_text(str::from_utf8(&claim.document).ok()?)
 }
 
-/// The letters of the patient's names in the last 837 among a claim's `versions`. A family may share one `CLM01`.
-pub(crate) fn patient_of<'a>(
-    versions: impl DoubleEndedIterator<Item = &'a crate::Claim>,
-) -> Option<[String; 2]> {
-    let Claim { subscriber, dependant, .. } = versions.rev().find_map(sent_as)?;
-    let patient = dependant.unwrap_or(subscriber);
-    let letters = |name: String| name.to_uppercase().replace(|it: char| !it.is_alphabetic(), "");
-    Some([patient.first_name, patient.name].map(letters))
+/// Whether the last 837s among two claims' versions name the same patient. A family may share one `CLM01`.
+pub(crate) fn name_one_patient<'a>(
+    one: impl DoubleEndedIterator<Item = &'a crate::Claim>,
+    other: impl DoubleEndedIterator<Item = &'a crate::Claim>,
+) -> bool {
+    let patient = |claim| sent_as(claim).map(|it| it.dependant.unwrap_or(it.subscriber));
+    let both = one.rev().find_map(patient).zip(other.rev().find_map(patient));
+    both.is_some_and(|(one, other)| one.has_the_name_of(&other))
 }
 
 pub(crate) fn is_late_charge(claim: &crate::Claim) -> bool {

@@ -132,6 +132,9 @@ pub struct Findings {
     pub dates: Vec<Option<String>>,
     pub days: Vec<Option<[String; 2]>>,
     pub rooms: Vec<Option<Room>>,
+    /// The first day and the last that the whole claim is for, and that of the discharge.
+    pub period: [Option<String>; 2],
+    pub discharge: Option<String>,
     /// What a person should look at. None of it is counted as left.
     pub doubts: Vec<String>,
     /// The one of those for which it is not to be priced.
@@ -218,7 +221,10 @@ impl Findings {
         let doubts = of_plans.chain(grave.into_iter().chain(doubts).take(DOUBTS)).collect();
         let flaw = flaw.or_else(|| remainder?.flaw.clone());
         let date = |line: &Charge| Some(day(line.days[0].or(line.days[1]))?.to_string());
+        let text = |it| crate::extent::day(it).map(|day| day.to_string());
         Findings {
+            period: extent.period.map(text),
+            discharge: text(extent.admission[1]),
             dates: extent.lines.iter().map(date).collect(),
             days: days.iter().map(|it| it.map(|days| days.map(|day| day.to_string()))).collect(),
             rooms: extent.lines.iter().map(|it| it.room).collect(),

@@ -53,7 +53,7 @@ impl Account {
 /// A stay's physicians may share its `CLM01`, and so may a family.
 fn is_for_the_care_of(one: &Story, other: &Story) -> bool {
     Sender::of(one.claims()).zip(Sender::of(other.claims())).is_none_or(|(own, its)| {
-        own.is(&its) && x12::patient_of(one.claims()) == x12::patient_of(other.claims())
+        own.is(&its) && x12::name_one_patient(one.claims(), other.claims())
     })
 }
 

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use super::Account;
 use super::overlap::meet;
+use super::{Account, has_nights};
 use crate::delivery::Mark;
 use crate::document::Shown;
 use crate::x12::{self, Sender};
@@ -35,13 +35,36 @@ pub(crate) fn claim_meant(
     let is_by_account = candidates.iter().all(|it| it.is_by_account);
     let story = candidates.pop().ok_or(Error::OtherSender)?.story;
     let id = &story.latest().id;
+    let is_institutional = sender.as_ref().is_some_and(|it| it.is_institutional);
     let parts = Vec::from_iter(account.parts_beside(sender).filter(|it| !it.has(id)));
-    let may_be_a_part =
-        is_by_account && account.is_split && !fits_alone(entry, is_void, &story, &parts);
+    let may_be_a_part = is_by_account
+        && match account.is_split {
+            true => !fits_alone(entry, is_void, &story, &parts),
+            false => is_institutional && story.claims().all(|it| is_unlike(entry, is_void, it)),
+        };
     if may_be_a_part || candidates.iter().any(|it| !it.story.has(id)) {
         return Err(Error::Ambiguous);
     }
     Ok(story)
+}
+
+/// Whether an `entry` is so unlike a `version` that it may be of a late charge which was never saved. A replacement may
+/// mend every code, or the period, but hardly both.
+fn is_unlike(entry: &Claim, is_void: bool, version: &Claim) -> bool {
+    let has_rooms =
+        |it: &Claim| has_nights(&it.lines) || Shown::or_bare(it).rooms.iter().any(Option::is_some);
+    let has_a_code =
+        entry.lines.iter().any(|own| version.lines.iter().any(|it| it.procedure == own.procedure));
+    let has_other_days = || {
+        Shown::or_bare(entry)
+            .period
+            .zip(Shown::or_bare(version).period)
+            .is_some_and(|(own, its)| own != its)
+    };
+    match (has_nights(&version.lines), has_rooms(entry)) {
+        (true, has_rooms) => !has_rooms,
+        (false, _) => !has_a_code && (is_void || has_other_days()),
+    }
 }
 
 /// Whether an `entry` that gives only its account is evidently for the `main` claim, and for none of its other `parts`.
@@ -148,9 +171,9 @@ pub(crate) fn replaced_version<'a>(entry: &Claim, story: &'a Story) -> Option<&'
 impl Account {
     /// Its parts that were billed as a claim from this `sender` is. Its physicians' bills, for one, are not.
     pub(super) fn parts_beside(&self, sender: Option<Sender>) -> impl Iterator<Item = &Story> {
-        self.parts.iter().filter(move |story| {
-            let its = Sender::of(story.claims());
-            its.is_some_and(|its| sender.as_ref().is_none_or(|own| own.agrees_with(&its)))
+        self.parts.iter().filter(move |story| match Sender::of(story.claims()) {
+            Some(its) => sender.as_ref().is_none_or(|own| own.agrees_with(&its)),
+            None => story.first().mark.is_some(),
         })
     }
 }

@@ -22,6 +22,10 @@ struct Service<'a> {
     days: Days,
     is_dated: bool,
     room: Option<Room>,
+    is_a_sum: bool,
+    /// Its bill's period, and the day of the discharge.
+    statement: Option<Days>,
+    discharge: Option<Day>,
 }
 
 const ALWAYS: Days = (Day::FIRST, Day::LAST);
@@ -53,6 +57,9 @@ fn services<'a>(versions: &[&'a Claim], ruling: Option<&Response>) -> Vec<Servic
         days: shown.days[at].unwrap_or_else(|| lasting(shown.rooms[at])),
         is_dated: shown.days[at].is_some(),
         room: shown.rooms[at],
+        is_a_sum: shown.sums[at],
+        statement: shown.period,
+        discharge: shown.discharge,
     };
     payable.map(service).collect()
 }
@@ -101,13 +108,12 @@ impl Service<'_> {
             && (is_within(self.line, other.line) || is_within(other.line, self.line))
     }
 
-    fn may_be(&self, other: &Service) -> bool {
-        self.is_like(other) && meet(self.days, other.days)
+    fn is_among(&self, all: &[Service]) -> bool {
+        all.iter().any(|it| it.line == self.line)
     }
 
-    /// A line that has only a revenue code adds up any number of charges.
-    fn is_a_sum(&self) -> bool {
-        self.line.procedure.len() <= 4
+    fn may_be(&self, other: &Service) -> bool {
+        self.is_like(other) && meet(self.days, other.days)
     }
 
     /// Its days may have been mended, but periods that only meet have services of their own.
@@ -115,10 +121,11 @@ impl Service<'_> {
         let common = (self.days.0.max(other.days.0), self.days.1.min(other.days.1));
         self.is_like(other)
             && (common.0 < common.1 || [self.days, other.days].contains(&common))
-            && (!self.is_a_sum() || self.line.billed == other.line.billed)
+            && (!self.is_a_sum || self.line.billed == other.line.billed)
     }
 
-    /// Whether a claim has gained it between two versions, as a line or as part of one's charge.
+    /// Whether a claim has gained it between two versions, as a line or as part of one's charge. Something else in that
+    /// sum may have been credited, so most of the charge will do.
     fn is_added(&self, before: &[Service], after: &[Service]) -> bool {
         let is_undated = after.iter().any(|it| it.is_like(self) && !it.is_dated);
         let [before, after] = [before, after].map(|services| {
@@ -129,7 +136,8 @@ impl Service<'_> {
                 (units + u64::from(line.units.thousandths()), cents + u64::from(line.billed))
             })
         });
-        after.0 > before.0 || (self.is_a_sum() && after.1 >= before.1 + u64::from(self.line.billed))
+        after.0 > before.0
+            || (self.is_a_sum && after.1 > before.1 + u64::from(self.line.billed / 2))
     }
 }
 
@@ -142,21 +150,29 @@ fn bill_one_period(one: &[Service], other: &[Service]) -> bool {
         true => other.iter().any(|other| other.line == it.line),
         false => other.iter().any(|other| other.may_be(it)),
     };
-    (common.0 < common.1 || [a, b].contains(&common)) && one.iter().any(is_repeated)
+    let statements = one[0].statement.zip(other[0].statement);
+    let overlap = |(a, b): (Days, Days)| a.0.max(b.0) < a.1.min(b.1);
+    (overlap((a, b)) || statements.is_some_and(overlap) || [a, b].contains(&common))
+        && one.iter().any(is_repeated)
 }
 
-/// Whether the rooms of two bills fit their days apart, and not together.
+/// Whether the rooms of two bills fit their days apart, and not together. A discharge that one gives ends the other's too.
 fn bill_one_night(one: &[Service], other: &[Service]) -> bool {
+    let are_crowded = |kind, bills: &[&[Service]]| {
+        let all = || bills.iter().copied().flatten();
+        let discharge = all().filter_map(|it| it.discharge).max();
+        share_a_night(all().filter(|it| it.room == Some(kind) && it.days != ALWAYS).map(|it| {
+            let (first, mut last) = it.days;
+            if first < last && Some(last) == discharge && it.discharge.is_none() {
+                last = last.previous();
+            }
+            ([first, last].map(String::from), it.line.units.thousandths())
+        }))
+    };
     [Room::Own, Room::Nursery].into_iter().any(|kind| {
-        let are_crowded =
-            |bills: &[&[Service]]| {
-                let all = bills.iter().copied().flatten();
-                let rooms = all.filter(|it| it.room == Some(kind) && it.days != ALWAYS);
-                share_a_night(rooms.map(|it| {
-                    ([it.days.0, it.days.1].map(String::from), it.line.units.thousandths())
-                }))
-            };
-        are_crowded(&[one, other]) && !are_crowded(&[one]) && !are_crowded(&[other])
+        are_crowded(kind, &[one, other])
+            && !are_crowded(kind, &[one])
+            && !are_crowded(kind, &[other])
     })
 }
 
@@ -209,32 +225,47 @@ impl<'a> Change<'a> {
     fn repeats(&self, part: &Story, bills: &[&Story], late: &[&Story]) -> bool {
         let its = standing(part);
         self.newly(bill_one_night, &its)
-            || match [self.versions[0], part.first()].map(x12::is_late_charge) {
+            || match [self.versions[0], part.first()].map(Claim::is_late_charge) {
                 [false, false] => self.newly(bill_one_period, &its),
                 [true, true] => self.newly(bill_one_charge, &its),
                 [false, true] => its.iter().any(|it| self.takes_in(it, part.first(), bills)),
-                // That bill may have overtaken this late charge, or taken in an earlier version or copy of it.
                 [true, false] => {
-                    self.versions.iter().copied().chain(late.iter().flat_map(|it| it.claims())).any(
-                        |late| {
-                            let (charged, bill) = (billed(late), &part.latest().claim.record);
-                            let is_older = match std::ptr::eq(late, self.entry()) {
-                                true => Mark::is_made_before(late, bill),
-                                false => !Mark::is_made_before(bill, late),
-                            };
-                            is_older
-                                && self.own.iter().any(|it| {
-                                    charged.iter().any(|then| {
-                                        then.may_be(it)
-                                            && (self.versions.contains(&late)
-                                                || then.may_be_a_copy_of(it))
-                                    }) && it.is_added(&self.stood, &self.own)
-                                        && has_taken_in((part.first(), &its), it, late, bills)
-                                })
-                        },
-                    )
+                    self.restates(&its) || self.is_taken_in_by(part, &its, bills, late)
                 }
             }
+    }
+
+    /// Whether a late charge's correction adds a line of this `bill`, or most of its services.
+    fn restates(&self, bill: &[Service]) -> bool {
+        let added = Vec::from_iter(bill.iter().filter(|it| it.is_added(&self.before, &self.own)));
+        self.versions.len() > 1
+            && (2 * added.len() > bill.len()
+                || added.iter().any(|it| it.is_among(&self.own) && !it.is_among(&self.before)))
+    }
+
+    /// Whether a `bill`, which has these services `now`, has overtaken this late charge, or has taken in an earlier
+    /// version or copy of it.
+    fn is_taken_in_by(
+        &self,
+        bill: &Story,
+        now: &[Service],
+        bills: &[&Story],
+        late: &[&Story],
+    ) -> bool {
+        let mut all = self.versions.iter().copied().chain(late.iter().flat_map(|it| it.claims()));
+        all.any(|late| {
+            let (charged, is_own) = (billed(late), self.versions.contains(&late));
+            let is_newer = Mark::is_made_before(&bill.latest().claim.record, late);
+            self.own.iter().any(|it| {
+                // One that was rejected seems newer when it is made again.
+                (!is_newer || it.is_among(now))
+                    && charged
+                        .iter()
+                        .any(|then| then.may_be(it) && (is_own || then.may_be_a_copy_of(it)))
+                    && it.is_added(&self.stood, &self.own)
+                    && has_taken_in((bill.first(), now), it, late, bills)
+            })
+        })
     }
 }
 
@@ -277,7 +308,7 @@ impl Account {
     pub fn take_restated(&mut self, change: &Change) -> Vec<Version> {
         let entry = change.entry();
         let (mut restated, mut counted) = (Vec::new(), change.before.clone());
-        let late = |claim| x12::is_late_charge(claim);
+        let late = Claim::is_late_charge;
         if late(change.versions[0]) || !x12::passes_for_claim(&entry.document) {
             return restated;
         }
@@ -308,18 +339,17 @@ impl Account {
     pub fn admit(&self, change: &Change) -> Result<(), Error> {
         let Change { versions, sender, own, .. } = change;
         let parts = || self.parts_beside(sender.clone());
-        let (late, bills): (Vec<_>, Vec<_>) =
-            parts().partition(|it| x12::is_late_charge(it.first()));
-        // Nothing says which kind of bill a typed one is, so of another bill only the nights count.
+        let (late, bills): (Vec<_>, Vec<_>) = parts().partition(|it| it.first().is_late_charge());
+        // Nothing says which kind of bill a typed one is, so beside it only nights count, as beside another sender's.
+        let is_typed = versions.iter().all(|it| it.mark.is_none()) && sender.is_none();
         let has_its_nights = |it: &&Story| {
-            (sender.is_none() || Sender::of(it.claims()).is_none())
-                && it.latest().id.coverage() == self.plan
+            it.latest().id.coverage() == self.plan
                 && it.first().place_in_order() == versions[0].place_in_order()
                 && change.newly(bill_one_night, &standing(it))
         };
         let repeated = late
             .iter()
-            .chain(bills.iter().filter(|_| sender.is_some()))
+            .chain(bills.iter().filter(|_| !is_typed))
             .copied()
             .find(|it| change.repeats(it, &bills, &late));
         if let Some(story) =
@@ -341,7 +371,8 @@ impl Account {
             let is_alike = |its| sender.as_ref().is_some_and(|own| own.agrees_with(&its));
             if id.payer != self.plan.payer
                 && Sender::of(story.claims()).is_some_and(is_alike)
-                && x12::patient_of(story.claims()) == x12::patient_of(versions.iter().copied())
+                && ((&id.region, &id.patient) == (&self.plan.region, &self.plan.patient)
+                    || x12::name_one_patient(story.claims(), versions.iter().copied()))
                 && its.iter().any(|its| own.iter().any(|it| it.may_be(its)))
             {
                 return Err(Error::PlaceTaken(id.payer.clone()));

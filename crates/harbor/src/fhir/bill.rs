@@ -259,7 +259,7 @@ fn purpose(resource: &Resource, own: &str, claim: &ClaimId) -> Result<Purpose, F
 
 /// The id that a Claim of this name was given, and the one that we serve under this name, if that
 /// is between the same parties as `claim`.
-fn ids_for(name: &str, claim: &ClaimId) -> impl Iterator<Item = u64> + use<> {
+pub(super) fn ids_for(name: &str, claim: &ClaimId) -> impl Iterator<Item = u64> + use<> {
     let served = served_as(name, claim).filter(|served| served.numbered(claim.id) == *claim);
     [Name::of(name).id()].into_iter().chain(served.map(|served| served.id))
 }

@@ -9,7 +9,7 @@ use super::inventory::{entries, list_of};
 use super::resource::REPLACING;
 
 /// The relationship of a Claim that stands beside another.
-const ASSOCIATED: &str = "associated";
+pub(super) const ASSOCIATED: &str = "associated";
 
 /// The frequency codes of a bill that is paid beside any other. A type of bill may give none.
 const NEW_BILLS: [&str; 9] = ["1", "2", "3", "4", "5", "9", "X", "x", ""];

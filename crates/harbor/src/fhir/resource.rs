@@ -404,16 +404,24 @@ impl Resource {
         Resource::prior_among(&related).unwrap_or_default()
     }
 
+    /// The first few names of the Claims that a Claim stands beside.
+    pub(super) fn associates_of(claim: &Value) -> Vec<String> {
+        let mut related: Vec<Related> = Vec::deserialize(&claim["related"]).unwrap_or_default();
+        related.retain(|it| {
+            it.relationship.as_ref().is_some_and(|it| it.has(super::purpose::ASSOCIATED))
+        });
+        related.iter().flat_map(Related::names).take(NAMES).collect()
+    }
+
     fn prior_among(related: &[Related]) -> Result<Vec<String>, Flaw> {
         let mut names = Vec::new();
-        for Related { claim, reference, relationship } in related {
+        for entry @ Related { relationship, .. } in related {
             let codings = relationship.as_ref().map(|it| &it.coding).filter(|it| !it.is_empty());
             if !codings.ok_or(Flaw::Related)?.iter().any(|it| REPLACING.contains(&&*it.code)) {
                 continue;
             }
             let is_first = names.is_empty();
-            names.extend(claim.iter().flat_map(Reference::names));
-            names.extend(reference.as_ref().and_then(Identifier::token));
+            names.extend(entry.names());
             if !is_first || names.is_empty() {
                 return Err(Flaw::Related);
             }
@@ -655,6 +663,13 @@ impl Reference {
     pub fn names(&self) -> impl Iterator<Item = String> {
         let identifiers = self.identifier.iter().chain(&self.aliases);
         self.reference.clone().into_iter().chain(identifiers.filter_map(Identifier::token))
+    }
+}
+
+impl Related {
+    fn names(&self) -> impl Iterator<Item = String> {
+        let own = self.reference.as_ref().and_then(Identifier::token);
+        self.claim.iter().flat_map(Reference::names).chain(own)
     }
 }
 

@@ -718,3 +718,141 @@ fn a_second_group_of_physicians_bills_the_same_code_for_another_day() {
         rejects(&desk, &copy, "a different claim");
     }
 }
+
+#[test]
+fn a_late_charge_is_not_paid_beside_a_replacement_that_has_it_whenever_it_was_made() {
+    let (desk, scan) = (Desk::open(), |dollars| service("73721", dollars, 2));
+    let bill = |hour, frequency: &str, lines: &[Charge]| stay(hour, "A", frequency, [1, 3], lines);
+    desk.bill("x12", bill(1, "1", &[room(2)]));
+    desk.bill("x12", bill(2, "7", &[room(2), scan(1200)]));
+    rejects(&desk, &bill(2, "5", &[scan(1100)]), TWICE);
+    rejects(&desk, &bill(3, "5", &[scan(1200)]), TWICE);
+    desk.bill("x12", bill(3, "5", &[scan(900)]));
+}
+
+#[test]
+fn an_entry_for_a_late_charge_that_was_never_saved_leaves_the_main_bill() {
+    let (desk, scan) = (Desk::open(), [service("73721", 1200, 2)]);
+    desk.bill("x12", stay(1, "A", "1", [1, 3], &[room(2), scan[0].clone()]));
+    desk.bill("x12", stay(1, "B", "1", [1, 3], &[service("99213", 150, 1)]));
+    for frequency in ["7", "8"] {
+        rejects(&desk, &stay(2, "A", frequency, [1, 3], &scan), "more than one claim");
+        rejects(&desk, &stay(2, "B", frequency, [2, 2], &scan), "more than one claim");
+    }
+    desk.bill("x12", stay(3, "A", "7", [1, 2], &[room(1)]));
+    desk.bill("x12", stay(3, "B", "7", [1, 3], &scan));
+}
+
+#[test]
+fn a_late_charges_replacement_does_not_take_in_the_main_bill() {
+    let desk = Desk::open();
+    let all = [service("99213", 150, 2), service("73721", 1200, 2), service("00142", 40, 2)];
+    desk.bill("x12", stay(1, "A", "1", [2, 2], &all[..2]));
+    let late = desk.bill("x12", stay(2, "A", "5", [2, 2], &all[2..]));
+    rejects(&desk, &stay(3, "A", &format!("7 of {late}"), [2, 2], &all), TWICE);
+}
+
+#[test]
+fn a_replacement_does_not_add_most_of_a_late_charge_to_a_sum() {
+    let desk = Desk::open();
+    desk.list(json!({ "procedures": { "0250": "73721" } }));
+    let bill = |hour, frequency, dollars| {
+        let drugs = (format!("SV2*0250**{dollars}*UN*1"), dollars);
+        stay(hour, "A", frequency, [1, 3], &[room(2), drugs][usize::from(frequency == "5")..])
+    };
+    desk.bill("x12", bill(1, "1", 1000));
+    desk.bill("x12", bill(2, "5", 800));
+    [1800, 1795].into_iter().for_each(|dollars| rejects(&desk, &bill(3, "7", dollars), TWICE));
+    desk.bill("x12", bill(4, "7", 1005));
+}
+
+#[test]
+fn a_place_is_taken_however_each_insurers_card_spells_the_patient() {
+    let (desk, first) = (with_second_insurer(), file("A", &[&scan("A", 1, "", 1850)]));
+    desk.bill("x12", &first);
+    for name in ["LOVELL*ADA J", "LOVÉLL*ADA", "LOVELL JR*ADA", "LOVELL-KING*ADA"] {
+        rejects(
+            &desk,
+            &first.replace("60054", "70000").replace("LOVELL*ADA", name),
+            "m0 is billed",
+        );
+    }
+}
+
+#[test]
+fn bills_share_no_care_by_their_statements_senders_new_numbers_or_discharge() {
+    let (desk, visit) = (Desk::open(), |day| service("99213", 50, day));
+    desk.list(json!({ "members": { "1234567893": "m7", "1245319599": "m7", "60054": "m0" } }));
+    desk.bill("x12", stay(1, "A", "2", [1, 12], &[visit(1), visit(10)]));
+    rejects(&desk, &stay(2, "A", "4", [8, 20], &[visit(10), visit(20)]), TWICE);
+
+    desk.bill("x12", stay(1, "B", "2", [1, 5], &[room(5)]));
+    rejects(
+        &desk,
+        &stay(2, "B", "1", [1, 9], &[room(8)]).replace("1234567893", "1245319599"),
+        TWICE,
+    );
+
+    let interim = desk.bill("x12", stay(1, "C", "2", [1, 3], &[room(3)]));
+    desk.bill("x12", stay(2, "C2", &format!("7 of {interim}"), [1, 11], &[room(10)]));
+    rejects(&desk, &stay(3, "C", "4", [6, 11], &[room(5)]), TWICE);
+
+    let discharged = |frequency, nights| {
+        let (line, dollars) = room(nights);
+        let stay = "DTP*434*RD8*20260301-20260303~DTP*435*DT*202603010800~CL1*1*1*01";
+        let claim = format!("CLM*D*{dollars}***11:A:{frequency}**A*Y*Y~{stay}~LX*1~{line}");
+        made("20260401*0900", &claim).replace("005010X222A1", "005010X223A2")
+    };
+    desk.bill("x12", discharged(1, 2));
+    rejects(&desk, &discharged(5, 1), TWICE);
+}
+
+#[test]
+fn associated_claims_are_one_account_if_their_type_of_bill_says_so() {
+    let desk = Desk::open();
+    let claim = |name, kind: &str, codes: &[&str], relationship: &str| {
+        let mut claim = resource(name, 100);
+        if !relationship.is_empty() {
+            claim = replacing("A", claim);
+            claim["related"][0]["relationship"]["coding"][0]["code"] = relationship.into();
+        }
+        let item = |(code, sequence): (&&str, u8)| {
+            let mut item = claim["item"][0].clone();
+            item["productOrService"]["coding"][0]["code"] = json!(code);
+            (item["sequence"], item["servicedDate"]) = (sequence.into(), "2026-03-02".into());
+            item
+        };
+        claim["item"] = codes.iter().zip(1..).map(item).collect();
+        claim["subType"] = json!({ "coding": [{ "code": kind }] });
+        claim
+    };
+    desk.bill("fhir", claim("A", "0131", &["99213"], ""));
+    let late = desk.bill("fhir", claim("L", "0135", &["99213", "73721"], "associated"));
+    let whole = claim("A", "0137", &["99213", "73721"], "prior");
+    for twice in [
+        &whole,
+        &claim("L2", "0135", &["73721"], "associated"),
+        &claim("F", "0134", &["99213"], "associated"),
+    ] {
+        assert_eq!(desk.submit("fhir", twice), [Value::Null; 0], "{twice}");
+    }
+    desk.said(&format!("claim void {late} --as m7"));
+    desk.bill("fhir", whole);
+}
+
+#[test]
+fn a_reissue_or_a_void_with_no_time_undoes_no_correction_that_it_does_not_name() {
+    let desk = Desk::open();
+    let entry = |time, frequency, original: &str, dollars| {
+        made(time, &scan("A", frequency, original, dollars))
+    };
+    let reissue = |original: &str, dollars| {
+        entry("20260409*0900", 7, original, dollars).replace("BHT*0019*00", "BHT*0019*18")
+    };
+    desk.bill("x12", entry("20260401*0900", 1, "", 100));
+    let latest = desk.bill("x12", entry("20260405*0900", 7, "", 900));
+    for old in [reissue("", 200), entry("20260402*930", 8, "", 100)] {
+        rejects(&desk, &old, "newer than the correction");
+    }
+    desk.bill("x12", reissue(number(&latest), 200));
+}
