@@ -856,3 +856,20 @@ fn a_reissue_or_a_void_with_no_time_undoes_no_correction_that_it_does_not_name()
     }
     desk.bill("x12", reissue(number(&latest), 200));
 }
+
+#[test]
+#[should_panic(expected = "bug 367:")]
+fn a_transaction_of_160_claims_fits_in_one_shard() {
+    let desk = Desk::open();
+    let saved = |numbers: std::ops::Range<u32>| {
+        let entries = numbers.map(|number| {
+            let mut claim = resource(&format!("C{number}"), 100);
+            claim["id"] = number.to_string().into();
+            json!({ "resource": claim, "request": { "method": "POST", "url": "Claim" } })
+        });
+        let bundle = json!({ "resourceType": "Bundle", "type": "transaction", "entry": Value::from_iter(entries) });
+        desk.submit("fhir", bundle).len()
+    };
+    assert_eq!(saved(0..120), 120);
+    assert!(saved(120..280) == 160, "bug 367: it has too many keys");
+}
