@@ -14,6 +14,7 @@
 //! | `read` | questions about committed data, and checks that confirm the answers |
 //! | `lookup` | headers, seals, health, and the links of the charter's chain |
 //! | `context` | what a task has to work with during one step |
+//! | `roll_call` | waiting until what was sent has arrived |
 //! | `health` | what experience says of each replica; it affects speed, and never safety |
 //! | `done` | how a task ends |
 
@@ -22,6 +23,7 @@ mod done;
 mod health;
 mod lookup;
 mod read;
+mod roll_call;
 mod session;
 mod task;
 mod txn;

@@ -17,6 +17,7 @@ use crate::done::{Done, Doubt, Idle, ReadError};
 use crate::health::{HealthRecords, PROBE};
 use crate::lookup::{Follower, Lookup, Question};
 use crate::read::{Breadth, Checker, QuietReads, Read, Share};
+use crate::roll_call::RollCall;
 use crate::task::{Machine, Task};
 use crate::txn::{Announcements, Coordinator, Goal};
 
@@ -245,6 +246,12 @@ impl Session {
         self.look_up(shard, Question::Quorum, deadline)
     }
 
+    /// Waits until all that has been sent to `shards` has reached a quorum of each. Ends in [`Done::Quorum`].
+    pub fn call_roll(&mut self, shards: impl Iterator<Item = ShardId>, deadline: Timestamp) -> Tag {
+        let tag = self.new_tag();
+        self.start(tag, Machine::RollCall(RollCall::new(tag, shards)), deadline)
+    }
+
     /// Asks for one replica's word on itself. Ends in [`Done::Health`].
     pub fn health(&mut self, replica: ReplicaId, deadline: Timestamp) -> Tag {
         self.look_up(replica.shard, Question::Health(replica.seat), deadline)
@@ -364,7 +371,7 @@ impl Session {
         self.tasks.get(tag).is_none_or(|task| match &task.machine {
             Machine::Read(read) => read.is_of_a_seal(),
             Machine::Lookup(_) => true,
-            Machine::Coordinator(_) | Machine::Check(_) => false,
+            Machine::Coordinator(_) | Machine::Check(_) | Machine::RollCall(_) => false,
         })
     }
 
@@ -372,6 +379,13 @@ impl Session {
     pub fn connected(&mut self, replica: ReplicaId, up: bool) {
         if self.charter.has_shard(replica.shard) {
             self.health.connected(replica, up);
+        }
+    }
+
+    /// Another: some more of a message from `replica` has just come, and the rest has not.
+    pub fn arriving(&mut self, replica: ReplicaId, now: Timestamp) {
+        if self.charter.has_shard(replica.shard) {
+            self.health.arriving(replica, now);
         }
     }
 

@@ -8,6 +8,7 @@ use crate::context::Context;
 use crate::done::{Done, Doubt, Idle};
 use crate::lookup::Lookup;
 use crate::read::{Checker, Read};
+use crate::roll_call::RollCall;
 use crate::txn::{Announcements, Coordinator};
 
 pub(crate) enum Machine {
@@ -15,6 +16,7 @@ pub(crate) enum Machine {
     Read(Box<Read>),
     Check(Checker),
     Lookup(Box<Lookup>),
+    RollCall(RollCall),
 }
 
 impl Machine {
@@ -24,6 +26,7 @@ impl Machine {
             Machine::Read(read) => read.receive(from, reply, context),
             Machine::Check(checker) => checker.receive(from, reply),
             Machine::Lookup(lookup) => lookup.receive(from, reply),
+            Machine::RollCall(call) => call.receive(from),
         }
     }
 
@@ -37,6 +40,7 @@ impl Machine {
             Machine::Read(read) => read.advance(context).map(Done::Read),
             Machine::Check(checker) => checker.advance(context).map(Done::Checked),
             Machine::Lookup(lookup) => lookup.advance(context),
+            Machine::RollCall(call) => call.advance(context).then_some(Done::Quorum(true)),
         }
     }
 
@@ -47,7 +51,7 @@ impl Machine {
             Machine::Read(read) => read.held_in().into_iter().for_each(waits),
             Machine::Check(checker) => checker.held_in().for_each(waits),
             Machine::Coordinator(it) => it.idle().for_each(|(shard, why)| name(shard, why)),
-            Machine::Lookup(_) => {}
+            Machine::Lookup(_) | Machine::RollCall(_) => {}
         }
     }
 
@@ -59,6 +63,7 @@ impl Machine {
             Machine::Read(read) => Done::Read(Err(read.expire())),
             Machine::Check(_) => Done::Checked(Err(Doubt::TooFew)),
             Machine::Lookup(lookup) => lookup.expire(),
+            Machine::RollCall(_) => Done::Quorum(false),
         }
     }
 
@@ -68,6 +73,7 @@ impl Machine {
             Machine::Read(read) => read.next_wake(),
             Machine::Check(checker) => checker.next_wake(),
             Machine::Lookup(lookup) => lookup.next_wake(),
+            Machine::RollCall(call) => call.next_wake(),
         }
     }
 }

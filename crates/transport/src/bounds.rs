@@ -30,6 +30,10 @@ pub const PARTY_OUTPUT_BYTES: usize = 3 * FRAME_BYTES;
 /// beyond this is closed.
 pub const PARTY_INPUT_BYTES: usize = 3 * FRAME_BYTES;
 
+/// The parts that may have gone ahead of their headers on one connection. They count as unfinished frames,
+/// but are dropped before a connection is closed for its party's.
+pub const TAILS: usize = 64;
+
 /// Unfinished frames and unwritten messages together, over all the parties of an endpoint that
 /// listens. Beyond it, overdue frames lose their connections, and then whoever holds the most does.
 pub const ENDPOINT_BYTES: usize = 256 << 20;

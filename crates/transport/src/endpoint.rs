@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use foldhash::HashMap;
-use ledgerline_protocol::{Address, Charter, Message, Party, ReplicaId, SecretKey};
+use ledgerline_protocol::{Address, Charter, Message, Part, Party, ReplicaId, SecretKey};
 use mio::net::TcpListener;
 use mio::{Interest, Poll, Token};
 
@@ -31,6 +31,7 @@ use crate::roll::Roll;
 use crate::slots::{ConnectionId, Slots};
 use crate::staging::Staging;
 use crate::stream::READ_BYTES;
+use crate::tails::SentTails;
 use crate::{Credentials, Rejection, TransportError, socket};
 
 const LISTENER: Token = Token(0);
@@ -85,6 +86,8 @@ pub struct Endpoint {
     spent: usize,
     /// Connections that may have something to read, in the order of their turns.
     readable: Vec<ConnectionId>,
+    /// The replicas that the last poll left in the middle of a message.
+    arriving: BTreeSet<ReplicaId>,
     staging: Staging,
     /// Connections with a message that is waiting for company, and until when.
     deferred: BinaryHeap<Reverse<(Instant, ConnectionId)>>,
@@ -128,6 +131,7 @@ impl Endpoint {
             crowd_share: 0,
             spent: 0,
             readable: Vec::new(),
+            arriving: BTreeSet::new(),
             staging: Staging::default(),
             deferred: BinaryHeap::new(),
             events: Vec::new(),
@@ -185,12 +189,33 @@ impl Endpoint {
     /// Like [`send`](Self::send), but with a `deadline` the message waits until then for another to
     /// share its write.
     pub fn send_by(&mut self, to: Address, message: &Message, deadline: Option<Instant>) {
-        let frame = Frame::Message(message);
+        while let Some(recall) = self.tails_sent(to).and_then(SentTails::recall) {
+            self.send_frame(to, &recall, deadline);
+        }
+        let head = self.tails_sent(to).and_then(|tails| tails.head(message));
+        self.send_frame(to, &head.unwrap_or(Frame::Message(message)), deadline);
+    }
+
+    /// Sends `part` now, so that the next `Prepare` of an equal one takes only a few bytes, if `part` has
+    /// not been dropped by then. A replica that does not speak level 2 would close the connection.
+    pub fn send_ahead(&mut self, to: ReplicaId, part: &Arc<Part>) {
+        self.connect(to);
+        if let Some(tail) = self.tails_sent(to.into()).and_then(|tails| tails.tail(part)) {
+            self.send_frame(to.into(), &tail, None);
+        }
+    }
+
+    fn tails_sent(&mut self, to: Address) -> Option<&mut SentTails> {
+        let (Address::Replica(replica), true) = (to, self.is_client()) else { return None };
+        self.links.get_mut(&replica).map(|link| &mut link.tails)
+    }
+
+    fn send_frame(&mut self, to: Address, frame: &Frame<&Message>, deadline: Option<Instant>) {
         let account = self.accounts.get_mut(to.party());
         let id = match (to, account.as_ref().and_then(|account| account.connections.last())) {
             (Address::Member { connection, .. }, _) => connection,
             (Address::Replica(_), Some(newest)) => *newest,
-            (Address::Replica(replica), None) => return self.send_when_connected(replica, &frame),
+            (Address::Replica(replica), None) => return self.send_when_connected(replica, frame),
         };
         let (Some(account), Some(connection)) = (account, self.connections.get_mut(id)) else {
             return;
@@ -204,13 +229,13 @@ impl Endpoint {
         }
         match deadline {
             Some(deadline) if connection.staged_bytes == 0 => {
-                connection.outbox.push(&frame);
+                connection.outbox.push(frame);
                 if connection.deferred_until.is_none_or(|until| deadline < until) {
                     connection.deferred_until = Some(deadline);
                     self.deferred.push(Reverse((deadline, id)));
                 }
             }
-            _ => connection.staged_bytes += self.staging.push(id, &frame),
+            _ => connection.staged_bytes += self.staging.push(id, frame),
         }
         account.output_bytes += connection.output_bytes() - before;
         self.may_be_overfull |= account.is_heavy();
@@ -275,7 +300,13 @@ impl Endpoint {
         let own = self.next_wake().map(|wake| wake.saturating_duration_since(Instant::now()));
         self.offered += mem::take(&mut self.crowd_share);
         (self.round, self.spent) = (self.round + 1, 0);
+        self.arriving.clear();
         self.gather(timeout.into_iter().chain(own).min(), events)
+    }
+
+    /// At a client, the replicas from which the last poll read some of a message, but not its end.
+    pub fn arriving(&self) -> impl Iterator<Item = ReplicaId> {
+        self.arriving.iter().copied()
     }
 
     /// Goes on with the last [`poll`](Self::poll), without waiting. However often it is called, no

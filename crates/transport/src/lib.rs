@@ -24,6 +24,7 @@ mod slots;
 mod socket;
 mod staging;
 mod stream;
+mod tails;
 mod tls;
 
 pub use cadence::Cadence;

@@ -125,7 +125,7 @@ impl Client {
         let demand = Demand { bytes, decide_by, ..call.demand(Trip::Commit, shards, send_by) };
         loop {
             let copy = submission.clone();
-            let sent = link.send(&call, demand.clone(), |_, _| Ok(copy)).await;
+            let sent = link.send(&call, demand.clone(), None, |_, _| Ok(copy)).await;
             match sent.map_err(|setback| self.explain(setback, &submission)) {
                 // Nothing was sent, and an idle client may not have noticed that the shard is back.
                 Err(Error::Unavailable(Outage::NoQuorum(shard)))

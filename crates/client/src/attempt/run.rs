@@ -260,8 +260,10 @@ impl<'a> Run<'a> {
         let (link, checks, writes_nothing) =
             (self.link.clone(), self.checks_rules, draft.writes.is_empty());
         let (batch, began_under) = (self.sends.clone(), self.began_under);
+        let entropy = rand::random();
+        let cargo = link.cargo(&draft, entropy, &demand, self.retry.met_outage);
         let build = move |session: &Session, now| {
-            let built = link.assemble(&draft, aim.timestamp(session, now))?;
+            let built = link.assemble(&draft, aim.timestamp(session, now), entropy)?;
             let (checked, submission) = (checks.then(|| built.check()), built.into_submission());
             if let Some(checked) = checked {
                 // What it read for the rules, and the rounds of its debits, may suit another charter.
@@ -275,7 +277,7 @@ impl<'a> Run<'a> {
             let is_given_up = batch.is_some_and(|batch| !batch.commit_to(&submission));
             if is_given_up { Err(Error::Conflict) } else { Ok(submission) }
         };
-        match self.link.send(&self.call, demand, build).await {
+        match self.link.send(&self.call, demand, cargo, build).await {
             Err(Setback { error: Error::Unknown { .. }, .. }) if writes_nothing => {
                 Err(Setback::unanswered())
             }

@@ -304,6 +304,7 @@ impl<T> Limit<T> {
                 Some(
                     Done::Aborted { reason: Some(Throttled | Closed | Abandoned), .. }
                     | Done::Read(Err(ReadError::Unavailable))
+                    | Done::Quorum(false)
                     | Done::Unknown { .. },
                 ) => gate.time_out(now),
                 // A conflict says nothing of the load.

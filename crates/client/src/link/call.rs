@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use futures::FutureExt;
 use ledgerline_protocol::{ShardId, Timestamp};
 
-use super::driver::{Ended, Start};
+use super::driver::{Cargo, Ended, Start};
 use super::handle::Handle;
 use crate::control::{Caller, Demand, Stage, Trip};
 use crate::error::Outage;
@@ -98,11 +98,21 @@ impl Call {
 
     /// See [`Handle::run`].
     pub fn run(&self, demand: Option<Demand>, start: Start) -> impl Future<Output = Ended> {
+        self.ship(demand, None, start)
+    }
+
+    /// See [`Handle::ship`].
+    pub fn ship(
+        &self,
+        demand: Option<Demand>,
+        cargo: Option<Cargo>,
+        start: Start,
+    ) -> impl Future<Output = Ended> {
         let ended = match self.watcher.as_ref().zip(demand.as_ref()) {
             Some((watcher, demand)) if !watcher.allows(&self.driver, &demand.shards) => {
                 std::future::ready(Ended::unsent(Outage::Overloaded.into())).left_future()
             }
-            _ => self.driver.run(demand, start).right_future(),
+            _ => self.driver.ship(demand, cargo, start).right_future(),
         };
         ended.inspect(|ended| {
             self.has_begun.store(true, Relaxed);

@@ -10,7 +10,8 @@ use foldhash::HashMap;
 use ledgerline_commit::{Done, Goal, Idle, ReadError, Session};
 use ledgerline_protocol::quorum::BLOCKING;
 use ledgerline_protocol::{
-    Address, Message, ReplicaId, Request, SecretKey, ShardId, Submission, Tag, Timestamp, Verifier,
+    Address, Message, Part, ReplicaId, Request, SecretKey, ShardId, Submission, Tag, Timestamp,
+    Verifier,
 };
 use ledgerline_transport::{Cadence, Endpoint, Event, Rejection};
 use tokio::io::Interest;
@@ -47,7 +48,14 @@ const SHORTEST_REST: Duration = Duration::from_millis(1);
 pub(crate) type Start =
     Box<dyn FnOnce(&mut Session, Timestamp) -> Result<(Tag, Option<Submission>), Error> + Send>;
 
+/// Parts that must have reached their shards before a job starts.
+pub(crate) struct Cargo {
+    pub parts: Vec<(ShardId, Arc<Part>)>,
+    pub due_by: Timestamp,
+}
+
 pub(super) struct Job {
+    pub cargo: Option<Cargo>,
     pub start: Start,
     pub reply: oneshot::Sender<Ended>,
 }
@@ -73,10 +81,21 @@ impl Ended {
     }
 }
 
+/// A job whose cargo is on its way.
+struct Shipping {
+    job: Job,
+    permit: Option<Permit>,
+    since: Timestamp,
+}
+
 /// A job that the session has.
 struct Running {
     reply: oneshot::Sender<Ended>,
     permit: Option<Permit>,
+    /// The replicas keep it for as long as we do.
+    _cargo: Option<Cargo>,
+    /// How long that took. It counts as a queue, since it fills our link.
+    shipped_in: Duration,
     sent: Option<Submission>,
     waited_for_key: bool,
 }
@@ -109,6 +128,7 @@ pub(super) struct Driver {
     verifier: Verifier,
     cadence: Cadence,
     limit: Limit<Job>,
+    shipping: HashMap<Tag, Shipping>,
     running: HashMap<Tag, Running>,
     /// How late callers have lately been in taking their results.
     lag: Duration,
@@ -140,6 +160,7 @@ impl Driver {
             verifier: Verifier::new(charter.clone(), rand::random()),
             cadence: Cadence::new(LONGEST_ROUND),
             limit: Limit::new(charter.shards().len()),
+            shipping: HashMap::default(),
             running: HashMap::default(),
             lag: Duration::ZERO,
             rejections: BTreeMap::new(),
@@ -232,6 +253,7 @@ impl Driver {
                 Event::Rejected(replica, why) => drop(self.rejections.insert(replica, why)),
             }
         }
+        self.endpoint.get_ref().arriving().for_each(|it| self.session.arriving(it, now()));
         self.chain.grow(self.session.charter());
         Ok(count)
     }
@@ -251,7 +273,7 @@ impl Driver {
         for command in commands.drain(..) {
             match command {
                 Command::Run(job, Some(demand)) => self.limit.request(job, demand, began),
-                Command::Run(job, None) => self.start(job, None),
+                Command::Run(job, None) => self.ship(job, None),
                 Command::Order(order) => order(self),
             }
         }
@@ -280,7 +302,7 @@ impl Driver {
     fn admit(&mut self, now: Timestamp) {
         while let Some((job, permit)) = self.limit.next(now) {
             match permit {
-                Ok(permit) => self.start(job, Some(permit)),
+                Ok(permit) => self.ship(job, Some(permit)),
                 Err(Shed(shard)) => {
                     let why = self.lost_quorum(shard, now).unwrap_or(Outage::Overloaded);
                     drop(job.reply.send(Ended::unsent(self.explain(why.into(), Some(shard)))));
@@ -297,7 +319,36 @@ impl Driver {
         (!self.session.reachable(shard, now)).then_some(Outage::NoQuorum(shard))
     }
 
-    fn start(&mut self, Job { start, reply }: Job, permit: Option<Permit>) {
+    /// Sends a job's cargo. One that has none, or would fail anyway, starts at once.
+    fn ship(&mut self, job: Job, permit: Option<Permit>) {
+        let has_quorums = |cargo: &&Cargo| {
+            cargo.parts.iter().all(|(shard, _)| self.session.reachable(*shard, now()))
+        };
+        let cargo = job.cargo.as_ref().filter(|_| !job.reply.is_closed());
+        let Some(Cargo { parts, due_by }) = cargo.filter(has_quorums) else {
+            return self.start(job, permit, Duration::ZERO);
+        };
+        for (shard, part) in parts {
+            shard.replicas().for_each(|to| self.endpoint.get_mut().send_ahead(to, part));
+        }
+        let tag = self.session.call_roll(parts.iter().map(|(shard, _)| *shard), *due_by);
+        self.shipping.insert(tag, Shipping { job, permit, since: now() });
+    }
+
+    fn end_shipping(&mut self, shipping: Shipping, done: &Done, now: Timestamp) {
+        let Shipping { job, permit, since } = shipping;
+        if *done == Done::Quorum(true) {
+            return self.start(job, permit, now.since(since));
+        }
+        let mut parts = job.cargo.iter().flat_map(|cargo| &cargo.parts);
+        let why = parts.find_map(|(shard, _)| self.lost_quorum(*shard, now));
+        self.give_back(permit, Some(done), now);
+        let error = self.explain(why.unwrap_or(Outage::TimedOut).into(), None);
+        drop(job.reply.send(Ended::unsent(error)));
+    }
+
+    fn start(&mut self, job: Job, permit: Option<Permit>, shipped_in: Duration) {
+        let Job { cargo: _cargo, start, reply } = job;
         let started = match reply.is_closed() || self.session.in_flight() >= TASKS {
             true => Err(Outage::Overloaded.into()),
             false => self
@@ -307,7 +358,9 @@ impl Driver {
         };
         match started {
             Ok((tag, sent)) => {
-                self.running.insert(tag, Running { reply, permit, sent, waited_for_key: false });
+                let waited_for_key = false;
+                let running = Running { reply, permit, _cargo, shipped_in, sent, waited_for_key };
+                self.running.insert(tag, running);
             }
             Err(error) => {
                 self.give_back(permit, None, now());
@@ -333,9 +386,14 @@ impl Driver {
     }
 
     fn report(&mut self, tag: Tag, done: Done, now: Timestamp) {
+        if let Some(shipping) = self.shipping.remove(&tag) {
+            return self.end_shipping(shipping, &done, now);
+        }
         let Some(mut running) = self.running.remove(&tag) else { return };
         let shard = running.permit.as_ref().and_then(|permit| permit.shards().next());
-        self.give_back(running.permit.take(), Some(&done), now);
+        if let Some(permit) = running.permit.take() {
+            self.limit.finish(permit, Some(&done), self.lag + running.shipped_in, now);
+        }
         if let Done::Unknown { header } = &done {
             let until = self.clock.offset().to_ours(header.ts()).min(now) + PURSUED_FOR;
             if now < until {
@@ -426,7 +484,7 @@ mod tests {
             };
             let start: Start = Box::new(move |session, _| Ok((start(session), None)));
             let (reply, caller) = oneshot::channel();
-            commands.push(Command::Run(Job { start, reply }, Some(demand)));
+            commands.push(Command::Run(Job { cargo: None, start, reply }, Some(demand)));
             caller
         });
         driver.step(&mut queue, &mut commands);

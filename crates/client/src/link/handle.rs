@@ -9,7 +9,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::chain::SharedChain;
 use super::clock::Clock;
-use super::driver::{Command, Driver, Ended, Gauges, Job, Start};
+use super::driver::{Cargo, Command, Driver, Ended, Gauges, Job, Start};
 use crate::control::Demand;
 use crate::error::{Error, Outage};
 use crate::time::{TIMEOUT, now};
@@ -95,8 +95,18 @@ impl Handle {
     /// Once started, a task runs to its end even if this future is dropped, so that no transaction
     /// is left stalled. If the driver stops first, its result is [`Outage::Stopped`].
     pub fn run(&self, demand: Option<Demand>, start: Start) -> impl Future<Output = Ended> {
+        self.ship(demand, None, start)
+    }
+
+    /// The same, once any `cargo` has arrived.
+    pub fn ship(
+        &self,
+        demand: Option<Demand>,
+        cargo: Option<Cargo>,
+        start: Start,
+    ) -> impl Future<Output = Ended> {
         let (reply, ended) = oneshot::channel();
-        drop(self.commands.send(Command::Run(Job { start, reply }, demand)));
+        drop(self.commands.send(Command::Run(Job { cargo, start, reply }, demand)));
         async {
             let ended = ended.await.unwrap_or_else(|_| Ended::unsent(Outage::Stopped.into()));
             self.gauges

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use ledgerline_commit::{Done, Session};
 use ledgerline_protocol::{
-    Built, Draft, Header, Proof, Reason, Refusal, ShardId, Submission, Timestamp, Verified, Version,
+    Built, Draft, Header, Level, Proof, Reason, Refusal, ShardId, Submission, Timestamp, Verified,
+    Version,
 };
 
 use super::call::Call;
-use super::driver::Ended;
+use super::driver::{Cargo, Ended};
 use super::shared::Link;
 use crate::control::{Demand, Setback};
 use crate::error::{Error, Outage};
@@ -17,6 +18,13 @@ use crate::time::in_time;
 
 /// Long enough to dial a shard that is back. Much later, what led a transaction to it may be stale.
 pub(crate) const QUORUM_AWAITED_FOR: Duration = Duration::from_secs(1);
+
+/// A larger transaction is stamped only once its parts have arrived, which costs a round trip. Six copies of
+/// this many bytes take a link of 20 Mbit/s most of the grace.
+const SENT_AT_ONCE_BYTES: usize = 64 << 10;
+
+/// The same after an attempt that came to nothing, as it does on a link that is narrower still.
+const RESENT_AT_ONCE_BYTES: usize = 8 << 10;
 
 /// A transaction that the replicas have voted on and committed.
 #[derive(Clone, Debug)]
@@ -47,10 +55,32 @@ impl Call {
 
 impl Link {
     pub fn build(&self, draft: &Draft, aim: Timestamp) -> Result<Submission, Error> {
-        self.assemble(draft, aim).map(Built::into_submission)
+        self.assemble(draft, aim, rand::random()).map(Built::into_submission)
     }
 
-    pub fn assemble(&self, draft: &Draft, aim: Timestamp) -> Result<Built<'_>, Error> {
+    /// The parts that `draft` will have with this `entropy`, if they are to go ahead of its header.
+    pub fn cargo(
+        &self,
+        draft: &Draft,
+        entropy: [u8; 32],
+        demand: &Demand,
+        met_outage: bool,
+    ) -> Option<Cargo> {
+        let most = if met_outage { RESENT_AT_ONCE_BYTES } else { SENT_AT_ONCE_BYTES };
+        if demand.bytes <= most || self.charter().level_at(self.now()) < Level::SECOND {
+            return None;
+        }
+        let submission = self.assemble(draft, self.now(), entropy).ok()?.into_submission();
+        submission.check_sendable().ok()?;
+        Some(Cargo { parts: submission.parts, due_by: demand.send_by })
+    }
+
+    pub fn assemble(
+        &self,
+        draft: &Draft,
+        aim: Timestamp,
+        entropy: [u8; 32],
+    ) -> Result<Built<'_>, Error> {
         // A writer's clock may be ahead of ours, and a transaction must come after what it read.
         let just_after = |version: &Version| match version {
             Version::Written(stamp) => Some(stamp.ts + Duration::from_micros(1)),
@@ -58,7 +88,7 @@ impl Link {
         };
         let ts = draft.reads.values().filter_map(just_after).fold(aim, Timestamp::max);
         self.require_whole_listings(draft, ts)?;
-        Ok(draft.assemble(self.charter(), self.member, ts, rand::random())?)
+        Ok(draft.assemble(self.charter(), self.member, ts, entropy)?)
     }
 
     /// Fails if a listing has missed a shard that exists at `ts`, or by any replica's clock.
@@ -76,6 +106,7 @@ impl Link {
         self: &Arc<Self>,
         call: &Call,
         demand: Demand,
+        cargo: Option<Cargo>,
         build: impl FnOnce(&Session, Timestamp) -> Result<Submission, Error> + Send + 'static,
     ) -> Result<Commit, Setback> {
         let Demand { send_by, decide_by, .. } = demand;
@@ -91,7 +122,7 @@ impl Link {
                 None => Ok((session.commit(submission.clone(), decide_by), Some(submission))),
             }
         };
-        let (done, submission) = match call.run(Some(demand), Box::new(start)).await {
+        let (done, submission) = match call.ship(Some(demand), cargo, Box::new(start)).await {
             Ended { done, sent: Some(submission), .. } => (done, submission),
             Ended { done, .. } => return Err(done.expect_err("it was not sent").into()),
         };

@@ -34,6 +34,9 @@ const PATIENCE_MOST: Duration = Duration::from_millis(100);
 const HEDGE_LEAST: Duration = Duration::from_millis(4);
 const HEDGE_MOST: Duration = Duration::from_millis(250);
 
+/// A message is still arriving if more of it has come within this time, in which TCP can make up for a loss.
+const ARRIVING_FOR: Duration = Duration::from_millis(750);
+
 /// A replica that fails a read sits out this many, doubled for each earlier strike.
 const BENCHED_READS: u64 = 8;
 const STRIKES_MOST: u8 = 6;
@@ -57,6 +60,8 @@ struct Record {
     /// Since it let a request time out: how many probes it has been sent.
     probes: Option<u8>,
     heard_at: Timestamp,
+    /// Until when a message of which only some has come counts as on its way.
+    arriving_until: Timestamp,
     /// When a transaction was first decided without its ack, if it has said nothing since.
     missed_at: Option<Timestamp>,
     /// That has happened again, when the first ack was long due.
@@ -163,6 +168,7 @@ impl HealthRecords {
         let record = self.record(replica);
         (record.probes, record.missed_at, record.is_silent, record.heard_at) =
             (None, None, false, now);
+        record.arriving_until = Timestamp::default();
         record.out = match reply {
             Reply::Refused { refusal, .. } => *refusal == Refusal::NotReady,
             Reply::Health { health, .. } => health.phase != Phase::Serving,
@@ -170,8 +176,17 @@ impl HealthRecords {
         };
     }
 
+    pub fn arriving(&mut self, replica: ReplicaId, now: Timestamp) {
+        self.record(replica).arriving_until = now + ARRIVING_FOR;
+    }
+
+    /// Whether a long message from `replica` is on its way. Any other is behind that.
+    pub fn is_arriving(&self, replica: ReplicaId, now: Timestamp) -> bool {
+        now < self.shard(replica.shard).seats[replica.seat.index()].arriving_until
+    }
+
     /// Whether `replica` has answered other requests while one timed out.
-    pub fn is_busy(&mut self, replica: ReplicaId, now: Timestamp) -> bool {
+    fn is_busy(&mut self, replica: ReplicaId, now: Timestamp) -> bool {
         now.since(self.record(replica).heard_at) < self.retry_after(replica.shard, 0)
     }
 

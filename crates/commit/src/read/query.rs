@@ -38,12 +38,20 @@ struct Exchange {
     parked: bool,
     /// The latest request was for the answer itself.
     full: bool,
+    /// The latest request has timed out.
+    overdue: bool,
     /// It has been late, or withheld or garbled an answer.
     failed: bool,
     digest: Option<Digest>,
     /// What it said with that digest.
     quiet: Option<Quiet>,
     refusal: Option<Refusal>,
+}
+
+impl Exchange {
+    fn is_fetching(&self) -> bool {
+        self.pending && self.full && !self.overdue
+    }
 }
 
 pub(crate) struct Read {
@@ -141,11 +149,7 @@ impl Read {
             self.start(context);
             return None;
         }
-        let timed_out = context.now >= self.timeout_at;
-        if timed_out {
-            self.timeouts += 1;
-            self.exchanges.iter_mut().for_each(|exchange| exchange.failed |= exchange.pending);
-        }
+        let timed_out = context.now >= self.timeout_at && self.note_overdue(context);
         let chosen = self.choose();
         if let Some((digest, answer)) =
             chosen.and_then(|digest| Some((digest, self.answer(digest)?)))
@@ -174,6 +178,28 @@ impl Read {
             self.timeout_at = self.timeout_at.min(context.now + NOT_READY_FOR);
         }
         None
+    }
+
+    /// Says whether it has timed out, and is not merely waiting for a long answer.
+    fn note_overdue(&mut self, context: &Context) -> bool {
+        for exchange in self.exchanges.iter_mut().filter(|exchange| exchange.pending) {
+            (exchange.overdue, exchange.failed) = (true, true);
+        }
+        let is_arriving = self.is_arriving(context);
+        match is_arriving {
+            true => self.timeout_at = context.now + context.health.hedge_after(self.shard),
+            false => self.timeouts += 1,
+        }
+        !is_arriving
+    }
+
+    /// Whether an answer has begun to come, and a second has too, or has only just been asked for. One of
+    /// those is honest, and further copies would only slow it.
+    fn is_arriving(&self, context: &Context) -> bool {
+        let awaited = || self.shard.replicas().zip(self.exchanges).filter(|(_, it)| it.pending);
+        let has_begun = |replica| context.health.is_arriving(replica, context.now);
+        let coming = awaited().filter(|(replica, it)| has_begun(*replica) || it.is_fetching());
+        awaited().any(|(replica, _)| has_begun(replica)) && coming.count() >= VOUCH
     }
 
     /// Whether an honest replica has answered the latest request by saying that it is not serving.
@@ -232,8 +258,14 @@ impl Read {
 
     fn ask(&mut self, seat: Seat, full: bool, context: &mut Context) {
         let exchange = &mut self.exchanges[seat.index()];
-        (exchange.asked, exchange.pending, exchange.parked, exchange.full) =
-            (true, true, false, full);
+        *exchange = Exchange {
+            asked: true,
+            pending: true,
+            parked: false,
+            overdue: false,
+            full,
+            ..*exchange
+        };
         let request = Request::Read { tag: self.tag, query: self.query.clone(), full };
         context.send(self.shard.replica(seat), request);
     }
@@ -250,10 +282,11 @@ impl Read {
     /// Asks for the answer behind `digest` from one that vouched for it, unless it is on its way.
     fn fetch(&mut self, digest: Digest, context: &mut Context) {
         let exchange = |seat: &Seat| self.exchanges[seat.index()];
-        let mut holders = (self.order.into_iter())
-            .filter(|seat| exchange(seat).digest == Some(digest) && !exchange(seat).failed);
-        if !holders.clone().any(|seat| exchange(&seat).full)
-            && let Some(seat) = holders.next()
+        let holders = self.order.into_iter().filter(|seat| exchange(seat).digest == Some(digest));
+        let untried = holders.clone().filter(|seat| !exchange(seat).full);
+        if !holders.clone().any(|seat| exchange(&seat).is_fetching())
+            && !self.is_arriving(context)
+            && let Some(seat) = untried.min_by_key(|seat| exchange(seat).failed)
         {
             self.ask(seat, true, context);
         }
@@ -275,13 +308,18 @@ impl Read {
         if is_hedge && !all_heard {
             return self.widen(context);
         }
+        // Until two agree on an answer, it may be our own link that holds them up.
+        let full = all_heard || self.breadth == Breadth::Wide || self.choose().is_some();
         for seat in self.order {
             let pending = self.exchanges[seat.index()].pending;
+            if pending && context.health.is_arriving(self.shard.replica(seat), context.now) {
+                continue;
+            }
             if pending && !is_hedge {
                 context.health.missed(self.shard.replica(seat), context.now);
             }
             if all_heard || pending || self.answers[seat.index()].is_none() {
-                self.ask(seat, true, context);
+                self.ask(seat, full, context);
             }
         }
     }

@@ -6,8 +6,8 @@ use super::Coordinator;
 use super::participant::Participant;
 use crate::context::Context;
 
-/// A larger part that has met with silence is more likely on its way than lost, so it is not sent
-/// again. If it was lost, the replica fetches it from its peers, or votes no after the grace.
+/// A larger part is not sent again at a replica's word, which may be a lie. One that has lost it fetches it
+/// from its peers, or votes no after the grace.
 const RESENT_PART_BYTES: usize = 64 << 10;
 
 /// From this retry on, even shards that have given their verdicts are asked again: they may since have
@@ -101,8 +101,8 @@ impl Coordinator {
     }
 }
 
-/// An inquiry brings the verdict, or the acks of a later round. A busy replica most likely has the part in its
-/// queue, and copies of all that is overdue would keep that queue long. So it is only asked whether it lacks it.
+/// An inquiry brings the verdict, or the acks of a later round. An overdue part is most likely in a queue, ours
+/// or the replica's, which copies would keep long. So a replica gets it again only if it refused it, or lacks it.
 fn ask_for_verdict(
     header: &Header,
     grace_ends: Timestamp,
@@ -117,10 +117,9 @@ fn ask_for_verdict(
             Some(_) => context.now < grace_ends,
             None => part.bytes() <= RESENT_PART_BYTES,
         });
-        let is_busy = heard.refusal.is_none() && context.health.is_busy(replica, context.now);
-        heard.is_offered_part = part.is_some() && is_busy;
+        heard.is_offered_part = part.is_some() && heard.refusal.is_none();
         let header = header.clone();
-        match part.filter(|_| !is_busy) {
+        match part.filter(|_| !heard.is_offered_part) {
             Some(part) => context.send(replica, Request::Prepare { header, part }),
             None => context.send(replica, Request::Inquire { header }),
         }

@@ -4,8 +4,17 @@ use std::fs;
 use std::path::Path;
 
 /// From the top down, as in the crate's documentation.
-const MODULES: [&str; 8] =
-    ["session.rs", "task.rs", "txn", "read", "lookup", "context.rs", "health", "done.rs"];
+const MODULES: [&str; 9] = [
+    "session.rs",
+    "task.rs",
+    "txn",
+    "read",
+    "lookup",
+    "roll_call.rs",
+    "context.rs",
+    "health",
+    "done.rs",
+];
 
 fn code_under(path: &Path) -> String {
     if path.is_dir() {

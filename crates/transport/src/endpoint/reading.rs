@@ -89,7 +89,7 @@ impl Endpoint {
             let (most, mut charge) = (READ_BYTES.min(share / 8), 0);
             let connection = self.connections.get_mut(id).expect("it was there just now");
             let read = connection.read(&mut self.scratch[..most], &mut self.frames, &mut charge);
-            let extra = mem::take(&mut connection.inbox.extra_fields);
+            let extra = connection.inbox.take_extra_fields();
             if is_of_crowd {
                 account.owe(offered, extra.of_the_crowd * FIELD_CHARGE_BYTES);
                 self.spent += charge + extra.of_the_crowd * FIELD_CHARGE_BYTES;
@@ -126,10 +126,17 @@ impl Endpoint {
             let finished = count == 0 || (count < most && !connection.hung_up);
             connection.readable = !finished;
             let answering = connection.stream.wants_write();
+            if let Some(Party::Replica(replica)) = party.filter(|_| is_client && count > 0) {
+                // Part of a TLS record reaches no inbox.
+                match self.frames.is_empty() || connection.inbox.held_bytes() > 0 {
+                    true => self.arriving.insert(replica),
+                    false => self.arriving.remove(&replica),
+                };
+            }
 
             // What came before a fault still counts.
             self.take_frames(id).and(read)?;
-            if overfull {
+            if overfull && !self.make_room(party) {
                 return Err(Fault::Rejecting(Rejection::TooMuchUnderWay));
             }
             if answering {
@@ -140,6 +147,16 @@ impl Endpoint {
             }
         }
         Ok(Turn::Finished)
+    }
+
+    /// Drops the tails that a `party` has sent, and says whether it is then within its bound.
+    fn make_room(&mut self, party: Option<Party>) -> bool {
+        let account = self.accounts.of(party);
+        for id in &account.connections {
+            let connection = self.connections.get_mut(*id);
+            account.input_bytes -= connection.map_or(0, |it| it.inbox.drop_tails());
+        }
+        account.input_bytes <= PARTY_INPUT_BYTES
     }
 
     fn take_frames(&mut self, id: ConnectionId) -> Result<(), Fault> {

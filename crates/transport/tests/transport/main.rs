@@ -8,3 +8,4 @@ mod loopback;
 mod records;
 mod silence;
 mod squatting;
+mod tails;

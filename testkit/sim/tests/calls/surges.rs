@@ -29,7 +29,6 @@ fn slow_down(world: &mut World) -> Rc<Cell<Timestamp>> {
 }
 
 #[test]
-#[should_panic(expected = "bug 137:")]
 fn three_times_the_rate_that_holds_leaves_nothing_unknown_among_340_members() {
     let mut calls = calls(1, 340, 2);
     let now = slow_down(&mut calls.world);

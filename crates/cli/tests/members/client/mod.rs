@@ -6,6 +6,7 @@ mod errors;
 mod following;
 mod idempotency;
 mod isolation;
+mod links;
 mod listing;
 mod nesting;
 mod older_charter;

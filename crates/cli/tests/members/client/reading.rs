@@ -1,21 +1,15 @@
 //! Transactions that only read.
 
-use std::mem::replace;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_client::{Charter, Client, Error, Options, Transaction};
+use ledgerline_client::{Error, Options, Transaction};
 use ledgerline_cluster::Plan;
-use ledgerline_protocol::MemberId;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::Instant;
 
+use super::links::{Wire, client_behind};
 use super::{patient, put, run, start, write};
 use crate::common::TestCluster;
 
@@ -90,50 +84,12 @@ async fn a_balance_can_be_read_while_payments_never_stop() {
     assert!(join_all(payments).await.iter().all(Result::is_ok) && last > 0);
 }
 
-/// Passes on what `from` says, `delay` later.
-async fn pass_on(mut from: OwnedReadHalf, mut to: OwnedWriteHalf, delay: Duration) {
-    let (sender, mut on_the_way) = mpsc::unbounded_channel();
-    let hear = async move {
-        let mut buffer = vec![0; 1 << 16];
-        while let Ok(length @ 1..) = from.read(&mut buffer).await {
-            _ = sender.send((Instant::now() + delay, buffer[..length].to_vec()));
-        }
-    };
-    let tell = async move {
-        while let Some((due, bytes)) = on_the_way.recv().await {
-            tokio::time::sleep_until(due).await;
-            _ = to.write_all(&bytes).await;
-        }
-    };
-    tokio::join!(hear, tell);
-}
-
-/// A client of member 0 whose messages take so long, each way.
-async fn distant_client(cluster: &TestCluster, one_way: Duration) -> Client {
-    let mut terms = cluster.charter().terms().clone();
-    for replica in &mut terms.shards[0].replicas {
-        let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let address = replace(&mut replica.address, relay.local_addr().unwrap().to_string());
-        tokio::spawn(async move {
-            while let Ok((near, _)) = relay.accept().await {
-                let Ok(far) = TcpStream::connect(&address).await else { continue };
-                [&near, &far].into_iter().for_each(|it| _ = it.set_nodelay(true));
-                let ((from_near, to_near), (from_far, to_far)) =
-                    (near.into_split(), far.into_split());
-                tokio::spawn(pass_on(from_near, to_far, one_way));
-                tokio::spawn(pass_on(from_far, to_near, one_way));
-            }
-        });
-    }
-    let charter = Arc::new(Charter::new(terms).unwrap());
-    Client::connect(charter, cluster.member_key(MemberId(0))).await.unwrap()
-}
-
 /// Its check has to be there before the pause begins.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_busy_balance_can_be_read_from_far_away() {
     let cluster = start(1);
-    let owner = distant_client(&cluster, Duration::from_millis(130)).await;
+    let way = Wire::long(Duration::from_millis(130));
+    let owner = client_behind(&cluster, &way, &way).await;
     let (payer, mut payments) = (cluster.client(1).await, JoinSet::new());
     let pay = |transaction: &Transaction| {
         transaction.add("acct/m1/main", -1);
