@@ -1,10 +1,16 @@
-# 170. A member on a narrow link cannot read a large value
-
-**Open.** No fix has been tried yet.
+# 170. A member on a narrow link could not read a large value
 
 **How it showed.** An independent check of the core read 1 MB over 20 Mbit/s. It received 82 MB in 33 s, and failed.
 
-**Cause.** `Read::time_out` takes an answer that is still arriving for a lost one, and asks every replica for all of it,
-again and again. The check's answers queue behind those copies.
+**Cause.** `Read::time_out` took an answer that was still arriving for a lost one, and asked every replica for all of it,
+again and again. The check's answers queued behind those copies.
 
-**Test.** `a_megabyte_is_not_asked_for_again_while_it_is_arriving` is expected to fail.
+**Fix.** The transport says which replicas are in the middle of a message. Those are not asked again, and while two are,
+no one is. One is not enough, since the liar could trickle for ever. Until two replicas agree on a digest, a repeat asks
+only for digests.
+
+**Cost.** A read that has waited out an outage takes one more round trip.
+
+**Test.** `a_megabyte_is_not_asked_for_again_while_it_is_arriving` in the simulator,
+`links::no_replica_is_asked_twice_for_a_megabyte_that_is_arriving` on real processes, and
+`one_answer_that_trickles_holds_up_no_read_and_two_are_waited_for`.

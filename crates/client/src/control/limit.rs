@@ -301,8 +301,14 @@ impl<T> Limit<T> {
                 }
                 // Its call had little time left.
                 Some(Done::Read(Err(_))) if now.since(permit.sent_at) < QUEUEING => 0.0,
+                // A race can split the votes so that no two give one reason. So can a part that is late.
+                Some(Done::Aborted { reason: None, .. })
+                    if now.since(permit.sent_at) < QUEUEING =>
+                {
+                    0.0
+                }
                 Some(
-                    Done::Aborted { reason: Some(Throttled | Closed | Abandoned), .. }
+                    Done::Aborted { reason: None | Some(Throttled | Closed | Abandoned), .. }
                     | Done::Read(Err(ReadError::Unavailable))
                     | Done::Quorum(false)
                     | Done::Unknown { .. },

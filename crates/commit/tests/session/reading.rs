@@ -256,3 +256,22 @@ fn a_read_that_met_a_stalled_shard_is_asked_again_soon_after_the_shard_is_back()
     assert_eq!(result, Ok(version(1)));
     assert!(took_ms < LEASE_RETURNS_MS + 200, "the read took {took_ms} ms");
 }
+
+#[test]
+fn one_answer_that_trickles_holds_up_no_read_and_two_are_waited_for() {
+    for (tricklers, others_asked) in [(1, 5), (2, 0)] {
+        let mut script = Script::idle();
+        let query = Query { target: Target::Key("note/r0/m0/1".into()), at: None };
+        script.session.read(query, Breadth::Narrow, script.deadline());
+        script.step();
+        let trickling = Vec::from_iter(script.sent.iter().map(|(to, _)| *to).take(tricklers));
+        script.clear();
+        for _ in 0..10 {
+            trickling.iter().for_each(|replica| script.session.arriving(*replica, script.now));
+            script.run(100);
+        }
+        assert!(script.sent.iter().all(|(to, _)| !trickling.contains(to)));
+        let asked = script.asked(0, |_| true);
+        assert_eq!(ALL.iter().filter(|seat| asked.contains(seat)).count(), others_asked);
+    }
+}
