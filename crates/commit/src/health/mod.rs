@@ -186,7 +186,7 @@ impl HealthRecords {
     }
 
     /// Whether `replica` has answered other requests while one timed out.
-    fn is_busy(&mut self, replica: ReplicaId, now: Timestamp) -> bool {
+    pub fn is_busy(&mut self, replica: ReplicaId, now: Timestamp) -> bool {
         now.since(self.record(replica).heard_at) < self.retry_after(replica.shard, 0)
     }
 

@@ -118,9 +118,14 @@ fn ask_for_verdict(
             None => part.bytes() <= RESENT_PART_BYTES,
         });
         heard.is_offered_part = part.is_some() && heard.refusal.is_none();
+        // Nothing shows that the way there is clear, and an inquiry starts the timer that gives the part up.
+        let is_on_its_way = heard.is_offered_part
+            && context.now < grace_ends
+            && !context.health.is_busy(replica, context.now);
         let header = header.clone();
         match part.filter(|_| !heard.is_offered_part) {
             Some(part) => context.send(replica, Request::Prepare { header, part }),
+            None if is_on_its_way => {}
             None => context.send(replica, Request::Inquire { header }),
         }
         if may_lack_part {

@@ -98,7 +98,7 @@ fn acks_that_are_out_of_step_are_kept_for_those_that_may_fit_them_and_no_one_is_
         script.clear();
         script.run(150);
         assert_eq!((&script.done, script.verifier.verifications()), (&vec![], 0));
-        assert_eq!(script.asked(0, is_inquire), ALL, "they may have the verdict by now");
+        assert_eq!(script.asked(0, is_inquire), FOUR, "they may have the verdict by now");
 
         script.acks_from(0, &[4], fifth);
         script.step();
@@ -210,11 +210,14 @@ fn only_what_is_missing_is_sent_again_and_ever_less_often() {
     script.clear();
     script.run(150);
     assert_eq!(script.asked(0, is_prepare), [], "it may be on its way");
-    assert_eq!(script.asked(0, is_inquire), ALL);
+    assert_eq!(script.asked(0, is_inquire), FOUR, "they have the part already");
     assert!(script.asked(1, |_| true).is_empty());
+    script.clear();
+    script.run(200);
+    assert_eq!(script.asked(0, is_inquire), ALL);
     script.say(0, &ALL, |_| Reply::Lacks { id });
     script.step();
-    assert_eq!(script.asked(0, is_prepare), [4, 5], "the others have the part already");
+    assert_eq!(script.asked(0, is_prepare), [4, 5]);
 
     script.run(TIMEOUT_MS);
     let repeats = script.asked(0, is_inquire).len() / ALL.len();
