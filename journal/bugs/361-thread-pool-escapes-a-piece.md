@@ -7,8 +7,11 @@ caller caught that, and the payments were saved.
 
 **Cause.** A context variable says which function is running, and a pool's threads do not inherit it.
 
-**Fix.** Nothing shows for whom such a thread writes. So if one has written around a function that then raises, the
-whole call ends in `ValueError`, and saves nothing. Threads that use the function's own handle are not affected, nor are
-those that each run a joined function.
+**Fix.** Nothing shows for whom such a thread works. So if a function raises, and such a thread writes or joins around it
+at any time after it began, the whole call ends in `ValueError`, and saves nothing. Threads that use the function's own
+handle are not affected.
 
-**Test.** `test_nor_has_one_that_wrote_from_other_threads`, and `test_threads_can_each_run_a_function_that_may_raise`.
+**Cost.** A pool whose threads each run a joined function is refused too, if one of those raises. Our first fix allowed
+that, and looked only at the moment of the raise. A second check got payments past it in both ways.
+
+**Test.** `test_nor_has_one_that_wrote_from_other_threads`, and `test_nor_if_it_is_in_a_pool_or_they_write_late`.

@@ -138,18 +138,26 @@ class _Piece:
     is_kept: bool = False
     has_raised: bool = False
     thread: int = field(default_factory=threading.get_ident)
-    stray_writes: int = 0
-    stray_pieces: int = 0
+    strays: int = 0
+    """How often other threads have written to it, or joined it."""
+    has_lost_piece: bool = False
     refusal: Exception | None = None
     """Why the transaction is not to be saved, even if its function returns."""
 
-    def is_stray(self) -> bool:
-        """Whether this is another thread, with no context to show which function has started it."""
-        return self.thread != threading.get_ident() and self not in _pieces.get()
+    def note_use(self) -> None:
+        """Another thread inherits no context, so it may be working for any function within this."""
+        if self.thread != threading.get_ident() and self not in _pieces.get():
+            self.strays += 1
+            if self.has_lost_piece:
+                raise self.refuse()
 
-    def strays(self) -> int:
-        """What such threads may have done for this one. Their own functions are siblings."""
-        return self.stray_writes + (0 if self.is_stray() else self.stray_pieces)
+    def refuse(self) -> ValueError:
+        error = ValueError(
+            "not saved: a joined function raised, and another thread may have written on its "
+            "behalf. Give that thread the function's own transaction"
+        )
+        [*self.around(), self][0].refusal = error
+        return error
 
     def around(self) -> "list[_Piece]":
         """Outermost first."""
@@ -187,7 +195,7 @@ class BaseTransaction:
 
     def _for_writing(self) -> NativeTransaction:
         piece = self._current
-        piece.stray_writes += piece.is_stray()
+        piece.note_use()
         return piece.native
 
     @contextmanager
@@ -197,18 +205,16 @@ class BaseTransaction:
         piece = joined._piece = _Piece(inner, self._current)
         token = _pieces.set((*_pieces.get(), piece))
         around = piece.around()
-        strays = [it.strays() for it in around]
+        strays = [it.strays for it in around]
         try:
             yield joined
             piece.is_kept = True
-            around[-1].stray_pieces += around[-1].is_stray()
         except BaseException:
             piece.has_raised = True
-            if strays != [it.strays() for it in around]:
-                around[0].refusal = ValueError(
-                    "not saved: a joined function raised, and another thread may have written on "
-                    "its behalf. Give that thread the function's own transaction"
-                )
+            for outer, before in zip(around, strays, strict=True):
+                outer.has_lost_piece = True
+                if outer.strays != before:
+                    outer.refuse()
             raise
         finally:
             inner.end(False)

@@ -35,7 +35,7 @@ def transactional(function: Callable[..., Any]) -> Callable[..., Any]:
 
     def blocking(target: Client | Transaction, /, *args: Any, **kwargs: Any) -> Any:
         if isinstance(target, Transaction):
-            with target._joined(_wait(target._current.native.nest())) as piece:
+            with target._joined(_wait(target._for_writing().nest())) as piece:
                 value = function(piece, *args, **kwargs)
                 _wait(piece._current.native.keep())
             return value
@@ -45,7 +45,7 @@ def transactional(function: Callable[..., Any]) -> Callable[..., Any]:
 
     async def awaiting(target: aio.Client | aio.Transaction, /, *args: Any, **kwargs: Any) -> Any:
         if isinstance(target, aio.Transaction):
-            with target._joined(await aio._wait(target._current.native.nest())) as piece:
+            with target._joined(await aio._wait(target._for_writing().nest())) as piece:
                 value = awaited(await function(piece, *args, **kwargs))
                 await aio._wait(piece._current.native.keep())
             return value

@@ -3,6 +3,7 @@
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from threading import Event
 
 import pytest
 from clusters import PATIENCE, Cluster
@@ -207,13 +208,45 @@ def test_nor_has_one_that_wrote_from_other_threads(client: Client, name: str, jo
     assert client.get(key) is None
 
 
-def test_threads_can_each_run_a_function_that_may_raise(client: Client, name: str) -> None:
+@pytest.mark.parametrize("is_late", [False, True])
+def test_nor_if_it_is_in_a_pool_or_they_write_late(
+    client: Client, name: str, is_late: bool
+) -> None:
+    key = f"rec/r0/{name}/paid"
+
+    @transactional
+    def put(transaction: Transaction) -> None:
+        transaction.put(key, "x")
+
+    def work(outer: Transaction) -> None:
+        may_write = Event()
+
+        def pay() -> None:
+            may_write.wait()
+            put(outer)
+
+        @transactional
+        def fail(_: Transaction) -> None:
+            paying = pool.submit(pay)
+            if not is_late:
+                may_write.set()
+                paying.result()
+            raise KeyError
+
+        with ThreadPoolExecutor(2) as pool:
+            assert isinstance(pool.submit(fail, outer).exception(), KeyError)
+            may_write.set()
+
+    with pytest.raises(ValueError, match="another thread"):
+        client.transact(work, timeout=PATIENCE)
+    assert client.get(key) is None
+
+
+def test_threads_can_each_run_a_function(client: Client, name: str) -> None:
     @transactional
     def put(transaction: Transaction, number: int) -> None:
         transaction.get(f"rec/r0/{name}/{number}")
         transaction.put(f"rec/r0/{name}/{number}", "x")
-        if number % 2:
-            raise KeyError
 
     def work(transaction: Transaction) -> None:
         with ThreadPoolExecutor(8) as pool:
@@ -222,7 +255,7 @@ def test_threads_can_each_run_a_function_that_may_raise(client: Client, name: st
 
     client.transact(work, timeout=PATIENCE)
     rows = client.transact(lambda it: it.scan(f"rec/r0/{name}/", limit=99), timeout=PATIENCE)
-    assert len(rows.value) == 20
+    assert len(rows.value) == 40
 
 
 def test_a_look_up_outlives_the_function_that_started_it(cluster: Cluster, name: str) -> None:
