@@ -6,7 +6,7 @@ history and the code. It ran nothing and changed no test, so what it says to res
 | test | was the old one wrong? | as strict now? |
 |---|---|---|
 | [Doubts of secondary claims](#doubts-of-secondary-claims) | Yes | Yes |
-| [A split under load](#a-split-under-load) | Only for keys that move | **No** |
+| [A split under load](#a-split-under-load) | Only for keys that move | Yes, since restored |
 | [The longest stalls, and voting](#the-longest-stalls-and-voting) | No, but the protocol that they staged is gone | **No** |
 | [A write at 150 ms](#a-write-at-150-ms) | No | Yes, and the failure has its own test |
 | [A damaged manifest](#a-damaged-manifest) | Yes, unless the store parses the manifest's edits | Not on reporting damage, but on safety |
@@ -30,7 +30,7 @@ which it must be absent.
 `beside_a_liar_in_both_halves_only_moved_keys_pause_and_old_receipts_stand` does time an unmoved key, but not through the
 real client, which is where [bug 173](bugs/173-shed-after-a-restart.md) shows.
 
-**Restore** these, as an expected failure of bug 173 if they fail:
+**Restored** since, and they pass:
 
 - No call fails whose keys all stay. `Load` must record each failure's keys, time and error, and have a writer with only such keys.
 - No call ends as unknown, and no moved key is refused after 10 s.
