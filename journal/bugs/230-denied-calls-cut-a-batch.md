@@ -10,8 +10,9 @@ turn. An overdraft was found only by halving the batch.
 if that is saved. A debit that does not fit its round is held against the balance, which is read once for the batch,
 and joins the reads only if it shows an overdraft.
 
-**Cost.** A payment into the account can then abort the batch. Its calls fall back on halving, as do those that may not
-read the balance.
+**Cost.** A payment into the account can then abort the batch, once. The overdrafts then go by themselves, after the
+others, and at a distance some end as conflicts. Our first fix fell back on halving, and beside one payer saved 2 of 190
+lawful calls. Overdrafts by a member that may not read the balance are still found by halving.
 
 **Test.** `calls_that_break_a_rule_do_not_cut_the_batch_around_them_in_pieces`, and
 `nor_do_overdrafts_and_each_is_judged_by_the_debits_before_it`. `a_tables_rule_is_applied_to_each_call_...` had pinned

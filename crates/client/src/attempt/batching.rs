@@ -47,25 +47,23 @@ impl Run<'_> {
 
     /// Fails an attempt that has company, if it would be denied. Its reads then join the batch as those of any call
     /// that fails do, where its writes would have had the batch cut in two.
-    pub(super) async fn screen(&mut self, call: &mut ReadWriteSet) {
+    pub(super) async fn screen(&mut self, call: &mut ReadWriteSet) -> Result<(), Setback> {
         let weighed = self.weigh(call).inspect(|bytes| call.bytes = Some(*bytes));
         let denial = match weighed {
             Err(Error::Denied(violation)) => Some(violation),
-            Ok(_) if self.overdraws(call).await => Some(Violation::CreditLimit),
+            Ok(_) if self.overdraws(call).await? => Some(Violation::CreditLimit),
             _ => None,
         };
         // What it read for the rules may suit another charter.
         if self.link.governing_version() == self.began_under {
             call.failed_write = denial.map(|it| Error::from(it).named(self.link.charter()));
         }
+        Ok(())
     }
 
-    /// If it does, the balance that shows it becomes one of its reads. Payers can make that stale, so a call whose
-    /// batch has been aborted leaves overdrafts to be found by halving.
-    async fn overdraws(&mut self, call: &mut ReadWriteSet) -> bool {
-        if self.retry.breadth == Breadth::Wide {
-            return false;
-        }
+    /// If it does, the balance that shows it becomes one of its reads. Payers can make that stale, so after an abort
+    /// it goes by itself. So does one that would have the batch wait for a second account's balance and round.
+    async fn overdraws(&mut self, call: &mut ReadWriteSet) -> Result<bool, Setback> {
         for debit in self.member.debits(&call.draft()) {
             let (account, batch) = (&debit.account, self.open_batch());
             let added = batch.map_or(0, |it| it.added_to(account)).into();
@@ -77,15 +75,28 @@ impl Run<'_> {
                 seen.cloned().map(Some).or_else(|| batch?.rw_set.balances.get(account).cloned());
             let balance = match known {
                 Some(known) => known,
+                None if batch.is_some_and(|it| !it.rw_set.balances.is_empty()) => {
+                    return Err(self.step_aside());
+                }
                 None => self.look_at(account).await,
             };
             call.balances.insert(account.clone(), balance.clone());
             if let Some(entry) = balance.filter(|it| debit.headroom(total_of(it) + added) < 0) {
+                if self.retry.breadth == Breadth::Wide {
+                    return Err(self.step_aside());
+                }
                 call.seen.insert(debit.account, entry);
-                return true;
+                return Ok(true);
             }
         }
-        false
+        Ok(false)
+    }
+
+    /// It is to go by itself, after those who are waiting.
+    fn step_aside(&mut self) -> Setback {
+        self.room = 1;
+        self.tickets.clear();
+        Setback::sibling()
     }
 
     /// The whole batch is waiting, so it does not wait for a payer that has stalled.

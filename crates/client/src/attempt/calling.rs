@@ -75,12 +75,18 @@ impl Member {
             }
             if result.is_ok() {
                 view.consult(&mut rw_set).await;
-                if run.has_company() && run.checks_rules && rw_set.failed_write.is_none() {
-                    Box::pin(run.screen(&mut rw_set)).await;
-                }
             }
             // Or its batch would have to be copied to take it in.
             rw_set.earlier = None;
+            let is_sound = result.is_ok() && rw_set.failed_write.is_none();
+            if is_sound
+                && run.has_company()
+                && run.checks_rules
+                && let Err(setback) = Box::pin(run.screen(&mut rw_set)).await
+            {
+                Box::pin(run.recover(setback, &rw_set)).await?;
+                continue;
+            }
             let setback = match (result, rw_set.failed_write.clone()) {
                 (Ok(value), None) => match run.save(&rw_set).await {
                     Ok(effect) => return Ok(Saved::new(value, run.retry.attempts, effect)),

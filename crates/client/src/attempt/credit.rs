@@ -4,7 +4,7 @@ use std::mem::replace;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, try_join_all};
 use futures::{join, try_join};
 use ledgerline_protocol::{CreditLine, CreditRound, Draft, Entry, Fields, Key, Violation, Write};
 use tokio::sync::MutexGuard;
@@ -61,10 +61,13 @@ impl Member {
         recalls: bool,
         refusals: u32,
     ) -> Result<Turn<'_>, Error> {
-        let mut turn = None;
-        for debit in self.debits(draft) {
+        let (mut turn, debits) = (None, self.debits(draft));
+        let rounds = Vec::from_iter(
+            debits.iter().map(|it| self.round_entry(&it.line.round, reading, recalls)),
+        );
+        let rounds = try_join_all(rounds).await?;
+        for (debit, mut entry) in debits.into_iter().zip(rounds) {
             let cover = async {
-                let mut entry = self.round_entry(&debit.line.round, reading, recalls).await?;
                 let mut joins = self.has_room(&debit, &entry, reading, refusals).await?;
                 if !joins && turn.is_none() {
                     let taken = self.take_round_turn(reading).await?;

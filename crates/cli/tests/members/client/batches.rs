@@ -628,11 +628,10 @@ async fn nor_do_overdrafts_and_each_is_judged_by_the_debits_before_it() {
     assert_eq!(client.counter(account).await, Ok((-10 * tenth).into()));
 }
 
-#[tokio::test]
-async fn a_later_credit_does_not_hide_an_overdraft_from_the_voters() {
+fn with_pots() -> TestCluster {
     let pots = r#"
         [[tables]]
-        pattern = "pot/{member}"
+        pattern = "pot/{member}/{id}"
         kind = "counter"
         group = ["member"]
         read = ["{member}"]
@@ -641,16 +640,62 @@ async fn a_later_credit_does_not_hide_an_overdraft_from_the_voters() {
     "#;
     let mut plan = Plan::new(1, 8);
     plan.tables.extend(TableTerms::from_toml(pots).unwrap());
-    let cluster = TestCluster::start(&plan);
+    TestCluster::start(&plan)
+}
+
+#[tokio::test]
+#[should_panic(expected = "bug 167:")]
+async fn debits_that_begin_rounds_of_different_accounts_share_a_batch() {
+    let cluster = with_pots();
+    let (line, mut calls) = (Line::held(&cluster.client(0).await).await, Vec::new());
+    for pot in 0..5 {
+        calls.push(
+            line.add(batched(), counting_and(move |it| it.add(format!("pot/m0/{pot}"), -90))).await,
+        );
+    }
+    line.release();
+    let alone = all_saved(calls).await.iter().filter(|it| it.expect_commit().calls == 1).count();
+    assert_eq!(alone, 0, "bug 167: they go alone");
+}
+
+#[tokio::test]
+async fn a_later_credit_does_not_hide_an_overdraft_from_the_voters() {
+    let cluster = with_pots();
     let client = cluster.client(0).await;
     let line = Line::held(&client).await;
     let unchecked = Options { skip_local_checks: true, ..batched() };
-    let debit = line.add(unchecked, counting_and(|it| it.add("pot/m0", -150))).await;
-    let credit = line.add(batched(), counting_and(|it| it.add("pot/m0", 150))).await;
+    let debit = line.add(unchecked, counting_and(|it| it.add("pot/m0/1", -150))).await;
+    let credit = line.add(batched(), counting_and(|it| it.add("pot/m0/1", 150))).await;
     line.release();
     let credit = credit.await.unwrap().unwrap();
     match debit.await.unwrap() {
         Ok(debit) => assert!(debit.value > credit.value, "it came first, and was saved"),
         Err(error) => assert_eq!(error, Violation::CreditLimit.into()),
+    }
+}
+
+#[tokio::test]
+async fn overdrafts_step_aside_once_a_payment_into_the_account_has_aborted_their_batch() {
+    let cluster = start(1);
+    let (client, payer) = (cluster.client(0).await, cluster.client(1).await);
+    let line = Line::held(&client).await;
+    let (mut good, mut overdrafts) = (Vec::new(), Vec::new());
+    for _ in 0..10 {
+        good.extend(line.counters(3).await);
+        overdrafts.push(line.add(batched(), paying(limits::AMOUNT)).await);
+    }
+    let (last, has_turn, gate) = pausing(&line).await;
+    line.release();
+    has_turn.notified().await;
+    let pay_in = |it: &Transaction| {
+        it.add("account/m1", -1);
+        it.add("account/m0", 1);
+    };
+    write(&payer, patient(), pay_in).await.unwrap();
+    gate.close();
+    let saved = all_saved(good.into_iter().chain([last])).await;
+    assert!(saved.iter().any(|it| it.attempts > 2 && it.expect_commit().calls >= 15));
+    for overdraft in overdrafts {
+        assert_eq!(overdraft.await.unwrap().unwrap_err(), Violation::CreditLimit.into());
     }
 }
