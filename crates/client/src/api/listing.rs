@@ -5,7 +5,6 @@ use std::iter::repeat_with;
 use futures::future::try_join_all;
 use ledgerline_protocol::{Charter, Index, Key, KeyRange, ShardId, Value};
 
-use super::snapshot::Snapshot;
 use super::transaction::Transaction;
 use crate::error::Error;
 
@@ -78,7 +77,7 @@ impl Listing {
 
     /// Each shard indexes its own records, so this merges the first `limit` rows of every shard. It uses and
     /// replaces the `leftovers`, which must be of the same data.
-    async fn merge<Scan: Future<Output = Result<Vec<(Key, Value)>, Error>>>(
+    pub(super) async fn merge<Scan: Future<Output = Result<Vec<(Key, Value)>, Error>>>(
         &self,
         charter: &Charter,
         limit: usize,
@@ -131,23 +130,11 @@ impl Listing {
     }
 }
 
-impl Snapshot {
-    /// The first `limit` records of a listing. Pages of one snapshot miss and repeat nothing.
-    pub async fn list(&self, listing: &Listing, limit: usize) -> Result<Vec<Listed>, Error> {
-        let charter = self.client().link().placing_in(self.epoch(), ShardId(0)).await?;
-        let mut leftovers = self.leftovers.lock().take();
-        let page =
-            listing.merge(charter, limit, &mut leftovers, |range| self.scan(range, limit)).await;
-        *self.leftovers.lock() = leftovers;
-        page
-    }
-}
-
 impl Transaction {
     /// The first `limit` records of a listing, as they were before this transaction's own writes.
     ///
     /// It scans every shard, and conflicts if anyone changes what was scanned. A report should use a
-    /// [`Snapshot`], which holds up no one.
+    /// [`Snapshot`](crate::Snapshot), which holds up no one.
     pub async fn list(&self, listing: &Listing, limit: usize) -> Result<Vec<Listed>, Error> {
         let charter = self.client().link().placing();
         self.view.rw_set().listed_across.insert(charter.shards().len());

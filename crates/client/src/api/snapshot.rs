@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use ledgerline_protocol::{Entry, Epoch, Key, KeyRange, Timestamp, Value};
+use ledgerline_protocol::{Entry, Epoch, Key, KeyRange, ShardId, Timestamp, Value};
 use parking_lot::Mutex;
 
 use super::client::Client;
-use super::listing::Leftovers;
+use super::listing::{Leftovers, Listed, Listing};
 use crate::error::Error;
 use crate::link::{RangeRead, Reading, record_of, total_of};
 
@@ -19,7 +19,7 @@ use crate::link::{RangeRead, Reading, record_of, total_of};
 pub struct Snapshot {
     client: Client,
     epoch: Epoch,
-    pub(super) leftovers: Arc<Mutex<Option<Leftovers>>>,
+    leftovers: Arc<Mutex<Option<Leftovers>>>,
 }
 
 impl Snapshot {
@@ -80,6 +80,16 @@ impl Snapshot {
     /// See [`Transaction::read_range`](crate::Transaction::read_range).
     pub async fn read_range(&self, range: KeyRange, limit: usize) -> Result<RangeRead, Error> {
         Ok(self.client.link().fetch_range(range, limit, &self.reading()).await?.0)
+    }
+
+    /// The first `limit` records of a listing. Pages of one snapshot miss and repeat nothing.
+    pub async fn list(&self, listing: &Listing, limit: usize) -> Result<Vec<Listed>, Error> {
+        let charter = self.client().link().placing_in(self.epoch(), ShardId(0)).await?;
+        let mut leftovers = self.leftovers.lock().take();
+        let page =
+            listing.merge(charter, limit, &mut leftovers, |range| self.scan(range, limit)).await;
+        *self.leftovers.lock() = leftovers;
+        page
     }
 
     fn reading(&self) -> Reading {
