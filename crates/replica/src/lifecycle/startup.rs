@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::epoch::Epochs;
 use crate::io::Event;
 use crate::resolve::{self, Resolver};
-use crate::safety::sign_gate::Stage;
+use crate::safety::sign_gate::{Stage, TOLERATED_LAG_EPOCHS};
 use crate::safety::start_rules::{self, Starter};
 use crate::table::Table;
 
@@ -114,6 +114,15 @@ fn is_catching_up(cx: &Context, epochs: &Epochs) -> bool {
         && !epochs.is_in_a_gap(cx, applied + 1)
 }
 
+/// Hand-overs would take what an exhausted disk keeps for its next start. That is worth it only to answer reads for a
+/// shard that has stopped sealing.
+fn awaits_room(cx: &Context) -> bool {
+    let is_behind = cx.sealed() > cx.ledger.applied() + TOLERATED_LAG_EPOCHS;
+    let overdue =
+        cx.charter.end_of(cx.sealed() + TOLERATED_LAG_EPOCHS) + cx.charter.timing().close_after();
+    cx.ledger.room.is_exhausted() && (is_behind || cx.clock < overdue)
+}
+
 impl Startup {
     /// Takes the next step if it can, and returns the fence once that is set.
     fn advance(
@@ -135,7 +144,7 @@ impl Startup {
                 })
             }
             Step::Gathering(gathering) => {
-                let may_gather = has_hello && !is_catching_up(cx, epochs);
+                let may_gather = has_hello && !is_catching_up(cx, epochs) && !awaits_room(cx);
                 let is_done = may_gather && gathering.step(cx, table, resolver);
                 is_done.then(|| Step::Fencing(Probe::default()))
             }

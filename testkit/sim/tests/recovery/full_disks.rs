@@ -318,7 +318,6 @@ fn the_seals_of_a_full_shard_that_idles_leave_its_reserve_for_deletes() {
 }
 
 #[test]
-#[should_panic(expected = "bug 371:")]
 fn an_exhausted_replica_stores_no_more_for_being_restarted() {
     let (mut world, [small, ..]) = (with_a_sealed_record(), cast());
     world.leave_only_slack(small, 0);
@@ -332,5 +331,7 @@ fn an_exhausted_replica_stores_no_more_for_being_restarted() {
         }
         stored_bytes(&world, small) + world.log_bytes(small) as u64
     });
-    assert!(late < early + 100_000, "bug 371: {early} bytes have become {late}");
+    assert!(late < early + 100_000, "{early} bytes have become {late}");
+    world.leave_room(small, 1 << 30);
+    world.settle();
 }
