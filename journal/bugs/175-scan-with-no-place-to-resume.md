@@ -1,5 +1,7 @@
 # 175. A scan that must pass over many rows fails, however often it is tried
 
+**Open** for a transaction that passes over 25,000 unsealed deletes.
+
 **How it showed.** Independent checks met it in four ways. Each is refused, mostly as over the member's budget, and none
 gives a wrong answer.
 
@@ -30,7 +32,10 @@ the next tick: a vote must see its range at one moment.
 its snapshot expired, since each page passed the other half's rows anew.
 
 **Cost and limits.** A piece is read twice, once for the advice. Each is one of a transaction's 16 ranges, so a transaction
-still cannot pass more than about 90,000 unsealed deletes. A snapshot has no such limit, but lasts a minute.
+still cannot pass more than about 90,000 unsealed deletes. A snapshot has no such limit, but lasts a minute. On real processes an
+independent check found the limit lower: at 40,000 the page was read, but 8 of 8 calls failed to have it confirmed. Next to try:
+have the cursor tell that a key's newest spilled write is a delete, which would save a seek for each.
 
-**Test.** `long_scans.rs`, `pieces_make_up_the_page_that_one_answer_would_give_and_leave_no_gap`, and
+**Test.** `long_scans.rs`, in which `even_if_that_is_a_hundred_thousand_keys` is expected to fail,
+ `pieces_make_up_the_page_that_one_answer_would_give_and_leave_no_gap`, and
 `pages_miss_nothing_and_tell_no_shard_of_another_regions_group`.

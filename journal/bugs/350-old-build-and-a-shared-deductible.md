@@ -11,6 +11,10 @@ period's copy alone, and rulings went by the second's.
 **Fix.** Rulings are noted under the newest of those periods, so an older client gives back where it takes. The record also
 says what the copies held when it was saved. Whatever has since been done to one is done to all when it is next read.
 
-**Limit.** Until then, an older client that rules on days of both periods can take from each copy, as in bug 206.
+An independent check then had the older client make the first ruling, which leaves no note to move. So such rulings are
+[counted](351-remainder-taken-for-the-whole.md) whenever an enrolment is given again.
+
+**Limits.** Until that read, an older client that rules on days of both periods can take from each copy, as in bug 206. It can
+also give back more than a deductible that has been lowered.
 
 **Test.** `what_an_earlier_release_does_to_one_period_counts_for_all_that_share_its_deductible`, and the next.

@@ -9,8 +9,8 @@ exhausted, and so may apply another run of epochs.
 **Fix.** An exhausted replica puts off its start until it has room, unless it has the last seal of a shard that has stopped
 sealing. Only then is it needed for reads. In three runs of six restarts each, 19 to 24 MiB stayed free.
 
-**Wrong guesses.** `SignGate::is_behind` is false during a start, so it changed nothing. To wait only if it is behind the seals
-mended that run, but under a light load it catches up by a run of epochs at each start, and then takes hand-overs again.
+**Wrong guesses.** `SignGate::is_behind` is false during a start, so it changed nothing. And our first test failed
+whatever we did, since a simulated disk forgets that it is full when its replica is killed.
 
 **Cost.** Such a replica answers no reads after a restart, until it has room.
 

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::io::Errno;
 
-use crate::backup::FROZEN;
+use crate::directory::FROZEN;
 use crate::log::SEGMENT_SUFFIX;
 use crate::{DataFolder, FolderError, directory};
 

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use ledgerline_protocol::{Epoch, ReplicaId, Report};
 use ledgerline_replica::{Flaw, SealedCopy};
 
+use crate::directory::FROZEN;
 use crate::store::space;
 use crate::{Condition, DataFolder, FolderError, Owner, RocksStore, VoteLog, directory};
 
@@ -20,8 +21,6 @@ use crate::{Condition, DataFolder, FolderError, Owner, RocksStore, VoteLog, dire
 const PATIENCE: Duration = Duration::from_secs(120);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
-/// The lock in the data folder, and the links in the store's own, which may be another file system.
-pub(crate) const FROZEN: &str = "frozen-for-backup";
 const UNFINISHED: &str = "unfinished";
 
 #[derive(Debug, thiserror::Error)]

@@ -9,6 +9,9 @@ pub fn sync(directory: &Path) -> io::Result<()> {
     File::open(directory)?.sync_all()
 }
 
+/// A backup's lock in the data folder, and its links in the store's own, which may be another file system.
+pub const FROZEN: &str = "frozen-for-backup";
+
 /// None, if there is no such directory.
 pub fn names_in(path: &Path) -> io::Result<Vec<String>> {
     if !path.try_exists()? {

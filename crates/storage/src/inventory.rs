@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 
 use ledgerline_protocol::{BackupKey, Digest, Hasher, encode};
 
+use crate::directory::FROZEN;
 use crate::{DataFolder, FolderError, directory, is_damage};
 
 const KEY_FILE: &str = "backup-key";
@@ -49,7 +50,9 @@ fn list(store: &Path, source: &Path, known: impl Fn(&str) -> Option<Digest>) -> 
         let digest = known(&name).map_or_else(|| digest_of(&source.join(&name)), Ok)?;
         Ok((name, digest))
     };
-    fs::read_dir(store)?.map(describe).collect()
+    let is_stored =
+        |it: &io::Result<fs::DirEntry>| !it.as_ref().is_ok_and(|it| it.file_name() == FROZEN);
+    fs::read_dir(store)?.filter(is_stored).map(describe).collect()
 }
 
 impl DataFolder {

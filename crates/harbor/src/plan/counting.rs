@@ -1,4 +1,4 @@
-//! Finding what has been met of a deductible that an earlier release gave.
+//! Finding what has been met of a deductible that an earlier release gave, or took from.
 
 use std::time::SystemTime;
 
@@ -15,15 +15,15 @@ use crate::{Cents, ClaimId, CoverageId, Error, Record, Response, Source, Stage, 
 const SCANS_AT_ONCE: usize = 128;
 
 impl Plan {
-    /// Sees that the deductible of `periods`, which are one enrolment, has a known whole.
+    /// Sees that the deductible of `periods`, which are one enrolment, has a known whole, and a note of each ruling.
     pub async fn count_met(
         &mut self,
         transaction: &Transaction,
         periods: &[usize],
     ) -> Result<(), Error> {
-        if periods.last().is_none_or(|last| self.is_counted(*last)) {
+        let Some(&last) = periods.last().filter(|last| self.may_be_held_unnoted(**last)) else {
             return Ok(());
-        }
+        };
         let mut unnoted = Vec::new();
         if periods != [self.periods.len() - 1] || !self.is_as_enrolled(transaction).await? {
             let mut parties = Vec::new();
@@ -39,7 +39,9 @@ impl Plan {
         for (id, shows, billed) in unnoted {
             self.note_as_shown(&id, shows, billed);
         }
-        self.count(periods);
+        if !self.is_counted(last) {
+            self.count(periods);
+        }
         Ok(())
     }
 

@@ -321,11 +321,11 @@ fn the_seals_of_a_full_shard_that_idles_leave_its_reserve_for_deletes() {
 fn an_exhausted_replica_stores_no_more_for_being_restarted() {
     let (mut world, [small, ..]) = (with_a_sealed_record(), cast());
     world.leave_only_slack(small, 0);
-    world.run_for(ms(140_000));
     let [early, late] = [(); 2].map(|()| {
         for _ in 0..3 {
             world.kill(small);
             save(&mut world, KEY, &"x".repeat(500_000));
+            world.leave_only_slack(small, 0);
             world.start(small);
             world.run_for(ms(6_000));
         }

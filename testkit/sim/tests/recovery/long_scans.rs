@@ -76,6 +76,16 @@ fn and_so_is_a_range_of_which_most_has_been_deleted() {
 }
 
 #[test]
+#[should_panic(expected = "bug 175:")]
+fn even_if_that_is_a_hundred_thousand_keys() {
+    let found = first_without_seals(Level::SECOND, |world| {
+        write_each(world, 0..101, &Write::Put("x".into()));
+        write_each(world, 0..100, &Write::Delete);
+    });
+    assert_eq!(found, Some(1_000), "bug 175: it takes more ranges than a transaction has");
+}
+
+#[test]
 fn but_not_at_the_first_level_whose_clients_may_not_know_of_advice() {
     assert_eq!(first_without_seals(Level::FIRST, delete_most), None);
 }

@@ -3,7 +3,7 @@
 use ledgerline_client::{Options, Transaction};
 use ledgerline_cluster::Plan;
 use ledgerline_harbor::{
-    Adjudicate, ClaimId, Coverage, Day, Days, Deductible, Enrol, Operation, claims_tables,
+    Adjudicate, Cents, ClaimId, Coverage, Day, Days, Deductible, Enrol, Operation, claims_tables,
 };
 
 use super::desk::{CLAIM, Desk};
@@ -43,8 +43,8 @@ fn an_enrolment_that_is_given_again_keeps_what_has_been_met() {
     assert_eq!(owes(&desk, 6, 900, day), 50);
 }
 
-/// Leaves the plan's record as an earlier release would, with nothing after its one period's terms.
-async fn forget_what_was_met(desk: &Desk) {
+/// Leaves the plan's record as an earlier release would, with no note of any ruling, and perhaps not its `whole`.
+async fn forget_what_was_met(desk: &Desk, whole: bool) {
     let key = &ClaimId::from_key(&CLAIM.replace("W1001", "ada").into())
         .unwrap()
         .coverage()
@@ -52,8 +52,10 @@ async fn forget_what_was_met(desk: &Desk) {
     let forget = |transaction: Transaction| async move {
         type Kept = (Deductible, u64, Vec<u8>, Vec<(Days, Option<u8>, Option<Day>)>);
         let record = transaction.get(key.clone()).await?.unwrap();
-        let kept: Kept = borsh::BorshDeserialize::deserialize(&mut &record[..]).unwrap();
-        transaction.put(key.clone(), borsh::to_vec(&(kept, 0_u32)).unwrap());
+        let (kept, mut notes): (Kept, Vec<(String, u64, u32, Cents)>) =
+            borsh::BorshDeserialize::deserialize(&mut &record[..]).unwrap();
+        notes.retain(|it| whole && it.0.is_empty());
+        transaction.put(key.clone(), borsh::to_vec(&(kept, notes)).unwrap());
         Ok::<_, ledgerline_client::Error>(())
     };
     let options = Options { timeout: PATIENCE, ..Options::default() };
@@ -75,10 +77,14 @@ async fn so_does_one_that_an_earlier_release_made() {
     enrol(1_000);
     assert_eq!(owes(1, 500), 500);
     for (id, whole, owed) in [(2, 500, 0), (3, 700, 200), (4, 700, 0)] {
-        forget_what_was_met(&desk).await;
+        forget_what_was_met(&desk, false).await;
         enrol(whole);
         assert_eq!(owes(id, 900), owed);
     }
+    forget_what_was_met(&desk, true).await;
+    enrol(50);
+    enrol(700);
+    assert_eq!(owes(5, 900), 0);
 }
 
 #[test]

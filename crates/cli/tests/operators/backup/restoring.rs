@@ -74,6 +74,16 @@ fn a_backup_can_be_restored_although_a_file_was_growing_while_it_was_taken() {
 }
 
 #[test]
+fn a_backup_that_was_killed_does_not_spoil_a_restored_store() {
+    let (cluster, owner) = (TestCluster::start(&Plan::default()), replica(0, 0));
+    cluster.wait_until_sealed();
+    let (data, key) = (cluster.dir().join("restored"), cluster.replica_key(owner).backup_key());
+    printed_by(&restore(&take(&cluster, owner).path, &data));
+    fs::create_dir_all(data.join("store/frozen-for-backup/store")).unwrap();
+    assert!(!DataFolder::open(&data).unwrap().holds_foreign_backup(&key).unwrap());
+}
+
+#[test]
 fn a_store_on_a_volume_of_its_own_is_backed_up() {
     let (mut cluster, owner) = (TestCluster::start(&Plan::default()), replica(0, 0));
     cluster.wait_until_sealed();
