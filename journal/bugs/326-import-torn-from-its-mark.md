@@ -25,7 +25,8 @@ It then says so for every member, and each import is refused unless `--new` vouc
 | Refuse every import after a reload | Scripts would always pass `--new` |
 
 **Cost.** One empty record for each further shard of a batch. In a loaded consortium, two reads for each import. An import
-from after the backup is refused even if it happened to lose nothing.
+from after the backup is refused even if it happened to lose nothing. Deletes have no twins, so that a full shard takes
+them, and an import of deletes alone may run again.
 
 **Tests.** `an_import_whose_mark_was_in_the_lost_shard_saves_no_line_twice`, which used to strip the marks from an export
 by hand, and now loses a real shard after 24 imports. And

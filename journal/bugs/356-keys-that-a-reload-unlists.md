@@ -15,6 +15,9 @@ other anew.
 - Until then, a body under an unknown key counts as lost, and not as garbled, if its reader awaits keys from its author.
 - `publish` always puts last a key that the member holds. Or a key that a peer had made up would pass for the newest.
 
+An independent check of that fix restored a keyring as old as the list, so that no key seemed lost. In a loaded
+consortium, `rotate --lost` now awaits keys from every peer regardless.
+
 **Cost.** There `give-back` reads every claim between the two.
 
 **Tests.** `a_claim_under_a_lost_key_that_no_list_has_is_given_back`, and

@@ -19,6 +19,11 @@ that is there already, since several exports may have it, and a member could for
 **Cost.** A keyed transaction writes one more small record in each of its other shards, for good. One that writes only in
 a region that opened later needs two of the founding shards, and not one.
 
+**What the fix broke.** An independent check found three things. A full shard refused keyed and imported deletes for
+their twins, so deletes now have none, and may be repeated after a loss. Any member's import passed over a record that was
+there, which now only a loader's does. And a twin counts among a part's 3,000 items, as the record itself always has, so
+a keyed transaction that fills them exactly is now always denied. That one stays.
+
 **What is left.** Nothing that survives leads from the writes to the key if they were made at level 1, or if a split has
 since parted them from the record. Nor if they are in a later region, and both of those founding shards are lost, or the
 only one. And a key that outlives all its writes still says "already saved". The list to reconcile has all of these.

@@ -120,6 +120,12 @@ impl Keyring {
         self.lasting_mut().lost.extend(keys.iter().map(|key| (*key, ourselves.clone())));
     }
 
+    /// Notes that a secret may be lost of which not even the key is known. A key of zeros stands for it.
+    pub fn lose_unlisted(&mut self) {
+        let ourselves = BTreeSet::from([self.member.clone()]);
+        self.lasting_mut().lost.insert(CipherKey([0; 32]), ourselves);
+    }
+
     /// Adds the secret of a former key file, unless that has been erased.
     pub fn take_in(&mut self, secret: &Secret) {
         let (key, lasting) = (secret.public(), self.lasting_mut());

@@ -246,7 +246,11 @@ impl Import<'_> {
                 self.batch_lines = size / 2;
                 return Ok(true);
             }
-            Err(Error::AlreadyExists { .. }) if batch[0].is_request() && !is_there => {
+            Err(Error::AlreadyExists { key })
+                if batch[0].is_request()
+                    && !is_there
+                    && (self.is_loading || key.as_str().ends_with(marks::TORN)) =>
+            {
                 self.is_there = Some(first);
             }
             Err(error @ Error::Denied(_)) if batch[0].all_body().is_some() && self.is_loading => {
@@ -321,8 +325,13 @@ async fn save(
             require_unloaded(&transaction, counters.filter_map(Counter::changed).collect()).await?;
         }
         transaction.create(key, mark);
-        let written =
-            Vec::from_iter(batch.iter().flat_map(Line::writes).map(|(key, _)| key.into()));
+        let written = Vec::from_iter(
+            batch
+                .iter()
+                .filter(|it| !it.only_deletes())
+                .flat_map(Line::writes)
+                .map(|(key, _)| key.into()),
+        );
         for twin in twins(transaction.client().charter(), key, &written) {
             transaction.create(twin, "");
         }

@@ -70,7 +70,8 @@ impl Idempotency {
         let write = Write::Put(value.into());
         // At the first level a twin would count among the transaction's keys.
         if succeeded && level >= Level::SECOND {
-            for twin in twins(charter, &self.record, rw_set.writes.keys()) {
+            let stored = rw_set.writes.iter().filter(|(_, write)| **write != Write::Delete);
+            for twin in twins(charter, &self.record, stored.map(|(key, _)| key)) {
                 rw_set.assumed_absent.push(twin.clone());
                 rw_set.writes.insert(twin, write.clone());
             }

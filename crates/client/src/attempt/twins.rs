@@ -11,6 +11,8 @@ pub fn request_shards(charter: &Charter) -> Vec<ShardId> {
 }
 
 /// A new key `RECORD.NUMBER` in each other shard that is `written`. If none of those can hold one, any other does.
+///
+/// Callers leave deletes out, since a full shard must still take those.
 pub fn twins<'a>(
     charter: &Charter,
     record: &Key,

@@ -63,6 +63,9 @@ impl Vault<'_> {
             newest => newest?,
         }
         draft.keyring.lose(&draft.missing);
+        if are_lost && was_loaded(self.client.charter()) {
+            draft.keyring.lose_unlisted();
+        }
         draft.keyring.secrets.push(Secret::generate());
         Ok(draft)
     }

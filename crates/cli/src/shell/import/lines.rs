@@ -146,6 +146,11 @@ impl Line {
         }
     }
 
+    pub fn only_deletes(&self) -> bool {
+        let is_delete = |write: &Write| matches!(write, Write::Delete { .. });
+        matches!(&self.content, Content::Writes(writes) if writes.iter().all(is_delete))
+    }
+
     /// The one that it is the total of.
     pub fn counter(&self) -> Option<&Counter> {
         if let Content::Total(counter) = &self.content { Some(counter) } else { None }

@@ -319,3 +319,14 @@ async fn a_body_that_fits_a_later_field_is_still_a_body_once_it_is_loaded() {
     assert!(!refusal.status.success());
     assert!(String::from_utf8_lossy(&refusal.stderr).contains("would pass for them"));
 }
+
+#[test]
+fn only_a_loader_passes_over_a_request_that_is_there() {
+    let cluster = TestCluster::start(&Plan::default());
+    let saved = ["one", "other"].map(|text| {
+        let line = format!(r#"{{"key":"request/m0/it","value":{{"text":"{text}"}}}}"#);
+        fs::write(cluster.dir().join(text), line).unwrap();
+        run_in(cluster.dir(), &cluster, &format!("import {text}")).status.success()
+    });
+    assert_eq!(saved, [true, false]);
+}

@@ -186,3 +186,17 @@ async fn an_erasure_spares_the_claims_of_a_role_from_before_the_reload() {
     amend(&new.cluster, |terms| terms.members[7].role = "hospital".into()).await;
     assert_eq!(opened(&new, "m7", &held), held);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_keyring_as_old_as_the_list_does_not_call_a_later_claim_garbled() {
+    let old = busy_desk();
+    let keyring = key_path(&old, "m0.keyring");
+    let (list, backup) = (old.said("get cipherkey/m0 --raw"), fs::read(&keyring).unwrap());
+    old.said("keys rotate");
+    bill(&old, "ada/m7/m0/1", &[]);
+    old.said(&format!("put cipherkey/m0 {}", list.trim()));
+    fs::write(keyring, backup).unwrap();
+    let new = load(&old, export(&old)).await;
+    new.said("keys rotate --lost");
+    new.refuses("claim deny claim/r0/ada/m7/m0/1 CO-16", "its key is lost");
+}
