@@ -324,7 +324,8 @@ fn an_exhausted_replica_stores_no_more_for_being_restarted() {
     let [early, late] = [(); 2].map(|()| {
         for _ in 0..3 {
             world.kill(small);
-            save(&mut world, KEY, &"x".repeat(500_000));
+            let key = format!("{KEY}{}", world.now().0);
+            save(&mut world, &key, &"x".repeat(500_000));
             world.leave_only_slack(small, 0);
             world.start(small);
             world.run_for(ms(6_000));
