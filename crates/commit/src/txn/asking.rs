@@ -79,11 +79,21 @@ impl Coordinator {
         self.ask_for_proof(context);
     }
 
-    /// From all that have not acked, since one that holds the part back for a full window does not say so.
-    fn withdraw(&self, context: &mut Context) {
-        for Participant { tally, .. } in self.participants.iter().filter(|it| lacks_verdict(it)) {
-            for replica in tally.shard.replicas().filter(|it| !tally.has_acked(it.seat)) {
-                context.send(replica, Request::Withdraw { header: self.header.clone() });
+    fn withdraw(&mut self, context: &mut Context) {
+        let open = self.participants.iter_mut().filter(|it| lacks_verdict(it));
+        open.for_each(|participant| participant.withdraw(&self.header, context));
+    }
+
+    /// After its grace a refused part is not offered again. Replicas would give it up only after a wait, which
+    /// an overload stretches to seconds, while it held its keys and its quota everywhere else.
+    pub(super) fn withdraw_if_turned_away(&mut self, context: &mut Context) {
+        if !self.is_author || self.outcome.is_some() || context.now < self.grace_ends {
+            return;
+        }
+        for it in self.participants.iter_mut().filter(|it| !it.is_withdrawn && lacks_verdict(it)) {
+            if it.is_turned_away(context) {
+                it.withdraw(&self.header, context);
+                self.retry_at = context.now;
             }
         }
     }

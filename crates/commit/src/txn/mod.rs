@@ -142,6 +142,7 @@ impl Coordinator {
             Some(Decision::Commit) => self.prove(context).map(|proof| self.report(proof, context)),
             None => None,
         };
+        self.withdraw_if_turned_away(context);
         if done.is_none() && is_news {
             self.retries = 0;
             self.ask_for_proof(context);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, VOUCH};
+use ledgerline_protocol::quorum::{BLOCKING, OVERLAP, REPLICAS, VOUCH};
 use ledgerline_protocol::{
     Ack, Decision, Header, Part, Party, Reasons, Refusal, ReplicaId, Reply, Request, ShardId,
     ShardProof, Signed, Statement, Timestamp, Verdict, Verifier,
@@ -36,6 +36,7 @@ pub(super) struct Participant {
     /// Only the author has it.
     pub part: Option<Arc<Part>>,
     pub seats: [Heard; REPLICAS],
+    pub is_withdrawn: bool,
     /// Until when better acks are waited for, once there is a verdict of the second best kind.
     patient_until: Option<Timestamp>,
 }
@@ -43,7 +44,13 @@ pub(super) struct Participant {
 impl Participant {
     pub fn new(shard: ShardId, header: &Header, part: Option<Arc<Part>>) -> Participant {
         let tally = ShardTally::new(shard, header.clone());
-        Participant { tally, part, seats: Default::default(), patient_until: None }
+        Participant {
+            tally,
+            part,
+            seats: Default::default(),
+            is_withdrawn: false,
+            patient_until: None,
+        }
     }
 
     pub fn shard(&self) -> ShardId {
@@ -57,6 +64,25 @@ impl Participant {
     /// Whether an honest replica has said that it could not vote at once.
     pub fn is_obstructed(&self) -> bool {
         self.count(|heard| heard.is_blocked || heard.refusal.is_some()) >= VOUCH
+    }
+
+    /// Whether replicas have refused the part for its author's quota, and the rest seem to be no quorum.
+    pub fn is_turned_away(&self, context: &Context) -> bool {
+        let throttles =
+            |heard: &Heard| heard.refusal == Some(Refusal::Throttled) && !heard.is_blocked;
+        let seats = self.shard().replicas().zip(&self.seats);
+        let out = seats.filter(|(replica, heard)| {
+            heard.acked_at.is_none() && (throttles(heard) || !context.health.is_prompt(*replica))
+        });
+        self.count(throttles) > 0 && out.count() >= BLOCKING
+    }
+
+    /// From all that have not acked, since one that holds the part back does not always say so.
+    pub fn withdraw(&mut self, header: &Header, context: &mut Context) {
+        self.is_withdrawn = true;
+        for replica in self.shard().replicas().filter(|it| !self.tally.has_acked(it.seat)) {
+            context.send(replica, Request::Withdraw { header: header.clone() });
+        }
     }
 
     /// An author says when it `started`, so that the time of an ack is learned from.
