@@ -77,9 +77,38 @@ With four replicas left, whatever slows one slows the shard.
 
 That is within the noise. On VMs of 8 cores at 10,400 a second, the worst second was 358 ms with changes 1, 2, 3 and 6 and without. The fault showed on 4 cores, which were not tried again.
 
+## On cores of their own
+
+**That command did not collapse without the compilers.** We made 18 single runs of 32 s at 445b97c2, which has changes 1 to 5. None left an outcome unknown, or a seal older than 4.4 s.
+Only the two with hostile members had parts refused. The others never reached a quota, since the clients shed first.
+
+| varied | over |
+|---|---|
+| cores | 2 to 6; one for a whole shard; busy loops beside the replicas, steady or in bursts |
+| members | 24 to 1,000 |
+| offered in the surge, a second | 6,000 to 30,000 |
+| traffic | even, Harbor's, and payments to one account |
+| other | a round trip of 70 ms; a silent liar beside a dead replica |
+
+So there was no collapse to blame on the five changes, and we undid none. That does not clear them on separate machines. In the simulator, carrying change 4 further is what cured the surge of 340 members.
+
+Then ten surges, with no part repeated but before refused parts were withdrawn: `--shards 2 --members 24 --traffic even --liars mixed --rate 3000 --seconds 32`, on three cores, two runs at a time, in an incremental build.
+Tests ran on those cores for a few seconds, and the disk was shared. That rate was at the edge: before the surge, the median second had a p99 of 180 to 630 ms.
+
+| | unknown | oldest seal, s | saved a second in the surge |
+|---|---|---|---|
+| `--surge 2`, seeds 61 to 65 | 0, **1**, 0, 0, 0 | 4.0, **5.1**, 3.8, 3.9, 4.1 | 3,000 to 4,060 |
+| `--surge 3`, seeds 66 to 70 | 0, **4**, 0, 0, 0 | 3.9, **5.1**, 3.9, 4.0, 4.0 | 2,550 to 3,200 |
+| 445b97c2, built alike, seeds 61 and 66 | 0, 0 | 3.9, 3.9 | 3,735 and 3,226 |
+
+Every audit was clean, and every seal was under 4 s old from 10 s after the surge. The two runs that missed ran together, and each had a second in which it saved next to nothing. So we suspect a stall of the machine, but did not show one.
+
+**Not kept:** asking a silent replica about its part at the first timeout. An inquiry starts the timer that gives the part up, so a slow write took three attempts where it had taken two.
+And the slowest call after an overload of 60 members took 252 ms, against a limit of 250. With no inquiry during the grace it takes 222, and it took 217 before.
+
 ## What to try next
 
-- **End a refused part at once.** An author that three replicas have refused could withdraw. A ceiling on the first rounds' wait would bound the rest.
+- **Put a ceiling on the first rounds' wait.** [Refused parts](bugs/137-unknown-in-an-overload.md) no longer need it, but lost ones do.
 - **Bound finishers that have a verdict,** as the others are bounded, and have them ask only the shards that have not answered.
 - **Have refusals lower the client's limit** even if the part commits. Today such a commit is not timed.
 

@@ -1,6 +1,6 @@
 # 137. An overload leaves a few outcomes unknown
 
-**Open in part.** One cause is fixed. Nothing is lost or wrong, and the outcome can be asked for later. But D18 promises that overload leaves none unknown.
+**Open in part.** Three causes are fixed. Nothing is lost or wrong, and the outcome can be asked for later. But D18 promises that overload leaves none unknown.
 
 **How it showed.** On 32 idle cores, `ledgerline bench --rate 10000 --seconds 15 --liars mixed --hostile-percent 6` saves about 70%. In 4 of 8 runs it left 1 to 3 of
 150,000 outcomes unknown, at b432ee3 and at 0299517 alike. We had authors print when each vote came, in smaller runs on a busy machine. Those showed two causes.
@@ -43,4 +43,12 @@ Without the damage all were saved. We take that for this bug, but have not trace
 **Traced, and still open.** Another run collapsed, and left 34,259 unknown. Parts that some replicas refuse for quota end only by timers, finishers pile up behind them, and the timers grow to 6 s.
 [What feeds an overload](../feeding-an-overload.md) has the trace, five changes that did not cure it, and what to try next.
 
-**Test of what is left.** `three_times_the_rate_that_holds_leaves_nothing_unknown_among_340_members` is expected to fail. So many members overload a shard with one call each, which no one's own limit can prevent. It does not show the collapse at the quotas.
+**Two more causes, fixed.** Each has a test in the simulator that fails without its fix.
+
+- Among 340 members each has one call under way, so every replica seemed silent to it, and got each overdue part again. A part is now sent again only to a replica that lacks it.
+  `three_times_the_rate_that_holds_leaves_nothing_unknown_among_340_members` was expected to fail, and passes.
+- A part that was refused for quota ended only after a wait of the replicas. Its author now withdraws it as soon as the grace is over and the rest seem to be no quorum.
+  The test is `parts_that_are_refused_for_quota_end_without_a_wait_of_the_replicas`. The cost is that such a part is aborted, where it might have been fetched and admitted later.
+
+**What is still open.** We could not make real processes on one machine collapse, so neither fix is shown to cure that. Two of ten surges left 1 and 4 outcomes unknown, which we did not trace.
+[What feeds an overload](../feeding-an-overload.md#on-cores-of-their-own) has the runs. No test shows what is left.

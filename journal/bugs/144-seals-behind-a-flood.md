@@ -51,3 +51,6 @@ With two shards on those six cores, beside 102 deserters, the longest pause was 
 Honest members that reach their quotas in [an overload](../feeding-an-overload.md) hold up the seals too, and for longer.
 
 We tried again for a test that is expected to fail. With a round trip of 400 ms, a silent liar, and 12,000 or 40,000 parts that were each sent to only two or three replicas, the simulator's newest seal was at most 3.8 s old. Its replicas take no time.
+
+`parts_that_only_half_of_a_saturated_shard_admits_leave_no_seal_older_than_promised` now pins the worst that we could make there: parts that three replicas get just before their epochs close, beside a liar that only seems well.
+It passes, with a seal of 4.39 s. It guards the bound, and does not show the flood.
