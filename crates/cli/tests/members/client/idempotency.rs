@@ -176,3 +176,17 @@ async fn a_create_is_no_repeat_of_a_put_and_no_key_is_empty() {
     }
     assert_eq!(save("", false).await, Some(Error::EmptyIdempotencyKey));
 }
+
+/// A twin is new data, which a full shard would refuse.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_keyed_delete_stores_nothing_but_its_key() {
+    let cluster = crate::common::TestCluster::start(&ledgerline_cluster::Plan::new(2, 8));
+    let client = cluster.client(0).await;
+    let options = Options { timeout: crate::common::PATIENCE, ..Options::idempotent("delete") };
+    let work = |it: Transaction| async move {
+        ["rec/r0/g/1", "rec/r1/g/1"].into_iter().for_each(|key| it.delete(key));
+        Ok::<_, Error>(())
+    };
+    let parts = client.transact_with(options, work).await.unwrap().commit.unwrap().submission.parts;
+    assert_eq!(parts.iter().flat_map(|(_, part)| part.writes()).count(), 3);
+}
