@@ -52,3 +52,5 @@ Without the damage all were saved. We take that for this bug, but have not trace
 
 **What is still open.** We could not make real processes on one machine collapse, so neither fix is shown to cure that. Two of ten surges left 1 and 4 outcomes unknown, which we did not trace.
 [What feeds an overload](../feeding-an-overload.md#on-cores-of-their-own) has the runs. No test shows what is left.
+
+`nor_does_it_with_other_seeds` is expected to fail: some seeds of an uneven overload still leave an outcome unknown.

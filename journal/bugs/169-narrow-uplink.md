@@ -1,5 +1,7 @@
 # 169. A member on a narrow link could not save a large value, or many at once
 
+**Open** at level 1, and for `submit` of a stamped draft. A client's small calls also fail while they queue behind its large one.
+
 **How it showed.** An independent check of the core put 1 MB over 20 Mbit/s. It sent 45 MiB in 20 s and failed, although
 six copies take 2.4 s. Of 1,000 gathered puts of 10 KB, 8 to 37 were saved.
 
@@ -22,4 +24,4 @@ leaves no time for another within 5 s. And a copy may be at most 500 ms early an
 takes one more round trip to replace. A charter at level 1 sends nothing ahead. Nor does `submit`, whose draft is stamped.
 
 **Test.** `links::a_megabyte_is_saved_in_ten_times_as_long_as_its_copies_take_to_send` and its neighbours, on real
-processes. The expected failure of that name was in the simulator, which has no transport.
+processes. The expected failure of that name is in the simulator, which stamps a part first, as level 1 does.

@@ -14,3 +14,6 @@ only for digests.
 **Test.** `a_megabyte_is_not_asked_for_again_while_it_is_arriving` in the simulator,
 `links::no_replica_is_asked_twice_for_a_megabyte_that_is_arriving` on real processes, and
 `one_answer_that_trickles_holds_up_no_read_and_two_are_waited_for`.
+
+**A regression.** An independent check put two replicas on links of 2 Mbit/s, and 4 of 21 reads of 1 MB then failed, since two
+answers that were arriving were waited for without end. After a second, a third is now asked for.

@@ -19,6 +19,9 @@ const DISAGREEMENTS: u32 = 4;
 /// The longest that a replica keeps a read waiting for the outcome of a write.
 pub const PARKED_FOR: Duration = Duration::from_secs(1);
 
+/// How long two answers that are arriving keep a read from asking for a third.
+const TWO_AWAITED_FOR: Duration = Duration::from_secs(1);
+
 /// How many replicas a read is put to, and so what its answer shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Breadth {
@@ -194,12 +197,13 @@ impl Read {
     }
 
     /// Whether an answer has begun to come, and a second has too, or has only just been asked for. One of
-    /// those is honest, and further copies would only slow it.
+    /// those is honest, and further copies would only slow it. But two replicas may be slow, so in time it takes three.
     fn is_arriving(&self, context: &Context) -> bool {
         let awaited = || self.shard.replicas().zip(self.exchanges).filter(|(_, it)| it.pending);
         let has_begun = |replica| context.health.is_arriving(replica, context.now);
         let coming = awaited().filter(|(replica, it)| has_begun(*replica) || it.is_fetching());
-        awaited().any(|(replica, _)| has_begun(replica)) && coming.count() >= VOUCH
+        let wanted = VOUCH + usize::from(context.now > self.started + TWO_AWAITED_FOR);
+        awaited().any(|(replica, _)| has_begun(replica)) && coming.count() >= wanted
     }
 
     /// Whether an honest replica has answered the latest request by saying that it is not serving.

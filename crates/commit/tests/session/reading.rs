@@ -273,5 +273,10 @@ fn one_answer_that_trickles_holds_up_no_read_and_two_are_waited_for() {
         assert!(script.sent.iter().all(|(to, _)| !trickling.contains(to)));
         let asked = script.asked(0, |_| true);
         assert_eq!(ALL.iter().filter(|seat| asked.contains(seat)).count(), others_asked);
+        for _ in 0..3 {
+            trickling.iter().for_each(|replica| script.session.arriving(*replica, script.now));
+            script.run(100);
+        }
+        assert!(!script.sent.is_empty(), "two are not waited for without end");
     }
 }

@@ -181,10 +181,17 @@ fn uneven_overload(seed: u64) {
     let unknown = errors(&ended).iter().filter(|it| matches!(it, Error::Unknown { .. })).count();
     let saved_per_s = (ended.len() - errors(&ended).len()) / 22;
     println!("{saved_per_s} saved a second, and {unknown} unknown");
-    assert!(unknown == 0 && saved_per_s >= 180);
+    assert_eq!(unknown, 0, "bug 137: seed {seed}");
+    assert!(saved_per_s >= 180);
 }
 
 #[test]
 fn an_overload_that_stretches_the_replicas_waits_leaves_nothing_unknown() {
     (0..2).for_each(uneven_overload);
+}
+
+#[test]
+#[should_panic(expected = "bug 137:")]
+fn nor_does_it_with_other_seeds() {
+    (2..32).for_each(uneven_overload);
 }

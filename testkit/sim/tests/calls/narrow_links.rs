@@ -56,6 +56,22 @@ fn large_write() -> Draft {
 }
 
 #[test]
+#[should_panic(expected = "bug 169:")]
+fn a_megabyte_is_saved_in_ten_times_as_long_as_its_copies_take_to_send() {
+    let mut office = Office::new(World::new(Setup::default()), client(MEMBER));
+    let deadline = office.world.now() + ms(24_000);
+    for attempt in 0.. {
+        assert!(office.world.now() < deadline, "bug 169: {attempt} attempts were given up");
+        let ts = office.world.aim(MEMBER, attempt);
+        let submission = office.world.build_at(MEMBER, &large_write(), ts);
+        let ticket = office.world.start_commit(&submission);
+        if matches!(office.wait(ticket), Done::Committed { .. }) {
+            break;
+        }
+    }
+}
+
+#[test]
 fn a_megabyte_is_not_asked_for_again_while_it_is_arriving() {
     let mut world = World::new(Setup::default());
     let submission = world.build(MemberId(7), &large_write());
