@@ -93,7 +93,8 @@ pub fn draw(patient: &Patient, account: usize, dice: &mut StdRng) -> Vec<Vec<Ent
 /// The `entries` are in the order in which they were made.
 ///
 /// One kind is a day's further late charge with the code or the charge of an earlier one, as a mended copy would have.
-/// The other is older than a bill with the same service, as it would be if that bill had been made again to include it.
+/// Another is older than a bill with the same service, as it would be if that bill had been made again to include it.
+/// The third has a twin that is withdrawn for the main bill to take in, which then seems to restate both.
 pub fn set_apart(entries: &mut [Entry]) {
     let originals =
         entries.iter().filter(|it| (it.purpose, it.form) == (Purpose::Original, Form::X12));
@@ -102,7 +103,10 @@ pub fn set_apart(entries: &mut [Entry]) {
         let care =
             |id| entries.iter().filter(move |it| it.bill.id == id).flat_map(|it| &it.services);
         let is_apart = bills.iter().any(|(other_turn, other)| {
+            let is_withdrawn = other.id != late.id
+                && entries.iter().any(|it| (it.bill.id, it.purpose) == (other.id, Purpose::Void));
             let is_alike = |a: &Service, b: &Service| match other.part {
+                Part::Late if is_withdrawn && a.code == b.code => true,
                 Part::Late => other_turn < turn && (a.code == b.code || a.dollars == b.dollars),
                 _ => other_turn > turn && a.code == b.code,
             };
