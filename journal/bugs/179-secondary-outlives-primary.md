@@ -24,7 +24,14 @@ A void now reads its claim and its account's lists. Over HTTP and in Python, onl
 | The correction bills the same, and the first plan now pays more | Reopening at every correction would take a right payment back for a mended diagnosis |
 | Either claim is a FHIR Claim or was typed, or their `CLM01`s differ | Nothing links them |
 | The void is made without the keyring, or the secondary cannot be corrected | Neither may stop the first claim |
+| The secondary arrives after the primary's correction, or a denied service is billed again as a late charge or to another primary | Only a correction or a void reopens, and only what is there by then. Not yet tried |
+| An earlier release stored the secondary, and no file has been sent since | Only a file starts [the pass that lists it](293-older-claims-have-no-notes.md) |
+| The plans' ids for the patient differ, and the charter has no table `filed` | [A search](347-two-primaries-before-the-amendment.md) for each correction was too slow |
 | The second insurer runs 445b97c2 | It pays the copy without a doubt |
+
+**Wrong at first.** An independent check found two regressions. A replacement with unchanged figures passed for a repeat,
+and left the copy held. And the void of a late charge reopened the main bill's secondary, since the account's other
+bills were not counted.
 
 **What else was considered.** Voiding the secondary would make its replacement fail, since a void is final. Refunding
 it would miss one that is not yet paid, and leave nothing open to show what is owed. Refusing the correction would stop

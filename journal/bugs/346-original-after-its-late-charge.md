@@ -13,6 +13,9 @@ unless another stands for that day. Whichever of the two arrives second is rejec
 **Cost.** The scan may have been done twice, and nothing in the files can show that. The hospital then voids the late
 charge and bills both, or gives it another `CLM01`.
 
+**Wrong at first.** A stay with $100 of pharmacy was rejected beside a late $800, since the line had gained a unit. A sum
+now counts only by its charge.
+
 **What was tried.** The same rule was once given up, because the property test made late charges before their bills.
 It still does, and now gives just those that share a service with a newer bill a number of their own. Limiting the rule
 to bills for a whole stay would have left the bug for interim ones.

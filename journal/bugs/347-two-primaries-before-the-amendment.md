@@ -9,9 +9,12 @@ in a consortium without pseudonyms. A listed claim whose key was not known passe
 **Fix.** `filed` is used without pseudonyms too. If a key has not been noted, the hospital looks for the claim in its own
 index, among those that have changed since that one was stored. The account's list now has that time, and the place.
 
-**Cost.** Until the amendment, a bill to a second primary, and a correction or void of a claim that has a secondary, wait
-for a seal and read one page for each 1,000 claims since. That counts against the call's timeout, and has not been
-measured at a large hospital's size. It happens only where the two plans' ids differ.
+**Cost.** Until the amendment, an entry whose account has a claim to another plan in the same place, under another id,
+waits for a seal and reads one page for each 1,000 claims since. That counts against the call's timeout.
+
+**Wrong at first.** We searched for secondary claims too. An independent check then had a file of 3,000 ordinary
+corrections save none, where it had taken 10 s, and one of 300 save 134. So that was taken out. A file of hundreds of
+second primaries would still be as slow, until the amendment.
 
 **What else was considered.** Noting the key in a table with no region is bug 337. Refusing beside any listed primary
 would stop the bill that follows a denial, and a doubt would not stop the payment.

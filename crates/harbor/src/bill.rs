@@ -293,8 +293,10 @@ impl Bill {
         let (latest, mark) = (story.latest(), self.entry.mark(unused));
         let is_superseded =
             self.entry.is_superseded(&self.entry.earliest_mark(unused), &trail, true);
+        // To a claim that has been reopened, even the same figures say something new: that they still hold.
+        let confirms = latest.is_held_as_reopened() && !is_superseded && !self.entry.is_reissue;
         // A billing system may export a correction again, which then seems to be a new one.
-        if latest.void.is_none() && self.says_the_same_as(latest) {
+        if latest.void.is_none() && !confirms && self.says_the_same_as(latest) {
             if !is_superseded && !self.entry.is_reissue {
                 mark.leave(transaction, &latest.id, trail.count).await?;
             }

@@ -131,7 +131,7 @@ pub enum Error {
     Superseded,
     #[error(
         "not saved: its time does not show it to be newer than the correction {0}. If it is, have it name that \
-         claim, or give the directory the `time_zone` of its billing system"
+         claim. Or give its `created` a time of day, or for an 837 give the directory a `time_zone`"
     )]
     Unordered(u64),
     #[error(

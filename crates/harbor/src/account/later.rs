@@ -13,7 +13,7 @@ use crate::operations::find;
 use crate::plan::micros;
 use crate::story::opened_claim;
 use crate::x12::{self, Sender};
-use crate::{Claim, ClaimId, Error, Line, LineRuling, Story, Submit, Version, Voided};
+use crate::{Claim, ClaimId, Error, Line, LineRuling, Ruling, Story, Submit, Version, Voided};
 
 impl Account {
     /// Reopens the claims that rest on the `earlier` one, and on the late charges that are `restated` with it, now that
@@ -26,7 +26,9 @@ impl Account {
         next: &[Line],
     ) -> Result<Vec<String>, Error> {
         let withdrawn = restated.iter().chain([earlier.latest()]);
-        let ruled = Vec::from_iter(withdrawn.flat_map(Version::lines));
+        let kept = self.lines_beside(earlier, restated);
+        let ruled = Vec::from_iter(withdrawn.flat_map(Version::lines).chain(kept.iter().copied()));
+        let next = &Vec::from_iter(next.iter().chain(kept.iter().map(|it| it.0)).cloned());
         let place = |story: &Story| story.latest().claim.record.place_in_order();
         let mut later = Vec::from_iter(self.plans.iter().filter(|it| place(it) > place(earlier)));
         later.sort_by_key(|it| it.latest().id.claim_key());
@@ -34,7 +36,7 @@ impl Account {
         let mut doubts = Vec::new();
         for story in later.into_iter().filter(|it| stands(it)) {
             let version = story.latest();
-            let is_reopened = (version.claim.record.is_reopened && version.response.is_none())
+            let is_reopened = version.is_held_as_reopened()
                 || (is_for_the_care_of(story, earlier)
                     && loses_its_ground(&version.claim.record, &ruled, next)
                     && Box::pin(reopen(transaction, version)).await?);
@@ -47,6 +49,32 @@ impl Account {
                 .push(format!("claim {id} to {payer} rests on what this plan had left: {advice}"));
         }
         Ok(doubts)
+    }
+
+    /// The lines that still stand in the account's other bills to the plan of the `earlier` one.
+    fn lines_beside(
+        &self,
+        earlier: &Story,
+        restated: &[Version],
+    ) -> Vec<(&Line, Option<&LineRuling>)> {
+        let own = &earlier.latest().id;
+        let others = self.plans.iter().filter(|it| !it.has(own) && is_for_the_care_of(it, earlier));
+        let mut others = Vec::from_iter(others.map(Story::latest));
+        others.retain(|it| {
+            it.id.coverage() == own.coverage() && it.void.is_none() && !restated.contains(it)
+        });
+        others.sort_by_key(|it| it.id.id);
+        others.dedup();
+        let lines = others.into_iter().flat_map(Version::lines);
+        lines.filter(|(_, ruling)| ruling.is_none_or(|it| it.denial.is_none())).collect()
+    }
+}
+
+impl Version {
+    pub(crate) fn is_held_as_reopened(&self) -> bool {
+        self.claim.record.is_reopened
+            && self.payment.is_none()
+            && self.ruling().is_none_or(|it| it.ruling() == Ruling::Denied)
     }
 }
 

@@ -55,7 +55,8 @@ pub(super) async fn add(
     Ok(())
 }
 
-/// The claims on a `list`. It may leave out those on which a claim `like` this one, in this `place`, cannot bear.
+/// The claims on a `list`. One whose key has not been noted takes a search. That is made only for a rival of a claim
+/// `like` this one for its `place`, which is rare.
 pub(super) async fn read(
     transaction: &Transaction,
     list: Name,
@@ -64,8 +65,7 @@ pub(super) async fn read(
 ) -> Result<Vec<Story>, Error> {
     let mut stories = Vec::new();
     for listed in entries(transaction, list).await? {
-        let is_needed =
-            listed.place > place || (listed.place == place && listed.payer != like.payer);
+        let is_needed = listed.place == place && listed.payer != like.payer;
         let id = match listed.look_up(transaction, like).await? {
             None if is_needed => Box::pin(listed.search(transaction.client())).await?,
             id => id,

@@ -136,8 +136,10 @@ impl Service<'_> {
                 (units + u64::from(line.units.thousandths()), cents + u64::from(line.billed))
             })
         });
-        after.0 > before.0
-            || (self.is_a_sum && after.1 > before.1 + u64::from(self.line.billed / 2))
+        match self.is_a_sum {
+            true => after.1 > before.1 + u64::from(self.line.billed / 2),
+            false => after.0 > before.0,
+        }
     }
 }
 

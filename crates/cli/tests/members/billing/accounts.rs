@@ -873,3 +873,36 @@ fn a_transaction_of_160_claims_fits_in_one_shard() {
     assert_eq!(saved(0..120), 120);
     assert!(saved(120..280) == 160, "bug 367: it has too many keys");
 }
+
+#[test]
+fn a_reopened_claim_is_confirmed_by_a_replacement_with_the_same_figures() {
+    let desk = with_second_insurer();
+    for (day, frequency) in [(5, 1), (6, 7), (7, 7)] {
+        let time = format!("2027010{day}*0900");
+        let primary = desk.bill("x12", made(&time, &scan("A", frequency, "", 1850 + day)));
+        desk.said(&format!("claim deny {primary} PR-96"));
+        assert_eq!(desk.balance(), 0);
+        pay_as_second_plan(
+            &desk,
+            &desk.bill("x12", to_second_plan(&time, frequency, ["60054", "70000"])),
+        );
+    }
+}
+
+#[test]
+fn the_void_of_a_late_charge_leaves_the_secondary_claim_of_the_main_bill() {
+    let desk = with_second_insurer();
+    pay_in_two_shares(&desk);
+    let late = desk.bill("x12", made("20270107*0900", &scan("A", 5, "", 10)));
+    desk.said(&format!("claim void {late} --as m7"));
+    assert_eq!(desk.balance(), 120_000);
+}
+
+#[test]
+fn a_newer_bill_is_taken_beside_a_late_charge_that_its_sum_has_no_room_for() {
+    let (desk, drugs) = (Desk::open(), |dollars| (format!("SV2*0250**{dollars}*UN*1"), dollars));
+    desk.list(json!({ "procedures": { "0250": "73721" } }));
+    desk.bill("x12", stay(1, "A", "5", [1, 3], &[drugs(800)]));
+    rejects(&desk, &stay(2, "A", "1", [1, 3], &[room(2), drugs(900)]), TWICE);
+    desk.bill("x12", stay(2, "A", "1", [1, 3], &[room(2), drugs(100)]));
+}
