@@ -14,4 +14,4 @@ sealed, so that needs a new request, a meter against a liar that asks for it, an
 **Test.** `also_while_seals_are_held_back` is expected to fail. `a_reader_of_what_one_of_four_has_missed_is_saved_within_seconds` is its control.
 
 **Thought through again.** Yes voters could show the verdicts of unsealed writers with a message that exists. But hidden credits make an honest peer find reads stale at will, and each showing spends that peer's budgets.
-So it is a new defence with a new limit, for a delay of one seal, and was not built.
+So it is a new defence with a new limit, for a delay of one seal. It has since been [built, but not checked](../precedence.md), and is left out.

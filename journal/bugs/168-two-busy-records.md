@@ -1,6 +1,6 @@
 # 168. Calls that each update two busy records often end as conflicts
 
-**Open.** No fix has been tried yet.
+**Open.** [Precedence](../precedence.md) for the oldest call was tried, and hardly helped.
 
 **How it showed.** [Our own traces](../needless-refusals.md#records-that-several-members-update) saved 78 and 95% of
 them, at a round trip of 30 ms.

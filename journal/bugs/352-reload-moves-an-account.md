@@ -11,7 +11,8 @@ level 2. A loaded payment bears the time of its loading, which always is.
 **Fix.** A loaded payment counts as from before level 2. That is right for all but the corrections with no reference that
 were still unpaid when the level was raised, or that other software has written since. Those had kept their account.
 
-**What was tried.** A row of `origin` for such a payment would tell, but only the insurer may read that table, and the
+**What was tried.** At first this held for corrections that have a reference too, and 4 of 80 new histories of the property test
+then had a FHIR system in a `CLP01`. A row of `origin` for such a payment would tell, but only the insurer may read that table, and the
 hospital writes 835s too. A rule that ignores the time either moves claims that have been posted, or undoes that fix.
 
 **Test.** `an_older_correction_keeps_the_account_that_it_was_posted_to`, and

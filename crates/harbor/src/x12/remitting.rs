@@ -93,7 +93,10 @@ impl Entry {
         // A correction that names no account is of its claim's, unless an older build may have posted it by its number.
         let advised =
             version.payment.as_ref().map(|it| it.at).or(version.response.as_ref().map(|it| it.at));
-        let surely_new = second_level(charter).max(origin::loaded_before(charter));
+        let surely_new = match version.claim.record.reference {
+            Some(_) => second_level(charter),
+            None => second_level(charter).max(origin::loaded_before(charter)),
+        };
         let inherited = earlier.iter().filter(|_| advised >= Some(surely_new));
         let all =
             Vec::from_iter([&version.claim].into_iter().chain(inherited).map(|it| &it.record));

@@ -1,0 +1,28 @@
+# Precedence for a call that keeps losing
+
+**The problem.** Honest writers can [starve a reader](bugs/166-starved-reader.md), and [an updater of two
+records](bugs/168-two-busy-records.md). Only writes keep a place in a key's line.
+
+**What was built, and is not in the product.** [The patch](precedence.patch) applies to 0972f054. From level 2, a call that
+keeps losing sends `Request::Precedence`, and younger writes of its keys then wait, for at most one wait for a key.
+
+| in the simulator, calls that fail | without | with |
+|---|---|---|
+| reads and scans in six shapes, beside four blind writers, at 10 ms | bug 166 | 0 of 330 |
+| the same at 70 ms, with writers of the same keys in two shards | not run | 1 of 7, 26 of 48 and 34 of 48 |
+| an update of one busy record and a read of another, at 30 ms | 379 of 2,078 | 132 of 2,074 |
+| updates of two busy records at 70 ms, of about 2,090 | 1,227 | 1,119 |
+
+**A wrong guess.** Precedence over all writes joined the records' lines into one. Of those last calls 1,581 failed, and at 30 ms
+343 of 2,077, where none had. So a call whose own records are busy holds back only blind writes.
+
+**Why it is left out.** It changes votes, and these were not settled:
+
+- `and_when_they_have_stallers_on_them` fails with it, since as few as 92% of calls are saved. That was not traced.
+- At 70 ms, a writer that never asks for precedence waited up to 12.6 s. No control was run.
+- A hostile reader can delay each write by 400 to 800 ms.
+- No random seed sends the request, no mixed builds were run, and no one independent has tried it.
+
+**The same patch narrows [bug 143](bugs/143-missed-by-one-of-four.md),** in `resolve/missed.rs`, which needs none of the rest. After
+an abort to which one peer alone objected, yes voters show it the verdicts of unsealed writers. That bug's test then passes.
+The first attempt still aborts, and commits that are spilled, or beyond the first 256, still wait for a seal.
