@@ -1,5 +1,7 @@
 # 152. A shard that was switched off fills its disks with empty seals
 
+**Open** if a commit came just before the outage, as its cost says.
+
 **How it showed.** An independent check of the core started a shard three days after stopping it, on disks with 202 MiB
 of room. Five of six replicas ran out of space within 35 s, and again at each start.
 
@@ -31,3 +33,4 @@ it, holds up that pruning. Such a disk may reach its end, and then only answers 
 `with_no_room_a_shard_seals_all_the_time_that_it_missed_as_fast_as_it_prunes` and
 `an_exhausted_replica_neither_applies_nor_copies_what_its_peers_go_on_to_seal`. As an expected failure, the first asked
 for an hour's seals, all within the retention period, in 1 MiB. It now asks that they stay within it until room is added.
+`even_if_a_commit_came_just_before_the_outage` is expected to fail.

@@ -1,6 +1,6 @@
 # 175. A scan that must pass over many rows fails, however often it is tried
 
-**Open** for a transaction that passes over 25,000 unsealed deletes.
+**Open** for a transaction that passes over 25,000 unsealed deletes, and at level 1 for deletes and splits.
 
 **How it showed.** Independent checks met it in four ways. Each is refused, mostly as over the member's budget, and none
 gives a wrong answer.

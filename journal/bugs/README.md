@@ -193,20 +193,20 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [164. A replica that loses an empty marker file exits at every start](164-lost-marker.md)
 - [165. After a long outage, outcomes and receipts expire before they can be had](165-pruned-as-an-outage-ends.md)
 - [166. A few honest writers make a record unreadable](166-starved-reader.md) (**open**)
-- [167. Calls that debit an account with a credit limit never share a batch](167-debits-go-alone.md) (**open**)
+- [167. Calls that debit an account with a credit limit never shared a batch](167-debits-go-alone.md) (**open**)
 - [168. Calls that each update two busy records often end as conflicts](168-two-busy-records.md) (**open**)
-- [169. A member on a narrow link cannot save a large value, or many at once](169-narrow-uplink.md) (**open**)
-- [170. A member on a narrow link cannot read a large value](170-narrow-downlink.md) (**open**)
-- [171. A client takes any new delay for an overload, and refuses calls](171-delay-taken-for-a-queue.md) (**open**)
-- [172. Python's calls to a healthy shard queue behind those to a shard that is down](172-one-queue-for-all-shards.md) (**open**)
-- [173. Just after every replica restarts, or at a split, calls can be shed or end as unknown](173-shed-after-a-restart.md) (**open**)
+- [169. A member on a narrow link could not save a large value, or many at once](169-narrow-uplink.md) (**open**)
+- [170. A member on a narrow link could not read a large value](170-narrow-downlink.md)
+- [171. A client took any new delay for an overload, and refused calls](171-delay-taken-for-a-queue.md)
+- [172. Python's calls to a healthy shard queued behind those to a shard that was down](172-one-queue-for-all-shards.md)
+- [173. Just after every replica restarts, or at a split, calls can be shed or end as unknown](173-shed-after-a-restart.md)
 - [174. A client whose clock had gained while it was idle got an unknown outcome](174-idle-clients-clock.md)
 - [175. A scan that must pass over many rows fails, however often it is tried](175-scan-with-no-place-to-resume.md) (**open**)
 - [176. A snapshot's scan or listing that needed over 5 s always failed](176-one-deadline-for-a-scan.md)
 - [177. After a short stop, a replica whose link was a third full never catches up](177-copies-fill-the-link.md)
 - [178. A replica that restarted before its new address was due listened there, and said that it was ready](178-address-not-yet-due.md)
-- [179. A secondary plan's payment stands after the primary claim is corrected](179-secondary-outlives-primary.md) (**open**)
-- [180. An 837 that was held up for hours can undo a newer correction of another form](180-zoneless-time.md) (**open**)
+- [179. A secondary plan's payment stood after the primary claim was corrected](179-secondary-outlives-primary.md) (**open**)
+- [180. An 837 that was held up for hours could undo a newer correction of another form](180-zoneless-time.md)
 - [181. A secondary Claim that the first release stored could not be priced](181-stored-secondary-not-priced.md)
 - [182. An 837 with a level missing was paid for the wrong patient, or to the wrong hospital](182-missing-hl.md)
 - [183. A plan was paid as primary beside another primary, or as its own secondary](183-two-plans-in-one-place.md)
@@ -255,8 +255,8 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [226. A real id with the form of a pseudonym was stored in the clear](226-id-like-a-pseudonym.md)
 - [227. An enrolment's details go with a lost keyring](227-details-of-a-lost-keyring.md) (**open**)
 - [228. A hospital that was once offered a contract can reverse that insurer's pseudonyms for good](228-one-key-for-all-pseudonyms.md) (**open**)
-- [229. An 835 that is written after an erasure can give other reasons](229-835-after-an-erasure.md) (**open**)
-- [230. At a distance, a few denied calls make most of a batch's other calls fail](230-denied-calls-cut-a-batch.md) (**open**)
+- [229. An 835 that was written after an erasure could give other reasons](229-835-after-an-erasure.md) (**open**)
+- [230. At a distance, a few denied calls made most of a batch's other calls fail](230-denied-calls-cut-a-batch.md)
 - [231. A child's replica that loses its disk during a split's notice never takes its seed](231-child-loses-its-parent.md)
 - [232. Exports of an abandoned upgrade let `--drop-open` destroy a saved payment](232-stale-exports.md)
 - [233. A repeated step of the upgrade left a shard that neither build could run](233-converted-folder-not-ready.md)
@@ -275,7 +275,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [246. A power cut left saved commits out of the access log](246-access-log-not-synced.md)
 - [247. `export` sent one region's key to another region's replicas](247-bound-of-another-region.md)
 - [248. `import` saved lines that it denies alone](248-import-hides-a-wrong-line.md)
-- [249. A payment that was lost with its shard, and made again, is in two 835s](249-lost-payment-remitted-twice.md) (**open**)
+- [249. A payment that was lost with its shard, and made again, was in two 835s](249-lost-payment-remitted-twice.md)
 - [250. A member whose idempotency keys were not loaded paid twice](250-keys-not-loaded.md)
 - [251. A client whose file names only retired keys believes them](251-retired-keys-in-an-old-file.md) (**open**)
 - [252. A password that was written into a file as a wrong value was quoted](252-password-as-a-wrong-value.md)
@@ -318,7 +318,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [289. The shell and Python rewrote the keys of another application's table](289-anothers-keys-rewritten.md)
 - [290. A reload refused a record from before its table had fields](290-text-from-before-a-field.md)
 - [291. A claim of an earlier release can share its `CLP01` with another](291-old-claims-share-an-account.md) (**open**)
-- [292. A second refund by other software reports the first again](292-refund-without-history.md) (**open**)
+- [292. A second refund by other software reported the first again](292-refund-without-history.md) (**open**)
 - [293. Claims that an earlier release stored lacked the notes of three checks](293-older-claims-have-no-notes.md)
 - [294. An insurer that was billed under a made-up pseudonym key, and under its true one, could use only one](294-two-keys-of-pseudonyms.md)
 - [295. A recovery reopened an erasure of which the ledger had no usable note](295-erasures-not-remembered.md)
@@ -338,23 +338,23 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [309. A member's own recovery carried out a thief's erasure](309-thiefs-erasure.md)
 - [310. A mirror never read again a claim whose key was given up and then recovered](310-mirror-after-give-up.md)
 - [311. A lost shard took holds and erasures from the ledger's memory](311-reload-forgot-holds.md)
-- [312. A reload turns old text that fits a later field into that field](312-loaded-body-becomes-fields.md) (**open**)
-- [313. A keyring with a digest key that the last release made up pays an earlier request again](313-made-up-digest-key.md) (**open**)
+- [312. A reload turned old text that fits a later field into that field](312-loaded-body-becomes-fields.md)
+- [313. A keyring with a digest key that the last release made up paid an earlier request again](313-made-up-digest-key.md)
 - [314. An HTTP feed with `once` said that it had caught up, without the newest changes](314-feed-ends-too-soon.md)
 - [315. Two `watch` commands on one cursor both showed each change](315-two-watches-one-cursor.md)
 - [316. A key that was not in UTF-8 was read as absent](316-query-not-in-utf-8.md)
 - [317. A mirror that started while PostgreSQL was read-only exited](317-mirror-exits-in-a-failover.md)
 - [318. Joined functions could still pay twice, or lose a write](318-pieces-not-kept-apart.md)
 - [319. One failure among many joined functions was reported as an outage](319-own-error-as-an-outage.md)
-- [320. A transaction that only scans 12 MB is refused on an idle shard](320-scan-uses-up-its-budget.md) (**open**)
+- [320. A transaction that only scans 12 MB is refused on an idle shard](320-scan-uses-up-its-budget.md)
 - [321. Between a lost keyring and its recovery, claims were billed twice, and a correction lost its dates](321-filed-against-a-lost-claim.md)
 - [322. The list to reconcile has transactions that only read the lost shard](322-reader-listed-as-torn.md) (**open**)
 - [323. A mirror that ran during a reload missed voids for good](323-mirror-during-a-reload.md)
 - [324. `watch --once` could end at a split without the child's changes](324-once-ends-before-a-child.md)
 - [325. A secondary insurer's hold on its own patient did not keep that patient's link](325-hold-missed-a-link.md)
-- [326. After a lost shard, an import from since its backup doubles or skips lines if it is repeated](326-import-torn-from-its-mark.md) (**open**)
+- [326. After a lost shard, an import from since its backup doubled or skipped lines if it was repeated](326-import-torn-from-its-mark.md)
 - [327. A file from an earlier `give-back` had later losses count as erased](327-old-file-ended-a-later-wait.md)
-- [328. After a reload, a hospital can bill under a key that its insurer has destroyed](328-reload-billed-under-an-erased-key.md) (**open**)
+- [328. After a reload, a hospital could bill under a key that its insurer had destroyed](328-reload-billed-under-an-erased-key.md)
 - [329. While seals are held up, a restart takes longer with all that has committed since](329-slow-start-behind-held-up-seals.md) (**open**)
 - [330. A denied bill that was corrected was paid beside the bill that took its place](330-denied-bill-corrected.md)
 - [331. A late charge was paid again in a copy or a new bill, and refused in a replacement](331-late-charge-billed-again.md)
@@ -371,7 +371,30 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [342. A full shard left outcomes unknown while it still had room to refuse](342-full-shard-gives-unknown.md)
 - [343. A member's ration never came back](343-ration-of-deletes.md)
 - [344. A restart forgot the room that unsealed commits need](344-restart-forgets-unsealed.md)
-- [345. A repair that needs the room deletes damaged files on its peers' word](345-deleted-on-claims.md) (**open**)
-- [346. An original that is made after its late charge can repeat it](346-original-after-its-late-charge.md) (**open**)
-- [347. Until the charter has the table `filed`, two plans with two ids for a patient can both pay as primary](347-two-primaries-before-the-amendment.md) (**open**)
-- [348. A lawful bill is rejected if it might be a mended copy of another in its account](348-bill-taken-for-a-copy.md) (**open**)
+- [345. A repair that needed the room deleted damaged files on its peers' word](345-deleted-on-claims.md)
+- [346. An original that was made after its late charge could repeat it](346-original-after-its-late-charge.md)
+- [347. Without the table `filed`, two plans with two ids for a patient could both pay as primary](347-two-primaries-before-the-amendment.md)
+- [348. A lawful bill was rejected if it shared only a code or a charge with another in its account](348-bill-taken-for-a-copy.md)
+- [349. A late charge that is sent again with every code and charge changed is paid as a new one](349-late-charge-wholly-changed.md)
+- [350. An insurer's older client lost a deductible that two periods shared](350-old-build-and-a-shared-deductible.md)
+- [351. What was left of an older enrolment's deductible passed for the whole of it](351-remainder-taken-for-the-whole.md)
+- [352. After a reload, an older correction's reversal can go to another account than its payment](352-reload-moves-an-account.md) (**open**)
+- [353. A store on a volume of its own could not be backed up](353-no-backup-of-a-volume.md)
+- [354. A merge ran an outvoted replica's disk out](354-merge-overruns-the-disk.md)
+- [355. After a lost keyring, an erasure destroyed a link that was on hold](355-nameless-hold-on-a-link.md)
+- [356. After a reload, claims under a lost key could not be given back](356-keys-that-a-reload-unlists.md)
+- [357. After a reload, a payment whose idempotency key was in the lost shard is made again](357-idempotency-key-in-a-lost-shard.md) (**open**)
+- [358. In a loaded consortium, the order of `--old-key` decided which key file was the first](358-order-of-old-keys.md)
+- [359. After a reload, an erasure destroyed the held claims of a former role](359-role-from-before-a-reload.md)
+- [360. After a long outage, a mirror gave up receipts that replicas still kept](360-mirror-gives-up-kept-receipts.md)
+- [361. A joined Python function that raised had written, if it used a pool of threads](361-thread-pool-escapes-a-piece.md)
+- [362. A shared look-up failed once the joined function that had started it raised](362-look-up-dies-with-its-starter.md)
+- [363. Thousands of joined functions took quadratic time](363-pieces-take-quadratic-time.md)
+- [364. An account's bills could still be paid for the same care](364-shared-care-missed.md)
+- [365. The void or replacement of a rejected late charge took back the stay](365-void-of-an-unsaved-late-charge.md)
+- [366. A reissue, or a void with an unreadable time, undid a newer correction](366-entry-of-no-known-time.md)
+- [367. A FHIR `transaction` holds fewer Claims than it did](367-fewer-claims-in-a-transaction.md) (**open**)
+- [368. Keys that the last release gave up as lost passed for erased](368-old-loss-passed-for-an-erasure.md)
+- [369. A split can leave both halves without room for new data](369-split-without-room.md) (**open**)
+- [370. A small shard that is full spends its reserve on empty seals](370-seals-spend-the-reserve.md) (**open**)
+- [371. Restarts under load fill the disk of a replica that has stopped storing](371-restarts-fill-the-disk.md)

@@ -86,6 +86,18 @@ fn a_shard_keeps_its_time_while_four_restart_in_turn_with_early_clocks() {
 }
 
 #[test]
+#[should_panic(expected = "bug 155:")]
+fn and_while_three_clocks_leap_under_running_replicas() {
+    let mut world = with_a_sealed_record();
+    cast()[..3].iter().for_each(|replica| world.set_clock(*replica, HOUR_MS));
+    world.run_for(ms(20_000));
+    let closed = world.charter().end_of(world.health(cast()[5]).closed);
+    assert!(closed < world.now(), "bug 155: the leap is followed");
+    save(&mut world, KEY, "meanwhile");
+    assert_well_once_set(world);
+}
+
+#[test]
 fn a_third_early_replica_does_not_start_before_it_hears_a_slow_one() {
     let (mut world, [slow, _, third, ..]) = (after_a_power_cut(2), cast());
     let delay = world.hold_if(move |packet| packet.is_from(slow) && packet.is_to(third));

@@ -104,18 +104,28 @@ fn sealing_the_time_of_an_outage_fits_in_the_room_that_is_left() {
 
 #[test]
 fn with_little_room_missed_time_is_all_sealed_soon_after_the_last_receipts_have_expired() {
+    seal_an_hour_in_little_room(15_000);
+}
+
+#[test]
+#[should_panic(expected = "bug 152:")]
+fn even_if_a_commit_came_just_before_the_outage() {
+    seal_an_hour_in_little_room(0);
+}
+
+fn seal_an_hour_in_little_room(quiet_ms: u64) {
     const ROOM: u64 = 1 << 20;
     let timing = Timing { retention_epochs: 48, ..Timing::default() };
     let mut world = World::new(Setup { timing, ..Setup::default() });
     let header = save(&mut world, KEY, "saved");
-    world.run_for(ms(35_000));
+    world.run_for(ms(quiet_ms));
     let last = black_out(&mut world, 3_600);
     for second in 0..300 {
         // A real store measures its disk this often.
         for _ in 0..10 {
             for replica in cast() {
                 let stored = stored_bytes(&world, replica);
-                assert!(stored <= ROOM, "{stored} bytes after {second} s");
+                assert!(stored <= ROOM, "bug 152: {stored} bytes after {second} s");
                 world.leave_room(replica, ROOM - stored);
             }
             world.run_for(ms(100));
@@ -124,7 +134,7 @@ fn with_little_room_missed_time_is_all_sealed_soon_after_the_last_receipts_have_
             assert_saved(&world.finish(AUTHOR, &header, Goal::Receipts));
         }
     }
-    assert!(have_applied(&world, &cast(), last));
+    assert!(have_applied(&world, &cast(), last), "bug 152: its seals stay behind");
     world.settle();
 }
 
