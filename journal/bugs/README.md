@@ -178,7 +178,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [149. A call that runs out of time could name the wrong cause](149-wrong-cause.md)
 - [150. The simulator attacked a region that had yet to open, and panicked](150-simulators-own-panic.md)
 - [151. While seals are held up, an idle replica's log grows without end](151-log-grows-in-an-outage.md)
-- [152. A shard that was switched off fills its disks with empty seals](152-empty-seals.md)
+- [152. A shard that was switched off fills its disks with empty seals](152-empty-seals.md) (**open**)
 - [153. A replica whose disk is over half full cannot take a full copy](153-copy-fills-the-disk.md)
 - [154. Two replicas that booted with early clocks stopped the other four](154-two-early-clocks.md)
 - [155. Five or six early clocks close the future, and the shard takes no write until it comes](155-many-early-clocks.md) (**open**)

@@ -174,6 +174,9 @@ fn what_is_planted_through_every_interface_reaches_no_operator() {
     try_every_raw_call(&desk, "BRRAWRUST");
 
     desk.said("put rec/r0/GQCONTROLKEY/1 VJCLEARVALUE");
+    // Any one replica may have missed it, and the flush that a backup waits for lets a log be pruned.
+    let votes = |seat| all_in(&desk.cluster.data_dir(replica(0, seat)).join("log"));
+    let votes = Vec::from_iter((0..6).flat_map(votes));
     let logs = desk.cluster.dir().join("logs");
     desk.said("get rec/r0/GQCONTROLKEY/1");
     eventually("the control is in a read log", || has(&all_in(&logs), "GQCONTROLKEY"));
@@ -192,7 +195,7 @@ fn what_is_planted_through_every_interface_reaches_no_operator() {
     );
     for (place, bytes, control) in [
         ("the store", all_in(&data.join("store")), "VJCLEARVALUE"),
-        ("the vote log", all_in(&data.join("log")), "VJCLEARVALUE"),
+        ("the vote log", [votes, all_in(&data.join("log"))].concat(), "VJCLEARVALUE"),
         ("the logs and read logs", all_in(&logs), "GQCONTROLKEY"),
         ("the backup", all_in(&desk.folder.path().join("backups")), "VJCLEARVALUE"),
         ("its export", exported(&desk, "backups"), "VJCLEARVALUE"),
