@@ -7,7 +7,7 @@ patients opened again, and held ones could be destroyed.
 
 **Fix.** A keyring has a copy of those records. In a loaded consortium, `keys publish` and every change put back any that
 are missing. If both are lost, the gap makes `recover` ask, as in [bug 295](295-erasures-not-remembered.md), and
-nothing is left of a hold.
+nothing is left of a hold. A lost last record leaves no gap, which is [bug 374](374-last-erasure-reopened.md).
 
 At first that also ran during the loading, and an independent check stopped the loader with it.
 

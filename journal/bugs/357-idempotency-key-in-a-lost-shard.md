@@ -22,7 +22,8 @@ a region that opened later needs two of the founding shards, and not one.
 **What the fix broke.** An independent check found three things. A full shard refused keyed and imported deletes for
 their twins, so deletes now have none, and may be repeated after a loss. Any member's import passed over a record that was
 there, which now only a loader's does. And a twin counts among a part's 3,000 items, as the record itself always has, so
-a keyed transaction that fills them exactly is now always denied. That one stays.
+a keyed transaction that fills them exactly is now always denied. That one stays, as [bug 372](372-twin-over-the-item-limit.md),
+and so does a fourth, [bug 373](373-later-region-needs-shard-0.md).
 
 **What is left.** Nothing that survives leads from the writes to the key if they were made at level 1, or if a split has
 since parted them from the record. Nor if they are in a later region, and both of those founding shards are lost, or the

@@ -398,3 +398,6 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [369. A split can leave both halves without room for new data](369-split-without-room.md) (**open**)
 - [370. A small shard that is full spends its reserve on empty seals](370-seals-spend-the-reserve.md) (**open**)
 - [371. Restarts under load fill the disk of a replica that has stopped storing](371-restarts-fill-the-disk.md)
+- [372. A keyed transaction at the limit of 3,000 items is always denied](372-twin-over-the-item-limit.md) (**open**)
+- [373. Every keyed write in a later region needs shard 0](373-later-region-needs-shard-0.md) (**open**)
+- [374. After the loss of a shard and a keyring, `recover` reopens the last erasure without asking](374-last-erasure-reopened.md) (**open**)

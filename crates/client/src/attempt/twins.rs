@@ -37,3 +37,51 @@ pub fn twins<'a>(
         || std::iter::repeat_with(|| format!("{record}.{:x}", rand::random::<u64>()).into());
     wanted.into_iter().filter_map(|it| draws().find(|twin| shard_of(twin) == Some(it))).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::{Contents, Epoch, Item, ShardTerms};
+    use ledgerline_samples::{amendment, charter, key, proposal, replica};
+
+    use super::*;
+    use crate::attempt::idempotency::idempotency_record;
+
+    /// What the idempotency key `number` adds to a transaction's part in shard 0.
+    fn added_to_shard_0(charter: &Charter, number: u8, written: &[Key]) -> Vec<Key> {
+        let record = idempotency_record("m0", &[number]);
+        let mut added = twins(charter, &record, written);
+        added.push(record);
+        added.retain(|it| charter.locate(it).unwrap().shard == ShardId(0));
+        added
+    }
+
+    #[test]
+    #[should_panic(expected = "bug 372:")]
+    fn a_full_part_has_room_for_an_idempotency_key() {
+        // These stand for 1,000 records with two rows of indexes each.
+        let written = Vec::from_iter((0..3_000).map(|it| Key::from(format!("note/r0/m0/{it}"))));
+        let fits_with = |added: &[Key]| {
+            let items = written.iter().chain(added).map(|it| Item::new(it.clone(), None, None));
+            Contents { items: items.collect(), ..Contents::default() }.has_short_lists()
+        };
+        assert!(fits_with(&[]));
+        let fitting = (0..12).filter(|it| fits_with(&added_to_shard_0(charter(), *it, &written)));
+        assert_eq!(fitting.count(), 12, "bug 372: the key takes it over the limit");
+    }
+
+    #[test]
+    #[should_panic(expected = "bug 373:")]
+    fn some_keyed_writes_in_a_later_region_do_without_shard_0() {
+        let mut terms = charter().successor(Epoch(7));
+        let mut shard = ShardTerms { region: "r3".into(), ..terms.shards[0].clone() };
+        for (seat, it) in (0..).zip(&mut shard.replicas) {
+            it.rekey(&key(&replica(3, seat).to_string()));
+        }
+        terms.add_shard(shard);
+        let grown = charter().amended(amendment(proposal(terms))).unwrap();
+        let written = [Key::from("note/r3/m0/1")];
+        assert_eq!(grown.locate(&written[0]).unwrap().shard, ShardId(3));
+        let is_spared = (0..18).any(|it| added_to_shard_0(&grown, it, &written).is_empty());
+        assert!(is_spared, "bug 373: every one needs it");
+    }
+}

@@ -250,10 +250,18 @@ fn repeat_payments_after_a_reload(level: Level) {
         |it| format!("txn add acct/m1/{it} -7 add acct/m3/{it} 7 --as m1 --idempotency-key {it}");
     let (old, new) = reload_after(level, payment);
     let said = |words: String| printed_by(&run_in(old.dir(), &new, &words));
+    let charter = ledgerline_client::read_charter(old.charter_path()).unwrap();
     for number in 0..=STEPS {
-        said(payment(number));
+        let is_made_now = !said(payment(number)).contains("Already saved");
         let totals = ["m1", "m3"].map(|it| said(format!("get acct/{it}/{number}")));
         assert!(!totals.concat().contains("14"), "bug 357: it has been paid twice");
+        for (total, (member, due)) in totals.iter().zip([("m1", "-7\n"), ("m3", "7\n")]) {
+            let account = ledgerline_protocol::Key::from(format!("acct/{member}/{number}"));
+            let was_lost = number > 0 && charter.locate(&account).unwrap().shard.0 == 0;
+            if is_made_now || !was_lost {
+                assert_eq!(total, due, "{account} lacks its payment");
+            }
+        }
     }
 }
 

@@ -123,6 +123,32 @@ async fn a_list_that_a_reload_has_set_back_has_no_claim_sent_under_an_erased_key
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "bug 374:")]
+async fn the_last_erasure_is_not_undone_unasked_once_its_shard_and_the_keyring_are_lost() {
+    let (old, names) = (busy_desk(), ["ada/m7/m0/1"]);
+    let backed_up = old.said("get cipherkey/m0 --raw");
+    old.said("keys rotate");
+    bill(&old, names[0], SETTLE);
+    old.said("keys rotate");
+    let mut records = (0..).map(|it| format!("request/m0/keyring-{it}"));
+    let erasure = records.find(|it| !old.run(&format!("get {it}")).status.success()).unwrap();
+    old.said("keys forget --patient m0 ada --without-waiting");
+    assert!(opened(&old, "m0", &names).is_empty());
+
+    // The lost shard had the list and the erasure's record.
+    old.said(&format!("put cipherkey/m0 {}", backed_up.trim()));
+    let rows = export(&old);
+    assert!(rows.contains(&erasure));
+    let rows = rows.split_inclusive('\n').filter(|it| !it.contains(&erasure)).collect();
+    fs::remove_file(key_path(&old, "m0.keyring")).unwrap();
+    let new = load(&old, rows).await;
+    new.said("keys rotate --lost");
+    new.said(&format!("keys give-back m0 given --to {} --as m7", super::current_key(&new, "m0")));
+    new.run("keys recover m7 given");
+    assert!(opened(&new, "m0", &names).is_empty(), "bug 374: the erased claim opens again");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_claim_under_a_lost_key_that_no_list_has_is_given_back() {
     let (old, names) = (busy_desk(), ["ada/m7/m0/1", "ada/m7/m0/2"]);
     let backed_up = old.said("get cipherkey/m0 --raw");
