@@ -8,8 +8,8 @@ system's repair can.
 
 **Fix.** A folder that names no owner is ours if it has one of our marks, or our backup key. The log gets a spare mark,
 in a file that is not empty. A log that has lost both is [set aside](162-unreadable-file.md), since anyone can write a
-log, and the replica rejoins as after a loss. If the store has lost its mark too, its rows must be under our key.
-Anything else is still refused, and left as it is.
+log, and the replica rejoins as after a loss. If the store has lost its mark too, any rows that can be read must be under our key
+([375](375-unmarked-and-unflushed.md)). Anything else is still refused, and left as it is.
 
 **A wrong turn.** The first fix had no spare. One clean-up of empty files at three replicas then made three stale disks,
 which stop a shard for good. `a_shard_outlives_the_loss_of_every_empty_file_of_all_six` shows that it no longer does.

@@ -109,8 +109,11 @@ impl Disk {
             folder.owner()?;
         }
         let markings @ [log, _] = markings?;
+        // Only a sign of another replica refuses them: its rows, or else its spare mark. It is safe to go on with no
+        // sign either way, since such a log is never replayed, and each row of the store has a MAC.
         if markings == [Marking::Lost; 2]
-            && !RocksStore::is_written_under(&folder.store(), &key.row_key())
+            && RocksStore::is_written_under(&folder.store(), &key.row_key())
+                .map_or_else(|| folder.has_spare_mark(), |is_ours| !is_ours)
         {
             return Err(FolderError::Unmarked(folder.log()).into());
         }
@@ -241,11 +244,91 @@ impl Disk {
 mod tests {
     use std::time::Duration;
 
-    use ledgerline_protocol::MemberTerms;
-    use ledgerline_samples::{TS, amendment_at, charter, proposal, replica};
+    use ledgerline_protocol::{Levels, MemberTerms};
+    use ledgerline_replica::{Change, Store};
+    use ledgerline_samples::{TS, amendment_at, charter, key, proposal, replica};
     use tempfile::TempDir;
 
     use super::*;
+
+    /// What a kill or a fault has left of a store.
+    #[derive(Clone, Copy, Debug)]
+    enum Left {
+        Rows,
+        /// Its first table is on the disk, but not yet in its manifest.
+        Unflushed,
+        Rot,
+    }
+
+    fn locked(folder: &TempDir, seat: u64) -> (Disk, Config, Owner) {
+        let owner = Owner { consortium: charter().consortium(), replica: replica(0, seat) };
+        let config = Config {
+            charter: charter().clone(),
+            key: key(&owner.replica.to_string()),
+            data_dir: folder.path().into(),
+            listen: None,
+            monitor: None,
+            read_log: None,
+            cache_bytes: ledgerline_storage::DEFAULT_CACHE_BYTES,
+            levels: Levels::BUILT,
+        };
+        (Disk::lock(folder.path(), owner).unwrap(), config, owner)
+    }
+
+    /// A folder with seat 0's backup key, and the log and the store of `maker`, but for the files that are `lost`.
+    fn folder_by(maker: u64, left: Left, lost: &[&str]) -> TempDir {
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, config, owner) = locked(&folder, maker);
+        let (log, store, mark) = (disk.0.log(), disk.0.store(), owner.mark(&config.key));
+        disk.vet_restored(&key("s0-0")).unwrap();
+        disk.mark_log(mark).unwrap();
+        drop(VoteLog::open(&log, |_| {}).unwrap());
+        let mut rows = disk.open_store(&config, mark).unwrap();
+        let manifest = store.join(fs::read_to_string(store.join("CURRENT")).unwrap().trim_end());
+        let before_flush = fs::read(&manifest).unwrap();
+        rows.write(vec![Change::Put { key: b"key".into(), value: b"value".into() }]);
+        drop(rows);
+        match left {
+            Left::Rows => {}
+            Left::Unflushed => fs::write(manifest, before_flush).unwrap(),
+            Left::Rot => fs::write(store.join("CURRENT"), "rot").unwrap(),
+        }
+        let files = [folder.path(), &log, &store].map(|it| fs::read_dir(it).unwrap());
+        for file in files.into_iter().flatten().map(|it| it.unwrap().path()) {
+            if lost.iter().any(|name| file.to_string_lossy().contains(name)) {
+                fs::remove_file(file).unwrap();
+            }
+        }
+        folder
+    }
+
+    /// Whether seat 0 takes the folder, and how many of its parts it sets aside.
+    fn claimed(folder: &TempDir) -> (Result<(), String>, usize) {
+        let (mut disk, config, owner) = locked(folder, 0);
+        (disk.claim(&config, owner).map_err(|it| it.to_string()), disk.0.remains().len())
+    }
+
+    #[test]
+    fn a_folder_that_has_lost_every_mark_is_taken_whatever_is_left_of_its_store() {
+        for left in [Left::Rows, Left::Unflushed, Left::Rot] {
+            let folder = folder_by(0, left, &["/owner-", "/format-", "/mark-", "/spare-mark"]);
+            assert_eq!(claimed(&folder), (Ok(()), 1), "{left:?}");
+            assert!(!folder.path().join("log").exists(), "anyone may have written that log");
+        }
+    }
+
+    #[test]
+    fn anothers_rows_or_spare_mark_are_enough_to_refuse_its_files() {
+        for (left, lost) in [
+            (Left::Rows, &["/owner-", "/mark-", "/spare-mark"][..]),
+            (Left::Unflushed, &["/owner-", "/mark-"]),
+            (Left::Rot, &["/owner-", "/mark-"]),
+        ] {
+            let (refusal, set_aside) = claimed(&folder_by(1, left, lost));
+            assert!(refusal.unwrap_err().contains("was not made by this replica"), "{left:?}");
+            assert_eq!(set_aside, 0);
+        }
+    }
 
     fn amended(chain: &Arc<Charter>) -> Arc<Charter> {
         let ts = chain.begins().max(TS) + Duration::from_secs(60);

@@ -53,6 +53,11 @@ impl DataFolder {
         directory::replace_file(&self.log(), SPARE_MARK, &mark.0).map_err(self.unusable())
     }
 
+    /// Whether its log has one, whoever made it.
+    pub fn has_spare_mark(&self) -> bool {
+        spare_in(&self.log()).is_some()
+    }
+
     /// Those of the log and of the store. It fails if either has another's mark.
     pub fn markings(
         &self,

@@ -38,7 +38,7 @@ use ledgerline_protocol::{Epoch, RowKey, ShardId};
 use ledgerline_replica::{
     BackgroundRead, Change, Fetch, Lane, Scanned, Snapshot, Space, Store, StoreError, Visit,
 };
-use rocksdb::{DB, ErrorKind, ReadOptions, WriteBatch, properties};
+use rocksdb::{DB, ErrorKind, IteratorMode, ReadOptions, WriteBatch, properties};
 use rustix::io::Errno;
 
 use crate::{DataFolder, aside, directory};
@@ -424,13 +424,16 @@ impl RocksStore {
         unless_absent(aside.and_then(|it| DataFolder::delete_remains(&it)))
     }
 
-    /// Whether the idle store in `directory` begins with a row that was written under `row_key`. It changes nothing.
-    pub fn is_written_under(directory: &Path, row_key: &RowKey) -> bool {
-        RocksStore::open_read_only(directory).is_ok_and(|store| {
-            let mut rows = store.database.rocks.raw_iterator();
-            rows.seek_to_first();
-            rows.item().is_some_and(|(key, row)| vouching::value_in(row_key, key, row).is_some())
-        })
+    /// Whether the idle store in `directory` was written under `row_key`, or `None` if it has no row that can be
+    /// read: it is damaged, or has yet to finish a flush. It changes nothing.
+    pub fn is_written_under(directory: &Path, row_key: &RowKey) -> Option<bool> {
+        /// Several, since one may have been altered.
+        const TRIED_ROWS: usize = 8;
+        let store = RocksStore::open_read_only(directory).ok()?;
+        let rows = store.database.rocks.iterator(IteratorMode::Start).map_while(Result::ok);
+        rows.take(TRIED_ROWS)
+            .map(|(key, row)| vouching::value_in(row_key, &key, &row).is_some())
+            .max()
     }
 
     fn survey(&self, survey: Survey) {
