@@ -15,7 +15,7 @@ clocks and 175 at level 1 have expected failures. The other rows under "Weaker" 
 | `truth/bills.rs`, `set_apart` (346) | Lawful late charges that the new rule rejects get another `CLM01`. More late charges are drawn | Design, but **weaker:** nothing checks those under the account's number. Send that first, allow only payment or rejection as a repeat, and renumber after a rejection |
 | `at_level_1_a_feed_misses_nothing...` (296) | Demanded the changes. Now demands `Expired`, as at level 2 | Design. It asks for less, but silence still fails, and the rest is an expected failure. Nothing to restore |
 | `and_so_is_a_range_of_which_most_has_been_deleted` (175) | Moved to level 2. A passing test pins level 1's failure | Design, but **weaker.** Have the level 1 test demand `Some(1_000)` as an expected failure. Also confirm the scan: at these 40,000 keys real calls fail, and the test passes |
-| `an_exhausted_replica_neither_applies_nor_copies...` | 3b6d3711 moved the first sample from 70 s to 140 s, and added the log | Stricter on the log, **weaker** on the store. Also compare `stored_bytes` at 70 s |
+| `an_exhausted_replica_neither_applies_nor_copies...` | 3b6d3711 moved the first sample from 70 s to 140 s, and added the log | Stricter on the log, and was weaker on the store. **Restored:** it also compares `stored_bytes` at 70 s |
 | The manual's tested examples | `fhir.md` lost two refusals, `mirror.md` a query, and `python.md` an example. Some output became `...` | Slightly **weaker,** though none is a fault test. Keep the cut examples as tests |
 
 ## Closed bugs whose remaining fault fails no test

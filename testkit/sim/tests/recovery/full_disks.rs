@@ -178,12 +178,13 @@ fn exhausted_disks_store_nothing_and_answer_reads_until_there_is_room() {
 fn an_exhausted_replica_neither_applies_nor_copies_what_its_peers_go_on_to_seal() {
     let (mut world, [small, ..]) = (with_a_sealed_record(), cast());
     world.leave_only_slack(small, 0);
-    let [early, late] = [140_000, 30_000].map(|wait_ms| {
+    let [first, early, late] = [70_000, 70_000, 30_000].map(|wait_ms| {
         world.run_for(ms(wait_ms));
-        save(&mut world, KEY, &wait_ms.to_string());
+        let value = world.now().0.to_string();
+        save(&mut world, KEY, &value);
         (stored_bytes(&world, small), world.log_records(small))
     });
-    assert_eq!(early, late);
+    assert_eq!((first.0, early), (late.0, late));
     world.leave_room(small, 1 << 30);
     world.settle();
 }
