@@ -64,6 +64,17 @@ pub(crate) fn contents(folder: &Path) -> io::Result<Vec<String>> {
     Ok(names)
 }
 
+/// One that cannot be listed may hold anything.
+pub(crate) fn is_empty(folder: &Path) -> bool {
+    contents(folder).is_ok_and(|names| names.is_empty())
+}
+
+/// Where files wait inside `folder`, which may be a volume, until all have come. If they never do, they are remains.
+#[cfg(feature = "store")]
+pub(crate) fn draft_in(folder: &Path) -> PathBuf {
+    folder.join(format!("{PREFIX}until-complete"))
+}
+
 impl DataFolder {
     /// Empties the log or the store at `path`, and keeps its files.
     pub fn set_aside(path: &Path) -> Result<PathBuf, FolderError> {

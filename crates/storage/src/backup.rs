@@ -15,7 +15,7 @@ use ledgerline_replica::{Flaw, SealedCopy};
 
 use crate::directory::FROZEN;
 use crate::store::space;
-use crate::{Condition, DataFolder, FolderError, Owner, RocksStore, VoteLog, directory};
+use crate::{Condition, DataFolder, FolderError, Owner, RocksStore, VoteLog, aside, directory};
 
 /// For a replica that has yet to flush its store, which it does about every 10 seconds, or to catch up.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -88,7 +88,6 @@ impl Backup {
         let links = data.store().join(FROZEN);
         // A backup that was killed has left its links, which an earlier release kept in the lock.
         paths_in(&lock).map_err(at(&lock))?.iter().chain([&links]).try_for_each(|it| remove(it))?;
-        fs::create_dir(&links).map_err(at(&links))?;
         let (frozen, live) = (links.join("store"), links.join("live"));
         let taken = freeze_at_seal(&data.store(), &frozen).and_then(|report| {
             // The output of a merge that is under way has been linked too, and is no part of the store.
@@ -192,29 +191,39 @@ impl Backup {
         }
     }
 
-    /// Makes a data folder for the backup's owner, and says who that is. It has no log, so the replica
+    /// Gives a data folder that has no store to the backup's owner, and says who that is. Without a log, the replica
     /// will rejoin. It will use the store only if the inventory shows it to be its own.
     pub fn restore(&self, data: &Path) -> Result<ReplicaId> {
         let (owner, inventory) = (self.0.owner()?, self.0.inventory());
         let listed = fs::metadata(&inventory).map_err(at(&inventory))?;
         self.contents()?;
         let folder = DataFolder::lock(data, owner)?;
-        if folder.holds_data() {
+        if !aside::is_empty(&folder.store()) || folder.owner().is_err() {
             return Err(BackupError::Occupied(data.to_owned()));
         }
         folder.keep_level(self.0.level)?;
         copy_file(&inventory, &listed, &folder.inventory())
             .and_then(|_| directory::sync(data))
             .map_err(at(data))?;
-        let unfinished = data.join(UNFINISHED);
-        remove(&unfinished)?;
-        copy_store(&self.0.store(), &unfinished, None)
-            .inspect_err(|_| drop(remove(&unfinished)))?;
-        fs::rename(&unfinished, folder.store())
-            .and_then(|()| directory::sync(data))
-            .map_err(at(data))?;
+        let store = folder.store();
+        let draft = if store.is_dir() { aside::draft_in(&store) } else { data.join(UNFINISHED) };
+        remove(&draft)?;
+        copy_store(&self.0.store(), &draft, None).inspect_err(|_| drop(remove(&draft)))?;
+        put_in_place(&draft, &store).and_then(|()| directory::sync(data)).map_err(at(data))?;
         Ok(owner.replica)
     }
+}
+
+/// A volume cannot be replaced, so it takes the files one by one. If that is cut short, they do not match the inventory.
+fn put_in_place(draft: &Path, store: &Path) -> io::Result<()> {
+    if !draft.starts_with(store) {
+        return fs::rename(draft, store);
+    }
+    for name in directory::names_in(draft)? {
+        fs::rename(draft.join(&name), store.join(name))?;
+    }
+    fs::remove_dir(draft)?;
+    directory::sync(store)
 }
 
 fn open_copy(store: &Path) -> std::result::Result<SealedCopy<RocksStore>, Flaw> {
@@ -251,7 +260,6 @@ fn is_data_file(path: &Path) -> bool {
 }
 
 fn freeze_at_seal(store: &Path, frozen: &Path) -> Result<Report> {
-    fs::create_dir(frozen).map_err(at(frozen))?;
     let deadline = Instant::now() + PATIENCE;
     while Instant::now() < deadline {
         match freeze(store, frozen) {
@@ -273,6 +281,10 @@ fn freeze_at_seal(store: &Path, frozen: &Path) -> Result<Report> {
 /// are already there are kept, so that a second try is quick.
 fn freeze(store: &Path, frozen: &Path) -> io::Result<bool> {
     let manifest = read_manifest(store)?;
+    // They go with a store that is replaced meanwhile. The store's own folder is only the replica's to make.
+    for folder in frozen.parent().into_iter().chain([frozen]).filter(|it| !it.exists()) {
+        fs::create_dir(folder)?;
+    }
     let inode = |path: &Path| fs::metadata(path).map(|metadata| metadata.ino()).ok();
     for link in paths_in(frozen)? {
         if inode(&link) != inode(&store.join(link.file_name().unwrap_or_default())) {

@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 use ledgerline_protocol::{ConsortiumId, FolderMark, Level, ReplicaId, SecretKey};
 use ledgerline_replica::{DISK_FORMAT, Log, PREVIOUS_DISK_FORMAT, founding_record};
 
-use crate::{VoteLog, directory};
+use crate::{VoteLog, aside, directory};
 
 const FORMAT_PREFIX: &str = "format-";
 const LEVEL_PREFIX: &str = "level-";
@@ -153,7 +153,8 @@ impl DataFolder {
     /// Makes the folder of a founder that has never run. Any other empty folder counts as a lost disk.
     pub fn found(path: &Path, owner: Owner, key: &SecretKey) -> Result<(), FolderError> {
         let folder = DataFolder::lock(path, owner)?;
-        if folder.holds_data() {
+        // An empty folder in the log's place may be a volume that has not been mounted.
+        if folder.holds_data() || folder.log().exists() {
             return Err(FolderError::Founded(folder.path));
         }
         // A founding that is cut short leaves no log, and so can be run again.
@@ -238,8 +239,9 @@ impl DataFolder {
         }
     }
 
+    /// A new volume in the place of the log or the store is none.
     pub fn holds_data(&self) -> bool {
-        self.log().exists() || self.store().exists()
+        !aside::is_empty(&self.log()) || !aside::is_empty(&self.store())
     }
 
     pub fn path(&self) -> &Path {

@@ -14,8 +14,7 @@ use std::path::{Path, PathBuf};
 
 use ledgerline_protocol::{BackupKey, Digest, Hasher, encode};
 
-use crate::directory::FROZEN;
-use crate::{DataFolder, FolderError, directory, is_damage};
+use crate::{DataFolder, FolderError, aside, directory, is_damage};
 
 const KEY_FILE: &str = "backup-key";
 const INVENTORY_FILE: &str = "inventory";
@@ -44,15 +43,11 @@ fn digest_of(path: &Path) -> io::Result<Digest> {
 
 /// It reads the files whose digests are not `known`, from their `source`.
 fn list(store: &Path, source: &Path, known: impl Fn(&str) -> Option<Digest>) -> io::Result<Files> {
-    let describe = |entry: io::Result<fs::DirEntry>| {
-        let entry = entry?;
-        let name = entry.file_name().to_string_lossy().into_owned();
+    let describe = |name: String| {
         let digest = known(&name).map_or_else(|| digest_of(&source.join(&name)), Ok)?;
         Ok((name, digest))
     };
-    let is_stored =
-        |it: &io::Result<fs::DirEntry>| !it.as_ref().is_ok_and(|it| it.file_name() == FROZEN);
-    fs::read_dir(store)?.filter(is_stored).map(describe).collect()
+    aside::contents(store)?.into_iter().map(describe).collect()
 }
 
 impl DataFolder {

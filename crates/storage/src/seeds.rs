@@ -117,6 +117,8 @@ impl DataFolder {
             }
             crate::backup::copy_store(&seed.path, &taken, Some(&seed.path))
                 .map_err(std::io::Error::other)?;
+            // A backup that waits for a seal has its links there, and will make them again.
+            let _ = fs::remove_dir_all(store.join(directory::FROZEN));
             fs::rename(taken, &store)?;
             store.parent().map_or(Ok(()), directory::sync)
         };

@@ -15,7 +15,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_replica::Change;
 use ledgerline_server::{Config, Intercept};
-use ledgerline_storage::DataFolder;
+use ledgerline_storage::{Backup, DataFolder, RocksStore};
 use ledgerline_transport::read_key;
 
 use super::{check, list_again, lose_and_restore, restore, take, text};
@@ -99,6 +99,45 @@ fn a_store_on_a_volume_of_its_own_is_backed_up() {
     cluster.restart(owner).unwrap();
     cluster.wait_ready().unwrap();
     printed_by(&check(&cluster, &take(&cluster, owner).path, &[]));
+}
+
+#[test]
+fn a_new_volume_in_the_stores_place_takes_a_backup_or_a_copy_from_peers() {
+    if !crate::volume::has_own_mounts() {
+        return;
+    }
+    let mut cluster = TestCluster::start(&Plan::default());
+    cluster.wait_until_sealed();
+    for (seat, has_log, is_restored) in [(0, true, true), (1, false, true), (2, false, false)] {
+        let (victim, data) = (replica(0, seat), cluster.data_dir(replica(0, seat)));
+        let backup = is_restored.then(|| take(&cluster, victim).path);
+        cluster.kill(victim).unwrap();
+        fs::remove_dir_all(if has_log { data.join("store") } else { data.clone() }).unwrap();
+        crate::volume::mount(&data.join("store"), 200);
+        fs::create_dir(data.join("store/lost+found")).unwrap();
+        backup.iter().for_each(|backup| _ = printed_by(&restore(backup, &data)));
+        cluster.restart(victim).unwrap();
+        cluster.wait_ready().unwrap();
+        assert!(!cluster.log(victim).contains("is damaged"), "{}", cluster.log(victim));
+    }
+}
+
+/// As a split's child does with its seed.
+#[test]
+fn a_backup_that_waits_for_a_seal_goes_on_when_the_store_is_replaced() {
+    let (mut cluster, owner) = (TestCluster::start(&Plan::default()), replica(0, 0));
+    cluster.wait_until_sealed();
+    cluster.kill(owner).unwrap();
+    let (data, series) = (cluster.data_dir(owner), cluster.dir().join("series"));
+    let [store, own, other] = ["store", "own", "other"].map(|it| data.join(it));
+    fs::rename(&store, &own).unwrap();
+    drop(RocksStore::open(&store, cluster.replica_key(owner).row_key()).unwrap());
+    let taking = thread::spawn(move || Backup::take(&data, &series).map(drop));
+    eventually("it waits", || store.join("frozen-for-backup/store/CURRENT").exists());
+    fs::rename(&store, other).unwrap();
+    fs::rename(own, &store).unwrap();
+    cluster.restart(owner).unwrap();
+    taking.join().unwrap().unwrap();
 }
 
 /// As when the newest backup has a file that cannot be read, and its operator turns to another.
