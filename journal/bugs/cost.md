@@ -58,3 +58,27 @@ The same three alternating runs as at first. 155bf08 is the last change to shipp
 | | 155bf08 | 88 to 92% | 340 to 436 | over 1% were not saved | **0 of 3** |
 
 No outcome was unknown, but the machine was as quick as on the first day, when none was either. In the run that missed at 5,000, its cores waited for their host over ten times as long as in the other two.
+
+## Against 445b97c2
+
+4ab79b24 has the fixes of bugs 147 to 374. The two commits took turns, three runs each, of `ledgerline bench --seconds 25
+--hostile-percent 6` with seed 1, on an idle VM of 32 cores. [The results](../../docs/reference/results.md) give each setting's flags.
+Every audit was clean, and no outcome was unknown.
+
+| setting | offered | version | saved | p50 ms | p99 ms | attempts each | batched | replicas' + clients' µs | held |
+|---|---|---|---|---|---|---|---|---|---|
+| attack | 9,000 | 445b97c2 | 99.99% | 105, 89, 86 | 317, 189, 197 | 1.009 | 0.15 to 0.22% | 1,965 + 1,153 | 2 of 3 |
+| | | 4ab79b24 | 99.92 to 99.93% | 145, 131, 135 | 438, 405, 406 | 1.038 | 0.04 to 0.05% | 2,205 + 1,163 | **0 of 3** |
+| attack | 7,000 | 445b97c2 | 99.99% | 65, 61, 58 | 141, 125, 121 | 1.006 | 0.04 to 0.06% | 2,216 + 1,315 | 3 of 3 |
+| | | 4ab79b24 | 99.98 to 99.99% | 88, 79, 91 | 221, 241, 232 | 1.013 | 0% | 2,468 + 1,357 | 3 of 3 |
+| failure | 5,000 | 445b97c2 | 99.98 to 99.99% | 40, 42, 40 | 137, 140, 134 | 1.004 | 0% | 2,938 + 1,448 | 3 of 3 |
+| | | 4ab79b24 | 99.99% | 50, 49, 53 | 155, 176, 191 | 1.006 | 0% | 3,022 + 1,527 | 3 of 3 |
+| distance | 6,000 | 445b97c2 | 99.98% | 219, 221, 242 | 347, 354, 430 | 1.011 | 0.24 to 0.29% | 2,564 + 1,373 | 3 of 3 |
+| | | 4ab79b24 | 99.88 to 99.90% | 237, 239, 241 | 566, 574, 590 | 1.031 | 0.02 to 0.03% | 2,754 + 1,461 | **0 of 3** |
+
+Attempts and CPU are medians. So the fixes cost 4 to 8% more CPU and a longer tail, and 9,000 no longer holds, nor 6,000 at a distance.
+No rate that holds at a distance was searched for.
+
+The cost was not bisected. Two things show in the figures. The run stores 3% more keys. And batches have all but gone, while retries
+have tripled: a ruling no longer shares a transaction with another hospital's, whose parts would show it that claim. So the rulings
+of the busiest patients go one at a time, which probably explains the conflicts, up from 9 to 28 in a run to 92 to 132.
