@@ -225,7 +225,7 @@ async fn volume_a_remittance_is_written_however_many_claims_have_changed_since()
 
     let hospital = &desk.cluster.client(7).await;
     let plant = async |patient: u64| {
-        let keys = || (0..AT_ONCE).map(|id| format!("r0/p{patient}/m7/m0/{id}"));
+        let keys = || (0..AT_ONCE).map(|id| format!("r0/~{patient:022}/m7/m0/{id}"));
         let bill = "procedures=99213 units=1000 charges=1 offer=1 replaces=none revision=0";
         let submit = |transaction: &Transaction| {
             for key in keys() {
