@@ -1,14 +1,19 @@
-# 369. A split can leave both halves without room for new data
-
-**Open.** No fix has been built. Nothing is lost, reads go on, and more disk ends it.
+# 369. A split could leave both halves without room for new data
 
 **How it showed.** An independent check of the core split a store of 170 MiB of small records, on disks of 600 MiB that were
 45% full. Every put was refused 20 s later, and four retention periods later too. 445b97c2 does the same.
 
-**Cause, by reading.** A merge rewrites tables that the halves share, which frees nothing. Each half then keeps room to merge
-all its own. So small records need a disk of over three times the store, and nothing checks that.
+**Cause.** A merge rewrites tables that the halves share, which frees nothing. Each half then keeps room to merge
+all its own. So small records need a disk of over three times the store, and nothing checked that.
 
-**What to try.** Have a replica abstain on a split that its disk cannot hold, and say why. It would also refuse a split whose
-child is to be moved away at once.
+**Fix.** A child's replica that is founded with `--proposal` adds up what both halves need: the tables twice more, and the slack of each.
+If its parent's disk lacks that, it says how much and exits. `charter submit` sends no split until all six wait.
 
-**Test,** expected to fail: `a_split_is_refused_if_the_disks_cannot_hold_both_halves`.
+**Not chosen.** To have the parents abstain. That would bind `--force` too, but comes only after members have signed, cannot say which
+disk lacks how much, and overlooks two small disks. Neither check holds if a disk is filled afterwards. It is then
+[an ordinary full disk](../../docs/internals/sealed-data.md#a-full-disk).
+
+**Cost.** A shard whose disks are already too full must have them enlarged before it is split. A split gave those no room anyway.
+
+**Test.** `a_split_is_refused_if_the_disks_cannot_hold_both_halves`, on real processes. It replaces an expected failure of that name in the
+simulator, which asked for the abstention, and whose disks have no tables to share.

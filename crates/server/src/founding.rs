@@ -62,6 +62,10 @@ pub(crate) fn await_birth(
     let (me, seat) =
         seats.find(|(_, it)| (it.key, it.exchange_key) == ours).ok_or(ServerError::NotProposed)?;
     link_parent(config, terms, me, parent)?;
+    // A split is submitted only once all six wait here.
+    if config.charter.holder(&seat.key).is_none() {
+        parent.map(DataFolder::check_room_to_split).transpose()?;
+    }
     let mut endpoint = Endpoint::new(config.charter.clone(), &config.key)?;
     let address = endpoint.listen(config.listen.as_ref().unwrap_or(&seat.address))?;
     tracing::info!(%address, "waiting for the proposal to be submitted");

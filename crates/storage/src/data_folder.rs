@@ -72,6 +72,8 @@ pub enum FolderError {
         "a seed could not be moved here from {0}, which must be writable and on the same mount: {1}"
     )]
     Apart(PathBuf, io::Error),
+    #[error("the disk of {0} lacks {1} MiB to hold both halves of a split. Enlarge it first")]
+    NoRoomToSplit(PathBuf, u64),
     #[error("cannot use the folder {0}: {1}")]
     Unusable(PathBuf, io::Error),
 }

@@ -92,6 +92,18 @@ impl DataFolder {
         moved.map_err(|error| FolderError::Apart(parent.path().to_owned(), error))
     }
 
+    /// Fails unless the disk of the `parent`'s folder could hold both halves. A split cannot be called off.
+    #[cfg(feature = "store")]
+    pub fn check_room_to_split(parent: &Path) -> Result<(), FolderError> {
+        let wanted_bytes = crate::store::space::split_bytes(&DataFolder::open(parent)?.store());
+        match wanted_bytes.saturating_sub(directory::unused_bytes(parent)) {
+            0 => Ok(()),
+            lacking => {
+                Err(FolderError::NoRoomToSplit(parent.to_owned(), lacking.div_ceil(1 << 20)))
+            }
+        }
+    }
+
     /// Those that are meant for `child`, oldest first. A parent that cannot be read has left none.
     pub fn seeds(&self, child: ShardId) -> Vec<Seed> {
         let seed = |entry: fs::DirEntry| {

@@ -243,6 +243,8 @@ pub struct RocksStore {
     database: Arc<Database>,
     pins: BTreeMap<Epoch, Pin>,
     seeds: BTreeMap<(ShardId, Epoch), seeding::Seeding>,
+    /// When a seed last lacked room.
+    seed_put_off_at: Option<Instant>,
     /// The one that loads the census, and the writer.
     threads: Vec<JoinHandle<()>>,
     /// Each thread that is giving space back holds a clone.
@@ -294,10 +296,8 @@ impl RocksStore {
         manifest::drop_torn_end(directory).map_err(failed)?;
         manifest::check(directory)?;
         let (mut options, cache) = options::options(removal);
-        options.set_disable_auto_compactions(!space::may_merge(
-            directory,
-            space::table_bytes_in(directory),
-        ));
+        let [table_bytes, _] = space::bytes_in(directory);
+        options.set_disable_auto_compactions(!space::may_merge(directory, table_bytes));
         let rocks = DB::open(&options, directory).map_err(classify)?;
         RocksStore::new(rocks, Some(row_key), Upkeep::new(cache, cache_bytes, removal))
     }
@@ -355,6 +355,7 @@ impl RocksStore {
             database,
             pins: BTreeMap::new(),
             seeds: BTreeMap::new(),
+            seed_put_off_at: None,
             threads: Vec::new(),
             reclaiming: Arc::default(),
             space: Cell::default(),

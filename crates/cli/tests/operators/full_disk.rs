@@ -6,9 +6,10 @@ use std::{fs, io};
 
 use ledgerline_client::{Client, Error, Outage, Transaction};
 use ledgerline_cluster::Plan;
-use ledgerline_protocol::{MemberId, ReplicaId};
+use ledgerline_protocol::{MemberId, Proposal, ReplicaId, ShardId};
 use ledgerline_storage::{DataFolder, Owner};
 
+use crate::common::changes::now;
 use crate::common::load::Load;
 use crate::common::{
     BINARY, PATIENCE, TestCluster, assert_fails_with, eventually, files_in, patiently, printed_by,
@@ -228,4 +229,42 @@ fn a_backup_leaves_its_replica_the_room_that_it_needs() {
     assert_eq!(data.join("b").read_dir().unwrap().count(), 0);
     crate::volume::resize(&data, VOLUME_MIB);
     printed_by(&take().unwrap());
+}
+
+/// Runs seat 0 of a child of shard 0 as its operator would before anyone signs, and says why it has refused to wait.
+fn refusal_to_split(cluster: &mut TestCluster) -> Option<String> {
+    let (child, charter) = (cluster.next_shard(ShardId(0)).unwrap(), cluster.charter().clone());
+    let mut terms = charter.successor(charter.epoch_of(now() + 10 * PATIENCE));
+    terms.add_child(ShardId(0), child);
+    let (proposal, said) = (cluster.dir().join("split.toml"), cluster.dir().join("child.log"));
+    fs::write(&proposal, Proposal::new(terms).to_toml()).unwrap();
+    let parent = cluster.data_dir(replica(0, 0));
+    let mut command = Command::new(BINARY);
+    command.args(["replica", "--found", "--proposal"]).arg(proposal);
+    command.arg("--charter").arg(cluster.charter_path());
+    command.arg("--key").arg(cluster.replica_key_path(replica(1, 0)));
+    command.arg("--data").arg(parent.join("child")).arg("--parent").arg(parent);
+    let mut child = command.stderr(fs::File::create(&said).unwrap()).spawn().unwrap();
+    let waits = || fs::read_to_string(&said).unwrap().contains("waiting for the proposal");
+    eventually("it waits or exits", || waits() || child.try_wait().unwrap().is_some());
+    child.kill().and_then(|()| child.wait()).unwrap();
+    (!waits()).then(|| fs::read_to_string(&said).unwrap())
+}
+
+/// A file passes for the tables of a store of small records, which takes under half of its disk.
+#[test]
+fn a_split_is_refused_if_the_disks_cannot_hold_both_halves() {
+    if !crate::volume::has_own_mounts() {
+        return;
+    }
+    let mut cluster = start_on_volumes(|it| *it == replica(0, 0));
+    cluster.kill_all().unwrap();
+    let data = cluster.data_dir(replica(0, 0));
+    crate::volume::resize(&data, 300);
+    assert_eq!(refusal_to_split(&mut cluster), None);
+    fs::write(data.join("store/999999.sst"), vec![1; 80 << 20]).unwrap();
+    let refusal = refusal_to_split(&mut cluster).expect("nothing checks the room");
+    assert!(refusal.contains("MiB to hold both halves"), "{refusal}");
+    crate::volume::resize(&data, 450);
+    assert_eq!(refusal_to_split(&mut cluster), None);
 }

@@ -1,20 +1,43 @@
 //! Leaving a copy of the store, made of hard links, for a child shard. `seeds.rs` has the child's side.
 
+use std::fs;
+use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use ledgerline_protocol::{Epoch, ShardId};
 use rocksdb::checkpoint::Checkpoint;
 
-use super::{Database, RocksStore, failed};
+use super::{Database, RocksStore, failed, space};
 use crate::{directory, seeds};
+
+/// How long a seed that lacks room waits for the next look.
+const PUT_OFF_FOR: Duration = Duration::from_secs(5);
 
 /// Set once the seed is durable.
 pub(super) type Seeding = Arc<OnceLock<()>>;
 
 impl Database {
+    fn seed_folder(&self) -> PathBuf {
+        self.rocks.path().with_file_name(seeds::FOLDER)
+    }
+
+    /// A copy that ran out of room would stop the replica, and so would each next one.
+    fn lacks_for_seed(&self, child: ShardId, applied: Epoch) -> u64 {
+        let (folder, store) = (self.seed_folder(), self.rocks.path());
+        let seed = folder.join(seeds::name(child, applied));
+        if seed.exists() {
+            return 0;
+        }
+        // RocksDB's draft, if the last process was killed.
+        let _ = fs::remove_dir_all(seed.with_added_extension("tmp"));
+        let disk = if folder.exists() { &folder } else { folder.parent().unwrap_or(store) };
+        space::seed_bytes(store).saturating_sub(directory::unused_bytes(disk))
+    }
+
     /// RocksDB flushes, links under another name, and renames. So a crash leaves all of the seed or none.
     fn make_seed(&self, child: ShardId, applied: Epoch) -> Option<()> {
-        let folder = self.rocks.path().with_file_name(seeds::FOLDER);
+        let folder = self.seed_folder();
         let or_fail = |result: std::io::Result<()>| {
             result.map_err(|it| self.failure.get_or_init(|| failed(it))).ok()
         };
@@ -33,6 +56,17 @@ impl RocksStore {
     pub(super) fn poll_seed(&mut self, child: ShardId, applied: Epoch) -> bool {
         if let Some(seeding) = self.seeds.get(&(child, applied)) {
             return seeding.get().is_some();
+        }
+        if self.seed_put_off_at.is_some_and(|it| it.elapsed() < PUT_OFF_FOR) {
+            return false;
+        }
+        if let lacking_bytes @ 1.. = self.database.lacks_for_seed(child, applied) {
+            tracing::error!(
+                lacking_bytes,
+                "the split waits for room in the data folder, to copy the store there from its own volume"
+            );
+            self.seed_put_off_at = Some(Instant::now());
+            return false;
         }
         let (database, seeding) = (self.database.clone(), Seeding::default());
         self.seeds.insert((child, applied), seeding.clone());

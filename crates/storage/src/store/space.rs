@@ -9,6 +9,7 @@
 //! Some of the slack is held as [ballast](super::ballast), and its last bytes are never the store's.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -51,11 +52,34 @@ pub fn may_merge(store: &Path, table_bytes: u64) -> bool {
     unused_bytes(store) >= table_bytes.saturating_add(LAST_BYTES)
 }
 
-/// Of a store that is not open.
-pub fn table_bytes_in(store: &Path) -> u64 {
-    let files = fs::read_dir(store).into_iter().flatten().flatten();
-    let tables = files.filter(|it| it.path().extension().is_some_and(|it| it == "sst"));
-    tables.filter_map(|it| Some(it.metadata().ok()?.len())).sum()
+/// The size of a store's tables and of its blob files, by its folder alone.
+pub fn bytes_in(store: &Path) -> [u64; 2] {
+    ["sst", "blob"].map(|kind| {
+        let files = fs::read_dir(store).into_iter().flatten().flatten();
+        let files = files.filter(|it| it.path().extension().is_some_and(|it| it == kind));
+        files.filter_map(|it| Some(it.metadata().ok()?.len())).sum()
+    })
+}
+
+/// What a seed of `store` takes of its data folder's disk, with what it must leave to the log there. It is nothing if
+/// the files can be linked, but RocksDB copies them from another mount.
+pub fn seed_bytes(store: &Path) -> u64 {
+    let trial = store.with_file_name("link-trial");
+    let linked = fs::hard_link(store.join("CURRENT"), &trial);
+    let _ = fs::remove_file(trial);
+    match linked {
+        Err(error) if error.kind() == ErrorKind::CrossesDevices => {
+            bytes_in(store).iter().sum::<u64>() + LEAST_SLACK_BYTES
+        }
+        _ => 0,
+    }
+}
+
+/// What must be unused on the disk of a data folder, for both halves of its `store` to take new data after a split. They
+/// share its tables only until their first merges, and each keeps its own slack.
+pub fn split_bytes(store: &Path) -> u64 {
+    let [table_bytes, blob_bytes] = bytes_in(store);
+    seed_bytes(store) + table_bytes + needed_bytes(table_bytes, blob_bytes) + LEAST_SLACK_BYTES
 }
 
 #[derive(Default)]

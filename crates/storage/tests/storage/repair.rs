@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use ledgerline_protocol::{ConsortiumId, Epoch, SecretKey};
+use ledgerline_protocol::{ConsortiumId, Epoch, SecretKey, ShardId};
 use ledgerline_replica::{Change, Store, StoreError};
 use ledgerline_storage::{DataFolder, Owner, RocksStore, Seed};
 use rand::rngs::StdRng;
@@ -128,4 +128,30 @@ fn a_seed_is_taken_into_a_store_that_is_a_link_to_another_mount() {
     std::os::unix::fs::symlink(store, folder.store()).unwrap();
     folder.take_seed(&Seed { applied: Epoch(1), path }).unwrap();
     assert!(RocksStore::open(folder.store(), row_key()).unwrap().get(None, b"d00000").is_some());
+}
+
+#[test]
+fn a_seed_that_must_be_copied_from_another_mount_is_checked_and_waits_for_room() {
+    if !volume::has_own_mounts() {
+        return;
+    }
+    let data = TempDir::new().unwrap();
+    volume::mount(data.path(), 130);
+    let mut store = filled(&data.path().join("store"), 1);
+    fs::remove_file(data.path().join("store/ballast")).unwrap();
+    assert!(DataFolder::check_room_to_split(data.path()).is_ok(), "links take no room");
+    drop(store);
+
+    volume::mount(&data.path().join("store"), 200);
+    store = filled(&data.path().join("store"), 40);
+    assert!(DataFolder::check_room_to_split(data.path()).is_err());
+    volume::resize(data.path(), 30);
+    assert!(!store.leave_seed(ShardId(1), Epoch(1)));
+    assert_eq!(flush(&mut store), Ok(()));
+    assert!(!data.path().join("seeds").exists(), "it has begun a copy that cannot fit");
+
+    volume::resize(data.path(), 300);
+    eventually(|| store.leave_seed(ShardId(1), Epoch(1)));
+    let seed = RocksStore::open(data.path().join("seeds/1-1"), row_key()).unwrap();
+    assert!(seed.get(None, b"d00000").is_some());
 }
