@@ -28,17 +28,24 @@ pub struct Cursor {
     /// Stands for the consortium, the member and the prefix.
     feed: Check,
     pub(crate) places: BTreeMap<ShardId, Place>,
-    /// When it last moved while its member could read less of the prefix than it once could.
-    pub(crate) narrowed: Option<Timestamp>,
+    /// The last build of level 1 cannot read this, so it is left out wherever as much would be presumed.
+    pub(crate) note: Option<Narrowed>,
 }
+
+/// When a feed last moved while its member could read less of the prefix than it once could, if it ever did.
+pub(crate) type Narrowed = Option<Timestamp>;
 
 impl Cursor {
     pub(crate) fn new(feed: Digest, places: BTreeMap<ShardId, Place>) -> Cursor {
-        Cursor { feed: shorten(feed), places, narrowed: None }
+        Cursor { feed: shorten(feed), places, note: None }
     }
 
     pub(crate) fn is_of(&self, feed: Digest) -> bool {
         self.feed == shorten(feed) && !self.places.is_empty()
+    }
+
+    pub(crate) fn epochs(&self) -> impl Iterator<Item = Epoch> {
+        self.places.values().map(|place| place.epoch)
     }
 
     pub(crate) fn is_within(&self, shards: &[ShardId]) -> bool {
@@ -48,7 +55,7 @@ impl Cursor {
     /// Gives a place to each of `shards` that was born empty and has none, and returns those. A feed hears of a shard before it
     /// passes that one's birth, so it can be further on only if it began there.
     pub(crate) fn take_in(&mut self, shards: &[ShardId], charter: &Charter) -> Vec<ShardId> {
-        let reached = self.places.values().map(|place| place.epoch).min().unwrap_or_default();
+        let reached = self.epochs().min().unwrap_or_default();
         let new = Vec::from_iter(
             shards
                 .iter()
@@ -95,7 +102,7 @@ fn checksum(body: &[u8]) -> Check {
 impl fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut body = encode(&(self.feed, &self.places));
-        body.extend(self.narrowed.iter().flat_map(encode));
+        body.extend(self.note.iter().flat_map(encode));
         write!(formatter, "{}{}", hex::encode(checksum(&body)), hex::encode(&body))
     }
 }
@@ -115,9 +122,9 @@ impl FromStr for Cursor {
         let bytes = hex::decode(text).map_err(|_| Error::BadCursor)?;
         let checked = bytes.split_first_chunk().filter(|(check, body)| **check == checksum(body));
         let (_, body) = checked.ok_or(Error::BadCursor)?;
-        let narrowed = |(feed, places, at)| Cursor { feed, places, narrowed: Some(at) };
-        let plain = decode(body).map(|(feed, places)| Cursor { feed, places, narrowed: None });
-        plain.or_else(|_| decode(body).map(narrowed)).or(Err(Error::BadCursor))
+        let noted = |(feed, places, note)| Cursor { feed, places, note: Some(note) };
+        let plain = decode(body).map(|(feed, places)| Cursor { feed, places, note: None });
+        plain.or_else(|_| decode(body).map(noted)).or(Err(Error::BadCursor))
     }
 }
 
@@ -131,8 +138,10 @@ mod tests {
         let places = [(ShardId(0), Place::start_of(Epoch(9))), (ShardId(1), inside)];
         let cursor = Cursor::new(Digest([3; 32]), places.into());
         let text = cursor.to_string();
-        let narrowed = Cursor { narrowed: Some(Timestamp(5)), ..cursor.clone() };
-        assert_eq!(narrowed.to_string().parse(), Ok(narrowed));
+        for narrowed in [None, Some(Timestamp(5))] {
+            let noted = Cursor { note: Some(narrowed), ..cursor.clone() };
+            assert_eq!(noted.to_string().parse(), Ok(noted));
+        }
         assert_eq!(text.parse(), Ok(cursor));
         for place in 0..text.len() {
             let other = if &text[place..=place] == "0" { "1" } else { "0" };

@@ -11,7 +11,7 @@ use ledgerline_protocol::{
 };
 
 use super::client::Client;
-use super::cursor::Cursor;
+use super::cursor::{Cursor, Narrowed};
 use super::feed_rights::FeedRights;
 use super::snapshot::Snapshot;
 use crate::error::{Error, Outage};
@@ -57,8 +57,8 @@ pub struct Feed {
     client: Client,
     prefix: Key,
     cursor: Cursor,
-    /// What the cursor notes from level 2 on, and the epochs at which it was resumed, until the first page.
-    narrowed: Option<Timestamp>,
+    narrowed: Narrowed,
+    /// Until the first page, the epochs at which it was resumed from a cursor with no note.
     resumed_at: Vec<Epoch>,
     /// Every shard is in exactly one of these three.
     idle: Vec<ShardId>,
@@ -106,7 +106,7 @@ impl Client {
         let needs_charter = match start {
             // Its shards and its prefix may be newer than this client's charter.
             Start::After(cursor) if cursor.is_of(feed) => {
-                let resumed_at = cursor.places.values().map(|it| it.epoch).collect();
+                let resumed_at = cursor.epochs().filter(|_| cursor.note.is_none()).collect();
                 return Ok(Feed { resumed_at, ..Feed::new(self, stem, cursor) });
             }
             Start::Now | Start::AsAt(_) | Start::Kept => true,
@@ -146,7 +146,9 @@ impl Client {
             Start::Since(time) => from(charter.epoch_of(time)),
             Start::After(_) => return Err(Error::BadCursor),
         };
-        Ok(Feed::new(self, stem, cursor))
+        let mut feed = Feed::new(self, stem, cursor);
+        feed.note_rights();
+        Ok(feed)
     }
 
     /// The next page from a place, if there is a seal as late as `floor`. It goes at least as far as the `query` asks.
@@ -231,7 +233,7 @@ impl Feed {
             client: client.clone(),
             prefix: prefix.into(),
             idle: cursor.places.keys().copied().collect(),
-            narrowed: cursor.narrowed,
+            narrowed: cursor.note.flatten(),
             resumed_at: Vec::new(),
             cursor,
             asking: FuturesUnordered::new(),
@@ -344,18 +346,13 @@ impl Feed {
             News::Nothing(lull) => Ok(Some((shard, lull))),
             News::Page { page: FeedPage { changes, next }, through, came } => {
                 let rights = self.client.feed_rights(&self.prefix);
-                let presumed =
-                    self.resumed_at.drain(..).filter_map(|it| rights.presumed_narrowed(it));
-                self.narrowed = self.narrowed.max(presumed.max());
+                self.narrowed = self.narrowed.max(rights.presume(self.resumed_at.drain(..)));
                 rights.pass(came, &mut self.narrowed).inspect_err(|_| self.idle.push(shard))?;
-                // The last build of level 1 could not read such a cursor.
-                if !self.client.charter().level_at(came).is_first() {
-                    self.cursor.narrowed = self.narrowed;
-                }
                 let charter = self.client.charter().placing_in(through);
                 let scope = charter.scope(self.prefix.as_str()).expect("the page is of this scope");
                 self.idle.extend(self.cursor.split(shard, &scope.shards, charter));
                 self.draining = Some(Draining { shard, changes: changes.into(), next });
+                self.note_rights();
                 Ok(None)
             }
         }
@@ -390,17 +387,25 @@ impl Feed {
     fn take_change(&mut self) -> Option<Change> {
         self.follow_charter();
         let mut draining = self.draining.take()?;
-        let change = draining.changes.pop_front();
+        let (shard, change) = (draining.shard, draining.changes.pop_front());
+        let was_in = self.cursor.places[&shard].epoch;
         match &change {
             Some(change) if !draining.changes.is_empty() => {
-                self.cursor.places.insert(draining.shard, Place::after(change));
+                self.cursor.places.insert(shard, Place::after(change));
                 self.draining = Some(draining);
             }
             _ => {
-                self.cursor.places.insert(draining.shard, draining.next);
-                self.idle.push(draining.shard);
+                self.cursor.places.insert(shard, draining.next);
+                self.idle.push(shard);
             }
         }
+        if self.cursor.places[&shard].epoch != was_in {
+            self.note_rights();
+        }
         change
+    }
+
+    fn note_rights(&mut self) {
+        self.cursor.note = self.client.feed_rights(&self.prefix).note(&self.cursor, self.narrowed);
     }
 }

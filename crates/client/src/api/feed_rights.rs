@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use ledgerline_protocol::{Charter, Epoch, MemberId, Readable, Refusal, Timestamp, Violation};
 
+use super::cursor::{Cursor, Narrowed};
 use crate::error::{Error, Expiry};
 
 /// One member's rights to one prefix, through all versions of a charter.
@@ -44,16 +45,26 @@ impl FeedRights<'_> {
         }
     }
 
-    /// A cursor of level 1 has no note of narrowed rights. One that has `reached` a time of such rights is taken to have
-    /// moved then.
-    pub fn presumed_narrowed(&self, reached: Epoch) -> Option<Timestamp> {
-        let time = self.chain.end_of(reached.max(Epoch(1)) - 1) - Duration::from_micros(1);
-        let version = self.chain.at(time);
-        (version.level().is_first() && self.are_narrowed(version)).then_some(time)
+    /// For a cursor with no note. One that has `reached` a time of narrowed rights at level 1 is taken to have moved
+    /// then, as those of that level's last build may have.
+    pub fn presume(&self, reached: impl Iterator<Item = Epoch>) -> Narrowed {
+        let time = |it: Epoch| self.chain.end_of(it.max(Epoch(1)) - 1) - Duration::from_micros(1);
+        let is_presumed = |it: &Charter| it.level().is_first() && self.are_narrowed(it);
+        reached.map(time).filter(|it| is_presumed(self.chain.at(*it))).max()
+    }
+
+    /// What a `cursor` must note, lest other rights be presumed than those under which it has moved.
+    pub fn note(&self, cursor: &Cursor, narrowed: Narrowed) -> Option<Narrowed> {
+        let rights = |time: Narrowed| time.map(|it| self.under(self.chain.at(it)));
+        let goes_without_saying = match (rights(self.presume(cursor.epochs())), rights(narrowed)) {
+            (Some(presumed), Some(had)) => presumed.includes(&had) && had.includes(&presumed),
+            (presumed, had) => presumed.is_none() && had.is_none(),
+        };
+        (!goes_without_saying).then_some(narrowed)
     }
 
     /// Takes in a page that `came` at this time. `narrowed` is when the feed last had one under narrowed rights.
-    pub fn pass(&self, came: Timestamp, narrowed: &mut Option<Timestamp>) -> Result<(), Error> {
+    pub fn pass(&self, came: Timestamp, narrowed: &mut Narrowed) -> Result<(), Error> {
         let version = self.chain.at(came);
         let passed = narrowed.filter(|then| *then < came).map(|it| self.under(self.chain.at(it)));
         if passed.is_some_and(|passed| !passed.includes(&self.under(version))) {

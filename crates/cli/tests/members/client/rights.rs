@@ -1,5 +1,7 @@
 //! What a member is told when its rights change, or its cache or its charter is out of date.
 
+use std::collections::BTreeMap;
+
 use ledgerline_client::{Start, Violation};
 use ledgerline_harbor::{self as harbor, ContractId, FeeSchedule, Offer, links, stored_key};
 use ledgerline_protocol::{MemberId, MemberTerms, SecretKey, Terms, limits};
@@ -21,7 +23,7 @@ indexes = { by_time = "{member}/{time}" }
 "#;
 
 /// No tool accepts this now, but a charter that is in force may have it.
-const BLIND_PURSES: &str = r#"
+pub const BLIND_PURSES: &str = r#"
 [[tables]]
 pattern = "purse/{member}"
 kind = "zero-sum"
@@ -242,7 +244,6 @@ async fn so_does_one_of_level_1_that_keeps_running() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "bug 296:")]
 async fn so_does_a_cursor_of_level_1_that_was_kept_while_it_was_catching_up() {
     let cluster = with_shared_memos(Some(ledgerline_protocol::Level::FIRST));
     let (client, other) = (cluster.client(0).await, cluster.client(1).await);
@@ -254,6 +255,50 @@ async fn so_does_a_cursor_of_level_1_that_was_kept_while_it_was_catching_up() {
     let mut feed = client.feed("memo", Start::Oldest).await.unwrap();
     assert_eq!(next_key(&mut feed).await.unwrap(), "memo/m0/1");
     amend(&cluster, |terms| terms.members[0].role = "insurer".into()).await;
-    let next = next_key(&mut client.feed("memo", Start::After(feed.cursor())).await.unwrap()).await;
+    let kept = Start::After(feed.cursor().to_string().parse().unwrap());
+    let next = next_key(&mut client.feed("memo", kept).await.unwrap()).await;
     assert_ne!(next.as_deref(), Ok("memo/m0/2"), "bug 296: it has passed memo/m1/1 in silence");
+    assert_eq!(next, Err(Error::Expired(ledgerline_client::Expiry::Rights)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn once_that_has_caught_up_it_has_the_form_that_the_last_release_reads() {
+    let cluster = with_shared_memos(Some(ledgerline_protocol::Level::FIRST));
+    let (client, other) = (cluster.client(0).await, cluster.client(1).await);
+    let has_old_form = |feed: &ledgerline_client::Feed| {
+        type Body = ([u8; 8], BTreeMap<ledgerline_client::ShardId, ledgerline_protocol::Place>);
+        let bytes = hex::decode(feed.cursor().to_string()).unwrap();
+        ledgerline_protocol::decode::<Body>(&bytes[8..]).is_ok()
+    };
+    put(&other, "memo/m0/1", "x").await;
+    put(&other, "memo/m0/2", "x").await;
+    amend(&cluster, |terms| terms.members[0].role = "suspended".into()).await;
+    cluster.wait_until_sealed();
+    put(&other, "memo/m0/3", "x").await;
+    let mut feed = client.feed("memo", Start::Oldest).await.unwrap();
+    assert_eq!(next_key(&mut feed).await.unwrap(), "memo/m0/1");
+    assert!(!has_old_form(&feed));
+    for key in ["memo/m0/2", "memo/m0/3"] {
+        assert_eq!(next_key(&mut feed).await.unwrap(), key);
+    }
+    assert!(has_old_form(&feed));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_that_did_not_move_meanwhile_can_be_kept_anywhere_within_a_past_suspension() {
+    let cluster = with_shared_memos(Some(ledgerline_protocol::Level::FIRST));
+    let (client, other) = (cluster.client(0).await, cluster.client(1).await);
+    let keys = ["memo/m1/1", "memo/m1/2", "memo/m1/3"];
+    amend(&cluster, |terms| terms.members[0].role = "suspended".into()).await;
+    for key in keys {
+        cluster.wait_until_sealed();
+        put(&other, key, "x").await;
+    }
+    amend(&cluster, |terms| terms.members[0].role = "insurer".into()).await;
+    let mut start = Start::Oldest;
+    for key in keys {
+        let mut feed = client.feed("memo", start).await.unwrap();
+        assert_eq!(next_key(&mut feed).await.as_deref(), Ok(key));
+        start = Start::After(feed.cursor().to_string().parse().unwrap());
+    }
 }
