@@ -290,8 +290,13 @@ def test_thousands_of_them_can_be_gathered(cluster: Cluster, name: str) -> None:
     assert cluster.client("m41").counter(f"acct/m41/{name}") == -40_000
 
 
-@pytest.mark.xfail(strict=True, raises=Unavailable, reason="bug 298")
-def test_functions_that_share_a_key_can_await_another(cluster: Cluster, name: str) -> None:
+BUG_298 = pytest.mark.xfail(strict=True, raises=Unavailable, reason="bug 298")
+
+
+@pytest.mark.parametrize("writes_first", [False, pytest.param(True, marks=BUG_298)])
+def test_functions_that_share_a_key_can_await_another(
+    cluster: Cluster, name: str, writes_first: bool
+) -> None:
     @transactional
     async def look_up(transaction: aio.Transaction) -> bytes | None:
         return await transaction.get(f"rec/r0/{name}/rate")
@@ -307,9 +312,45 @@ def test_functions_that_share_a_key_can_await_another(cluster: Cluster, name: st
 
         @transactional
         async def charge(transaction: aio.Transaction) -> None:
+            if writes_first:
+                transaction.put(f"rec/r0/{name}/last", "pending")
             has_begun.set()
             transaction.put(f"rec/r0/{name}/last", await rate or "")
 
         await asyncio.gather(charge(outer), charge(outer))
 
     asyncio.run(cluster.aio_client("m41").transact(work))
+
+
+class LostUpdateError(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=LostUpdateError, reason="bug 379")
+def test_a_plain_update_keeps_one_that_is_made_within_it(cluster: Cluster, name: str) -> None:
+    client, key = cluster.aio_client("m50"), f"rec/r0/{name}/n"
+
+    @transactional
+    async def count(transaction: aio.Transaction) -> None:
+        transaction.put(key, str(int(await transaction.get(key) or 0) + 1))
+
+    async def both(transaction: aio.Transaction) -> None:
+        has_read, has_counted = asyncio.Event(), asyncio.Event()
+
+        async def plain() -> None:
+            held = int(await transaction.get(key) or 0)
+            has_read.set()
+            await has_counted.wait()
+            transaction.put(key, str(held + 1))
+
+        async def joined() -> None:
+            await has_read.wait()
+            await count(transaction)
+            has_counted.set()
+
+        await asyncio.gather(plain(), joined())
+
+    with suppress(ValueError):
+        asyncio.run(client.transact(both, timeout=PATIENCE))
+    if asyncio.run(client.get(key)) == b"1":
+        raise LostUpdateError

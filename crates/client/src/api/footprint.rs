@@ -90,6 +90,8 @@ impl Latest {
 pub(super) struct Company {
     open: usize,
     notes: usize,
+    /// The latest note that is not of a piece.
+    plain_at: usize,
     read: BTreeMap<Key, Latest>,
     /// By their prefixes.
     scanned: BTreeMap<Key, Vec<(KeyRange, Latest)>>,
@@ -108,12 +110,21 @@ impl Company {
         self.notes
     }
 
-    pub fn note(&mut self, by: usize, footprint: &Footprint) {
+    /// The same for an open piece, as if it joined now. Code outside pieces may be in the middle of an update, so no
+    /// piece moves past that.
+    pub fn rejoin(&self, joined: usize) -> Option<usize> {
+        (self.plain_at <= joined).then_some(self.notes)
+    }
+
+    pub fn note(&mut self, by: usize, is_piece: bool, footprint: &Footprint) {
         if self.open == 0 {
             return;
         }
         self.notes += 1;
         let at = self.notes;
+        if !is_piece {
+            self.plain_at = at;
+        }
         let note = |all: &mut BTreeMap<Key, Latest>, key: &Key| {
             all.entry(key.clone()).or_default().note(at, by)
         };
@@ -183,7 +194,7 @@ mod tests {
             let (mut company, own, joined) =
                 (Company::default(), any(random), random.random_range(0..6));
             company.join();
-            notes.iter().for_each(|(by, it)| company.note(*by, it));
+            notes.iter().for_each(|(by, it)| company.note(*by, true, it));
             let expected = notes[joined..].iter().any(|(by, it)| *by != 1 && it.clashes(&own));
             assert_eq!(company.clashes(1, joined, &own), expected);
         }

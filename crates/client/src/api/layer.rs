@@ -39,6 +39,8 @@ struct Layer {
     steps: Steps,
     /// From then on it stands for the outer layer, since work that it has started may go on.
     is_kept: bool,
+    /// Its handle is gone, though pieces that it has started may be open.
+    has_ended: bool,
     footprint: Footprint,
     /// Its place in the outer layer's company, while it is open.
     joined: Option<usize>,
@@ -102,7 +104,14 @@ impl Layers {
         let steps = take(&mut self.all[id].steps);
         self.apply_all(id, steps, attempt);
         self.compare(id, attempt);
+        // These are still to come, so whatever else uses their keys must follow them.
+        let Layer { deferred, footprint, .. } = &mut self.all[id];
+        deferred.iter().for_each(|(key, steps)| footprint.absorb(steps[0].footprint(key)));
         !self.is_finished
+    }
+
+    pub fn end(&mut self, id: LayerId) {
+        self.all[id].has_ended = true;
     }
 
     /// Ends a piece, once those that it has started have ended.
@@ -139,14 +148,38 @@ impl Layers {
     ) {
         if self.is_near_pieces(id) {
             let (id, footprint) = (self.live(id), read());
-            self.require_unbroken(id, &footprint, attempt);
+            self.prepare_for(id, &footprint, attempt);
             self.take_in(id, footprint, Some(id));
         }
     }
 
-    /// A piece may have waited for a write that was put after it, and would then go on from a wrong value.
+    fn prepare_for(&mut self, id: LayerId, next: &Footprint, attempt: &mut ReadWriteSet) {
+        self.require_unbroken(id, next, attempt);
+        self.start_later(id, next, attempt);
+    }
+
+    /// A piece whose `next` step is its first to meet those that have ended beside it might as well have been opened
+    /// after them.
+    fn start_later(&mut self, id: LayerId, next: &Footprint, attempt: &mut ReadWriteSet) {
+        let Layer { outer, joined, footprint, company, .. } = &self.all[id];
+        let Some((outer, joined)) = outer.zip(*joined) else { return };
+        let around = &self.all[outer].company;
+        if !attempt.pieces.clashed
+            && company.is_empty()
+            && let Some(now) = around.rejoin(joined)
+            && around.clashes(id, joined, next)
+        {
+            attempt.pieces.clashed = around.clashes(id, joined, footprint);
+            self.all[id].joined = Some(now);
+        }
+    }
+
+    /// A piece may have waited for a write that was put after it, and would then go on from a wrong value. That does no
+    /// harm outside one that was dropped.
     fn require_unbroken(&self, id: LayerId, next: &Footprint, attempt: &mut ReadWriteSet) {
-        let mut deferred = self.outwards(id).skip(1).flat_map(|it| &self.all[it].deferred);
+        let layers = self.outwards(id).map(|it| &self.all[it]);
+        let around = layers.take_while(|it| it.is_kept || !it.has_ended).filter_map(|it| it.outer);
+        let mut deferred = around.flat_map(|it| &self.all[it].deferred);
         if deferred.any(|(key, steps)| steps[0].footprint(key).clashes(next)) {
             attempt.failed_write.get_or_insert(Error::Interleaved);
         }
@@ -157,7 +190,7 @@ impl Layers {
         let id = self.live(id);
         if self.is_near_pieces(id) {
             let footprint = step.footprint(&key);
-            self.require_unbroken(id, &footprint, attempt);
+            self.prepare_for(id, &footprint, attempt);
             let Layer { within, deferred, .. } = &self.all[id];
             let comes_after = !deferred.is_empty()
                 || self.inwards(*within).any(|it| self.all[it].footprint.clashes(&footprint));
@@ -176,7 +209,7 @@ impl Layers {
     /// Open pieces are compared with it, unless it is `by` no one.
     fn take_in(&mut self, id: LayerId, footprint: Footprint, by: Option<LayerId>) {
         if let Some(by) = by {
-            self.all[id].company.note(by, &footprint);
+            self.all[id].company.note(by, by != id, &footprint);
         }
         if id != OUTERMOST {
             self.all[id].footprint.absorb(footprint);

@@ -1,7 +1,7 @@
 //! A piece of a transaction, which takes effect as if it ran alone, and whole or not at all.
 //!
-//! Pieces that are started together run side by side, and so share their round trips. If one then uses a key that
-//! another has written, the attempt is run again on what it has read, with its pieces in turn.
+//! Pieces that are started together run side by side, and so share their round trips. If two then use a key at the same
+//! time, and one writes it, the attempt is run again on what it has read, with its pieces in turn.
 
 use std::sync::Arc;
 
@@ -31,6 +31,13 @@ impl Nested {
     pub fn keep(self) -> bool {
         let Transaction { layers, layer, view, .. } = &self.0.inner;
         layers.lock().keep(*layer, &mut view.rw_set())
+    }
+}
+
+impl Drop for Nested {
+    fn drop(&mut self) {
+        let Transaction { layers, layer, .. } = &self.0.inner;
+        layers.lock().end(*layer);
     }
 }
 

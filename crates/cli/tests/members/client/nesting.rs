@@ -309,6 +309,77 @@ async fn nor_does_it_lose_an_update_from_before_its_starter_ended() {
 }
 
 #[tokio::test]
+async fn nor_does_it_fail_the_call_if_its_starter_was_dropped() {
+    let cluster = start(1);
+    let (client, key) = (cluster.client(0).await, "rec/r0/g/n");
+    let work = |outer: Transaction| async move {
+        let starter = outer.nest().await?;
+        let left = starter.transaction().nest().await?;
+        left.transaction().get(key).await?;
+        drop(starter);
+        outer.put(key, "kept");
+        left.transaction().put(key, "dropped");
+        Ok(left.keep())
+    };
+    run(&client, work).await.unwrap();
+    assert_eq!(read(&client, key).await.unwrap(), "kept");
+}
+
+#[tokio::test]
+async fn nor_does_it_put_its_starters_write_after_a_later_one() {
+    let cluster = start(1);
+    let (client, [shared, key]) = (cluster.client(0).await, ["rec/r0/g/shared", "rec/r0/g/n"]);
+    let work = |outer: Transaction| async move {
+        let starter = outer.nest().await?;
+        let left = starter.transaction().nest().await?;
+        left.transaction().get(shared).await?;
+        starter.transaction().put(shared, "x");
+        starter.transaction().put(key, "earlier");
+        starter.keep();
+        outer.put(key, "later");
+        Ok(left.keep())
+    };
+    run(&client, work).await.unwrap();
+    assert_eq!(read(&client, key).await.unwrap(), "later");
+}
+
+#[tokio::test]
+async fn pieces_that_use_a_key_one_after_another_need_no_turns() {
+    let cluster = start(1);
+    let (client, key) = (cluster.client(0).await, "rec/r0/g/n");
+    let work = |outer: Transaction| async move {
+        for piece in [outer.nest().await?, outer.nest().await?, outer.nest().await?] {
+            let next = number(piece.transaction(), key).await? + 1;
+            piece.transaction().put(key, next.to_string());
+            piece.keep();
+        }
+        number(&outer, key).await
+    };
+    assert_eq!(run(&client, work).await.unwrap().value, 3);
+}
+
+#[tokio::test]
+async fn but_one_does_that_had_used_another_of_their_keys_before() {
+    let cluster = start(1);
+    let (client, [a, b]) = (cluster.client(0).await, ["rec/r0/g/a", "rec/r0/g/b"]);
+    let work = |outer: Transaction| async move {
+        let slow = async {
+            let piece = outer.nest().await?;
+            let first = number(piece.transaction(), a).await?;
+            tokio::task::yield_now().await;
+            Ok((first, number(piece.transaction(), b).await?))
+        };
+        let quick = async {
+            let piece = outer.nest().await?;
+            [a, b].into_iter().for_each(|key| piece.transaction().put(key, "1"));
+            Ok(piece.keep())
+        };
+        tokio::try_join!(biased; slow, quick)
+    };
+    assert_eq!(run(&client, work).await.unwrap().value.0, (0, 0));
+}
+
+#[tokio::test]
 async fn a_failure_does_not_put_pieces_in_turn() {
     let cluster = start(1);
     let work = |outer: Transaction| async move {
