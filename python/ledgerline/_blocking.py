@@ -13,6 +13,7 @@ from ledgerline._common import (
     BaseTransaction,
     Saved,
     Start,
+    depth,
     finished,
 )
 from ledgerline._native import Call, Change, Feed, Operation, Proof
@@ -129,11 +130,11 @@ class Client(BaseClient):
 
     def get(self, key: str) -> bytes | None:
         """Reads one record, as a transaction of its own."""
-        return _wait(self._native.get(key))
+        return _wait(self._native.get(key, depth.get()))
 
     def counter(self, key: str) -> int:
         """Reads one counter, as a transaction of its own. Read a busy one from a snapshot."""
-        return _wait(self._native.counter(key))
+        return _wait(self._native.counter(key, depth.get()))
 
     def snapshot(self) -> Snapshot:
         """The whole database as it was a few seconds ago. Its reads never conflict."""

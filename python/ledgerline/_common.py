@@ -85,6 +85,10 @@ class BaseClient:
         return self._native.clock_ahead()
 
 
+# Within how many transactions' functions this code is running.
+depth = ContextVar("depth", default=0)
+
+
 class Attempts(AbstractContextManager["Attempts[T]"], Generic[T]):
     """One transaction. The Rust client decides on each attempt, and `call` yields it."""
 
@@ -100,12 +104,16 @@ class Attempts(AbstractContextManager["Attempts[T]"], Generic[T]):
         prove: bool,
     ) -> None:
         stated = None if request is None else _as_bytes(request)
-        self.call = client._native.transact(idempotency_key, stated, timeout, batch_on, prove)
+        self._depth = depth.get()
+        self.call = client._native.transact(
+            idempotency_key, stated, timeout, batch_on, prove, self._depth
+        )
         self._count = 0
         self._attempt: _Piece | None = None
         self._error: Exception | None = None
 
     def begin(self, attempt: Handle) -> Handle:
+        depth.set(self._depth + 1)
         self._count += 1
         self._attempt = attempt._piece
         return attempt
@@ -124,6 +132,7 @@ class Attempts(AbstractContextManager["Attempts[T]"], Generic[T]):
         return Saved(self.value, proof, self._count, calls)
 
     def __exit__(self, _: object, error: object, traceback: TracebackType | None) -> None:
+        depth.set(self._depth)
         self.call.close()
         if self._attempt:
             self._attempt.native.end(False)

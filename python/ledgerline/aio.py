@@ -15,6 +15,7 @@ from ledgerline._common import (
     Saved,
     Start,
     awaited,
+    depth,
 )
 from ledgerline._native import Call, Change, Operation, Proof
 
@@ -162,11 +163,11 @@ class Client(BaseClient):
 
     async def get(self, key: str) -> bytes | None:
         """Reads one record, as a transaction of its own."""
-        return await _wait(self._native.get(key))
+        return await _wait(self._native.get(key, depth.get()))
 
     async def counter(self, key: str) -> int:
         """Reads one counter, as a transaction of its own. Read a busy one from a snapshot."""
-        return await _wait(self._native.counter(key))
+        return await _wait(self._native.counter(key, depth.get()))
 
     async def snapshot(self) -> Snapshot:
         """The whole database as it was a few seconds ago. Its reads never conflict."""

@@ -23,20 +23,31 @@ const LONGEST_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
 /// So many transactions never wait for a turn.
 const CALLS_AT_ONCE: u32 = 256;
 
+/// A call that a transaction's function makes cannot wait behind that function's own turn, so each depth has a line.
+const DEPTHS: usize = 4;
+
 #[pyclass(module = "ledgerline._native", frozen)]
 pub struct Client {
     pub runtime: Runtime,
     pub client: rust::Client,
-    admission: Admission,
+    admissions: [Admission; DEPTHS],
 }
 
 impl Client {
-    fn in_turn<T, Read>(&self, read: impl Fn(rust::Client) -> Read + Send + 'static) -> Call
+    fn admission(&self, depth: usize) -> Admission {
+        self.admissions[depth % DEPTHS].clone()
+    }
+
+    fn in_turn<T, Read>(
+        &self,
+        depth: usize,
+        read: impl Fn(rust::Client) -> Read + Send + 'static,
+    ) -> Call
     where
         T: for<'py> IntoPyObject<'py> + Send + 'static,
         Read: Future<Output = Result<T, Error>> + Send,
     {
-        let (admission, client) = (self.admission.clone(), self.client.clone());
+        let (admission, client) = (self.admission(depth), self.client.clone());
         Call::new(self.runtime, async move {
             let found = admission.run(
                 move || read(client.clone()),
@@ -64,7 +75,7 @@ impl IdempotencyKey {
 
 impl Drop for Client {
     fn drop(&mut self) {
-        self.runtime.release((self.client.clone(), self.admission.clone()));
+        self.runtime.release((self.client.clone(), self.admissions.clone()));
     }
 }
 
@@ -77,7 +88,8 @@ impl Client {
         let (runtime, key) = (Runtime::of_this_process()?, rust::read_key(key)?);
         let client = runtime.tokio()?.block_on(rust::Client::connect(charter.0.clone(), &key))?;
         client.vault().use_keyring(keyring).map_err(invalid)?;
-        Ok(Client { runtime, client, admission: Admission::new(CALLS_AT_ONCE) })
+        let admissions = std::array::from_fn(|_| Admission::new(CALLS_AT_ONCE));
+        Ok(Client { runtime, client, admissions })
     }
 
     fn name(&self) -> &str {
@@ -92,15 +104,15 @@ impl Client {
         self.client.clock_offset().0 as f64 / 1e6
     }
 
-    fn get(&self, key: String) -> Call {
-        self.in_turn(move |client| {
+    fn get(&self, key: String, depth: usize) -> Call {
+        self.in_turn(depth, move |client| {
             let key = key.clone();
             async move { Ok(client.get(stored_key(client.vault(), &key).await?).await?.map(bytes)) }
         })
     }
 
-    fn counter(&self, key: String) -> Call {
-        self.in_turn(move |client| {
+    fn counter(&self, key: String, depth: usize) -> Call {
+        self.in_turn(depth, move |client| {
             let key = key.clone();
             async move { Ok(client.counter(key).await?) }
         })
@@ -113,6 +125,7 @@ impl Client {
         timeout: Option<f64>,
         batch_on: Option<String>,
         prove: bool,
+        depth: usize,
     ) -> PyResult<Call> {
         let idempotency_key = idempotency_key.map(IdempotencyKey::into_bytes).transpose()?;
         let batch_on = batch_on.map(|key| ledgerline_harbor::queue_key(&self.client, key.into()));
@@ -122,7 +135,7 @@ impl Client {
             let timeout = Duration::try_from_secs_f64(seconds).map_err(invalid)?;
             options.timeout = timeout.min(LONGEST_TIMEOUT);
         }
-        let admission = timeout.is_none().then(|| self.admission.clone());
+        let admission = timeout.is_none().then(|| self.admission(depth));
         Ok(transaction::transact(self.runtime, self.client.clone(), options, admission))
     }
 

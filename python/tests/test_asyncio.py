@@ -35,6 +35,57 @@ def test_tasks_lose_no_update_and_use_no_thread(cluster: Cluster, name: str) -> 
     asyncio.run(main())
 
 
+def test_gathered_calls_each_return_what_they_deleted(cluster: Cluster, name: str) -> None:
+    client, beds = cluster.aio_client("m54"), [f"rec/r0/{name}/bed{it}" for it in (1, 2)]
+
+    async def admit(transaction: aio.Transaction) -> None:
+        for bed, patient in zip(beds, ["ada", "ben"], strict=True):
+            transaction.create(bed, patient)
+
+    @transactional
+    async def discharge(transaction: aio.Transaction, bed: str) -> bytes | None:
+        patient = await transaction.get(bed)
+        transaction.delete(bed)
+        return patient
+
+    async def main() -> None:
+        await client.transact(admit, timeout=PATIENCE)
+        assert await asyncio.gather(*(discharge(client, bed) for bed in beds)) == [b"ada", b"ben"]
+        assert [await client.get(bed) for bed in beds] == [None, None]
+
+    asyncio.run(main())
+
+
+def test_a_call_within_a_function_waits_for_no_turn_of_those_around_it(
+    cluster: Cluster, name: str
+) -> None:
+    client, key = cluster.aio_client("m54"), f"rec/r0/{name}/rate"
+
+    async def main() -> None:
+        await client.transact(lambda it: it.get(key), timeout=PATIENCE)
+        may_end, begun = asyncio.Event(), list[None]()
+
+        async def hold(transaction: aio.Transaction) -> None:
+            begun.append(None)
+            await may_end.wait()
+            await transaction.get(key)
+
+        async def look_up(transaction: aio.Transaction) -> None:
+            while len(begun) < 256:
+                await asyncio.sleep(0.01)
+            try:
+                assert await client.get(key) is None
+            finally:
+                may_end.set()
+            await transaction.get(key)
+
+        crowd = asyncio.gather(*(client.transact(hold) for _ in range(256)), return_exceptions=True)
+        await client.transact(look_up, timeout=PATIENCE)
+        await crowd
+
+    asyncio.run(main())
+
+
 def test_each_kind_of_call_can_be_awaited(cluster: Cluster, name: str) -> None:
     client, group = cluster.aio_client("m54"), f"rec/r0/{name}/"
 
