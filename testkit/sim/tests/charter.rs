@@ -792,12 +792,25 @@ fn a_replica_counts_no_vote_from_a_longer_chain_until_it_has_that() {
 /// Every hand-over has a seal of the time that it is in doubt about.
 #[test]
 fn a_replica_that_starts_in_doubt_learns_that_the_change_has_aborted() {
+    start_in_doubt(|_| {});
+}
+
+#[test]
+fn so_it_does_where_no_run_of_empty_epochs_shows_that() {
+    start_in_doubt(|world| {
+        let meanwhile = world.put(AUTHOR, KEY, "meanwhile");
+        assert!(matches!(world.commit(&meanwhile), Done::Committed { .. }));
+    });
+}
+
+fn start_in_doubt(meanwhile: impl FnOnce(&mut World)) {
     let mut world = World::new(Setup::default());
     let [away, ..] = cast();
     let change = submission(&world, &expulsion(&world));
     let stall = world.stall(&change, [away]);
     world.crash(away);
     world.lift(stall);
+    meanwhile(&mut world);
     world.run_for(ms(20_000));
     world.start(away);
     assert!(world.run_within(ms(5_000), |world| world.phase(away) == Some(Phase::Serving)));

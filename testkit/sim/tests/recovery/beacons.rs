@@ -160,9 +160,25 @@ fn a_beacon_that_comes_late_does_not_make_its_sender_seem_to_abstain() {
     world.settle();
 }
 
-/// Two hear none of the liar's reports, so that they can make no seal until they report themselves.
 #[test]
 fn two_that_are_behind_catch_up_with_epochs_that_are_shorter_than_heartbeats() {
+    catch_up_with_short_epochs(|world, milliseconds| world.run_for(ms(milliseconds)));
+}
+
+/// A later seal then does not prove those before it.
+#[test]
+fn so_they_do_if_none_of_those_is_empty() {
+    catch_up_with_short_epochs(|world, milliseconds| {
+        for _ in 0..milliseconds / 50 {
+            let submission = world.put(AUTHOR, &format!("rec/r0/g/{}", world.now().0), "x");
+            world.start_commit(&submission);
+            world.run_for(ms(50));
+        }
+    });
+}
+
+/// Two hear none of the liar's reports, so that they can make no seal until they report themselves.
+fn catch_up_with_short_epochs(run_for: fn(&mut World, u64)) {
     let timing = Timing { epoch_ms: 50, ..Timing::default() };
     let hardware = Hardware { flush: ms(400), ..Hardware::default() };
     let mut world = World::new(Setup { timing, hardware, ..Setup::default() });
@@ -174,11 +190,11 @@ fn two_that_are_behind_catch_up_with_epochs_that_are_shorter_than_heartbeats() {
             && matches!(packet.peer(), Some(Peer::Report(_)))
     });
     behind.iter().for_each(|it| world.crash(*it));
-    world.run_for(ms(5_000));
+    run_for(&mut world, 5_000);
     behind.iter().for_each(|it| world.start(*it));
-    world.run_for(ms(10_000));
+    run_for(&mut world, 10_000);
     let copies = behind.map(|it| world.count(it, Event::CaughtUp));
-    world.run_for(ms(5_000));
+    run_for(&mut world, 5_000);
     assert_eq!(behind.map(|it| world.count(it, Event::CaughtUp)), copies);
     assert_eq!(behind.map(|it| world.phase(it)), [Some(Phase::Serving); 2]);
     world.settle();
