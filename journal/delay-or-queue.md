@@ -45,7 +45,9 @@ The simulator's overloads are as they were, and rest on their seeds as much as t
 The tests' own seeds pass. They failed with several of the variants that we tried on the way, so that is no evidence for this one.
 
 In the model, the queue of a mild overload by very many clients is longer: 418 ms against 203, with 340 of them at 1.2 times. At 3 times
-it is 238 against 243. And such an overload, or a loss of capacity, begins with a queue of up to 600 ms, until its clients shed: for 10 to 15 s at 1.2 times.
+it is 238 against 243. And such an overload, or a loss of capacity, begins with a longer queue, until its clients shed: for 10 to 15 s at 1.2 times.
+We took that to be at most 600 ms. Measured, it peaks at 837 ms when 2 clients offer 1.2 times, and at 1,369 ms when the capacity halves: the room is
+for 1.25 times 600 ms of the *old* rate.
 
 ## What is left
 

@@ -25,33 +25,44 @@ fn write_each(world: &mut World, thousands: Range<usize>, write: &Write) {
     }
 }
 
-/// The first records that a reader finds, if it takes the replicas' advice and is never refused.
 fn first_records(world: &mut World, at: Option<Epoch>) -> Option<usize> {
-    let mut range = KeyRange::prefix(PREFIX);
+    first_page(world, at).map(|(records, _)| records)
+}
+
+/// How many records a reader finds first, if it takes the replicas' advice and is never refused, and in which pieces.
+fn first_page(world: &mut World, at: Option<Epoch>) -> Option<(usize, Vec<Scan>)> {
+    let (mut range, mut pieces) = (KeyRange::prefix(PREFIX), Vec::new());
     world.run_for(ms(1_000));
     for _ in 0..2 * limits::PART_SCANS {
         let target = Target::Range { range: range.clone().into(), limit: 1_000 };
         match world.read(OTHER, Query { target, at }, Breadth::Wide) {
             Done::Read(Ok(Answer::Unfinished { through })) => range.through = Some(through),
-            Done::Read(Ok(Answer::Rows { rows, .. }))
-                if rows.is_empty() && range.through.is_some() =>
-            {
+            Done::Read(Ok(Answer::Rows { rows, .. })) => {
+                pieces.push(Scan { range: range.clone(), version: scan_version(&rows) });
+                if !rows.is_empty() || range.through.is_none() {
+                    return Some((rows.len(), pieces));
+                }
                 range.after = range.through.take();
             }
-            Done::Read(Ok(Answer::Rows { rows, .. })) => return Some(rows.len()),
             _ => break,
         }
     }
     None
 }
 
-fn first_without_seals(level: Level, writes: impl FnOnce(&mut World)) -> Option<usize> {
+fn without_seals(level: Level, writes: impl FnOnce(&mut World)) -> World {
     let mut world = World::new(Setup { shards: 2, level, ..Setup::default() });
     hold_up_seals(&mut world);
     world.run_for(ms(4_000));
     writes(&mut world);
     world.run_until(|world| world.health(cast()[1]).transactions == 1);
-    first_records(&mut world, None)
+    world
+}
+
+/// The `writes` leave 1,000 records. A reader may be refused, but is never given another number.
+fn first_without_seals(level: Level, writes: impl FnOnce(&mut World)) -> Option<usize> {
+    let found = first_records(&mut without_seals(level, writes), None);
+    found.inspect(|found| assert_eq!(*found, 1_000, "a wrong answer"))
 }
 
 #[test]
@@ -73,6 +84,19 @@ fn delete_most(world: &mut World) {
 #[test]
 fn and_so_is_a_range_of_which_most_has_been_deleted() {
     assert_eq!(first_without_seals(Level::SECOND, delete_most), Some(1_000));
+}
+
+#[test]
+#[should_panic(expected = "bug 175:")]
+fn and_that_scan_is_then_confirmed() {
+    let mut world = without_seals(Level::SECOND, delete_most);
+    let (found, scans) = first_page(&mut world, None).unwrap();
+    assert_eq!(found, 1_000);
+    assert_eq!(
+        world.check(OTHER, &Draft { scans, ..Draft::default() }),
+        Ok(()),
+        "bug 175: it is not"
+    );
 }
 
 #[test]
@@ -103,11 +127,7 @@ fn a_liar_cannot_stop_a_reader_whose_replicas_all_give_different_advice() {
         |_| "rec/r0/other/1".into(),
         |truth| format!("{truth}2{}", "x".repeat(limits::KEY_BYTES)),
     ];
-    let mut world = World::new(Setup { shards: 2, level: Level::SECOND, ..Setup::default() });
-    hold_up_seals(&mut world);
-    world.run_for(ms(4_000));
-    delete_most(&mut world);
-    world.run_until(|world| world.health(cast()[1]).transactions == 1);
+    let mut world = without_seals(Level::SECOND, delete_most);
     let told = Rc::new(Cell::new(lies[0]));
     let lie = told.clone();
     world.rule(move |packet| {

@@ -628,6 +628,28 @@ async fn nor_do_overdrafts_and_each_is_judged_by_the_debits_before_it() {
     assert_eq!(client.counter(account).await, Ok((-10 * tenth).into()));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "bug 230:")]
+async fn nor_does_an_overdraft_by_one_who_may_not_read_the_balance() {
+    let cluster = start(1);
+    let purses = || TableTerms::from_toml(super::rights::BLIND_PURSES).unwrap();
+    crate::common::changes::amend(&cluster, |terms| terms.tables.extend(purses())).await;
+    let client = cluster.client(0).await;
+    let line = Line::held(&client).await;
+    let mut good = line.counters(4).await;
+    let overdraw = counting_and(|it| {
+        it.add("purse/m2", -1);
+        it.add("purse/m0", 1);
+    });
+    let overdraft = line.add(batched(), overdraw).await;
+    good.extend(line.counters(4).await);
+    line.release();
+    let saved = all_saved(good).await;
+    assert!(matches!(overdraft.await.unwrap(), Err(Error::Denied(_))));
+    assert_counted(&client, &saved).await;
+    assert!(saved.iter().all(|it| it.expect_commit().calls >= 8), "bug 230: the batch is halved");
+}
+
 fn with_pots() -> TestCluster {
     let pots = r#"
         [[tables]]

@@ -495,7 +495,20 @@ fn ageing_across_every_boundary() -> String {
     ages.into_iter().chain([("2029-12-31T00:00:00Z".into(), "0|0|0|18000")]).map(example).collect()
 }
 
-fn check_guide(guide: String, variables: &[(&str, &str)]) {
+const DENIALS_BY_REASON: &str = "$ sql <<'END'
+SELECT denial, COUNT(DISTINCT claim) AS claims, COUNT(*) AS lines, SUM(lines.billed_cents) AS denied_cents
+FROM lines JOIN claims USING (claim)
+WHERE denial IS NOT NULL AND stage NOT IN ('voided', 'reversed')
+GROUP BY denial
+ORDER BY denied_cents DESC, denial;
+END
+denial|claims|lines|denied_cents
+CO-50|1|1|185000
+CO-97|1|1|8000
+";
+
+fn check_guide(mut guide: String, variables: &[(&str, &str)]) {
+    guide.insert_str(guide.find("$ cat > ageing.sql").unwrap(), DENIALS_BY_REASON);
     let (cluster, folder) = (TestCluster::start(&plan(340)), tempfile::tempdir().unwrap());
     std::os::unix::fs::symlink(cluster.dir(), folder.path().join("cluster")).unwrap();
     examples::check_text(

@@ -8,6 +8,9 @@ use super::*;
 
 const SECONDS: u64 = 60;
 
+/// A longer queue could leave a commit's outcome unknown.
+const KEPT_FOR_OUTCOME: Duration = Duration::from_millis(1_500);
+
 /// Each function takes the time, in milliseconds.
 struct Crowd<'a> {
     clients: usize,
@@ -23,6 +26,8 @@ struct Results {
     shed: u64,
     /// In the second half.
     mean_queue: Duration,
+    /// At any time.
+    longest_queue: Duration,
 }
 
 impl Crowd<'_> {
@@ -53,7 +58,7 @@ impl Crowd<'_> {
                 if demand.trip == Trip::Read {
                     let done = Done::Read(Ok(Answer::Entry(Entry::Absent)));
                     limit.finish(permit, Some(&done), Duration::ZERO, now);
-                    let decide_by = demand.send_by + ms(1_500);
+                    let decide_by = demand.send_by + KEPT_FOR_OUTCOME;
                     let commit =
                         Demand { stage: Stage::Begun, trip: Trip::Commit, decide_by, ..demand };
                     limit.request(commit.clone(), commit, now);
@@ -76,6 +81,7 @@ impl Crowd<'_> {
                     sent.insert((answered_at, demand.call), (client, demand, permit));
                 }
             }
+            results.longest_queue = results.longest_queue.max(free_at.since(now));
             if time >= SECONDS * 500 {
                 results.mean_queue += free_at.since(now) / (SECONDS * 500) as u32;
             }
@@ -117,6 +123,20 @@ fn clients_that_ask_for_no_more_than_before_shed_nothing_when_answers_become_slo
 }
 
 #[test]
+#[should_panic(expected = "bug 171:")]
+fn nor_if_they_become_slower_than_any_distance() {
+    let shed = shed(1, [50; 2], |_, trip| if trip == Trip::Commit { 700 } else { 2 });
+    assert_eq!(shed, 0, "bug 171: the delay is taken for a queue");
+}
+
+#[test]
+#[should_panic(expected = "bug 171:")]
+fn nor_if_the_delay_jumps_about() {
+    let shed = shed(1, [10; 2], |time, _| 200 + noise(time, 200, 500));
+    assert_eq!(shed, 0, "bug 171: the delay is taken for a queue");
+}
+
+#[test]
 fn nor_does_one_that_becomes_busy_beside_a_delay_that_stands_still() {
     assert_eq!([[2, 50], [10, 1_000]].map(|rates| shed(1, rates, late_clocks)), [0; 2]);
 }
@@ -128,15 +148,26 @@ fn the_queue_of_a_long_overload_does_not_come_to_pass_for_distance() {
         let results =
             Crowd { clients, commits_per_s: &|_| 3_000, calls_per_s, delay: &|_, _| 2 }.run();
         assert!(results.mean_queue < QUEUEING && results.saved > 2_800 * SECONDS, "{results:?}");
+        assert!(results.longest_queue < KEPT_FOR_OUTCOME, "{results:?}");
     }
+}
+
+fn at_half_capacity(clients: usize) -> Results {
+    let commits_per_s = &|time| if time < 5_000 { 3_000 } else { 1_500 };
+    Crowd { clients, commits_per_s, calls_per_s: &|_| 2_400, delay: &|_, _| 2 }.run()
 }
 
 #[test]
 fn clients_give_up_their_calm_rates_at_a_shard_that_has_lost_half_of_its_capacity() {
-    for clients in [2, 24] {
-        let commits_per_s = &|time| if time < 5_000 { 3_000 } else { 1_500 };
-        let results =
-            Crowd { clients, commits_per_s, calls_per_s: &|_| 2_400, delay: &|_, _| 2 }.run();
+    for results in [2, 24].map(at_half_capacity) {
         assert!(results.mean_queue < QUEUEING, "{results:?}");
+        assert!(results.longest_queue < KEPT_FOR_OUTCOME, "{results:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "bug 171:")]
+fn and_until_they_do_its_queue_is_at_most_600_ms() {
+    let longest = at_half_capacity(2).longest_queue;
+    assert!(longest <= Duration::from_millis(600), "bug 171: its fix lets that reach {longest:?}");
 }
