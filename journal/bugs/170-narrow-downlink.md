@@ -17,3 +17,8 @@ only for digests.
 
 **A regression.** An independent check put two replicas on links of 2 Mbit/s, and 4 of 21 reads of 1 MB then failed, since two
 answers that were arriving were waited for without end. After a second, a third is now asked for.
+
+**And another.** That change asked for the third copy, and then for one from every replica that had none on its way, the third included. So a scan of 2 MB over
+20 Mbit/s filled the link again, and failed in 3 of 13 runs. While an answer is arriving, a repeat now asks for just enough copies to make two, or three
+after a second, and for digests from the rest. `beside_two_answers_that_trickle_only_a_third_copy_is_asked_for` shows it.
+The scan then passed in 22 of 22 runs, and so did 60 of 60 reads beside two slow replicas.

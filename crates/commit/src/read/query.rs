@@ -315,15 +315,16 @@ impl Read {
         // Until two agree on an answer, it may be our own link that holds them up.
         let full = all_heard || self.breadth == Breadth::Wide || self.choose().is_some();
         for seat in self.order {
-            let pending = self.exchanges[seat.index()].pending;
-            if pending && context.health.is_arriving(self.shard.replica(seat), context.now) {
+            let exchange @ Exchange { pending, .. } = self.exchanges[seat.index()];
+            let has_begun = context.health.is_arriving(self.shard.replica(seat), context.now);
+            if pending && has_begun || exchange.is_fetching() {
                 continue;
             }
             if pending && !is_hedge {
                 context.health.missed(self.shard.replica(seat), context.now);
             }
             if all_heard || pending || self.answers[seat.index()].is_none() {
-                self.ask(seat, full, context);
+                self.ask(seat, full && !self.is_arriving(context), context);
             }
         }
     }

@@ -280,3 +280,25 @@ fn one_answer_that_trickles_holds_up_no_read_and_two_are_waited_for() {
         assert!(!script.sent.is_empty(), "two are not waited for without end");
     }
 }
+
+#[test]
+fn beside_two_answers_that_trickle_only_a_third_copy_is_asked_for() {
+    let mut script = Script::idle();
+    let query = Query { target: Target::Key("note/r0/m0/1".into()), at: None };
+    script.session.read(query, Breadth::Narrow, script.deadline());
+    let mut copies = Vec::new();
+    for _ in 0..3_000 {
+        script.run(1);
+        for (to, request) in std::mem::take(&mut script.sent) {
+            match request {
+                Request::Read { full: true, .. } => copies.push(to),
+                Request::Read { tag, .. } => {
+                    script.session.receive(to, reply(Has(1), tag, false).unwrap());
+                }
+                _ => {}
+            }
+        }
+        copies.iter().for_each(|replica| script.session.arriving(*replica, script.now));
+    }
+    assert_eq!(copies.len(), 3, "bug 170: {copies:?} fill the link");
+}
