@@ -1,5 +1,7 @@
 # 123. A dozen members and a liar could keep a change to the charter from committing
 
+**Open** where the threshold has also signed a rival change. Nothing is lost or wrong.
+
 **How it showed.** In the simulator, twelve members had the signed proposal that was to expel them, as the liar does after any first attempt. They took
 turns to submit copies to two replicas, and aborted each by the liar's vote, 7 ms later. The true change was overtaken at those two, often in all of 30
 attempts, if it left a few milliseconds late. One member alone ran out of its budget, and held it up for two attempts at most.

@@ -46,7 +46,7 @@ Every wait is 6 round trips, and a replica that lacked a part waited up to two o
 **What binds.** On saturated processors a round trip is still 200 to 400 ms. A peer's vote that is over its budget of stamps is dropped, and comes again only after a wait. Each late run had such drops. The two mends were not tried on three cores, or with a machine for each replica.
 With two shards on those six cores, beside 102 deserters, the longest pause was 0.48, 0.99, 0.68 and 1.08 s. Before, it was 0.52, 0.54 and 1.36 s.
 
-**Test.** `a_crowd_cannot_slow_the_rate_at_which_a_peer_pays` and `a_part_that_most_replicas_lack_as_its_epoch_closes_holds_no_seal_for_a_wait`. What is left has none, since it depends on the processors.
+**Test.** `a_crowd_cannot_slow_the_rate_at_which_a_peer_pays` and `a_part_that_most_replicas_lack_as_its_epoch_closes_holds_no_seal_for_a_wait`. What is left is shown by `nor_do_they_where_peers_votes_are_over_budget`, which is expected to fail.
 
 Honest members that reach their quotas in [an overload](../feeding-an-overload.md) hold up the seals too, and for longer.
 
@@ -54,3 +54,6 @@ We tried again for a test that is expected to fail. With a round trip of 400 ms,
 
 `parts_that_only_half_of_a_saturated_shard_admits_leave_no_seal_older_than_promised` now pins the worst that we could make there: parts that three replicas get just before their epochs close, beside a liar that only seems well.
 It passes, with a seal of 4.39 s. It guards the bound, and does not show the flood.
+
+The test that is expected to fail adds what each late run had: two replicas drop every vote until it is repeated, which takes a wait of 2.4 s. The newest seal is then 8.6 s old.
+The script makes those drops itself. So it shows what they cost, and a fix that only avoided them would need another test.

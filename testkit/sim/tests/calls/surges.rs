@@ -1,13 +1,13 @@
 //! More work than replicas can do, from so many members that no one's own limit holds it back.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use ledgerline_client::Error;
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Draft, MemberId, Message, Peer, Reason, Request, Submission, Timestamp, Write,
+    Draft, MemberId, Message, Peer, Reason, Request, Statement, Submission, Timestamp, Write,
 };
 use ledgerline_sim::{Fate, Setup, Weather, World, ms, raw, replica};
 use rand::RngExt;
@@ -82,9 +82,8 @@ fn parts_that_are_refused_for_quota_end_without_a_wait_of_the_replicas() {
 
 /// Saturated processors make a round trip 400 ms, and a crowd that is over its quota has each replica admit other
 /// parts. Here three get each, just before its epoch closes. The liar seems well, and helps with nothing.
-#[test]
-fn parts_that_only_half_of_a_saturated_shard_admits_leave_no_seal_older_than_promised() {
-    let (mut world, liar) = (World::new(Setup::default()), replica(0, 5));
+fn flood_half_of_a_saturated_shard(mut world: World) {
+    let liar = replica(0, 5);
     world.set_weather(Weather { latency: ms(200), ..Weather::default() });
     world.corrupt(liar);
     world.hold_if(move |packet| packet.is_from(liar) && !packet.is_heartbeat());
@@ -102,4 +101,23 @@ fn parts_that_only_half_of_a_saturated_shard_admits_leave_no_seal_older_than_pro
         oldest = oldest.max(world.now().since(world.charter().end_of(applied)));
     }
     assert!(oldest < ms(4_500), "bug 144: the newest seal was {oldest:?} old");
+}
+
+#[test]
+fn parts_that_only_half_of_a_saturated_shard_admits_leave_no_seal_older_than_promised() {
+    flood_half_of_a_saturated_shard(World::new(Setup::default()));
+}
+
+/// A real flood also spends peers' budgets for stamps. Two replicas here drop each vote, until it is repeated.
+#[test]
+#[should_panic(expected = "bug 144:")]
+fn nor_do_they_where_peers_votes_are_over_budget() {
+    let (mut world, mut sent) = (World::new(Setup::default()), BTreeSet::new());
+    world.withhold(move |packet, claim| {
+        matches!(claim, Statement::Vote { .. })
+            && packet.from != packet.to
+            && [3, 4].into_iter().any(|seat| packet.is_to(replica(0, seat)))
+            && sent.insert((packet.from, packet.to, claim.digest()))
+    });
+    flood_half_of_a_saturated_shard(world);
 }
