@@ -23,6 +23,4 @@ keeps losing sends `Request::Precedence`, and younger writes of its keys then wa
 - A hostile reader can delay each write by 400 to 800 ms.
 - No random seed sends the request, no mixed builds were run, and no one independent has tried it.
 
-**The same patch narrows [bug 143](bugs/143-missed-by-one-of-four.md),** in `resolve/missed.rs`, which needs none of the rest. After
-an abort to which one peer alone objected, yes voters show it the verdicts of unsealed writers. That bug's test then passes.
-The first attempt still aborts, and commits that are spilled, or beyond the first 256, still wait for a seal.
+The patch's `resolve/missed.rs` needs none of the rest, and is in the product for [bug 143](bugs/143-missed-by-one-of-four.md).

@@ -141,6 +141,9 @@ pub(super) const FEW_LOCKS: usize = 16;
 /// Otherwise readers and writers would cost their product.
 pub(super) const LOCKS_MET: usize = 16_384;
 
+/// The commits that a peer is shown after it alone has found a part's reads stale.
+pub(crate) const SHOWN_WRITERS: usize = 256;
+
 /// What it costs to check a change to the charter, in bytes of reading.
 pub(super) const CHANGE_WORK_BYTES: usize = 4 << 20;
 

@@ -20,6 +20,7 @@ use crate::context::Context;
 use crate::io::{Event, OwnBatches};
 use crate::safety::rounds::FIRST_LED_ROUND;
 use crate::table::{Entry, Handle, Stage, Table};
+pub(crate) use telling::SHOW_WORK_BYTES;
 
 /// The first round whose certificate is shown at once. Earlier ones nearly always reach everyone as votes.
 const FIRST_SHOWN_ROUND: Round = 2;

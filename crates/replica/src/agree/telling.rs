@@ -81,7 +81,7 @@ pub(super) fn answer_repeat(cx: &mut Context, table: &mut Table, handle: Handle,
 }
 
 /// What it costs to cut and send a quorum's signatures, in bytes of reading.
-const SHOW_WORK_BYTES: usize = 4 * OVERLAP * PATH_BYTES;
+pub(crate) const SHOW_WORK_BYTES: usize = 4 * OVERLAP * PATH_BYTES;
 
 /// Whether nothing that a replica has said in its present start shows it to have our certificate.
 fn lacks_certificate(cx: &Context, entry: &Entry, seat: Seat) -> bool {

@@ -6,6 +6,7 @@
 mod decide;
 mod fetch;
 mod finisher;
+mod missed;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -172,6 +173,9 @@ impl Resolver {
 
     /// Records the outcome of an entry that has its header and no outcome.
     fn conclude(&mut self, cx: &mut Context, table: &mut Table, handle: Handle, outcome: Decided) {
+        if table[handle].verdict_says() == Some(Decision::Abort) {
+            missed::show_writers(cx, table, &table[handle]);
+        }
         let entry = &mut table[handle];
         let (stamp, decision) = (entry.stamp, outcome.decision());
         assert_eq!(outcome.stamp(), stamp, "the outcome is another transaction's");

@@ -214,8 +214,8 @@ fn two_rivals_that_split_four_replicas_both_end_and_the_key_is_written() {
 }
 
 /// C has missed a deletion, and so finds a true read stale until the next seal. It is the fourth.
-/// Returns whether a reader was saved within 4 s.
-fn read_what_one_of_four_has_missed(world: &mut World) -> bool {
+/// Returns which attempt of a reader was saved, if one was within 4 s.
+fn read_what_one_of_four_has_missed(world: &mut World) -> Option<usize> {
     let [l, _, _, _, c, d] = cast();
     save(world, KEY, "old");
     world.run_for(ms(10));
@@ -230,33 +230,43 @@ fn read_what_one_of_four_has_missed(world: &mut World) -> bool {
     world.crash(d);
     let reads = [(KEY.into(), Version::Absent)].into();
     let (reader, began) = (Draft { reads, ..Draft::default() }, world.now());
-    loop {
+    for number in 1.. {
         let attempt = world.build(OTHER, &reader);
         let done = world.commit(&attempt);
         assert!(world.now().since(attempt.header.ts()) < ms(1_000));
         if world.now().since(began) >= ms(4_000) {
-            return false;
+            break;
         }
         if !matches!(done, Done::Aborted { .. }) {
             assert_saved(&done);
-            return true;
+            return Some(number);
         }
     }
+    None
 }
 
 #[test]
 fn a_reader_of_what_one_of_four_has_missed_is_saved_within_seconds() {
     let mut world = World::new(Setup::default());
-    assert!(read_what_one_of_four_has_missed(&mut world));
+    assert!(read_what_one_of_four_has_missed(&mut world).is_some());
     world.settle();
 }
 
 #[test]
-#[should_panic(expected = "bug 143:")]
 fn also_while_seals_are_held_back() {
     let mut world = World::new(Setup::default());
     stop_seals(&mut world);
-    assert!(read_what_one_of_four_has_missed(&mut world), "bug 143: every attempt aborted");
+    let saved = read_what_one_of_four_has_missed(&mut world);
+    assert!(saved.is_some(), "bug 143: every attempt aborted");
+}
+
+#[test]
+#[should_panic(expected = "bug 143:")]
+fn and_at_its_first_attempt() {
+    let mut world = World::new(Setup::default());
+    stop_seals(&mut world);
+    let saved = read_what_one_of_four_has_missed(&mut world);
+    assert_eq!(saved, Some(1), "bug 143: its first attempt aborted");
 }
 
 #[test]
