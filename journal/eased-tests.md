@@ -46,13 +46,13 @@ distances stayed. But the liar now spoils only round 0 and the first round that 
 [the model lets it reach round 8](bugs/142-split-rounds.md). So the passes up to 100 ms do not show D12 or D17 in the worst case.
 
 **Restore** the worst case: a liar that also times its peers' messages, through round 8, at each distance from 25 ms. Keep
-both assertions, as expected failures of bugs 142 and 49.
+both assertions, as expected failures of bugs 142 and 49. Done in part: two such tests now have rounds 0 and 1 split.
 
 [Other tests](verdicts-tests-check.md) were weakened at the same time:
 
 | test | verdict | restore |
 |---|---|---|
-| `a_reader_of_what_one_of_four_has_missed_...` | The old one was right. `also_while_seals_are_held_back` has its case as bug 143, but allows retries | Still to do, with that fix: that the first attempt is saved |
+| `a_reader_of_what_one_of_four_has_missed_...` | The old one was right. `also_while_seals_are_held_back` has its case as bug 143, but allows retries | Done: `and_at_its_first_attempt`, which is expected to fail |
 | `two_rivals_that_split_four_replicas_...` | Three against one now abort by design. But it accepted either outcome | Done in part. Both outcomes are exact. The old 300 ms holds once the other two have been silent for a second. Before that it is 670 ms, since round 0 must outlast the grace and the skew, or a liar's no could abort any part |
 | `marks_that_split_the_votes_of_four_...` | It follows the same rule, and is exact | Nothing |
 | `a_member_that_keeps_abandoning_...` | Its count is now the quota's, and every refusal is counted | Nothing |
@@ -65,7 +65,7 @@ both assertions, as expected failures of bugs 142 and 49.
 
 `nor_do_they_keep_it_out_for_longer_at_a_round_trip_of_150_ms` was not eased. It still holds 24 writes to 2 s each. Its one
 failure was real, and it passes by its seed, so it is no evidence for D17. `nor_do_they_at_150_ms_whatever_the_seed` has the
-same bound over 127 seeds, as an expected failure of [bug 145](bugs/145-queued-readers-at-150-ms.md).
+same bound over 127 seeds, and passes since [bug 145](bugs/145-queued-readers-at-150-ms.md) was fixed.
 
 **Restore** nothing. The second test is slow, and runs only with the ignored ones.
 

@@ -16,4 +16,9 @@ trip of about 25 ms. No script does it, so the test shows the bug, but not its w
 **Mended in part.** A replica that has voted yes, and has heard two peers give round 0 up, waited 6 round trips for a fourth yes. It now waits 2. One of those peers is honest, so the abort is no liar's doing.
 The write is kept out for 1.37 s at 70 ms, 1.76 s at 100 and 2.23 s at 150. A part whose fourth yes is slow is now aborted sooner. Waits of 4 round trips in every round passed the same tests, but the timed model needs 6 in the later ones, and those bind.
 
-**Test.** `nor_where_they_are_150_ms_apart` is expected to fail.
+**Mended further.** A replica that has shown its peers the certificate of round 0 [now gives round 1 up after 2 round trips](145-queued-readers-at-150-ms.md). A liar that splits one round keeps
+the write out for 1.08 s at 70 ms, 1.35 s at 100 and 1.62 s at 150, so `nor_where_they_are_150_ms_apart` passes.
+
+**What is left.** A liar that splits round 1 as well, and leads round 3, keeps it out for 2.78 s at 100 ms and 3.91 s at 150. The part then also passes for stuck. Those rounds' waits are the ones that the model needs.
+
+**Test.** `nor_does_one_whose_second_round_is_split_too_keep_a_key_from_being_written` is expected to fail.

@@ -1,6 +1,4 @@
-# 145. At 150 ms, readers that wait for each other can keep a write out for over 2 s
-
-**Open.** Nothing is lost or wrong, and the write gets in afterwards.
+# 145. At 150 ms, readers that wait for each other could keep a write out for over 2 s
 
 **How it showed.** `nor_do_they_keep_it_out_for_longer_at_a_round_trip_of_150_ms` makes 24 writes of a key that 50 deserters a second read, beside a silent liar. It passed with its own seed, but not with all of 64:
 
@@ -9,19 +7,35 @@
 | with windows, at e3deabbb | 37 | 2.65 s |
 | with one quota | 5 | 2.72 s |
 
-**Cause.** A trace of 47 seeds showed two kinds of slow write. In the slower, three replicas voted yes, and two waited for a split reader until their 800 ms were up. The three then waited 900 ms for a fourth yes.
+**A first mend.** In some slow writes three replicas had voted yes, and waited 900 ms for a fourth. [That wait became 300 ms](142-split-rounds.md), which left 2 to 4 seeds in 100.
+When [parts were no longer repeated blindly](169-narrow-uplink.md), the test's own seed became one of them. It was marked as expected to fail, which it should not have been.
 
-**Mended in part.** [That wait is now 300 ms](142-split-rounds.md). Seeds 1 to 105 pass, and seed 106 has a write of 2.32 s, which was not traced. With waits of 4 round trips in every round, all 127 passed.
+**Wrong guesses.** That the change to repeats was the cause: it only moved the bug among the seeds, and three other rules for repeats failed this test or four others.
+And that every round needed a shorter wait, which the timed model forbids.
 
-**Test.** `nor_do_they_at_150_ms_whatever_the_seed` is expected to fail. It is a slow test.
+**Cause.** Traces of four slow writes showed three.
 
-Since [parts are no longer repeated blindly](169-narrow-uplink.md), the first test's own seed shows the bug too, with 2.38 s. So it is
-expected to fail, and `nor_do_they_at_150_ms_with_the_first_seeds` keeps its bound. That change only moves the bug among the seeds:
+1. A part that is in someone's way is to be offered to the peers that lack it. That was done only before it had stalled, 100 ms after its `ts`, and a finisher's turn comes
+   after two round trips. So from 50 ms on it was never done, and peers fetched the part after 6 round trips.
+2. That late fourth yes then raced with the others' timers. Two replicas got the certificate of round 0, and three gave the round up. A certificate was shown only if the
+   split was known as it was made, so those three got it from a repeat, 6 round trips later.
+3. Each then waited 6 more for a certificate of round 1, which could no longer come.
 
-| of seeds 1 to 96 | with a write of over 2 s | median of the slowest writes | the slowest |
-|---|---|---|---|
-| at 66359abf | 2 | 1.64 s | 2.66 s |
-| after that change | 2 | 1.63 s | 2.31 s |
+**Fix.** A part that is in someone's way is offered however old it is. A certificate of round 0 is also shown as soon as three peers are out. And whoever has shown it gives round 1 up
+after 2 round trips: peers have it after half of one, and can then no longer vote no. Only timers change, so no level is needed.
 
-Three other rules for asking a silent replica during a part's grace were tried. Always asking passed that seed, and failed four
-other tests. Asking if it is known to be slow, or if any peer has answered, did not pass it.
+| | writes | mean | over 1.6 s | over 2 s | the slowest |
+|---|---|---|---|---|---|
+| before | 2,400 | 1.12 s | 118 | 4 | 2.67 s |
+| the first change alone | 576 | 0.79 s | 0 | 0 | 1.46 s |
+| the other two alone, in the form below | 576 | 1.13 s | 36 | 0 | 1.74 s |
+| all three, as kept | 3,072 | 0.82 s | 5 | 0 | 1.67 s |
+
+**Not kept.** Showing the certificate whenever a second vote against it comes, and not only once three are out. The `equivocate` liar then never got past round 1, in 320 tries where it had 42 times.
+That gains nothing against a liar that times its votes, and leaves the later rounds less tested: `a_liar_and_a_client_that_equivocate_together_...`
+failed, since it demands that they be reached.
+
+**Cost.** At a distance or under load, a contended part of up to 16 KiB is sent once more by each holder to each peer that has not voted on it.
+
+**Test.** That test, and `nor_do_they_at_150_ms_whatever_the_seed`, which is slow. `a_part_in_a_distant_writes_way_is_offered_to_the_peers_that_lack_it` and
+`a_first_round_that_fails_after_its_certificate_is_decided_within_a_wait` stage the causes.

@@ -30,8 +30,8 @@ repeat had a part asked for: 256 for one message. A name that is too old to keep
 **Open.** The slowest add takes 2 s at a round trip of 100 ms. A pause that long, and the wait for it, do not fit in a call unless adds wait nearly all the time. And a replica
 knows only its own shard's round trip, so it does not allow for a stall in a wider one. To allow for that everywhere would let any reader hold adds for 72% of the time.
 
-**Test.** `client::paying`, `a_busy_balance_can_be_read_from_far_away`, `voting_attacks::hostile_payers` and `voting_attacks::longest_stalls`. The last two
-tests there are expected to fail.
+**Test.** `client::paying`, `a_busy_balance_can_be_read_from_far_away`, `voting_attacks::hostile_payers` and `voting_attacks::longest_stalls`. The last
+test there is expected to fail.
 
 **Cost.** Beginning a round takes two round trips where it took one, and its headroom leaves out the last few seconds' credits, so an
 account that spends what it has just been paid begins rounds more often. Off the fast path, each voter sends each peer 40 bytes for an add.
@@ -47,3 +47,5 @@ hundred spoil one.
 
 **With [a shorter wait for split votes](142-split-rounds.md).** A stall in a shard 40 ms wide no longer keeps a near counter from being read, and that test passes. At 100 ms the slowest add takes 1.76 s,
 and a pause ends at 1.75, so that one is still expected to fail. What binds is [bug 92](92-open-pauses.md): a longer pause is a longer wait for every add.
+
+**With [a shorter wait in round 1](142-split-rounds.md).** That add takes 1.35 s, and its test passes. If the liar splits round 1 too it takes 2.78 s, so `nor_does_that_one_keep_a_counter_from_being_read` is expected to fail.

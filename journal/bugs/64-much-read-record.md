@@ -1,5 +1,7 @@
 # 64. At a real round trip, calls that only read a much-read record fail
 
+**Open in part.** In one simulated run of 40, over 0.5% of such a record's readers still end as conflicts. The last paragraph has the present state.
+
 **How it showed.** With `--round-trip-ms 70`, half of the calls read one record that changed twice a second. A fifth of all calls ended as conflicts, with no
 attacker. With stallers, half of the record's updates failed too.
 
@@ -43,3 +45,6 @@ about 400 ms, so two a second at random come in bursts that outlast a call. The 
 
 **With [a shorter wait for split votes](142-split-rounds.md).** Over the eight draws, 92% of updates are saved, where 84% were, and in each at least 99.5% of readers, where one had 95%. What binds is the record's time.
 Before that change, a line that never let readers go first saved 99% of the updates, but as few as 87% of the readers.
+
+**With [parts offered at a distance](145-queued-readers-at-150-ms.md).** A deserter's part was in an update's way for 6 round trips more than it needed to be. The eight draws now pass. In 32 more, every update
+is saved, and at least 99.5% of readers in all but one, which has 99.45%. So `so_it_is_whatever_the_draw`, a slow test, is the one that is expected to fail.

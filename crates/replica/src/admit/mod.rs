@@ -120,6 +120,10 @@ impl Usage {
         self.is_stuck
     }
 
+    pub fn is_in_the_way(&self) -> bool {
+        self.is_in_the_way
+    }
+
     fn holds_keys_since(&self) -> Option<Timestamp> {
         self.queued_at.or(self.prepared_at)
     }

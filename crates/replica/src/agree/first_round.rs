@@ -26,7 +26,14 @@ fn peers_out(cx: &Context, talk: &Talk) -> (usize, usize) {
     (given_up, given_up + absent)
 }
 
-/// When that is by our own clock, as things stand, and the reason to give. We are still in round 0.
+/// Whether round 0 has a certificate that we have yet to show, and too many are out for it to have a verdict.
+pub(super) fn has_just_failed(cx: &Context, entry: &Entry) -> bool {
+    entry.rounds().cert() == Some(0)
+        && entry.talk.shown_at.is_none()
+        && peers_out(cx, &entry.talk).1 >= BLOCKING
+}
+
+/// When to give it up by our own clock, as things stand, and the reason to give. We are still in round 0.
 pub(super) fn ends_at(cx: &Context, entry: &Entry) -> Option<(Timestamp, Option<Reason>)> {
     let (talk, pending, ts) = (&entry.talk, &entry.pending, entry.stamp.ts);
     let (given_up, out) = peers_out(cx, talk);

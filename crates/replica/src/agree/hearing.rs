@@ -197,7 +197,7 @@ impl Agreement {
                 let Ok(shown) = shown.verify(shard, stamp, &mut cx.verifier) else { return };
                 let handle = known.unwrap_or_else(|| table.add_new(stamp));
                 table.keep_certificate(cx, handle, &shown);
-                telling::show_if_late(cx, &table[handle]);
+                telling::show_if_late(cx, &mut table[handle]);
                 handle
             }
             Show::Verdict(shown) => {

@@ -67,7 +67,12 @@ fn gives_up_at(cx: &Context, entry: &Entry) -> Option<(Timestamp, Option<Reason>
     match entry.rounds().after_cert() {
         round if entry.rounds().next() > round => None,
         0 => first_round::ends_at(cx, entry),
-        round => Some((entry.talk.certified_at + wait_for(cx, entry.stamp, round), None)),
+        round => {
+            // A peer that has the certificate of round 0 can no longer vote no, so the last such vote is on its way.
+            let shown_at = entry.talk.shown_at.filter(|_| round == 1);
+            let at = entry.talk.certified_at + wait_for(cx, entry.stamp, round);
+            Some((shown_at.map_or(at, |shown_at| at.min(shown_at + cx.wait_if_split())), None))
+        }
     }
 }
 
@@ -118,8 +123,8 @@ impl Agreement {
         let may_speak = cx.may_speak_of(stamp);
         if table[handle].state().verdict().is_none() {
             forget_if_rekeyed(cx, &mut table[handle]);
-            if table.count_votes(cx, handle) {
-                telling::show_if_late(cx, &table[handle]);
+            if table.count_votes(cx, handle) || first_round::has_just_failed(cx, &table[handle]) {
+                telling::show_if_late(cx, &mut table[handle]);
             }
             // Before the acks are counted, since an author would rather have ours than a verdict.
             if may_speak {

@@ -106,12 +106,13 @@ fn show_certificate(cx: &mut Context, entry: &Entry, is_chosen: impl Fn(ReplicaI
     }
 }
 
-/// Shows a certificate that we have just got, if it is of a round that only trouble leads to, or an honest
-/// replica has voted in another. Its fourth vote may then be the liar's, which the rest never got.
-pub(super) fn show_if_late(cx: &mut Context, entry: &Entry) {
+/// Shows our certificate if it is of a round that only trouble leads to, or an honest replica has voted in another.
+/// Its fourth vote may then be the liar's, or one that its voter has since replaced, which the rest never counted.
+pub(super) fn show_if_late(cx: &mut Context, entry: &mut Entry) {
     let cert = entry.rounds().cert();
     let is_split = || entry.talk.votes.count(|vote| Some(vote.round) != cert) >= VOUCH;
     if cert >= Some(FIRST_SHOWN_ROUND) || is_split() {
+        entry.talk.shown_at.get_or_insert(cx.now);
         show_certificate(cx, entry, |_| true);
     }
 }

@@ -178,10 +178,10 @@ impl Resolver {
         let has_verdict = entry.verdict_says().is_some();
         let stalls_at = cx.policy.timeouts.stalls_at(stamp, cx.now, cx.clock);
         let is_first = !has_verdict && !std::mem::replace(&mut entry.pending.awaits_verdict, true);
+        if is_first && entry.pending.usage.is_in_the_way() {
+            fetch::offer(cx, entry);
+        }
         if !has_verdict && cx.now < stalls_at {
-            if is_first {
-                fetch::offer(cx, entry);
-            }
             return cx.timers.set(stamp, Timer::Finish, stalls_at);
         }
         // Without our vote, it has honest voters that finish it. We are probably behind, and they have the outcome.

@@ -40,6 +40,8 @@ pub(crate) struct Talk {
     pub reasons: Vec<(Seat, Reason)>,
     /// When we got the newest certificate.
     pub certified_at: Timestamp,
+    /// When we first showed one to every peer that might lack it.
+    pub shown_at: Option<Timestamp>,
     /// When a second peer had voted yes.
     pub vouched_at: Option<Timestamp>,
     /// When an author or an inquirer last asked.

@@ -6,10 +6,10 @@ use std::time::Duration;
 use ledgerline_adversary::{LiarKind, Misbehaviour};
 use ledgerline_commit::{Breadth, Done};
 use ledgerline_protocol::{
-    Answer, Decision, Draft, Key, MemberId, Query, Reason, Submission, Target, Timestamp, Version,
-    Write,
+    Answer, Decision, Draft, Key, MemberId, Peer, Query, Reason, Request, Statement, Submission,
+    Target, Timestamp, Version, Write,
 };
-use ledgerline_sim::{Rule, Setup, Ticket, Weather, World, ms, raw};
+use ledgerline_sim::{Fate, Rule, Setup, Ticket, Weather, World, ms, raw};
 
 use crate::script::*;
 
@@ -201,6 +201,45 @@ fn a_write_waits_for_longer_where_finishing_takes_longer() {
     assert!(matches!(done, Done::Committed { .. }), "{done:?}");
 }
 
+/// A round trip takes 150 ms, and the liar is silent. Returns a reader of [`X`], which no one has been sent.
+fn far_apart() -> (World, Submission) {
+    let mut world = world_in(1, Weather { latency: ms(75), ..Weather::default() });
+    world.lie(seats(0)[5], LiarKind::Silent);
+    world.run_for(ms(2_000));
+    let ts = world.aim(ATTACKER, 0);
+    let reader = world.build_at(ATTACKER, &draft([(X, Version::Absent)], []), ts);
+    (world, reader)
+}
+
+#[test]
+fn a_part_in_a_distant_writes_way_is_offered_to_the_peers_that_lack_it() {
+    let (mut world, reader) = far_apart();
+    seats(0)[..3].iter().for_each(|to| world.send(raw(ATTACKER), *to, prepare(&reader)));
+    world.run_for(ms(250));
+    let write = world.put(HONEST, X, "saved at its first attempt");
+    world.save(&write);
+}
+
+/// Two replicas have the certificate of round 0, and only afterwards hear that the other three have given it up.
+#[test]
+fn a_first_round_that_fails_after_its_certificate_is_decided_within_a_wait() {
+    let ((mut world, reader), [a, b, c, d, e, _]) = (far_apart(), seats(0));
+    world.withhold(move |it, claim| {
+        matches!(claim, Statement::Vote { round: 0, .. })
+            && it.is_from(e)
+            && [b, c, d].into_iter().any(|to| it.is_to(to))
+    });
+    let unshown = world.rule(|it| match it.peer() {
+        Some(Peer::Show { .. }) => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    [a, b, c, e].into_iter().for_each(|to| world.send(raw(ATTACKER), to, prepare(&reader)));
+    world.send(raw(ATTACKER), d, Request::Withdraw { header: reader.header.clone() });
+    world.run_until(|world| [b, c].iter().all(|it| world.votes_of(*it, &reader.header) == [0, 1]));
+    world.lift(unshown);
+    assert!(world.run_within(6 * ms(150), |world| world.outcome(&reader.header).is_some()));
+}
+
 /// Fifty deserters a second read [`X`]. Each also writes one of three keys, so that they wait for each other.
 fn run_beside_queued_readers(world: &mut World, is_over: impl Fn(&World) -> bool) {
     while !is_over(world) {
@@ -244,7 +283,6 @@ fn readers_that_wait_for_each_other_keep_a_distant_write_out_for_under_two_secon
 }
 
 #[test]
-#[should_panic(expected = "bug 145:")]
 fn nor_do_they_keep_it_out_for_longer_at_a_round_trip_of_150_ms() {
     let mut world = world_in(1, Weather { latency: ms(60), jitter: ms(30), ..Weather::default() });
     world.lie(seats(0)[5], LiarKind::Silent);
@@ -254,7 +292,6 @@ fn nor_do_they_keep_it_out_for_longer_at_a_round_trip_of_150_ms() {
 
 #[test]
 #[ignore = "it takes ten minutes"]
-#[should_panic(expected = "bug 145:")]
 fn nor_do_they_at_150_ms_whatever_the_seed() {
     write_in_time_at_150_ms(1..128);
 }
@@ -306,11 +343,21 @@ fn two_updates_a_second_of_a_much_read_record_are_saved_at_a_distance() {
     assert!(updates >= 0.95, "{updates} were saved");
 }
 
-/// Each update then has the record for about 400 ms, so a burst of them outlasts a call.
 #[test]
-#[should_panic(expected = "bug 64:")]
 fn a_much_read_record_is_read_and_updated_at_a_distance_while_other_readers_desert() {
-    let draws = Vec::from_iter((0..8).map(|draw| much_read(12, draw)));
+    read_and_update_beside_deserters(0..8);
+}
+
+/// A burst of updates can still keep readers from the record for as long as a call lasts.
+#[test]
+#[ignore = "it takes five minutes"]
+#[should_panic(expected = "bug 64:")]
+fn so_it_is_whatever_the_draw() {
+    read_and_update_beside_deserters(8..128);
+}
+
+fn read_and_update_beside_deserters(draws: std::ops::Range<u64>) {
+    let draws = Vec::from_iter(draws.map(|draw| much_read(12, draw)));
     for saved in &draws {
         assert!(saved[0] >= 0.75 && saved[1] >= 0.4, "{saved:?} is worse than the known bug");
     }

@@ -74,9 +74,28 @@ fn split_round_0(world: &mut World, header: &Header) {
     world.speak(liar, [a, b], [Statement::Vote { stamp, round: 0 }]);
 }
 
+/// The liar then completes round 1 for the other three, once those two have given it up.
+fn split_rounds_0_and_1(world: &mut World, header: &Header) {
+    split_round_0(world, header);
+    let ([a, b, c, d, e, liar], stamp) = (seats(1), header.stamp());
+    world.run_until(|world| [a, b].iter().all(|it| world.votes_of(*it, header).contains(&2)));
+    world.speak(liar, [c, d, e], [Statement::Vote { stamp, round: 1 }]);
+}
+
+fn beside_the_slowest_add(round_trips_ms: [u64; 2]) -> (Result<Vec<i128>, Doubt>, Duration) {
+    let (world, read, kept_out_for) = beside_a_split_add(round_trips_ms, split_round_0);
+    // Or its author would not be charged, and nothing would be reserved behind it.
+    let is_stuck = seats(0)[..5].iter().any(|it| world.count(*it, Event::Stuck) > 0);
+    assert!(!is_stuck || round_trips_ms[0] < round_trips_ms[1], "it passed for stuck");
+    (read, kept_out_for)
+}
+
 /// Stalls an add from the beginning of a cycle, while its counter is read and an honest member writes a key that it has read.
 /// Returns what the reader found, and for how long the write was kept from its key.
-fn beside_the_slowest_add(round_trips_ms: [u64; 2]) -> (Result<Vec<i128>, Doubt>, Duration) {
+fn beside_a_split_add(
+    round_trips_ms: [u64; 2],
+    split: fn(&mut World, &Header),
+) -> (World, Result<Vec<i128>, Doubt>, Duration) {
     let stalled = Rc::default();
     let mut world = apart_by(round_trips_ms.map(ms), Rc::clone(&stalled));
     let (at, counters) = (longest_pause(&world).begins, [balance(&world, 0)]);
@@ -89,7 +108,7 @@ fn beside_the_slowest_add(round_trips_ms: [u64; 2]) -> (Result<Vec<i128>, Doubt>
     let to_spare = 2_000 - 6 * (round_trips_ms[1] + 2);
     let longest_wait = ms((10 * round_trips_ms[1]).min(to_spare).clamp(400, 800));
     let add = add_behind_stalls(&mut world, at, longest_wait - ms(10));
-    split_round_0(&mut world, &add);
+    split(&mut world, &add);
 
     let is_in = |world: &World, write: &Submission| {
         world.vote(seats(0)[0], &write.header) == Some(Decision::Commit)
@@ -105,11 +124,8 @@ fn beside_the_slowest_add(round_trips_ms: [u64; 2]) -> (Result<Vec<i128>, Doubt>
     }
     let kept_out_for = world.now().since(at);
     let read = totals(world.wait(reader));
-    // Or its author would not be charged, and nothing would be reserved behind it.
-    let is_stuck = seats(0)[..5].iter().any(|it| world.count(*it, Event::Stuck) > 0);
-    assert!(!is_stuck || round_trips_ms[0] < round_trips_ms[1], "it passed for stuck");
     println!("{round_trips_ms:?}: kept out for {kept_out_for:?}");
-    (read, kept_out_for)
+    (world, read, kept_out_for)
 }
 
 #[test]
@@ -124,7 +140,6 @@ fn the_slowest_add_keeps_no_counter_from_being_read_and_no_key_from_being_writte
 }
 
 #[test]
-#[should_panic(expected = "bug 49:")]
 fn nor_does_it_keep_a_counter_from_being_read_where_replicas_are_100_ms_apart() {
     let (read, _) = beside_the_slowest_add([100, 100]);
     assert!(read.is_ok(), "bug 49: {read:?}");
@@ -143,8 +158,21 @@ fn nor_does_it_keep_a_key_from_being_written_where_replicas_are_100_ms_apart() {
 }
 
 #[test]
-#[should_panic(expected = "bug 142:")]
 fn nor_where_they_are_150_ms_apart() {
     let (_, kept_out_for) = beside_the_slowest_add([150, 150]);
     assert!(kept_out_for < ms(2_000), "bug 142: the write was kept out for {kept_out_for:?}");
+}
+
+#[test]
+#[should_panic(expected = "bug 142:")]
+fn nor_does_one_whose_second_round_is_split_too_keep_a_key_from_being_written() {
+    let (.., kept_out_for) = beside_a_split_add([150, 150], split_rounds_0_and_1);
+    assert!(kept_out_for < ms(2_000), "bug 142: the write was kept out for {kept_out_for:?}");
+}
+
+#[test]
+#[should_panic(expected = "bug 49:")]
+fn nor_does_that_one_keep_a_counter_from_being_read() {
+    let (_, read, _) = beside_a_split_add([100, 100], split_rounds_0_and_1);
+    assert!(read.is_ok(), "bug 49: {read:?}");
 }
