@@ -1,6 +1,6 @@
 # 166. A few honest writers make a record unreadable
 
-**Open.** [Precedence](../precedence.md) made its test pass, but failed another, and is left out.
+**Open.** [Precedence](../precedence.md) makes its test pass, but would let any hostile reader delay every write, and is left out.
 
 **How it showed.** An independent check of a record of clients' calls had four members put one record in a loop, 230
 times a second in all. All 23 reads of it ended as conflicts, as did 12 of 15 scans of a group that was written so, and
