@@ -1,6 +1,9 @@
 # 173. Just after every replica restarts, or at a split, calls can be shed or end as unknown
 
-The shedding is fixed. The two unknown outcomes were never traced, and have not been seen again.
+The shedding is fixed. The two unknown outcomes were never traced, and have not been seen again. They count under
+[bug 137](137-unknown-in-an-overload.md), which is open. We looked for them in the simulator, with every message delayed after
+a restart of all six, on own keys and on busy ones. Delays of 100 to 500 ms left none of 1,200 calls unknown. One of 600 ms left
+4 of 200, and none in two other workloads, which is too fickle and too far from those runs to stand as their test.
 
 **How it showed.** Three of eight [runs of the check of the promises](../promise-runs.md#after-the-changes-for-overload)
 had 12 shed calls and 2 unknown outcomes between them. On busy cores, 51 of 22,007 calls on keys that do not move failed

@@ -36,6 +36,6 @@ still cannot pass more than about 90,000 unsealed deletes. A snapshot has no suc
 independent check found the limit lower: at 40,000 the page was read, but 8 of 8 calls failed to have it confirmed. Next to try:
 have the cursor tell that a key's newest spilled write is a delete, which would save a seek for each.
 
-**Test.** `long_scans.rs`, in which `even_if_that_is_a_hundred_thousand_keys` is expected to fail,
- `pieces_make_up_the_page_that_one_answer_would_give_and_leave_no_gap`, and
+**Test.** `long_scans.rs`, in which three are expected to fail: at 100,000 keys, at level 1, and in confirming 40,000. Also
+`pieces_make_up_the_page_that_one_answer_would_give_and_leave_no_gap`, and
 `pages_miss_nothing_and_tell_no_shard_of_another_regions_group`.

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use ledgerline_client::Error;
 use ledgerline_protocol::{Phase, ShardId};
 use ledgerline_sim::{Fate, Setup, Weather, World, ms, replica};
 
@@ -61,4 +62,23 @@ fn nor_just_after_every_replica_has_restarted() {
     let mut ended = calls.finish();
     ended.retain(|call| call.called_at >= served_at);
     assert_eq!(errors(&ended).len(), 0, "bug 173: calls failed beside all six");
+}
+
+#[test]
+#[should_panic(expected = "bug 394:")]
+fn calls_on_keys_of_their_own_do_not_blame_rivals_for_a_shard_that_stood_still() {
+    let mut calls = Calls::new(World::new(Setup { shards: 2, ..Setup::default() }));
+    calls.world.set_weather(Weather { latency: ms(30), jitter: ms(30), ..Weather::default() });
+    for time in 0..3_800 {
+        if time == 1_100 {
+            ShardId(1).replicas().for_each(|it| calls.world.pause(it));
+        }
+        if time % 5 == 0 && (900..1_200).contains(&time) {
+            calls.start(0, [0, 1].map(|region| format!("rec/r{region}/own/{time}")));
+        }
+        calls.tick();
+    }
+    ShardId(1).replicas().for_each(|it| calls.world.resume(it));
+    let errors = errors(&calls.finish());
+    assert!(!errors.contains(&Error::Conflict), "bug 394: a withdrawal passes for a lost race");
 }
