@@ -101,8 +101,8 @@ pub(crate) enum Note<'a> {
     /// The stored key of a claim in this region. It names a patient, so it is kept there, in [`FILED`].
     Key(&'a str, Pointer),
     /// The time and the total of one of a claim's refunds that has left no trace, as either party's 835 has found it.
-    /// They are numbered from 0, and kept in the claim's region too.
-    Refund(&'a str, Pointer, u32),
+    /// They are numbered from 0. The shards of the two accounts, which are in no region either, have seen both figures.
+    Refund(Pointer, u32),
 }
 
 impl<'a> Note<'a> {
@@ -111,9 +111,7 @@ impl<'a> Note<'a> {
         let name = hex::encode(private.map_or(name, |key| key.digest(&name)));
         let member = transaction.client().name();
         match self {
-            Note::Key(region, _) | Note::Refund(region, ..) => {
-                format!("{FILED}/{region}/{member}/{name}").into()
-            }
+            Note::Key(region, _) => format!("{FILED}/{region}/{member}/{name}").into(),
             _ => format!("{IDEMPOTENCY_TABLE}/{member}/claim-{name}").into(),
         }
     }

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use ledgerline_client::{Client, Fields, Key, Snapshot, Transaction, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::notes::{Note, Pointer, has_regional_notes};
+use crate::notes::{Note, Pointer};
 use crate::plan::micros;
 use crate::records::{split_json, value};
 use crate::{Cents, ClaimId, Dated, Error, Record, Version, traces, x12};
@@ -65,9 +65,7 @@ impl Dated<Refunded> {
             Vec::from_iter(traces.iter().filter_map(|(key, it)| Some((it.ts.0, total(key)?))));
         let last = (micros(self.at), self.record.total);
         let untraced = known.iter().all(|it| it.1 != last.1).then_some(last);
-        if has_regional_notes(snapshot.client()) {
-            known.extend(Box::pin(note(snapshot.client(), id, untraced)).await?);
-        }
+        known.extend(Box::pin(note(snapshot.client(), id, untraced)).await?);
         known.retain(|_| self.at >= x12::second_level(snapshot.client().charter()));
         self.record.earlier.extend(known);
         self.record.earlier.sort_by_key(|(_, total)| *total);
@@ -90,7 +88,7 @@ async fn note(
     id: &ClaimId,
     untraced: Option<(u64, Cents)>,
 ) -> Result<Vec<(u64, Cents)>, Error> {
-    let numbered = |number: usize| Note::Refund(&id.region, Pointer::to(id), number as u32);
+    let numbered = |number: usize| Note::Refund(Pointer::to(id), number as u32);
     let work = |transaction: Transaction| async move {
         let mut noted = Vec::new();
         while let Some(next) = numbered(noted.len()).read(&transaction).await? {

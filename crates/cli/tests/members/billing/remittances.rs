@@ -406,7 +406,6 @@ fn nor_does_it_if_the_first_has_left_no_trace() {
 }
 
 #[test]
-#[should_panic(expected = "bug 292:")]
 fn nor_does_it_under_a_charter_with_no_table_for_notes() {
     let mut plan = Plan::default();
     plan.tables.retain(|it| it.name() != "filed");
