@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures::future::try_join_all;
 use ledgerline_client::{Client, Listing, Transaction, limits};
 
 use crate::days::MIDNIGHT;
@@ -13,6 +14,9 @@ use crate::notes::{Name, Note, Pointer, has_regional_notes};
 use crate::plan::micros;
 use crate::sealed::Renewed;
 use crate::{ClaimId, Dated, Error, Stage, Story, claims_at, snapshot_after};
+
+/// The most entries that are read at once.
+const AT_ONCE: usize = 16;
 
 /// What [`Note::Plan`] holds.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -25,12 +29,17 @@ struct Listed {
     since: u64,
 }
 
+/// Each round trip reads as many as all those before it.
 async fn entries(transaction: &Transaction, list: Name) -> Result<Vec<Listed>, Error> {
     let mut all = Vec::new();
-    while let Some(next) = Note::Plan(list, all.len() as u32).read(transaction).await? {
-        all.push(next);
+    loop {
+        let (from, count) = (all.len() as u32, all.len().clamp(1, AT_ONCE) as u32);
+        let next = (from..from + count).map(|it| Note::Plan(list, it).read(transaction));
+        all.extend(try_join_all(next).await?.into_iter().map_while(|it| it));
+        if all.len() < (from + count) as usize {
+            return Ok(all);
+        }
     }
-    Ok(all)
 }
 
 /// Puts a claim to the plan in this `place` on those of the `lists` that lack it.
@@ -63,18 +72,19 @@ pub(super) async fn read(
     like: &ClaimId,
     place: u8,
 ) -> Result<Vec<Story>, Error> {
-    let mut stories = Vec::new();
-    for listed in entries(transaction, list).await? {
+    let story = async |listed: Listed| {
         let is_needed = listed.place == place && listed.payer != like.payer;
         let id = match listed.look_up(transaction, like).await? {
             None if is_needed => Box::pin(listed.search(transaction.client())).await?,
             id => id,
         };
-        if let Some(id) = id {
-            stories.extend(Story::find(transaction, id).await?);
+        match id {
+            Some(id) => Story::find(transaction, id).await,
+            None => Ok(None),
         }
-    }
-    Ok(stories)
+    };
+    let all = try_join_all(entries(transaction, list).await?.into_iter().map(story)).await?;
+    Ok(all.into_iter().flatten().collect())
 }
 
 impl Listed {
