@@ -28,6 +28,8 @@ pub(crate) struct Shown {
     pub rooms: Vec<Option<Room>>,
     /// Whether each line has only a revenue code, and so adds up any number of charges.
     pub sums: Vec<bool>,
+    /// Each line's, if it has come in an 837I.
+    pub revenue_codes: Vec<Option<String>>,
     /// The days that the whole claim is for, and that of the discharge.
     pub period: Option<(Day, Day)>,
     pub discharge: Option<Day>,
@@ -56,6 +58,7 @@ impl Shown {
             days,
             rooms: vec![None; lines.len()],
             sums: lines.iter().map(|it| it.procedure.len() <= 4).collect(),
+            revenue_codes: vec![None; lines.len()],
             period: None,
             discharge: None,
             written: None,
@@ -85,6 +88,7 @@ impl Shown {
             let ruled_on = sent.ruled_on.as_ref().and_then(|day| day.parse().ok());
             shown.written = Mark::day_of_set(claim).into_iter().chain(ruled_on).min();
             shown.not_covered = sent.services.iter().map(|it| it.not_covered).collect();
+            shown.revenue_codes = sent.services.iter().map(|it| it.revenue_code.clone()).collect();
             shown.uncovered_units =
                 sent.services.iter().map(|it| it.uncovered_thousandths).collect();
             // A directory may have given the code another name.

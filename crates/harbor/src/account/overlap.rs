@@ -12,7 +12,7 @@ use crate::document::Shown;
 use crate::x12::{self, Sender};
 use crate::{Claim, Day, Error, Line, Response, Story, Version};
 
-type Days = (Day, Day);
+pub(super) type Days = (Day, Day);
 
 /// A line that asks for payment.
 #[derive(Clone)]
@@ -23,6 +23,7 @@ struct Service<'a> {
     is_dated: bool,
     room: Option<Room>,
     is_a_sum: bool,
+    revenue_code: Option<String>,
     /// Its bill's period, and the day of the discharge.
     statement: Option<Days>,
     discharge: Option<Day>,
@@ -58,6 +59,7 @@ fn services<'a>(versions: &[&'a Claim], ruling: Option<&Response>) -> Vec<Servic
         is_dated: shown.days[at].is_some(),
         room: shown.rooms[at],
         is_a_sum: shown.sums[at],
+        revenue_code: shown.revenue_codes[at].clone(),
         statement: shown.period,
         discharge: shown.discharge,
     };
@@ -81,11 +83,21 @@ pub(super) fn stands(story: &Story) -> bool {
 }
 
 fn period(services: &[Service]) -> Option<Days> {
-    services.iter().map(|it| it.days).reduce(|all, it| (all.0.min(it.0), all.1.max(it.1)))
+    services.iter().map(|it| it.days).reduce(span)
+}
+
+fn span(one: Days, other: Days) -> Days {
+    (one.0.min(other.0), one.1.max(other.1))
 }
 
 pub(super) fn meet(one: Days, other: Days) -> bool {
     one.0 <= other.1 && other.0 <= one.1
+}
+
+/// Whether they have more in common than the day on which one ends and the other begins.
+pub(super) fn coincide(one: Days, other: Days) -> bool {
+    let common = (one.0.max(other.0), one.1.min(other.1));
+    common.0 < common.1 || [one, other].contains(&common)
 }
 
 /// The days of a stay leave out that of its discharge.
@@ -100,6 +112,12 @@ pub(super) fn is_near(one: &Claim, other: &Claim) -> bool {
 }
 
 impl Service<'_> {
+    /// Its days, and that of the discharge if they may leave that out.
+    fn reach(&self) -> Days {
+        let end = self.discharge.max(self.statement.map(|it| it.1));
+        if end.is_some_and(|it| it <= self.days.1) { self.days } else { with_discharge(self.days) }
+    }
+
     /// A modifier may have been added since, but a left knee is no right one.
     fn is_like(&self, other: &Service) -> bool {
         let is_within =
@@ -118,27 +136,36 @@ impl Service<'_> {
 
     /// Its days may have been mended, but periods that only meet have services of their own.
     fn may_be_a_copy_of(&self, other: &Service) -> bool {
-        let common = (self.days.0.max(other.days.0), self.days.1.min(other.days.1));
         self.is_like(other)
-            && (common.0 < common.1 || [self.days, other.days].contains(&common))
+            && coincide(self.days, other.days)
             && (!self.is_a_sum || self.line.billed == other.line.billed)
     }
 
-    /// Whether a claim has gained it between two versions, as a line or as part of one's charge. Something else in that
-    /// sum may have been credited, so most of the charge will do.
+    /// Whether a claim has gained it between two versions, as a line or as part of a sum under its revenue code.
+    /// Something else in that sum may have been credited, so most of the charge will do.
     fn is_added(&self, before: &[Service], after: &[Service]) -> bool {
-        let is_undated = after.iter().any(|it| it.is_like(self) && !it.is_dated);
-        let [before, after] = [before, after].map(|services| {
-            let is_then = |it: &Service| meet(with_discharge(it.days), with_discharge(self.days));
-            let alike =
-                services.iter().filter(|it| it.is_like(self) && (is_undated || is_then(it)));
-            alike.fold((0, 0), |(units, cents), Service { line, .. }| {
-                (units + u64::from(line.units.thousandths()), cents + u64::from(line.billed))
+        let totals = |is_alike: &dyn Fn(&Service) -> bool| {
+            let is_undated = after.iter().any(|it| is_alike(it) && !it.is_dated);
+            let is_then = |it: &Service| is_undated || coincide(it.reach(), self.reach());
+            [before, after].map(|services| {
+                let alike = services.iter().filter(|it| is_alike(it) && is_then(it));
+                alike.fold((0, 0), |(units, cents), Service { line, .. }| {
+                    (units + u64::from(line.units.thousandths()), cents + u64::from(line.billed))
+                })
             })
-        });
-        match self.is_a_sum {
-            true => after.1 > before.1 + u64::from(self.line.billed / 2),
-            false => after.0 > before.0,
+        };
+        let has_room =
+            |[before, after]: [(u64, u64); 2]| after.1 > before.1 + u64::from(self.line.billed / 2);
+        let is_beside =
+            |it: &Service| it.revenue_code.is_some() && it.revenue_code == self.revenue_code;
+        match totals(&|it| it.is_like(self)) {
+            own if self.is_a_sum => has_room(own),
+            // The sum may only have taken in another of its own bill's lines.
+            [before, after] => {
+                after.0 > before.0
+                    || (has_room(totals(&|it| it.is_a_sum && is_beside(it)))
+                        && has_room(totals(&is_beside)))
+            }
         }
     }
 }
@@ -147,15 +174,13 @@ impl Service<'_> {
 /// which the next begins.
 fn bill_one_period(one: &[Service], other: &[Service]) -> bool {
     let Some((a, b)) = period(one).zip(period(other)) else { return false };
-    let common = (a.0.max(b.0), a.1.min(b.1));
     let is_repeated = |it: &Service| match [a, b].contains(&ALWAYS) {
         true => other.iter().any(|other| other.line == it.line),
         false => other.iter().any(|other| other.may_be(it)),
     };
     let statements = one[0].statement.zip(other[0].statement);
     let overlap = |(a, b): (Days, Days)| a.0.max(b.0) < a.1.min(b.1);
-    (overlap((a, b)) || statements.is_some_and(overlap) || [a, b].contains(&common))
-        && one.iter().any(is_repeated)
+    (coincide(a, b) || statements.is_some_and(overlap)) && one.iter().any(is_repeated)
 }
 
 /// Whether the rooms of two bills fit their days apart, and not together. A discharge that one gives ends the other's too.
@@ -218,8 +243,13 @@ impl<'a> Change<'a> {
 
     /// Whether a `late` charge's service is one that it adds to a bill, which then restates the whole account.
     fn takes_in(&self, service: &Service, late: &Claim, bills: &[&Story]) -> bool {
-        (self.versions.len() > 1 && service.is_added(&self.before, &self.own))
+        let earlier = &self.versions[..self.versions.len() - 1];
+        // What a denied version had before the late charge was made is its own, unless that is the very line.
+        let older = earlier.iter().rfind(|it| Mark::is_made_before(it, late)).map(|it| billed(it));
+        let is_new = |had: Vec<_>| service.is_among(&had) || service.is_added(&had, &self.own);
+        (!earlier.is_empty() && service.is_added(&self.before, &self.own))
             || (service.is_added(&self.stood, &self.own)
+                && older.is_none_or(is_new)
                 && has_taken_in((self.versions[0], &self.own), service, late, bills))
     }
 
@@ -282,7 +312,7 @@ fn has_taken_in(
     bills: &[&Story],
 ) -> bool {
     let has_its_days = |bill: &[Service]| {
-        let days = period(bill).map(with_discharge);
+        let days = bill.iter().map(Service::reach).reduce(span);
         days.is_some_and(|days| days.0 <= service.days.0 && service.days.1 <= days.1)
     };
     let others = || bills.iter().filter(|it| it.first() != first);

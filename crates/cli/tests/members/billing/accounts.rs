@@ -900,9 +900,62 @@ fn the_void_of_a_late_charge_leaves_the_secondary_claim_of_the_main_bill() {
 
 #[test]
 fn a_newer_bill_is_taken_beside_a_late_charge_that_its_sum_has_no_room_for() {
-    let (desk, drugs) = (Desk::open(), |dollars| (format!("SV2*0250**{dollars}*UN*1"), dollars));
-    desk.list(json!({ "procedures": { "0250": "73721" } }));
+    let desk = with_drugs();
     desk.bill("x12", stay(1, "A", "5", [1, 3], &[drugs(800)]));
     rejects(&desk, &stay(2, "A", "1", [1, 3], &[room(2), drugs(900)]), TWICE);
     desk.bill("x12", stay(2, "A", "1", [1, 3], &[room(2), drugs(100)]));
+}
+
+/// An undated sum of drugs, which the directory must list.
+fn drugs(dollars: u32) -> Charge {
+    (format!("SV2*0250**{dollars}*UN*1"), dollars)
+}
+
+fn with_drugs() -> Desk {
+    let desk = Desk::open();
+    desk.list(json!({ "procedures": { "0250": "73721" } }));
+    desk
+}
+
+#[test]
+fn a_denied_bill_is_sent_again_with_what_it_had_before_a_late_charge() {
+    let desk = with_drugs();
+    for (account, late, is_taken) in [("A", 50, true), ("B", 600, false)] {
+        let bill =
+            |hour, frequency: &str, lines: &[Charge]| stay(hour, account, frequency, [1, 3], lines);
+        let first = desk.bill("x12", bill(1, "1", &[room(2), drugs(100)]));
+        let again =
+            |hour, dollars| bill(hour, &format!("7 of {first}"), &[room(2), drugs(dollars)]);
+        desk.said(&format!("claim deny {} CO-16", desk.bill("x12", again(2, 600))));
+        desk.bill("x12", bill(3, "5", &[drugs(late)]));
+        rejects(&desk, &again(4, 600 + late), TWICE);
+        let mended = again(5, 600).replace("11:A:7", "12:A:7");
+        assert_eq!(desk.submit("x12", mended)[0]["result"] == "corrected", is_taken);
+    }
+}
+
+#[test]
+fn a_late_charge_bears_on_no_bill_for_the_next_period() {
+    let desk = with_drugs();
+    for (account, nights, next) in [("A", 10, 11), ("B", 9, 10)] {
+        let first = desk.bill("x12", stay(1, account, "2", [1, 10], &[room(nights), drugs(500)]));
+        desk.bill("x12", stay(2, account, "5", [1, 10], &[drugs(50)]));
+        let last = desk.bill("x12", stay(3, account, "4", [next, 20], &[room(9), drugs(700)]));
+        let raised = [room(9), drugs(800)];
+        desk.bill("x12", stay(4, account, &format!("7 of {last}"), [next, 20], &raised));
+        let raised = [room(nights), drugs(550)];
+        rejects(&desk, &stay(5, account, &format!("7 of {first}"), [1, 10], &raised), TWICE);
+    }
+}
+
+#[test]
+fn a_replacement_does_not_roll_a_coded_late_charge_into_its_sum() {
+    let desk = with_drugs();
+    let drug = |code, dollars| (format!("SV2*0250*HC:{code}*{dollars}*UN*1"), dollars);
+    let main =
+        desk.bill("x12", stay(1, "A", "1", [1, 3], &[room(2), drugs(900), drug("99213", 90)]));
+    desk.bill("x12", stay(2, "A", "5", [1, 3], &[drug("00142", 100)]));
+    let whole = |dollars| stay(3, "A", &format!("7 of {main}"), [1, 3], &[room(2), drugs(dollars)]);
+    rejects(&desk, &whole(1090), TWICE);
+    desk.bill("x12", whole(990));
 }
