@@ -192,12 +192,21 @@ impl Connection {
         on_either!(self, |it| in_time(statements.execute(it)).await.map(drop))
     }
 
+    /// Whatever the server's default is, a statement that has waited for another mirror must see what that has written.
+    pub async fn begin(&mut self) -> Result<(), Error> {
+        match self.driver {
+            Driver::Sqlite(_) => self.run("BEGIN").await,
+            Driver::Postgres(_) => self.run("BEGIN ISOLATION LEVEL READ COMMITTED").await,
+        }
+    }
+
     /// Begins a transaction that waits for any other mirror's, though there is no row to lock yet.
     pub async fn begin_alone(&mut self) -> Result<(), Error> {
         match self.driver {
             Driver::Sqlite(_) => self.run("BEGIN IMMEDIATE").await,
             Driver::Postgres(_) => {
-                self.run(&format!("BEGIN; SELECT pg_advisory_xact_lock({LOCK})")).await
+                self.begin().await?;
+                self.run(&format!("SELECT pg_advisory_xact_lock({LOCK})")).await
             }
         }
     }

@@ -115,7 +115,7 @@ impl Place {
         connection: &mut Connection,
         client: &Client,
     ) -> Result<Option<Place>, Error> {
-        connection.run("BEGIN").await?;
+        connection.begin().await?;
         Ok(Place::lock(connection, client).await?.filter(|place| place.format >= FORMAT))
     }
 

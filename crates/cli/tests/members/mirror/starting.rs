@@ -45,6 +45,17 @@ async fn mirrors_that_start_together_on_an_empty_database_take_turns() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn so_they_do_whatever_the_servers_default_isolation_is() {
+    let setting = Setting::start(&plan(8)).await;
+    setting.office.begin(0..4).await;
+    let [_, mirror] = setting.mirrors(&setting.office.exchange.hospital);
+    query(&mirror.database, "ALTER ROLE office SET default_transaction_isolation = 'serializable'")
+        .unwrap();
+    catch_up_all(&vec![mirror.clone(); 6]);
+    mirror.assert_exact(&setting.office).await;
+}
+
 /// A quarter of a second for each row stands in for documents that would fill 36 GB.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "it takes over two minutes"]
