@@ -66,6 +66,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             }
             Kept::Pending => ("pending", None),
             Kept::Missed => ("missed", None),
+            Kept::Unknown => ("unknown", None),
         };
         if arguments.json {
             say_json(&json!({ "record": record.as_str(), "receipt": state, "id": id }))?;

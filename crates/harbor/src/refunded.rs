@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use ledgerline_client::{Client, Fields, Key, Snapshot, Transaction, Value};
+use ledgerline_client::{Client, Fields, Snapshot, Transaction, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::notes::{Note, Pointer};
@@ -59,10 +59,10 @@ impl Dated<Refunded> {
     /// Adds the earlier refunds of the stored claim `id` that its body leaves out. Those from before level 2 are
     /// reported at one time, so it does not tell them apart.
     pub(crate) async fn recall(&mut self, snapshot: &Snapshot, id: &ClaimId) -> Result<(), Error> {
-        let total = |key: &Key| key.as_str().rsplit('/').next()?.parse().ok();
         let traces = traces::read_refunds(snapshot, id).await?;
-        let mut known =
-            Vec::from_iter(traces.iter().filter_map(|(key, it)| Some((it.ts.0, total(key)?))));
+        let mut known = Vec::from_iter(
+            traces.iter().filter_map(|(key, it)| Some((it.ts.0, traces::total_of(key)?))),
+        );
         let last = (micros(self.at), self.record.total);
         let untraced = known.iter().all(|it| it.1 != last.1).then_some(last);
         known.extend(Box::pin(note(snapshot.client(), id, untraced)).await?);

@@ -6,7 +6,7 @@ use ledgerline_client::{
     Charter, Client, Key, KeyRange, Listing, Snapshot, Stamp, TableTerms, Transaction, limits,
 };
 
-use crate::{ClaimId, Error, HOSPITAL};
+use crate::{Cents, ClaimId, Error, HOSPITAL, Refunded};
 
 pub fn tables(with_pseudonyms: bool) -> Vec<TableTerms> {
     let patient = if with_pseudonyms { "~{patient}" } else { "{patient}" };
@@ -52,6 +52,18 @@ pub async fn read_refunds(
         (range.after, more) = (page.range.through, page.more);
     }
     Ok(found)
+}
+
+/// The total that a refund has made, by its trace.
+pub(crate) fn total_of(trace: &Key) -> Option<Cents> {
+    trace.as_str().rsplit('/').next()?.parse().ok()
+}
+
+/// Whether each of a claim's refunds has left one of those that are `found`. If one has not, it may have replaced any
+/// number of others.
+pub fn tell_of_all(found: &[(Key, Stamp)], refunded: &Refunded) -> bool {
+    let mut totals = refunded.earlier.iter().map(|it| it.1).chain([refunded.total]);
+    totals.all(|total| found.iter().any(|(key, _)| total_of(key) == Some(total)))
 }
 
 pub(crate) fn of_link(link: &Key) -> String {

@@ -19,6 +19,9 @@ pub(crate) const RECEIPTS: Table = Table { name: "receipts", key: "transaction_i
 const SEALS: Table = Table { name: "seals", key: "name" };
 const CHARTER: Table = Table { name: "charter", key: "version" };
 
+/// What `writes` has in place of a transaction's id, for [`Kept::Unknown`].
+pub(crate) const UNKNOWN: &str = "unknown";
+
 /// The oldest expire first.
 const PENDING: &str =
     "SELECT pending FROM receipts WHERE pending IS NOT NULL ORDER BY saved_at LIMIT 1024";
@@ -103,7 +106,8 @@ pub(crate) async fn keep_some(
     }
     // These leave the column `receipt` alone, which a twin may have filled meanwhile.
     let missed = Vec::from_iter(missed.into_iter().map(|(_, stamp)| row(stamp, None)));
-    connection.run("BEGIN; UPDATE mirror SET member = member").await?;
+    connection.begin().await?;
+    connection.run("UPDATE mirror SET member = member").await?;
     connection.insert(SEALS, &Vec::from_iter(seals.into_values()), IfTaken::Skip).await?;
     connection.upsert(RECEIPTS, &kept).await?;
     connection.upsert(RECEIPTS, &missed).await?;
@@ -134,6 +138,8 @@ pub enum Kept {
     Pending,
     /// Replicas no longer kept it, by the time that the mirror came to it.
     Missed,
+    /// It stands for any earlier refunds that have left no trace. Nothing leads to those, or says how many there were.
+    Unknown,
 }
 
 impl KeptReceipts {
@@ -154,13 +160,16 @@ impl KeptReceipts {
     /// Each write of one of the claim's records or links, oldest first.
     pub async fn of(&mut self, claim: &ClaimId) -> Result<Vec<(Key, Kept)>, Error> {
         const QUERY: &str = "
-            SELECT COALESCE(receipt, CASE WHEN pending IS NULL THEN 'missed' ELSE 'pending' END) || ' ' || record
-            FROM writes JOIN receipts USING (transaction_id) WHERE claim = $1 ORDER BY saved_at, record";
+            SELECT COALESCE(receipt, CASE WHEN saved_at IS NULL THEN 'unknown'
+                WHEN pending IS NULL THEN 'missed' ELSE 'pending' END) || ' ' || record
+            FROM writes LEFT JOIN receipts USING (transaction_id) WHERE claim = $1
+            ORDER BY saved_at NULLS LAST, record";
         let mut writes = Vec::new();
         for row in self.0.texts(QUERY, &[claim.claim_key().as_str()]).await? {
             let (receipt, record) = row.split_once(' ').ok_or(Error::Damaged)?;
             let kept = match receipt {
                 "missed" => Kept::Missed,
+                UNKNOWN => Kept::Unknown,
                 "pending" => Kept::Pending,
                 _ => Kept::Receipt(from_text::<Stored>(receipt)?.join(&mut self.0).await?),
             };

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 
 use crate::database::{Connection, IfTaken, Table};
 use crate::locked;
-use crate::receipts::{RECEIPTS, pending_row};
+use crate::receipts::{RECEIPTS, UNKNOWN, pending_row};
 use crate::stamps::Stamped;
 
 /// Where text that no rule checks is cut off. PostgreSQL cannot index much more.
@@ -140,10 +140,18 @@ impl Rows {
         }
         let id = ClaimId::listed(vault, subject).await?.ok_or(Error::Malformed("key"))?;
         let mut version = Version::read(&source, id).await?;
-        if version.refund.is_some() {
-            source.note(traces::read_refunds(snapshot, &version.id.stored(vault).await?).await?);
-        }
         let claim = version.id.claim_key();
+        if let Some(refund) = &version.refund {
+            let found = traces::read_refunds(snapshot, &version.id.stored(vault).await?).await?;
+            if !traces::tell_of_all(&found, &refund.record) {
+                let record = version.id.refund_key();
+                self.add(
+                    WRITES,
+                    json!({ "claim": claim.as_str(), "record": record.as_str(), "transaction_id": UNKNOWN }),
+                );
+            }
+            source.note(found);
+        }
         let shown = |table: &str| {
             claim.as_str().replacen("claim", if table == "refunded" { "refund" } else { table }, 1)
         };
