@@ -17,7 +17,7 @@ charge and bills both, or gives it another `CLM01`.
 now counts only by its charge.
 
 **What was tried.** The same rule was once given up, because the property test made late charges before their bills.
-It still does, and now gives just those that share a service with a newer bill a number of their own. Limiting the rule
+It still does, and gives one a number of its own once it has been rejected for that. Limiting the rule
 to bills for a whole stay would have left the bug for interim ones.
 
 **Test.** `an_original_does_not_repeat_the_late_charge_that_came_before_it`.

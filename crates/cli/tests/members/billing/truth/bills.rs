@@ -49,7 +49,10 @@ pub struct Bill {
     pub is_alone: bool,
     /// Whether it has another name in each form.
     pub is_renamed: bool,
-    /// Whether it is a late charge that has to go under a number of its own. See [`set_apart`].
+    /// Whether it is a late charge that may be taken for a repeat. See [`mark_lookalikes`].
+    #[serde(default)]
+    pub is_a_lookalike: bool,
+    /// Whether it has been, and so now goes under a number of its own.
     #[serde(default)]
     pub is_apart: bool,
 }
@@ -89,20 +92,20 @@ pub fn draw(patient: &Patient, account: usize, dice: &mut StdRng) -> Vec<Vec<Ent
     threads
 }
 
-/// Gives a number of its own to each late charge that no one could tell, in an 837, from care that is billed twice.
+/// Marks each late charge that no one could tell, in an 837, from care that is billed twice.
 /// The `entries` are in the order in which they were made.
 ///
 /// One kind is a day's further late charge with the code or the charge of an earlier one, as a mended copy would have.
 /// Another is older than a bill with the same service, as it would be if that bill had been made again to include it.
 /// The third has a twin that is withdrawn for the main bill to take in, which then seems to restate both.
-pub fn set_apart(entries: &mut [Entry]) {
+pub fn mark_lookalikes(entries: &mut [Entry]) {
     let originals =
         entries.iter().filter(|it| (it.purpose, it.form) == (Purpose::Original, Form::X12));
     let bills = Vec::from_iter(originals.map(|it| it.bill).enumerate());
     for (turn, late) in bills.iter().filter(|it| it.1.part == Part::Late) {
         let care =
             |id| entries.iter().filter(move |it| it.bill.id == id).flat_map(|it| &it.services);
-        let is_apart = bills.iter().any(|(other_turn, other)| {
+        let is_a_lookalike = bills.iter().any(|(other_turn, other)| {
             let is_withdrawn = other.id != late.id
                 && entries.iter().any(|it| (it.bill.id, it.purpose) == (other.id, Purpose::Void));
             let is_alike = |a: &Service, b: &Service| match other.part {
@@ -113,7 +116,7 @@ pub fn set_apart(entries: &mut [Entry]) {
             care(late.id).any(|a| care(other.id).any(|b| a.day == b.day && is_alike(a, b)))
         });
         let own = entries.iter_mut().filter(|it| it.bill.id == late.id);
-        own.for_each(|it| it.bill.is_apart = is_apart);
+        own.for_each(|it| it.bill.is_a_lookalike = is_a_lookalike);
     }
 }
 
@@ -154,6 +157,7 @@ fn pieces(patient: &Patient, account: usize, dice: &mut StdRng) -> Vec<(Bill, Ve
                 form,
                 is_alone,
                 is_renamed,
+                is_a_lookalike: false,
                 is_apart: false,
             },
             care,

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 use super::bills::{Bill, Entry, Form, Purpose};
 use super::care::Worth;
@@ -67,9 +68,13 @@ impl Clerk {
         }
     }
 
+    fn made(&self, number: usize) -> String {
+        self.history.made(number).map_or_else(now, |day| format!("{day}T09:00:00Z"))
+    }
+
     fn text_of(&mut self, number: usize) -> String {
         let (patient, entry) = (&self.history.patient, &self.history.entries[number]);
-        let made = self.history.made(number).map_or_else(now, |day| format!("{day}T09:00:00Z"));
+        let made = self.made(number);
         let key = self.books.get(&entry.bill.id).map(Page::key);
         let draft = Draft { patient, entry, number, made, key, flaw: None };
         self.sent.entry(number).or_insert_with(|| draft.write()).clone()
@@ -88,6 +93,11 @@ impl Clerk {
         if self.books.get(&bill.id).is_some_and(|it| number < it.newest) {
             return assert!(is_refused, "a newer entry has overtaken it: {context}");
         }
+        if let Some(late) = self.taken_for_a_repeat(bill, &answer).filter(|_| is_refused) {
+            self.sent.remove(&number);
+            self.set_apart(office, late);
+            return self.send(office, number);
+        }
         assert!(!is_refused && !is_repeat, "it is new, and ordinary: {context}");
 
         let parties = format!("claim/r0/{}/m7/m{}/", self.history.patient.id, bill.insurer);
@@ -103,6 +113,45 @@ impl Clerk {
         let page = Page { bill, keys, newest: number, is_waiting, worth, refunded: 0 };
         self.books.insert(bill.id, page);
         self.saved.insert(number);
+    }
+
+    /// The lookalike for which an entry of this `bill` has been refused as a repeat, if it has.
+    fn taken_for_a_repeat(&self, bill: Bill, answer: &Value) -> Option<usize> {
+        let why = answer.to_string();
+        let is_named = |page: &&Page| {
+            why.contains(&format!(
+                "claim {} of this account",
+                page.key().rsplit('/').next().unwrap()
+            ))
+        };
+        let mut bills =
+            [bill].into_iter().chain(self.books.values().filter(is_named).map(|it| it.bill));
+        let late = bills.find(|it| it.is_a_lookalike && !it.is_apart)?;
+        ["bills some of the same care", "a different claim with this identifier"]
+            .iter()
+            .any(|it| why.contains(it))
+            .then_some(late.id)
+    }
+
+    /// Gives a late charge a number of its own. If it has been saved, it is voided, and billed anew as it stands.
+    fn set_apart(&mut self, office: &Office, late: usize) {
+        let own = self.history.entries.iter_mut().filter(|it| it.bill.id == late);
+        own.for_each(|it| it.bill.is_apart = true);
+        let Some(page) = self.books.remove(&late) else { return };
+        office.said(&format!("claim void {} --as m7", page.key()));
+        if self.history.is_reversed_at_once {
+            office.said(&page.command("reverse"));
+        }
+        let History { patient, entries, .. } = &self.history;
+        let entry =
+            &Entry { purpose: Purpose::Original, form: Form::X12, ..entries[page.newest].clone() };
+        let (number, made) = (entries.len() + 1 + page.newest, self.made(page.newest));
+        let text = Draft { patient, entry, number, made, key: None, flaw: None }.write();
+        let answer = office.send(Form::X12, &text).remove(0);
+        assert!(answer["result"] == "submitted", "it has a number of its own: {text}\n{answer}");
+        let (keys, worth) = (vec![answer["claim"].as_str().unwrap().into()], Worth::default());
+        let page = Page { bill: entry.bill, keys, is_waiting: true, worth, refunded: 0, ..page };
+        self.books.insert(late, page);
     }
 
     /// It accepts no doubt, so a hold fails the test.

@@ -46,7 +46,7 @@ impl History {
             entries.push(threads[thread].remove(0));
             threads.retain(|it| !it.is_empty());
         }
-        bills::set_apart(&mut entries);
+        bills::mark_lookalikes(&mut entries);
         let mut history = History {
             steps: (0..entries.len()).map(Step::Send).collect(),
             is_reversed_at_once: dice.random(),
