@@ -1,42 +1,64 @@
 # 179. A secondary plan's payment stood after the primary claim was corrected
 
-**Open,** in part. **Found by** an earlier check, and shown again by an independent check of billing.
+**Open,** in part. **Found by** an earlier check, and shown again by three independent checks of billing.
 
 **How it showed.** The primary denies a scan and the secondary pays $1,200. The primary claim is corrected and paid, and
 the hospital holds $2,400.
 
-**Cause.** What is left is the hospital's word when it bills. No insurer can see another's rulings.
+**Cause.** What is left is the hospital's word when it bills. No insurer can see another's rulings. The right amount is
+known only at the new ruling, whose insurer can neither see the secondary nor debit the hospital.
 
-**Fix.** The right amount is known only at the new ruling, whose insurer can neither see the secondary nor debit the
-hospital. So it is treated as unknown. The correction or void, from any interface, *reopens* the secondary claim in the
-same transaction: the payment goes back, and a copy takes its place, whose ruling is in doubt. The hospital's next
-replacement or void acts on that copy, even by the old number. This happens only if the earlier plan is now billed for
-a service of the secondary that it had denied or not seen, or for less of one than it had allowed.
+**Fix.** The three events can come in any order, and each order has its rule.
 
-**Cost.** If the new ruling is the same, the hospital must replace the secondary, or its insurer accept the doubt. The
-hospital's account must cover both returns. A reopened claim has nothing to refund, and uses one of its 20 corrections.
-A void now reads its claim and its account's lists. Over HTTP and in Python, only the claim's history tells of it.
+| the last to come | what is done |
+|---|---|
+| A correction, a void, or a new bill for a denied service, after which less may be left | It *reopens* the secondary claim in the same transaction: the payment goes back, and a copy takes its place, whose ruling is in doubt. The hospital's next replacement or void acts on that copy, even by the old number |
+| The ruling on a correction that did not reopen it | The correction says how much has been passed on. A ruling that leaves less is in doubt |
+| The secondary claim | If the primary has changed, and leaves less than it says, it is saved in doubt |
+
+Less may be left if the earlier plan is now billed for a service that it had denied or not seen, or for less of one than
+it had allowed, or is itself left less, or has enrolled the patient again for those days since its ruling.
+
+Two claims are linked by their `CLM01`, or else, in any form, by a service with the same patient, days and charge. The
+patient's id with the first plan comes from the secondary's own document. An 837 that an earlier release stored is found
+by that release's notes.
+
+**Cost.**
+
+- If the new ruling is the same, the hospital must replace the secondary, or its insurer accept the doubt. Its account
+  must cover both returns. A reopened claim has nothing to refund, and uses one of its 20 corrections.
+- An enrolment that is given again with details reopens too, since those are encrypted anew. One that changes nothing no
+  longer writes its coverage.
+- An equal service on the day of a denied one is taken for that one, billed anew.
+- A dated original reads one more note, and a correction or a void one for each day. A secondary claim writes up to three,
+  and scans its patient's claims to the first plan if that is a member.
+- The first insurer learns that the next plan has been billed, and for no more than its own ruling left.
+- Over HTTP, in Python and from `claim submit`, only the claim's history tells of a reopening.
 
 **What is left.** The payment still stands in these cases, so the hospital must correct the secondary itself:
 
 | case | why |
 |---|---|
-| The correction bills the same, and the first plan now pays more | Reopening at every correction would take a right payment back for a mended diagnosis |
-| Either claim is a FHIR Claim or was typed, or their `CLM01`s differ | Nothing links them |
+| The claims have no days and no common reference, or a typed secondary has another id for the patient | It cannot be known. Nothing in them says that they are for one patient's one service, and a weekly visit has equal lines |
+| With no common `CLM01`, a denied service is billed anew for another charge, or to another primary under another id | Without the charge, a second visit on one day would take the first one's payment back. `billing/chains.rs` draws such visits |
 | The void is made without the keyring, or the secondary cannot be corrected | Neither may stop the first claim |
-| The secondary arrives after the primary's correction, or a denied service is billed again as a late charge or to another primary | Only a correction or a void reopens, and only what is there by then. Not yet tried |
-| An earlier release stored the secondary, and no file has been sent since | Only a file starts [the pass that lists it](293-older-claims-have-no-notes.md) |
-| The plans' ids for the patient differ, and the charter has no table `filed` | [A search](347-two-primaries-before-the-amendment.md) for each correction was too slow |
-| The second insurer runs 445b97c2 | It pays the copy without a doubt |
+| The plans' ids for the patient differ, and the charter has no table `filed`, or no file has been sent since an earlier release stored them | [A search](347-two-primaries-before-the-amendment.md) for each correction saved none of 3,000, where they had taken 10 s |
+| An insurer accepts the doubt, or runs 445b97c2 | That release pays without one |
 
-**Wrong at first.** An independent check found two regressions. A replacement with unchanged figures passed for a repeat,
-and left the copy held. And the void of a late charge reopened the main bill's secondary, since the account's other
-bills were not counted.
+**Wrong at first.** Independent checks found these:
+
+- A replacement with unchanged figures passed for a repeat, and left the copy held.
+- The void of a late charge reopened the main bill's secondary, since the account's other bills were not counted.
+- Once they were, the stay's own pharmacy hid a denied late one: $1,600 for $800. A late charge is now compared with late
+  charges, and a claim that asks for more than the approved lines have left rests on the denied ones.
+- Another name on the second card, or the hospital's other NPI, hid the secondary.
+
+Our own tests found that a secondary for a denied line was held if an equal line had been paid.
 
 **What else was considered.** Voiding the secondary would make its replacement fail, since a void is final. Refunding
 it would miss one that is not yet paid, and leave nothing open to show what is owed. Refusing the correction would stop
-ordinary billing. Correcting the secondary after the new ruling needs a hospital's process that watches for rulings,
-and an 837 that the hospital never wrote.
+ordinary billing, and so would reopening at every correction, as for a mended diagnosis. Correcting the secondary after
+the new ruling needs a hospital's process that watches for rulings, and an 837 that the hospital never wrote.
 
-**Test.** `two_plans_pay_no_more_than_is_allowed_after_the_primary_claim_is_corrected` and the two that begin
-`a_secondary_claim_`. `nor_do_two_plans_pay_more_if_the_first_has_changed_its_terms` is expected to fail.
+**Test.** `billing/accounts/later.rs`, `nor_do_two_plans_pay_more_if_the_first_has_changed_its_terms` and its neighbours.
+`so_are_typed_claims_with_no_day_and_no_reference` is expected to fail.

@@ -1,14 +1,26 @@
-# 367. A FHIR `transaction` holds fewer Claims than it did
+# 367. A FHIR `transaction` held fewer Claims than it had
 
-**Open.** Found by an independent check of billing. Nothing is saved, and the caller is told.
+Found by an independent check of billing. Nothing was saved, and the caller was told.
 
-**How it shows.** On one shard, 445b97c2 saves a Bundle of 160 Claims, each with an `id` and an identifier. Now one of
-130 is denied as too large. Send it as a `batch`, or in two.
+**How it showed.** On one shard, 445b97c2 saves a Bundle of 160 Claims, each with an `id` and an identifier. One of 130
+was denied as too large.
 
-**Cause.** A transaction has 1,000 keys in each shard. By our count such a Claim took 5, and now takes 8: two notes
-that stop it being billed again under another name, and one that settles its `CLP01`.
+**Cause.** A transaction has 1,000 keys in each shard. Such a Claim had taken 5, and took 8: two notes that stop it being
+billed again under another name, and one that settles its `CLP01`.
 
-**What was considered,** and not built. Leaving two of its reads out of the transaction would make that 6. But two copies
-of a Claim that were sent at once could then both be paid. Next to try: one note for all of a Claim's names in a plan.
+**Fix.** In a Bundle that may not fit, an original has 5 again, or 4 and one for each further name.
 
-**Test.** `a_transaction_of_160_claims_fits_in_one_shard` is expected to fail.
+| key | where it went |
+|---|---|
+| The note of its `CLP01`, and its lists | To transactions ahead. They may outlive a Bundle that fails, as any note may outlive its claim |
+| The claim that each further name would have | It is read aside. Every Claim now notes its first name too, so two copies that are sent at once still conflict |
+| The note of its entry | It is written if the Bundle comes again. The mark on the claim tells the same |
+
+**Cost.** Each Claim writes one more note, and a Bundle of over 50 takes a transaction for each 32 first. If one of its
+Claims is first sent again after it has been erased, it is refused, and not called a repeat. A correction, a void or an
+`associated` part still has a few more keys than it had.
+
+**What else was considered.** Writing all three notes ahead, and reading them aside: a copy that is saved between that and
+the Bundle is then missed.
+
+**Test.** `a_transaction_of_160_claims_fits_in_one_shard`, which also saves 198, twice.

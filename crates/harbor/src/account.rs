@@ -1,9 +1,12 @@
 //! An account: the claims that a hospital has billed under one patient control number, an 837's `CLM01`.
 //!
 //! This file reads them. What follows from them is decided by pure functions: [`meaning`] says which claim and
-//! version an entry means, and [`overlap`] whether it bills what another claim does. [`later`] keeps its
-//! claims to later plans in step.
+//! version an entry means, and [`overlap`] whether it bills what another claim does. [`later`] keeps the
+//! claims to later plans in step, by what [`ground`] decides. [`care`] finds those that are in no account.
 
+mod associated;
+pub(crate) mod care;
+mod ground;
 pub(crate) mod later;
 mod lists;
 pub(crate) mod meaning;
@@ -20,9 +23,7 @@ use ledgerline_x12::Room;
 
 use crate::document::Shown;
 use crate::notes::{Name, Note};
-use crate::{
-    Claim, ClaimId, CoverageId, Dated, Day, Error, Line, Record, Story, fhir, opened, x12,
-};
+use crate::{Claim, ClaimId, Dated, Day, Error, Line, Record, Story, fhir, opened, x12};
 
 /// In how many of its first months' lists a version is.
 const MONTHS: usize = 12;
@@ -34,11 +35,19 @@ pub(crate) struct Account {
     pub parts: Vec<Story>,
     /// Its claims to any plan, of the same months.
     pub plans: Vec<Story>,
-    /// The plan that the entry bills.
-    plan: CoverageId,
+    /// Whether its lists have the claim that the entry is for, if that is to be listed.
+    is_listed: bool,
+    /// That of a claim between the entry's parties.
+    id: ClaimId,
 }
 
 impl Account {
+    /// That of an entry between the parties of `id` which has no number.
+    pub fn empty(id: &ClaimId) -> Account {
+        let (parts, plans) = Default::default();
+        Account { is_split: false, parts, plans, is_listed: true, id: id.clone() }
+    }
+
     /// That of an `entry`, and of the `versions` that it may replace, between the parties of `id`.
     pub async fn read(
         transaction: &Transaction,
@@ -50,23 +59,33 @@ impl Account {
         let (numbers, lists) = (numbers_of(&all), lists_of(&all));
         let notes = numbers.iter().map(|it| Note::Shared(x12::name(&id.payer, &[it])));
         let place = || versions.first().unwrap_or(&entry).place_in_order();
-        let (shared, plans) = try_join!(
-            try_join_all(notes.map(|it| it.read::<bool>(transaction))),
+        let split = async {
+            match try_join_all(notes.map(|it| it.read::<bool>(transaction)))
+                .await?
+                .contains(&Some(true))
+            {
+                true => parts(transaction, id, entry, &numbers).await.map(Some),
+                false => Ok(None),
+            }
+        };
+        // These are wanted next, and so take no round trips of their own.
+        let later = async {
+            match versions {
+                [] => care::may_have_later_claims(transaction, id, entry).await.map(drop),
+                _ => care::later_claims(transaction, id, &all).await.map(drop),
+            }
+        };
+        let (parts, associated, plans, ()) = try_join!(
+            Box::pin(split),
+            Box::pin(associated::read(transaction, id, entry, versions)),
             try_join_all(lists.into_iter().map(|list| lists::read(transaction, list, id, place()))),
+            Box::pin(later),
         )?;
-        let is_split = shared.iter().any(Option::is_some);
-        let mut parts =
-            if is_split { parts(transaction, id, entry, &numbers).await? } else { vec![] };
-        let mut heads = associates_of(&all, id);
-        for number in &heads {
-            parts.extend(Story::find(transaction, id.numbered(*number)).await?);
-        }
-        let resources = versions.iter().filter(|it| fhir::passes_for_claim(&it.document));
-        heads.extend(resources.filter_map(|it| Some(Name::of(it.reference.as_ref()?).id())));
-        for number in heads {
-            parts.extend(lists::read(transaction, parts_of(id, number), id, place()).await?);
-        }
-        Ok(Account { is_split, parts, plans: plans.concat(), plan: id.coverage() })
+        let (is_split, plans) = (parts.is_some(), plans.concat());
+        let parts = [parts.unwrap_or_default(), associated].concat();
+        let is_listed =
+            versions.first().is_none_or(|it| plans.iter().any(|story| story.first() == *it));
+        Ok(Account { is_split, parts, plans, is_listed, id: id.clone() })
     }
 
     /// Reads its parts, for an `entry` that is an interim bill or a late charge, and may be the first such.
@@ -107,6 +126,25 @@ impl Account {
         self
     }
 
+    /// Lists a dated FHIR `entry` as an 837 with its number would be, unless another insurer has its place there.
+    pub async fn join_as_resource(
+        transaction: &Transaction,
+        first: Dated<&ClaimId>,
+        entry: &Claim,
+    ) -> Result<(), Error> {
+        let is_dated = entry.lines.iter().any(|it| it.date.is_some());
+        let number =
+            x12::number(entry).filter(|_| is_dated && fhir::passes_for_claim(&entry.document));
+        let Some(number) = number else { return Ok(()) };
+        let (id, place, lists) =
+            (first.record, entry.place_in_order(), lists_under(&number, entry));
+        let read = lists.iter().map(|list| lists::read(transaction, *list, id, place));
+        for story in try_join_all(read).await?.iter().flatten() {
+            overlap::require_free_place(entry, id, story)?;
+        }
+        lists::add(transaction, lists, first, place).await
+    }
+
     /// Lists a claim by its `first` id for the rest of its account to find, in each month of its `versions`.
     pub async fn join(
         transaction: &Transaction,
@@ -114,7 +152,7 @@ impl Account {
         versions: &[&Claim],
     ) -> Result<(), Error> {
         let (mut lists, id) = (lists_of(versions), first.record);
-        lists.extend(associates_of(versions, id).into_iter().map(|number| parts_of(id, number)));
+        lists.extend(Box::pin(associated::lists_for(transaction, id, versions)).await?);
         if lists.is_empty() {
             return Ok(());
         }
@@ -134,20 +172,6 @@ fn numbers_of(versions: &[&Claim]) -> BTreeSet<String> {
     sent.filter_map(|it| it.reference.clone()).collect()
 }
 
-/// A FHIR Claim has no `CLM01`. Its account is that of the Claims with these numbers, if it is a part of theirs.
-fn associates_of(versions: &[&Claim], id: &ClaimId) -> BTreeSet<u64> {
-    versions
-        .iter()
-        .filter_map(|it| fhir::Part::of(&it.document))
-        .flat_map(|it| it.numbers(id))
-        .collect()
-}
-
-/// The list of the parts of the Claim with this `number`.
-fn parts_of(like: &ClaimId, number: u64) -> Name {
-    Name::of_all(&("parts", like.numbered(number)))
-}
-
 /// An account has a list for each month, so that none grows with the years.
 fn lists_of(versions: &[&Claim]) -> BTreeSet<Name> {
     let (numbers, mut lists) = (numbers_of(versions), BTreeSet::new());
@@ -155,10 +179,14 @@ fn lists_of(versions: &[&Claim]) -> BTreeSet<Name> {
         let Some(number) = claim.reference.as_ref().filter(|it| numbers.contains(*it)) else {
             continue;
         };
-        let months = BTreeSet::from_iter(Shown::or_bare(claim).days.into_iter().flat_map(months));
-        lists.extend(months.into_iter().take(MONTHS).map(|month| Name::of_all(&(number, month))));
+        lists.extend(lists_under(number, claim));
     }
     lists
+}
+
+fn lists_under(number: &str, claim: &Claim) -> BTreeSet<Name> {
+    let months = BTreeSet::from_iter(Shown::or_bare(claim).days.into_iter().flat_map(months));
+    months.into_iter().take(MONTHS).map(|month| Name::of_all(&(number, month))).collect()
 }
 
 /// Those of a line's days, as `2030-01`. An undated line has one with no name.
@@ -176,7 +204,7 @@ async fn parts(
     entry: &Claim,
     numbers: &BTreeSet<String>,
 ) -> Result<Vec<Story>, Error> {
-    let (vault, mut stories) = (transaction.vault(), Vec::<Story>::new());
+    let vault = transaction.vault();
     let range = KeyRange::prefix(id.stored(vault).await?.prefix(Claim::NAME));
     let mut all = BTreeMap::new();
     for (key, value) in transaction.scan(range, usize::MAX).await? {
@@ -189,15 +217,16 @@ async fn parts(
         let stored = ClaimId::from_key(&key).map(|it| it.id);
         all.extend(stored.zip(Claim::from_value(&value).map(|claim| (id, claim))));
     }
-    for (id, claim) in all.values() {
-        // A replacement may have brought both a new `CLM01` and new days.
-        let mut lineage = successors(Some(claim), |it| Some(&all.get(&it.replaces?)?.1));
-        let is_wanted = lineage
-            .any(|it| it.reference.as_ref().is_some_and(|it| numbers.contains(it)))
-            && overlap::is_near(claim, entry);
-        if is_wanted && !stories.iter().any(|story| story.has(id)) {
-            stories.push(Story::read(transaction, id.clone()).await?);
-        }
-    }
-    Ok(stories)
+    // A replacement may have brought both a new `CLM01` and new days.
+    let references = |claim| {
+        let lineage = successors(Some(claim), |it: &&Claim| Some(&all.get(&it.replaces?)?.1));
+        BTreeSet::from_iter(lineage.filter_map(|it| it.reference.clone()))
+    };
+    let named = all.values().map(|(_, it)| references(it)).filter(|it| !it.is_disjoint(numbers));
+    let numbers = BTreeSet::from_iter(named.flatten());
+    let wanted = all.values().filter(|(_, claim)| {
+        !references(claim).is_disjoint(&numbers) && overlap::is_near(claim, entry)
+    });
+    let ids = Vec::from_iter(wanted.map(|(id, _)| id.clone()));
+    Ok(care::distinct(try_join_all(ids.into_iter().map(|id| Story::read(transaction, id))).await?))
 }

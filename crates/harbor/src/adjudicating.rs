@@ -19,6 +19,7 @@ use crate::tables::declares;
 use crate::{
     Cents, Claim, ClaimId, Contract, Dated, Day, Denial, Error, FeeSchedule, Group, LineRuling,
     Operation, Reason, Record, Response, Ruling, Source, Stage, Status, bodies, origin, pricing,
+    x12,
 };
 
 /// X12's reason codes.
@@ -329,7 +330,12 @@ impl Adjudicate {
         let shows = lines.iter().map(|line| line.deductible).sum();
         let needs_document = found.is_some() || case.shown.not_covered.iter().any(|it| *it > 0);
         let document = self.document.clone();
-        let mut response = Response { lines, left: found, basis: Vec::new(), document };
+        let keeps_account = claim.reference.is_none()
+            && lineage.iter().any(|it| it.record.reference.is_some())
+            && x12::second_level(transaction.client().charter())
+                <= transaction.client().now().date();
+        let mut response =
+            Response { lines, left: found, basis: Vec::new(), keeps_account, document };
         if needs_document && declares(transaction.client(), Response::NAME, "not_covered") {
             response.basis = claim.basis(&response);
         }

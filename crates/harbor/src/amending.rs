@@ -11,17 +11,18 @@ use futures::try_join;
 use ledgerline_client::{Key, Transaction};
 use ledgerline_x12::Room;
 
-use crate::account::Account;
-use crate::account::later::as_reopened;
+use crate::account::later::{Aftermath, as_reopened};
 use crate::account::overlap::Change;
+use crate::account::{Account, care};
 use crate::days::DAY;
 use crate::document::Shown;
 use crate::operations::{expect, find, require, transfer};
 use crate::plan::{Plan, micros};
 use crate::story::{first_id, lineage, opened_lineage};
+use crate::submitting::fetch_terms;
 use crate::{
     Cents, Claim, ClaimId, Day, Error, Line, Operation, Payment, REVISIONS, Record, Refunded,
-    Response, Stage, Status, Story, Submit, Version, Voided, bodies, origin,
+    Response, Stage, Status, Story, Submit, Version, Voided, bodies, origin, x12,
 };
 
 /// The hospital withdraws a claim for good. It gives back what it still holds of any payment, and
@@ -60,7 +61,7 @@ impl Amendment for Void {
             let (Version { id, claim, .. }, versions) =
                 (story.latest(), Vec::from_iter(story.claims()));
             let account = Account::read(transaction, id, &claim.record, &versions).await?;
-            account.reopen_after(transaction, &story, &[], &[]).await
+            Ok(account.reopen_after(transaction, &story, &[], None).await?.doubts)
         };
         match Box::pin(reopen).await {
             // A void needs no keyring.
@@ -101,7 +102,12 @@ impl Operation for Correct {
 impl Amendment for Correct {
     async fn amend(&self, transaction: &Transaction) -> Result<(Corrected, Vec<String>), Error> {
         let (vault, id) = (transaction.vault(), self.with.claim.numbered(self.replaces));
-        let stored = as_reopened(transaction, id.stored(vault).await?).await?;
+        let named = id.stored(vault).await?;
+        let (stored, story, ()) = try_join!(
+            as_reopened(transaction, named.clone()),
+            Box::pin(Story::read(transaction, named)),
+            fetch_terms(transaction, &id),
+        )?;
         let earlier = opened_lineage(transaction, &stored).await?;
         earlier.iter().try_for_each(|it| it.record.require_not_lost())?;
         let with = self.with.keeping(&earlier[0].record);
@@ -109,17 +115,25 @@ impl Amendment for Correct {
             (with.draft(), Vec::from_iter(earlier.iter().rev().map(|it| &it.record)));
         let id = stored.clone().revealed(vault).await?;
         let account = Account::read(transaction, &id, &entry, &versions).await?.without(&id);
-        let mut doubts = Vec::new();
         if !account.is_empty() {
-            let story = Story::read(transaction, id).await?;
             account.admit(&Change::new(&entry, &versions, story.latest().ruling()))?;
-            doubts = account.reopen_after(transaction, &story, &[], &entry.lines).await?;
         }
+        let next = Claim {
+            place: Some(earlier[0].record.place_in_order()),
+            left: with.left.clone(),
+            ..entry.clone()
+        };
+        let Aftermath { doubts, passed_on } =
+            Box::pin(account.reopen_after(transaction, &story, &[], Some(&next))).await?;
         let first = first_id(&stored, &earlier).revealed(vault).await?;
         let first = earlier[earlier.len() - 1].with(&first);
-        Account::join(transaction, first, &[&versions[..], &[&entry]].concat()).await?;
+        Account::join(transaction, first.clone(), &[&versions[..], &[&entry]].concat()).await?;
+        care::join(transaction, first, &next, &[]).await?;
         let typed_at = with.mark.is_none().then(|| micros(transaction.client().now().date()));
-        Ok((replace(transaction, &stored, &with, Claim { typed_at, ..entry }).await?, doubts))
+        Ok((
+            replace(transaction, &stored, &with, Claim { typed_at, passed_on, ..entry }).await?,
+            doubts,
+        ))
     }
 }
 
@@ -177,8 +191,12 @@ pub(crate) async fn replace(
         return Err(Error::Revisions);
     }
     let successor = with.claim.stored(transaction.vault()).await?.id;
-    let returned = withdraw(transaction, &id, Some(successor), &with.note).await?;
-    let claim = Claim { replaces: Some(id.id), revision: revision + 1, ..draft };
+    let (returned, is_namesake, ()) = try_join!(
+        withdraw(transaction, &id, Some(successor), &with.note),
+        x12::is_namesake(transaction, &draft, &earlier, &id.payer),
+        fetch_terms(transaction, &id),
+    )?;
+    let claim = Claim { replaces: Some(id.id), revision: revision + 1, is_namesake, ..draft };
     Ok(Corrected { returned, allowed: with.file(transaction, claim, &earlier).await? })
 }
 

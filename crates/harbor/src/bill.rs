@@ -1,23 +1,31 @@
 //! A claim that has come from a billing system, which may send it any number of times.
 
 mod aliases;
+mod fitting;
 
 use borsh::BorshSerialize;
 use futures::future::{BoxFuture, try_join_all};
 use futures::try_join;
 use ledgerline_client::{Options, Transaction};
 
-use crate::account::Account;
+use crate::account::later::Aftermath;
 use crate::account::meaning::{
     Candidate, claim_meant, is_of_another_sender, may_be_a_copy, replaced_version,
 };
 use crate::account::overlap::Change;
+use crate::account::{Account, care};
 use crate::amending::{replace, withdraw};
 use crate::delivery::{Entry, Mark, Trail, Unused};
 use crate::notes::{Name, Note, Pointer};
+use crate::operations::keep;
 use crate::pseudonyms::require_hidden;
+use crate::submitting::fetch_terms;
 use crate::x12;
-use crate::{Claim, ClaimId, Dated, Error, Line, Operation, Story, Submit, Version, fhir};
+use crate::{
+    Claim, ClaimId, CoverageId, Dated, Error, Line, Operation, Story, Submit, Version, fhir,
+};
+
+const OUTDATED: &str = "the claim to the plan before has changed, and leaves less than this one says, so it waits for a correction or a void";
 
 /// A FHIR or X12 claim, mapped and ready to save. Saving it again does nothing.
 #[derive(Clone, Debug, BorshSerialize)]
@@ -40,6 +48,19 @@ pub struct Bill {
     pub(crate) doubts: Vec<String>,
     /// The claim that a gateway served, if this was made from one.
     pub(crate) copy_of: Option<ClaimId>,
+    /// The patient's plans before the one that it bills, as far as they are members'.
+    #[borsh(skip)]
+    pub(crate) earlier_plans: Vec<CoverageId>,
+    /// What has been [settled ahead](fitting) of its transaction, if anything.
+    #[borsh(skip)]
+    pub(crate) ahead: Option<Standing>,
+}
+
+/// How a new claim stands to its hospital's others.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Standing {
+    is_namesake: bool,
+    is_outdated: bool,
 }
 
 /// Each lists what the earlier claim may be called, all of which must mean the same claim or none.
@@ -204,11 +225,13 @@ impl Bill {
             return self.run(transaction).await;
         }
         self.entry.delivery.note(transaction.client(), Options::default()).await?;
-        self.open(transaction).await?;
+        let nested = transaction.nest().await?;
+        let billed = self.open(nested.transaction()).await?;
+        keep(nested)?;
         Note::Claim(self.name).write(transaction, &Pointer::to(self.id()))?;
         Note::Entry(self.entry.known.name)
             .write(transaction, &(Pointer::to(self.id()), self.edition))?;
-        Ok(Billed::new(self.id().clone(), Effect::Submitted))
+        Ok(billed)
     }
 
     async fn submit(&self, transaction: &Transaction) -> Result<Billed, Error> {
@@ -223,17 +246,15 @@ impl Bill {
             let submit = Submit { claim: self.id().numbered(name.id()), ..self.submit.clone() };
             return Bill { name, submit, ..self.clone() }.submit_again(transaction).await;
         }
-        let aliases = self.aliases.iter().map(|alias| self.id().numbered(alias.id()));
-        let others = try_join_all(aliases.map(async |id| exists(transaction, &id).await)).await?;
-        if noted.is_some() || is_there || others.contains(&true) || self.copy_of.is_some() {
+        if noted.is_some() || is_there || self.copy_of.is_some() {
             return Err(Error::IdentifierReused);
         }
-        try_join!(
+        let (billed, ()) = try_join!(
             self.open(transaction),
             Note::Claim(self.name).keep(transaction, Pointer::to(self.id())),
         )?;
         self.note_share(transaction).await?;
-        Ok(Billed::new(self.id().clone(), Effect::Submitted))
+        Ok(billed)
     }
 
     fn submit_again<'a>(
@@ -253,7 +274,7 @@ impl Bill {
     }
 
     /// Makes its claim, unless another has billed the same under some other name.
-    async fn open(&self, transaction: &Transaction) -> Result<(), Error> {
+    async fn open(&self, transaction: &Transaction) -> Result<Billed, Error> {
         let submit = self.as_original();
         let entry = submit.draft();
         let (mut account, aliases) = try_join!(
@@ -266,11 +287,39 @@ impl Bill {
         if !account.is_empty() {
             account.admit(&Change::new(&entry, &[], None))?;
         }
-        submit.run(transaction).await?;
+        let Standing { is_namesake, is_outdated } = match self.ahead {
+            Some(standing) => standing,
+            None => self.enlist(transaction, &entry, &account).await?,
+        };
+        submit.file(transaction, Claim { is_namesake, is_outdated, ..entry.clone() }, &[]).await?;
+        if is_namesake {
+            Box::pin(care::require_unbilled(transaction, self.id(), &entry)).await?;
+        }
         for alias in aliases {
             Note::Alias(alias).keep(transaction, Pointer::to(self.id())).await?;
         }
-        Account::join(transaction, Dated::now(transaction, self.id()), &[&entry]).await
+        let mut doubts = account.reopen_before(transaction, &entry).await?;
+        doubts.extend(is_outdated.then(|| OUTDATED.into()));
+        Ok(Billed { claim: self.id().clone(), effect: Effect::Submitted, doubts })
+    }
+
+    /// Puts an original `entry` on its lists, and settles whose its number is. All of that may outlive its claim.
+    async fn enlist(
+        &self,
+        transaction: &Transaction,
+        entry: &Claim,
+        account: &Account,
+    ) -> Result<Standing, Error> {
+        let first = Dated::now(transaction, self.id());
+        let (is_namesake, is_outdated, (), ()) = try_join!(
+            x12::is_namesake(transaction, entry, &[], &self.id().payer),
+            account.has_overtaken(transaction, entry, &self.earlier_plans),
+            Box::pin(Account::join_as_resource(transaction, first.clone(), entry)),
+            fetch_terms(transaction, self.id()),
+        )?;
+        Account::join(transaction, first.clone(), &[entry]).await?;
+        care::join(transaction, first, entry, &self.earlier_plans).await?;
+        Ok(Standing { is_namesake, is_outdated })
     }
 
     async fn note_share(&self, transaction: &Transaction) -> Result<(), Error> {
@@ -329,18 +378,23 @@ impl Bill {
         let change = Change::new(&entry, &versions, latest.ruling());
         let restated = account.take_restated(&change);
         account.admit(&change)?;
-        let mut doubts = account.reopen_after(transaction, &story, &restated, &entry.lines).await?;
+        let is_outdated = account.has_overtaken(transaction, &entry, &self.earlier_plans).await?;
+        let Aftermath { mut doubts, passed_on } =
+            Box::pin(account.reopen_after(transaction, &story, &restated, Some(&entry))).await?;
+        doubts.extend(is_outdated.then(|| OUTDATED.into()));
         for Version { id, .. } in &restated {
             doubts.push(format!("it restates the late charge {}, which is now void", id.id));
             withdraw(transaction, id, None, &[]).await?;
         }
-        replace(transaction, &latest.id, &with, entry.clone()).await?;
+        replace(transaction, &latest.id, &with, Claim { is_outdated, passed_on, ..entry.clone() })
+            .await?;
         // It takes a new name for good, or an original could bill it again.
         if is_renamed {
             Note::Claim(self.name).keep(transaction, Pointer::to(&claim)).await?;
         }
         let first = story.versions[0].claim.with(&story.versions[0].id);
-        Account::join(transaction, first, &[&versions[..], &[&entry]].concat()).await?;
+        Account::join(transaction, first.clone(), &[&versions[..], &[&entry]].concat()).await?;
+        care::join(transaction, first, &entry, &self.earlier_plans).await?;
         Ok(Billed { claim, effect: Effect::Corrected, doubts })
     }
 
@@ -419,7 +473,7 @@ impl Bill {
         }
         self.require_newer(ids, &story, &trail, &self.entry.mark(Unused::default()))?;
         withdraw(transaction, &claim, None, &[]).await?;
-        let doubts = account.reopen_after(transaction, &story, &[], &[]).await?;
+        let doubts = Box::pin(account.reopen_after(transaction, &story, &[], None)).await?.doubts;
         Ok(Billed { claim, effect: Effect::Voided, doubts })
     }
 
@@ -520,7 +574,9 @@ impl Operation for Bill {
             require_hidden(transaction.vault(), &self.id().payer, &self.id().patient).await?;
         }
         let note = Note::Entry(self.entry.known.name);
-        if let Some(noted) = note.read::<Noted>(transaction).await?
+        let has_note = self.ahead.is_none() || note.is_there_aside(transaction).await?;
+        if has_note
+            && let Some(noted) = note.read::<Noted>(transaction).await?
             && !self.is_lost(transaction, noted.0).await?
         {
             return self.repeat(transaction, noted).await;
@@ -534,7 +590,9 @@ impl Operation for Bill {
             (Purpose::Original, None) => self.submit(transaction).await,
             (Purpose::Replace(ids), None) => self.replace(transaction, ids).await,
         }?;
-        note.keep(transaction, (Pointer::to(&billed.claim), self.edition)).await?;
+        if self.ahead.is_none() {
+            note.keep(transaction, (Pointer::to(&billed.claim), self.edition)).await?;
+        }
         Ok(billed)
     }
 }
@@ -550,7 +608,7 @@ impl Operation for Bills {
 
     async fn perform(&self, transaction: &Transaction) -> Result<Vec<Billed>, Error> {
         let mut all = Vec::new();
-        for bill in &self.0 {
+        for bill in self.fitted(transaction.client(), |_| Ok(())).await?.iter() {
             all.push(bill.run(transaction).await?);
         }
         Ok(all)

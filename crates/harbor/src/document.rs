@@ -16,6 +16,8 @@ use crate::{Cents, Claim, ClaimId, Dated, Day, Error, Line, Response, fhir, x12}
 const REOPENED: &str =
     "the claim to an earlier plan has been corrected or voided since, so less may be left";
 
+const PASSED_ON: &str = "it leaves the patient less than the next plan has been billed for, so the hospital must correct that claim";
+
 /// What a claim and its document say together.
 pub(crate) struct Shown {
     /// The plan's place among the patient's, if the document is read.
@@ -73,7 +75,7 @@ impl Shown {
     pub fn read(claim: &Claim) -> Result<Shown, Error> {
         claim.require_opened()?;
         let mut shown = Shown::bare(&claim.lines);
-        shown.doubts.extend(claim.is_reopened.then(|| REOPENED.into()));
+        shown.doubts.extend((claim.is_reopened || claim.is_outdated).then(|| REOPENED.into()));
         let procedures = Line::procedures(&claim.lines);
         let findings = if fhir::passes_for_claim(&claim.document) {
             let resource = fhir::shown_by(claim).map_err(Error::Document)?;
@@ -325,6 +327,13 @@ impl Claim {
                 shown.doubts.push(format!("line {}'s SV207 takes nothing off its fee", at + 1));
             }
         }
+        // A denied line is paid only once. The coinsurance of any other may have lost a cent to rounding.
+        let unpaid = self.lines.iter().zip(&response.lines).map(|(line, it)| match it.denial {
+            Some(_) => u64::from(line.billed),
+            None => u64::from(it.deductible + it.coinsurance) + 1,
+        });
+        let is_overpaid = |cents| unpaid.sum::<u64>() < u64::from(cents);
+        shown.doubts.extend(self.passed_on.is_some_and(is_overpaid).then(|| PASSED_ON.into()));
         shown.doubts
     }
 }

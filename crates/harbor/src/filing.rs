@@ -60,12 +60,9 @@ impl Bill {
         [self.name, self.entry.known.name]
             .into_iter()
             .chain(self.shares)
-            .chain(
-                fhir::Part::of(&self.submit.document)
-                    .into_iter()
-                    .flat_map(|it| it.names)
-                    .map(|it| Name::of(&it)),
-            )
+            .chain(fhir::Part::of(&self.submit.document).into_iter().flat_map(|it| {
+                [it.ids(), it.names.iter().map(|it| Name::of(it)).collect()].concat()
+            }))
             .chain(self.submit.reference.as_deref().map(Name::of))
             .chain(self.aliases.iter().copied())
     }

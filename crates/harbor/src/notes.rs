@@ -54,6 +54,11 @@ impl Name {
     }
 }
 
+/// Where the first Claim with this `name` is noted, of those to the plan of `claim`.
+pub(crate) fn alias(name: Name, claim: &ClaimId) -> Name {
+    Name::of_all(&(name, claim.coverage()))
+}
+
 fn encode(value: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("encoding into memory cannot fail")
 }
@@ -92,9 +97,9 @@ pub(crate) enum Note<'a> {
     Mark(&'a ClaimId, u32),
     /// The reference of the claims that an insurer's 835s report under this number.
     Posting(Name),
-    /// Points to an original Claim that has a name besides its first.
+    /// Points to an original Claim that has this name.
     Alias(Name),
-    /// One of an account's claims to any plan, which are numbered from 0.
+    /// One of an account's claims to any plan, or of a day's to later plans, which are numbered from 0.
     Plan(Name, u32),
     /// How far the [survey](crate::survey) that began anew at this time had come. They are numbered from 0.
     Survey(u64, u32),
@@ -103,6 +108,8 @@ pub(crate) enum Note<'a> {
     /// The time and the total of one of a claim's refunds that has left no trace, as either party's 835 has found it.
     /// They are numbered from 0. The shards of the two accounts, which are in no region either, have seen both figures.
     Refund(Pointer, u32),
+    /// The number of the Claim at the head of the account that this list's own Claim is in.
+    Head(Name),
 }
 
 impl<'a> Note<'a> {
@@ -117,25 +124,38 @@ impl<'a> Note<'a> {
     }
 
     /// What it says, under whichever digest key it was written. That is nothing if it does not open.
-    async fn find(self, transaction: &Transaction) -> Result<Option<Vec<u8>>, Error> {
+    async fn find(
+        self,
+        transaction: &Transaction,
+        is_aside: bool,
+    ) -> Result<Option<Vec<u8>>, Error> {
+        let get = async |key: Key| match is_aside {
+            true => transaction.get_aside(key).await,
+            false => transaction.get(key).await,
+        };
         let all = transaction.vault().digest_keys().await?;
         if all.is_empty() {
-            return Ok(transaction.get(self.key(transaction, None)).await?.map(|it| it.to_vec()));
+            return Ok(get(self.key(transaction, None)).await?.map(|it| it.to_vec()));
         }
         for private in &all {
             let key = self.key(transaction, Some(private));
-            if let Some(value) = transaction.get(&key).await? {
+            if let Some(value) = get(key.clone()).await? {
                 return Ok(Some(private.open(key.as_str(), &value).unwrap_or_default()));
             }
         }
         Ok(None)
     }
 
+    /// It keeps its key out of the transaction, which may so miss a note that is written meanwhile.
+    pub async fn is_there_aside(self, transaction: &Transaction) -> Result<bool, Error> {
+        Ok(self.find(transaction, true).await?.is_some())
+    }
+
     pub async fn read<T: BorshDeserialize>(
         self,
         transaction: &Transaction,
     ) -> Result<Option<T>, Error> {
-        let Some(bytes) = self.find(transaction).await? else { return Ok(None) };
+        let Some(bytes) = self.find(transaction, false).await? else { return Ok(None) };
         borsh::from_slice(&bytes).map(Some).map_err(|_| Error::Malformed("note"))
     }
 
@@ -174,7 +194,7 @@ impl<'a> Note<'a> {
         transaction: &Transaction,
         value: impl BorshSerialize,
     ) -> Result<(), Error> {
-        match self.find(transaction).await? {
+        match self.find(transaction, false).await? {
             Some(_) => Ok(()),
             None => self.write(transaction, &value),
         }

@@ -4,7 +4,7 @@
 use borsh::BorshSerialize;
 use futures::try_join;
 use ledgerline_client::secrecy::is_pseudonym;
-use ledgerline_client::{Client, Key, Options, Saved, Transaction};
+use ledgerline_client::{Client, Key, Nested, Options, Saved, Transaction};
 
 use crate::enrolment::Cover;
 use crate::story::first_version;
@@ -41,10 +41,7 @@ pub trait Operation: Sync + BorshSerialize + Subject {
             }
             let nested = transaction.nest().await?;
             let output = self.perform(nested.transaction()).await?;
-            nested
-                .keep()
-                .then_some(output)
-                .ok_or(Error::Ledger(ledgerline_client::Outage::Late.into()))
+            keep(nested).map(|()| output)
         }
     }
 
@@ -74,6 +71,10 @@ pub trait Operation: Sync + BorshSerialize + Subject {
         client
             .transact_with(options, move |transaction| async move { self.run(&transaction).await })
     }
+}
+
+pub(crate) fn keep(nested: Nested) -> Result<(), Error> {
+    nested.keep().then_some(()).ok_or(Error::Ledger(ledgerline_client::Outage::Late.into()))
 }
 
 fn spelling<O: Operation>(operation: &O) -> Vec<u8> {

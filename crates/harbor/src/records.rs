@@ -178,6 +178,10 @@ pub struct Claim {
     pub is_namesake: bool,
     /// Whether it only copies the version before it, because the claim to an earlier plan has been taken back.
     pub is_reopened: bool,
+    /// Whether it arrived after the ruling of the earlier plan that it rests on had been overtaken.
+    pub is_outdated: bool,
+    /// As much as the next plan has been billed for, of what the version before it has left to the patient.
+    pub passed_on: Option<Cents>,
     /// Why its body is not known, if it is not. It then has no reference, document, modifiers or dates of lines.
     pub unopened: Option<Locked>,
 }
@@ -190,6 +194,10 @@ struct Details {
     is_namesake: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_reopened: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_outdated: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    passed_on: Option<Cents>,
     /// The modifiers and the date of each line.
     lines: Vec<(Vec<String>, Option<String>)>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -223,8 +231,17 @@ impl Claim {
             return String::new();
         }
         let lines = self.lines.iter().map(|it| (it.modifiers.clone(), it.date.clone())).collect();
-        let Claim { is_namesake, is_reopened, .. } = *self;
-        let details = Details { is_namesake, is_reopened, reference, lines, mark, typed_at };
+        let Claim { is_namesake, is_reopened, is_outdated, passed_on, .. } = *self;
+        let details = Details {
+            is_namesake,
+            is_reopened,
+            is_outdated,
+            passed_on,
+            reference,
+            lines,
+            mark,
+            typed_at,
+        };
         serde_json::to_string(&details).expect("it has no maps")
     }
 }
@@ -287,6 +304,8 @@ impl Record for Claim {
             unopened,
             is_namesake: details.is_namesake,
             is_reopened: details.is_reopened,
+            is_outdated: details.is_outdated,
+            passed_on: details.passed_on,
             document: document.to_vec(),
         })
     }
@@ -336,6 +355,9 @@ pub struct Response {
     pub left: Option<Vec<Cents>>,
     /// One for each line, if only a body that can be erased would tell. No rule checks it.
     pub basis: Vec<Basis>,
+    /// Whether its claim is a correction with no reference, and is remitted under that of an earlier version. It is in
+    /// that line of JSON too.
+    pub keeps_account: bool,
     pub document: Vec<u8>,
 }
 
@@ -367,10 +389,13 @@ impl Basis {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Found {
-    left_cents: Vec<Cents>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    left_cents: Option<Vec<Cents>>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    keeps_account: bool,
 }
 
 /// The JSON that a body begins with as a line of its own, if it does, and the rest.
@@ -418,16 +443,17 @@ impl Record for Response {
         if !self.basis.is_empty() && fields.len() + basis.len() < limits::FIELD_BYTES {
             fields += &basis;
         }
-        let found = self
-            .left
-            .clone()
-            .map(|left_cents| format!("\n{}", serde_json::json!(Found { left_cents })));
+        let found = Found { left_cents: self.left.clone(), keeps_account: self.keeps_account };
+        let found = (found != Found::default()).then(|| format!("\n{}", serde_json::json!(found)));
         value(fields + &found.unwrap_or_default(), &self.document)
     }
 
     fn from_value(bytes: &[u8]) -> Option<Self> {
         let (fields, body) = Fields::split(bytes)?;
-        let (found, document) = split_json::<Found>(body);
+        let (found, document) = match split_json::<Found>(body) {
+            (Some(found), rest) if found != Found::default() => (found, rest),
+            _ => (Found::default(), body),
+        };
         let names = ["benefits", "deductibles", "coinsurances", "adjustments", "reasons"];
         let [mut benefits, mut deductibles, mut coinsurances, mut adjustments, mut reasons] =
             names.map(|name| fields.text(name).unwrap_or_default().split(','));
@@ -445,7 +471,8 @@ impl Record for Response {
         let basis = Basis::of_lines(fields, lines.len()).unwrap_or_default();
         Some(Response {
             lines,
-            left: found.map(|it| it.left_cents),
+            left: found.left_cents,
+            keeps_account: found.keeps_account,
             basis,
             document: document.to_vec(),
         })

@@ -6,7 +6,7 @@ use ledgerline_client::{Client, Transaction};
 use ledgerline_x12::PLACES;
 
 use crate::account::overlap::Change;
-use crate::account::{Account, has_nights};
+use crate::account::{Account, care, has_nights};
 use crate::contracts::Offered;
 use crate::document::{self, Shown};
 use crate::enrolment::Cover;
@@ -52,6 +52,13 @@ impl Submit {
         Claim { lines, reference, mark, document, ..Claim::default() }
     }
 
+    /// Its draft, with the place that it will have unless the insurer has given another.
+    pub(crate) fn placed(&self) -> Claim {
+        let draft = self.draft();
+        let place = self.place.or(self.left.as_ref().map(|_| draft.place_in_order().max(2)));
+        Claim { place, ..draft }
+    }
+
     /// Files it in place of the `earlier` versions, which are newest first.
     ///
     /// A line that has no fee or no cover goes in, to be denied, unless the whole bill is like that.
@@ -68,12 +75,10 @@ impl Submit {
             require_hidden(transaction.vault(), &self.claim.payer, &self.claim.patient).await?;
         }
         let id = &self.claim.stored(transaction.vault()).await?;
-        let (cover, contract, is_namesake) = try_join!(
+        let (cover, contract) = try_join!(
             story::find::<Cover>(transaction, id.coverage().coverage_key()),
             require::<Contract>(transaction, id.contract().key()),
-            x12::is_namesake(transaction, &claim, earlier, &id.payer),
         )?;
-        claim.is_namesake = is_namesake;
         let (shown, is_sound) = Shown::read(&claim)
             .map_or_else(|_| (Shown::bare(&claim.lines), false), |it| (it, true));
         shown.check_patient(transaction.vault(), &claim, id).await?;
@@ -182,19 +187,40 @@ impl Operation for Submit {
     type Output = Cents;
 
     async fn perform(&self, transaction: &Transaction) -> Result<Cents, Error> {
-        let allowed = self.file(transaction, self.draft(), &[]).await?;
-        // A bill has seen to its account already.
-        if self.mark.is_none() && self.reference.is_some() && has_nights(&self.lines) {
-            let place = self.place.or(self.left.as_ref().map(|_| 2));
-            let entry = Claim { place, ..self.draft() };
-            let id = &self.claim.clone().revealed(transaction.vault()).await?;
-            let mut account = Account::read(transaction, id, &entry, &[]).await?;
-            account.add_named(transaction, id, &entry).await?;
-            account.without(id).admit(&Change::new(&entry, &[], None))?;
-            Account::join(transaction, Dated::now(transaction, id), &[&entry]).await?;
+        let draft = self.draft();
+        let is_namesake = x12::is_namesake(transaction, &draft, &[], &self.claim.payer).await?;
+        let allowed = self.file(transaction, Claim { is_namesake, ..draft }, &[]).await?;
+        if self.reference.is_some() || self.lines.iter().any(|it| it.date.is_some()) {
+            Box::pin(self.enter(transaction)).await?;
         }
         Ok(allowed)
     }
+}
+
+impl Submit {
+    /// Sees to the patient's other claims, as a [`Bill`](crate::Bill) does.
+    async fn enter(&self, transaction: &Transaction) -> Result<(), Error> {
+        let (entry, id) = (self.placed(), &self.claim.clone().revealed(transaction.vault()).await?);
+        let (first, mut account) = (Dated::now(transaction, id), Account::empty(id));
+        if self.reference.is_some() && has_nights(&self.lines) {
+            account = Account::read(transaction, id, &entry, &[]).await?;
+            account.add_named(transaction, id, &entry).await?;
+            account = account.without(id);
+            account.admit(&Change::new(&entry, &[], None))?;
+            Account::join(transaction, first.clone(), &[&entry]).await?;
+        }
+        account.reopen_before(transaction, &entry).await?;
+        care::join(transaction, first, &entry, &[]).await
+    }
+}
+
+/// Reads what it takes to [file](Submit::file) a claim, which then waits for no round trip. Any fault is left for that to
+/// find.
+pub(crate) async fn fetch_terms(transaction: &Transaction, id: &ClaimId) -> Result<(), Error> {
+    if let Ok(id) = id.stored(transaction.vault()).await {
+        drop(transaction.get_many([id.coverage().coverage_key(), id.contract().key()]).await);
+    }
+    Ok(())
 }
 
 /// No one could rule on a claim to an insurer that has been expelled. One that is running off settles what is open.

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_client::{Charter, Client, Key, Listing, Options, Transaction};
 
-use crate::account::Account;
+use crate::account::{Account, care};
 use crate::notes::{Note, keys_noted_since};
 use crate::plan::micros;
 use crate::sealed::Renewed;
@@ -126,7 +126,7 @@ impl Survey<'_> {
             return Ok(());
         }
         versions.iter().try_for_each(|it| it.require_not_lost())?;
-        if versions.iter().all(|it| it.reference.is_none()) {
+        if versions.iter().all(|it| it.reference.is_none() && it.place_in_order() == 1) {
             return Ok(());
         }
         let first = &first_id(id, lineage).revealed(self.client.vault()).await?;
@@ -135,6 +135,7 @@ impl Survey<'_> {
             // It would be refused if it were empty.
             transaction.get(id.claim_key()).await?;
             x12::is_namesake(&transaction, &lineage[0].record, &lineage[1..], &id.payer).await?;
+            care::join(&transaction, first.clone(), &lineage[0].record, &[]).await?;
             Account::join(&transaction, first.clone(), versions).await
         };
         self.client.transact_with(self.options.clone(), work).await.map(drop)

@@ -15,9 +15,9 @@ use ledgerline_x12::{Claim, Fault, Findings, Found, Frequency, Interchange, Part
 use crate::bill::{Earlier, Purpose};
 use crate::delivery::{Arrival, Entry, Known, Made, Tally};
 use crate::notes::Name;
-use crate::{Bill, ClaimId, Delivery, Directory, Line, Patient, Submit, Units};
+use crate::{Bill, ClaimId, CoverageId, Delivery, Directory, Line, Patient, Submit, Units};
 
-pub(crate) use accounts::is_namesake;
+pub(crate) use accounts::{is_namesake, is_of_one_account, number};
 pub(crate) use decisions::second_level;
 pub use remitting::{Remitted, remittances, unposted};
 
@@ -104,7 +104,8 @@ fn bill(claim: &Claim, entry: Entry, directory: &Directory) -> Result<Bill, Unma
         directory.members.get(&party.id).cloned().ok_or(unlisted(party, "members", &party.id))
     };
     let (provider, payer) = (member(&claim.provider)?, member(&claim.payer)?);
-    let Patient { region, id: patient } = patient(claim, [&provider, &payer], directory)?;
+    let Patient { region, id: patient } =
+        patient(&claim.subscriber, claim.dependant.as_ref(), [&provider, &payer], directory)?;
     let lines = Vec::from_iter(claim.services.iter().map(|service| line(service, directory)));
 
     // A patient control number is reused for a patient's other plan, and for each interim bill.
@@ -132,6 +133,7 @@ fn bill(claim: &Claim, entry: Entry, directory: &Directory) -> Result<Bill, Unma
         Frequency::Void => (Purpose::Void(earlier()), vec![account], None),
     };
     let (aliases, name) = (Vec::from_iter(is_second_policy.then(|| name(&parts))), own(&parts));
+    let earlier_plans = earlier_plans(claim, &provider, directory);
     let id = ClaimId { region, patient, provider, payer, id: name.id() };
     let (reference, document) = (Some(account.to_owned()), claim.text.clone().into_bytes());
     let submit = Submit { reference, document, ..Submit::new(id, lines) };
@@ -149,7 +151,22 @@ fn bill(claim: &Claim, entry: Entry, directory: &Directory) -> Result<Bill, Unma
         refusal,
         doubts,
         copy_of: None,
+        earlier_plans,
+        ahead: None,
     })
+}
+
+/// Those that the `directory` knows.
+fn earlier_plans(claim: &Claim, provider: &String, directory: &Directory) -> Vec<CoverageId> {
+    let plan = |(payer, member): (&String, &String)| {
+        let payer = directory.members.get(payer)?.clone();
+        let subscriber = Party { id: member.clone(), ..Party::default() };
+        let dependant = claim.dependant.clone().map(|it| Party { id: String::new(), ..it });
+        let Patient { region, id } =
+            patient(&subscriber, dependant.as_ref(), [provider, &payer], directory).ok()?;
+        Some(CoverageId { region, patient: id, payer })
+    };
+    claim.earlier.iter().flat_map(|it| it.payers.iter().zip(&it.members)).filter_map(plan).collect()
 }
 
 /// What else a claim names as its payee, its patient or its plan, that the `directory` does not take for those of `id`.
@@ -200,6 +217,11 @@ impl Sender {
         })
     }
 
+    /// A replacement may mend its claim's.
+    pub fn of_each<'a>(versions: impl Iterator<Item = &'a crate::Claim>) -> Vec<Sender> {
+        versions.filter_map(|it| Sender::of([it])).collect()
+    }
+
     pub fn has_the_place_of(&self, other: &Sender) -> bool {
         self.place.is_none() || other.place.is_none() || self.place == other.place
     }
@@ -226,6 +248,16 @@ pub(crate) fn name_one_patient<'a>(
     let patient = |claim| sent_as(claim).map(|it| it.dependant.unwrap_or(it.subscriber));
     let both = one.rev().find_map(patient).zip(other.rev().find_map(patient));
     both.is_some_and(|(one, other)| one.has_the_name_of(&other))
+}
+
+/// Whether two 837s have a dependant with just one name and birthday, under two subscribers.
+pub(crate) fn is_one_dependant(one: &crate::Claim, other: &crate::Claim) -> bool {
+    let parties = |claim| {
+        let Claim { subscriber, dependant, .. } = sent_as(claim)?;
+        let Party { name, first_name, born, .. } = dependant?;
+        Some((subscriber.id, (name.to_uppercase(), first_name.to_uppercase(), born?)))
+    };
+    parties(one).zip(parties(other)).is_some_and(|(a, b)| a.0 != b.0 && a.1 == b.1)
 }
 
 pub(crate) fn is_late_charge(claim: &crate::Claim) -> bool {
@@ -268,12 +300,13 @@ fn unlisted(party: &Party, table: &'static str, key: &str) -> Unmapped {
 /// A member id is its insurer's own, and at another it may be someone else's. So an entry that names
 /// no insurer holds only while the directory lists no other.
 fn patient(
-    claim: &Claim,
+    subscriber: &Party,
+    dependant: Option<&Party>,
     [provider, payer]: [&String; 2],
     directory: &Directory,
 ) -> Result<Patient, Unmapped> {
-    let id = &claim.subscriber.id;
-    if let Some(dependant) = &claim.dependant {
+    let id = &subscriber.id;
+    if let Some(dependant) = dependant {
         return dependant_of(id, dependant, payer, directory);
     }
     let is_only_insurer = || directory.members.values().all(|it| it == provider || it == payer);
@@ -281,7 +314,7 @@ fn patient(
         (Some(listed), ..) => Ok(listed.clone()),
         (_, Some(listed), _) if is_only_insurer() => Ok(listed.clone()),
         (_, None, Some(region)) => Ok(Patient { region: region.clone(), id: id.clone() }),
-        _ => Err(unlisted(&claim.subscriber, "patients", &format!("{payer}|{id}"))),
+        _ => Err(unlisted(subscriber, "patients", &format!("{payer}|{id}"))),
     }
 }
 

@@ -1,115 +1,208 @@
-//! What a correction or a void does to its account's claims to later plans, which rest on the ruling that it withdraws.
+//! Keeping a patient's claims to later plans in step with the rulings that they rest on.
 //!
-//! Only the hospital can give their money back, and it has no part in the next ruling. So if that may leave less, such
-//! a claim is *reopened* at once: a copy takes its place, on which a ruling is in doubt.
+//! Only the hospital can give a later plan's money back, and it has no part in the earlier plan's next ruling. So:
+//!
+//! - If that ruling may leave less, the later claim is *reopened* at once: a copy takes its place, on which a ruling is
+//!   in doubt.
+//! - Otherwise the correction says how much has been [passed on](Claim::passed_on), and a ruling that does leave less
+//!   is in doubt.
+//! - A later claim that arrives after all that is saved as [outdated](Claim::is_outdated), and is in doubt too.
 
 use ledgerline_client::Transaction;
 
 use super::Account;
-use super::overlap::stands;
+use super::care::{distinct, later_claims, may_have_later_claims, stories_of, versions_for};
+use super::ground::{self, Shift, items, left_in_all, may_share_a_service, ruled};
+use super::overlap::{is_of_the_patient, stands};
 use crate::amending::replace;
+use crate::document::Shown;
+use crate::enrolment::Cover;
 use crate::notes::Name;
-use crate::operations::find;
+use crate::operations::{find, keep};
 use crate::plan::micros;
-use crate::story::opened_claim;
-use crate::x12::{self, Sender};
-use crate::{Claim, ClaimId, Error, Line, LineRuling, Ruling, Story, Submit, Version, Voided};
+use crate::story::{self, opened_claim};
+use crate::x12::Sender;
+use crate::{Cents, Claim, ClaimId, CoverageId, Error, Ruling, Story, Submit, Version, Voided};
+
+/// What an entry means for the claims to later plans.
+#[derive(Default)]
+pub(crate) struct Aftermath {
+    /// What the hospital is to be told.
+    pub doubts: Vec<String>,
+    pub passed_on: Option<Cents>,
+}
+
+fn place_of(story: &Story) -> u8 {
+    story.latest().claim.record.place_in_order()
+}
 
 impl Account {
     /// Reopens the claims that rest on the `earlier` one, and on the late charges that are `restated` with it, now that
-    /// these lines come `next`. Gives what the hospital is to be told.
+    /// it is void or has a `next` version.
     pub async fn reopen_after(
-        &self,
+        mut self,
         transaction: &Transaction,
         earlier: &Story,
         restated: &[Version],
-        next: &[Line],
+        next: Option<&Claim>,
+    ) -> Result<Aftermath, Error> {
+        let (last, versions) = (earlier.latest(), Vec::from_iter(earlier.claims().chain(next)));
+        if !self.is_listed {
+            self.add_unlisted(transaction, &versions).await?;
+        }
+        let withdrawn = Vec::from_iter(restated.iter().chain([last]));
+        let shift = Shift {
+            withdrawn: withdrawn.iter().flat_map(|it| ruled(it)).collect(),
+            next: next.map_or(Vec::new(), items),
+            is_late_charge: earlier.first().is_late_charge(),
+        };
+        let listed = later_claims(transaction, &self.id, &versions).await?;
+        let (mut doubts, mut passed_on) = (Vec::new(), 0u32);
+        for story in self.later_among(&listed, place_of(earlier), &versions) {
+            let (mut beside, later) = (
+                self.beside(transaction, story, place_of(earlier), &versions).await?,
+                story.latest(),
+            );
+            beside.retain(|it| !withdrawn.iter().any(|version| it.has(&version.id)));
+            let rests_on_it = left_in_all(&later.claim.record) > 0
+                && may_share_a_service(&ruled(later), &shift.next);
+            let is_shaken = shift.undermines(story, &beside)
+                || (rests_on_it && may_have_new_terms(transaction, last).await?);
+            let is_reopened = later.is_held_as_reopened()
+                || (is_shaken && Box::pin(reopen(transaction, later)).await?);
+            if rests_on_it && !is_reopened && place_of(story) == place_of(earlier) + 1 {
+                passed_on = passed_on.saturating_add(left_in_all(&later.claim.record));
+            }
+            doubts.push(advice(later, is_reopened));
+        }
+        let had_left = last.owed().map(|it| it.patient()).or(last.claim.record.passed_on);
+        Ok(Aftermath { doubts, passed_on: had_left.min(Some(passed_on)).filter(|it| *it > 0) })
+    }
+
+    /// Reopens the claims that rest on the denial or the void of a service, which an `original` now bills again.
+    pub async fn reopen_before(
+        &self,
+        transaction: &Transaction,
+        original: &Claim,
     ) -> Result<Vec<String>, Error> {
-        let withdrawn = restated.iter().chain([earlier.latest()]);
-        let kept = self.lines_beside(earlier, restated);
-        let ruled = Vec::from_iter(withdrawn.flat_map(Version::lines).chain(kept.iter().copied()));
-        let next = &Vec::from_iter(next.iter().chain(kept.iter().map(|it| it.0)).cloned());
-        let place = |story: &Story| story.latest().claim.record.place_in_order();
-        let mut later = Vec::from_iter(self.plans.iter().filter(|it| place(it) > place(earlier)));
-        later.sort_by_key(|it| it.latest().id.claim_key());
-        later.dedup();
-        let mut doubts = Vec::new();
-        for story in later.into_iter().filter(|it| stands(it)) {
-            let version = story.latest();
-            let is_reopened = version.is_held_as_reopened()
-                || (is_for_the_care_of(story, earlier)
-                    && loses_its_ground(&version.claim.record, &ruled, next)
-                    && Box::pin(reopen(transaction, version)).await?);
-            let advice = match is_reopened {
-                true => "it has given back any payment, and waits for its own correction or void",
-                false => "correct or void it too",
-            };
-            let ClaimId { id, payer, .. } = &version.id;
-            doubts
-                .push(format!("claim {id} to {payer} rests on what this plan had left: {advice}"));
+        let listed = match may_have_later_claims(transaction, &self.id, original).await? {
+            true => Box::pin(later_claims(transaction, &self.id, &[original])).await?,
+            false if self.plans.is_empty() => return Ok(Vec::new()),
+            false => Vec::new(),
+        };
+        let (place, mut doubts) = (original.place_in_order(), Vec::new());
+        for story in self.later_among(&listed, place, &[original]) {
+            let (beside, later) = (
+                Box::pin(self.beside(transaction, story, place, &[original])).await?,
+                story.latest(),
+            );
+            let shift = Shift::of_original(original, &later.claim.record);
+            if !beside.is_empty()
+                && !later.is_held_as_reopened()
+                && shift.undermines(story, &beside)
+            {
+                doubts.push(advice(later, Box::pin(reopen(transaction, later)).await?));
+            }
         }
         Ok(doubts)
     }
 
-    /// The lines that still stand in the account's other bills to the plan of the `earlier` one.
-    fn lines_beside(
-        &self,
-        earlier: &Story,
-        restated: &[Version],
-    ) -> Vec<(&Line, Option<&LineRuling>)> {
-        let own = &earlier.latest().id;
-        let others = self.plans.iter().filter(|it| !it.has(own) && is_for_the_care_of(it, earlier));
-        let mut others = Vec::from_iter(others.map(Story::latest));
-        others.retain(|it| {
-            it.id.coverage() == own.coverage() && it.void.is_none() && !restated.contains(it)
-        });
-        others.sort_by_key(|it| it.id.id);
-        others.dedup();
-        let lines = others.into_iter().flat_map(Version::lines);
-        lines.filter(|(_, ruling)| ruling.is_none_or(|it| it.denial.is_none())).collect()
+    /// Its claims and the `listed` ones that stand after this `place`, for the care of a claim with these `versions`.
+    fn later_among<'a>(
+        &'a self,
+        listed: &'a [Story],
+        place: u8,
+        versions: &[&Claim],
+    ) -> Vec<&'a Story> {
+        let all = self.plans_for(&self.id, versions).into_iter().chain(listed);
+        distinct(all.filter(|it| place_of(it) > place && stands(it)))
     }
+
+    /// Its claims for the care of the claim `id`, which has these `versions`. A stay's physicians may share its `CLM01`,
+    /// and so may a family.
+    fn plans_for(&self, id: &ClaimId, versions: &[&Claim]) -> Vec<&Story> {
+        let versions = || versions.iter().copied();
+        let is_for_it = |story: &&Story| {
+            Sender::of(story.claims()).zip(Sender::of(versions())).is_none_or(|(own, its)| {
+                own.is_institutional == its.is_institutional
+                    && is_of_the_patient(story, id, versions())
+            })
+        };
+        self.plans.iter().filter(is_for_it).collect()
+    }
+
+    /// The claims in this `place` on which a `later` one may rest: its account's, or else any to this plan.
+    async fn beside(
+        &self,
+        transaction: &Transaction,
+        later: &Story,
+        place: u8,
+        versions: &[&Claim],
+    ) -> Result<Vec<Story>, Error> {
+        let mut all = Vec::from_iter(self.plans_for(&self.id, versions).into_iter().cloned());
+        if !self.plans.contains(later) {
+            let found = versions_for(transaction, &self.id, &later.latest().claim.record).await?;
+            all.extend(stories_of(transaction, found).await?);
+        }
+        all.retain(|it| place_of(it) == place);
+        Ok(distinct(all))
+    }
+
+    /// Whether an `entry` to a later plan rests on a ruling that no longer holds, by its account or one of these `plans`.
+    pub async fn has_overtaken(
+        &self,
+        transaction: &Transaction,
+        entry: &Claim,
+        plans: &[CoverageId],
+    ) -> Result<bool, Error> {
+        let mut all = Vec::from_iter(self.plans_for(&self.id, &[entry]).into_iter().cloned());
+        for CoverageId { region, patient, payer } in plans.iter().cloned() {
+            let like = ClaimId { region, patient, payer, ..self.id.clone() };
+            let found = Box::pin(versions_for(transaction, &like, entry)).await?;
+            // It takes two versions to overtake it.
+            let is_alone = match &found[..] {
+                [only] => transaction.get(only.void_key()).await?.is_none(),
+                _ => false,
+            };
+            if !is_alone {
+                all.extend(Box::pin(stories_of(transaction, found)).await?);
+            }
+        }
+        Ok((1..entry.place_in_order()).any(|place| {
+            ground::is_outdated(entry, &distinct(all.iter().filter(|it| place_of(it) == place)))
+        }))
+    }
+}
+
+fn advice(later: &Version, is_reopened: bool) -> String {
+    let advice = match is_reopened {
+        true => "it has given back any payment, and waits for its own correction or void",
+        false => "correct or void it too",
+    };
+    let ClaimId { id, payer, .. } = &later.id;
+    format!("claim {id} to {payer} rests on what this plan had left: {advice}")
+}
+
+/// Whether the patient has been enrolled again since the ruling on a `version`, and not only for later days. A hospital
+/// can see no more of a plan's terms.
+async fn may_have_new_terms(transaction: &Transaction, version: &Version) -> Result<bool, Error> {
+    let Some(ruling) = &version.response else { return Ok(false) };
+    let key = version.id.stored(transaction.vault()).await?.coverage().coverage_key();
+    let days = Shown::or_bare(&version.claim.record).days;
+    Ok(story::find::<Cover>(transaction, key).await?.is_some_and(|cover| {
+        let newest = cover.record.calendar.0.last().filter(|_| cover.record.coverage.active);
+        let is_of_its_days =
+            newest.is_some_and(|span| days.iter().flatten().any(|it| span.first <= it.1));
+        cover.at > ruling.at && is_of_its_days
+    }))
 }
 
 impl Version {
     pub(crate) fn is_held_as_reopened(&self) -> bool {
-        self.claim.record.is_reopened
+        (self.claim.record.is_reopened || self.claim.record.is_outdated)
             && self.payment.is_none()
             && self.ruling().is_none_or(|it| it.ruling() == Ruling::Denied)
     }
-}
-
-/// A stay's physicians may share its `CLM01`, and so may a family.
-fn is_for_the_care_of(one: &Story, other: &Story) -> bool {
-    Sender::of(one.claims()).zip(Sender::of(other.claims())).is_none_or(|(own, its)| {
-        own.is(&its) && x12::name_one_patient(one.claims(), other.claims())
-    })
-}
-
-/// Whether the plan before may leave less of a `later` claim's services, once the `next` lines replace those that it
-/// has `ruled` on: it is billed for one that it had denied or not seen, or for less of one than it had allowed.
-fn loses_its_ground(later: &Claim, ruled: &[(&Line, Option<&LineRuling>)], next: &[Line]) -> bool {
-    let is_left = |at: &usize| later.left.as_ref().is_none_or(|left| left[*at] > 0);
-    (0..later.lines.len()).filter(is_left).map(|at| &later.lines[at]).any(|service| {
-        let is_it = |line: &Line| {
-            line.procedure == service.procedure
-                && line.date.as_ref().zip(service.date.as_ref()).is_none_or(|(a, b)| a == b)
-        };
-        let units = |line: &Line| u64::from(line.units.thousandths());
-        let total = |lines: &[Line]| {
-            let alike = lines.iter().filter(|it| is_it(it));
-            alike.fold((0, 0), |sum, it| (sum.0 + units(it), sum.1 + u64::from(it.billed)))
-        };
-        let ((own_units, own_cents), (next_units, next_cents)) = (total(&later.lines), total(next));
-        let (mut seen, mut approved, mut allowed) = (0, 0, 0);
-        for (line, ruling) in ruled.iter().filter(|it| is_it(it.0)) {
-            seen += units(line);
-            approved += units(line) * u64::from(ruling.is_none_or(|it| it.denial.is_none()));
-            allowed += u64::from(ruling.map_or(line.billed, LineRuling::eligible));
-        }
-        next_units.min(own_units) > approved
-            || next_units < seen.min(own_units)
-            || next_cents < allowed.min(own_cents)
-    })
 }
 
 /// False if it cannot be corrected, as when its insurer has been expelled. That must not stop the earlier claim.
@@ -124,8 +217,7 @@ async fn reopen(transaction: &Transaction, version: &Version) -> Result<bool, Er
     let copy = Claim { is_reopened: true, typed_at, ..with.draft() };
     let nested = transaction.nest().await?;
     match replace(nested.transaction(), &version.id, &with, copy).await {
-        Ok(_) if nested.keep() => Ok(true),
-        Ok(_) => Err(Error::Ledger(ledgerline_client::Outage::Late.into())),
+        Ok(_) => keep(nested).map(|()| true),
         Err(error @ Error::Ledger(_)) => Err(error),
         Err(_) => Ok(false),
     }

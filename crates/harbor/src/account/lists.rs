@@ -13,7 +13,7 @@ use crate::days::MIDNIGHT;
 use crate::notes::{Name, Note, Pointer, has_regional_notes};
 use crate::plan::micros;
 use crate::sealed::Renewed;
-use crate::{ClaimId, Dated, Error, Stage, Story, claims_at, snapshot_after};
+use crate::{Claim, ClaimId, Dated, Error, Record, Stage, Story, claims_at, snapshot_after};
 
 /// The most entries that are read at once.
 const AT_ONCE: usize = 16;
@@ -29,11 +29,11 @@ struct Listed {
     since: u64,
 }
 
-/// Each round trip reads as many as all those before it.
+/// Each round trip reads four times as many as all those before it.
 async fn entries(transaction: &Transaction, list: Name) -> Result<Vec<Listed>, Error> {
     let mut all = Vec::new();
     loop {
-        let (from, count) = (all.len() as u32, all.len().clamp(1, AT_ONCE) as u32);
+        let (from, count) = (all.len() as u32, (4 * all.len()).clamp(1, AT_ONCE) as u32);
         let next = (from..from + count).map(|it| Note::Plan(list, it).read(transaction));
         all.extend(try_join_all(next).await?.into_iter().map_while(|it| it));
         if all.len() < (from + count) as usize {
@@ -79,7 +79,11 @@ pub(super) async fn read(
             id => id,
         };
         match id {
-            Some(id) => Story::find(transaction, id).await,
+            // Unlike `find`, this does not first ask whether it is there.
+            Some(id) => match Story::read_known(transaction, id).await {
+                Err(Error::Missing(Claim::NAME)) => Ok(None),
+                story => story.map(Some),
+            },
             None => Ok(None),
         }
     };

@@ -36,7 +36,7 @@ pub(crate) fn claim_meant(
     let story = candidates.pop().ok_or(Error::OtherSender)?.story;
     let id = &story.latest().id;
     let is_institutional = sender.as_ref().is_some_and(|it| it.is_institutional);
-    let parts = Vec::from_iter(account.parts_beside(sender).filter(|it| !it.has(id)));
+    let parts = Vec::from_iter(account.parts_beside(sender.as_slice()).filter(|it| !it.has(id)));
     let may_be_a_part = is_by_account
         && match account.is_split {
             true => !fits_alone(entry, is_void, &story, &parts),
@@ -169,11 +169,14 @@ pub(crate) fn replaced_version<'a>(entry: &Claim, story: &'a Story) -> Option<&'
 }
 
 impl Account {
-    /// Its parts that were billed as a claim from this `sender` is. Its physicians' bills, for one, are not.
-    pub(super) fn parts_beside(&self, sender: Option<Sender>) -> impl Iterator<Item = &Story> {
-        self.parts.iter().filter(move |story| match Sender::of(story.claims()) {
-            Some(its) => sender.as_ref().is_none_or(|own| own.agrees_with(&its)),
-            None => story.first().mark.is_some(),
+    /// Its parts that have been billed as a claim from one of these `senders` is. Its physicians' bills, for one, have not.
+    pub(super) fn parts_beside(&self, senders: &[Sender]) -> impl Iterator<Item = &Story> {
+        self.parts.iter().filter(move |story| match &Sender::of_each(story.claims())[..] {
+            [] => story.first().mark.is_some(),
+            its => {
+                senders.is_empty()
+                    || senders.iter().any(|own| its.iter().any(|it| own.agrees_with(it)))
+            }
         })
     }
 }

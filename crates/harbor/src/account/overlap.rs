@@ -7,10 +7,11 @@ use std::cell::LazyCell;
 use ledgerline_x12::{Room, share_a_night};
 
 use super::Account;
+use super::ground::share_a_service;
 use crate::delivery::Mark;
 use crate::document::Shown;
 use crate::x12::{self, Sender};
-use crate::{Claim, Day, Error, Line, Response, Story, Version};
+use crate::{Claim, ClaimId, Day, Error, Line, Response, Story, Version, fhir};
 
 pub(super) type Days = (Day, Day);
 
@@ -208,11 +209,44 @@ fn bill_one_charge(one: &[Service], other: &[Service]) -> bool {
     one.iter().any(|a| other.iter().any(|b| a.may_be_a_copy_of(b)))
 }
 
+/// Whether an `entry` has a service that stands in another claim, of which neither adds to the other. A physician's part
+/// of a service has the hospital's code, with the modifier 26.
+pub(super) fn is_billed_by(entry: &Claim, other: &Story) -> bool {
+    let is_a_reading = |it: &Service| it.line.modifiers.iter().any(|it| it == "26");
+    let is_it =
+        |a: &Service, b: &Service| a.may_be_a_copy_of(b) && is_a_reading(a) == is_a_reading(b);
+    let its = standing(other);
+    entry.is_late_charge() == other.first().is_late_charge()
+        && billed(entry).iter().any(|own| its.iter().any(|it| is_it(own, it)))
+}
+
+/// Refuses an `entry` with this `id` if a claim with its number has one of its lines, for another insurer in its place.
+pub(super) fn require_free_place(entry: &Claim, id: &ClaimId, other: &Story) -> Result<(), Error> {
+    let (payer, claim) = (&other.latest().id.payer, &other.latest().claim.record);
+    let is_taken = *payer != id.payer
+        && claim.place_in_order() == entry.place_in_order()
+        && share_a_service(entry, claim)
+        && is_billed_by(entry, other);
+    if is_taken { Err(Error::PlaceTaken(payer.clone())) } else { Ok(()) }
+}
+
+/// Whether a claim has the patient of another with this `id` and these `versions`, by the ledger's id or by name.
+pub(super) fn is_of_the_patient<'a>(
+    story: &'a Story,
+    id: &ClaimId,
+    versions: impl DoubleEndedIterator<Item = &'a Claim>,
+) -> bool {
+    let its = &story.latest().id;
+    (&its.region, &its.patient) == (&id.region, &id.patient)
+        || x12::name_one_patient(story.claims(), versions)
+}
+
 /// An entry, as the next version of its claim.
 pub(crate) struct Change<'a> {
     /// Oldest first. The last is the entry.
     versions: Vec<&'a Claim>,
-    sender: Option<Sender>,
+    /// Of those that are 837s.
+    senders: Vec<Sender>,
     own: Vec<Service<'a>>,
     /// What the version before it has billed, and as much of that as has not been denied.
     before: Vec<Service<'a>>,
@@ -224,7 +258,7 @@ impl<'a> Change<'a> {
     pub fn new(entry: &'a Claim, earlier: &[&'a Claim], ruling: Option<&Response>) -> Change<'a> {
         let versions = [earlier, &[entry]].concat();
         Change {
-            sender: Sender::of(versions.iter().copied()),
+            senders: Sender::of_each(versions.iter().copied()),
             own: services(&versions, None),
             before: services(earlier, None),
             stood: services(earlier, ruling),
@@ -344,7 +378,7 @@ impl Account {
         if late(change.versions[0]) || !x12::passes_for_claim(&entry.document) {
             return restated;
         }
-        for part in self.parts_beside(change.sender.clone()).filter(|it| late(it.first())) {
+        for part in self.parts_beside(&change.senders).filter(|it| late(it.first())) {
             let (its, mut with_it) = (standing(part), counted.clone());
             let is_restated = |it: &_| {
                 let it = Service::clone(it);
@@ -355,7 +389,13 @@ impl Account {
                 with_it.push(it);
                 is_added
             };
+            // It may as well take in a twin that has been withdrawn for that.
+            let is_a_twin = |other: &Story| {
+                let last = other.latest();
+                last.void.is_some() && billed(&last.claim.record).iter().any(|it| it.is_among(&its))
+            };
             if !its.is_empty()
+                && !self.parts.iter().filter(|it| late(it.first())).any(is_a_twin)
                 && !Mark::is_made_before(entry, &part.latest().claim.record)
                 && its.iter().all(is_restated)
             {
@@ -369,13 +409,16 @@ impl Account {
 
     /// Refuses a `change` that would have a service paid twice. Its own claim is not in this account.
     pub fn admit(&self, change: &Change) -> Result<(), Error> {
-        let Change { versions, sender, own, .. } = change;
-        let parts = || self.parts_beside(sender.clone());
+        let Change { versions, senders, own, .. } = change;
+        let parts = || self.parts_beside(senders);
         let (late, bills): (Vec<_>, Vec<_>) = parts().partition(|it| it.first().is_late_charge());
         // Nothing says which kind of bill a typed one is, so beside it only nights count, as beside another sender's.
-        let is_typed = versions.iter().all(|it| it.mark.is_none()) && sender.is_none();
+        let is_typed = versions.iter().all(|it| it.mark.is_none()) && senders.is_empty();
         let has_its_nights = |it: &&Story| {
-            it.latest().id.coverage() == self.plan
+            let id = &it.latest().id;
+            // A child may be under each parent's id.
+            (id.coverage() == self.id.coverage()
+                || (id.payer == self.id.payer && x12::is_one_dependant(it.first(), versions[0])))
                 && it.first().place_in_order() == versions[0].place_in_order()
                 && change.newly(bill_one_night, &standing(it))
         };
@@ -395,16 +438,26 @@ impl Account {
             if claim.place_in_order() != versions[0].place_in_order() {
                 continue;
             }
-            let is_a_relatives = id.payer == self.plan.payer && id.coverage() != self.plan;
+            let is_a_relatives = id.payer == self.id.payer && id.coverage() != self.id.coverage();
             if claim.unopened.is_some() && !is_a_relatives && change.newly(bill_one_kind, &its) {
                 claim.require_not_lost()?;
                 return Err(Error::BesideErased(id.id, id.payer.clone()));
             }
-            let is_alike = |its| sender.as_ref().is_some_and(|own| own.agrees_with(&its));
-            if id.payer != self.plan.payer
-                && Sender::of(story.claims()).is_some_and(is_alike)
-                && ((&id.region, &id.patient) == (&self.plan.region, &self.plan.patient)
-                    || x12::name_one_patient(story.claims(), versions.iter().copied()))
+            if versions.len() == 1 && !senders.is_empty() && fhir::passes_for_claim(&claim.document)
+            {
+                require_free_place(versions[0], &self.id, story)?;
+            }
+            // One hospital may be known to each insurer by another NPI, but so is a second group of its physicians.
+            let is_alike = |(own, other): (&Sender, Sender)| {
+                own.is_institutional == other.is_institutional
+                    && own.has_the_place_of(&other)
+                    && (own.is(&other)
+                        || own.is_institutional
+                        || its.iter().any(|it| it.is_among(&change.own)))
+            };
+            if id.payer != self.id.payer
+                && senders.last().zip(Sender::of(story.claims())).is_some_and(is_alike)
+                && is_of_the_patient(story, &self.id, versions.iter().copied())
                 && its.iter().any(|its| own.iter().any(|it| it.may_be(its)))
             {
                 return Err(Error::PlaceTaken(id.payer.clone()));

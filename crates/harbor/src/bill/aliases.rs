@@ -2,34 +2,40 @@
 
 use std::collections::BTreeSet;
 
+use futures::future::try_join_all;
 use ledgerline_client::Transaction;
 
 use crate::delivery::Arrival;
-use crate::notes::{Name, Note, Pointer};
+use crate::notes::{Name, Note, Pointer, alias};
 use crate::survey::unnoted_before;
 use crate::{Bill, Claim, ClaimId, Day, Error, Record, Story, fhir, opened};
 
 impl Bill {
-    /// Where a Claim's other names are to be noted. It fails if a claim that stands is this one, under one of them.
+    /// Where a Claim's names are to be noted. It fails if another claim is this one, under one of them.
     ///
-    /// The first Claim with such a name is noted under it, and each later one under the name and its lines.
+    /// The first Claim with a name is noted under it, and each later one under the name and its lines. So two copies that
+    /// are sent at once conflict.
     pub(super) async fn free_aliases(
         &self,
         transaction: &Transaction,
     ) -> Result<BTreeSet<Name>, Error> {
         let mut free = BTreeSet::new();
+        let others = self.aliases.iter().map(|alias| self.is_first_name(transaction, *alias));
+        if try_join_all(others).await?.contains(&true) {
+            return Err(Error::IdentifierReused);
+        }
         if matches!(self.entry.arrival, Arrival::InSet(_)) {
             return Ok(free);
         }
         let names = BTreeSet::from_iter(self.aliases.iter().copied().chain([self.name]));
         let mut namesakes = self.unnoted_namesakes(transaction, &names).await?;
         for name in names {
-            let mut alias = Name::of_all(&(name, self.id().coverage()));
+            let mut alias = alias(name, self.id());
             while let Some(noted) = Note::Alias(alias).read::<Pointer>(transaction).await? {
                 namesakes.push((name, self.id().numbered(noted.id)));
                 alias = Name::of_all(&(alias, &self.submit.lines));
             }
-            free.extend((name != self.name).then_some(alias));
+            free.insert(alias);
         }
         for (name, id) in namesakes {
             if Story::find(transaction, id).await?.is_some_and(|story| self.is(&story, name)) {
@@ -37,6 +43,15 @@ impl Bill {
             }
         }
         Ok(free)
+    }
+
+    /// Whether one of the patient's claims goes by this `name`. That of a Bundle with no room for it is read aside.
+    async fn is_first_name(&self, transaction: &Transaction, name: Name) -> Result<bool, Error> {
+        let key = self.id().numbered(name.id()).stored(transaction.vault()).await?.claim_key();
+        Ok(match self.ahead.is_some() && !transaction.has_written(&key) {
+            true => transaction.get_aside(key).await?.is_some(),
+            false => transaction.get(key).await?.is_some(),
+        })
     }
 
     /// Whether it is a claim that stands, and has one of its names as a second `name`.

@@ -11,12 +11,22 @@ use crate::{Claim, Dated, Error};
 
 /// What the billing system calls a claim, if `CLP01` has room for it. Cut short, it could be another's.
 pub(super) fn account(claim: &Claim) -> Option<String> {
-    let reference = claim.reference.as_deref().filter(|_| !claim.is_namesake)?;
+    number(claim).filter(|_| !claim.is_namesake)
+}
+
+/// The same, whether or not another claim has had it first.
+pub(crate) fn number(claim: &Claim) -> Option<String> {
+    let reference = claim.reference.as_deref()?;
     let account = match crate::fhir::without_system(reference, &claim.document) {
         Some(value) => Some(value).filter(|value| ledgerline_x12::is_plain(value))?,
         None => reference,
     };
     (account.chars().count() <= ledgerline_x12::ACCOUNT_CHARACTERS).then(|| account.into())
+}
+
+/// Whether two claims have one number, in whichever forms and systems.
+pub(crate) fn is_of_one_account(one: &Claim, other: &Claim) -> bool {
+    number(one).is_some_and(|it| Some(it) == number(other))
 }
 
 /// Whether a `claim` has the number of a reference that none of its `earlier` versions had. If no one has that number,

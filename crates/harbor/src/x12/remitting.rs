@@ -90,14 +90,14 @@ impl Entry {
         charter: &Charter,
         directory: &Directory,
     ) -> Entry {
-        // A correction that names no account is of its claim's, unless an older build may have posted it by its number.
+        // A correction is of its claim's account, unless an older build may have posted it by what it has itself. If it
+        // has no reference, its ruling says which, since a reload changes its time.
         let advised =
             version.payment.as_ref().map(|it| it.at).or(version.response.as_ref().map(|it| it.at));
-        let surely_new = match version.claim.record.reference {
-            Some(_) => second_level(charter),
-            None => second_level(charter).max(origin::loaded_before(charter)),
-        };
-        let inherited = earlier.iter().filter(|_| advised >= Some(surely_new));
+        let inherited = earlier.iter().filter(|_| match version.claim.record.reference {
+            Some(_) => advised >= Some(second_level(charter)),
+            None => version.ruling().is_some_and(|it| it.keeps_account),
+        });
         let all =
             Vec::from_iter([&version.claim].into_iter().chain(inherited).map(|it| &it.record));
         let named = all.iter().find(|it| it.reference.is_some()).map(|named| {

@@ -171,10 +171,9 @@ impl Record {
                 };
                 let lines = bill.lines.iter().map(approve).collect();
                 let response = harbor::Response {
-                    basis: Vec::new(),
                     lines,
-                    left: None,
                     document: filler(random, bytes as usize),
+                    ..Default::default()
                 };
                 let status = Status { stage: harbor::Stage::Approved, note: note(random) };
                 let (vault, keys) =

@@ -3,7 +3,7 @@
 use axum::http::HeaderMap;
 use axum::http::header::LOCATION;
 use axum::response::IntoResponse;
-use ledgerline_client::{Client, Options, Transaction, Violation};
+use ledgerline_client::{Client, Commit, Options, Transaction, Violation};
 use ledgerline_gateway::{Body, Problem, ProblemType, expect_caller, note_transaction};
 use ledgerline_harbor::fhir;
 use ledgerline_harbor::{Billed, Bills, Error, Obstacles, Operation, Version};
@@ -32,21 +32,24 @@ async fn receive(
 ) -> Result<Vec<Bills>, Problem> {
     let text = spelling.write(resource);
     let file = fhir::File::new(&text);
-    let noted = file.delivery().note_in_steps(&server.client, Options::default(), |commit| {
-        commit.inspect(|commit| note_transaction(&commit.proof.header));
-        Ok(expect_caller()?)
-    });
+    let noted = file.delivery().note_in_steps(&server.client, Options::default(), after_step);
     noted.await.map_err(problem)?;
     file.each(&server.directory).into_iter().map(|it| it.map_err(|it| malformed(it.flaw))).collect()
 }
 
+fn after_step(commit: Option<Commit>) -> Result<(), Error> {
+    commit.inspect(|commit| note_transaction(&commit.proof.header));
+    Ok(expect_caller()?)
+}
+
 /// In one transaction.
-async fn save(client: &Client, Bills(bills): &Bills) -> Result<Vec<Done>, Error> {
+async fn save(client: &Client, bills: &Bills) -> Result<Vec<Done>, Error> {
     expect_caller()?;
     // A repeat writes nothing, so no grant to write would stop it.
-    if bills.iter().any(|bill| bill.id().provider != client.name()) {
+    if bills.0.iter().any(|bill| bill.id().provider != client.name()) {
         return Err(Error::Ledger(Violation::MayNotWrite.into()));
     }
+    let bills = &*bills.fitted(client, after_step).await?;
     let work = |transaction: Transaction| async move {
         let mut done = Vec::new();
         for bill in bills {

@@ -1,14 +1,18 @@
 //! An account's care is paid once, however it is split into bills, and each entry acts on its own claim and version.
 
+mod later;
+
 use std::time::{Duration, SystemTime};
 
 use ledgerline_client::Level;
 use ledgerline_cluster::Plan;
-use ledgerline_harbor::{claims_tables, traces};
+use ledgerline_harbor::{ClaimId, Operation, Void, claims_tables, traces};
+use ledgerline_protocol::MemberId;
 use serde_json::{Value, json};
 
-use super::desk::{Desk, file, replacing, resource, scan};
+use super::desk::{CLAIM, Desk, file, replacing, resource, scan};
 use super::reloading::{exported, load};
+use crate::client::links::{Wire, member_behind};
 use crate::common::changes::amend;
 
 /// A line's segments, and its dollars.
@@ -486,7 +490,6 @@ fn a_secondary_claim_is_reopened_only_if_less_may_be_left_and_waits_for_its_repl
 }
 
 #[test]
-#[should_panic(expected = "bug 179:")]
 fn nor_do_two_plans_pay_more_if_the_first_has_changed_its_terms() {
     let desk = with_second_insurer();
     pay_in_two_shares(&desk);
@@ -858,7 +861,6 @@ fn a_reissue_or_a_void_with_no_time_undoes_no_correction_that_it_does_not_name()
 }
 
 #[test]
-#[should_panic(expected = "bug 367:")]
 fn a_transaction_of_160_claims_fits_in_one_shard() {
     let desk = Desk::open();
     let saved = |numbers: std::ops::Range<u32>| {
@@ -872,6 +874,14 @@ fn a_transaction_of_160_claims_fits_in_one_shard() {
     };
     assert_eq!(saved(0..120), 120);
     assert!(saved(120..280) == 160, "bug 367: it has too many keys");
+    // It is the most that the second release took. Each is a repeat when it comes again.
+    assert_eq!([saved(280..478), saved(280..478)], [198; 2]);
+    let renamed = |number: u32| {
+        let mut claim = resource("D", 100);
+        claim["id"] = number.to_string().into();
+        desk.submit("fhir", claim).len()
+    };
+    assert_eq!([renamed(477), renamed(478)], [0, 1]);
 }
 
 #[test]
@@ -958,4 +968,147 @@ fn a_replacement_does_not_roll_a_coded_late_charge_into_its_sum() {
     let whole = |dollars| stay(3, "A", &format!("7 of {main}"), [1, 3], &[room(2), drugs(dollars)]);
     rejects(&desk, &whole(1090), TWICE);
     desk.bill("x12", whole(990));
+}
+
+#[test]
+fn an_accounts_care_is_not_billed_once_in_each_form() {
+    let desk = with_second_insurer();
+    let x12 = |account| file(account, &[&scan(account, 1, "", 1850)]);
+    let first = desk.bill("x12", x12("A"));
+    assert_eq!(desk.submit("fhir", dated("A", "2027-01-04")), [Value::Null; 0]);
+    desk.said(&format!("claim deny {first} CO-16"));
+    desk.bill("fhir", dated("A", "2027-01-04"));
+
+    desk.bill("fhir", dated("B", "2027-01-04"));
+    rejects(&desk, &x12("B"), TWICE);
+    desk.bill("x12", x12("B").replace("20270104", "20270103"));
+
+    // Nor to two insurers as the first.
+    rejects(&desk, &x12("A").replace("60054", "70000"), "m0 is billed");
+    desk.bill("x12", x12("C").replace("60054", "70000"));
+    assert_eq!(desk.submit("fhir", dated("C", "2027-01-04")), [Value::Null; 0]);
+}
+
+fn dated(identifier: &str, day: &str) -> Value {
+    let mut claim = resource(identifier, 1850);
+    claim["item"][0]["servicedDate"] = day.into();
+    claim
+}
+
+#[test]
+fn a_childs_nights_are_not_billed_under_each_parents_id() {
+    let desk = Desk::open();
+    let children = [("W1001", "ANN"), ("W2002", "ANN"), ("W2002", "BEA")];
+    let listed = children.map(|(parent, name)| {
+        desk.said(&format!("claim enrol r0 {parent}{name}"));
+        (
+            format!("{parent}|2015-03-01|{name}"),
+            json!({ "region": "r0", "id": format!("{parent}{name}") }),
+        )
+    });
+    desk.list(json!({ "patients": serde_json::Map::from_iter(listed) }));
+    let [first, again, twins] = children.map(|(parent, name)| {
+        let (line, dollars) = room(5);
+        let frequency = if parent == "W1001" { 2 } else { 1 };
+        let claim = format!(
+            "HL*3*2*23*0~PAT*19~NM1*QC*1*LOVELL*{name}~DMG*D8*20150301*F~\
+             CLM*A*{dollars}***11:A:{frequency}**A*Y*Y~DTP*434*RD8*20260301-20260306~LX*1~{line}"
+        );
+        let text = made("20260401*0900", &claim).replace("005010X222A1", "005010X223A2");
+        text.replace("HL*2*1*22*0", "HL*2*1*22*1")
+            .replace("SBR*P*18", "SBR*P*")
+            .replace("W1001", parent)
+    });
+    desk.bill("x12", first);
+    rejects(&desk, &again, TWICE);
+    desk.bill("x12", twins);
+}
+
+#[test]
+fn associated_claims_are_one_account_whichever_of_them_each_names() {
+    let desk = Desk::open();
+    let claim = |name, kind: &str, beside: &str, [first, last]: [u8; 2]| {
+        let mut claim = resource(name, 9_000);
+        if !beside.is_empty() {
+            claim = replacing(beside, claim);
+            let relationship = if kind == "0117" { "prior" } else { "associated" };
+            claim["related"][0]["relationship"]["coding"][0]["code"] = relationship.into();
+        }
+        let [start, end] = [first, last].map(|day| format!("2026-03-{day:02}"));
+        claim["billablePeriod"] = json!({ "start": start, "end": end });
+        claim["subType"] = json!({ "coding": [{ "code": kind }] });
+        claim["id"] = name.into();
+        if beside.starts_with("Claim/") {
+            claim["related"][0]["claim"] = json!({ "reference": beside });
+        }
+        claim
+    };
+    desk.bill("fhir", claim("A", "0112", "", [1, 5]));
+    desk.bill("fhir", claim("B", "0113", "A", [6, 10]));
+    desk.bill("fhir", claim("A2", "0117", "A", [1, 4]));
+    desk.bill("fhir", claim("C", "0113", "B", [11, 15]));
+    desk.bill("fhir", claim("D", "0113", "C", [16, 20]));
+    for (kind, beside, days) in [
+        ("0114", "D", [1, 4]),
+        ("0114", "A", [16, 20]),
+        ("0114", "A2", [6, 10]),
+        ("0111", "A", [1, 20]),
+        ("0114", "Claim/C", [1, 4]),
+    ] {
+        assert_eq!(
+            desk.submit("fhir", claim("E", kind, beside, days)),
+            [Value::Null; 0],
+            "{days:?}"
+        );
+    }
+    desk.bill("fhir", claim("E", "0114", "D", [21, 25]));
+    desk.bill("fhir", claim("F", "0111", "", [26, 28]));
+    desk.bill("fhir", claim("G", "0111", "F", [26, 28]));
+}
+
+#[test]
+fn a_bill_stays_in_its_account_under_another_npi_or_a_new_number() {
+    let desk = with_second_insurer();
+    desk.said("claim enrol r0 W1001 --as m1");
+    desk.list(json!({ "members": { "1234567893": "m7", "1245319599": "m7", "60054": "m0", "70000": "m1" } }));
+    let all = [service("73721", 1200, 2), service("99213", 150, 2)];
+    let mended = |file: String| file.replace("1234567893", "1245319599");
+    let [(a, late), (b, _)] = ["A", "B"].map(|account| {
+        let main = desk.bill("x12", stay(1, account, "1", [1, 3], &all[..1]));
+        (main, desk.bill("x12", stay(2, account, "5", [1, 3], &all[1..])))
+    });
+    desk.bill("x12", mended(stay(3, "A", &format!("7 of {a}"), [1, 3], &all)));
+    assert_eq!(desk.latest(&late)["stage"], "voided");
+    rejects(
+        &desk,
+        &mended(stay(3, "B", "1", [1, 3], &all[..1])).replace("60054", "70000"),
+        "m0 is billed",
+    );
+    desk.bill("x12", stay(3, "B2", &format!("7 of {b}"), [1, 3], &all[..1]));
+    rejects(&desk, &stay(4, "B2", "5", [1, 3], &all[1..]), TWICE);
+}
+
+#[test]
+fn a_replacement_does_not_void_the_twin_of_a_withdrawn_late_charge() {
+    let (desk, scan) = (Desk::open(), || service("73721", 1200, 2));
+    let bill = |hour, frequency: &str, lines: &[Charge]| stay(hour, "A", frequency, [1, 3], lines);
+    let main = desk.bill("x12", bill(1, "1", &[room(2)]));
+    let twin = desk.bill("x12", bill(2, "5", &[scan()]));
+    desk.said(&format!("claim void {twin} --as m7"));
+    let late = desk.bill("x12", bill(3, "5", &[service("99213", 150, 1)]));
+    desk.bill("x12", bill(4, &format!("7 of {late}"), &[scan()]));
+    rejects(&desk, &bill(5, &format!("7 of {main}"), &[room(2), scan()]), TWICE);
+    assert_eq!(desk.latest(&late)["stage"], "submitted");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it is timed"]
+async fn an_account_of_many_bills_takes_few_round_trips() {
+    let desk = Desk::open();
+    let bill = |day| stay(1, "A", "3", [day, day], &[service("99213", 150, day)]);
+    let claim = desk.bill("x12", String::from_iter((1..=31).map(bill)));
+    let claim = ClaimId::from_key(&claim.into()).unwrap();
+    let way = Wire::long(Duration::from_millis(35));
+    let hospital = member_behind(&desk.cluster, MemberId(7), &way, &way).await;
+    Void { claim, note: Vec::new() }.save(&hospital).await.unwrap();
 }

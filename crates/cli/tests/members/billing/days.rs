@@ -116,7 +116,7 @@ fn days_outside_an_enrolment_are_denied() {
     for (days, expected) in [(2, "1200"), (3, "CO-239")] {
         let stay = scan(&format!("D{days}"), 1, "", 1200).replace("UN*1", &format!("DA*{days}"));
         let x12 = desk.bill("x12", file("B2", &[&stay.replace("20270104", "29901230")]));
-        let mut stay = resource(&format!("D{days}"), 1200);
+        let mut stay = resource(&format!("F{days}"), 1200);
         stay["item"][0]["servicedDate"] = "2990-12-30".into();
         stay["item"][0]["quantity"] = json!({ "value": days, "unit": "days" });
         assert_eq!([ruled(&desk, &x12), ruled(&desk, &desk.bill("fhir", stay))], [[expected]; 2]);

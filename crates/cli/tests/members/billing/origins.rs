@@ -163,7 +163,6 @@ async fn an_older_correction_keeps_the_account_that_it_was_posted_to() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "bug 352:")]
 async fn also_if_it_was_paid_after_the_level_was_raised() {
     let [before, after] = account_before_and_after_a_reload(Level::SECOND).await;
     assert_eq!(before, "A7");

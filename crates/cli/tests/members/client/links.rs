@@ -67,6 +67,15 @@ impl Wire {
 
 /// A client of member 0 that reaches shard 0 by these two.
 pub async fn client_behind(cluster: &TestCluster, up: &Wire, down: &Wire) -> Client {
+    member_behind(cluster, MemberId(0), up, down).await
+}
+
+pub async fn member_behind(
+    cluster: &TestCluster,
+    member: MemberId,
+    up: &Wire,
+    down: &Wire,
+) -> Client {
     let mut terms = cluster.charter().terms().clone();
     for replica in &mut terms.shards[0].replicas {
         let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -84,7 +93,7 @@ pub async fn client_behind(cluster: &TestCluster, up: &Wire, down: &Wire) -> Cli
         });
     }
     let charter = Arc::new(Charter::new(terms).unwrap());
-    Client::connect(charter, cluster.member_key(MemberId(0))).await.unwrap()
+    Client::connect(charter, cluster.member_key(member)).await.unwrap()
 }
 
 const MEGABYTE: usize = 1_000_000;

@@ -6,7 +6,7 @@ mod errors;
 mod following;
 mod idempotency;
 mod isolation;
-mod links;
+pub mod links;
 mod listing;
 mod nesting;
 mod older_charter;

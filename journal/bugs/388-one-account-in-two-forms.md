@@ -1,0 +1,19 @@
+# 388. One account was paid once as an 837 and once as a FHIR Claim
+
+**Found by** an independent check of billing. 445b97c2 pays both too.
+
+**How it showed.** An 837 and a Claim whose identifier has its `CLM01` as its value bill one scan. Both were paid, by one
+insurer, or by two as the primary.
+
+**Cause.** Each form had names of its own.
+
+**Fix.** The note that settles a `CLP01` already tells that another reference has a claim's number. The patient's claims to
+that plan are then searched for a standing service with the same code, days and charge. For another insurer in the same
+place, a dated Claim joins the list that an 837 with its number would.
+
+**Cost.** A dated Claim reads one more note, and writes two.
+
+**What cannot be known.** Under two numbers, or with another charge, they are two services. A Claim that an earlier release
+stored is on no list, so only its own insurer's claims are compared with it.
+
+**Test.** `an_accounts_care_is_not_billed_once_in_each_form`.
