@@ -17,7 +17,8 @@ known only at the new ruling, whose insurer can neither see the secondary nor de
 | The secondary claim | If the primary has changed, and leaves less than it says, it is saved in doubt |
 
 Less may be left if the earlier plan is now billed for a service that it had denied or not seen, or for less of one than
-it had allowed, or is itself left less, or has enrolled the patient again for those days since its ruling.
+it had allowed, or has enrolled the patient again for those days since its ruling. A third plan's claim is reopened by
+any change to the second's: in `billing/chains.rs`, a deductible moved to a line of which nothing was left.
 
 Two claims are linked by their `CLM01`, or else, in any form, by a service with the same patient, days and charge. The
 patient's id with the first plan comes from the secondary's own document. An 837 that an earlier release stored is found

@@ -96,7 +96,8 @@ pub(super) struct Shift<'a> {
 
 impl Shift<'_> {
     /// Whether that plan may now leave less of a `later` claim's services: it is billed for one that it had denied or not
-    /// seen, or for less of one than it had allowed, or is itself left less. Its other claims stay `beside` these lines.
+    /// seen, or for less of one than it had allowed, or is not the first plan. That one's share of a line is capped, so
+    /// any change may lower the whole. Its other claims stay `beside` these lines.
     pub fn undermines(&self, later: &Story, beside: &[Story]) -> bool {
         // A late charge rests on a late charge, if it can, and a bill on a bill.
         let is_of_its_kind = |it: &Story| it.first().is_late_charge() == self.is_late_charge;
@@ -121,7 +122,7 @@ impl Shift<'_> {
             (next_units > approved_units && (own_units > approved_units || rests_on_a_denial))
                 || next_units < seen.min(own_units)
                 || next_cents < allowed.min(own_cents)
-                || service.left_in(&after) < service.left_in(&before)
+                || self.withdrawn.iter().any(|it| it.left.is_some() && it.may_be(service))
         })
     }
 
