@@ -33,6 +33,8 @@ pub struct Draft {
     pub(super) missing: BTreeSet<CipherKey>,
     /// Those under which something may have been erased since the ledger's last record.
     unexplained: BTreeSet<CipherKey>,
+    /// Those that are gone, and that neither the ledger nor the copy knew of.
+    unlisted: BTreeSet<CipherKey>,
     /// Of its record in the history.
     number: u64,
 }
@@ -71,10 +73,25 @@ impl Draft {
         self.disowns_erasures
     }
 
-    /// The keys under which something may have been erased, though no [note](Self::earlier_notes) says what.
+    /// The keys that were gone, and under which something may have been erased, though no
+    /// [note](Self::earlier_notes) says what.
     pub fn unexplained(&self) -> BTreeSet<CipherKey> {
         let names = self.keyring.names().cloned().unwrap_or_default();
-        self.history.unexplained(&names).chain(&self.unexplained).copied().collect()
+        let all = self.history.unexplained(&names).chain(&self.unexplained);
+        let gone = all.filter(|key| self.before.keyring().gone.contains(key));
+        gone.chain(&self.unlisted).copied().collect()
+    }
+
+    /// Gives up `keys` that a reload has taken off the member's list. Its erasures may have gone the same way.
+    pub(super) fn lose_unlisted(&mut self, keys: BTreeSet<CipherKey>) {
+        self.keyring.lose(&keys);
+        self.unexplained.extend(&keys);
+        self.unlisted = keys;
+    }
+
+    /// For when the history may lack its last records, and no copy is left to show that.
+    pub(super) fn doubt_all_that_is_gone(&mut self, but: &[CipherKey]) {
+        self.unexplained.extend(self.keyring.gone.iter().filter(|key| !but.contains(key)));
     }
 
     pub(super) fn is_outdated(&self) -> bool {
@@ -148,6 +165,7 @@ impl Vault<'_> {
             disowns_erasures: false,
             missing,
             unexplained,
+            unlisted: BTreeSet::new(),
             number,
         })
     }

@@ -223,7 +223,7 @@ impl<'a> Vault<'a> {
             };
             let unlisted =
                 named.into_iter().filter(|key| !is_known(key)).take(UNLISTED_KEYS).collect();
-            draft.keyring.lose(&unlisted);
+            draft.lose_unlisted(unlisted);
         }
         let count = draft.keyring.recover(peer, given.shared);
         // A file has nothing of the keys that came after the one which it is encrypted to.

@@ -65,6 +65,9 @@ impl Vault<'_> {
         draft.keyring.lose(&draft.missing);
         if are_lost && was_loaded(self.client.charter()) {
             draft.keyring.lose_unlisted();
+            if !self.has_shown_keyring_since_loading().await? {
+                draft.doubt_all_that_is_gone(&self.charter_keys(self.member()));
+            }
         }
         draft.keyring.secrets.push(Secret::generate());
         Ok(draft)

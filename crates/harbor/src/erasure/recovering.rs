@@ -87,7 +87,7 @@ pub async fn check_recovery(vault: Vault<'_>, draft: &mut Draft) -> Result<Check
     // Without its digest key, an earlier recovery could not read the notes.
     let were_unread = names.digest_keys().any(|key| earlier.digest_keys().all(|it| it != key));
     let unrepeated = repeat_erasures(vault, draft, were_unread).await?;
-    let unexplained = &draft.unexplained() & &before.keyring().gone;
+    let unexplained = draft.unexplained();
     let holds_more =
         |scope: &Scope| has_regained(draft, scope) || scope.keys.iter().any(|it| before.holds(it));
     checked.may_reopen = unrepeated.iter().any(holds_more)

@@ -107,7 +107,9 @@ async fn a_plan_that_ended_under_only_one_key_of_pseudonyms_pays_nothing() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_list_that_a_reload_has_set_back_has_no_claim_sent_under_an_erased_key() {
-    let (old, names) = (busy_desk(), ["ada/m7/m0/1"]);
+    let (old, names) = (busy_desk(), ["ada/m7/m0/1", "ada/m5/m0/1"]);
+    old.said("claim contract m5 73721=1");
+    old.said("claim accept m0 --as m5");
     let rows = export(&old);
     old.said("keys rotate");
     old.said("keys forget --before 2999-01-01 --without-waiting");
@@ -118,12 +120,15 @@ async fn a_list_that_a_reload_has_set_back_has_no_claim_sent_under_an_erased_key
     new.said("keys hold m4");
     new.refuses(&submit, "keys publish");
     new.said("keys publish");
-    bill(&new, names[0], &[]);
+    names.iter().for_each(|name| bill(&new, name, &[]));
     assert!(opened(&new, "m0", &names) == names, "bug 328: its insurer cannot open it");
+
+    // A hospital that has not published holds up no other's claims.
+    new.refuses("claim run adjudicate", "1 claim skipped");
+    assert!(new.said("claim history claim/r0/ada/m5/m0/1").contains("adjudicated"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "bug 374:")]
 async fn the_last_erasure_is_not_undone_unasked_once_its_shard_and_the_keyring_are_lost() {
     let (old, names) = (busy_desk(), ["ada/m7/m0/1"]);
     let backed_up = old.said("get cipherkey/m0 --raw");
