@@ -42,9 +42,10 @@ impl From<Error> for Failure {
         let message = error.to_string();
         Failure(match error {
             Error::Conflict => Conflict::new_err(message),
-            Error::Denied(_) | Error::BrokenRule { .. } | Error::Stranger => {
-                Denied::new_err(message)
-            }
+            Error::Denied(_)
+            | Error::BrokenRule { .. }
+            | Error::MayBeRepeat { .. }
+            | Error::Stranger => Denied::new_err(message),
             Error::AlreadyExists { key } => AlreadyExists::new_err((message, key.to_string())),
             Error::AlreadySaved { proof } => {
                 AlreadySaved::new_err((message, proof.map(|proof| Proof::from(*proof))))

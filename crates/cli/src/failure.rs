@@ -112,6 +112,7 @@ impl Failure {
             }
             Error::Denied(_)
             | Error::BrokenRule { .. }
+            | Error::MayBeRepeat { .. }
             | Error::RequestUnstated
             | Error::Interleaved
             | Error::EmptyIdempotencyKey => advised(Exit::Denied, ""),

@@ -36,6 +36,14 @@ pub enum Error {
     #[error("not saved: its idempotency key has been used for a different request")]
     KeyReused { proof: Option<Box<Verified<Proof>>> },
 
+    /// The member must first say that it will repeat nothing from that time, by creating the record `release`.
+    #[error(
+        "not saved: a lost shard may have taken the record of this request, so it cannot be told from a repeat. \
+         Once no program will repeat a request from between that shard's backup and its loss, run \
+         `ledgerline txn create {release} yes`"
+    )]
+    MayBeRepeat { release: Key },
+
     /// See [`Options::request`](crate::Options::request).
     #[error("a transaction that reads needs a `request` beside its idempotency key")]
     RequestUnstated,

@@ -61,7 +61,7 @@ pub use api::status::{ClusterStatus, ReplicaStatus, ShardStatus};
 pub use api::transaction::Transaction;
 pub use attempt::holding::hides_names;
 pub use attempt::{
-    Options, Saved, is_loaded_mark, loaded_mark, request_shards, twinned_record, twins,
+    Doubt, Options, Saved, is_loaded_mark, loaded_mark, request_shards, twinned_record, twins,
 };
 pub use control::Window;
 pub use error::{Error, Expiry, Outage};

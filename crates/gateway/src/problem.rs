@@ -116,6 +116,7 @@ impl From<Error> for Problem {
             Error::Denied(_)
             | Error::BrokenRule { .. }
             | Error::Stranger
+            | Error::MayBeRepeat { .. }
             | Error::RequestUnstated
             | Error::Interleaved
             | Error::EmptyIdempotencyKey => of_type(ProblemType::Denied),

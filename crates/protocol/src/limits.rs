@@ -12,8 +12,9 @@ pub const VALUE_BYTES: usize = 1 << 20;
 /// The most keys that a transaction touches in one shard.
 pub const PART_KEYS: usize = 1_000;
 
-/// The most items in a part: those keys, and the rows of indexes that follow from them.
-pub const PART_ITEMS: usize = 3 * PART_KEYS;
+/// The most items in a part: those keys, and the rows of indexes that follow from them. The last place is only for an
+/// idempotency key, from level 2.
+pub const PART_ITEMS: usize = 3 * PART_KEYS + 1;
 
 /// The longest line of fields at the start of a record.
 pub const FIELD_BYTES: usize = 16 << 10;

@@ -182,7 +182,9 @@ impl View<'_> {
         // Its author does not choose the shard of an idempotency key.
         let is_keyed = charter.level() >= Level::SECOND
             && listed.iter().any(|(_, location)| location.table.name == IDEMPOTENCY_TABLE);
-        require(listed.len() <= limits::PART_KEYS + usize::from(is_keyed), Violation::TooLarge)?;
+        let fits = listed.len() <= limits::PART_KEYS + usize::from(is_keyed)
+            && (is_keyed || self.part.items.len() < limits::PART_ITEMS);
+        require(fits, Violation::TooLarge)?;
 
         let (mut sums, mut copies) = (BTreeMap::<TableId, i128>::new(), Vec::new());
         for (Item { key, write, .. }, location) in &listed {

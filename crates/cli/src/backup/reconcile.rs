@@ -72,14 +72,14 @@ impl Reconciling {
             }
         }
         let out = BufWriter::new(create_private(&path)?);
-        let requests = LostRequests::new(charter, shard, oldest, &lost);
+        let requests = LostRequests::new(charter, shard, &lost);
         let mut list = List { out, charter, shard, lost, requests };
         list.state_gaps(oldest)?;
         Ok(Some(list))
     }
 }
 
-impl List<'_> {
+impl<'a> List<'a> {
     /// The last epoch of which nothing is lost.
     pub fn whole_through(&self) -> Epoch {
         self.lost.values().min().copied().unwrap_or_default()
@@ -96,6 +96,7 @@ impl List<'_> {
         }
         let needed = charter.first_epoch(charter.ancestor_of(self.shard)).max(whole + 1);
         if oldest > needed {
+            charter.terms().members.iter().for_each(|it| self.requests.suspect(&it.name));
             write_line(
                 &mut self.out,
                 json!({ "here": "pruned", "from": end(needed - 1), "until": end(oldest - 1) }),
@@ -110,6 +111,9 @@ impl List<'_> {
             keys.iter().for_each(|key| self.requests.note(key, header.ts()));
             let lost = self.lost_among(keys, header);
             let heirs = self.heirs_beside_lost(header);
+            if !heirs.is_empty() {
+                self.author_of(header).into_iter().for_each(|it| self.requests.suspect(it));
+            }
             let keys = (!is_sealed).then(|| keys.iter().map(Key::as_str).collect());
             let mut line = if !lost.is_empty() || heirs.iter().any(Vec::is_empty) {
                 let mut line = self.describe("saved", header, keys);
@@ -174,11 +178,14 @@ impl List<'_> {
         keys.iter().filter(is_lost).map(Key::as_str).collect()
     }
 
+    fn author_of(&self, header: &Header) -> Option<&'a str> {
+        Some(&self.charter.terms().members.get(usize::from(header.author().0))?.name)
+    }
+
     fn describe(&self, here: &str, header: &Header, keys: Option<Vec<&str>>) -> Value {
-        let author = self.charter.terms().members.get(usize::from(header.author().0));
         json!({
             "id": header.id().to_string(),
-            "author": author.map(|author| &author.name),
+            "author": self.author_of(header),
             "time": time(header.ts()),
             "shards": Vec::from_iter(header.shards().map(|shard| shard.0)),
             "here": here,

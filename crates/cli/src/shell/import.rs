@@ -52,6 +52,9 @@ const OWN_REQUESTS: &str = "At level 1, each member must import the lines under 
 const TORN: &str =
     "Compare the file with the ledger, and import the lines that are missing under another --name.";
 
+const NEW: &str = "If this import had not begun by then, add --new. If it had, import only the lines that are \
+                   missing, under another --name.";
+
 pub const ALL_BODY: &str = "Text that is older than its table's fields would pass for them. Found the new consortium \
                         with no `fields` in that table, and import just the lines that have \"all_body\". Then \
                         add the fields by an amendment that keeps `loading`, and import the whole exports.";
@@ -87,6 +90,8 @@ struct Import<'a> {
     saved_earlier: u64,
     /// Whether it is the loader's, under a charter that is open for loading.
     is_loading: bool,
+    /// Whether its member has said that it repeats nothing which a lost shard may have left no trace of.
+    is_new: bool,
     /// A line that another export had too. The loader may not read a member's records, so only creating it shows that.
     is_there: Option<u64>,
 }
@@ -113,10 +118,11 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
         batch_lines: usize::MAX,
         saved_earlier: 0,
         is_loading: false,
+        is_new: new,
         is_there: None,
     };
     let marks = import.begin().await?;
-    import.require_untorn(&marks, new).await?;
+    import.require_untorn(&marks).await?;
 
     let bar = progress_bar(length);
     while import.step(&marks).await? {
@@ -164,27 +170,24 @@ impl Import<'_> {
         Ok(member.patiently(find).await.map_err(|error| stopped_at(1, error))??)
     }
 
-    async fn require_untorn(&self, marks: &Marks, is_new: bool) -> anyhow::Result<()> {
+    async fn require_untorn(&self, marks: &Marks) -> anyhow::Result<()> {
         let (client, name) = (&self.member.client, &self.name);
         let founders = client.charter().chain().last().map(|it| &it.terms().members);
         if marks.are_of_export || founders.into_iter().flatten().all(|it| it.role != LOADER) {
             return Ok(());
         }
-        let keys = [marks.torn(), marks::any_torn(client.name())];
-        let read = async || try_join_all(keys.iter().map(|key| client.get(key))).await;
-        let found = self.member.patiently(read).await;
-        let failure = match &found.map_err(|error| stopped_at(1, error))?[..] {
-            [Some(_), _] => Failure::other(format!(
+        let read = async || client.get(marks.torn()).await;
+        if self.member.patiently(read).await.map_err(|error| stopped_at(1, error))?.is_some() {
+            let detail = format!(
                 "an import named \"{name}\" ran after a lost shard's backup, and may have lost any of its lines"
-            ))
-            .advise(TORN),
-            [_, Some(_)] if !is_new => Failure::other(format!(
-                "a shard has been lost, and with it any record of whether \"{name}\" was imported after its backup"
-            ))
-            .advise("If it was not, add --new. If it was, import only the lines that are missing, under another --name."),
-            _ => return Ok(()),
-        };
-        Err(failure.into())
+            );
+            return Err(Failure::other(detail).advise(TORN).into());
+        }
+        if self.is_new {
+            return Ok(());
+        }
+        let checked = self.member.patiently(async || client.rule_out_doubt(false).await).await;
+        Ok(checked.map_err(|error| stopped_at(1, error))?)
     }
 
     /// Saves or skips one batch, and says whether there may be more.
@@ -212,7 +215,8 @@ impl Import<'_> {
             size.set(batching::unrelated(lines, most, &member.client));
             let batch = &lines[..size.get()];
             let unsaved = if is_there { &[] } else { batch };
-            save(transaction, (&key, marks.value(batch)), unsaved, self.is_loading)
+            let may_be_repeat = !self.is_new && !marks.are_of_export;
+            save(transaction, (&key, marks.value(batch)), unsaved, self.is_loading, may_be_repeat)
         };
 
         // A batch whose outcome was unknown is safe to repeat, and then finds its own mark.
@@ -239,7 +243,9 @@ impl Import<'_> {
                 let detail = format!("stopped at line {first}, which may be saved: {error}");
                 return Err(Failure::new(Exit::Unknown, detail).advise(RESUME).into());
             }
-            Err(error) if may_pass(&error) => return Err(stopped_at(first, error).into()),
+            Err(error) if may_pass(&error) || matches!(error, Error::MayBeRepeat { .. }) => {
+                return Err(stopped_at(first, error).into());
+            }
             Err(Error::Denied(_) | Error::BrokenRule { .. } | Error::AlreadyExists { .. })
                 if size > 1 =>
             {
@@ -303,6 +309,7 @@ impl Import<'_> {
 fn stopped_at(line: u64, error: Error) -> Failure {
     let advice = match &error {
         Error::AlreadyExists { .. } => Some(OVERLAP),
+        Error::MayBeRepeat { .. } => Some(NEW),
         error => may_pass(error).then_some(RESUME),
     };
     let failure =
@@ -316,9 +323,13 @@ async fn save(
     (key, mark): (&Key, Vec<u8>),
     batch: &[Line],
     is_loading: bool,
+    may_be_repeat: bool,
 ) -> Result<Option<Value>, Error> {
     let found = transaction.get(key).await?;
     if found.is_none() {
+        if may_be_repeat && batch.iter().any(Line::only_deletes) {
+            transaction.client().rule_out_doubt(true).await?;
+        }
         if is_loading {
             let counters =
                 batch.iter().filter_map(Line::counter).filter(|it| it.instalments() == 0);
@@ -332,7 +343,7 @@ async fn save(
                 .flat_map(Line::writes)
                 .map(|(key, _)| key.into()),
         );
-        for twin in twins(transaction.client().charter(), key, &written) {
+        for twin in twins(transaction.client().charter(), key, &written, 0) {
             transaction.create(twin, "");
         }
         for line in batch {

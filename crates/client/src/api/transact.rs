@@ -61,6 +61,12 @@ impl Client {
         self.0.transact(&options, attempt).await
     }
 
+    /// Fails with [`Error::MayBeRepeat`] where a call with an unused idempotency key would. It is for a program that
+    /// keeps its own records of its requests, and has found none of one that `deletes` or does not.
+    pub async fn rule_out_doubt(&self, deletes: bool) -> Result<(), Error> {
+        self.0.rule_out_doubt(deletes, TIMEOUT).await
+    }
+
     /// Reads records as a transaction of its own, without asking the vault, which calls it.
     pub(crate) async fn get_many(&self, keys: &[Key]) -> Result<Vec<Option<Value>>, Error> {
         let read = |view| async move { Transaction::new(view).get_many(keys).await };

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use ledgerline_commit::Session;
-use ledgerline_protocol::{Entry, Key, Submission, Timestamp};
+use ledgerline_protocol::{Entry, Key, Submission, Timestamp, Write};
 
 use super::checking::{Effect, again};
 use super::member::Member;
@@ -67,11 +67,14 @@ impl Member {
                 continue;
             }
             if let Some(idempotency) = &run.idempotency {
-                idempotency.fill_in(
-                    &mut rw_set,
-                    result.is_ok(),
-                    self.link.charter().at(self.link.now()),
-                );
+                let charter = self.link.charter().at(self.link.now());
+                idempotency.fill_in(&mut rw_set, result.is_ok(), charter, run.retry.attempts);
+                // A failure stands only if the key is unused, so a repeat that is known gets its usual answer.
+                if result.is_ok() && rw_set.failed_write.is_none() {
+                    let deletes = rw_set.writes.values().any(|it| *it == Write::Delete);
+                    let timeout = run.reading_deadline().since(now());
+                    rw_set.failed_write = self.rule_out_doubt(deletes, timeout).await.err();
+                }
             }
             if result.is_ok() {
                 view.consult(&mut rw_set).await;

@@ -48,7 +48,13 @@ impl Idempotency {
     /// So only if it reads nothing, and runs to its end, can its writes stand for the request.
     /// Otherwise there is nothing to tell a repeat by: the record is left out, and the call fails
     /// for its own reason.
-    pub fn fill_in(&self, rw_set: &mut ReadWriteSet, succeeded: bool, charter: &Charter) {
+    pub fn fill_in(
+        &self,
+        rw_set: &mut ReadWriteSet,
+        succeeded: bool,
+        charter: &Charter,
+        attempt: u32,
+    ) {
         let level = charter.level();
         rw_set.created.remove(&self.record);
         rw_set.writes.remove(&self.record);
@@ -71,7 +77,7 @@ impl Idempotency {
         // At the first level a twin would count among the transaction's keys.
         if succeeded && level >= Level::SECOND {
             let stored = rw_set.writes.iter().filter(|(_, write)| **write != Write::Delete);
-            for twin in twins(charter, &self.record, stored.map(|(key, _)| key)) {
+            for twin in twins(charter, &self.record, stored.map(|(key, _)| key), attempt) {
                 rw_set.assumed_absent.push(twin.clone());
                 rw_set.writes.insert(twin, write.clone());
             }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_protocol::{Charter, Levels, SecretKey};
 
+use super::doubt::Doubt;
 use super::holding::Holding;
 use super::read_cache::ReadCache;
 use super::tickets::SharedQueues;
@@ -15,6 +16,8 @@ pub(crate) struct Member {
     pub holding: Holding,
     pub(super) cache: ReadCache,
     pub(super) queues: SharedQueues,
+    /// Once that has been read. It never grows.
+    pub(super) doubt: parking_lot::Mutex<Option<Option<Doubt>>>,
     /// Its transactions begin credit rounds one at a time, since all but one would conflict.
     pub(super) round_turn: tokio::sync::Mutex<()>,
 }
@@ -27,7 +30,7 @@ impl Member {
     ) -> Result<Arc<Member>, Error> {
         let link = Link::new(levels, charter.clone(), key)?;
         let holding = Holding::new(charter, link.member, key);
-        let (cache, queues, round_turn) = Default::default();
-        Ok(Arc::new(Member { link, holding, cache, queues, round_turn }))
+        let (cache, queues, doubt, round_turn) = Default::default();
+        Ok(Arc::new(Member { link, holding, cache, queues, doubt, round_turn }))
     }
 }

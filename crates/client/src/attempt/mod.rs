@@ -6,6 +6,7 @@ mod calling;
 mod checking;
 mod checks;
 mod credit;
+mod doubt;
 pub mod holding;
 mod idempotency;
 mod member;
@@ -20,6 +21,7 @@ mod twins;
 mod view;
 
 pub use calling::Saved;
+pub use doubt::Doubt;
 pub(crate) use idempotency::idempotency_record;
 pub use idempotency::{is_loaded_mark, loaded_mark, twinned_record};
 pub(crate) use member::Member;

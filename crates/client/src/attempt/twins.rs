@@ -3,20 +3,22 @@
 
 use std::collections::BTreeSet;
 
-use ledgerline_protocol::{Charter, IDEMPOTENCY_TABLE, Key, ShardId};
+use ledgerline_protocol::{Charter, Hasher, IDEMPOTENCY_TABLE, Key, ShardId};
 
 /// The shards that can hold such a record. Those of a region that opened later cannot.
 pub fn request_shards(charter: &Charter) -> Vec<ShardId> {
     charter.scope(IDEMPOTENCY_TABLE).expect("every charter has it").shards
 }
 
-/// A new key `RECORD.NUMBER` in each other shard that is `written`. If none of those can hold one, any other does.
+/// A new key `RECORD.NUMBER` in each other shard that is `written`. If none of those can hold one, any other does: the
+/// record chooses which, and each further `attempt` takes the next, in case that one is down.
 ///
 /// Callers leave deletes out, since a full shard must still take those.
 pub fn twins<'a>(
     charter: &Charter,
     record: &Key,
     written: impl IntoIterator<Item = &'a Key>,
+    attempt: u32,
 ) -> Vec<Key> {
     let shard_of = |key: &Key| Some(charter.locate(key).ok()?.shard);
     let Some(home) = shard_of(record) else { return Vec::new() };
@@ -30,7 +32,8 @@ pub fn twins<'a>(
     let others = request_shards(charter).into_iter().filter(|it| *it != home);
     let mut wanted = Vec::from_iter(others.clone().filter(|it| shards.contains(it)));
     if wanted.is_empty() {
-        wanted.extend(others.take(1));
+        let lot = Hasher::new("twin").with(record).finish().0[0];
+        wanted.extend(others.cycle().nth(usize::from(lot) + attempt as usize));
     }
     // They are drawn, so that a repeat conflicts only on the record itself.
     let draws =
@@ -49,14 +52,13 @@ mod tests {
     /// What the idempotency key `number` adds to a transaction's part in shard 0.
     fn added_to_shard_0(charter: &Charter, number: u8, written: &[Key]) -> Vec<Key> {
         let record = idempotency_record("m0", &[number]);
-        let mut added = twins(charter, &record, written);
+        let mut added = twins(charter, &record, written, 1);
         added.push(record);
         added.retain(|it| charter.locate(it).unwrap().shard == ShardId(0));
         added
     }
 
     #[test]
-    #[should_panic(expected = "bug 372:")]
     fn a_full_part_has_room_for_an_idempotency_key() {
         // These stand for 1,000 records with two rows of indexes each.
         let written = Vec::from_iter((0..3_000).map(|it| Key::from(format!("note/r0/m0/{it}"))));
@@ -70,7 +72,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "bug 373:")]
     fn some_keyed_writes_in_a_later_region_do_without_shard_0() {
         let mut terms = charter().successor(Epoch(7));
         let mut shard = ShardTerms { region: "r3".into(), ..terms.shards[0].clone() };
@@ -83,5 +84,9 @@ mod tests {
         assert_eq!(grown.locate(&written[0]).unwrap().shard, ShardId(3));
         let is_spared = (0..18).any(|it| added_to_shard_0(&grown, it, &written).is_empty());
         assert!(is_spared, "bug 373: every one needs it");
+        let record = idempotency_record("m0", b"invoice");
+        let shard_at =
+            |attempt| grown.locate(&twins(&grown, &record, &written, attempt)[0]).unwrap().shard;
+        assert_ne!(shard_at(1), shard_at(2));
     }
 }

@@ -32,7 +32,7 @@ impl Level {
     pub const FIRST: Level = Level(1);
 
     /// Only members have credit. Text that was stored as a body never counts as fields. A transaction's idempotency
-    /// record is not among its [`PART_KEYS`](crate::limits::PART_KEYS), and tells creates from puts. A charter may be
+    /// record is not among its [`PART_KEYS`](crate::limits::PART_KEYS) or other items, and tells creates from puts. A charter may be
     /// [`loading`](crate::Terms::loading). A scan may be [unfinished](crate::Answer::Unfinished).
     pub const SECOND: Level = Level(2);
 

@@ -39,6 +39,14 @@ kind = "record"
 group = ["member"]
 read = ["anyone"]
 write = ["anyone"]
+
+[[tables]]
+pattern = "note/{member}/{id}"
+kind = "record"
+group = ["member"]
+read = ["anyone"]
+write = ["anyone"]
+indexes = { by_time = "{member}/{time}", by_id = "{member}/{id}", by_both = "{member}/{id}/{time}" }
 "#;
 
 const INSURER: MemberId = MemberId(0);
@@ -132,6 +140,21 @@ fn an_idempotency_key_is_not_among_a_transactions_keys() {
     assert!((0..12).all(|name| fits(Level::SECOND, limits::PART_KEYS, name)));
     assert!(!(0..12).any(|name| fits(Level::SECOND, limits::PART_KEYS + 1, name)));
     assert!(!(0..12).all(|name| fits(Level::FIRST, limits::PART_KEYS, name)));
+}
+
+#[test]
+fn the_last_place_in_a_part_is_only_for_an_idempotency_key() {
+    // With their rows of indexes, the notes are 3,000 items.
+    let fits = |level, last: &str| {
+        let keys = (0..750).map(|id| format!("note/m0/{id}")).chain([last.into()]);
+        let mut draft = writing(keys.clone().map(|it| (it, Write::Put("".into()))));
+        keys.for_each(|key| draft.read(key.into(), &Entry::Absent));
+        verdict(level, draft, (b"", BEFORE)).is_ok()
+    };
+    let always_fits = |level, table| (0..12).all(|id| fits(level, &format!("{table}/m0/{id}")));
+    assert!(always_fits(Level::SECOND, "request"));
+    assert!(!always_fits(Level::SECOND, "plain"));
+    assert!(!always_fits(Level::FIRST, "request"));
 }
 
 #[test]

@@ -242,6 +242,7 @@ impl Generator {
                 | Error::AlreadyExists { .. }
                 | Error::AlreadySaved { .. }
                 | Error::KeyReused { .. }
+                | Error::MayBeRepeat { .. }
                 | Error::RequestUnstated
                 | Error::Interleaved
                 | Error::EmptyIdempotencyKey => Outcome::Denied,

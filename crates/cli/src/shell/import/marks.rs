@@ -110,11 +110,6 @@ pub fn torn(mark: &str) -> Option<Key> {
     is_hash.then(|| format!("{IDEMPOTENCY_TABLE}/{member}/import-{hash}-{TORN}").into())
 }
 
-/// The record that says that an import of this member's may be torn, and have left no trace.
-pub fn any_torn(member: &str) -> Key {
-    format!("{IDEMPOTENCY_TABLE}/{member}/import-{TORN}").into()
-}
-
 fn salted_digest(salt: &Option<Vec<u8>>, batch: &[Line]) -> Digest {
     let lines = Vec::from_iter(batch.iter().map(|line| line.digest));
     let plain = Hasher::new("import batch").with(&lines).finish();

@@ -8,6 +8,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::Output;
 
+use ledgerline_client::Doubt;
 use ledgerline_client::{Client, Error, Options, Transaction};
 use ledgerline_cluster::Plan;
 use ledgerline_protocol::{Header, Key, ReplicaId, ShardId, Write};
@@ -256,7 +257,7 @@ async fn recover_from(seed: u64) {
             "seed {seed}: {:?}",
             Vec::from_iter(lost.iter().map(|(shard, it)| (shard, it.epoch)))
         );
-        let mut list = Vec::new();
+        let (mut list, mut flags) = (Vec::new(), Vec::new());
         let parsed =
             |text: String| Vec::from_iter(text.lines().map(|it| it.parse::<Value>().unwrap()));
         for shard in history.shards() {
@@ -266,14 +267,17 @@ async fn recover_from(seed: u64) {
                 true => history.export(shard, &lost),
                 false => history.salvage(replica(shard.0, seat), charter, &lost),
             };
-            assert_eq!(
-                parsed(printed_by(&output)),
-                history.rows_due(shard, &lost),
-                "{shard:?}, seat {seat}"
-            );
+            let mut rows = parsed(printed_by(&output));
+            let is_flag = |row: &mut Value| {
+                [Doubt::Deletes, Doubt::All].iter().any(|it| row["key"] == it.flag("m7").as_str())
+            };
+            flags.extend(rows.extract_if(.., is_flag));
+            assert_eq!(rows, history.rows_due(shard, &lost), "{shard:?}, seat {seat}");
             list.extend(parsed(fs::read_to_string(history.file("list")).unwrap()));
         }
-        torn += history.assert_listed(&lost, &list);
+        let torn_now = history.assert_listed(&lost, &list);
+        assert!(torn_now == 0 || !flags.is_empty(), "their author is not in doubt");
+        torn += torn_now;
         let is_stranded =
             |it: &Value| it["here"] == "undecided" && it["id"] == stranded.id().to_string();
         assert_eq!(list.iter().any(is_stranded), lost.len() < history.shards().len());

@@ -245,14 +245,29 @@ fn an_import_whose_mark_was_in_the_lost_shard_saves_no_line_twice() {
     assert_eq!(printed_by(&run(&import_of(99))), "Imported 1 line.\n");
 }
 
-fn repeat_payments_after_a_reload(level: Level) {
-    let payment =
-        |it| format!("txn add acct/m1/{it} -7 add acct/m3/{it} 7 --as m1 --idempotency-key {it}");
+fn payment(number: u8) -> String {
+    format!("txn add acct/m1/{number} -7 add acct/m3/{number} 7 --as m1 --idempotency-key {number}")
+}
+
+/// If a request was refused as a possible repeat, the command that ends its member's doubt.
+fn release_asked_by(output: &Output) -> Option<String> {
+    let said = String::from_utf8_lossy(&output.stderr);
+    let command = said.split_once("run `ledgerline ")?.1.split_once('`')?.0;
+    assert_eq!(output.status.code(), Some(5));
+    Some(format!("{command} --as m1"))
+}
+
+/// Gives the two consortia, and how many repeats were refused.
+fn repeat_payments_after_a_reload(level: Level) -> (TestCluster, TestCluster, usize) {
     let (old, new) = reload_after(level, payment);
     let said = |words: String| printed_by(&run_in(old.dir(), &new, &words));
     let charter = ledgerline_client::read_charter(old.charter_path()).unwrap();
+    let mut refused = 0;
     for number in 0..=STEPS {
-        let is_made_now = !said(payment(number)).contains("Already saved");
+        let repeat = run_in(old.dir(), &new, &payment(number));
+        let is_refused = number > 0 && release_asked_by(&repeat).is_some();
+        let is_made_now = !is_refused && !printed_by(&repeat).contains("Already saved");
+        refused += usize::from(is_refused);
         let totals = ["m1", "m3"].map(|it| said(format!("get acct/{it}/{number}")));
         assert!(!totals.concat().contains("14"), "bug 357: it has been paid twice");
         for (total, (member, due)) in totals.iter().zip([("m1", "-7\n"), ("m3", "7\n")]) {
@@ -263,17 +278,44 @@ fn repeat_payments_after_a_reload(level: Level) {
             }
         }
     }
+    (old, new, refused)
 }
 
 #[test]
 fn a_payment_whose_idempotency_key_was_in_the_lost_shard_is_not_made_again() {
-    repeat_payments_after_a_reload(Level::SECOND);
+    assert_eq!(repeat_payments_after_a_reload(Level::SECOND).2, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_is_one_from_the_first_level() {
+    let (old, new, _) = repeat_payments_after_a_reload(Level::FIRST);
+    let run = |words: &str| run_in(old.dir(), &new, words);
+    // Only that member's keyed requests are held up, and only until it has spoken. A running client then hears of that.
+    printed_by(&run("txn put rec/r0/g/1 x --as m3 --idempotency-key new"));
+    printed_by(&run("txn put rec/r0/g/2 x --as m1"));
+    let running = new.client(1).await;
+    let doubt = || patiently(|| running.rule_out_doubt(false));
+    assert!(matches!(doubt().await, Err(ledgerline_client::Error::MayBeRepeat { .. })));
+    printed_by(&run(&release_asked_by(&run(&payment(99))).unwrap()));
+    assert!(printed_by(&run(&payment(99))).starts_with("Saved"));
+    assert_eq!(doubt().await, Ok(()));
 }
 
 #[test]
-#[should_panic(expected = "bug 357:")]
-fn nor_is_one_from_the_first_level() {
-    repeat_payments_after_a_reload(Level::FIRST);
+fn a_delete_that_may_be_a_repeat_destroys_no_later_record() {
+    let delete = |it| format!("txn delete rec/r1/g/{it} --as m1 --idempotency-key {it}");
+    let (old, new) = reload_after(Level::SECOND, delete);
+    let run = |words: &str| run_in(old.dir(), &new, words);
+    for number in 0..=STEPS {
+        printed_by(&run(&format!("put rec/r1/g/{number} later")));
+        let repeat = run(&delete(number));
+        assert!(repeat.status.success() || release_asked_by(&repeat).is_some());
+        assert_eq!(printed_by(&run(&format!("get rec/r1/g/{number}"))), "later\n");
+    }
+    fs::write(old.dir().join("deletes"), r#"{"op":"delete","key":"rec/r1/g/1"}"#).unwrap();
+    assert_fails_with(&run("import deletes --as m1"), "add --new");
+    printed_by(&run("import deletes --as m1 --new"));
+    printed_by(&run(&payment(99)));
 }
 
 /// The last release's imports leave no twins.

@@ -9,7 +9,8 @@ use ledgerline_protocol::SecretKey;
 
 use super::losses::make_up_keys;
 use super::{
-    SETTLE, bill, busy_desk, client_of, give_back, key_path, opened, recover, replace_keys,
+    SETTLE, bill, busy_desk, client_of, give_back, give_back_in_doubt, key_path, opened, recover,
+    replace_keys,
 };
 use crate::billing::desk::Desk;
 use crate::billing::truth::reload::loading::open_for_loading;
@@ -148,8 +149,8 @@ async fn the_last_erasure_is_not_undone_unasked_once_its_shard_and_the_keyring_a
     fs::remove_file(key_path(&old, "m0.keyring")).unwrap();
     let new = load(&old, rows).await;
     new.said("keys rotate --lost");
-    new.said(&format!("keys give-back m0 given --to {} --as m7", super::current_key(&new, "m0")));
-    new.run("keys recover m7 given");
+    give_back_in_doubt(&new, "m0", "m7");
+    new.said("keys give-up m7");
     assert!(opened(&new, "m0", &names).is_empty(), "bug 374: the erased claim opens again");
 }
 
@@ -165,7 +166,8 @@ async fn a_claim_under_a_lost_key_that_no_list_has_is_given_back() {
     let new = load(&old, rows).await;
     new.said("keys rotate --lost");
     new.refuses(&format!("claim deny claim/r0/{} CO-16", names[0]), "its key is lost");
-    give_back(&new, "m0", "m7");
+    give_back_in_doubt(&new, "m0", "m7");
+    new.said("keys recover m7 given --may-reopen");
     // The key that came to light must not pass for the newest.
     new.said("keys publish");
     bill(&new, names[1], &[]);
@@ -179,7 +181,9 @@ async fn a_key_file_that_was_lost_just_before_a_reload_strands_nothing() {
     export(&old);
     replace_keys(&old, [0, 6]).await;
     let new = load(&old, old.said("backup export backups --charter cluster/charter.toml")).await;
-    recover(&new, "m0", "m7");
+    new.said("keys rotate --lost");
+    give_back_in_doubt(&new, "m0", "m7");
+    new.said("keys recover m7 given --may-reopen");
     assert_eq!(opened(&new, "m0", &names), names);
     new.said("claim enrol r0 bob");
 }
@@ -230,4 +234,6 @@ async fn a_keyring_as_old_as_the_list_does_not_call_a_later_claim_garbled() {
     let new = load(&old, export(&old)).await;
     new.said("keys rotate --lost");
     new.refuses("claim deny claim/r0/ada/m7/m0/1 CO-16", "its key is lost");
+    // That copy has been published, but it knows nothing of what became of the later key.
+    give_back_in_doubt(&new, "m0", "m7");
 }
