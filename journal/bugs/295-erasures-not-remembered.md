@@ -18,8 +18,8 @@ only a rotation adds a secret. So if the editions with no record outnumber the n
 A member that only rotated, with or without `--lost`, is not asked, unless a reload has hidden its former key files.
 
 **What else was considered.** Giving back only the open claims would need no question, but would pass the closed ones
-off as erased in 835s. A rotation is not refused for the last release's erasures, since the backup or the key file that
-it is given opens those records by itself.
+off as erased in 835s. At first a rotation was not refused for the last release's erasures, which was
+[bug 381](381-old-copy-undid-an-erasure.md).
 
 **Cost.** A member that placed a hold or recovered under the last release is asked too, at each recovery of those keys.
 An erasure makes one more read for each claim, and an operator can see which keys it touched.

@@ -14,9 +14,10 @@ Lines can still survive with no trace of their import, in three ways that the ex
 
 - The backup is from level 1, whose clients may write no twins.
 - The shard is of a region that opened later, and so holds no marks, and two shards that do are lost, or the only one.
-- The shard has been split from a lost one since the backup, and its history does not reach back so far.
+- The shard has been split from a lost one since the backup.
 
-It then says so for every member, and each import is refused unless `--new` vouches that it had not begun by then.
+It then flags the members that may have lost a mark, as bug 357 describes. Each of their imports is refused unless `--new`
+vouches that it had not begun by then.
 
 | option | why not |
 |---|---|
@@ -26,7 +27,7 @@ It then says so for every member, and each import is refused unless `--new` vouc
 
 **Cost.** One empty record for each further shard of a batch. In a loaded consortium, two reads for each import. An import
 from after the backup is refused even if it happened to lose nothing. Deletes have no twins, so that a full shard takes
-them, and an import of deletes alone may run again.
+them. So after any loss, such a member needs `--new` to import deletes.
 
 **Tests.** `an_import_whose_mark_was_in_the_lost_shard_saves_no_line_twice`, which used to strip the marks from an export
 by hand, and now loses a real shard after 24 imports. And

@@ -18,3 +18,7 @@ has it. A key file's own key needs no such mark, since it is never erased. Nor d
 
 **Test.** `a_list_that_a_reload_has_set_back_has_no_claim_sent_under_an_erased_key`. It used to put the old list back by
 hand, and now goes through a real reload.
+
+Its last assertion, that a hospital which has not published holds up no other's claims, was dropped for a time, because
+the run skipped no claim. That was no fault: a plain ruling has no body, so nothing is encrypted to the hospital. The
+assertion is back, with a secondary claim whose ruling has one.

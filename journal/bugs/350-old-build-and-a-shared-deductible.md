@@ -17,4 +17,8 @@ An independent check then had the older client make the first ruling, which leav
 **Limits.** Until that read, an older client that rules on days of both periods can take from each copy, as in bug 206. It can
 also give back more than a deductible that has been lowered.
 
+No stored form can prevent that. The older client takes from, and gives back to, just the one period that has a claim's day,
+by its own code. If each copy has what is left, it can take twice, and if one has less, it takes too little there. Nor do the
+replicas see inside that record. Raising the level to 2 ends it, since such a client is then turned away.
+
 **Test.** `what_an_earlier_release_does_to_one_period_counts_for_all_that_share_its_deductible`, and the next.

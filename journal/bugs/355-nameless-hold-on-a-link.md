@@ -8,7 +8,8 @@ holds' names. The ledger remembers a lost keyring's holds only by another digest
 **Fix.** While any hold is nameless, a period's erasure keeps every such link, and a patient's erasure that meets one is
 refused. Placing the hold again gives it its name.
 
-**Cost.** `keys release --unnamed` cannot see that a hold covers only such a link, so its help says to place that one
-again first.
+`keys release --unnamed` cannot see that a hold covers only such a link, and at first ended it. It now changes nothing while
+there is such a link, until the member has placed again the holds that are to stay and adds `--and-links`. Noting the
+digests of the patient's plans with each hold would spare that question, but would miss a region that opens later.
 
 **Test.** `without_pseudonyms_a_hold_that_has_lost_its_name_still_keeps_a_link`.

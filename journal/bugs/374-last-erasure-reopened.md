@@ -1,6 +1,6 @@
 # 374. After the loss of a shard and a keyring, `recover` reopens the last erasure without asking
 
-**Open.** It is what is left of bug 311. No fix has been tried.
+It is what was left of bug 311.
 
 **How it showed.** An independent check of reloads erased four patients after a shard's last backup, and lost the keyring with
 that shard, which had the last erasure's record. `keys recover` succeeded with no warning, and that patient's claim opened
@@ -9,4 +9,21 @@ again. Restoring an older keyring made no difference.
 **Cause.** `Vault::history` sees a gap only if a later record survives. A lost tail leaves none, and the list's edition, which
 would show it, was in the lost shard too.
 
-**Test.** `the_last_erasure_is_not_undone_unasked_once_its_shard_and_the_keyring_are_lost`, which is expected to fail.
+**Fix.** Only a keyring can show that the history is whole, and it puts back what is missing before it writes the member's
+list. So if no keyring has written that list since the loading, `rotate --lost` notes every key that it gives up as one
+under which something may have been erased. So does `recover`, for a key that only the other party still knows of. A recovery
+that would regain any of those changes nothing without `--may-reopen`, as in [bug 295](295-erasures-not-remembered.md).
+
+| option | why not |
+|---|---|
+| Twins of the history's records | The last release's erasures have no record, and a second lost shard would hide the tail again |
+| Have the export name the members whose lists it lost | It asks fewer members, but fails in silence on an export that was not told of the loss |
+
+**Cost.** A member that loses its keyring around a reload is asked although it may have erased nothing. Two tests of such
+recoveries now give that consent.
+
+**What cannot be known.** A copy that is exactly as old as the lost shard's backup agrees with all that survives. It opens
+by itself what was erased after it.
+
+**Tests.** `the_last_erasure_is_not_undone_unasked_once_its_shard_and_the_keyring_are_lost`, and
+`a_keyring_as_old_as_the_list_does_not_call_a_later_claim_garbled`.

@@ -6,7 +6,7 @@
 use std::time::SystemTime;
 
 pub use ledgerline_client::LOADER;
-use ledgerline_client::{Charter, Key, Timestamp, Value};
+use ledgerline_client::{Charter, Key, Timestamp, Value, limits};
 
 use crate::{Claim, ClaimId, Coverage, Dated, Error, Record, Source};
 
@@ -19,15 +19,16 @@ pub fn loaded_before(charter: &Charter) -> SystemTime {
     first_with_rules.map_or(Timestamp(u64::MAX), Charter::begins).date()
 }
 
-/// The key of a record's origin, if its time bears on money.
+/// The key of a record's origin, if its time bears on money. It cannot if that key is too long, since the plan's
+/// deductible or the claim's status would be too.
 pub fn key_of(key: &Key, value: &Value) -> Option<Key> {
     let is_ending = key.as_str().starts_with("coverage/")
         && Coverage::from_value(value).is_some_and(|it| !it.active);
-    if is_ending {
-        return Some(of_ending(key));
-    }
-    let claim = ClaimId::from_key(key).filter(|claim| claim.claim_key() == *key)?;
-    Some(of_claim(&claim))
+    let origin = match is_ending {
+        true => of_ending(key),
+        false => of_claim(&ClaimId::from_key(key).filter(|claim| claim.claim_key() == *key)?),
+    };
+    Some(origin).filter(|it| it.as_str().len() <= limits::KEY_BYTES)
 }
 
 /// The record that `key` would be the origin of. A consortium without Harbor may have its own table of this name.
@@ -114,6 +115,15 @@ mod tests {
 
     fn second(number: u64) -> SystemTime {
         SystemTime::UNIX_EPOCH + Duration::from_secs(number)
+    }
+
+    #[test]
+    fn no_origin_has_a_key_that_could_not_be_loaded() {
+        let ended = Coverage { active: false, details: Vec::new() }.to_value().into();
+        let origin_of =
+            |bytes| key_of(&format!("coverage/r0/{}/m0", "a".repeat(bytes)).into(), &ended);
+        assert_eq!(origin_of(239).unwrap().as_str().len(), limits::KEY_BYTES);
+        assert_eq!(origin_of(240), None);
     }
 
     #[test]

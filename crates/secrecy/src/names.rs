@@ -25,6 +25,8 @@ pub struct Names {
     pub others: Vec<PrivateKey>,
     /// Whether it was written by a release that keeps `others`.
     pub lists_all: bool,
+    /// Whether one of its digest keys has been seen to be the first key file's. The proof may since have been erased.
+    pub has_first: bool,
     /// Further keys under which some of its patients may be stored.
     pub other_pseudonyms: Vec<Pseudonyms>,
     /// If there are any such: which of all its keys are known to have been in use.

@@ -52,8 +52,7 @@ const OWN_REQUESTS: &str = "At level 1, each member must import the lines under 
 const TORN: &str =
     "Compare the file with the ledger, and import the lines that are missing under another --name.";
 
-const NEW: &str = "If this import had not begun by then, add --new. If it had, import only the lines that are \
-                   missing, under another --name.";
+const NEW: &str = "If it was not, add --new. If it was, import only the lines that are missing, under another --name.";
 
 pub const ALL_BODY: &str = "Text that is older than its table's fields would pass for them. Found the new consortium \
                         with no `fields` in that table, and import just the lines that have \"all_body\". Then \
@@ -309,7 +308,11 @@ impl Import<'_> {
 fn stopped_at(line: u64, error: Error) -> Failure {
     let advice = match &error {
         Error::AlreadyExists { .. } => Some(OVERLAP),
-        Error::MayBeRepeat { .. } => Some(NEW),
+        Error::MayBeRepeat { .. } => {
+            let detail =
+                "a shard has been lost, and with it any record of whether this was imported";
+            return Failure::other(format!("stopped at line {line}: {detail}")).advise(NEW);
+        }
         error => may_pass(error).then_some(RESUME),
     };
     let failure =

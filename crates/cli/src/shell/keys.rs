@@ -74,9 +74,11 @@ enum Action {
         peer: Option<String>,
         patient: Option<String>,
         /// End the holds from a lost or stolen keyring that cover no member and no claim. `keys show` then names the rest.
-        /// Without pseudonyms, first place again any that covers only a link to you.
         #[arg(long, conflicts_with = "peer")]
         unnamed: bool,
+        /// Even if one may cover a link to you. It is asked for if the ledger cannot tell.
+        #[arg(long, requires = "unnamed", conflicts_with = "peer")]
+        and_links: bool,
     },
     /// Erase claims for good, by destroying their keys. The other party must do so too.
     Forget(forgetting::Arguments),
@@ -179,8 +181,14 @@ pub async fn run(member: &Member, Arguments { action }: Arguments) -> anyhow::Re
             let hold = Held { peer, patient }.hold(member)?;
             save(member, &hold.released(vault).await.map_err(advised)?).await
         }
-        Action::Release { .. } => {
-            save(member, &Hold::nameless_released(vault).await.map_err(advised)?).await
+        Action::Release { and_links, .. } => {
+            let (draft, may_cover_links) = Hold::nameless_released(vault).await.map_err(advised)?;
+            ensure!(
+                and_links || !may_cover_links,
+                "nothing is changed: one of those holds may cover a link to you, which only its name would show. \
+                 Place again any that is to stay, and then add --and-links"
+            );
+            save(member, &draft).await
         }
         Action::Forget(arguments) => forgetting::run(member, arguments).await,
     }
@@ -199,10 +207,13 @@ async fn save_recovery(
          did that, or --may-reopen if a thief may have"
     );
     let checked = check_recovery(vault, &mut draft).await.map_err(advised)?;
+    // By itself, the second flag would set aside the erasures that can be repeated.
+    let keeps_others = draft.is_outdated() && !draft.disowns_changes();
+    let flags = if keeps_others { "--own-erasures --may-reopen" } else { "--may-reopen" };
     ensure!(
         consent.may_reopen || !checked.may_reopen,
         "nothing is changed: this brings back keys under which you may have erased something, and the ledger cannot \
-         repeat that. Add --may-reopen, and then repeat any erasure of yours"
+         repeat that. Add {flags}, and then repeat any erasure or hold of yours"
     );
     save(member, &draft).await?;
     vault.keep_gifts().await?;

@@ -32,9 +32,7 @@ pub struct Draft {
     /// The member's keys that the copy neither has nor knows to be gone.
     pub(super) missing: BTreeSet<CipherKey>,
     /// Those under which something may have been erased since the ledger's last record.
-    unexplained: BTreeSet<CipherKey>,
-    /// Those that are gone, and that neither the ledger nor the copy knew of.
-    unlisted: BTreeSet<CipherKey>,
+    pub(super) unexplained: BTreeSet<CipherKey>,
     /// Of its record in the history.
     number: u64,
 }
@@ -73,28 +71,24 @@ impl Draft {
         self.disowns_erasures
     }
 
-    /// The keys that were gone, and under which something may have been erased, though no
+    /// The keys that the copy lacks, and under which something may have been erased, though no
     /// [note](Self::earlier_notes) says what.
     pub fn unexplained(&self) -> BTreeSet<CipherKey> {
         let names = self.keyring.names().cloned().unwrap_or_default();
         let all = self.history.unexplained(&names).chain(&self.unexplained);
-        let gone = all.filter(|key| self.before.keyring().gone.contains(key));
-        gone.chain(&self.unlisted).copied().collect()
+        all.filter(|key| !self.before.holds(key)).copied().collect()
     }
 
-    /// Gives up `keys` that a reload has taken off the member's list. Its erasures may have gone the same way.
-    pub(super) fn lose_unlisted(&mut self, keys: BTreeSet<CipherKey>) {
-        self.keyring.lose(&keys);
-        self.unexplained.extend(&keys);
-        self.unlisted = keys;
+    /// Those under which the copy itself may open more than it should, since it is older than such an erasure.
+    pub fn unexplained_since_copy(&self) -> BTreeSet<CipherKey> {
+        let noted =
+            self.history.since(self.before.keyring().edition).flat_map(|it| &it.unexplained);
+        let all = noted.chain(&self.unexplained).copied();
+        all.filter(|_| self.is_outdated() && !self.disowns_changes()).collect()
     }
 
-    /// For when the history may lack its last records, and no copy is left to show that.
-    pub(super) fn doubt_all_that_is_gone(&mut self, but: &[CipherKey]) {
-        self.unexplained.extend(self.keyring.gone.iter().filter(|key| !but.contains(key)));
-    }
-
-    pub(super) fn is_outdated(&self) -> bool {
+    /// Whether the ledger knows of a later edition than the copy.
+    pub fn is_outdated(&self) -> bool {
         self.before.keyring().edition < newest_edition(&self.list, &self.history)
     }
 }
@@ -134,6 +128,10 @@ impl Vault<'_> {
         {
             keyring.lasting_mut().names = names.clone();
         }
+        if keyring.names().is_some_and(|it| it.private.is_some() && it.remembers_since == 0) {
+            keyring.lasting_mut().names.has_first =
+                !self.may_have_made_up_digest_key(&keyring).await?;
+        }
         let earlier = self.former_keys().await?.into_iter();
         let all = earlier.chain(list.generations.iter().map(|it| it.key));
         let missing = all.filter(|key| !before.holds(key) && !keyring.gone.contains(key)).collect();
@@ -165,7 +163,6 @@ impl Vault<'_> {
             disowns_erasures: false,
             missing,
             unexplained,
-            unlisted: BTreeSet::new(),
             number,
         })
     }

@@ -100,7 +100,7 @@ impl<'a> Vault<'a> {
     async fn require_all_digest_keys(self) -> Result<(), VaultError> {
         let keys = self.keys();
         let Some(names) = keys.keyring().names() else { return Ok(()) };
-        let is_made_up = self.has_made_up_digest_key(keys.keyring()).await?;
+        let is_made_up = self.may_have_made_up_digest_key(keys.keyring()).await?;
         if is_made_up || !names.lists_all {
             let (history, _) = self.history().await?;
             let (noted, here) = (

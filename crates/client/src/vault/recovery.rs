@@ -42,21 +42,26 @@ impl<'a> Vault<'a> {
         self.stand_ins(draft).iter().any(|it| it.pseudonyms.as_ref() == Some(key))
     }
 
-    /// Whether all its digest keys are stand-ins, although its member has not given up the true one. A key counts as
-    /// one only if a later key file's secret is seen to give it, so a true key never does.
-    pub(super) async fn has_made_up_digest_key(self, keyring: &Keyring) -> Result<bool, Error> {
-        let names = keyring.names().filter(|it| it.private.is_some() && it.remembers_since == 0);
-        let Some(names) = names else { return Ok(false) };
-        let files = self.charter_keys(self.member());
+    /// Whether all its digest keys may be stand-ins, although its member has not given up the true one. A key that no
+    /// secret at hand gives is the true one only if every later key file's secret is at hand, to show that.
+    pub(super) async fn may_have_made_up_digest_key(
+        self,
+        keyring: &Keyring,
+    ) -> Result<bool, Error> {
+        let is_open =
+            |it: &&Names| it.private.is_some() && it.remembers_since == 0 && !it.has_first;
+        let Some(names) = keyring.names().filter(is_open) else { return Ok(false) };
+        let secrets = || keyring.secrets.iter().chain([&self.client.holding().identity]);
+        let mut files = self.former_keys().await?;
+        files.push(self.identity());
         let file_of = |key: &PrivateKey| {
-            let mut secrets = keyring.secrets.iter().chain([&self.client.holding().identity]);
-            let secret = secrets.find(|it| Names::of(it).private.as_ref() == Some(key))?;
+            let secret = secrets().find(|it| Names::of(it).private.as_ref() == Some(key))?;
             Some(secret.public()).filter(|it| files.contains(it))
         };
-        let Some(sources) = names.digest_keys().map(file_of).collect::<Option<Vec<_>>>() else {
-            return Ok(false);
-        };
-        Ok(!sources.contains(&self.first_key().await?.unwrap_or(files[0])))
+        let sources = Vec::from_iter(names.digest_keys().map(file_of));
+        let lacks_a_later_file =
+            files[1..].iter().any(|key| secrets().all(|it| it.public() != *key));
+        Ok(!sources.contains(&Some(files[0])) && (lacks_a_later_file || !sources.contains(&None)))
     }
 
     /// Gives `draft` the digest keys that the ledger knows of, or else leaves it without one in use.
@@ -107,6 +112,7 @@ impl<'a> Vault<'a> {
             names.private.clone_from(&first.private);
         }
         names.also_look_under(digest_keys(stand_ins).filter(|_| has_gap));
+        names.has_first |= first.private.is_some();
         names.also_look_under(first.private);
         if names.pseudonyms.is_none() {
             let mut all = at_hand.into_iter().filter_map(|it| it.pseudonyms);
@@ -161,7 +167,7 @@ impl<'a> Vault<'a> {
     pub async fn without_first_key(self) -> Result<Option<Draft>, VaultError> {
         let (mut draft, gifts) = (self.draft().await?, self.gifts(true).await?);
         let (is_made_up, first) =
-            (self.has_made_up_digest_key(&draft.keyring).await?, self.first_key().await?);
+            (self.may_have_made_up_digest_key(&draft.keyring).await?, self.first_key().await?);
         let first =
             self.secrets_at_hand(&draft).find(|it| Some(it.public()) == first).map(Names::of);
         let (new, names) =
@@ -223,7 +229,9 @@ impl<'a> Vault<'a> {
             };
             let unlisted =
                 named.into_iter().filter(|key| !is_known(key)).take(UNLISTED_KEYS).collect();
-            draft.lose_unlisted(unlisted);
+            draft.keyring.lose(&unlisted);
+            // Whatever took them off the list may have taken the records of erasures under them.
+            draft.unexplained.extend(unlisted);
         }
         let count = draft.keyring.recover(peer, given.shared);
         // A file has nothing of the keys that came after the one which it is encrypted to.

@@ -66,7 +66,11 @@ impl Vault<'_> {
         if are_lost && was_loaded(self.client.charter()) {
             draft.keyring.lose_unlisted();
             if !self.has_shown_keyring_since_loading().await? {
-                draft.doubt_all_that_is_gone(&self.charter_keys(self.member()));
+                // The history may lack its last records, and no copy is left to show that.
+                let files = self.charter_keys(self.member());
+                let former =
+                    draft.keyring.gone.iter().copied().chain(old.iter().map(Secret::public));
+                draft.unexplained.extend(former.filter(|it| !files.contains(it)));
             }
         }
         draft.keyring.secrets.push(Secret::generate());

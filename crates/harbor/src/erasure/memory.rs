@@ -260,28 +260,35 @@ impl Hold {
     }
 
     /// Ends each hold whose name was lost with a keyring, unless a member or a claim bears that name. The keyring
-    /// then has it again.
-    pub async fn nameless_released(vault: Vault<'_>) -> Result<Draft, Error> {
+    /// then has it again. It also says whether one that it ends may cover a link, which does not show that name.
+    pub async fn nameless_released(vault: Vault<'_>) -> Result<(Draft, bool), Error> {
         let (client, mut draft) = (vault.client(), vault.draft().await?);
         let memory = Memory::of(vault, &draft).await?;
         let is_nameless =
             |name: &String| memory.is_held(name) && !memory.named_holds.contains(name);
         let members = client.charter().terms().members.iter().map(|it| it.name.clone());
         draft.keyring.holds.extend(members.filter(is_nameless));
-        let mut found = BTreeSet::new();
+        let (mut found, mut has_unseen) = (BTreeSet::new(), false);
         let find = |row: &Row, _| {
             found.extend(row.holds().filter(is_nameless));
+            has_unseen |= row.hides_its_patient;
             Ok::<_, Error>(())
         };
         let mut rows = Rows::since(snapshot_after(client, client.now().date()).await?);
-        rows.each(|row| row.holds().any(|it| it.contains('/') && is_nameless(&it)), find).await?;
+        rows.look_for(&memory.named_holds);
+        let may_be_held = |row: &Row| {
+            row.hides_its_patient || row.holds().any(|it| it.contains('/') && is_nameless(&it))
+        };
+        rows.each(may_be_held, find).await?;
         for (payer, patient) in found.iter().filter_map(|it| it.split_once('/')) {
             let id =
                 CoverageId { region: String::new(), patient: patient.into(), payer: payer.into() };
             draft.keyring.holds.insert(format!("{payer}/{}", id.revealed(vault).await?.patient));
         }
-        Change::Release(Memory::of(vault, &draft).await?.nameless_holds()).note_in(&mut draft);
-        Ok(draft)
+        let ended = Memory::of(vault, &draft).await?.nameless_holds();
+        let may_cover_links = has_unseen && !ended.is_empty();
+        Change::Release(ended).note_in(&mut draft);
+        Ok((draft, may_cover_links))
     }
 
     /// How many holds are in force whose names were lost with a keyring.

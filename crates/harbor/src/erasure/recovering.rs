@@ -87,11 +87,14 @@ pub async fn check_recovery(vault: Vault<'_>, draft: &mut Draft) -> Result<Check
     // Without its digest key, an earlier recovery could not read the notes.
     let were_unread = names.digest_keys().any(|key| earlier.digest_keys().all(|it| it != key));
     let unrepeated = repeat_erasures(vault, draft, were_unread).await?;
-    let unexplained = draft.unexplained();
+    let (unexplained, since_copy) = (draft.unexplained(), draft.unexplained_since_copy());
+    let mut secrets = draft.keyring.secrets.iter().map(|secret| secret.public());
     let holds_more =
         |scope: &Scope| has_regained(draft, scope) || scope.keys.iter().any(|it| before.holds(it));
     checked.may_reopen = unrepeated.iter().any(holds_more)
-        || keeps_more(draft, |pair| unexplained.contains(&pair.ours));
+        || keeps_more(draft, |pair| unexplained.contains(&pair.ours))
+        || secrets.any(|key| unexplained.contains(&key) || since_copy.contains(&key))
+        || draft.keyring.kept.iter().any(|it| since_copy.contains(&it.reach.pair.ours));
     Ok(checked)
 }
 

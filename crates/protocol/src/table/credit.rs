@@ -79,9 +79,9 @@ impl Credit {
 
     fn limit(&self, charter: &Charter, owner: &str) -> i128 {
         let role = || Some(&charter.member(charter.member_named(owner)?).role);
-        // Or a key that is named after a role would have that role's limit.
-        let by_name =
-            self.limits.get(owner).filter(|_| charter.level().is_first() || role().is_some());
+        // A key that is named after a role had that role's limit at the first level, and its debt can be loaded.
+        let may_be_role = charter.level().is_first() || charter.terms().loading;
+        let by_name = self.limits.get(owner).filter(|_| may_be_role || role().is_some());
         by_name.or_else(|| self.limits.get(role()?)).map_or(0, |it| (*it).into())
     }
 }

@@ -128,6 +128,13 @@ fn an_account_that_is_named_after_a_role_has_no_credit() {
 }
 
 #[test]
+fn but_the_debt_that_it_ran_up_at_the_first_level_can_be_loaded() {
+    let charter = Charter::new(Terms { loading: true, ..founding(Level::SECOND) }).unwrap();
+    let line = charter.locate(&"purse/hospital".into()).unwrap().credit_line(&charter);
+    assert_eq!(line.unwrap().limit, 1000);
+}
+
+#[test]
 fn an_idempotency_key_is_not_among_a_transactions_keys() {
     let fits = |level, keys: usize, name: u8| {
         let plain = (0..keys).map(|id| format!("plain/m0/{id}"));

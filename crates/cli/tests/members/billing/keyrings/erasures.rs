@@ -229,6 +229,30 @@ fn a_recovery_reopens_nothing_that_an_earlier_release_has_erased() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn nor_does_an_older_copy_or_a_former_key_file() {
+    let (desk, names) = (Desk::open(), ["W1001/m7/m0/1"]);
+    let (keyring, first) = (super::key_path(&desk, "m0.keyring"), super::current_key(&desk, "m0"));
+    bill(&desk, names[0], SETTLE);
+    super::replace_keys(&desk, [0, 6]).await;
+    desk.said("keys rotate --old-key cluster/keys/m0.old");
+    let backup = fs::read(&keyring).unwrap();
+    super::edit_keyring(&desk, "m0", |keyring| {
+        keyring["secrets"].as_array_mut().unwrap().remove(0);
+        keyring["gone"] = json!([first]);
+        keyring["edition"] = json!(2);
+    });
+    desk.said("keys publish");
+    desk.said("keys rotate");
+    desk.refuses("keys rotate --old-key cluster/keys/m0.old", "Add --may-reopen");
+    assert!(opened(&desk, "m0", &names).is_empty());
+
+    fs::write(keyring, backup).unwrap();
+    desk.refuses("keys rotate --lost", "Add --own-erasures --may-reopen");
+    desk.said("keys rotate --lost --own-erasures --may-reopen");
+    desk.said("keys rotate");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_recovery_mends_a_claim_that_was_still_sent_under_an_erased_key() {
     let (desk, names) = (busy_desk(), ["ada/m7/m0/1"]);
     let hospital = client_of(&desk, 7).await;
@@ -406,6 +430,10 @@ async fn without_pseudonyms_a_hold_that_has_lost_its_name_still_keeps_a_link() {
     let key = client_of(&desk, 0).await.vault().current("m1").await.unwrap();
     desk.said(&format!("keys give-back m1 given --to {key}"));
     desk.said("keys recover m0 given --as m1");
+    desk.refuses("keys release --unnamed --as m1", "may cover a link");
     desk.said(&format!("{FORGET_ALL} --as m1"));
     desk.said(&read);
+    desk.said("keys release --unnamed --and-links --as m1");
+    desk.said(&format!("{FORGET_ALL} --as m1"));
+    desk.refuses(&read, "has been destroyed");
 }

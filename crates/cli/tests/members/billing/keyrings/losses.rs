@@ -497,6 +497,31 @@ async fn a_true_digest_key_is_not_refused_although_its_key_file_is_gone() {
     desk.refuses("keys give-up --first-key", "lacks nothing");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_made_up_digest_key_does_not_pass_for_true_once_its_key_file_is_gone_too() {
+    let desk = Desk::open();
+    desk.said(&payment(1));
+    make_up_keys(&desk).await;
+    fs::rename(key_path(&desk, "m0.old"), desk.folder.path().join("first")).unwrap();
+    replace_keys(&desk, [0, 6]).await;
+    desk.said("keys rotate --lost");
+    desk.refuses(&payment(1), NO_DIGEST_KEY);
+    desk.said("keys rotate --old-key first --may-reopen");
+    assert!([1, 2].iter().all(|it| desk.said(&payment(*it)).contains("Already saved")));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_that_has_been_seen_to_be_true_outlasts_any_number_of_key_files() {
+    let desk = Desk::open();
+    desk.said(&payment(1));
+    desk.said("keys rotate");
+    for _ in 0..2 {
+        replace_keys(&desk, [0, 6]).await;
+        desk.said("keys rotate --lost");
+    }
+    assert!(desk.said(&payment(1)).contains("Already saved"));
+}
+
 #[test]
 fn a_file_from_an_earlier_recovery_passes_no_later_loss_off_as_an_erasure() {
     let desk = busy_desk();

@@ -12,7 +12,7 @@ use super::{
     SETTLE, bill, busy_desk, client_of, give_back, give_back_in_doubt, key_path, opened, recover,
     replace_keys,
 };
-use crate::billing::desk::Desk;
+use crate::billing::desk::{Desk, file, scan};
 use crate::billing::truth::reload::loading::open_for_loading;
 use crate::common::TestCluster;
 use crate::common::changes::amend;
@@ -124,9 +124,18 @@ async fn a_list_that_a_reload_has_set_back_has_no_claim_sent_under_an_erased_key
     names.iter().for_each(|name| bill(&new, name, &[]));
     assert!(opened(&new, "m0", &names) == names, "bug 328: its insurer cannot open it");
 
-    // A hospital that has not published holds up no other's claims.
+    // A hospital that has not published holds up no other's claims. Few rulings have anything to encrypt to it, but
+    // one on a secondary claim says how it has shared out what was left.
+    new.said("claim enrol r0 W1001");
+    let claim = scan("A", 1, "", 1850)
+        .replace("~LX", "~SBR*P*18*******CI~CAS*CO*45*850~CAS*PR*2*200~AMT*D*800~LX")
+        + "~LX*2~SV1*HC:73721*150*UN*1***1~DTP*472*D8*20270105";
+    let claim = claim.replace("CLM*A*1850", "CLM*A*2000").replace("*45*850", "*45*1000");
+    new.bill("x12", file("B1", &[&claim]).replace("SBR*P*18*G", "SBR*S*18*G"));
     new.refuses("claim run adjudicate", "1 claim skipped");
     assert!(new.said("claim history claim/r0/ada/m5/m0/1").contains("adjudicated"));
+    new.said("keys publish --as m7");
+    assert!(new.said("claim run adjudicate").contains("Saved 1 ruling"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -150,7 +159,12 @@ async fn the_last_erasure_is_not_undone_unasked_once_its_shard_and_the_keyring_a
     let new = load(&old, rows).await;
     new.said("keys rotate --lost");
     give_back_in_doubt(&new, "m0", "m7");
-    new.said("keys give-up m7");
+    new.refuses(&format!("get claim/r0/{} --open", names[0]), "its key is lost");
+
+    // As the refusal advises.
+    new.said("keys recover m7 given --may-reopen");
+    new.said("keys publish");
+    new.said("keys forget --patient m0 ada --without-waiting");
     assert!(opened(&new, "m0", &names).is_empty(), "bug 374: the erased claim opens again");
 }
 
