@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use ledgerline_client::secrecy::{CipherKey, Level, Locked};
 use ledgerline_client::{
-    Charter, Client, Draft, FormerRole, Key, SETTLING, Snapshot, Timestamp, Value,
+    Charter, Client, Draft, FormerRole, Key, SETTLING, Snapshot, TableTerms, Timestamp, Value,
 };
 
 pub use memory::Hold;
@@ -288,12 +288,12 @@ impl Consent {
     ) -> Result<(), NotErased> {
         let is_unsettled =
             |(key, at): &_| scope.keys.contains(key) && client.now().since(*at) < SETTLING;
-        let known = Vec::from_iter(
-            tables().iter().map(|it| it.name().to_owned()).chain(self.tables.clone()),
-        );
+        // An application's table may be older than Harbor's of that name.
+        let layout = |table: &TableTerms| table.pattern.replace('~', "");
+        let known = Vec::from_iter(tables().iter().map(layout));
         let all = client.charter().terms().tables.iter().filter(|it| !it.kind.is_counter());
-        let others =
-            Vec::from_iter(all.map(|it| it.name().to_owned()).filter(|it| !known.contains(it)));
+        let others = all.filter(|it| !known.contains(&layout(it))).map(|it| it.name().to_owned());
+        let others = Vec::from_iter(others.filter(|it| !self.tables.contains(it)));
         if scope.keys.is_empty() {
             Ok(())
         } else if !self.is_hasty && retired.iter().any(is_unsettled) {

@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use ledgerline_client::Options;
 use ledgerline_client::secrecy::{Binding, Context, KeyringPlace};
+use ledgerline_client::{Kind, Options, TableTerms, secrecy_tables};
 use ledgerline_cluster::Plan;
 use ledgerline_harbor::{Adjudicate, ClaimId, Coordinate, CoverageId, Denial, Refund};
 use serde_json::json;
@@ -42,6 +42,17 @@ async fn other_applications_records_go_only_with_consent_and_what_the_key_file_o
     assert_eq!(client.vault().reload().open(context, &order), Ok(b"two".into()));
     desk.refuses(&(forget("W1001") + " --including rec,once"), "1 record under your key file");
     assert_eq!(opened(&desk, "m0", &names), names[..1]);
+}
+
+#[test]
+fn nor_does_its_table_pass_for_a_later_one_of_harbors_by_its_name() {
+    let own = TableTerms::new("filed/{id}", Kind::Record, &["id"]);
+    let own = vec![own.read_by(&["anyone"]).written_by(&["anyone"])];
+    let tables = [ledgerline_harbor::claims_tables(true), secrecy_tables(true), own].concat();
+    let desk = Desk::open_under(&Plan { tables, ..Plan::default() });
+    (0..2).for_each(|_| drop(desk.said("keys rotate")));
+    desk.refuses(FORGET_ALL, "`--including filed`");
+    desk.said(&format!("{FORGET_ALL} --including filed"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

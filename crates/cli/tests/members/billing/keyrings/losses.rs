@@ -497,29 +497,38 @@ async fn a_true_digest_key_is_not_refused_although_its_key_file_is_gone() {
     desk.refuses("keys give-up --first-key", "lacks nothing");
 }
 
+/// Of a member that need not sign amendments, and so can have its key replaced again.
+const OF_A_HOSPITAL: &str = "txn put rec/r0/g/1 x --idempotency-key once --as m7";
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_made_up_digest_key_does_not_pass_for_true_once_its_key_file_is_gone_too() {
     let desk = Desk::open();
-    desk.said(&payment(1));
-    make_up_keys(&desk).await;
-    fs::rename(key_path(&desk, "m0.old"), desk.folder.path().join("first")).unwrap();
-    replace_keys(&desk, [0, 6]).await;
-    desk.said("keys rotate --lost");
-    desk.refuses(&payment(1), NO_DIGEST_KEY);
-    desk.said("keys rotate --old-key first --may-reopen");
-    assert!([1, 2].iter().all(|it| desk.said(&payment(*it)).contains("Already saved")));
+    desk.said(OF_A_HOSPITAL);
+    replace_keys(&desk, [6, 7]).await;
+    fs::rename(key_path(&desk, "m7.old"), desk.folder.path().join("first")).unwrap();
+    desk.said("keys rotate --lost --as m7");
+    let key = ledgerline_client::read_key(key_path(&desk, "m7.key")).unwrap();
+    edit_keyring(&desk, "m7", |keyring| {
+        keyring["lasting"] = json!(Names::of(&Secret::of_signing_seed(key.expose_seed())));
+        as_the_last_release_leaves_it(keyring);
+    });
+    replace_keys(&desk, [6, 7]).await;
+    desk.said("keys rotate --lost --as m7");
+    desk.refuses(OF_A_HOSPITAL, NO_DIGEST_KEY);
+    desk.said("keys rotate --old-key first --as m7");
+    assert!(desk.said(OF_A_HOSPITAL).contains("Already saved"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn one_that_has_been_seen_to_be_true_outlasts_any_number_of_key_files() {
     let desk = Desk::open();
-    desk.said(&payment(1));
-    desk.said("keys rotate");
+    desk.said(OF_A_HOSPITAL);
+    desk.said("keys rotate --as m7");
     for _ in 0..2 {
-        replace_keys(&desk, [0, 6]).await;
-        desk.said("keys rotate --lost");
+        replace_keys(&desk, [6, 7]).await;
+        desk.said("keys rotate --lost --as m7");
     }
-    assert!(desk.said(&payment(1)).contains("Already saved"));
+    assert!(desk.said(OF_A_HOSPITAL).contains("Already saved"));
 }
 
 #[test]
