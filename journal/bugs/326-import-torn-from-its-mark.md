@@ -27,7 +27,8 @@ vouches that it had not begun by then.
 
 **Cost.** One empty record for each further shard of a batch. In a loaded consortium, two reads for each import. An import
 from after the backup is refused even if it happened to lose nothing. Deletes have no twins, so that a full shard takes
-them. So after any loss, such a member needs `--new` to import deletes.
+them. So after any loss, such a member needs `--new` to import deletes. At first that went by the line, and one that
+also stored something was refused by a full shard in which it only deleted.
 
 **Tests.** `an_import_whose_mark_was_in_the_lost_shard_saves_no_line_twice`, which used to strip the marks from an export
 by hand, and now loses a real shard after 24 imports. And

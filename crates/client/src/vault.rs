@@ -13,14 +13,14 @@ use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use futures::try_join;
-use ledgerline_protocol::{Charter, Key, Kind, PublicKey, TableTerms, Value, Violation};
+use ledgerline_protocol::{Charter, Entry, Key, Kind, PublicKey, TableTerms, Value, Violation};
 use ledgerline_secrecy::{CipherKey, Context, Envelope, Keys, Locked, Published};
 
 pub use changing::{Draft, NotSaved};
 pub use past::{FormerRole, past_records};
 pub use rotation::SETTLING;
 
-use crate::attempt::holding::{CIPHER_KEYS, NAME_KEYS, has_table, was_loaded};
+use crate::attempt::holding::{CIPHER_KEYS, NAME_KEYS, has_table, is_loading, was_loaded};
 use crate::{Client, Error, Options, Transaction};
 
 /// For how long a client goes on encrypting to the key that it has last seen published.
@@ -110,7 +110,7 @@ impl<'a> Vault<'a> {
         };
         let text = keys.open(context, body);
         if let (Err(Locked::Missing), Some(envelope)) = (&text, Envelope::parse(body)) {
-            return Err(Box::pin(self.why_missing(&keys, context.peer, &envelope)).await?.into());
+            return Err(Box::pin(self.why_missing(&keys, context, &envelope)).await?.into());
         }
         Ok(text?)
     }
@@ -119,7 +119,7 @@ impl<'a> Vault<'a> {
     async fn why_missing(
         self,
         keys: &Keys,
-        peer: &str,
+        Context { peer, binding, .. }: Context<'_>,
         envelope: &Envelope<'_>,
     ) -> Result<Locked, Error> {
         let listed = self.published(self.member()).await?.generations;
@@ -131,11 +131,28 @@ impl<'a> Vault<'a> {
         let is_named = |key: &CipherKey| keys.pair_with(*key, peer, envelope).is_some();
         Ok(if all.iter().any(|key| is_named(key) || may_be_unlisted && is_lacking(key)) {
             self.unless_unreadable(Locked::Missing)
-        } else if may_be_unlisted && keys.keyring().awaits_any_from(peer) {
+        } else if may_be_unlisted
+            && keys.keyring().awaits_any_from(peer)
+            && !self.is_newer_than_loading(binding.key.into()).await?
+        {
             Locked::Lost
         } else {
             Locked::Garbled
         })
+    }
+
+    /// Whether the body at `key` is known to have been made in this consortium, and so for a key that is listed.
+    async fn is_newer_than_loading(self, key: Key) -> Result<bool, Error> {
+        let charter = self.client.charter();
+        // Any other record may have been written again, with the body that it had.
+        if !charter.locate(&key).is_ok_and(|it| it.kind() == Kind::WriteOnce) {
+            return Ok(false);
+        }
+        match self.client.entry(key).await {
+            Ok(Entry::Record { stamp, .. }) => Ok(!is_loading(charter.at(stamp.ts))),
+            Ok(_) | Err(Error::Denied(_)) => Ok(false),
+            Err(error) => Err(error),
+        }
     }
 
     /// Every key that a member has had, in the charter or of its own publishing.

@@ -330,7 +330,10 @@ async fn save(
 ) -> Result<Option<Value>, Error> {
     let found = transaction.get(key).await?;
     if found.is_none() {
-        if may_be_repeat && batch.iter().any(Line::only_deletes) {
+        let keys =
+            batch.iter().flat_map(|it| it.writes().into_iter().map(move |(key, _)| (it, key)));
+        let (deleted, stored): (Vec<_>, Vec<_>) = keys.partition(|(line, key)| line.deletes(key));
+        if may_be_repeat && !deleted.is_empty() {
             transaction.client().rule_out_doubt(true).await?;
         }
         if is_loading {
@@ -339,13 +342,7 @@ async fn save(
             require_unloaded(&transaction, counters.filter_map(Counter::changed).collect()).await?;
         }
         transaction.create(key, mark);
-        let written = Vec::from_iter(
-            batch
-                .iter()
-                .filter(|it| !it.only_deletes())
-                .flat_map(Line::writes)
-                .map(|(key, _)| key.into()),
-        );
+        let written = Vec::from_iter(stored.into_iter().map(|(_, key)| key.into()));
         for twin in twins(transaction.client().charter(), key, &written, 0) {
             transaction.create(twin, "");
         }

@@ -146,9 +146,10 @@ impl Line {
         }
     }
 
-    pub fn only_deletes(&self) -> bool {
-        let is_delete = |write: &Write| matches!(write, Write::Delete { .. });
-        matches!(&self.content, Content::Writes(writes) if writes.iter().all(is_delete))
+    /// Whether it leaves `key` deleted.
+    pub fn deletes(&self, key: &str) -> bool {
+        let Content::Writes(writes) = &self.content else { return false };
+        matches!(writes.iter().rfind(|it| it.key() == key), Some(Write::Delete { .. }))
     }
 
     /// The one that it is the total of.

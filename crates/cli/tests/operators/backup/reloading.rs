@@ -370,6 +370,20 @@ async fn a_body_that_fits_a_later_field_is_still_a_body_once_it_is_loaded() {
     assert!(String::from_utf8_lossy(&refusal.stderr).contains("would pass for them"));
 }
 
+/// A twin is new data, which a full shard would refuse.
+#[test]
+fn a_line_that_moves_a_record_leaves_no_twin_where_it_deletes() {
+    let cluster = TestCluster::start(&Plan::new(2, 8));
+    let line = r#"{"writes":[{"op":"delete","key":"rec/r0/g/1"},{"op":"put","key":"rec/r1/g/1","value":{"text":"x"}}]}"#;
+    fs::write(cluster.dir().join("move"), line).unwrap();
+    for name in 0..12 {
+        printed_by(&run_in(cluster.dir(), &cluster, &format!("import move --name {name}")));
+    }
+    let rows = export(&cluster);
+    let mut marks = rows.lines().filter(|it| it.contains("/import-")).peekable();
+    assert!(marks.peek().is_some() && marks.all(|it| !it.contains("-1.")), "{rows}");
+}
+
 #[test]
 fn only_a_loader_passes_over_a_request_that_is_there() {
     let cluster = TestCluster::start(&Plan::default());

@@ -150,7 +150,7 @@ async fn a_backup_from_before_the_made_up_keys_still_knows_the_requests_under_th
     desk.said("keys publish");
     desk.said(&payment(1));
     fs::write(key_path(&desk, "m0.keyring"), backup).unwrap();
-    desk.said("keys rotate --lost --old-key cluster/keys/m0.old");
+    desk.said("keys rotate --lost --old-key cluster/keys/m0.old --own-erasures --may-reopen");
     assert!(desk.said(&payment(1)).contains("Already saved"));
 }
 
@@ -231,7 +231,9 @@ async fn a_loaded_consortium_does_not_take_a_later_key_file_for_the_first() {
     new.said("claim enrol r0 ada --idempotency-key once --as m1");
     new.said("keys rotate --lost");
     new.refuses(&payment(1), NO_DIGEST_KEY);
-    new.said(&format!("keys rotate --old-key {}", key_path(&old, "m0.old").display()));
+    let take_in = format!("keys rotate --old-key {}", key_path(&old, "m0.old").display());
+    new.refuses(&take_in, "may have erased");
+    new.said(&format!("{take_in} --may-reopen"));
     assert_eq!(new.said("claim reference m0 ada"), old.said("claim reference m0 ada"));
     new.said(&payment(1));
 

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use ledgerline_client::{read_charter, read_key};
+use ledgerline_client::{Transaction, read_charter, read_key};
 use ledgerline_cluster::Plan;
 use ledgerline_harbor::{ClaimId, Line, Submit, tables};
 use ledgerline_protocol::SecretKey;
@@ -16,7 +16,7 @@ use crate::billing::desk::{Desk, file, scan};
 use crate::billing::truth::reload::loading::open_for_loading;
 use crate::common::TestCluster;
 use crate::common::changes::amend;
-use crate::common::exchange::save;
+use crate::common::exchange::{save, write};
 
 fn export(desk: &Desk) -> String {
     desk.said("claim contract m4 99213=1");
@@ -186,6 +186,22 @@ async fn a_claim_under_a_lost_key_that_no_list_has_is_given_back() {
     new.said("keys publish");
     bill(&new, names[1], &[]);
     assert_eq!(opened(&new, "m0", &names), names);
+
+    // Another hospital has given nothing back, but what it sends now can be under no such key.
+    new.said("keys rotate --lost --as m6");
+    bill(&new, "ada/m6/m0/1", &[]);
+    let patient = new.said("claim reference m0 ada");
+    let key = |table: &str, id: u8| format!("{table}/r0/{}/m6/m0/{id}", patient.trim());
+    let hospital = client_of(&new, 6).await;
+    let mut garbled = hospital.get(key("claim", 1)).await.unwrap().unwrap().to_vec();
+    let body = garbled.iter().position(|it| *it == b'\n').unwrap();
+    garbled[body + 5..].iter_mut().for_each(|byte| *byte ^= 1);
+    let send = |it: &Transaction| {
+        it.create(key("claim", 2), garbled.clone());
+        it.put(key("status", 2), "stage=submitted");
+    };
+    write(&hospital, send).await.unwrap();
+    new.said("claim deny claim/r0/ada/m6/m0/2 CO-16");
 }
 
 #[tokio::test(flavor = "multi_thread")]
