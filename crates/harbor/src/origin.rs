@@ -119,7 +119,7 @@ mod tests {
 
     #[test]
     fn no_origin_has_a_key_that_could_not_be_loaded() {
-        let ended = Coverage { active: false, details: Vec::new() }.to_value().into();
+        let ended = Coverage { active: false, details: Vec::new() }.to_value();
         let origin_of =
             |bytes| key_of(&format!("coverage/r0/{}/m0", "a".repeat(bytes)).into(), &ended);
         assert_eq!(origin_of(239).unwrap().as_str().len(), limits::KEY_BYTES);
