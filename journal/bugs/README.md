@@ -168,7 +168,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [142. A liar that splits rounds keeps a write out for over 2 s](142-split-rounds.md) (**open**)
 - [143. One of four that has missed a commit refuses its readers](143-missed-by-one-of-four.md) (**open**)
 - [144. A crowd can make the newest seal older than 4.5 s](144-seals-behind-a-flood.md) (**open**)
-- [145. At 150 ms, readers that wait for each other can keep a write out for over 2 s](145-queued-readers-at-150-ms.md) (**open**)
+- [145. At 150 ms, readers that wait for each other can keep a write out for over 2 s](145-queued-readers-at-150-ms.md)
 - [146. A member can guess its way to another's header](146-guessed-headers.md)
 
 ## Found at 445b97c2 or since
@@ -197,7 +197,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [168. Calls that each update two busy records often end as conflicts](168-two-busy-records.md) (**open**)
 - [169. A member on a narrow link could not save a large value, or many at once](169-narrow-uplink.md) (**open**)
 - [170. A member on a narrow link could not read a large value](170-narrow-downlink.md)
-- [171. A client took any new delay for an overload, and refused calls](171-delay-taken-for-a-queue.md)
+- [171. A client took any new delay for an overload, and refused calls](171-delay-taken-for-a-queue.md) (**open**)
 - [172. Python's calls to a healthy shard queued behind those to a shard that was down](172-one-queue-for-all-shards.md)
 - [173. Just after every replica restarts, or at a split, calls can be shed or end as unknown](173-shed-after-a-restart.md)
 - [174. A client whose clock had gained while it was idle got an unknown outcome](174-idle-clients-clock.md)
@@ -256,7 +256,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [227. An enrolment's details go with a lost keyring](227-details-of-a-lost-keyring.md) (**open**)
 - [228. A hospital that was once offered a contract can reverse that insurer's pseudonyms for good](228-one-key-for-all-pseudonyms.md) (**open**)
 - [229. An 835 that was written after an erasure could give other reasons](229-835-after-an-erasure.md) (**open**)
-- [230. At a distance, a few denied calls made most of a batch's other calls fail](230-denied-calls-cut-a-batch.md)
+- [230. At a distance, a few denied calls made most of a batch's other calls fail](230-denied-calls-cut-a-batch.md) (**open**)
 - [231. A child's replica that loses its disk during a split's notice never takes its seed](231-child-loses-its-parent.md)
 - [232. Exports of an abandoned upgrade let `--drop-open` destroy a saved payment](232-stale-exports.md)
 - [233. A repeated step of the upgrade left a shard that neither build could run](233-converted-folder-not-ready.md)
@@ -318,17 +318,17 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [289. The shell and Python rewrote the keys of another application's table](289-anothers-keys-rewritten.md)
 - [290. A reload refused a record from before its table had fields](290-text-from-before-a-field.md)
 - [291. A claim of an earlier release can share its `CLP01` with another](291-old-claims-share-an-account.md) (**open**)
-- [292. A second refund by other software reported the first again](292-refund-without-history.md) (**open**)
+- [292. A second refund by other software reported the first again](292-refund-without-history.md)
 - [293. Claims that an earlier release stored lacked the notes of three checks](293-older-claims-have-no-notes.md)
 - [294. An insurer that was billed under a made-up pseudonym key, and under its true one, could use only one](294-two-keys-of-pseudonyms.md)
 - [295. A recovery reopened an erasure of which the ledger had no usable note](295-erasures-not-remembered.md)
-- [296. A feed moved past changes in silence while its member could read only part of its prefix](296-feed-passes-a-partial-suspension.md) (**open**)
+- [296. A feed moved past changes in silence while its member could read only part of its prefix](296-feed-passes-a-partial-suspension.md)
 - [297. The checks of an account refused ordinary bills](297-ordinary-bills-refused.md)
 - [298. A piece is never saved if it awaits a read, made outside it, of a key that pieces write](298-piece-awaits-a-read-around-it.md) (**open**)
 - [299. A hold whose name was unknown could not be released](299-hold-without-a-name.md)
 - [300. At level 1, a hospital that lost its key file could not bill until its insurer gave keys back](300-one-copy-of-a-gift.md)
 - [301. A gift that went with a lost shard stopped all of a hospital's listings and its mirror](301-lost-gift-stops-listings.md)
-- [302. A mirror silently lacks the receipts of earlier refunds that an older client made](302-untraced-refunds.md) (**open**)
+- [302. A mirror silently lacked the receipts of earlier refunds that an older client made](302-untraced-refunds.md) (**open**)
 - [303. The last release called the repeat of a ruling another request, if its denials were out of order](303-old-build-misses-a-repeat.md)
 - [304. An account's second late charge for one day was rejected, and so were its physicians' bills](304-second-late-charge.md)
 - [305. One file could not move a night from a later bill to an earlier one](305-night-moved-in-one-file.md)
@@ -378,12 +378,12 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [349. A late charge that is sent again with every code and charge changed is paid as a new one](349-late-charge-wholly-changed.md)
 - [350. An insurer's older client lost a deductible that two periods shared](350-old-build-and-a-shared-deductible.md)
 - [351. What was left of an older enrolment's deductible passed for the whole of it](351-remainder-taken-for-the-whole.md)
-- [352. After a reload, an older correction's reversal can go to another account than its payment](352-reload-moves-an-account.md) (**open**)
+- [352. After a reload, an older correction's reversal could go to another account than its payment](352-reload-moves-an-account.md)
 - [353. A store on a volume of its own could not be backed up](353-no-backup-of-a-volume.md)
 - [354. A merge ran an outvoted replica's disk out](354-merge-overruns-the-disk.md)
 - [355. After a lost keyring, an erasure destroyed a link that was on hold](355-nameless-hold-on-a-link.md)
 - [356. After a reload, claims under a lost key could not be given back](356-keys-that-a-reload-unlists.md)
-- [357. After a reload, a payment whose idempotency key was in the lost shard is made again](357-idempotency-key-in-a-lost-shard.md) (**open**)
+- [357. After a reload, a payment whose idempotency key was in the lost shard was made again](357-idempotency-key-in-a-lost-shard.md)
 - [358. In a loaded consortium, the order of `--old-key` decided which key file was the first](358-order-of-old-keys.md)
 - [359. After a reload, an erasure destroyed the held claims of a former role](359-role-from-before-a-reload.md)
 - [360. After a long outage, a mirror gave up receipts that replicas still kept](360-mirror-gives-up-kept-receipts.md)
@@ -393,11 +393,32 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [364. An account's bills could still be paid for the same care](364-shared-care-missed.md)
 - [365. The void or replacement of a rejected late charge took back the stay](365-void-of-an-unsaved-late-charge.md)
 - [366. A reissue, or a void with an unreadable time, undid a newer correction](366-entry-of-no-known-time.md)
-- [367. A FHIR `transaction` holds fewer Claims than it did](367-fewer-claims-in-a-transaction.md) (**open**)
+- [367. A FHIR `transaction` held fewer Claims than it had](367-fewer-claims-in-a-transaction.md)
 - [368. Keys that the last release gave up as lost passed for erased](368-old-loss-passed-for-an-erasure.md)
-- [369. A split can leave both halves without room for new data](369-split-without-room.md) (**open**)
+- [369. A split could leave both halves without room for new data](369-split-without-room.md)
 - [370. A small shard that is full spends its reserve on empty seals](370-seals-spend-the-reserve.md) (**open**)
 - [371. Restarts under load fill the disk of a replica that has stopped storing](371-restarts-fill-the-disk.md)
-- [372. A keyed transaction at the limit of 3,000 items is always denied](372-twin-over-the-item-limit.md) (**open**)
-- [373. Every keyed write in a later region needs shard 0](373-later-region-needs-shard-0.md) (**open**)
-- [374. After the loss of a shard and a keyring, `recover` reopens the last erasure without asking](374-last-erasure-reopened.md) (**open**)
+- [372. A keyed transaction at the limit of 3,000 items was always denied](372-twin-over-the-item-limit.md)
+- [373. Every keyed write in a later region needed shard 0](373-later-region-needs-shard-0.md)
+- [374. After the loss of a shard and a keyring, `recover` reopens the last erasure without asking](374-last-erasure-reopened.md)
+- [375. A replica that has lost its marks exits at every start, if its store has no row to show](375-unmarked-and-unflushed.md)
+- [376. A new volume in the store's place took no backup, and its replica exited at every start](376-new-volume-passes-for-data.md)
+- [377. A backup that waited while the store was replaced hung for two minutes, and failed](377-backup-across-a-seed.md)
+- [378. A piece that was left running failed a sound call, or put its starter's write out of order](378-piece-left-running.md)
+- [379. Plain code overwrites a joined function that runs between its read and its write](379-plain-update-around-a-piece.md) (**open**)
+- [380. A large gather failed wholly if its function made a call of the client](380-call-within-a-function.md)
+- [381. An older keyring or a former key file undid the last release's erasure in silence](381-old-copy-undid-an-erasure.md)
+- [382. An export could have two kinds of line that the loader is denied](382-export-lines-that-cannot-be-loaded.md)
+- [383. A split stopped the whole shard if its stores were volumes of their own](383-seed-from-a-volume.md)
+- [384. A denied bill could not be sent again beside a later late charge](384-denied-bill-not-resubmitted.md)
+- [385. A late charge stopped the correction of the next period's bill](385-late-charge-of-another-period.md)
+- [386. From afar, an account of many bills could not be corrected](386-account-of-many-bills.md)
+- [387. A coded late charge was paid again as part of a replacement's sum](387-coded-late-charge-in-a-sum.md)
+- [388. One account was paid once as an 837 and once as a FHIR Claim](388-one-account-in-two-forms.md)
+- [389. Another NPI, `CLM01` or parent took a bill out of its account](389-bills-left-their-account.md)
+- [390. FHIR parts were compared only if they named the very same Claim](390-fhir-account-one-hop-deep.md)
+- [391. Two mirrors did not take turns if PostgreSQL's default isolation was stricter](391-mirrors-under-repeatable-read.md)
+- [392. A replacement that took in a withdrawn late charge voided its twin](392-twin-of-a-withdrawn-late-charge.md)
+- [393. An erasure did not ask about an application's table that has one of Harbor's new names](393-own-table-with-a-later-name.md)
+- [394. A short outage can be reported as a conflict](394-withdrawal-passes-for-a-race.md) (**open**)
+- [397. After a reload and a lost keyring, a new claim that was garbled passed for lost](397-garbled-claim-passed-for-lost.md)
