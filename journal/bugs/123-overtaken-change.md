@@ -31,8 +31,10 @@ A later copy replaces the first one's row, which is kept for [snapshots](../../d
 **Cost.** A change takes 125 ms longer, which comes out of the time that is left to submit it.
 
 **What is left.** If the threshold has also signed a rival, and its time for submission has not run out, a crowd can contend with copies of both, as
-[for any key that it may write](65-stallers-on-skewed-keys.md). `nor_with_copies_of_a_rival_that_the_threshold_has_signed_too` is expected to fail. It costs the
-change one attempt there, and nothing bounds that.
+[for any key that it may write](65-stallers-on-skewed-keys.md). `nor_with_copies_of_a_rival_that_the_threshold_has_signed_too` is expected to fail. It once cost the
+change one attempt there, and now costs all eight. That was not traced: peers fetch a part that two have voted for, so the rival may have committed.
 
 **What failed.** Three limits were thought through, and not built. A crowd can add its own signatures, so it is no use to let only signers submit. To bar those
 that the terms expel does nothing for a liar's replacement. And a quota for each member is multiplied by the crowd, and by the replicas that it can choose among.
+
+A change was also let wait 1.6 s for its key, and not 400 ms. It still lost all eight attempts, so that was not kept.

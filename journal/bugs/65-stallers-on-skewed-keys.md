@@ -23,3 +23,6 @@ On three shards 97.6% are. With the five ways of stalling mixed, all are.
 **Tried with [one quota](../one-quota.md#turns).** To end the waits of parts that finishers ask for saved 95.6% if they end at 100 ms, and 98.2% at 20 ms, against 96.7%. It is still open.
 
 **Tried with [fewer defences](../fewer-defences.md).** To give up a lacking part one wait after finishers ask passes the test. But it aborts an honest part that is a little late, so the grace binds.
+
+**Tried again.** With [parts offered at any distance](145-queued-readers-at-150-ms.md), 95.6% are saved, against 94.8% just before. A part that would wait for one that three replicas are known to lack was then
+voted down at once, to free its other keys. The very same share was saved, so the rule seems never to have applied, and it was not kept.

@@ -37,3 +37,6 @@ own account, and a reader could use up those of three replicas at one time and t
 
 **Test.** In `voting_attacks::busy_counters`, `hostile_readers_that_keep_asking_keep_adds_waiting_for_at_most_two_fifths_of_the_time` now passes. The next
 is expected to fail, for the 250 ms, and so is the one for replicas that are far apart.
+
+**Tried again,** once [the slowest add was quicker](142-split-rounds.md): no pause outlasts 900 ms, at any distance. The 40% then holds at 70 ms. But the slowest add takes 1.08 s there, so the counter cannot be read,
+and two tests of [bug 49](49-hidden-credits.md) fail. It was not kept.
