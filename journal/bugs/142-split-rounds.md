@@ -19,7 +19,7 @@ The write is kept out for 1.37 s at 70 ms, 1.76 s at 100 and 2.23 s at 150. A pa
 **Mended further.** A replica that has shown its peers the certificate of round 0 [now gives round 1 up after 2 round trips](145-queued-readers-at-150-ms.md). A liar that splits one round keeps
 the write out for 1.08 s at 70 ms, 1.35 s at 100 and 1.62 s at 150, so `nor_where_they_are_150_ms_apart` passes.
 
-**What is left.** A liar that splits round 1 as well, and leads round 3, keeps it out for 2.78 s at 100 ms and 3.91 s at 150, where it took 3.49 and 4.85 s. The part then also passes for stuck. Those rounds' waits are the ones that the model needs.
+**What is left.** A liar that splits round 1 as well, and leads round 3, keeps it out for 2.78 s at 100 ms and 3.91 s at 150, where it took 3.49 and 4.85 s. An independent check found over 2 s from 70 ms. The part then also passes for stuck. Those rounds' waits are the ones that the model needs.
 A wait of 2 round trips in round 2 as well gave 2.27 and 3.00 s. That meets no bound, and was not kept.
 
 **Test.** `nor_does_one_whose_second_round_is_split_too_keep_a_key_from_being_written` is expected to fail.

@@ -49,3 +49,4 @@ hundred spoil one.
 and a pause ends at 1.75, so that one is still expected to fail. What binds is [bug 92](92-open-pauses.md): a longer pause is a longer wait for every add.
 
 **With [a shorter wait in round 1](142-split-rounds.md).** That add takes 1.35 s, and its test passes. If the liar splits round 1 too it takes 2.78 s, so `nor_does_that_one_keep_a_counter_from_being_read` is expected to fail.
+An independent check tried other distances. With two rounds split, the counter is unreadable from 30 ms. With one, it is if the add stalls in a shard 70 ms wide and its own is 30 ms or less.
