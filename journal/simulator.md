@@ -120,3 +120,13 @@ None showed a fault in the shipped code.
 
 The logged bound on readers' marks, `marked_through`, may thus be needless beside the fence. It stays, since no one has
 proved that.
+
+**After the fixes of the bug round,** a whole run at 4ab79b24 caught 455 of 457, in 55 minutes and 183 CPU-minutes on a busy
+machine. Later fixes blunted two more. Each time, a new mechanism had come to cover the test's case.
+
+| row | why it was not caught | now |
+|---|---|---|
+| a starting replica stays in doubt | A seal that empty epochs lead to ends the doubt too | A new test has a commit meanwhile |
+| only the newest seal is passed on | A later seal proves the empty epochs before it | A new test has a commit in each |
+| a split part waits as long as any | A split round is left sooner, so there is time to spare at 100 ms | The row names the test at 150 ms |
+| a finisher gives up before the longest stall is over | For the same reason, the stall is shorter | A new test has shards of 50 and 100 ms |

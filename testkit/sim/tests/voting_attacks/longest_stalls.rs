@@ -151,6 +151,13 @@ fn nor_where_it_stalls_in_a_shard_that_is_much_wider_than_its_counters() {
     assert!(read.is_ok(), "{read:?}");
 }
 
+/// The finishers in the counter's shard must outlast the add's wait in the other.
+#[test]
+fn nor_where_that_is_twice_as_wide_as_one_of_50_ms() {
+    let (read, _) = beside_the_slowest_add([50, 100]);
+    assert!(read.is_ok(), "{read:?}");
+}
+
 #[test]
 fn nor_does_it_keep_a_key_from_being_written_where_replicas_are_100_ms_apart() {
     let (_, kept_out_for) = beside_the_slowest_add([100, 100]);
