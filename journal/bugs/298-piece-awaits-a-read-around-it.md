@@ -16,6 +16,7 @@ beside a piece, which is worse. Nothing tells such code from a task that the pie
 A piece in turn cannot await a later piece either, even one that only reads. So fewer attempts now take turns: a piece
 that first uses a key after the others are done with it counts as opened then, unless plain code ran meanwhile. That is the
 order in which 445b97c2 ran them. Two that use a key *before* they await the later piece still fail.
+The cost, as an independent check found, is that gathered pieces need not take effect in the order of their arguments.
 
 **Not chosen.** To take the turn only at the first read of a contested key. A write cannot wait, so that needs a third kind of
 attempt. And no order serves a piece that awaits another in the middle of updating their common key.

@@ -30,7 +30,7 @@ def transactional(function: Callable[..., Any]) -> Callable[..., Any]:
 
     With a client, it runs through `Client.transact` and returns once it is saved. With a
     transaction it is part of that one, so such functions compose. Those that are started together
-    take effect one after another, and one that raises has written nothing.
+    take effect one after another, in no set order, and one that raises has written nothing.
     """
 
     def blocking(target: Client | Transaction, /, *args: Any, **kwargs: Any) -> Any:
