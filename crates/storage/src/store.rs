@@ -538,6 +538,11 @@ impl Store for RocksStore {
         self.database.gauge.note_write(batch.bytes());
         // Replay has no ticks to ask, and may need the ballast's room too.
         self.space();
+        let less = |it: Space| Space {
+            left_bytes: it.left_bytes.saturating_sub(batch.bytes() as u64),
+            ..it
+        };
+        self.space.set(self.space.get().map(|(measured, space)| (measured, less(space))));
         self.database.backlog.push(batch);
     }
 

@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use ledgerline_protocol::{Charter, Epoch, Header, Phase, ReplicaId, Stamp, Terms, Timestamp};
+use ledgerline_protocol::{
+    Charter, Epoch, Header, Part, Phase, ReplicaId, Stamp, Terms, Timestamp,
+};
 
 use super::Context;
+use crate::admit::SMALL_PART_BYTES;
 use crate::io::{Space, Store};
 use crate::safety::sign_gate::{Stage, TOLERATED_LAG_EPOCHS};
 
@@ -66,6 +69,15 @@ impl<S: Store + ?Sized> Context<S> {
     fn has_room_to_log(&self) -> bool {
         let is_held_up = self.closed() > self.ledger.applied() + EPOCHS_IN_MEMORY;
         !(self.ledger.room.is_exhausted() || is_held_up && self.ledger.room.is_brimming())
+    }
+
+    /// Whether a part could run the disk out, if we took it in and were outvoted. This costs no yes vote. Small ones
+    /// are left to the disk's last bytes, so that their authors are told why they fail.
+    pub fn is_too_large_for_disk(&self, header: &Header, part: &Part) -> bool {
+        let room = &self.ledger.room;
+        part.bytes() > SMALL_PART_BYTES
+            && !room.could_store(part, self.policy.held_bytes() as u64)
+            && !room.takes(header.author(), part)
     }
 
     pub fn is_short_of_disk(&self) -> bool {

@@ -132,7 +132,7 @@ impl Resolver {
         // An honest reader had that version from peers that knew its outcome already.
         let only_listens = fetch.attempts > 0 && fetch.interest == Interest::Cited && !is_vouched;
         for peer in cx.me.peers().filter(|_| !only_listens) {
-            let with_part = lacks_part && peer == source;
+            let with_part = lacks_part && peer == source && !cx.ledger.room.is_exhausted();
             if wants_outcome || with_part {
                 cx.effects.tell(peer, Peer::Fetch { stamp, with_part });
             }

@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 
 use ledgerline_protocol::{Epoch, MemberId, Part, Write};
 
+use super::page_format::PAGE_BYTES;
 use crate::io::Space;
 use crate::safety::seal_rules::RUN_EPOCHS;
 
@@ -192,6 +193,19 @@ impl Room {
             Purpose::Data => taken_bytes <= self.bytes_for_data(),
             _ => UNSEALED_TIMES * taken_bytes <= self.spare_bytes(),
         }
+    }
+
+    /// Whether we could store a part that we do not vote for, if our peers do. It needs room in the log and in the
+    /// store, as do all that are on their way there: those that are logged, or the `held_bytes` in memory.
+    pub fn could_store(&self, part: &Part, held_bytes: u64) -> bool {
+        2 * (self.logged_bytes.max(held_bytes) + weight(part)) <= self.space.left_bytes
+    }
+
+    /// How many pages of a copy may be on their way. A page may be twice its limit, and as many may have come since
+    /// the disk was measured.
+    pub fn pages(&self) -> usize {
+        let left_bytes = self.space.left_bytes.saturating_sub(self.logged_bytes);
+        usize::try_from(left_bytes / (4 * PAGE_BYTES as u64)).unwrap_or(usize::MAX).max(1)
     }
 
     /// An exhausted disk still takes all that we may have reported on. So a shard's last seal is applied by the

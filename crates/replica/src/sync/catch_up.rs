@@ -600,7 +600,7 @@ impl Syncer {
             return;
         };
         let is_rehearsed = rehearsed.is_some();
-        while replay.requests.len() < replay.flow.pages_at_once() {
+        while replay.requests.len() < replay.flow.pages_at_once().min(cx.ledger.room.pages()) {
             let next = match self.catch_up.rehearsal.as_mut().filter(|_| is_rehearsed) {
                 Some(rehearsal) => next_to_rehearse(cx, rehearsal, replay, at),
                 None => next_selection(cx, replay, at),

@@ -66,6 +66,10 @@ pub(crate) fn take_part(
     header: &Header,
     part: Arc<Part>,
 ) -> Result<Handle, Refusal> {
+    let is_new = |table: &Table| table.get(header.stamp()).is_none_or(|it| it.part.is_none());
+    if cx.is_too_large_for_disk(header, &part) && is_new(table) {
+        return Err(Refusal::NotReady);
+    }
     if let Some(handle) = table.load(cx, header.stamp())
         && let entry = &table[handle]
         && (entry.part.is_some() || !entry.may_vote())

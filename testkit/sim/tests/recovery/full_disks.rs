@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use ledgerline_adversary::LiarKind;
 use ledgerline_commit::{Done, Goal};
-use ledgerline_protocol::{Draft, Entry, Reason, ReplicaId, Submission, Timing, Write};
+use ledgerline_protocol::{Draft, Entry, MemberId, Reason, ReplicaId, Submission, Timing, Write};
 use ledgerline_replica::{Event, Store};
 use ledgerline_sim::{Setup, World, ms};
 
@@ -329,6 +329,63 @@ fn an_exhausted_replica_stores_no_more_for_being_restarted() {
         stored_bytes(&world, small) + world.log_bytes(small) as u64
     });
     assert!(late < early + 100_000, "{early} bytes have become {late}");
+    world.leave_room(small, 1 << 30);
+    world.settle();
+}
+
+/// Gives `replica` a disk that ends after `bytes` more, and returns the most that it takes during `work`.
+fn most_taken(
+    world: &mut World,
+    replica: ReplicaId,
+    bytes: u64,
+    work: impl Fn(&mut World, u32),
+) -> u64 {
+    let used = |world: &World| stored_bytes(world, replica) + world.log_bytes(replica) as u64;
+    let (before, mut most) = (used(world), 0);
+    for step in 0..2_000 {
+        most = most.max(used(world).saturating_sub(before));
+        world.leave_only_slack(replica, bytes.saturating_sub(used(world).saturating_sub(before)));
+        work(world, step);
+        world.run_for(ms(5));
+    }
+    most
+}
+
+fn megabytes(world: &mut World, member: MemberId, count: u32) -> Submission {
+    let key = |it: u32| format!("rec/r0/large/{}-{}-{it}", member.0, world.now().0).into();
+    let writes = (0..count).map(|it| (key(it), Write::Put(vec![7; 1_000_000].into()))).collect();
+    world.build(member, &Draft { writes, ..Draft::default() })
+}
+
+#[test]
+fn an_outvoted_replica_takes_no_part_that_would_run_its_disk_out() {
+    const LEFT: u64 = 4 << 20;
+    let (mut world, [small, ..]) = (with_a_sealed_record(), cast());
+    let taken = most_taken(&mut world, small, LEFT, |world, step| {
+        if step == 10 {
+            let large = megabytes(world, AUTHOR, 7);
+            assert_saved(&world.commit(&large));
+        }
+    });
+    assert!(taken <= LEFT + (2 << 20), "it has taken {taken} bytes");
+    world.leave_room(small, 1 << 30);
+    world.settle();
+}
+
+#[test]
+fn nor_does_it_ask_for_more_pages_than_it_could_store() {
+    const LEFT: u64 = 20 << 20;
+    let (mut world, [small, ..]) = (with_a_sealed_record(), cast());
+    world.crash(small);
+    for _ in 0..10 {
+        let large = megabytes(&mut world, AUTHOR, 5);
+        assert_saved(&world.commit(&large));
+        world.run_for(ms(1_000));
+    }
+    world.run_for(ms(10_000));
+    world.start(small);
+    let taken = most_taken(&mut world, small, LEFT, |_, _| {});
+    assert!((LEFT / 2..=LEFT + (2 << 20)).contains(&taken), "it has taken {taken} bytes");
     world.leave_room(small, 1 << 30);
     world.settle();
 }
