@@ -206,7 +206,7 @@ impl Backup {
             .and_then(|_| directory::sync(data))
             .map_err(at(data))?;
         let store = folder.store();
-        let draft = if store.is_dir() { aside::draft_in(&store) } else { data.join(UNFINISHED) };
+        let draft = aside::draft_in(if store.is_dir() { &store } else { data });
         remove(&draft)?;
         copy_store(&self.0.store(), &draft, None).inspect_err(|_| drop(remove(&draft)))?;
         put_in_place(&draft, &store).and_then(|()| directory::sync(data)).map_err(at(data))?;

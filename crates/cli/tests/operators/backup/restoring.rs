@@ -122,6 +122,24 @@ fn a_new_volume_in_the_stores_place_takes_a_backup_or_a_copy_from_peers() {
     }
 }
 
+#[test]
+fn a_replica_deletes_what_an_interrupted_restore_has_left() {
+    let (mut cluster, victim) = (TestCluster::start(&Plan::default()), replica(0, 0));
+    cluster.wait_until_sealed();
+    let (backup, data) = (take(&cluster, victim).path, cluster.data_dir(victim));
+    cluster.kill(victim).unwrap();
+    fs::remove_dir_all(&data).and_then(|()| fs::create_dir(&data)).unwrap();
+    // This stops it once it has copied every file.
+    std::os::unix::fs::symlink("nowhere", data.join("store")).unwrap();
+    assert_fails_with(&restore(&backup, &data), "Not a directory");
+    fs::remove_file(data.join("store")).unwrap();
+    let entries = fs::read_dir(&data).unwrap().map(|it| it.unwrap().path());
+    let [draft] = &Vec::from_iter(entries.filter(|it| it.is_dir()))[..] else { panic!() };
+
+    cluster.restart(victim).unwrap();
+    eventually("the draft is deleted", || !draft.exists());
+}
+
 /// As a split's child does with its seed.
 #[test]
 fn a_backup_that_waits_for_a_seal_goes_on_when_the_store_is_replaced() {
