@@ -90,7 +90,7 @@ impl<S: Store> Replica<S> {
     pub fn step(&mut self, now: Timestamp) -> Result<Effects, StoreError> {
         let seats = self.seats().version();
         self.cx.begin_tick(now);
-        self.cx.ledger.measure_room();
+        self.cx.ledger.measure_room(&self.cx.charter);
         let messages = self.inbox.len();
         self.messages
             .make_up_for(self.cx.meter.read_stopwatch().saturating_sub(self.last_tick_ended));

@@ -306,8 +306,11 @@ impl<S: Store + ?Sized> Ledger<S> {
         self.put_scratch(rows);
     }
 
-    pub fn measure_room(&mut self) {
-        self.room.measure(self.store.space(), self.applied());
+    pub fn measure_room(&mut self, charter: &Charter) {
+        let applied = self.applied();
+        let kept = applied.0.saturating_sub(self.metadata.oldest.max(self.origin).0);
+        let short_by = charter.retention_at(applied).saturating_sub(kept);
+        self.room.measure(self.store.space(), applied, short_by);
     }
 
     pub fn check(&self) -> Result<(), StoreError> {

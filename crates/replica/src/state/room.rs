@@ -27,6 +27,14 @@ const ROW_BYTES: usize = 64;
 /// More than a seal takes in the store, with the longest paths that a run gives it.
 const SEAL_BYTES: u64 = 3 << 10;
 
+/// A young shard's history grows even if nothing commits, so new data leaves room for the seals of its first
+/// retention period, or of this many epochs. They stay for up to a third longer than the period.
+const YOUNG_EPOCHS: u64 = 6 * 3_600;
+const LINGERING_SEAL_BYTES: u64 = SEAL_BYTES * 4 / 3;
+
+/// So much of a store leaves no room for seals, or a disk that is smaller than those would take no data at all.
+const TRIAL_BYTES: u64 = 64 << 20;
+
 /// Each step of pruning forgives this share of what was taken only for history.
 const FORGIVEN_ONE_IN: u64 = 8;
 
@@ -52,6 +60,8 @@ pub struct DiskUse {
 pub(crate) struct Room {
     /// As the tick began.
     pub(super) space: Space,
+    /// What new data leaves for the seals that the history has yet to gain.
+    coming_seal_bytes: u64,
     /// The epoch that was applied when the disk became exhausted, while it is.
     exhausted_at: Option<Epoch>,
     /// All that has been written to the spill since it was last empty.
@@ -96,11 +106,23 @@ impl Room {
     pub(super) fn new(space: Space) -> Room {
         let (exhausted_at, spilled_bytes, logged, logged_bytes, committed_bytes, taken) =
             Default::default();
-        Room { space, exhausted_at, spilled_bytes, logged, logged_bytes, committed_bytes, taken }
+        Room {
+            space,
+            coming_seal_bytes: 0,
+            exhausted_at,
+            spilled_bytes,
+            logged,
+            logged_bytes,
+            committed_bytes,
+            taken,
+        }
     }
 
-    pub(super) fn measure(&mut self, space: Space, applied: Epoch) {
+    /// The history is `short_by` so many epochs of the retention period.
+    pub(super) fn measure(&mut self, space: Space, applied: Epoch, short_by: u64) {
         self.space = space;
+        let coming_bytes = short_by.min(YOUNG_EPOCHS) * LINGERING_SEAL_BYTES;
+        self.coming_seal_bytes = coming_bytes.min(space.used_bytes.saturating_sub(TRIAL_BYTES));
         let is_exhausted = space.left_bytes <= self.logged_bytes;
         self.exhausted_at = is_exhausted.then(|| self.exhausted_at.unwrap_or(applied));
         if !self.is_low() {
@@ -145,7 +167,7 @@ impl Room {
     }
 
     fn bytes_for_data(&self) -> u64 {
-        self.spare_bytes().saturating_sub(self.space.reserve_bytes)
+        self.spare_bytes().saturating_sub(self.space.reserve_bytes + self.coming_seal_bytes)
     }
 
     pub fn is_full(&self) -> bool {
@@ -231,5 +253,32 @@ impl Room {
             is_exhausted: self.is_exhausted(),
             committed,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Fills a new shard's disk, lets it idle for a period in which its seals take as much as they were measured to,
+    /// and says how much it had stored and whether it still takes deletes.
+    fn idle_when_full(disk_mib: u64) -> (u64, bool) {
+        const SEALS_MIB: u64 = 82;
+        let room = |used_mib: u64, short_by| {
+            let (used_bytes, free_bytes) =
+                (used_mib << 20, disk_mib.saturating_sub(used_mib) << 20);
+            let space = Space { used_bytes, free_bytes, reserve_bytes: 16 << 20, ..Space::ENDLESS };
+            let mut room = Room::new(space);
+            room.measure(space, Epoch(0), short_by);
+            room
+        };
+        let stored_mib = (0..).find(|it| room(*it, YOUNG_EPOCHS).is_full()).unwrap();
+        (stored_mib, !room(stored_mib + SEALS_MIB, 0).is_spent())
+    }
+
+    #[test]
+    fn new_data_leaves_room_for_the_seals_of_the_first_retention_period() {
+        assert_eq!([250, 1_000].map(idle_when_full), [(150, true), (900, true)]);
+        assert_eq!(idle_when_full(60).0, 44, "a disk too small for them takes as much as it can");
     }
 }
