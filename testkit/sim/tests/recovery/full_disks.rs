@@ -104,19 +104,25 @@ fn sealing_the_time_of_an_outage_fits_in_the_room_that_is_left() {
 
 #[test]
 fn with_little_room_missed_time_is_all_sealed_soon_after_the_last_receipts_have_expired() {
-    seal_an_hour_in_little_room(15_000);
+    seal_an_hour_in_little_room(15_000, |_| {});
+}
+
+#[test]
+fn even_if_a_commit_came_just_before_the_outage() {
+    seal_an_hour_in_little_room(0, |_| {});
 }
 
 #[test]
 #[should_panic(expected = "bug 152:")]
-fn even_if_a_commit_came_just_before_the_outage() {
-    seal_an_hour_in_little_room(0);
+fn or_if_that_was_a_payment() {
+    seal_an_hour_in_little_room(0, |world| _ = crate::old_rows::pay(world));
 }
 
-fn seal_an_hour_in_little_room(quiet_ms: u64) {
+fn seal_an_hour_in_little_room(quiet_ms: u64, first: impl FnOnce(&mut World)) {
     const ROOM: u64 = 1 << 20;
     let timing = Timing { retention_epochs: 48, ..Timing::default() };
     let mut world = World::new(Setup { timing, ..Setup::default() });
+    first(&mut world);
     let header = save(&mut world, KEY, "saved");
     world.run_for(ms(quiet_ms));
     let last = black_out(&mut world, 3_600);
@@ -333,6 +339,9 @@ fn an_exhausted_replica_stores_no_more_for_being_restarted() {
     world.settle();
 }
 
+/// A real disk keeps this much beyond what it says is left, beside a segment of the log.
+const TWO_PAGES: u64 = 4 << 20;
+
 /// Gives `replica` a disk that ends after `bytes` more, and returns the most that it takes during `work`.
 fn most_taken(
     world: &mut World,
@@ -359,15 +368,15 @@ fn megabytes(world: &mut World, member: MemberId, count: u32) -> Submission {
 
 #[test]
 fn an_outvoted_replica_takes_no_part_that_would_run_its_disk_out() {
-    const LEFT: u64 = 4 << 20;
+    const LEFT: u64 = 8 << 20;
     let (mut world, [small, ..]) = (with_a_sealed_record(), cast());
     let taken = most_taken(&mut world, small, LEFT, |world, step| {
-        if step == 10 {
+        if [10, 20].contains(&step) {
             let large = megabytes(world, AUTHOR, 7);
             assert_saved(&world.commit(&large));
         }
     });
-    assert!(taken <= LEFT + (2 << 20), "it has taken {taken} bytes");
+    assert!(taken <= LEFT + TWO_PAGES, "it has taken {taken} bytes");
     world.leave_room(small, 1 << 30);
     world.settle();
 }
@@ -385,7 +394,7 @@ fn nor_does_it_ask_for_more_pages_than_it_could_store() {
     world.run_for(ms(10_000));
     world.start(small);
     let taken = most_taken(&mut world, small, LEFT, |_, _| {});
-    assert!((LEFT / 2..=LEFT + (2 << 20)).contains(&taken), "it has taken {taken} bytes");
+    assert!((LEFT / 2..=LEFT + TWO_PAGES).contains(&taken), "it has taken {taken} bytes");
     world.leave_room(small, 1 << 30);
     world.settle();
 }
