@@ -4,9 +4,9 @@ use std::ops::ControlFlow;
 
 use ledgerline_adversary::LiarKind;
 use ledgerline_commit::{Done, Goal};
-use ledgerline_protocol::{Draft, Entry, MemberId, Reason, ReplicaId, Submission, Timing, Write};
+use ledgerline_protocol::{Draft, Entry, Reason, ReplicaId, Submission, Timing, Write};
 use ledgerline_replica::{Event, Store};
-use ledgerline_sim::{Setup, World, ms};
+use ledgerline_sim::{Setup, Weather, World, ms};
 
 use crate::empty_epochs::{black_out, have_applied};
 use crate::script::*;
@@ -339,62 +339,47 @@ fn an_exhausted_replica_stores_no_more_for_being_restarted() {
     world.settle();
 }
 
-/// A real disk keeps this much beyond what it says is left, beside a segment of the log.
-const TWO_PAGES: u64 = 4 << 20;
-
-/// Gives `replica` a disk that ends after `bytes` more, and returns the most that it takes during `work`.
-fn most_taken(
-    world: &mut World,
-    replica: ReplicaId,
-    bytes: u64,
-    work: impl Fn(&mut World, u32),
-) -> u64 {
-    let used = |world: &World| stored_bytes(world, replica) + world.log_bytes(replica) as u64;
-    let (before, mut most) = (used(world), 0);
-    for step in 0..2_000 {
-        most = most.max(used(world).saturating_sub(before));
-        world.leave_only_slack(replica, bytes.saturating_sub(used(world).saturating_sub(before)));
-        work(world, step);
-        world.run_for(ms(5));
-    }
-    most
-}
-
-fn megabytes(world: &mut World, member: MemberId, count: u32) -> Submission {
-    let key = |it: u32| format!("rec/r0/large/{}-{}-{it}", member.0, world.now().0).into();
+fn save_megabytes(world: &mut World, count: u32) {
+    let key = |it: u32| format!("rec/r0/large/{}-{it}", world.now().0).into();
     let writes = (0..count).map(|it| (key(it), Write::Put(vec![7; 1_000_000].into()))).collect();
-    world.build(member, &Draft { writes, ..Draft::default() })
+    let large = world.build(AUTHOR, &Draft { writes, ..Draft::default() });
+    assert_saved(&world.commit(&large));
 }
 
 #[test]
 fn an_outvoted_replica_takes_no_part_that_would_run_its_disk_out() {
-    const LEFT: u64 = 8 << 20;
-    let (mut world, [small, ..]) = (with_a_sealed_record(), cast());
-    let taken = most_taken(&mut world, small, LEFT, |world, step| {
-        if [10, 20].contains(&step) {
-            let large = megabytes(world, AUTHOR, 7);
-            assert_saved(&world.commit(&large));
-        }
-    });
-    assert!(taken <= LEFT + TWO_PAGES, "it has taken {taken} bytes");
-    world.leave_room(small, 1 << 30);
-    world.settle();
+    let logged_mb = |left_mb: u64| {
+        let (mut world, [small, ..]) = (with_a_sealed_record(), cast());
+        world.leave_only_slack(small, left_mb * 1_000_000);
+        world.run_for(ms(100));
+        save_megabytes(&mut world, 7);
+        world.run_for(ms(500));
+        let logged_bytes = world.log_bytes(small);
+        world.leave_room(small, 1 << 30);
+        world.settle();
+        logged_bytes / 1_000_000
+    };
+    assert_eq!([13, 15].map(logged_mb), [0, 7], "it needs room in the log and in the store");
 }
 
 #[test]
 fn nor_does_it_ask_for_more_pages_than_it_could_store() {
-    const LEFT: u64 = 20 << 20;
-    let (mut world, [small, ..]) = (with_a_sealed_record(), cast());
-    world.crash(small);
-    for _ in 0..10 {
-        let large = megabytes(&mut world, AUTHOR, 5);
-        assert_saved(&world.commit(&large));
-        world.run_for(ms(1_000));
-    }
-    world.run_for(ms(10_000));
-    world.start(small);
-    let taken = most_taken(&mut world, small, LEFT, |_, _| {});
-    assert!((LEFT / 2..=LEFT + TWO_PAGES).contains(&taken), "it has taken {taken} bytes");
-    world.leave_room(small, 1 << 30);
-    world.settle();
+    let most_in_a_round_trip = |left_bytes: u64| {
+        let timing = Timing { retention_epochs: 30, ..Timing::default() };
+        let (mut world, [small, ..]) = (World::new(Setup { timing, ..Setup::default() }), cast());
+        world.crash(small);
+        (0..12).for_each(|_| save_megabytes(&mut world, 5));
+        world.run_for(ms(60_000));
+        world.set_weather(Weather { latency: ms(100), ..Weather::default() });
+        world.leave_only_slack(small, left_bytes);
+        world.start(small);
+        let stored = Vec::from_iter((0..300).map(|_| {
+            world.run_for(ms(150));
+            stored_bytes(&world, small)
+        }));
+        assert!(stored[299] > 60_000_000, "it has copied only {}", stored[299]);
+        stored.windows(2).map(|it| it[1].saturating_sub(it[0])).max().unwrap()
+    };
+    let [short, roomy] = [4 << 20, 1 << 30].map(most_in_a_round_trip);
+    assert!(short <= 4 << 20 && roomy > 4 << 20, "{short} and {roomy} bytes");
 }
