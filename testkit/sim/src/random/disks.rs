@@ -81,6 +81,7 @@ impl Run {
             && self.world.is_newest_start(replica)
             && !self.world.has_copy(replica)
             && !self.world.is_tainted(replica)
+            && !self.world.has_failed_store(replica)
     }
 
     pub(super) fn strike_disk(&mut self, fault: Fault, preferred: ReplicaId, outage: Duration) {

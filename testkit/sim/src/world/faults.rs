@@ -214,6 +214,11 @@ impl World {
         self.node(replica).store.damage();
     }
 
+    /// Whether its store has failed. Until its next tick it does not know, and still says that it serves.
+    pub fn has_failed_store(&self, replica: ReplicaId) -> bool {
+        self.node(replica).store.check().is_err()
+    }
+
     /// Silently puts back a row that [`stored_row`](Self::stored_row) has given.
     pub fn put_back_row(&mut self, replica: ReplicaId, key: &str, row: &[u8]) {
         self.note(|| format!("{replica}'s store has an old row for {key}"));
