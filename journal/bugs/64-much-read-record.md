@@ -47,5 +47,5 @@ about 400 ms, so two a second at random come in bursts that outlast a call. The 
 Before that change, a line that never let readers go first saved 99% of the updates, but as few as 87% of the readers.
 
 **With [parts offered at a distance](145-queued-readers-at-150-ms.md).** A deserter's part was in an update's way for 6 round trips more than it needed to be. The eight draws now pass. In 32 more, every update
-is saved, and at least 99.5% of readers in all but one, which has 99.45%. So `so_it_is_whatever_the_draw`, a slow test, is the one that is expected to fail.
+is saved, and at least 99.5% of readers in all but one, which has 99.45%. So `so_it_is_whatever_the_draw` has that one, and is expected to fail.
 On real processes, one run of `hot-read-stalls` at 70 ms and 100 calls a second, beside a silent liar, saved all 815 calls and all 20 updates. It had no control.

@@ -348,12 +348,11 @@ fn a_much_read_record_is_read_and_updated_at_a_distance_while_other_readers_dese
     read_and_update_beside_deserters(0..8);
 }
 
-/// A burst of updates can still keep readers from the record for as long as a call lasts.
+/// This is the one draw in forty that loses too many readers.
 #[test]
-#[ignore = "it takes five minutes"]
 #[should_panic(expected = "bug 64:")]
 fn so_it_is_whatever_the_draw() {
-    read_and_update_beside_deserters(8..128);
+    read_and_update_beside_deserters(28..29);
 }
 
 fn read_and_update_beside_deserters(draws: std::ops::Range<u64>) {
