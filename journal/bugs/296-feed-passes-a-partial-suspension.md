@@ -19,7 +19,9 @@ check found that one which was passing through a past suspension expired, althou
 
 **Cost.** In just those two cases, a client of 445b97c2 refuses the cursor as damaged, until a newer one has taken it
 further. Nothing can be known of a cursor that 445b97c2 stored. Within a time of narrowed rights it expires, and
-anywhere else it goes on.
+anywhere else it goes on. An independent check found that the same needless expiry meets a cursor of ours that starts at such a
+time, if it is stored before its first page by a client whose charter file is older than that time. It can be started anew. To
+mend that, opening such a feed would have to wait for the replicas, and so fail in an outage.
 
 **Other ways.** Stopping a feed whenever rights shrink would end every feed whose grants were narrowed for good. Going
 back for what was passed over would need a stretch of places for each set of rights, through splits, and would still
