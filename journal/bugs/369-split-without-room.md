@@ -1,4 +1,6 @@
-# 369. A split could leave both halves without room for new data
+# 369. A split can leave both halves without room for new data
+
+**Open** only for a split that is sent with `--force`, or whose disks fill after the check. Nothing is lost, and more disk ends it.
 
 **How it showed.** An independent check of the core split a store of 170 MiB of small records, on disks of 600 MiB that were
 45% full. Every put was refused 20 s later, and four retention periods later too. 445b97c2 does the same.
@@ -15,5 +17,5 @@ disk lacks how much, and overlooks two small disks. Neither check holds if a dis
 
 **Cost.** A shard whose disks are already too full must have them enlarged before it is split. A split gave those no room anyway.
 
-**Test.** `a_split_is_refused_if_the_disks_cannot_hold_both_halves`, on real processes. It replaces an expected failure of that name in the
-simulator, which asked for the abstention, and whose disks have no tables to share.
+**Tests.** `a_child_is_not_founded_on_a_disk_that_cannot_hold_both_halves` passes, on real processes.
+`a_split_is_refused_if_the_disks_cannot_hold_both_halves`, which asks for the abstention, is expected to fail.

@@ -219,6 +219,7 @@ fn put_in_place(draft: &Path, store: &Path) -> io::Result<()> {
     if !draft.starts_with(store) {
         return fs::rename(draft, store);
     }
+    directory::create(store)?;
     for name in directory::names_in(draft)? {
         fs::rename(draft.join(&name), store.join(name))?;
     }

@@ -20,6 +20,18 @@ pub(crate) fn name(child: ShardId, applied: Epoch) -> String {
     format!("{}-{}", child.0, applied.0)
 }
 
+pub(crate) fn in_folder(folder: &Path, child: ShardId) -> Vec<Seed> {
+    let seed = |entry: fs::DirEntry| {
+        let file_name = entry.file_name();
+        let applied = Epoch(file_name.to_str()?.split_once('-')?.1.parse().ok()?);
+        (file_name == *name(child, applied)).then(|| Seed { applied, path: entry.path() })
+    };
+    let entries = fs::read_dir(folder).into_iter().flatten();
+    let mut seeds = Vec::from_iter(entries.flatten().filter_map(seed));
+    seeds.sort();
+    seeds
+}
+
 /// No row has an empty name.
 fn row_check(key: &RowKey) -> [u8; 8] {
     key.mac(b"", ROW_CHECK.as_bytes())
@@ -106,15 +118,7 @@ impl DataFolder {
 
     /// Those that are meant for `child`, oldest first. A parent that cannot be read has left none.
     pub fn seeds(&self, child: ShardId) -> Vec<Seed> {
-        let seed = |entry: fs::DirEntry| {
-            let file_name = entry.file_name();
-            let applied = Epoch(file_name.to_str()?.split_once('-')?.1.parse().ok()?);
-            (file_name == *name(child, applied)).then(|| Seed { applied, path: entry.path() })
-        };
-        let entries = fs::read_dir(self.path().join(PARENT).join(FOLDER)).into_iter().flatten();
-        let mut seeds = Vec::from_iter(entries.flatten().filter_map(seed));
-        seeds.sort();
-        seeds
+        in_folder(&self.path().join(PARENT).join(FOLDER), child)
     }
 
     /// Makes a copy of `seed` the store, which must be empty. The seed stays, in case this folder is lost.

@@ -253,7 +253,7 @@ fn refusal_to_split(cluster: &mut TestCluster) -> Option<String> {
 
 /// A file passes for the tables of a store of small records, which takes under half of its disk.
 #[test]
-fn a_split_is_refused_if_the_disks_cannot_hold_both_halves() {
+fn a_child_is_not_founded_on_a_disk_that_cannot_hold_both_halves() {
     if !crate::volume::has_own_mounts() {
         return;
     }

@@ -22,6 +22,16 @@ impl Database {
         self.rocks.path().with_file_name(seeds::FOLDER)
     }
 
+    /// An empty file, which says that a seed has been copied from another mount.
+    fn note_of_copy(&self, child: ShardId) -> PathBuf {
+        self.seed_folder().join(format!("copied-for-{}", child.0))
+    }
+
+    /// Whether the child has deleted a seed that we copied for it. It does so only once it has its own data for good.
+    fn has_spent_a_copy(&self, child: ShardId) -> bool {
+        self.note_of_copy(child).exists() && seeds::in_folder(&self.seed_folder(), child).is_empty()
+    }
+
     /// A copy that ran out of room would stop the replica, and so would each next one.
     fn lacks_for_seed(&self, child: ShardId, applied: Epoch) -> u64 {
         let (folder, store) = (self.seed_folder(), self.rocks.path());
@@ -48,6 +58,10 @@ impl Database {
             self.attempt(|rocks| Checkpoint::new(rocks)?.create_checkpoint(&seed))?;
             tracing::info!(child = child.0, %applied, "left a seed");
         }
+        if space::seed_bytes(self.rocks.path()) > 0 {
+            or_fail(directory::sync(&folder))?;
+            or_fail(fs::write(self.note_of_copy(child), ""))?;
+        }
         or_fail(directory::sync(&folder))
     }
 }
@@ -61,6 +75,10 @@ impl RocksStore {
             return false;
         }
         if let lacking_bytes @ 1.. = self.database.lacks_for_seed(child, applied) {
+            // After a restart or a restore we come by the split again, and the child has the first copy's room.
+            if self.database.has_spent_a_copy(child) {
+                return true;
+            }
             tracing::error!(
                 lacking_bytes,
                 "the split waits for room in the data folder, to copy the store there from its own volume"

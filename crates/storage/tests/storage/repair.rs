@@ -154,4 +154,15 @@ fn a_seed_that_must_be_copied_from_another_mount_is_checked_and_waits_for_room()
     eventually(|| store.leave_seed(ShardId(1), Epoch(1)));
     let seed = RocksStore::open(data.path().join("seeds/1-1"), row_key()).unwrap();
     assert!(seed.get(None, b"d00000").is_some());
+
+    // It starts again from before the split, and has no room for a second copy.
+    drop((seed, store));
+    volume::resize(data.path(), 100);
+    let leave = |epoch| {
+        let mut store = RocksStore::open(data.path().join("store"), row_key()).unwrap();
+        store.leave_seed(ShardId(1), Epoch(epoch))
+    };
+    assert!(!leave(2), "the child has yet to take its data");
+    fs::rename(data.path().join("seeds/1-1"), data.path().join("child")).unwrap();
+    assert!(leave(1) && leave(0), "it waits for room for a seed that no one needs");
 }

@@ -302,6 +302,22 @@ fn a_member_that_deletes_until_it_is_refused_leaves_the_reserve_for_a_change_to_
     assert_saved(&world.commit(&change));
 }
 
+/// As `submit --force` sends it, although no replica of the child waits.
+#[test]
+#[should_panic(expected = "bug 369:")]
+fn a_split_is_refused_if_the_disks_cannot_hold_both_halves() {
+    let (mut world, [replica, ..]) = (World::new(Setup::default()), cast());
+    let header = save(&mut world, KEY, &"x".repeat(500_000));
+    world.run_until_sealed(header.ts());
+    let stored = stored_bytes(&world, replica);
+    cast().into_iter().for_each(|replica| world.leave_room(replica, stored / 2));
+    let mut terms = world.next_terms(world.now() + ms(5_000));
+    World::split_in(&mut terms, replica.shard);
+    let change = world.propose(terms).submission(AUTHOR, world.now() + ms(2));
+    let done = world.commit(&change);
+    assert!(!matches!(done, Done::Committed { .. }), "bug 369: nothing checks the room");
+}
+
 #[test]
 #[should_panic(expected = "bug 370:")]
 fn the_seals_of_a_full_shard_that_idles_leave_its_reserve_for_deletes() {

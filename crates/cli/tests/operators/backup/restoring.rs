@@ -115,7 +115,11 @@ fn a_new_volume_in_the_stores_place_takes_a_backup_or_a_copy_from_peers() {
         fs::remove_dir_all(if has_log { data.join("store") } else { data.clone() }).unwrap();
         crate::volume::mount(&data.join("store"), 200);
         fs::create_dir(data.join("store/lost+found")).unwrap();
-        backup.iter().for_each(|backup| _ = printed_by(&restore(backup, &data)));
+        fs::set_permissions(data.join("store"), fs::Permissions::from_mode(0o755)).unwrap();
+        if let Some(backup) = backup {
+            printed_by(&restore(&backup, &data));
+            assert_eq!(data.join("store").metadata().unwrap().mode() & 0o777, 0o700);
+        }
         cluster.restart(victim).unwrap();
         cluster.wait_ready().unwrap();
         assert!(!cluster.log(victim).contains("is damaged"), "{}", cluster.log(victim));
