@@ -13,4 +13,7 @@ gone, so a replica keeps its vote log: an old store beside a newer log is a stat
 
 `--found` still refuses an empty folder `log`, which may be a volume that has not been mounted.
 
+A replica of 445b97c2 cannot start on a volume that was restored so, if it has `lost+found`. Its own tool refused that restore. Remove
+that folder, or start this build on it once.
+
 **Test.** `a_new_volume_in_the_stores_place_takes_a_backup_or_a_copy_from_peers`.
