@@ -19,7 +19,7 @@ that would regain any of those changes nothing without `--may-reopen`, as in [bu
 | Twins of the history's records | The last release's erasures have no record, and a second lost shard would hide the tail again |
 | Have the export name the members whose lists it lost | It asks fewer members, but fails in silence on an export that was not told of the loss |
 
-**Cost.** A member that loses its keyring around a reload is asked although it may have erased nothing. Two tests of such
+**Cost.** A member that loses its keyring around a reload is asked although it may have erased nothing. Three tests of such
 recoveries now give that consent.
 
 **What cannot be known.** A copy that is exactly as old as the lost shard's backup agrees with all that survives. It opens

@@ -271,7 +271,15 @@ async fn recover_from(seed: u64) {
             let is_flag = |row: &mut Value| {
                 [Doubt::Deletes, Doubt::All].iter().any(|it| row["key"] == it.flag("m7").as_str())
             };
-            flags.extend(rows.extract_if(.., is_flag));
+            let own = Vec::from_iter(rows.extract_if(.., is_flag));
+            // Only a split can have parted a write from its twin.
+            let ancestor = |it: ShardId| history.cluster.charter().ancestor_of(it);
+            let has_lost_kin =
+                lost.keys().any(|it| *it != shard && ancestor(*it) == ancestor(shard));
+            assert!(
+                has_lost_kin || own.iter().all(|it| it["key"] != Doubt::All.flag("m7").as_str())
+            );
+            flags.extend(own);
             assert_eq!(rows, history.rows_due(shard, &lost), "{shard:?}, seat {seat}");
             list.extend(parsed(fs::read_to_string(history.file("list")).unwrap()));
         }

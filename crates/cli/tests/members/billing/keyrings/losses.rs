@@ -150,7 +150,10 @@ async fn a_backup_from_before_the_made_up_keys_still_knows_the_requests_under_th
     desk.said("keys publish");
     desk.said(&payment(1));
     fs::write(key_path(&desk, "m0.keyring"), backup).unwrap();
-    desk.said("keys rotate --lost --old-key cluster/keys/m0.old --own-erasures --may-reopen");
+    // That edition added no secret, so it may have been an erasure.
+    let rotate = "keys rotate --lost --old-key cluster/keys/m0.old";
+    desk.refuses(rotate, "may have erased");
+    desk.said(&format!("{rotate} --own-erasures --may-reopen"));
     assert!(desk.said(&payment(1)).contains("Already saved"));
 }
 
