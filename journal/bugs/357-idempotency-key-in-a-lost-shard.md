@@ -30,11 +30,14 @@ its shard and a lost one since the backup, or all members if its history does no
 | The backup is from level 1 | Every key that is not known |
 | The shard has been split from a lost one since | The same |
 | It is of a later region, and two founding shards are lost, or the only one | The same |
-| Otherwise | Those of them whose transactions delete |
+| Otherwise | Those of them that delete, or that state a `request` other than their writes |
 
 A repeat whose record has survived gets its usual answer. The refusal names a record, by creating which the member says
 that it will repeat nothing from that time. That name has the consortium's id, so it does not hold for a further loss.
 Imports go by the same flags.
+
+The last row at first went by the repeat's own writes. An independent check then had a function delete a voucher if there
+was one, and pay cash if not: 8 of 20 repeats paid. Only a request that is its writes shows what its first run did.
 
 | option | why not |
 |---|---|
@@ -42,7 +45,8 @@ Imports go by the same flags.
 | Twins for deletes, until a shard says that it is full | Those made beside a full shard would still be repeated |
 | No twins, and this refusal after every loss | It stops every member that was busy, and a member that is wrong about its programs pays twice |
 
-**Cost.** In a loaded consortium, a client's first keyed call reads two more records, and needs their shards. A flag
+**Cost.** In a loaded consortium, a client's first keyed call reads two more records, and needs their shards, which is
+[bug 399](399-keyed-calls-need-unrelated-shards.md). A flag
 outlasts later reloads, so its member must speak again after each. Clients of the last release do not heed it.
 
 **What is no fault.** A key that has outlived its writes still says "already saved". It was saved, the list to reconcile

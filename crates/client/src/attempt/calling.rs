@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use ledgerline_commit::Session;
-use ledgerline_protocol::{Entry, Key, Submission, Timestamp, Write};
+use ledgerline_protocol::{Entry, Key, Submission, Timestamp};
 
 use super::checking::{Effect, again};
 use super::member::Member;
@@ -71,7 +71,7 @@ impl Member {
                 idempotency.fill_in(&mut rw_set, result.is_ok(), charter, run.retry.attempts);
                 // A failure stands only if the key is unused, so a repeat that is known gets its usual answer.
                 if result.is_ok() && rw_set.failed_write.is_none() {
-                    let deletes = rw_set.writes.values().any(|it| *it == Write::Delete);
+                    let deletes = idempotency.may_have_deleted(&rw_set);
                     let timeout = run.reading_deadline().since(now());
                     rw_set.failed_write = self.rule_out_doubt(deletes, timeout).await.err();
                 }

@@ -16,7 +16,7 @@ use crate::error::Error;
 /// Which of a member's requests may have been forgotten.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Doubt {
-    /// Those that delete, since a delete has no twin.
+    /// Those that may have deleted, since a delete has no twin.
     Deletes,
     All,
 }

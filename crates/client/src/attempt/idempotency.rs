@@ -85,6 +85,14 @@ impl Idempotency {
         rw_set.writes.insert(self.record.clone(), write);
     }
 
+    /// Whether an earlier run of this request may have deleted something, and so have had no twin there. Unless the
+    /// request is its writes, that run may have written quite otherwise.
+    pub fn may_have_deleted(&self, rw_set: &ReadWriteSet) -> bool {
+        // Only then does the record have its second digest.
+        let is_its_writes = matches!(rw_set.writes.get(&self.record), Some(Write::Put(it)) if it.len() > size_of::<Digest>());
+        !is_its_writes || rw_set.writes.values().any(|it| *it == Write::Delete)
+    }
+
     /// Whether the record that an earlier transaction `saved` is of the same request as this one.
     ///
     /// A create has done all that a put asks for, but a put has not checked what a create would.

@@ -5,6 +5,7 @@ use std::fs;
 use std::path::Path;
 use std::process::{Command, Output};
 
+use ledgerline_client::{Doubt, Error, Options, Transaction};
 use ledgerline_cluster::{Plan, trace_tables};
 use ledgerline_protocol::{Hasher, Kind, Level, MemberId, SecretKey, TableTerms, Terms, encode};
 
@@ -295,14 +296,14 @@ async fn nor_is_one_from_the_first_level() {
     printed_by(&run("txn put rec/r0/g/2 x --as m1"));
     let running = new.client(1).await;
     let doubt = || patiently(|| running.rule_out_doubt(false));
-    assert!(matches!(doubt().await, Err(ledgerline_client::Error::MayBeRepeat { .. })));
+    assert!(matches!(doubt().await, Err(Error::MayBeRepeat { .. })));
     printed_by(&run(&release_asked_by(&run(&payment(99))).unwrap()));
     assert!(printed_by(&run(&payment(99))).starts_with("Saved"));
     assert_eq!(doubt().await, Ok(()));
 }
 
-#[test]
-fn a_delete_that_may_be_a_repeat_destroys_no_later_record() {
+#[tokio::test(flavor = "multi_thread")]
+async fn a_delete_that_may_be_a_repeat_destroys_no_later_record() {
     let delete = |it| format!("txn delete rec/r1/g/{it} --as m1 --idempotency-key {it}");
     let (old, new) = reload_after(Level::SECOND, delete);
     let run = |words: &str| run_in(old.dir(), &new, words);
@@ -316,6 +317,38 @@ fn a_delete_that_may_be_a_repeat_destroys_no_later_record() {
     assert_fails_with(&run("import deletes --as m1"), "add --new");
     printed_by(&run("import deletes --as m1 --new"));
     printed_by(&run(&payment(99)));
+
+    // A function that has deleted what it found does something else when it is repeated.
+    let pay = |it: Transaction| async move {
+        if it.get("rec/r1/g/voucher").await?.is_none() {
+            it.put("rec/r1/g/cash", "paid");
+        }
+        Ok::<_, Error>(())
+    };
+    let (client, options) = (new.client(1).await, Options::idempotent("other").with_request("pay"));
+    let repeat = patiently(|| client.transact_with(options.clone(), pay)).await;
+    assert!(matches!(repeat, Err(Error::MayBeRepeat { .. })), "{repeat:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "bug 399:")]
+async fn in_a_loaded_consortium_some_keyed_calls_do_without_a_shard_that_is_down() {
+    let mut cluster = TestCluster::start(&Plan { shards: 2, ..open_for_loading() });
+    let client = cluster.client(1).await;
+    let down = cluster.charter().locate(&Doubt::All.flag("m1")).unwrap().shard;
+    let key = ["rec/r1/g/1", "rec/r0/g/1"][usize::from(down.0)];
+    write(&client, |it| it.put(key, "first")).await.unwrap();
+    cluster.kill_together(&Vec::from_iter(down.replicas())).unwrap();
+    write(&client, |it| it.put(key, "plain")).await.unwrap();
+    let put = |number: u8| {
+        let work = move |it: Transaction| async move {
+            it.put(format!("{key}-{number}"), "keyed");
+            Ok::<_, Error>(())
+        };
+        client.transact_with(Options::idempotent([number]), work)
+    };
+    let results = futures::future::join_all((0..16).map(put)).await;
+    assert!(results.iter().any(Result::is_ok), "bug 399: each needs that shard");
 }
 
 /// The last release's imports leave no twins.
