@@ -16,6 +16,11 @@ pseudonym. It does so alone, from the id. Whoever can do that can also try every
 Only the last two help. Both need other tables, which no amendment can give, and neither takes back a key that has been
 given.
 
+**An attempt.** We had an offer give the key only once a contract is agreed, and ran that on a local cluster. A hospital that
+was only offered one was then denied. But having accepted, it could not bill at all ("there is no such contract") until the
+insurer had acted again. And it then named both ids that it tried, of which one was never enrolled. So it breaks the documented
+steps, and only delays the leak. It was not kept.
+
 **Why no fix exists in this design.** A hospital can bill any enrolled patient from the moment of an offer, while the
 insurer's clients are down, and no replica may learn the id. So its own secrets and the ledger's public answers suffice
 to compute the pseudonym of any id. Replicas hold no secret that could enter into that, so the hospital can repeat the
