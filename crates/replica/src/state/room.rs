@@ -239,7 +239,8 @@ impl Room {
     /// Whether the seals of so many `missed` epochs may be made at full speed, beside those that are `kept`.
     /// Like a member, they take no more room than they leave.
     pub fn takes_seals(&self, kept: u64, missed: u64) -> bool {
-        missed <= RUN_EPOCHS || kept.min(2 * missed) * SEAL_BYTES < self.bytes_for_data()
+        let room_bytes = self.spare_bytes().saturating_sub(self.space.reserve_bytes);
+        missed <= RUN_EPOCHS || kept.min(2 * missed) * SEAL_BYTES < room_bytes
     }
 
     pub fn disk_use(&self) -> DiskUse {
@@ -274,6 +275,15 @@ mod tests {
         };
         let stored_mib = (0..).find(|it| room(*it, YOUNG_EPOCHS).is_full()).unwrap();
         (stored_mib, !room(stored_mib + SEALS_MIB, 0).is_spent())
+    }
+
+    #[test]
+    fn missed_time_is_sealed_in_the_room_that_is_kept_for_seals() {
+        let (used_bytes, free_bytes, reserve_bytes) = (200 << 20, 80 << 20, 16 << 20);
+        let space = Space { used_bytes, free_bytes, reserve_bytes, ..Space::ENDLESS };
+        let mut room = Room::new(space);
+        room.measure(space, Epoch(0), YOUNG_EPOCHS);
+        assert!(room.is_full() && room.takes_seals(600, 600));
     }
 
     #[test]
