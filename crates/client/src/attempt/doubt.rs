@@ -10,27 +10,11 @@ use futures::future::{BoxFuture, try_join_all};
 use ledgerline_protocol::{Charter, Entry, IDEMPOTENCY_TABLE, Key, LOADER};
 
 use super::holding::is_loading;
-use super::{Member, Options, View};
+use super::member::Member;
+use super::options::Options;
+use super::twins::Doubt;
+use super::view::View;
 use crate::error::Error;
-
-/// Which of a member's requests may have been forgotten.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Doubt {
-    /// Those that may have deleted, since a delete has no twin.
-    Deletes,
-    All,
-}
-
-impl Doubt {
-    /// The record by which an export says so.
-    pub fn flag(self, member: &str) -> Key {
-        let name = match self {
-            Doubt::Deletes => "deletes",
-            Doubt::All => "all",
-        };
-        format!("{IDEMPOTENCY_TABLE}/{member}/{name}-torn").into()
-    }
-}
 
 /// The record by which a member ends its doubt. It is named for the consortium, so that it outlasts no further loss.
 fn release_of(member: &str, charter: &Charter) -> Key {

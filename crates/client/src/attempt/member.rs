@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use ledgerline_protocol::{Charter, Levels, SecretKey};
 
-use super::doubt::Doubt;
 use super::holding::Holding;
 use super::read_cache::ReadCache;
 use super::tickets::SharedQueues;
+use super::twins::Doubt;
 use crate::error::Error;
 use crate::link::Link;
 

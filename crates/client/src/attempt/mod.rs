@@ -21,12 +21,11 @@ mod twins;
 mod view;
 
 pub use calling::Saved;
-pub use doubt::Doubt;
 pub(crate) use idempotency::idempotency_record;
 pub use idempotency::{is_loaded_mark, loaded_mark, twinned_record};
 pub(crate) use member::Member;
 pub use options::Options;
 pub(crate) use read_write_set::ReadWriteSet;
 pub(crate) use turns::Turns;
-pub use twins::{request_shards, twins};
+pub use twins::{Doubt, request_shards, twins};
 pub(crate) use view::View;

@@ -5,6 +5,25 @@ use std::collections::BTreeSet;
 
 use ledgerline_protocol::{Charter, Hasher, IDEMPOTENCY_TABLE, Key, ShardId};
 
+/// Which of a member's requests may have been forgotten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Doubt {
+    /// Those that may have deleted, since a delete has no twin.
+    Deletes,
+    All,
+}
+
+impl Doubt {
+    /// The record by which an export says so.
+    pub fn flag(self, member: &str) -> Key {
+        let name = match self {
+            Doubt::Deletes => "deletes",
+            Doubt::All => "all",
+        };
+        format!("{IDEMPOTENCY_TABLE}/{member}/{name}-torn").into()
+    }
+}
+
 /// The shards that can hold such a record. Those of a region that opened later cannot.
 pub fn request_shards(charter: &Charter) -> Vec<ShardId> {
     charter.scope(IDEMPOTENCY_TABLE).expect("every charter has it").shards
