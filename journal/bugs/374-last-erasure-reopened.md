@@ -1,6 +1,6 @@
 # 374. After the loss of a shard and a keyring, `recover` reopens the last erasure without asking
 
-It is what was left of bug 311.
+**Open.** It is fixed in part, as "What is left" says. It is what was left of bug 311.
 
 **How it showed.** An independent check of reloads erased four patients after a shard's last backup, and lost the keyring with
 that shard, which had the last erasure's record. `keys recover` succeeded with no warning, and that patient's claim opened
@@ -21,6 +21,12 @@ that would regain any of those changes nothing without `--may-reopen`, as in [bu
 
 **Cost.** A member that loses its keyring around a reload is asked although it may have erased nothing. Three tests of such
 recoveries now give that consent.
+
+**What is left.** An independent check found two ways round this, with a copy that the surviving history shows to be
+outdated. `rotate --lost` on that copy doubts only the keys that are gone, and not the secrets that the copy holds. And
+`publish` compares it only with the list, which was set back, so it then counts as having shown the history to be whole.
+Either reopened the last erasure for 1 of 5 hospitals. Neither has a fix or a test yet. `rotated` should doubt the held secrets
+too, and a list that is older than the history's last record should count as no keyring's.
 
 **What cannot be known.** A copy that is exactly as old as the lost shard's backup agrees with all that survives. It opens
 by itself what was erased after it.
