@@ -281,13 +281,13 @@ fn one_answer_that_trickles_holds_up_no_read_and_two_are_waited_for() {
     }
 }
 
-#[test]
-fn beside_two_answers_that_trickle_only_a_third_copy_is_asked_for() {
+/// How many copies are asked for in so many milliseconds, if all of those keep arriving.
+fn copies_asked_for(milliseconds: u32) -> usize {
     let mut script = Script::idle();
     let query = Query { target: Target::Key("note/r0/m0/1".into()), at: None };
     script.session.read(query, Breadth::Narrow, script.deadline());
     let mut copies = Vec::new();
-    for _ in 0..3_000 {
+    for _ in 0..milliseconds {
         script.run(1);
         for (to, request) in std::mem::take(&mut script.sent) {
             match request {
@@ -300,5 +300,17 @@ fn beside_two_answers_that_trickle_only_a_third_copy_is_asked_for() {
         }
         copies.iter().for_each(|replica| script.session.arriving(*replica, script.now));
     }
-    assert_eq!(copies.len(), 3, "bug 170: {copies:?} fill the link");
+    copies.len()
+}
+
+#[test]
+fn beside_two_answers_that_trickle_only_a_third_copy_is_asked_for() {
+    assert_eq!(copies_asked_for(3_000), 3, "bug 170: they fill the link");
+}
+
+/// Two copies of 2 MB take this long on a link of 20 Mbit/s, which a third would only share.
+#[test]
+#[should_panic(expected = "bug 170:")]
+fn and_none_while_two_fill_the_readers_own_link() {
+    assert_eq!(copies_asked_for(1_600), 2, "bug 170: a third slows them");
 }
