@@ -12,7 +12,7 @@ clocks and 175 at level 1 have expected failures. Other rows say if they have be
 | Planted bug "a scan that is cut short passes for a complete one" | Its line, `let key = key?;`, has left `ranges.rs` | **Cannot be planted.** Find `let Ok(met) = met else {`, and replace it with `if met.is_err() { break; } let Ok(met) = met else {` |
 | `with_little_room_missed_time_is_all_sealed...` (152) | c337e89f moved the commit from 15 s before the outage to 35 s. The page's "last 10 s" became "last seconds" | **Weaker,** and no reason is given. Restore 15 s. Add 0 s as an expected failure |
 | `and_while_three_clocks_leap_under_running_replicas` (155) | 7b4af46a deleted it with the rule that made it pass | **Weaker.** The page admits the fault. Restore it as an expected failure |
-| `truth/bills.rs`, `set_apart` (346) | Lawful late charges that the new rule rejects get another `CLM01`. More late charges are drawn | Design, but **weaker:** nothing checks those under the account's number. Send that first, allow only payment or rejection as a repeat, and renumber after a rejection |
+| `truth/bills.rs`, `set_apart` (346) | Lawful late charges that the new rule rejects get another `CLM01`. More late charges are drawn | Design, but **weaker:** nothing checks those under the account's number. Send that first, allow only payment or rejection as a repeat, and renumber after a rejection. **Restored** |
 | `at_level_1_a_feed_misses_nothing...` (296) | Demanded the changes. Now demands `Expired`, as at level 2 | Design. It asks for less, but silence still fails, and the rest is an expected failure. Nothing to restore. That now passes too |
 | `and_so_is_a_range_of_which_most_has_been_deleted` (175) | Moved to level 2. A passing test pins level 1's failure | Design, but **weaker.** Have the level 1 test demand `Some(1_000)` as an expected failure. Also confirm the scan: at these 40,000 keys real calls fail, and the test passes. **Restored:** both are expected failures, and a wrong count fails outright |
 | `an_exhausted_replica_neither_applies_nor_copies...` | 3b6d3711 moved the first sample from 70 s to 140 s, and added the log | Stricter on the log, and was weaker on the store. **Restored:** it also compares `stored_bytes` at 70 s |
@@ -62,3 +62,56 @@ Only 152's expected failure was replaced. The others pass with their own asserti
 | The rest of `clocks_ahead.rs` | Rewritten. Four early clocks pass | Stricter |
 | `a_late_charge_is_paid_once_and_replaces_only_itself` | A replacement of the whole account is accepted | Design. It checks the balance |
 | The rest of `accounts.rs`, `losses.rs` and both `reloading.rs` | Take new steps: `loading`, `--may-reopen`, `release --unnamed`. A mirror keeps an unnamed claim | Design, or stricter |
+
+## From 4ab79b24 on
+
+An independent check read each change to an existing test up to ad2efed1, but for the tests of stalls, which it had changed itself. It ran none.
+
+| test | what changed | as strict? |
+|---|---|---|
+| `a_split_is_refused_if_the_disks_cannot_hold_both_halves` (369) | The simulator's expected failure is deleted. One of that name now runs a child's replica with `--proposal` | **No.** The old one demanded that the shard refuse the split. One that is sent with `--force` still commits, and nothing shows that. The bug's page says so |
+| `a_backup_from_before_the_made_up_keys_...` | Its command gained `--own-erasures --may-reopen` | **No.** It passed without them, and does not assert the refusal that they answer |
+| `a_claim_under_a_lost_key_that_no_list_has_...`, `a_key_file_that_was_lost_just_before_a_reload_...`, `a_loaded_consortium_does_not_take_a_later_key_file_...` | Each first asserts a refusal, and then consents | Yes on the result. They no longer demand a recovery without consent, which is the cost of the fix of bug 374 |
+| `the_last_erasure_is_not_undone_unasked_...` (374) | It asserts the refusal and that the claim stays locked. The old assertion now follows a second erasure | Yes, by the two new assertions. The old one no longer shows the bug |
+| `repeat_payments_after_a_reload` (357) | A repeat may be refused | Yes at level 2, where none may be. At level 1, where it was expected to fail, any number may be. Totals are checked as before |
+| `recover_from`, in `backup/losing.rs` | Two rows of flags are set aside before the exact comparison | **Nearly.** A missing flag fails, but a needless one passes |
+| The clerk of `billing/truth` | A late charge is renumbered only after it has been rejected as a repeat | Stricter |
+| `days_outside_an_enrolment_are_denied` | Its FHIR Claim has an identifier of its own | Yes. The old input billed one service twice |
+| `volume_a_remittance_is_written_...` | Its claims have pseudonyms | Yes |
+| `an_exhausted_replica_neither_applies_nor_copies_...` | It compares the store from 70 s on | Stricter |
+| The scans of `long_scans.rs`, and the crowds of `limit/crowds.rs` | A wrong count fails outright, and the longest queue is bounded | Stricter. The queue's 600 ms is an expected failure |
+| `so_does_a_cursor_of_level_1_that_was_kept_...` (296), `a_cursor_survives_as_text_...` | More is asserted | Stricter |
+| `test_functions_that_share_a_key_can_await_another` (298), `refunds_that_leave_no_trace_...` (302) | The first's old case passes, and a harder one is expected to fail. The second shares a helper | Yes |
+| The tests of bugs 179, 292, 352, 367, 372 and 373 | The marker is gone, and the assertions stay | Yes |
+| Two planted rows | They name new, harder tests, and the old tests stay | Yes, by reading |
+| The examples of the FHIR and mirror pages | Those that were cut from the manual are now in the tests | Yes, for those two pages. Other cuts to the manual were not compared |
+
+Since then bug 369's expected failure is back unchanged, and `a_backup_from_before_the_made_up_keys_...` asserts its refusal.
+`recover_from` now fails on a needless `all-torn`, but not on a needless `deletes-torn`.
+
+### The tests of stalls
+
+An independent check read each change, and ran the planted bugs and a sweep of `longest_stalls.rs` over distances. It did not run the two ignored tests.
+
+| test | change | verdict |
+|---|---|---|
+| Two of bug 145, and one each of 49, 64 and 142 | No longer expected to fail | As strict: the same seeds, draws, distances and bounds |
+| `also_while_seals_are_held_back` (143), and the test before it | The helper returns the attempt's number | As strict: the same 4 s and 1 s. The first attempt is a new expected failure |
+| `beside_the_slowest_add` | Split in two | As strict. Its old tests keep the check that the add never passes for stuck. The two new ones lack it |
+| `parts_that_only_half_of_a_saturated_shard_admits...` | Its body is a helper | As strict |
+| `a_much_read_record_is_read_and_updated...` (64) | Its body is a helper | As strict. But bug 64's only expected failure is now ignored, so `make test` does not run it |
+| Two planted rows on stalls | Unchanged, but the fix left their tests time to spare | **Were no longer caught.** One now names the test at 150 ms, and the other a new one. Both are caught |
+
+The new expected failures of bugs 49 and 142 use 100 and 150 ms, but the faults begin sooner. With two rounds split, the counter is unreadable from 30 ms,
+and a key is blocked for over 2 s from 70 ms. With one, the counter is unreadable if the add stalls in a shard of 70 ms and its own has 30 ms or less.
+
+Bug 64 has since been given an expected failure that is always run.
+
+### The tests of full disks
+
+An independent check read 48a0ac93, 22d9047b, c1f7813b and e2a63fd2. None eases a test that 4ab79b24 had.
+
+| change | verdict |
+|---|---|
+| The simulator counts a damaged store before its replica has noticed ([398](bugs/398-two-disks-in-a-millisecond.md)) | As strict within the faults allowed. The seed had two stale disks beside a liar |
+| Bug 395's two tests were loosened within minutes of being written, and then replaced | Each now has a control, but **neither bounds all that a shrinking disk takes,** which is what the bug is about. Only a check on real processes has shown that |

@@ -196,7 +196,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [167. Calls that debit an account with a credit limit never shared a batch](167-debits-go-alone.md) (**open**)
 - [168. Calls that each update two busy records often end as conflicts](168-two-busy-records.md) (**open**)
 - [169. A member on a narrow link could not save a large value, or many at once](169-narrow-uplink.md) (**open**)
-- [170. A member on a narrow link could not read a large value](170-narrow-downlink.md)
+- [170. A member on a narrow link could not read a large value](170-narrow-downlink.md) (**open**)
 - [171. A client took any new delay for an overload, and refused calls](171-delay-taken-for-a-queue.md) (**open**)
 - [172. Python's calls to a healthy shard queued behind those to a shard that was down](172-one-queue-for-all-shards.md)
 - [173. Just after every replica restarts, or at a split, calls can be shed or end as unknown](173-shed-after-a-restart.md)
@@ -395,12 +395,12 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [366. A reissue, or a void with an unreadable time, undid a newer correction](366-entry-of-no-known-time.md)
 - [367. A FHIR `transaction` held fewer Claims than it had](367-fewer-claims-in-a-transaction.md)
 - [368. Keys that the last release gave up as lost passed for erased](368-old-loss-passed-for-an-erasure.md)
-- [369. A split could leave both halves without room for new data](369-split-without-room.md)
+- [369. A split can leave both halves without room for new data](369-split-without-room.md) (**open**)
 - [370. A small shard that is full spends its reserve on empty seals](370-seals-spend-the-reserve.md) (**open**)
 - [371. Restarts under load fill the disk of a replica that has stopped storing](371-restarts-fill-the-disk.md)
 - [372. A keyed transaction at the limit of 3,000 items was always denied](372-twin-over-the-item-limit.md)
 - [373. Every keyed write in a later region needed shard 0](373-later-region-needs-shard-0.md)
-- [374. After the loss of a shard and a keyring, `recover` reopens the last erasure without asking](374-last-erasure-reopened.md)
+- [374. After the loss of a shard and a keyring, `recover` reopens the last erasure without asking](374-last-erasure-reopened.md) (**open**)
 - [375. A replica that has lost its marks exits at every start, if its store has no row to show](375-unmarked-and-unflushed.md)
 - [376. A new volume in the store's place took no backup, and its replica exited at every start](376-new-volume-passes-for-data.md)
 - [377. A backup that waited while the store was replaced hung for two minutes, and failed](377-backup-across-a-seed.md)
@@ -421,4 +421,11 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [392. A replacement that took in a withdrawn late charge voided its twin](392-twin-of-a-withdrawn-late-charge.md)
 - [393. An erasure did not ask about an application's table that has one of Harbor's new names](393-own-table-with-a-later-name.md)
 - [394. A short outage can be reported as a conflict](394-withdrawal-passes-for-a-race.md) (**open**)
+- [395. Large writes ran an outvoted replica's disk out, and it then exited at every start](395-large-writes-overrun-the-disk.md)
+- [396. A restore that was interrupted kept its share of the disk for good](396-interrupted-restore.md)
 - [397. After a reload and a lost keyring, a new claim that was garbled passed for lost](397-garbled-claim-passed-for-lost.md)
+- [398. The simulator failed two disks at once, and demanded that the shard recover](398-two-disks-in-a-millisecond.md)
+- [399. In a loaded consortium, a client's first keyed call needs shards that it does not touch](399-keyed-calls-need-unrelated-shards.md) (**open**)
+- [400. A parent that came by its split again waited for ever for room for a second seed](400-second-seed.md)
+- [401. A restore left the records on a new volume open to other users](401-restored-volume-readable.md)
+- [402. The room that a young shard keeps for seals was denied to seals](402-seals-denied-their-room.md)
