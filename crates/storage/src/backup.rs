@@ -207,7 +207,8 @@ impl Backup {
             .map_err(at(data))?;
         let store = folder.store();
         let draft = aside::draft_in(if store.is_dir() { &store } else { data });
-        remove(&draft)?;
+        // The second is where an earlier release left its draft.
+        remove(&draft).and(remove(&data.join(UNFINISHED)))?;
         copy_store(&self.0.store(), &draft, None).inspect_err(|_| drop(remove(&draft)))?;
         put_in_place(&draft, &store).and_then(|()| directory::sync(data)).map_err(at(data))?;
         Ok(owner.replica)

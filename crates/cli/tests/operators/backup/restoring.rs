@@ -175,7 +175,10 @@ fn a_restore_that_has_failed_does_not_spoil_the_next() {
     std::os::unix::fs::symlink("nowhere", data.join("store")).unwrap();
     assert_fails_with(&restore(&newer, &data), "Not a directory");
     fs::remove_file(data.join("store")).unwrap();
+    let earlier_draft = data.join("unfinished");
+    fs::create_dir_all(&earlier_draft).unwrap();
     printed_by(&restore(&older, &data));
+    assert!(!earlier_draft.exists());
     let key = cluster.replica_key(owner).backup_key();
     let is_foreign = DataFolder::open(&data).unwrap().holds_foreign_backup(&key).unwrap();
     assert!(!is_foreign, "its replica would empty it");
