@@ -54,7 +54,8 @@ by that release's notes.
   charges, and a claim that asks for more than the approved lines have left rests on the denied ones.
 - Another name on the second card, or the hospital's other NPI, hid the secondary.
 
-Our own tests found that a secondary for a denied line was held if an equal line had been paid.
+Our own tests found that a secondary for a denied line was held if an equal line had been paid. And 200 secondaries that gave
+one made-up id for the first plan met on one list, so that 55 failed. An id now counts only if it has a claim for that care.
 
 **What else was considered.** Voiding the secondary would make its replacement fail, since a void is final. Refunding
 it would miss one that is not yet paid, and leave nothing open to show what is owed. Refusing the correction would stop

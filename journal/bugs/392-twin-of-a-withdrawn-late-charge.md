@@ -9,5 +9,8 @@ in. Harbor took that line for the other, and voided it. The hospital was told, a
 
 **Fix.** Beside a void twin it cannot be known which is meant, so the replacement is rejected, and nothing changes.
 
+**What cannot be known.** If the twin had a `CLM01` of its own, the account's files are just those of a restating, and the
+hospital is told as much. Seed 34 draws that, and its clerk bills the voided one anew.
+
 **Test.** `a_replacement_does_not_void_the_twin_of_a_withdrawn_late_charge`. The property test now sends such late charges
 under their account's number, and gives one its own only after a rejection.

@@ -8,7 +8,7 @@ use futures::future::{BoxFuture, try_join_all};
 use futures::try_join;
 use ledgerline_client::{Options, Transaction};
 
-use crate::account::later::Aftermath;
+use crate::account::later::{Aftermath, Footing};
 use crate::account::meaning::{
     Candidate, claim_meant, is_of_another_sender, may_be_a_copy, replaced_version,
 };
@@ -311,14 +311,14 @@ impl Bill {
         account: &Account,
     ) -> Result<Standing, Error> {
         let first = Dated::now(transaction, self.id());
-        let (is_namesake, is_outdated, (), ()) = try_join!(
+        let (is_namesake, Footing { plans, is_outdated }, (), ()) = try_join!(
             x12::is_namesake(transaction, entry, &[], &self.id().payer),
-            account.has_overtaken(transaction, entry, &self.earlier_plans),
+            account.footing_of(transaction, entry, &self.earlier_plans),
             Box::pin(Account::join_as_resource(transaction, first.clone(), entry)),
             fetch_terms(transaction, self.id()),
         )?;
         Account::join(transaction, first.clone(), &[entry]).await?;
-        care::join(transaction, first, entry, &self.earlier_plans).await?;
+        care::join(transaction, first, entry, &plans).await?;
         Ok(Standing { is_namesake, is_outdated })
     }
 
@@ -378,7 +378,8 @@ impl Bill {
         let change = Change::new(&entry, &versions, latest.ruling());
         let restated = account.take_restated(&change);
         account.admit(&change)?;
-        let is_outdated = account.has_overtaken(transaction, &entry, &self.earlier_plans).await?;
+        let Footing { plans, is_outdated } =
+            account.footing_of(transaction, &entry, &self.earlier_plans).await?;
         let Aftermath { mut doubts, passed_on } =
             Box::pin(account.reopen_after(transaction, &story, &restated, Some(&entry))).await?;
         doubts.extend(is_outdated.then(|| OUTDATED.into()));
@@ -394,7 +395,7 @@ impl Bill {
         }
         let first = story.versions[0].claim.with(&story.versions[0].id);
         Account::join(transaction, first.clone(), &[&versions[..], &[&entry]].concat()).await?;
-        care::join(transaction, first, &entry, &self.earlier_plans).await?;
+        care::join(transaction, first, &entry, &plans).await?;
         Ok(Billed { claim, effect: Effect::Corrected, doubts })
     }
 

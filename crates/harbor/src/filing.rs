@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use futures::channel::oneshot;
 use futures::future::{Shared, join_all};
@@ -26,6 +26,9 @@ const STEPS_AHEAD: usize = 1_024;
 
 /// A transaction of one bill reads more than an original does, and counts as so many of those.
 const ALONE: usize = 8;
+
+/// How often a bill is tried that conflicts while others of its file are saved.
+const CALLS: usize = 4;
 
 /// For transactions that weigh as much as they have claims.
 pub(crate) fn pace() -> Pace {
@@ -142,13 +145,15 @@ pub struct Filing {
     pace: Pace,
     /// Until one of its originals turns out to be there.
     seems_new: AtomicBool,
+    saved_alone: AtomicUsize,
 }
 
 impl Filing {
     /// Each of `all` is saved whole or not at all.
     pub fn new(client: &Client, options: Options, all: Arc<[Bills]>) -> Filing {
         let (client, pace) = (client.clone(), pace());
-        Filing { client, options, all, obstacles: Mutex::default(), pace, seems_new: true.into() }
+        let (obstacles, saved_alone) = Default::default();
+        Filing { client, options, all, obstacles, pace, seems_new: true.into(), saved_alone }
     }
 
     /// Saves them, and gives the outcome of each, in their order. One that fails stops no other.
@@ -300,7 +305,25 @@ impl Filing {
         let ids = Vec::from_iter(bills.0.iter().map(Bill::id));
         ids.iter().try_for_each(|id| self.obstacles().check(id))?;
         let work = |transaction: Transaction| async move { bills.run(&transaction).await };
-        let saved = self.client.transact_with(self.options.clone(), work).await;
-        Ok(saved.inspect_err(|error| self.obstacles().learn_of_all(&ids, error))?.value)
+        let mut calls = 1;
+        loop {
+            let before = self.saved_alone.load(Ordering::Relaxed);
+            match self.client.transact_with(self.options.clone(), work).await {
+                Ok(saved) => {
+                    self.saved_alone.fetch_add(1, Ordering::Relaxed);
+                    return Ok(saved.value);
+                }
+                // Its own file's corrections take turns at the hospital's account, and may have used up its time.
+                Err(Error::Ledger(ledgerline_client::Error::Conflict))
+                    if calls < CALLS && self.saved_alone.load(Ordering::Relaxed) > before =>
+                {
+                    calls += 1
+                }
+                Err(error) => {
+                    self.obstacles().learn_of_all(&ids, &error);
+                    return Err(error);
+                }
+            }
+        }
     }
 }

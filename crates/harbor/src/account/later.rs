@@ -32,6 +32,14 @@ pub(crate) struct Aftermath {
     pub passed_on: Option<Cents>,
 }
 
+/// What a claim to a later plan rests on.
+pub(crate) struct Footing {
+    /// The earlier plans that have been billed for its care. Any other may be named by an id that stands for no one.
+    pub plans: Vec<CoverageId>,
+    /// Whether a ruling that it rests on no longer holds.
+    pub is_outdated: bool,
+}
+
 fn place_of(story: &Story) -> u8 {
     story.latest().claim.record.place_in_order()
 }
@@ -148,17 +156,19 @@ impl Account {
         Ok(distinct(all))
     }
 
-    /// Whether an `entry` to a later plan rests on a ruling that no longer holds, by its account or one of these `plans`.
-    pub async fn has_overtaken(
+    /// What an `entry` to a later plan rests on, in its account and with the `plans` that it names.
+    pub async fn footing_of(
         &self,
         transaction: &Transaction,
         entry: &Claim,
         plans: &[CoverageId],
-    ) -> Result<bool, Error> {
+    ) -> Result<Footing, Error> {
+        let mut billed = Vec::new();
         let mut all = Vec::from_iter(self.plans_for(&self.id, &[entry]).into_iter().cloned());
         for CoverageId { region, patient, payer } in plans.iter().cloned() {
             let like = ClaimId { region, patient, payer, ..self.id.clone() };
             let found = Box::pin(versions_for(transaction, &like, entry)).await?;
+            billed.extend((!found.is_empty()).then(|| like.coverage()));
             // It takes two versions to overtake it.
             let is_alone = match &found[..] {
                 [only] => transaction.get(only.void_key()).await?.is_none(),
@@ -168,9 +178,10 @@ impl Account {
                 all.extend(Box::pin(stories_of(transaction, found)).await?);
             }
         }
-        Ok((1..entry.place_in_order()).any(|place| {
+        let is_outdated = (1..entry.place_in_order()).any(|place| {
             ground::is_outdated(entry, &distinct(all.iter().filter(|it| place_of(it) == place)))
-        }))
+        });
+        Ok(Footing { plans: billed, is_outdated })
     }
 }
 

@@ -225,3 +225,13 @@ fn a_secondary_claim_is_reopened_whatever_its_plan_calls_the_patient_or_the_hosp
         assert_eq!(desk.balance(), 120_000);
     }
 }
+
+/// A billing system may give one id for every patient whose id it lacks. All those claims would contend for one list.
+#[test]
+fn a_secondary_claim_is_not_listed_under_an_id_that_has_no_such_claim() {
+    let desk = with_second_insurer();
+    pay_as_second_plan(&desk, &desk.bill("x12", after_a_denial("S", 1)));
+    denied(&desk, desk.bill("x12", to_first_plan(7, "A", 1)));
+    let result = desk.submit("x12", to_first_plan(8, "A", 8)).remove(0);
+    assert_eq!((&result["result"], desk.balance()), (&json!("voided"), 120_000));
+}

@@ -36,6 +36,10 @@ impl Page {
         self.keys.last().unwrap()
     }
 
+    fn number(&self) -> &str {
+        self.key().rsplit('/').next().unwrap()
+    }
+
     /// The insurer's command for the latest version.
     fn command(&self, verb: &str) -> String {
         format!("claim {verb} {} --as m{}", self.key(), self.bill.insurer)
@@ -95,6 +99,9 @@ impl Clerk {
         }
         if let Some(late) = self.taken_for_a_repeat(bill, &answer).filter(|_| is_refused) {
             self.sent.remove(&number);
+            self.books
+                .get(&late)
+                .inspect(|it| drop(office.said(&format!("claim void {} --as m7", it.key()))));
             self.set_apart(office, late);
             return self.send(office, number);
         }
@@ -113,17 +120,29 @@ impl Clerk {
         let page = Page { bill, keys, newest: number, is_waiting, worth, refunded: 0 };
         self.books.insert(bill.id, page);
         self.saved.insert(number);
+        if let Some(late) = self.taken_for_its_twin(&answer) {
+            self.set_apart(office, late);
+        }
+    }
+
+    /// The lookalike that a replacement is said to restate, if a twin has been withdrawn under a number of its own.
+    /// Nothing in the account tells of that one, so its files are just those of a restating.
+    fn taken_for_its_twin(&self, answer: &Value) -> Option<usize> {
+        let told = answer["doubts"].to_string();
+        let is_told =
+            |it: &&Page| told.contains(&format!("restates the late charge {},", it.number()));
+        let late = self.books.values().find(is_told)?.bill;
+        let is_its_twin = |it: &Page| {
+            (it.bill.account, it.bill.is_apart) == (late.account, true)
+                && self.history.entries[it.newest].purpose == Purpose::Void
+        };
+        (late.is_a_lookalike && self.books.values().any(is_its_twin)).then_some(late.id)
     }
 
     /// The lookalike for which an entry of this `bill` has been refused as a repeat, if it has.
     fn taken_for_a_repeat(&self, bill: Bill, answer: &Value) -> Option<usize> {
         let why = answer.to_string();
-        let is_named = |page: &&Page| {
-            why.contains(&format!(
-                "claim {} of this account",
-                page.key().rsplit('/').next().unwrap()
-            ))
-        };
+        let is_named = |it: &&Page| why.contains(&format!("claim {} of this account", it.number()));
         let mut bills =
             [bill].into_iter().chain(self.books.values().filter(is_named).map(|it| it.bill));
         let late = bills.find(|it| it.is_a_lookalike && !it.is_apart)?;
@@ -133,12 +152,11 @@ impl Clerk {
             .then_some(late.id)
     }
 
-    /// Gives a late charge a number of its own. If it has been saved, it is voided, and billed anew as it stands.
+    /// Gives a late charge a number of its own. If it has been saved, and since voided, it is billed anew as it stood.
     fn set_apart(&mut self, office: &Office, late: usize) {
         let own = self.history.entries.iter_mut().filter(|it| it.bill.id == late);
         own.for_each(|it| it.bill.is_apart = true);
         let Some(page) = self.books.remove(&late) else { return };
-        office.said(&format!("claim void {} --as m7", page.key()));
         if self.history.is_reversed_at_once {
             office.said(&page.command("reverse"));
         }
