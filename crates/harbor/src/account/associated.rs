@@ -59,8 +59,8 @@ pub(super) async fn read(
     let names = |it: &Claim| {
         [it.reference.clone(), fhir::id_of(&it.document).map(|id| format!("Claim/{id}"))]
     };
-    let own = resources.flat_map(names).flatten().map(|it| Name::of(&it).id());
-    let listing = BTreeSet::from_iter(own.chain(heads.iter().copied()));
+    let own = BTreeSet::from_iter(resources.flat_map(names).flatten().map(|it| Name::of(&it).id()));
+    let listing = &own | &heads;
     let listed = listing.into_iter().map(|it| lists::read(transaction, parts_of(id, it), id, 0));
     let mut all = try_join_all(listed).await?.concat();
     let found =
@@ -69,7 +69,13 @@ pub(super) async fn read(
     // Two whole bills may be associated, and have equal lines.
     let is_partial = |it: &Claim| fhir::is_partial(&it.document);
     if !all.is_empty() && !is_partial(entry) && !versions.iter().copied().any(is_partial) {
-        all.retain(|it| it.claims().any(is_partial));
+        // Nor is it the bill that another's late charge adds to.
+        let is_anothers = |it: &Story| {
+            Part::of(&it.first().document).is_some_and(|it| {
+                it.is_late && !heads.is_empty() && it.numbers(id).iter().all(|it| !own.contains(it))
+            })
+        };
+        all.retain(|it| it.claims().any(is_partial) && !is_anothers(it));
     }
     Ok(distinct(all))
 }

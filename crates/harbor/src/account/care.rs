@@ -12,11 +12,15 @@ use super::{Account, lists, numbers_of, overlap};
 use crate::document::Shown;
 use crate::notes::{Name, Note, Pointer};
 use crate::{
-    Claim, ClaimId, CoverageId, Dated, Error, INSURER, Obstacles, Record, Story, opened, x12,
+    Claim, ClaimId, CoverageId, Dated, Error, INSURER, Obstacles, Record, Status, Story, opened,
+    x12,
 };
 
 /// For how many of a claim's first days the lists are read.
 const DAYS: usize = 32;
+
+/// The most claims among which a new one looks for its earlier plan's.
+const SEARCHED: usize = 100;
 
 /// Those for each of a claim's days in turn. One that has no day has a list only for its reference.
 fn lists_of(plan: &CoverageId, claim: &Claim) -> Vec<Name> {
@@ -64,7 +68,12 @@ pub(super) async fn later_claims(
     versions: &[&Claim],
 ) -> Result<Vec<Story>, Error> {
     let all = BTreeSet::from_iter(versions.iter().flat_map(|it| lists_of(&id.coverage(), it)));
-    let read = async |list| unless_out_of_reach(lists::read(transaction, list, id, 0).await);
+    let first = versions.first().and_then(|it| lists_of(&id.coverage(), it).first().copied());
+    // A Bundle has no room for a key for each day. The first is enough to meet a whole claim that is sent meanwhile.
+    let read = async |list| match Some(list) == first || is_begun(transaction, list).await? {
+        true => unless_out_of_reach(lists::read(transaction, list, id, 0).await),
+        false => Ok(Vec::new()),
+    };
     let mut stories = try_join_all(all.into_iter().map(read)).await?.concat();
     stories.retain(|its| versions.iter().any(|it| share_a_service(it, &its.latest().claim.record)));
     Ok(stories)
@@ -77,9 +86,25 @@ pub(super) async fn may_have_later_claims(
     original: &Claim,
 ) -> Result<bool, Error> {
     match lists_of(&id.coverage(), original).first() {
-        Some(list) => unless_out_of_reach(Note::Plan(*list, 0).is_there_aside(transaction).await),
+        Some(list) => is_begun(transaction, *list).await,
         None => Ok(false),
     }
+}
+
+async fn is_begun(transaction: &Transaction, list: Name) -> Result<bool, Error> {
+    unless_out_of_reach(Note::Plan(list, 0).is_there_aside(transaction).await)
+}
+
+/// Whether the patient has too many claims between the parties of `id` for each of a file's claims to search.
+pub(super) async fn has_many_claims(
+    transaction: &Transaction,
+    id: &ClaimId,
+) -> Result<bool, Error> {
+    let count = async {
+        let prefix = id.stored(transaction.vault()).await?.prefix(Status::NAME);
+        Ok(transaction.scan_aside(prefix).await?.len())
+    };
+    Ok(unless_out_of_reach(count.await)? > SEARCHED)
 }
 
 /// The stored ids of the versions that share a service with an `entry`, of the patient's claims between the parties of

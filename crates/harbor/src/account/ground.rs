@@ -1,7 +1,8 @@
 //! Whether a claim to a later plan still rests on what the plan before has left. These functions read nothing.
 
-use super::overlap::{Days, coincide};
+use super::overlap::{Days, coincide, is_one_service};
 use crate::document::Shown;
+use crate::x12::Sender;
 use crate::{Cents, Claim, Line, LineRuling, Story, Version};
 
 /// A line of a claim, with its days and any ruling on it.
@@ -42,6 +43,11 @@ impl Item<'_> {
             && self.days.zip(other.days).is_none_or(|(own, its)| coincide(own, its))
     }
 
+    /// Whether it may bill the `other` again, in a claim of its own.
+    fn may_repeat(&self, other: &Item) -> bool {
+        self.may_be(other) && is_one_service(self.line, other.line)
+    }
+
     fn is_denied(&self) -> bool {
         self.ruling.is_some_and(|it| it.denial.is_some())
     }
@@ -72,12 +78,14 @@ pub(super) fn may_share_a_service(one: &[Item], other: &[Item]) -> bool {
 pub(super) fn share_a_service(one: &Claim, other: &Claim) -> bool {
     let has_one_reference = one.reference.is_some() && one.reference == other.reference;
     let is_it = |a: &Item, b: &Item| {
-        a.may_be(b)
+        a.may_repeat(b)
             && a.line.billed == b.line.billed
             && (has_one_reference || a.days.and(b.days).is_some())
     };
     let its = items(other);
+    let senders = || Sender::of([one]).zip(Sender::of([other]));
     items(one).iter().any(|a| its.iter().any(|b| is_it(a, b)))
+        && senders().is_none_or(|(own, its)| own.is_institutional == its.is_institutional)
 }
 
 /// What a claim says that the plan before has left in all.
@@ -131,7 +139,8 @@ impl Shift<'_> {
         let (theirs, sums) = (items(later), Shown::or_bare(original).sums);
         let lines = items(original).into_iter().zip(sums);
         let next = lines.filter(|(it, is_a_sum)| {
-            !is_a_sum || 2 * u64::from(it.line.billed) > it.total_in(&theirs).1
+            theirs.iter().any(|other| it.may_repeat(other))
+                && (!is_a_sum || 2 * u64::from(it.line.billed) > it.total_in(&theirs).1)
         });
         let next = next.map(|it| it.0).collect();
         Shift { withdrawn: Vec::new(), next, is_late_charge: original.is_late_charge() }
@@ -149,7 +158,8 @@ pub(super) fn is_outdated(later: &Claim, before: &[&Story]) -> bool {
     let is_billed_anew = |item: &Item, version: &Version| {
         let ruled_at = version.response.as_ref().map(|it| it.at);
         let mut since = before.iter().filter(|it| Some(it.versions[0].claim.at) > ruled_at);
-        item.is_denied() && since.any(|it| standing(it).iter().any(|it| it.may_be(item)))
+        let is_it = |it: &Item| it.may_repeat(item) && it.line.billed > item.line.billed / 2;
+        item.is_denied() && since.any(|it| standing(it).iter().any(is_it))
     };
     let (mut gone, mut now) = (Vec::new(), Vec::new());
     for version in before.iter().flat_map(|it| &it.versions) {

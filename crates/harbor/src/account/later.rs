@@ -11,7 +11,9 @@
 use ledgerline_client::Transaction;
 
 use super::Account;
-use super::care::{distinct, later_claims, may_have_later_claims, stories_of, versions_for};
+use super::care::{
+    distinct, has_many_claims, later_claims, may_have_later_claims, stories_of, versions_for,
+};
 use super::ground::{self, Shift, items, left_in_all, may_share_a_service, ruled};
 use super::overlap::{is_of_the_patient, stands};
 use crate::amending::replace;
@@ -22,7 +24,10 @@ use crate::operations::{find, keep};
 use crate::plan::micros;
 use crate::story::{self, opened_claim};
 use crate::x12::Sender;
-use crate::{Cents, Claim, ClaimId, CoverageId, Error, Ruling, Story, Submit, Version, Voided};
+use crate::{
+    Cents, Claim, ClaimId, CoverageId, Error, Group, LineRuling, Ruling, Story, Submit, Version,
+    Voided,
+};
 
 /// What an entry means for the claims to later plans.
 #[derive(Default)]
@@ -64,6 +69,11 @@ impl Account {
             next: next.map_or(Vec::new(), items),
             is_late_charge: earlier.first().is_late_charge(),
         };
+        // It has gone to the wrong insurer, for one. The later claim then rests on another's ruling.
+        let is_turned_away =
+            |it: &LineRuling| it.denial.as_ref().is_some_and(|it| it.group() != Group::Patient);
+        let is_a_stray =
+            next.is_none() && last.ruling().is_some_and(|it| it.lines.iter().all(is_turned_away));
         let listed = later_claims(transaction, &self.id, &versions).await?;
         let (mut doubts, mut passed_on) = (Vec::new(), 0u32);
         for story in self.later_among(&listed, place_of(earlier), &versions) {
@@ -74,12 +84,15 @@ impl Account {
             beside.retain(|it| !withdrawn.iter().any(|version| it.has(&version.id)));
             let rests_on_it = left_in_all(&later.claim.record) > 0
                 && may_share_a_service(&ruled(later), &shift.next);
-            let is_shaken = shift.undermines(story, &beside)
+            let is_shaken = (!is_a_stray && shift.undermines(story, &beside))
                 || (rests_on_it && may_have_new_terms(transaction, last).await?);
             let is_reopened = later.is_held_as_reopened()
                 || (is_shaken && Box::pin(reopen(transaction, later)).await?);
             if rests_on_it && !is_reopened && place_of(story) == place_of(earlier) + 1 {
-                passed_on = passed_on.saturating_add(left_in_all(&later.claim.record));
+                let others = beside.iter().map(Story::latest).filter(|it| it.void.is_none());
+                let theirs = others.filter_map(|it| Some(it.owed()?.patient()));
+                let own = theirs.fold(left_in_all(&later.claim.record), Cents::saturating_sub);
+                passed_on = passed_on.saturating_add(own);
             }
             doubts.push(advice(later, is_reopened));
         }
@@ -167,6 +180,12 @@ impl Account {
         let mut all = Vec::from_iter(self.plans_for(&self.id, &[entry]).into_iter().cloned());
         for CoverageId { region, patient, payer } in plans.iter().cloned() {
             let like = ClaimId { region, patient, payer, ..self.id.clone() };
+            let is_in_its_account =
+                all.iter().any(|it| it.latest().id.coverage() == like.coverage());
+            if is_in_its_account || Box::pin(has_many_claims(transaction, &like)).await? {
+                billed.push(like.coverage());
+                continue;
+            }
             let found = Box::pin(versions_for(transaction, &like, entry)).await?;
             billed.extend((!found.is_empty()).then(|| like.coverage()));
             // It takes two versions to overtake it.

@@ -112,6 +112,18 @@ pub(super) fn is_near(one: &Claim, other: &Claim) -> bool {
     meet(one, other)
 }
 
+/// A modifier may have been added since, but a left knee is no right one.
+fn are_alike(one: &Line, other: &Line) -> bool {
+    let is_within = |one: &Line, it: &Line| one.modifiers.iter().all(|m| it.modifiers.contains(m));
+    one.procedure == other.procedure && (is_within(one, other) || is_within(other, one))
+}
+
+/// The same, whoever has billed them. A physician's part of a service has the hospital's code, with the modifier 26.
+pub(super) fn is_one_service(one: &Line, other: &Line) -> bool {
+    let is_a_reading = |it: &Line| it.modifiers.iter().any(|it| it == "26");
+    are_alike(one, other) && is_a_reading(one) == is_a_reading(other)
+}
+
 impl Service<'_> {
     /// Its days, and that of the discharge if they may leave that out.
     fn reach(&self) -> Days {
@@ -119,12 +131,8 @@ impl Service<'_> {
         if end.is_some_and(|it| it <= self.days.1) { self.days } else { with_discharge(self.days) }
     }
 
-    /// A modifier may have been added since, but a left knee is no right one.
     fn is_like(&self, other: &Service) -> bool {
-        let is_within =
-            |one: &Line, it: &Line| one.modifiers.iter().all(|m| it.modifiers.contains(m));
-        self.line.procedure == other.line.procedure
-            && (is_within(self.line, other.line) || is_within(other.line, self.line))
+        are_alike(self.line, other.line)
     }
 
     fn is_among(&self, all: &[Service]) -> bool {
@@ -209,21 +217,20 @@ fn bill_one_charge(one: &[Service], other: &[Service]) -> bool {
     one.iter().any(|a| other.iter().any(|b| a.may_be_a_copy_of(b)))
 }
 
-/// Whether an `entry` has a service that stands in another claim, of which neither adds to the other. A physician's part
-/// of a service has the hospital's code, with the modifier 26.
+/// Whether an `entry` has a service that stands in another claim, of which neither adds to the other.
 pub(super) fn is_billed_by(entry: &Claim, other: &Story) -> bool {
-    let is_a_reading = |it: &Service| it.line.modifiers.iter().any(|it| it == "26");
-    let is_it =
-        |a: &Service, b: &Service| a.may_be_a_copy_of(b) && is_a_reading(a) == is_a_reading(b);
+    let is_it = |a: &Service, b: &Service| a.may_be_a_copy_of(b) && is_one_service(a.line, b.line);
     let its = standing(other);
     entry.is_late_charge() == other.first().is_late_charge()
         && billed(entry).iter().any(|own| its.iter().any(|it| is_it(own, it)))
 }
 
-/// Refuses an `entry` with this `id` if a claim with its number has one of its lines, for another insurer in its place.
+/// Refuses an `entry` with this `id` if a claim with its patient and its number has one of its lines, for another insurer in its place.
 pub(super) fn require_free_place(entry: &Claim, id: &ClaimId, other: &Story) -> Result<(), Error> {
-    let (payer, claim) = (&other.latest().id.payer, &other.latest().claim.record);
+    let (ClaimId { region, patient, payer, .. }, claim) =
+        (&other.latest().id, &other.latest().claim.record);
     let is_taken = *payer != id.payer
+        && (region, patient) == (&id.region, &id.patient)
         && claim.place_in_order() == entry.place_in_order()
         && share_a_service(entry, claim)
         && is_billed_by(entry, other);

@@ -33,6 +33,10 @@ impl Bills {
         }
         let mut all = Vec::new();
         for some in self.0.chunks(AT_ONCE) {
+            if !some.iter().any(Bill::is_new) {
+                all.extend_from_slice(some);
+                continue;
+            }
             let work = |transaction: Transaction| async move {
                 try_join_all(some.iter().map(|bill| bill.fitted(&transaction))).await
             };
@@ -45,14 +49,22 @@ impl Bills {
 }
 
 impl Bill {
+    fn is_new(&self) -> bool {
+        self.purpose == Purpose::Original && self.refusal.is_none() && self.copy_of.is_none()
+    }
+
     async fn fitted(&self, transaction: &Transaction) -> Result<Bill, Error> {
-        if self.purpose != Purpose::Original || self.refusal.is_some() || self.copy_of.is_some() {
+        if !self.is_new() {
             return Ok(self.clone());
         }
         self.entry.delivery.note(transaction.client(), Options::default()).await?;
         let (nested, entry) = (transaction.nest().await?, self.as_original().draft());
         let transaction = nested.transaction();
-        let ahead = self.enlist(transaction, &entry, &Account::empty(self.id())).await?;
+        let ahead = match self.enlist(transaction, &entry, &Account::empty(self.id())).await {
+            // Its Bundle may void that other claim first.
+            Err(Error::PlaceTaken(_)) => return Ok(self.clone()),
+            ahead => ahead?,
+        };
         if exists(transaction, self.id()).await?
             && let Some(noted) = self.note_in(&Version::read(transaction, self.id().clone()).await?)
         {

@@ -973,6 +973,8 @@ fn a_replacement_does_not_roll_a_coded_late_charge_into_its_sum() {
 #[test]
 fn an_accounts_care_is_not_billed_once_in_each_form() {
     let desk = with_second_insurer();
+    desk.said("claim enrol r0 W1001 --as m1");
+    desk.list(json!({}));
     let x12 = |account| file(account, &[&scan(account, 1, "", 1850)]);
     let first = desk.bill("x12", x12("A"));
     assert_eq!(desk.submit("fhir", dated("A", "2027-01-04")), [Value::Null; 0]);
@@ -987,6 +989,9 @@ fn an_accounts_care_is_not_billed_once_in_each_form() {
     rejects(&desk, &x12("A").replace("60054", "70000"), "m0 is billed");
     desk.bill("x12", x12("C").replace("60054", "70000"));
     assert_eq!(desk.submit("fhir", dated("C", "2027-01-04")), [Value::Null; 0]);
+    // Another patient may have the same number in another system.
+    desk.bill("x12", x12("D").replace("60054", "70000").replace("W1001", "Z9"));
+    desk.bill("fhir", dated("D", "2027-01-04"));
 }
 
 fn dated(identifier: &str, day: &str) -> Value {
@@ -1063,6 +1068,7 @@ fn associated_claims_are_one_account_whichever_of_them_each_names() {
     }
     desk.bill("fhir", claim("E", "0114", "D", [21, 25]));
     desk.bill("fhir", claim("F", "0111", "", [26, 28]));
+    desk.bill("fhir", claim("L", "0115", "F", [26, 28]));
     desk.bill("fhir", claim("G", "0111", "F", [26, 28]));
 }
 
@@ -1111,4 +1117,35 @@ async fn an_account_of_many_bills_takes_few_round_trips() {
     let way = Wire::long(Duration::from_millis(35));
     let hospital = member_behind(&desk.cluster, MemberId(7), &way, &way).await;
     Void { claim, note: Vec::new() }.save(&hospital).await.unwrap();
+}
+
+#[test]
+fn a_large_transaction_voids_long_claims_and_bills_another_insurer_in_their_place() {
+    let desk = with_second_insurer();
+    desk.said("claim enrol r0 W1001 --as m1");
+    let saved = |claims: Vec<Value>| {
+        let entries = claims
+            .into_iter()
+            .map(|it| json!({ "resource": it, "request": { "method": "POST", "url": "Claim" } }));
+        let bundle = json!({ "resourceType": "Bundle", "type": "transaction", "entry": Value::from_iter(entries) });
+        desk.submit("fhir", bundle).len()
+    };
+    let mut claims = Vec::from_iter((0..52).map(|number: u32| {
+        let mut claim = resource(&format!("C{number}"), 100);
+        let item = |day: u32| {
+            let mut item = claim["item"][0].clone();
+            let date = format!("{}-{:02}-{day:02}", 2020 + number / 12, 1 + number % 12);
+            (item["sequence"], item["servicedDate"]) = (day.into(), date.into());
+            item
+        };
+        claim["item"] = (1..=20).map(item).collect();
+        claim
+    }));
+    assert_eq!(saved(claims.clone()), 52);
+    let mut again = claims[0].clone();
+    again["identifier"][0]["system"] = "urn:others".into();
+    again["insurer"] = json!({ "reference": "Organization/3" });
+    claims.iter_mut().for_each(|it| it["status"] = "cancelled".into());
+    claims.push(again);
+    assert_eq!(saved(claims), 53);
 }

@@ -235,3 +235,42 @@ fn a_secondary_claim_is_not_listed_under_an_id_that_has_no_such_claim() {
     let result = desk.submit("x12", to_first_plan(8, "A", 8)).remove(0);
     assert_eq!((&result["result"], desk.balance()), (&json!("voided"), 120_000));
 }
+
+#[test]
+fn the_other_knee_is_no_denied_service_billed_anew() {
+    let desk = with_second_insurer();
+    let of = |side: &str, file: String| file.replace("73721", &format!("73721:{side}"));
+    denied(&desk, desk.bill("x12", of("LT", to_first_plan(5, "A", 1))));
+    desk.bill("x12", of("RT", to_first_plan(5, "B", 1)));
+    pay_as_second_plan(&desk, &desk.bill("x12", of("LT", after_a_denial("S", 1))));
+    desk.bill("x12", of("RT", to_first_plan(7, "C", 1)));
+    desk.bill("x12", of("26", to_first_plan(7, "A", 5)));
+    assert_eq!(desk.balance(), 120_000);
+}
+
+#[test]
+fn a_late_charge_that_has_not_been_passed_on_is_corrected_with_no_doubt() {
+    let desk = with_second_insurer();
+    pay_in_two_shares(&desk);
+    let late = paid(&desk, &made("20270107*0900", &scan("A", 5, "", 100)));
+    paid(&desk, &made("20270108*0900", &scan("A", 7, number(&late), 50)));
+    assert_eq!(desk.balance(), 124_000);
+}
+
+#[test]
+fn the_void_of_a_claim_that_was_turned_away_reopens_nothing() {
+    let desk = with_second_insurer();
+    let stray = desk.bill("x12", to_first_plan(5, "A", 1));
+    desk.said(&format!("claim deny {stray} CO-22"));
+    pay_as_second_plan(&desk, &desk.bill("x12", after_a_denial("A", 1)));
+    desk.said(&format!("claim void {stray} --as m7"));
+    assert_eq!(desk.balance(), 120_000);
+}
+
+#[test]
+fn a_small_late_charge_does_not_overtake_the_secondary_claim_for_a_denied_one() {
+    let desk = with_second_insurer();
+    denied(&desk, desk.bill("x12", to_first_plan(5, "A", 1)));
+    desk.bill("x12", made("20270105*1000", &scan("A", 5, "", 50)));
+    pay_as_second_plan(&desk, &desk.bill("x12", after_a_denial("A", 1)));
+}
