@@ -42,6 +42,9 @@ by that release's notes.
 |---|---|
 | The claims have no days and no common reference, or a typed secondary has another id for the patient | It cannot be known. Nothing in them says that they are for one patient's one service, and a weekly visit has equal lines |
 | With no common `CLM01`, a denied service is billed anew for another charge, or to another primary under another id | Without the charge, a second visit on one day would take the first one's payment back. `billing/chains.rs` draws such visits |
+| With no common `CLM01`, a denied line is billed anew that is not of the secondary's first day | A secondary is listed under one day, and an original reads one list. Not tried: more keys for each day had shut out Bundles |
+| The secondary comes last, and is typed, or its patient has over 100 claims to the first plan and no common `CLM01` | A typed claim names no first plan. To search 1,000 claims for each of 60 secondaries ran out of time |
+| The secondary comes between a correction and its ruling, which then leaves less | The correction can no longer be marked, and to hold the secondary would hold every one that follows a mended diagnosis |
 | The void is made without the keyring, or the secondary cannot be corrected | Neither may stop the first claim |
 | The plans' ids for the patient differ, and the charter has no table `filed`, or no file has been sent since an earlier release stored them | [A search](347-two-primaries-before-the-amendment.md) for each correction saved none of 3,000, where they had taken 10 s |
 | An insurer accepts the doubt, or runs 445b97c2 | That release pays without one |
@@ -53,6 +56,9 @@ by that release's notes.
 - Once they were, the stay's own pharmacy hid a denied late one: $1,600 for $800. A late charge is now compared with late
   charges, and a claim that asks for more than the approved lines have left rests on the denied ones.
 - Another name on the second card, or the hospital's other NPI, hid the secondary.
+- Linking by service took back the left knee's payment for the right knee, a clinic's for its physician's bill, and that of a
+  claim to Medicare for the void of one that had gone to the wrong insurer. It held a secondary for a small late charge, and a
+  late charge for the main bill's secondary. Modifiers, the kind of 837, the denial's group and the amounts now count.
 
 Our own tests found that a secondary for a denied line was held if an equal line had been paid. And 200 secondaries that gave
 one made-up id for the first plan met on one list, so that 55 failed. An id now counts only if it has a claim for that care.

@@ -20,7 +20,14 @@ billed again under another name, and one that settles its `CLP01`.
 Claims is first sent again after it has been erased, it is refused, and not called a repeat. A correction, a void or an
 `associated` part still has a few more keys than it had.
 
+In such a Bundle, bugs [388](388-one-account-in-two-forms.md) and [390](390-fhir-account-one-hop-deep.md) are not
+stopped between two of its own Claims, since the transactions ahead do not see those.
+
+**Wrong at first.** An independent check found that a run of 32 corrections made an empty transaction, which is denied. A
+correction also had a key for each of its days, and a Claim was refused for one that its Bundle voids.
+
 **What else was considered.** Writing all three notes ahead, and reading them aside: a copy that is saved between that and
 the Bundle is then missed.
 
-**Test.** `a_transaction_of_160_claims_fits_in_one_shard`, which also saves 198, twice.
+**Test.** `a_transaction_of_160_claims_fits_in_one_shard`, which also saves 198, twice, and
+`a_large_transaction_voids_long_claims_and_bills_another_insurer_in_their_place`.

@@ -13,7 +13,8 @@ place, a dated Claim joins the list that an 837 with its number would.
 
 **Cost.** A dated Claim reads one more note, and writes two.
 
-**What cannot be known.** Under two numbers, or with another charge, they are two services. A Claim that an earlier release
+**What cannot be known.** Under two numbers, or with another charge, they are two services. So they are at two insurers with
+two ids for the patient: we first ignored that, and an independent check had a sibling's claim refused. A Claim that an earlier release
 stored is on no list, so only its own insurer's claims are compared with it.
 
 **Test.** `an_accounts_care_is_not_billed_once_in_each_form`.

@@ -10,7 +10,7 @@ stay was no part.
 
 **Fix.** A part is also listed under the first version of the Claim that it names, and under the head of that one's account,
 which each part notes. An `id` is looked up among the notes of names. A whole stay that is `associated` is compared with
-interim bills and late charges, and not with another whole one.
+interim bills, and not with another whole one or its late charges.
 
 **Cost.** A part has up to five more keys. To follow the chain instead would take three round trips for each bill in it.
 

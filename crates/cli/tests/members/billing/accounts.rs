@@ -604,6 +604,19 @@ fn an_837_of_two_hours_ago_undoes_no_correction_by_hand() {
     assert!(desk.latest(&claim)["billed_cents"] == 90_000, "bug 180: the older entry stands");
 }
 
+/// It was made nine hours ago in Tokyo, whose clocks then showed what UTC does now.
+#[test]
+#[should_panic(expected = "bug 180:")]
+fn nor_does_one_from_east_of_utc_with_no_time_zone() {
+    let desk = Desk::open();
+    let claim = desk.bill("x12", made("20260401*0900", &scan("A", 1, "", 100)));
+    desk.said(&format!("claim correct {claim} 1 --line 73721=900 --as m7"));
+    let time = humantime::format_rfc3339_seconds(SystemTime::now());
+    let time = time.to_string().replace(['-', ':'], "").replace('T', "*");
+    desk.submit("x12", made(&time[..13], &scan("A", 7, "", 200)));
+    assert!(desk.latest(&claim)["billed_cents"] == 90_000, "bug 180: the older entry stands");
+}
+
 #[test]
 fn a_time_zone_or_the_latest_number_puts_an_837_after_a_correction_of_another_form() {
     let desk = Desk::open();
