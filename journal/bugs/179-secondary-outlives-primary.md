@@ -20,7 +20,7 @@ Less may be left if the earlier plan is now billed for a service that it had den
 it had allowed, or has enrolled the patient again for those days since its ruling. A third plan's claim is reopened by
 any change to the second's: in `billing/chains.rs`, a deductible moved to a line of which nothing was left.
 
-Two claims are linked by their `CLM01`, or else, in any form, by a service with the same patient, days and charge. The
+Two claims are linked by their `CLM01`, or else, if both came in files, by a service with the same patient, days and charge. The
 patient's id with the first plan comes from the secondary's own document. An 837 that an earlier release stored is found
 by that release's notes.
 
@@ -34,16 +34,18 @@ by that release's notes.
 - A dated original reads one more note, and a correction or a void one for each day. A secondary claim writes up to three,
   and scans its patient's claims to the first plan if that is a member.
 - The first insurer learns that the next plan has been billed, and for no more than its own ruling left.
-- Over HTTP, in Python and from `claim submit`, only the claim's history tells of a reopening.
+- Over HTTP and in Python, only the claim's history tells of a reopening.
 
 **What is left.** The payment still stands in these cases, so the hospital must correct the secondary itself:
 
 | case | why |
 |---|---|
-| The claims have no days and no common reference, or a typed secondary has another id for the patient | It cannot be known. Nothing in them says that they are for one patient's one service, and a weekly visit has equal lines |
+| Either claim was typed from the first | We linked those too, and took it out. A list may be in any shard, so 5 of 6 typed calls then failed while another region's was down |
+| The claims have no days and no common reference | It cannot be known, since a weekly visit has equal lines |
+| With no common `CLM01`, a denied service is billed anew just as its secondary is sent | An original reads its list aside, since a key for it would not fit in a Bundle |
 | With no common `CLM01`, a denied service is billed anew for another charge, or to another primary under another id | Without the charge, a second visit on one day would take the first one's payment back. `billing/chains.rs` draws such visits |
 | With no common `CLM01`, a denied line is billed anew that is not of the secondary's first day | A secondary is listed under one day, and an original reads one list. Not tried: more keys for each day had shut out Bundles |
-| The secondary comes last, and is typed, or its patient has over 100 claims to the first plan and no common `CLM01` | A typed claim names no first plan. To search 1,000 claims for each of 60 secondaries ran out of time |
+| The secondary comes last, and its patient has over 100 claims to the first plan and no common `CLM01` | To search 1,000 claims for each of 60 secondaries ran out of time |
 | The secondary comes between a correction and its ruling, which then leaves less | The correction can no longer be marked, and to hold the secondary would hold every one that follows a mended diagnosis |
 | The void is made without the keyring, or the secondary cannot be corrected | Neither may stop the first claim |
 | The plans' ids for the patient differ, and the charter has no table `filed`, or no file has been sent since an earlier release stored them | [A search](347-two-primaries-before-the-amendment.md) for each correction saved none of 3,000, where they had taken 10 s |
@@ -69,4 +71,4 @@ ordinary billing, and so would reopening at every correction, as for a mended di
 the new ruling needs a hospital's process that watches for rulings, and an 837 that the hospital never wrote.
 
 **Test.** `billing/accounts/later.rs`, `nor_do_two_plans_pay_more_if_the_first_has_changed_its_terms` and its neighbours.
-`so_are_typed_claims_with_no_day_and_no_reference` is expected to fail.
+`so_are_typed_claims` is expected to fail.

@@ -13,7 +13,12 @@ claims](293-older-claims-have-no-notes.md) notes theirs.
 
 **What is left.** Claims never change, and the insurer cannot read the hospital's notes. So to tell two stored claims
 apart, each party would have to read all of history for each 835. That would also move a claim that has been posted
-already to another number.
+already to another number. If an earlier release has remitted both, no fix is possible: each reversal must go to the number
+that its payment was posted to.
+
+**What was measured.** An 835 of all time does tell them apart, so its reading is what such a fix would cost. Beside 4,000
+earlier claims, an 835 of one claim takes 0.2 to 0.4 s, and that reading 7 to 9 s. One of Harbor's insurers has about 50
+million records, and would read them for every 835. So it was not built.
 
 **What else was considered,** and not built. Each 835's writer could note which claim it first gave each number. That
 takes a write for every claim remitted, knows nothing of an earlier release's 835s, and lets the two parties' 835s differ.

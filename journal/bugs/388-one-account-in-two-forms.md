@@ -1,6 +1,7 @@
 # 388. One account was paid once as an 837 and once as a FHIR Claim
 
-**Found by** an independent check of billing. 445b97c2 pays both too.
+**Open** for two insurers in one `transaction` Bundle of over 50 Claims, whose lists are [written
+ahead](367-fewer-claims-in-a-transaction.md). With them inside it, such a Bundle did not fit. **Found by** an independent check of billing. 445b97c2 pays both too.
 
 **How it showed.** An 837 and a Claim whose identifier has its `CLM01` as its value bill one scan. Both were paid, by one
 insurer, or by two as the primary.
@@ -18,3 +19,4 @@ two ids for the patient: we first ignored that, and an independent check had a s
 stored is on no list, so only its own insurer's claims are compared with it.
 
 **Test.** `an_accounts_care_is_not_billed_once_in_each_form`.
+`a_large_transaction_does_not_bill_two_insurers_in_one_place` is expected to fail.

@@ -139,7 +139,8 @@ impl Account {
         let (id, place, lists) =
             (first.record, entry.place_in_order(), lists_under(&number, entry));
         let read = lists.iter().map(|list| lists::read(transaction, *list, id, place));
-        for story in try_join_all(read).await?.iter().flatten() {
+        let (stories, ()) = try_join!(try_join_all(read), lists::note_key(transaction, id))?;
+        for story in stories.iter().flatten() {
             overlap::require_free_place(entry, id, story)?;
         }
         lists::add(transaction, lists, first, place).await

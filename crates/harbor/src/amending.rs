@@ -11,9 +11,9 @@ use futures::try_join;
 use ledgerline_client::{Key, Transaction};
 use ledgerline_x12::Room;
 
+use crate::account::Account;
 use crate::account::later::{Aftermath, as_reopened};
 use crate::account::overlap::Change;
-use crate::account::{Account, care};
 use crate::days::DAY;
 use crate::document::Shown;
 use crate::operations::{expect, find, require, transfer};
@@ -127,8 +127,7 @@ impl Amendment for Correct {
             Box::pin(account.reopen_after(transaction, &story, &[], Some(&next))).await?;
         let first = first_id(&stored, &earlier).revealed(vault).await?;
         let first = earlier[earlier.len() - 1].with(&first);
-        Account::join(transaction, first.clone(), &[&versions[..], &[&entry]].concat()).await?;
-        care::join(transaction, first, &next, &[]).await?;
+        Account::join(transaction, first, &[&versions[..], &[&entry]].concat()).await?;
         let typed_at = with.mark.is_none().then(|| micros(transaction.client().now().date()));
         Ok((
             replace(transaction, &stored, &with, Claim { typed_at, passed_on, ..entry }).await?,

@@ -6,7 +6,7 @@ use ledgerline_client::{Client, Transaction};
 use ledgerline_x12::PLACES;
 
 use crate::account::overlap::Change;
-use crate::account::{Account, care, has_nights};
+use crate::account::{Account, has_nights};
 use crate::contracts::Offered;
 use crate::document::{self, Shown};
 use crate::enrolment::Cover;
@@ -50,13 +50,6 @@ impl Submit {
     pub(crate) fn draft(&self) -> Claim {
         let Submit { lines, reference, mark, document, .. } = self.clone();
         Claim { lines, reference, mark, document, ..Claim::default() }
-    }
-
-    /// Its draft, with the place that it will have unless the insurer has given another.
-    pub(crate) fn placed(&self) -> Claim {
-        let draft = self.draft();
-        let place = self.place.or(self.left.as_ref().map(|_| draft.place_in_order().max(2)));
-        Claim { place, ..draft }
     }
 
     /// Files it in place of the `earlier` versions, which are newest first.
@@ -190,27 +183,16 @@ impl Operation for Submit {
         let draft = self.draft();
         let is_namesake = x12::is_namesake(transaction, &draft, &[], &self.claim.payer).await?;
         let allowed = self.file(transaction, Claim { is_namesake, ..draft }, &[]).await?;
-        if self.reference.is_some() || self.lines.iter().any(|it| it.date.is_some()) {
-            Box::pin(self.enter(transaction)).await?;
+        if self.mark.is_none() && self.reference.is_some() && has_nights(&self.lines) {
+            let place = self.place.or(self.left.as_ref().map(|_| 2));
+            let entry = Claim { place, ..self.draft() };
+            let id = &self.claim.clone().revealed(transaction.vault()).await?;
+            let mut account = Account::read(transaction, id, &entry, &[]).await?;
+            account.add_named(transaction, id, &entry).await?;
+            account.without(id).admit(&Change::new(&entry, &[], None))?;
+            Account::join(transaction, Dated::now(transaction, id), &[&entry]).await?;
         }
         Ok(allowed)
-    }
-}
-
-impl Submit {
-    /// Sees to the patient's other claims, as a [`Bill`](crate::Bill) does.
-    async fn enter(&self, transaction: &Transaction) -> Result<(), Error> {
-        let (entry, id) = (self.placed(), &self.claim.clone().revealed(transaction.vault()).await?);
-        let (first, mut account) = (Dated::now(transaction, id), Account::empty(id));
-        if self.reference.is_some() && has_nights(&self.lines) {
-            account = Account::read(transaction, id, &entry, &[]).await?;
-            account.add_named(transaction, id, &entry).await?;
-            account = account.without(id);
-            account.admit(&Change::new(&entry, &[], None))?;
-            Account::join(transaction, first.clone(), &[&entry]).await?;
-        }
-        account.reopen_before(transaction, &entry).await?;
-        care::join(transaction, first, &entry, &[]).await
     }
 }
 

@@ -126,7 +126,7 @@ impl Survey<'_> {
             return Ok(());
         }
         versions.iter().try_for_each(|it| it.require_not_lost())?;
-        if versions.iter().all(|it| it.reference.is_none() && it.place_in_order() == 1) {
+        if versions.iter().all(|it| it.reference.is_none()) {
             return Ok(());
         }
         let first = &first_id(id, lineage).revealed(self.client.vault()).await?;

@@ -27,6 +27,8 @@ fn lists_of(plan: &CoverageId, claim: &Claim) -> Vec<Name> {
     let CoverageId { region, patient, .. } = plan;
     let days = BTreeSet::from_iter(Shown::or_bare(claim).days.into_iter().flatten().map(|it| it.0));
     match &claim.reference {
+        // A list may be in any shard, and a typed claim must not wait for another region's.
+        _ if claim.mark.is_none() => Vec::new(),
         Some(reference) if days.is_empty() => {
             vec![Name::of_all(&("undated", region, patient, reference))]
         }

@@ -42,6 +42,15 @@ async fn entries(transaction: &Transaction, list: Name) -> Result<Vec<Listed>, E
     }
 }
 
+/// So that another plan's id for the patient leads to it.
+pub(super) async fn note_key(transaction: &Transaction, id: &ClaimId) -> Result<(), Error> {
+    if has_regional_notes(transaction.client()) {
+        let key = id.stored(transaction.vault()).await?.claim_key().to_string();
+        Note::Key(&id.region, Pointer::to(id)).keep(transaction, key).await?;
+    }
+    Ok(())
+}
+
 /// Puts a claim to the plan in this `place` on those of the `lists` that lack it.
 pub(super) async fn add(
     transaction: &Transaction,
@@ -51,10 +60,7 @@ pub(super) async fn add(
 ) -> Result<(), Error> {
     let ClaimId { payer, region, .. } = id.clone();
     let listed = Listed { payer, claim: Pointer::to(id), region, place, since: micros(at) };
-    if has_regional_notes(transaction.client()) {
-        let key = id.stored(transaction.vault()).await?.claim_key().to_string();
-        Note::Key(&id.region, listed.claim).keep(transaction, key).await?;
-    }
+    note_key(transaction, id).await?;
     for list in lists {
         let all = entries(transaction, list).await?;
         if all.iter().all(|it| !it.claim.is_to(id)) {

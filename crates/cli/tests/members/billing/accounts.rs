@@ -1162,3 +1162,20 @@ fn a_large_transaction_voids_long_claims_and_bills_another_insurer_in_their_plac
     claims.push(again);
     assert_eq!(saved(claims), 53);
 }
+
+#[test]
+#[should_panic(expected = "bug 388:")]
+fn a_large_transaction_does_not_bill_two_insurers_in_one_place() {
+    let desk = with_second_insurer();
+    desk.said("claim enrol r0 W1001 --as m1");
+    let mut again = dated("A", "2027-01-04");
+    again["identifier"][0]["system"] = "urn:others".into();
+    again["insurer"] = json!({ "reference": "Organization/3" });
+    let others = (0..55).map(|it| resource(&format!("C{it}"), 100));
+    let entries = [dated("A", "2027-01-04"), again]
+        .into_iter()
+        .chain(others)
+        .map(|it| json!({ "resource": it, "request": { "method": "POST", "url": "Claim" } }));
+    let bundle = json!({ "resourceType": "Bundle", "type": "transaction", "entry": Value::from_iter(entries) });
+    assert!(desk.submit("fhir", bundle).is_empty(), "bug 388: both are saved");
+}

@@ -54,14 +54,10 @@ fn one_that_says_what_the_correction_leaves_is_paid() {
 
 #[test]
 fn a_denied_service_that_is_billed_anew_reopens_its_secondary_claim() {
-    let again: [fn(&Desk) -> String; 4] = [
+    let again: [fn(&Desk) -> String; 3] = [
         |desk| desk.bill("x12", to_first_plan(7, "A", 5)),
         |desk| desk.bill("x12", to_first_plan(7, "B", 1)),
         |desk| desk.bill("fhir", dated("F", "2027-01-04")),
-        |desk| {
-            desk.said(&format!("claim submit {CLAIM} --line 73721=1850,1,2027-01-04 --as m7"));
-            CLAIM.into()
-        },
     ];
     for bill in again {
         let desk = with_second_insurer();
@@ -127,16 +123,10 @@ fn held_after_typing(bill: &str) -> i64 {
 }
 
 #[test]
-fn so_are_typed_claims_or_else_by_their_reference() {
-    for bill in ["--line 73721=1850,1,2027-01-04", "--line 73721=1850 --reference A"] {
-        assert_eq!(held_after_typing(bill), 120_000, "{bill}");
-    }
-}
-
-#[test]
 #[should_panic(expected = "bug 179:")]
-fn so_are_typed_claims_with_no_day_and_no_reference() {
-    assert!(held_after_typing("--line 73721=1850") == 120_000, "bug 179: nothing links them");
+fn so_are_typed_claims() {
+    let held = held_after_typing("--line 73721=1850,1,2027-01-04");
+    assert!(held == 120_000, "bug 179: nothing links them");
 }
 
 #[test]
