@@ -17,22 +17,16 @@ known only at the new ruling, whose insurer can neither see the secondary nor de
 | The secondary claim | If the primary has changed, and leaves less than it says, it is saved in doubt |
 
 Less may be left if the earlier plan is now billed for a service that it had denied or not seen, or for less of one than
-it had allowed, or has enrolled the patient again for those days since its ruling. A third plan's claim is reopened by
-any change to the second's: in `billing/chains.rs`, a deductible moved to a line of which nothing was left.
-
-Two claims are linked by their `CLM01`, or else, if both came in files, by a service with the same patient, days and charge. The
-patient's id with the first plan comes from the secondary's own document. An 837 that an earlier release stored is found
-by that release's notes.
+it had allowed. A third plan's claim is reopened by any change to the second's: in `billing/chains.rs`, a deductible moved
+to a line of which nothing was left. Claims are linked by their `CLM01`. An 837 that an earlier release stored is found by
+that release's notes.
 
 **Cost.**
 
 - If the new ruling is the same, the hospital must replace the secondary, or its insurer accept the doubt. Its account
   must cover both returns. A reopened claim has nothing to refund, and uses one of its 20 corrections.
-- An enrolment that is given again with details reopens too, since those are encrypted anew. One that changes nothing no
-  longer writes its coverage.
-- An equal service on the day of a denied one is taken for that one, billed anew.
-- A dated original reads one more note, and a correction or a void one for each day. A secondary claim writes up to three,
-  and scans its patient's claims to the first plan if that is a member.
+- That is so too if a denied claim is voided after its care was paid under a new number, or a denied twin line is dropped.
+- An equal service of the account on the day of a denied one is taken for that one, billed anew.
 - The first insurer learns that the next plan has been billed, and for no more than its own ruling left.
 - Over HTTP and in Python, only the claim's history tells of a reopening.
 
@@ -40,16 +34,24 @@ by that release's notes.
 
 | case | why |
 |---|---|
-| Either claim was typed from the first | We linked those too, and took it out. A list may be in any shard, so 5 of 6 typed calls then failed while another region's was down |
-| The claims have no days and no common reference | It cannot be known, since a weekly visit has equal lines |
-| With no common `CLM01`, a denied service is billed anew just as its secondary is sent | An original reads its list aside, since a key for it would not fit in a Bundle |
-| With no common `CLM01`, a denied service is billed anew for another charge, or to another primary under another id | Without the charge, a second visit on one day would take the first one's payment back. `billing/chains.rs` draws such visits |
-| With no common `CLM01`, a denied line is billed anew that is not of the secondary's first day | A secondary is listed under one day, and an original reads one list. Not tried: more keys for each day had shut out Bundles |
-| The secondary comes last, and its patient has over 100 claims to the first plan and no common `CLM01` | To search 1,000 claims for each of 60 secondaries ran out of time |
-| The secondary comes between a correction and its ruling, which then leaves less | The correction can no longer be marked, and to hold the secondary would hold every one that follows a mended diagnosis |
+| Either claim is a FHIR Claim or was typed, or their `CLM01`s differ | Nothing links them. See the attempt below |
+| The secondary comes between a correction and its ruling, which then leaves less | To hold it would hold every one that follows a mended diagnosis |
 | The void is made without the keyring, or the secondary cannot be corrected | Neither may stop the first claim |
 | The plans' ids for the patient differ, and the charter has no table `filed`, or no file has been sent since an earlier release stored them | [A search](347-two-primaries-before-the-amendment.md) for each correction saved none of 3,000, where they had taken 10 s |
-| An insurer accepts the doubt, or runs 445b97c2 | That release pays without one |
+| An insurer accepts the doubt, as after a change of its terms, or runs 445b97c2 | That release pays without one |
+
+**What was tried, and taken out.** We listed each secondary under its patient and first day, and linked claims in any form by
+a line's code, days and charge. We also reopened after a new enrolment. That mended the first row in our tests. But an
+independent check then found these, and more after each mend:
+
+| what it did | figures |
+|---|---|
+| Took back the left knee's payment for the right knee, and a clinic's for its physician's bill | $1,200 of $2,400 |
+| Took back a payment when cover was only extended | |
+| Made a typed claim wait for another region's shard | 5 of 6 calls failed |
+| Searched a patient's 1,000 claims for each of 60 secondaries | None was saved, where they had taken 0.3 s |
+| Put 200 secondaries with one made-up id on one list | 55 failed |
+| Still missed a service that was billed anew just as its secondary was sent | 10 of 20 |
 
 **Wrong at first.** Independent checks found these:
 
@@ -58,17 +60,15 @@ by that release's notes.
 - Once they were, the stay's own pharmacy hid a denied late one: $1,600 for $800. A late charge is now compared with late
   charges, and a claim that asks for more than the approved lines have left rests on the denied ones.
 - Another name on the second card, or the hospital's other NPI, hid the secondary.
-- Linking by service took back the left knee's payment for the right knee, a clinic's for its physician's bill, and that of a
-  claim to Medicare for the void of one that had gone to the wrong insurer. It held a secondary for a small late charge, and a
-  late charge for the main bill's secondary. Modifiers, the kind of 837, the denial's group and the amounts now count.
+- A secondary was held for a small late charge, and a late charge for the main bill's secondary. The void of a claim that had
+  gone to the wrong insurer reopened it. The amounts and the denial's group now count.
 
-Our own tests found that a secondary for a denied line was held if an equal line had been paid. And 200 secondaries that gave
-one made-up id for the first plan met on one list, so that 55 failed. An id now counts only if it has a claim for that care.
+Our own tests found that a secondary for a denied line was held if an equal line had been paid.
 
 **What else was considered.** Voiding the secondary would make its replacement fail, since a void is final. Refunding
 it would miss one that is not yet paid, and leave nothing open to show what is owed. Refusing the correction would stop
 ordinary billing, and so would reopening at every correction, as for a mended diagnosis. Correcting the secondary after
 the new ruling needs a hospital's process that watches for rulings, and an 837 that the hospital never wrote.
 
-**Test.** `billing/accounts/later.rs`, `nor_do_two_plans_pay_more_if_the_first_has_changed_its_terms` and its neighbours.
-`so_are_typed_claims` is expected to fail.
+**Test.** `billing/accounts/later.rs`. Three there, and `nor_do_two_plans_pay_more_if_the_first_has_changed_its_terms`, are
+expected to fail.

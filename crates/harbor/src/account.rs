@@ -2,7 +2,7 @@
 //!
 //! This file reads them. What follows from them is decided by pure functions: [`meaning`] says which claim and
 //! version an entry means, and [`overlap`] whether it bills what another claim does. [`later`] keeps the
-//! claims to later plans in step, by what [`ground`] decides. [`care`] finds those that are in no account.
+//! claims to later plans in step, by what [`ground`] decides. [`care`] finds those that are on no list.
 
 mod associated;
 pub(crate) mod care;
@@ -68,18 +68,10 @@ impl Account {
                 false => Ok(None),
             }
         };
-        // These are wanted next, and so take no round trips of their own.
-        let later = async {
-            match versions {
-                [] => care::may_have_later_claims(transaction, id, entry).await.map(drop),
-                _ => care::later_claims(transaction, id, &all).await.map(drop),
-            }
-        };
-        let (parts, associated, plans, ()) = try_join!(
+        let (parts, associated, plans) = try_join!(
             Box::pin(split),
             Box::pin(associated::read(transaction, id, entry, versions)),
             try_join_all(lists.into_iter().map(|list| lists::read(transaction, list, id, place()))),
-            Box::pin(later),
         )?;
         let (is_split, plans) = (parts.is_some(), plans.concat());
         let parts = [parts.unwrap_or_default(), associated].concat();

@@ -8,7 +8,7 @@ use futures::future::{BoxFuture, try_join_all};
 use futures::try_join;
 use ledgerline_client::{Options, Transaction};
 
-use crate::account::later::{Aftermath, Footing};
+use crate::account::later::Aftermath;
 use crate::account::meaning::{
     Candidate, claim_meant, is_of_another_sender, may_be_a_copy, replaced_version,
 };
@@ -21,9 +21,7 @@ use crate::operations::keep;
 use crate::pseudonyms::require_hidden;
 use crate::submitting::fetch_terms;
 use crate::x12;
-use crate::{
-    Claim, ClaimId, CoverageId, Dated, Error, Line, Operation, Story, Submit, Version, fhir,
-};
+use crate::{Claim, ClaimId, Dated, Error, Line, Operation, Story, Submit, Version, fhir};
 
 const OUTDATED: &str = "the claim to the plan before has changed, and leaves less than this one says, so it waits for a correction or a void";
 
@@ -48,9 +46,6 @@ pub struct Bill {
     pub(crate) doubts: Vec<String>,
     /// The claim that a gateway served, if this was made from one.
     pub(crate) copy_of: Option<ClaimId>,
-    /// The patient's plans before the one that it bills, as far as they are members'.
-    #[borsh(skip)]
-    pub(crate) earlier_plans: Vec<CoverageId>,
     /// What has been [settled ahead](fitting) of its transaction, if anything.
     #[borsh(skip)]
     pub(crate) ahead: Option<Standing>,
@@ -311,15 +306,13 @@ impl Bill {
         account: &Account,
     ) -> Result<Standing, Error> {
         let first = Dated::now(transaction, self.id());
-        let (is_namesake, Footing { plans, is_outdated }, (), ()) = try_join!(
+        let (is_namesake, (), ()) = try_join!(
             x12::is_namesake(transaction, entry, &[], &self.id().payer),
-            account.footing_of(transaction, entry, &self.earlier_plans),
             Box::pin(Account::join_as_resource(transaction, first.clone(), entry)),
             fetch_terms(transaction, self.id()),
         )?;
-        Account::join(transaction, first.clone(), &[entry]).await?;
-        care::join(transaction, first, entry, &plans).await?;
-        Ok(Standing { is_namesake, is_outdated })
+        Account::join(transaction, first, &[entry]).await?;
+        Ok(Standing { is_namesake, is_outdated: account.has_overtaken(entry) })
     }
 
     async fn note_share(&self, transaction: &Transaction) -> Result<(), Error> {
@@ -378,8 +371,7 @@ impl Bill {
         let change = Change::new(&entry, &versions, latest.ruling());
         let restated = account.take_restated(&change);
         account.admit(&change)?;
-        let Footing { plans, is_outdated } =
-            account.footing_of(transaction, &entry, &self.earlier_plans).await?;
+        let is_outdated = account.has_overtaken(&entry);
         let Aftermath { mut doubts, passed_on } =
             Box::pin(account.reopen_after(transaction, &story, &restated, Some(&entry))).await?;
         doubts.extend(is_outdated.then(|| OUTDATED.into()));
@@ -394,8 +386,7 @@ impl Bill {
             Note::Claim(self.name).keep(transaction, Pointer::to(&claim)).await?;
         }
         let first = story.versions[0].claim.with(&story.versions[0].id);
-        Account::join(transaction, first.clone(), &[&versions[..], &[&entry]].concat()).await?;
-        care::join(transaction, first, &entry, &plans).await?;
+        Account::join(transaction, first, &[&versions[..], &[&entry]].concat()).await?;
         Ok(Billed { claim, effect: Effect::Corrected, doubts })
     }
 

@@ -187,13 +187,6 @@ impl Operation for Enrol {
             Err(Error::TwoPlans) if self.coverage.active => Plan::new(id),
             Err(error) => return Err(error),
         };
-        let terms = |plan: &Plan| {
-            let each = plan.periods.iter().map(|Period { terms, deductible, .. }| {
-                (*terms, deductible.remaining, deductible.coinsurance_percent)
-            });
-            Vec::from_iter(each)
-        };
-        let terms_before = terms(&plan);
         let is_changed = match self.coverage.active {
             true => {
                 let details =
@@ -222,10 +215,8 @@ impl Operation for Enrol {
         for alias in &aliases {
             is_stale |= transaction.get(alias).await?.as_ref() != Some(&bare);
         }
-        let is_repeated =
-            self.coverage.active && aliases.is_empty() && terms(&plan) == terms_before;
-        // Otherwise its coverage keeps the timestamp of the first ending, or of its terms. Hospitals go by that.
-        if (is_changed && !is_repeated) || is_stale {
+        // Otherwise its coverage keeps the timestamp of the first ending.
+        if is_changed || is_stale {
             if !is_changed && let [.., last] = &plan.periods[..] {
                 let (deductible, terms) = (last.deductible.clone(), last.terms);
                 plan.periods.push(Period { since: micros(now), active: false, deductible, terms });

@@ -99,7 +99,7 @@ pub(crate) enum Note<'a> {
     Posting(Name),
     /// Points to an original Claim that has this name.
     Alias(Name),
-    /// One of an account's claims to any plan, or of a day's to later plans, which are numbered from 0.
+    /// One of an account's claims to any plan, which are numbered from 0.
     Plan(Name, u32),
     /// How far the [survey](crate::survey) that began anew at this time had come. They are numbered from 0.
     Survey(u64, u32),

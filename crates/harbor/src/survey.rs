@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_client::{Charter, Client, Key, Listing, Options, Transaction};
 
-use crate::account::{Account, care};
+use crate::account::Account;
 use crate::notes::{Note, keys_noted_since};
 use crate::plan::micros;
 use crate::sealed::Renewed;
@@ -135,7 +135,6 @@ impl Survey<'_> {
             // It would be refused if it were empty.
             transaction.get(id.claim_key()).await?;
             x12::is_namesake(&transaction, &lineage[0].record, &lineage[1..], &id.payer).await?;
-            care::join(&transaction, first.clone(), &lineage[0].record, &[]).await?;
             Account::join(&transaction, first.clone(), versions).await
         };
         self.client.transact_with(self.options.clone(), work).await.map(drop)

@@ -15,7 +15,7 @@ use ledgerline_x12::{Claim, Fault, Findings, Found, Frequency, Interchange, Part
 use crate::bill::{Earlier, Purpose};
 use crate::delivery::{Arrival, Entry, Known, Made, Tally};
 use crate::notes::Name;
-use crate::{Bill, ClaimId, CoverageId, Delivery, Directory, Line, Patient, Submit, Units};
+use crate::{Bill, ClaimId, Delivery, Directory, Line, Patient, Submit, Units};
 
 pub(crate) use accounts::{is_namesake, is_of_one_account, number};
 pub(crate) use decisions::second_level;
@@ -133,7 +133,6 @@ fn bill(claim: &Claim, entry: Entry, directory: &Directory) -> Result<Bill, Unma
         Frequency::Void => (Purpose::Void(earlier()), vec![account], None),
     };
     let (aliases, name) = (Vec::from_iter(is_second_policy.then(|| name(&parts))), own(&parts));
-    let earlier_plans = earlier_plans(claim, &provider, directory);
     let id = ClaimId { region, patient, provider, payer, id: name.id() };
     let (reference, document) = (Some(account.to_owned()), claim.text.clone().into_bytes());
     let submit = Submit { reference, document, ..Submit::new(id, lines) };
@@ -151,22 +150,8 @@ fn bill(claim: &Claim, entry: Entry, directory: &Directory) -> Result<Bill, Unma
         refusal,
         doubts,
         copy_of: None,
-        earlier_plans,
         ahead: None,
     })
-}
-
-/// Those that the `directory` knows.
-fn earlier_plans(claim: &Claim, provider: &String, directory: &Directory) -> Vec<CoverageId> {
-    let plan = |(payer, member): (&String, &String)| {
-        let payer = directory.members.get(payer)?.clone();
-        let subscriber = Party { id: member.clone(), ..Party::default() };
-        let dependant = claim.dependant.clone().map(|it| Party { id: String::new(), ..it });
-        let Patient { region, id } =
-            patient(&subscriber, dependant.as_ref(), [provider, &payer], directory).ok()?;
-        Some(CoverageId { region, patient: id, payer })
-    };
-    claim.earlier.iter().flat_map(|it| it.payers.iter().zip(&it.members)).filter_map(plan).collect()
 }
 
 /// What else a claim names as its payee, its patient or its plan, that the `directory` does not take for those of `id`.

@@ -29,8 +29,6 @@ const UNKNOWN: [&str; 2] = ["U", ""];
 pub struct EarlierPlans {
     /// The id of each one's payer, which is empty if it is not given.
     pub payers: Vec<String>,
-    /// The subscriber's id with each, likewise.
-    pub members: Vec<String>,
     /// Those of them under which the subscriber has the member id and the group of the billed plan.
     pub namesakes: Vec<String>,
     pub remainder: Remainder,
@@ -92,13 +90,13 @@ pub(crate) fn earlier(
         remarks.push(Remark::new("SBR01", Effect::Objection("gives two plans the same place")));
     }
     let payers = earlier.iter().map(|plan| plan.payer.to_owned()).collect();
-    let members = earlier.iter().map(|plan| plan.member().unwrap_or_default().to_owned()).collect();
     let alike = earlier.iter().filter(|plan| {
-        plan.member() == Some(&claim.subscriber.id) && plan.own[0].element(3) == claim.group
+        let member = find(plan.own, "NM1", "IL").map(|it| it.element(9));
+        member == Some(&claim.subscriber.id) && plan.own[0].element(3) == claim.group
     });
     let namesakes = alike.map(|plan| plan.payer.to_owned()).collect();
     let remainder = (own > 0).then(|| Remainder::after(&charges, &reports));
-    Ok(remainder.map(|remainder| EarlierPlans { payers, members, namesakes, remainder }))
+    Ok(remainder.map(|remainder| EarlierPlans { payers, namesakes, remainder }))
 }
 
 /// Rulings that are alike may be of equal parts of a line, but only a balance of their `sum` shows that.
@@ -195,10 +193,6 @@ fn figures<'a>(rulings: &[&'a [Segment]], paid: i64) -> Result<Figures, Fault> {
 }
 
 impl Plan<'_> {
-    fn member(&self) -> Option<&str> {
-        find(self.own, "NM1", "IL").map(|it| it.element(9))
-    }
-
     fn place(&self) -> Option<usize> {
         place_of(self.own[0].element(1))
     }

@@ -11,22 +11,17 @@
 use ledgerline_client::Transaction;
 
 use super::Account;
-use super::care::{
-    distinct, has_many_claims, later_claims, may_have_later_claims, stories_of, versions_for,
-};
+use super::care::distinct;
 use super::ground::{self, Shift, items, left_in_all, may_share_a_service, ruled};
 use super::overlap::{is_of_the_patient, stands};
 use crate::amending::replace;
-use crate::document::Shown;
-use crate::enrolment::Cover;
 use crate::notes::Name;
 use crate::operations::{find, keep};
 use crate::plan::micros;
-use crate::story::{self, opened_claim};
+use crate::story::opened_claim;
 use crate::x12::Sender;
 use crate::{
-    Cents, Claim, ClaimId, CoverageId, Error, Group, LineRuling, Ruling, Story, Submit, Version,
-    Voided,
+    Cents, Claim, ClaimId, Error, Group, LineRuling, Ruling, Story, Submit, Version, Voided,
 };
 
 /// What an entry means for the claims to later plans.
@@ -35,14 +30,6 @@ pub(crate) struct Aftermath {
     /// What the hospital is to be told.
     pub doubts: Vec<String>,
     pub passed_on: Option<Cents>,
-}
-
-/// What a claim to a later plan rests on.
-pub(crate) struct Footing {
-    /// The earlier plans that have been billed for its care. Any other may be named by an id that stands for no one.
-    pub plans: Vec<CoverageId>,
-    /// Whether a ruling that it rests on no longer holds.
-    pub is_outdated: bool,
 }
 
 fn place_of(story: &Story) -> u8 {
@@ -74,18 +61,14 @@ impl Account {
             |it: &LineRuling| it.denial.as_ref().is_some_and(|it| it.group() != Group::Patient);
         let is_a_stray =
             next.is_none() && last.ruling().is_some_and(|it| it.lines.iter().all(is_turned_away));
-        let listed = later_claims(transaction, &self.id, &versions).await?;
         let (mut doubts, mut passed_on) = (Vec::new(), 0u32);
-        for story in self.later_among(&listed, place_of(earlier), &versions) {
-            let (mut beside, later) = (
-                self.beside(transaction, story, place_of(earlier), &versions).await?,
-                story.latest(),
-            );
-            beside.retain(|it| !withdrawn.iter().any(|version| it.has(&version.id)));
+        let mut beside = self.in_place(place_of(earlier), &versions);
+        beside.retain(|it| !withdrawn.iter().any(|version| it.has(&version.id)));
+        for story in self.after(place_of(earlier), &versions) {
+            let later = story.latest();
             let rests_on_it = left_in_all(&later.claim.record) > 0
                 && may_share_a_service(&ruled(later), &shift.next);
-            let is_shaken = (!is_a_stray && shift.undermines(story, &beside))
-                || (rests_on_it && may_have_new_terms(transaction, last).await?);
+            let is_shaken = !is_a_stray && shift.undermines(story, &beside);
             let is_reopened = later.is_held_as_reopened()
                 || (is_shaken && Box::pin(reopen(transaction, later)).await?);
             if rests_on_it && !is_reopened && place_of(story) == place_of(earlier) + 1 {
@@ -106,17 +89,14 @@ impl Account {
         transaction: &Transaction,
         original: &Claim,
     ) -> Result<Vec<String>, Error> {
-        let listed = match may_have_later_claims(transaction, &self.id, original).await? {
-            true => Box::pin(later_claims(transaction, &self.id, &[original])).await?,
-            false if self.plans.is_empty() => return Ok(Vec::new()),
-            false => Vec::new(),
-        };
-        let (place, mut doubts) = (original.place_in_order(), Vec::new());
-        for story in self.later_among(&listed, place, &[original]) {
-            let (beside, later) = (
-                Box::pin(self.beside(transaction, story, place, &[original])).await?,
-                story.latest(),
-            );
+        let mut doubts = Vec::new();
+        if self.plans.is_empty() {
+            return Ok(doubts);
+        }
+        let place = original.place_in_order();
+        let beside = self.in_place(place, &[original]);
+        for story in self.after(place, &[original]) {
+            let later = story.latest();
             let shift = Shift::of_original(original, &later.claim.record);
             if !beside.is_empty()
                 && !later.is_held_as_reopened()
@@ -128,14 +108,9 @@ impl Account {
         Ok(doubts)
     }
 
-    /// Its claims and the `listed` ones that stand after this `place`, for the care of a claim with these `versions`.
-    fn later_among<'a>(
-        &'a self,
-        listed: &'a [Story],
-        place: u8,
-        versions: &[&Claim],
-    ) -> Vec<&'a Story> {
-        let all = self.plans_for(&self.id, versions).into_iter().chain(listed);
+    /// Its claims that stand after this `place`, for the care of a claim with these `versions`.
+    fn after(&self, place: u8, versions: &[&Claim]) -> Vec<&Story> {
+        let all = self.plans_for(&self.id, versions).into_iter();
         distinct(all.filter(|it| place_of(it) > place && stands(it)))
     }
 
@@ -152,55 +127,17 @@ impl Account {
         self.plans.iter().filter(is_for_it).collect()
     }
 
-    /// The claims in this `place` on which a `later` one may rest: its account's, or else any to this plan.
-    async fn beside(
-        &self,
-        transaction: &Transaction,
-        later: &Story,
-        place: u8,
-        versions: &[&Claim],
-    ) -> Result<Vec<Story>, Error> {
-        let mut all = Vec::from_iter(self.plans_for(&self.id, versions).into_iter().cloned());
-        if !self.plans.contains(later) {
-            let found = versions_for(transaction, &self.id, &later.latest().claim.record).await?;
-            all.extend(stories_of(transaction, found).await?);
-        }
-        all.retain(|it| place_of(it) == place);
-        Ok(distinct(all))
+    fn in_place(&self, place: u8, versions: &[&Claim]) -> Vec<Story> {
+        let all = self.plans_for(&self.id, versions).into_iter();
+        distinct(all.filter(|it| place_of(it) == place).cloned())
     }
 
-    /// What an `entry` to a later plan rests on, in its account and with the `plans` that it names.
-    pub async fn footing_of(
-        &self,
-        transaction: &Transaction,
-        entry: &Claim,
-        plans: &[CoverageId],
-    ) -> Result<Footing, Error> {
-        let mut billed = Vec::new();
-        let mut all = Vec::from_iter(self.plans_for(&self.id, &[entry]).into_iter().cloned());
-        for CoverageId { region, patient, payer } in plans.iter().cloned() {
-            let like = ClaimId { region, patient, payer, ..self.id.clone() };
-            let is_in_its_account =
-                all.iter().any(|it| it.latest().id.coverage() == like.coverage());
-            if is_in_its_account || Box::pin(has_many_claims(transaction, &like)).await? {
-                billed.push(like.coverage());
-                continue;
-            }
-            let found = Box::pin(versions_for(transaction, &like, entry)).await?;
-            billed.extend((!found.is_empty()).then(|| like.coverage()));
-            // It takes two versions to overtake it.
-            let is_alone = match &found[..] {
-                [only] => transaction.get(only.void_key()).await?.is_none(),
-                _ => false,
-            };
-            if !is_alone {
-                all.extend(Box::pin(stories_of(transaction, found)).await?);
-            }
-        }
-        let is_outdated = (1..entry.place_in_order()).any(|place| {
-            ground::is_outdated(entry, &distinct(all.iter().filter(|it| place_of(it) == place)))
-        });
-        Ok(Footing { plans: billed, is_outdated })
+    /// Whether an `entry` to a later plan rests on a ruling that no longer holds.
+    pub fn has_overtaken(&self, entry: &Claim) -> bool {
+        !self.plans.is_empty()
+            && (1..entry.place_in_order()).any(|place| {
+                ground::is_outdated(entry, &Vec::from_iter(&self.in_place(place, &[entry])))
+            })
     }
 }
 
@@ -211,20 +148,6 @@ fn advice(later: &Version, is_reopened: bool) -> String {
     };
     let ClaimId { id, payer, .. } = &later.id;
     format!("claim {id} to {payer} rests on what this plan had left: {advice}")
-}
-
-/// Whether the patient has been enrolled again since the ruling on a `version`, and not only for later days. A hospital
-/// can see no more of a plan's terms.
-async fn may_have_new_terms(transaction: &Transaction, version: &Version) -> Result<bool, Error> {
-    let Some(ruling) = &version.response else { return Ok(false) };
-    let key = version.id.stored(transaction.vault()).await?.coverage().coverage_key();
-    let days = Shown::or_bare(&version.claim.record).days;
-    Ok(story::find::<Cover>(transaction, key).await?.is_some_and(|cover| {
-        let newest = cover.record.calendar.0.last().filter(|_| cover.record.coverage.active);
-        let is_of_its_days =
-            newest.is_some_and(|span| days.iter().flatten().any(|it| span.first <= it.1));
-        cover.at > ruling.at && is_of_its_days
-    }))
 }
 
 impl Version {

@@ -221,7 +221,8 @@ fn bill_one_charge(one: &[Service], other: &[Service]) -> bool {
 pub(super) fn is_billed_by(entry: &Claim, other: &Story) -> bool {
     let is_it = |a: &Service, b: &Service| a.may_be_a_copy_of(b) && is_one_service(a.line, b.line);
     let its = standing(other);
-    entry.is_late_charge() == other.first().is_late_charge()
+    let is_partial = |it: &Claim| it.is_late_charge() || fhir::is_partial(&it.document);
+    is_partial(entry) == is_partial(other.first())
         && billed(entry).iter().any(|own| its.iter().any(|it| is_it(own, it)))
 }
 

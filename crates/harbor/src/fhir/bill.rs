@@ -8,9 +8,7 @@ use serde_json::{Value, json};
 use super::admission::add_stay;
 use super::bundle::Entries;
 use super::file::{content_of, replaces_another};
-use super::parties::{
-    earlier_plans, foreign_responses, is_another, member, name_of_patient, objection, patient,
-};
+use super::parties::{foreign_responses, is_another, member, name_of_patient, objection, patient};
 use super::procedure::procedure;
 use super::resource::{Identifier, Reference, Resource};
 use super::response::KEYS;
@@ -241,7 +239,6 @@ pub(super) fn map(
         refusal,
         doubts,
         copy_of,
-        earlier_plans: earlier_plans(&resource, directory),
         ahead: None,
     })
 }

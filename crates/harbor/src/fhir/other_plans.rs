@@ -32,9 +32,6 @@ pub(super) struct Response {
     purpose: Option<String>,
     outcome: Option<String>,
     pub patient: Option<Reference>,
-    /// Nothing is priced by it, so it may have any form.
-    #[serde(default)]
-    pub insurer: Value,
     payee_type: Option<Concept>,
     #[serde(default)]
     item: Vec<Item<u16>>,

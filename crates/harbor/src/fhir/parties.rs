@@ -9,9 +9,8 @@ use super::Flaw;
 use super::bill::{MEMBERS, PATIENTS, value_in};
 use super::bundle::Entries;
 use super::inventory::entries as list;
-use super::other_plans::Response;
 use super::resource::{Reference, Resource};
-use crate::{ClaimId, CoverageId, Directory, Patient};
+use crate::{ClaimId, Directory, Patient};
 
 pub(super) fn member(
     role: &'static str,
@@ -104,17 +103,6 @@ pub(super) fn patient(
         }
         found => found,
     }
-}
-
-/// The plans whose responses a Claim has, as far as the `directory` knows them.
-pub(super) fn earlier_plans(resource: &Resource, directory: &Directory) -> Vec<CoverageId> {
-    let plan = |response: &Response| {
-        let payer = member("", &Reference::deserialize(&response.insurer).ok()?, directory).ok()?;
-        let mut names = response.patient.iter().chain([&resource.patient]);
-        let Patient { region, id } = names.find_map(|it| patient(it, &payer, directory).ok())?;
-        Some(CoverageId { region, patient: id, payer })
-    };
-    resource.responses.iter().filter_map(plan).collect()
 }
 
 pub(super) fn name_of_patient(claim: &ClaimId) -> String {

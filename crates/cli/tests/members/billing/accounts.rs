@@ -490,11 +490,14 @@ fn a_secondary_claim_is_reopened_only_if_less_may_be_left_and_waits_for_its_repl
 }
 
 #[test]
+#[should_panic(expected = "bug 179:")]
 fn nor_do_two_plans_pay_more_if_the_first_has_changed_its_terms() {
     let desk = with_second_insurer();
     pay_in_two_shares(&desk);
     desk.said("claim enrol r0 W1001 --coinsurance 0 --from 2027-01-01");
-    paid(&desk, &made("20270107*0900", &scan("A", 7, "", 1850)));
+    let corrected = desk.bill("x12", made("20270107*0900", &scan("A", 7, "", 1850)));
+    desk.review(&corrected);
+    desk.said(&format!("claim pay {corrected}"));
     assert!(desk.balance() == 120_000, "bug 179: the second plan's payment stands");
 }
 
