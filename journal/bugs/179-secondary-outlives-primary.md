@@ -25,7 +25,7 @@ that release's notes.
 
 - If the new ruling is the same, the hospital must replace the secondary, or its insurer accept the doubt. Its account
   must cover both returns. A reopened claim has nothing to refund, and uses one of its 20 corrections.
-- That is so too if a denied claim is voided after its care was paid under a new number, or a denied twin line is dropped.
+- A replacement that drops a denied twin of a paid line reopens the secondary too, though no less is left.
 - An equal service of the account on the day of a denied one is taken for that one, billed anew.
 - The first insurer learns that the next plan has been billed, and for no more than its own ruling left.
 - Over HTTP and in Python, only the claim's history tells of a reopening.
