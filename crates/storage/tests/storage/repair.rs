@@ -166,3 +166,23 @@ fn a_seed_that_must_be_copied_from_another_mount_is_checked_and_waits_for_room()
     fs::rename(data.path().join("seeds/1-1"), data.path().join("child")).unwrap();
     assert!(leave(1) && leave(0), "it waits for room for a seed that no one needs");
 }
+
+/// As after the runbook's restore, which begins with an empty folder.
+#[test]
+#[should_panic(expected = "bug 400:")]
+fn a_parent_that_has_lost_its_folder_needs_no_room_for_a_second_seed() {
+    assert!(volume::has_own_mounts(), "bug 400: the run in its own namespaces has shown it");
+    let data = TempDir::new().unwrap();
+    let [store, seeds] = ["store", "seeds"].map(|name| data.path().join(name));
+    volume::mount(data.path(), 300);
+    volume::mount(&store, 200);
+    let mut parent = filled(&store, 40);
+    eventually(|| parent.leave_seed(ShardId(1), Epoch(1)));
+    drop(parent);
+    fs::rename(seeds.join("1-1"), data.path().join("child")).unwrap();
+    fs::remove_dir_all(seeds).unwrap();
+    volume::resize(data.path(), 100);
+
+    let mut restored = RocksStore::open(store, row_key()).unwrap();
+    assert!(restored.leave_seed(ShardId(1), Epoch(1)), "bug 400: it waits for room");
+}
