@@ -25,11 +25,13 @@ recoveries now give that consent.
 **What is left.** An independent check found two ways round this, with a copy that the surviving history shows to be
 outdated. `rotate --lost` on that copy doubts only the keys that are gone, and not the secrets that the copy holds. And
 `publish` compares it only with the list, which was set back, so it then counts as having shown the history to be whole.
-Either reopened the last erasure for 1 of 5 hospitals. Neither has a fix or a test yet. `rotated` should doubt the held secrets
-too, and a list that is older than the history's last record should count as no keyring's.
+Either reopened the last erasure for 1 of 5 hospitals. We tried having `rotated` doubt the held secrets
+too, and taking a list that is older than the history's last record for no keyring's. That passed the ten tests of reloads.
+But the finder's own script timed out on it, so it is left out.
 
 **What cannot be known.** A copy that is exactly as old as the lost shard's backup agrees with all that survives. It opens
 by itself what was erased after it.
 
 **Tests.** `the_last_erasure_is_not_undone_unasked_once_its_shard_and_the_keyring_are_lost`, and
 `a_keyring_as_old_as_the_list_does_not_call_a_later_claim_garbled`.
+`nor_by_a_copy_that_the_surviving_history_shows_to_be_outdated` is expected to fail.

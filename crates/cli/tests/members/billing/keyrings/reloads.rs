@@ -169,6 +169,29 @@ async fn the_last_erasure_is_not_undone_unasked_once_its_shard_and_the_keyring_a
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "bug 374:")]
+async fn nor_by_a_copy_that_the_surviving_history_shows_to_be_outdated() {
+    let (old, names) = (busy_desk(), ["ada/m7/m0/1"]);
+    old.said("keys rotate");
+    bill(&old, names[0], SETTLE);
+    let backed_up = old.said("get cipherkey/m0 --raw");
+    let copy = fs::read(key_path(&old, "m0.keyring")).unwrap();
+    old.said("keys rotate");
+    let mut records = (1..).map(|it| format!("request/m0/keyring-{it}"));
+    let erasure = records.find(|it| !old.run(&format!("get {it}")).status.success()).unwrap();
+    old.said("keys forget --patient m0 ada --without-waiting");
+
+    old.said(&format!("put cipherkey/m0 {}", backed_up.trim()));
+    let rows = export(&old);
+    assert!(rows.contains(&erasure));
+    let rows = rows.split_inclusive('\n').filter(|it| !it.contains(&erasure)).collect();
+    fs::write(key_path(&old, "m0.keyring"), copy).unwrap();
+    let new = load_unpublished(&old, rows).await;
+    let is_refused = !new.run("keys rotate --lost").status.success();
+    assert!(is_refused || opened(&new, "m0", &names).is_empty(), "bug 374: it opens again");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_claim_under_a_lost_key_that_no_list_has_is_given_back() {
     let (old, names) = (busy_desk(), ["ada/m7/m0/1", "ada/m7/m0/2"]);
     let backed_up = old.said("get cipherkey/m0 --raw");
