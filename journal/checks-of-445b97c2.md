@@ -25,6 +25,13 @@ Each check used only the shipped programs, as separate processes, on three cores
 | The fixes of repair and copying | 18 | 4 | 3,299 calls through damaged folders |
 | The next fixes of keyrings and recovery | 15 | 9, of which 4 were new | |
 | The next fixes of billing, twice | 7, 10 | 12 and 12, of which 8 and 7 were new | |
+| The core of 4ab79b24, with a record of calls against the promises | 60 | 1, of a full disk | 216,453 calls with liars, mixed builds, the rise to level 2, five splits and power cuts |
+| Its clients and billing | 60 | 14, of which 6 were new | 5,280 effects in mirrors and feeds, 470 drawn accounts, and about 90,000 calls in Python |
+| Its operator's tools | 60 | 10 | Upgrades from both releases, 682 backups and 7 reloads |
+| The fixes of stalls and folders | 30 | 4 | 129,948 calls beside liars and 445b97c2. At 100 ms on shared cores, 23 were shed |
+| The last fixes of billing | 30 | 16, of which 14 were new | 655 claims through 21 faults and 2 splits. One fix was [taken out](bugs/179-secondary-outlives-primary.md) |
+| The last fixes of keys and clients | 30 | 6 | 5,304 keyed calls under faults, and 15,080 trees of joined functions |
+| The last fixes of full disks | 27 | 5 | |
 
 **Each round of fixes brought new bugs,** about as many the second time as the first. Most were where a fix met stored data, an older
 build, or another fix. So the last fixes should be taken to have some too.
@@ -38,5 +45,9 @@ build, or another fix. So the last fixes should be taken to have some too.
 - A member whose name is also a role's shares that entry of `credit`.
 - A copy of 4 MB over 1 Mbit/s did not end in 170 s. Two replicas that swap their ports never move.
 - With under 12 MiB free, a shard's writes end as unknown. After a long outage on a small disk, its seals can lag for hours.
-- What the fixes cost has not been measured. Rulings read more keys, and their batches now split by hospital.
+- Calls to a shard that is down can raise after 9.5 s, where the manual says 5. A `CLM01` that is resent in lower case is paid again.
+- A split's child reports `catching_up` until its birth, which may fire an alert. A disk that was 84% full of large values was let split.
+- An original and its correction in one `transaction` Bundle are not saved. An 835 now writes a note, and so may fail on a full shard.
+- A hold is lost without warning if its record's shard and the keyring are both lost, as [bug 311](bugs/311-reload-forgot-holds.md) says.
+- No check has reached the start that an exhausted replica puts off.
 - No independent check has seen what was changed in each area after its last check above.

@@ -34,6 +34,10 @@ period. With no room for one period's seals, they do for as long as the outage l
 receipts, snapshots and feeds wait. More room ends that at once. An add in the last seconds before the outage, or during
 it, holds up that pruning. Such a disk may reach its end, and then only answers reads until it has room.
 
+Pruned seals free no bytes until a merge, but `may_hurry` stops counting them at once. So an independent check saw disks with 85 MiB free, and a
+retention period of 32 epochs, refuse writes for two minutes at a time while they caught up. 4ab79b24 did so only with no commit just before the
+outage. We kept the change, since those spells end by themselves and the old stop did not. No test shows them: the simulator's store frees rows at once.
+
 **Tests.** `sealing_the_time_of_an_outage_fits_in_the_room_that_is_left`,
 `with_little_room_missed_time_is_all_sealed_soon_after_the_last_receipts_have_expired`,
 `with_no_room_a_shard_seals_all_the_time_that_it_missed_as_fast_as_it_prunes` and
