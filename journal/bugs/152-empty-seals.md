@@ -1,6 +1,6 @@
 # 152. A shard that was switched off fills its disks with empty seals
 
-**Open** if an add to a counter came just before the outage, as its cost says.
+**Open** if a commit came just before the outage, as its cost says.
 
 **How it showed.** An independent check of the core started a shard three days after stopping it, on disks with 202 MiB
 of room. Five of six replicas ran out of space within 35 s, and again at each start.
@@ -17,12 +17,6 @@ We had expected the two paces to be enough. But nothing was pruned: the oldest w
 all of it is sealed. We first let a short disk prune past it, but a planted bug showed that an add could then hide a lost
 one. So it prunes past it only as far as the epochs are empty.
 
-That left any commit just before the outage holding up all pruning. But of the writes that have left memory, only adds are needed
-later: the rest serve only a read whose own watermark is that old, and a replica now declines to vouch for such a read once its history
-is pruned. So a short disk also prunes what has left memory, unless any of that is an add. To prune adds as well would let the next one
-hide a lost row, which `nor_on_a_disk_that_has_no_room_for_the_seals_of_that_hold_up` forbids. To keep them apart from the history would
-need a new row that seals vouch for, and that copies bring.
-
 | also considered | against |
 |---|---|
 | One seal for a whole run | It changes the protocol, so it would not help at level 1 |
@@ -31,16 +25,20 @@ need a new row that seals vouch for, and that copies bring.
 
 **Cost.** On a disk with under 500 MiB of room for each day missed, seals stay behind for half of the retention
 period. With no room for one period's seals, they do for as long as the outage lasted. Writes commit meanwhile, but their
-receipts, snapshots and feeds wait. More room ends that at once. An add in the last seconds before the outage, or during
+receipts, snapshots and feeds wait. More room ends that at once. A commit in the last seconds before the outage, or during
 it, holds up that pruning. Such a disk may reach its end, and then only answers reads until it has room.
 
 Pruned seals free no bytes until a merge, but `may_hurry` stops counting them at once. So an independent check saw disks with 85 MiB free, and a
-retention period of 32 epochs, refuse writes for two minutes at a time while they caught up. 4ab79b24 did so only with no commit just before the
-outage. We kept the change, since those spells end by themselves and the old stop did not. No test shows them: the simulator's store frees rows at once.
+retention period of 32 epochs, refuse writes for two minutes at a time while they caught up. No test shows that: the simulator's store frees rows at once.
+
+**What was tried, and taken out.** c1f7813b let a short disk also prune the writes that have left memory, unless any was an add, and declined to vouch
+for a read whose watermark was that old. The expected failure then passed, though not for a payment. But that check found that it brought
+those refusals to a shard that had been free of them. And by its reading, a replica that is taking a full copy might prune history before an add
+in it has arrived. That could hide a lost row, and we had not ruled it out.
 
 **Tests.** `sealing_the_time_of_an_outage_fits_in_the_room_that_is_left`,
 `with_little_room_missed_time_is_all_sealed_soon_after_the_last_receipts_have_expired`,
 `with_no_room_a_shard_seals_all_the_time_that_it_missed_as_fast_as_it_prunes` and
 `an_exhausted_replica_neither_applies_nor_copies_what_its_peers_go_on_to_seal`. As an expected failure, the first asked
 for an hour's seals, all within the retention period, in 1 MiB. It now asks that they stay within it until room is added.
-`even_if_a_commit_came_just_before_the_outage` passes, and `or_if_that_was_a_payment` is expected to fail.
+`even_if_a_commit_came_just_before_the_outage` is expected to fail.

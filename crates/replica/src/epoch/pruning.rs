@@ -72,13 +72,12 @@ impl Pruning {
     }
 
     /// How much of the history that has `expired` a restart can do without. While missed time is being sealed, the
-    /// watermark stays before it. But an empty epoch has no write to hold the store against, and of those that have
-    /// left memory only adds are needed.
+    /// watermark stays before it. But an empty epoch has no write to hold the store against.
     fn prunable(&mut self, cx: &Context, expired: Epoch) -> Epoch {
         if may_hurry(cx) {
             return cx.prunable(expired);
         }
-        let watermark = cx.ledger.needless_through();
+        let watermark = cx.ledger.metadata().watermarks.oldest.epoch;
         let known = self.needless.max(watermark).max(cx.ledger.metadata().oldest - 1);
         let later = (known.0 + 1..=expired.min(known + 4 * RUN_EPOCHS).0).map(Epoch);
         self.needless = later.take_while(|epoch| is_empty(cx, *epoch)).last().unwrap_or(known);

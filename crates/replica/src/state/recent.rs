@@ -160,13 +160,6 @@ impl<S: Store + ?Sized> Ledger<S> {
         }
     }
 
-    /// Through which epoch a restart can do without the history. Each later add is held against the one before, however
-    /// old. Other writes that have left memory matter only to old reads, which we can decline to vouch for.
-    pub fn needless_through(&self) -> Epoch {
-        let [oldest, in_memory] = self.metadata().watermarks.both().map(|it| it.epoch);
-        if self.older_adds.is_empty() { oldest.max(in_memory.min(self.applied())) } else { oldest }
-    }
-
     pub fn advance_watermarks(&mut self, watermarks: Watermarks) {
         let before = std::mem::replace(self.watermarks_mut(), watermarks);
         let [oldest, in_memory] = watermarks.both().map(|it| it.epoch);
@@ -252,10 +245,6 @@ impl<S: Store + ?Sized> Ledger<S> {
         ranges: &[Found],
         reach: Reach,
     ) -> Result<bool, CutShort> {
-        if self.metadata().oldest > watermark + 1 {
-            // A restart may have forgotten them, with their history.
-            return Ok(false);
-        }
         let (walk, mut shows_all) = (self.walk(None, reach), true);
         let last_of = |key: &Key| {
             let rows = schema::all_stamped(schema::OLDER_WRITES, key.as_str());

@@ -363,7 +363,7 @@ fn r_votes_on_no_range_from_which_a_row_has_gone_while_it_ran() {
     }
 }
 
-pub fn pay(world: &mut World) -> Timestamp {
+fn pay(world: &mut World) -> Timestamp {
     let writes = ACCOUNTS.map(Key::from).into_iter().zip([-1, 1].map(Write::Add)).collect();
     let submission = world.build(AUTHOR, &Draft { writes, ..Draft::default() });
     assert_saved(&world.commit(&submission));

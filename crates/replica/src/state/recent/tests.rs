@@ -106,26 +106,3 @@ fn an_old_watermark_reads_little_however_long_the_hold_up_and_its_rows_go_with_i
     advance(&mut ledger, EPOCHS, EPOCHS);
     assert!(ledger.store().0.is_empty());
 }
-
-#[test]
-fn history_is_needless_up_to_what_is_in_memory_unless_it_has_an_add() {
-    for (effect, needless) in [(Effect::Put, 3), (Effect::Deleted, 3), (Effect::Added, 1)] {
-        let mut ledger = Ledger::open(Map::default());
-        ledger.begin_after(Epoch(9));
-        advance(&mut ledger, 1, 1);
-        ledger
-            .note_written([(counter(0), write(2, effect)), (counter(1), write(4, Effect::Added))]);
-        advance(&mut ledger, 1, 3);
-        assert_eq!(ledger.needless_through(), Epoch(needless), "{effect:?}");
-    }
-}
-
-#[test]
-fn nothing_is_vouched_for_by_a_watermark_whose_history_is_pruned() {
-    let mut ledger = Ledger::open(Map::default());
-    advance(&mut ledger, 0, 5);
-    ledger.drop_history_before(Epoch(4));
-    let keys = [counter(0)];
-    let shows = |it| ledger.shows_writes_after(Epoch(it), keys.iter(), &[], Reach::USUAL).unwrap();
-    assert_eq!([2, 3, 5].map(shows), [false, true, true]);
-}
