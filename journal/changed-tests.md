@@ -115,3 +115,14 @@ An independent check read 48a0ac93, 22d9047b, c1f7813b and e2a63fd2. None eases 
 |---|---|
 | The simulator counts a damaged store before its replica has noticed ([398](bugs/398-two-disks-in-a-millisecond.md)) | As strict within the faults allowed. The seed had two stale disks beside a liar |
 | Bug 395's two tests were loosened within minutes of being written, and then replaced | Each now has a control, but **neither bounds all that a shrinking disk takes,** which is what the bug is about. Only a check on real processes has shown that |
+
+### The last changes, to 8efd9932
+
+A further independent reading found no fault test of 4ab79b24 with eased limits, timing or seeds. It corrects two rows above.
+
+| test | what changed | verdict |
+|---|---|---|
+| The clerk of `billing/truth` | After seed 34 failed, it accepts that a late charge is voided for its twin, and bills it anew (392) | **Eased,** but no weaker than at 4ab79b24, which set those apart. Totals are still checked |
+| `nor_do_two_plans_pay_more_if_the_first_has_changed_its_terms` (179) | Its marker is back, and it accepts a doubt | As strict on money |
+| `accounts/later.rs` | When linking by service was taken out, three of its new cases became expected failures | **Five more were dropped:** another `CLM01`, billing anew by FHIR and by hand, and typed claims with and without a reference |
+| `so_it_is_whatever_the_draw` (64) | From 120 draws, ignored, to the one that fails, always run | The other draws have no floor now |

@@ -1,7 +1,8 @@
 # 388. One account was paid once as an 837 and once as a FHIR Claim
 
-**Open** for two insurers in one `transaction` Bundle of over 50 Claims, whose lists are [written
-ahead](367-fewer-claims-in-a-transaction.md). With them inside it, such a Bundle did not fit. **Found by** an independent check of billing. 445b97c2 pays both too.
+**Open** for two insurers in one `transaction` Bundle of over 50 Claims (45 if they have `id`s, and fewer with more identifiers), whose lists are [written
+ahead](367-fewer-claims-in-a-transaction.md). With them inside it, such a Bundle did not fit. For the same reason it lets [bug 390](390-fhir-account-one-hop-deep.md) pay
+twice between two of its Claims, which no test shows. **Found by** an independent check of billing. 445b97c2 pays both too.
 
 **How it showed.** An 837 and a Claim whose identifier has its `CLM01` as its value bill one scan. Both were paid, by one
 insurer, or by two as the primary.
