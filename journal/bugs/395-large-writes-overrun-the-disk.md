@@ -3,7 +3,7 @@
 **How it showed.** An independent check of the core gave two replicas smaller disks, and had three members each save 7 MB every
 2 s. The two exited 4 to 14 times in a run with "No space left on device", and went on doing so after the load. Nothing was lost.
 
-**Cause.** A replica stops storing 12 MiB before [its disk's end](334-exits-on-a-full-disk.md), but judged that only by what it had
+**Cause.** A replica stops storing 12 MiB before [its disk's end](334-no-start-on-a-full-disk.md), but judged that only by what it had
 already logged. It took in parts of up to 8 MiB, each of which needs room twice, and had 16 pages of a copy on their way.
 
 **Fix.** What is on its way is bounded by what is left.
