@@ -49,14 +49,15 @@ def amend(cluster: Cluster, folder: Path) -> None:
     """Returns once the change governs. The cluster's own file stays the founding one."""
     newer, proposal = shutil.copy(cluster.charter, folder / "newer.toml"), folder / "v2.toml"
 
-    def run(*words: str | Path) -> None:
-        subprocess.run([BINARY, "charter", *words, "--charter", newer], check=True)
+    def run(*words: str | Path) -> str:
+        return subprocess.check_output([BINARY, "charter", *words, "--charter", newer], text=True)
 
     (folder / "outline.toml").write_text(outline(cluster, folder))
-    run("propose", folder / "outline.toml", "--in", f"{NOTICE}s", "--out", proposal)
+    said = run("propose", folder / "outline.toml", "--in", f"{NOTICE}s", "--out", proposal)
+    fingerprint = said.partition("fingerprint ")[2].partition(".")[0]
     governs = time.monotonic() + NOTICE + 2
     for member in range(tomllib.loads(cluster.charter.read_text())["threshold"]):
-        run("sign", proposal, "--key", cluster.key(f"m{member}"))
+        run("sign", proposal, "--fingerprint", fingerprint, "--key", cluster.key(f"m{member}"))
     run("submit", proposal, "--key", cluster.key("m0"))
     time.sleep(max(0, governs - time.monotonic()))
 

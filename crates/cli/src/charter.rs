@@ -71,9 +71,9 @@ pub enum Arguments {
         /// The member's secret key.
         #[arg(long, value_name = "FILE")]
         key: PathBuf,
-        /// Refuse unless the proposal has this fingerprint, as `diff` printed it for what you read.
+        /// The fingerprint that `diff` printed for the terms that you read. No others are signed.
         #[arg(long, value_name = "HEX")]
-        fingerprint: Option<String>,
+        fingerprint: String,
         /// Sign even if a shard would lose its quorum, or its replicas cannot be reached.
         #[arg(long)]
         force: bool,
@@ -134,7 +134,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         Arguments::Diff { proposal, current } => diff(&read(&proposal)?, &current),
         Arguments::Sign { proposal, current, key, fingerprint, force } => {
-            sign(&proposal, &current, &key, fingerprint, force).await
+            sign(&proposal, &current, &key, &fingerprint, force).await
         }
         Arguments::Found { proposals, out } => found(gather(&proposals)?, &out),
         Arguments::Submit { proposals, member, force } => {
@@ -244,11 +244,13 @@ async fn sign(
     path: &Path,
     current: &Current,
     key: &Path,
-    fingerprint: Option<String>,
+    fingerprint: &str,
     force: bool,
 ) -> anyhow::Result<()> {
     let (mut proposal, key) = (read(path)?, read_key(key)?);
-    let is_as_read = fingerprint.is_none_or(|read| read == proposal.terms.digest().to_string());
+    // It ends a sentence of `diff`, so it is often copied with the full stop.
+    let as_read = fingerprint.trim().trim_end_matches('.');
+    let is_as_read = as_read.eq_ignore_ascii_case(&proposal.terms.digest().to_string());
     ensure!(is_as_read, "these are not the terms with that fingerprint. Read them with `diff`");
     let charter = current.judge(&proposal.terms)?;
     safety::check(&proposal.terms)?;

@@ -98,7 +98,7 @@ fn a_key_that_is_given_in_place_of_another_file_is_not_printed() {
     for words in [
         "status --charter KEY --key CHARTER",
         "replica --charter KEY --key CHARTER --data never --log-format json",
-        "charter sign KEY --key CHARTER",
+        "charter sign KEY --key CHARTER --fingerprint 0",
         "charter propose KEY --in 0s --out never",
         "dev --topology KEY --dir never",
     ] {
@@ -181,8 +181,10 @@ fn a_member_does_not_sign_unsafe_terms_however_they_were_proposed() {
             .iter_mut()
             .zip(addresses)
             .for_each(|(it, new)| it.address = new.into());
+        let fingerprint = terms.digest().to_string();
         fs::write(&file, Proposal::new(terms).to_toml()).unwrap();
-        ledgerline(["charter", "sign", file.to_str().unwrap(), "--key", key.to_str().unwrap()])
+        let (file, key) = (file.to_str().unwrap(), key.to_str().unwrap());
+        ledgerline(["charter", "sign", file, "--key", key, "--fingerprint", &fingerprint])
     };
     assert_fails_with(&sign(1, ["a:1", "a:2"]), "rewrite every right");
     for wrong in
@@ -274,9 +276,12 @@ fn a_member_signs_only_the_terms_that_it_has_read() {
     let fingerprint = shown.split("fingerprint ").nth(1).unwrap().split('.').next().unwrap();
     let sign = || ledgerline(["charter", "sign", file, "--key", key, "--fingerprint", fingerprint]);
     printed_by(&sign());
+    let copied = format!("{}.", fingerprint.to_uppercase());
+    printed_by(&ledgerline(["charter", "sign", file, "--key", key, "--fingerprint", &copied]));
 
     let swapped = Proposal::new(Terms { threshold: read.threshold + 1, ..read }).to_toml();
     fs::write(file, &swapped).unwrap();
     assert_fails_with(&sign(), "not the terms with that fingerprint");
+    assert_fails_with(&ledgerline(["charter", "sign", file, "--key", key]), "--fingerprint");
     assert_eq!(fs::read_to_string(file).unwrap(), swapped);
 }

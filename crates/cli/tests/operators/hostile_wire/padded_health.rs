@@ -109,10 +109,11 @@ fn one_liar_cannot_hang_status_or_the_signing_of_its_own_replacement() {
     let charter = cluster.charter();
     let mut terms = charter.successor(charter.epoch_of(SystemTime::now().into()) + 3_600);
     terms.shards[0].replicas[liar().seat.index()].rekey(&SecretKey::from_seed([1; 32]));
+    let fingerprint = terms.digest().to_string();
     fs::write(cluster.dir().join("v2.toml"), Proposal::new(terms).to_toml()).unwrap();
 
     let both = || {
-        [&["status"][..], &["charter", "sign", "v2.toml", "--force"]]
+        [&["status"][..], &["charter", "sign", "v2.toml", "--force", "--fingerprint", &fingerprint]]
             .map(|words| time(&mut command(&cluster, words)).0)
     };
     let before = both();

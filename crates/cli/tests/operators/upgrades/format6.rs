@@ -306,13 +306,10 @@ fn its_own_outline_turns_encryption_on_and_claims_in_the_clear_are_still_settled
 
     fs::write(consortium.path("outline.toml"), outline_of(&consortium)).unwrap();
     consortium.says("charter propose outline.toml --charter charter.toml --in 15s --out next.toml");
-    (0..4).for_each(|it| {
-        drop(
-            consortium.says(&format!(
-                "charter sign next.toml --charter charter.toml --key keys/m{it}.key"
-            )),
-        )
-    });
+    let proposal = fs::read_to_string(consortium.path("next.toml")).unwrap();
+    let fingerprint = ledgerline_protocol::Proposal::from_toml(&proposal).unwrap().terms.digest();
+    let sign = format!("charter sign next.toml --charter charter.toml --fingerprint {fingerprint}");
+    (0..4).for_each(|it| drop(consortium.says(&format!("{sign} --key keys/m{it}.key"))));
     consortium.says("charter submit next.toml --charter charter.toml --key keys/m0.key");
     eventually("the change is in force", || {
         consortium.run("ledgerline keys rotate").status.success()

@@ -145,7 +145,7 @@ async fn no_command_raises_released_replicas_to_the_level_of_the_tests() {
     fs::write(cluster.dir().join("v2.toml"), proposal.to_toml()).unwrap();
     for command in [
         "raise 9999 --charter charter.toml --in 1h --out never",
-        &format!("sign v2.toml {member}"),
+        &format!("sign v2.toml {member} --fingerprint {}", proposal.terms.digest()),
         &format!("submit v2.toml {member}"),
     ] {
         assert_fails_with(&run(&cluster, &format!("ledgerline charter {command}")), UPGRADE);
