@@ -36,6 +36,9 @@ impl Level {
     /// [`loading`](crate::Terms::loading). A scan may be [unfinished](crate::Answer::Unfinished).
     pub const SECOND: Level = Level(2);
 
+    /// What it adds is listed in `docs/operate/rolling-upgrades.md`.
+    pub const THIRD: Level = Level(3);
+
     /// Stands for the next level in tests, and is in no release's [`Levels::BUILT`]. It cuts the history
     /// into other slices, which changes the stored rows, the pages that peers compare, and the signed reports.
     #[doc(hidden)]
@@ -69,7 +72,7 @@ pub struct Levels {
 
 impl Levels {
     /// Those of this build.
-    pub const BUILT: Levels = Levels { oldest: Level::FIRST, newest: Level::SECOND };
+    pub const BUILT: Levels = Levels { oldest: Level::FIRST, newest: Level::THIRD };
 
     /// Those of this build while a test has it play the next one.
     #[doc(hidden)]

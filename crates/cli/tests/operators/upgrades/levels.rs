@@ -73,8 +73,10 @@ async fn replicas_upgrade_in_turn_and_the_level_rises_with_no_failed_call() {
     let mut old_feed = old_client.feed("rec/r0/quiet", Start::Now).await.unwrap();
     assert_eq!(count(&cluster, replica(0, 4), "further_slice"), 0);
 
-    amend(&cluster, |terms| terms.level = Level::SECOND).await;
-    load.wait_for_more(50);
+    for level in [Level::SECOND, Level::THIRD] {
+        amend(&cluster, |terms| terms.level = level).await;
+        load.wait_for_more(50);
+    }
     amend(&cluster, |terms| terms.level = Level::TRIAL).await;
     eventually("the old build has stopped", || cluster.dead() == [laggard]);
     assert!(cluster.last_words(laggard).contains(UPGRADE), "{}", cluster.log(laggard));
@@ -175,7 +177,7 @@ fn the_runbook_works() {
     }
     let (page, trial) = ("docs/operate/rolling-upgrades.md", Level::TRIAL.0);
     let renumber =
-        |text: String, words| text.replace(&format!("{words} 3"), &format!("{words} {trial}"));
+        |text: String, words| text.replace(&format!("{words} 4"), &format!("{words} {trial}"));
     let text = ["level", "levels 1 to", "raise"].into_iter().fold(read_document(page), renumber);
     check_text(page, &text, folder.path(), &[]);
 }
