@@ -13,7 +13,7 @@ use sqlx::sqlite::{SqliteConnectOptions, SqliteConnection, SqliteJournalMode, Sq
 use sqlx::{AssertSqlSafe, ConnectOptions};
 
 use crate::Error;
-use crate::postgres::Postgres;
+use crate::postgres::{Postgres, within};
 
 /// How long one side waits for the other, so that a connection that has died silently holds up neither. It is
 /// longer than a snapshot lasts, and so than any step.
@@ -114,8 +114,7 @@ enum Driver {
 }
 
 async fn in_time<T>(call: impl Future<Output = Result<T, sqlx::Error>>) -> Result<T, Error> {
-    let late = |_| sqlx::Error::Io(io::ErrorKind::TimedOut.into());
-    Ok(tokio::time::timeout(PATIENCE, call).await.map_err(late)??)
+    Ok(within(PATIENCE, call).await?)
 }
 
 /// The same call on either kind of connection.
@@ -152,9 +151,11 @@ impl Connection {
             Database::Postgres(server) => {
                 let mut connection =
                     Connection::from(Driver::Postgres(in_time(server.connect()).await?));
+                // The server does not notice that a client has left while it waits for a lock.
+                let patience = PATIENCE.as_millis();
                 let settings = format!(
-                    "SET client_min_messages = warning; SET idle_in_transaction_session_timeout = {}",
-                    PATIENCE.as_millis()
+                    "SET client_min_messages = warning; SET lock_timeout = {patience};
+                     SET idle_in_transaction_session_timeout = {patience}"
                 );
                 connection.run(&settings).await?;
                 match connection.text("SHOW server_encoding").await?.as_deref() {

@@ -12,7 +12,7 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::mpsc;
 use std::time::Duration;
-use std::{env, fmt};
+use std::{env, fmt, io};
 
 use sqlx::ConnectOptions;
 use sqlx::postgres::{PgConnectOptions, PgConnection, PgSslMode};
@@ -21,12 +21,13 @@ use tracing::level_filters::LevelFilter;
 use tracing::{Event, Subscriber};
 use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
 
-use self::tunnel::Tunnel;
+use self::tunnel::{Authorities, Tunnel};
 use crate::Error;
 
 /// The parameters that take effect.
-const USED: [&str; 12] = [
+const USED: [&str; 13] = [
     "application_name",
+    "connect_timeout",
     "dbname",
     "host",
     "hostaddr",
@@ -40,24 +41,21 @@ const USED: [&str; 12] = [
     "user",
 ];
 
-/// Those that have no effect here, and no bearing on trust.
-const IGNORED: [&str; 11] = [
+/// Those that have no effect here, and no bearing on trust. The mirror finds a dead connection by its own timeout.
+const IGNORED: [&str; 8] = [
     "client_encoding",
-    "connect_timeout",
     "fallback_application_name",
     "keepalives",
     "keepalives_count",
     "keepalives_idle",
     "keepalives_interval",
     "sslcompression",
-    "sslsni",
-    "target_session_attrs",
     "tcp_user_timeout",
 ];
 
-/// The checks that libpq can make and the driver cannot: each one's parameter, its variable, and the values
+/// What libpq can do and the driver cannot: each one's parameter, its variable, and the values
 /// that ask for nothing.
-const LACKING: [(&str, &str, &[&str]); 11] = [
+const LACKING: [(&str, &str, &[&str]); 13] = [
     ("channel_binding", "PGCHANNELBINDING", &["disable", "prefer"]),
     ("gssencmode", "PGGSSENCMODE", &["disable", "prefer"]),
     ("require_auth", "PGREQUIREAUTH", &[]),
@@ -69,9 +67,11 @@ const LACKING: [(&str, &str, &[&str]); 11] = [
     ("sslcertmode", "PGSSLCERTMODE", &["allow"]),
     ("sslcrl", "PGSSLCRL", &[]),
     ("sslcrldir", "PGSSLCRLDIR", &[]),
+    ("sslsni", "PGSSLSNI", &["1"]),
+    ("target_session_attrs", "PGTARGETSESSIONATTRS", &["any", "primary", "read-write"]),
 ];
 
-/// How long one of several hosts is given to answer.
+/// How long one of several hosts is given to answer, if `connect_timeout` does not say.
 const HOST_PATIENCE: Duration = Duration::from_secs(10);
 
 /// It is shown without its password.
@@ -80,12 +80,14 @@ pub struct Postgres {
     /// Those that are tried first, if the URL names several hosts.
     preferred: Vec<Server>,
     last: Server,
+    /// How long each host is given to answer.
+    connect_timeout: Option<Duration>,
 }
 
 #[derive(Clone)]
 struct Server {
     options: PgConnectOptions,
-    /// If the server must have its certificate from one of some named authorities.
+    /// If the driver cannot check the server's certificate as the settings ask.
     tunnel: Option<Tunnel>,
 }
 
@@ -112,7 +114,8 @@ impl Settings {
     /// What the driver makes of them, and of `.pgpass`, for one host. An empty value stands for its default.
     fn options(&self, host: &str, port: &str) -> Result<PgConnectOptions, Error> {
         let mut all = self.0.clone();
-        all.retain(|name, _| USED.contains(&name.as_str()) && name != "hostaddr");
+        let is_for_driver = |name: &str| !["connect_timeout", "hostaddr"].contains(&name);
+        all.retain(|name, _| USED.contains(&name.as_str()) && is_for_driver(name));
         let usual_user = || PgConnectOptions::new_without_pgpass().get_username().to_owned();
         let database = self.get("dbname", "PGDATABASE").or(self.get("user", "PGUSER"));
         all.insert("dbname".into(), database.unwrap_or_else(usual_user));
@@ -124,6 +127,16 @@ impl Settings {
     /// If none is named, libpq uses the `usual` one if it is there.
     fn file(&self, parameter: &str, variable: &str, usual: &str) -> Option<PathBuf> {
         self.get(parameter, variable).map(PathBuf::from).or_else(|| in_home(usual))
+    }
+
+    /// As in libpq, zero or less sets no limit.
+    fn connect_timeout(&self) -> Result<Option<Duration>, Error> {
+        let Some(seconds) = self.get("connect_timeout", "PGCONNECT_TIMEOUT") else {
+            return Ok(None);
+        };
+        let unfit = |_| Error::Setting("connect_timeout must be a whole number of seconds".into());
+        let seconds: i32 = seconds.trim().parse().map_err(unfit)?;
+        Ok((seconds > 0).then(|| Duration::from_secs(seconds.unsigned_abs().into())))
     }
 
     /// An unknown name is not repeated, since it may be the end of a password.
@@ -138,8 +151,8 @@ impl Settings {
         for (parameter, variable, harmless) in LACKING {
             if self.get(parameter, variable).is_some_and(|it| !harmless.contains(&it.as_str())) {
                 return Err(Error::Setting(format!(
-                    "the mirror cannot do what {parameter} or {variable} asks: leave it out, and \
-                     use sslmode=verify-full"
+                    "the mirror cannot do what {parameter} or {variable} asks: leave it out. To \
+                     verify the server, use sslmode=verify-full"
                 )));
             }
         }
@@ -170,20 +183,31 @@ impl Postgres {
             Server::new(&settings, entries)
         };
         let preferred = (0..count - 1).map(server).collect::<Result<_, _>>()?;
-        Ok(Postgres { preferred, last: server(count - 1)? })
+        let connect_timeout = settings.connect_timeout()?;
+        Ok(Postgres { preferred, last: server(count - 1)?, connect_timeout })
     }
 
     /// To the first host that answers, and is no standby.
     pub(crate) async fn connect(&self) -> Result<PgConnection, sqlx::Error> {
+        let patience = self.connect_timeout.unwrap_or(HOST_PATIENCE);
         for server in &self.preferred {
-            match tokio::time::timeout(HOST_PATIENCE, server.connect_to_write()).await {
-                Ok(Ok(Some(connection))) => return Ok(connection),
-                Ok(Err(error)) if !is_away(&error) => return Err(error),
+            match within(patience, server.connect_to_write()).await {
+                Ok(Some(connection)) => return Ok(connection),
+                Err(error) if !is_away(&error) => return Err(error),
                 _ => {}
             }
         }
-        self.last.connect().await
+        within(self.connect_timeout.unwrap_or(Duration::MAX), self.last.connect()).await
     }
+}
+
+/// A call that is late fails as a lost connection does.
+pub(crate) async fn within<T>(
+    limit: Duration,
+    call: impl Future<Output = Result<T, sqlx::Error>>,
+) -> Result<T, sqlx::Error> {
+    let late = |_| sqlx::Error::Io(io::ErrorKind::TimedOut.into());
+    tokio::time::timeout(limit, call).await.map_err(late)?
 }
 
 /// Whether an error in connecting says that the server is down or busy, and not that it is the wrong one.
@@ -191,10 +215,10 @@ pub(crate) fn is_away(error: &sqlx::Error) -> bool {
     let code = error.as_database_error().and_then(|it| it.code()).unwrap_or_default();
     match error {
         // A certificate that is not trusted is invalid data.
-        sqlx::Error::Io(it) => it.kind() != std::io::ErrorKind::InvalidData,
+        sqlx::Error::Io(it) => it.kind() != io::ErrorKind::InvalidData,
         // The classes of a lost connection, of a lack of resources, and of starting or stopping.
-        // And a standby is read-only until it takes over.
-        _ => ["08", "53", "57", "25006"].iter().any(|it| code.starts_with(it)),
+        // And a standby is read-only until it takes over, and a lock is given up in the end.
+        _ => ["08", "53", "57", "25006", "55P03"].iter().any(|it| code.starts_with(it)),
     }
 }
 
@@ -215,40 +239,41 @@ impl Server {
 
         let host = options.get_host().to_owned();
         let address = if address.is_empty() { host.clone() } else { address.into() };
-        let options = options.host(&address);
+        // The driver would take `sslrootcert=system` for a file's name.
+        let options = options.host(&address).ssl_root_cert_from_pem(Vec::new());
+        let direct = |mode| Server { options: options.clone().ssl_mode(mode), tunnel: None };
         let root = settings.file("sslrootcert", "PGSSLROOTCERT", "root.crt");
         let mode = match settings.get("sslmode", "PGSSLMODE") {
             Some(mode) => mode.parse()?,
             None if is_this_machine(&host) && is_this_machine(&address) => PgSslMode::Prefer,
             None => PgSslMode::VerifyFull,
         };
-        let (mode, tunnel) = match (mode, root) {
+        let (mode, authorities) = match (mode, root) {
             (_, Some(root)) if root.as_os_str() == "system" => {
-                let options = options.ssl_root_cert_from_pem(Vec::new());
-                return Ok(Server {
-                    options: options.ssl_mode(PgSslMode::VerifyFull),
-                    tunnel: None,
-                });
+                (PgSslMode::VerifyFull, Authorities::System)
             }
-            (PgSslMode::Disable, _) => (mode, None),
+            (PgSslMode::Disable, _) | (PgSslMode::Require, None) => return Ok(direct(mode)),
+            (PgSslMode::Allow | PgSslMode::Prefer, None) => return Ok(direct(PgSslMode::Prefer)),
+            // Any public authority will certify anyone for some name, so the name is checked too.
+            (PgSslMode::VerifyCa | PgSslMode::VerifyFull, None) => {
+                (PgSslMode::VerifyFull, Authorities::System)
+            }
             (_, Some(_)) if in_home("root.crl").is_some() => {
                 let why = "the mirror cannot check the revocations in ~/.postgresql/root.crl";
                 return Err(Error::Setting(why.into()));
             }
-            (_, Some(root)) => {
-                let certificate = settings.file("sslcert", "PGSSLCERT", "postgresql.crt");
-                let identity =
-                    certificate.zip(settings.file("sslkey", "PGSSLKEY", "postgresql.key"));
-                let insists = !matches!(mode, PgSslMode::Allow | PgSslMode::Prefer);
-                let server = (address, options.get_port());
-                (PgSslMode::Disable, Some(Tunnel::new(server, &host, &root, identity, insists)?))
-            }
-            (PgSslMode::Allow | PgSslMode::Prefer, None) => (PgSslMode::Prefer, None),
-            (PgSslMode::Require, None) => (mode, None),
-            // Any public authority will certify anyone for some name, so the name is checked too.
-            (PgSslMode::VerifyCa | PgSslMode::VerifyFull, None) => (PgSslMode::VerifyFull, None),
+            (_, Some(root)) => (mode, Authorities::In(root)),
         };
-        Ok(Server { options: options.ssl_mode(mode), tunnel })
+        // The driver knows no other authorities, and checks the name that it connects to.
+        if matches!(authorities, Authorities::System) && address == host {
+            return Ok(direct(mode));
+        }
+        let certificate = settings.file("sslcert", "PGSSLCERT", "postgresql.crt");
+        let identity = certificate.zip(settings.file("sslkey", "PGSSLKEY", "postgresql.key"));
+        let insists = !matches!(mode, PgSslMode::Allow | PgSslMode::Prefer);
+        let server = (address, options.get_port());
+        let tunnel = Tunnel::new(server, &host, &authorities, identity, insists)?;
+        Ok(Server { tunnel: Some(tunnel), ..direct(PgSslMode::Disable) })
     }
 
     async fn connect(&self) -> Result<PgConnection, sqlx::Error> {

@@ -1,7 +1,8 @@
-//! TLS to a server that must have its certificate from the authorities in one file, and from no other.
+//! TLS to a server whose certificate the driver cannot check as the settings ask.
 //!
-//! The driver always trusts the system's authorities as well, and takes no stream but one that it opens. So
-//! it is given a Unix socket in a private folder, which leads to a connection that has been checked here.
+//! The driver always trusts the system's authorities, checks only the name that it connects to, and takes no stream
+//! but one that it opens. So it is given a Unix socket in a private folder, which leads to a connection that has been
+//! checked here.
 
 use std::fs::Permissions;
 use std::io;
@@ -17,6 +18,7 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme,
 };
+use rustls_native_certs::load_native_certs;
 use sqlx::ConnectOptions;
 use sqlx::postgres::{PgConnectOptions, PgConnection};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy_bidirectional};
@@ -27,6 +29,13 @@ use crate::Error;
 
 /// PostgreSQL's `SSLRequest`: its length, and its code. The server answers `S` or `N`.
 const ASK_FOR_TLS: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
+
+/// Who may certify the server.
+pub(super) enum Authorities {
+    System,
+    /// Those in this file, and no other.
+    In(PathBuf),
+}
 
 #[derive(Clone)]
 pub(super) struct Tunnel {
@@ -42,12 +51,16 @@ impl Tunnel {
     pub fn new(
         server: (String, u16),
         name: &str,
-        root: &Path,
+        authorities: &Authorities,
         identity: Option<(PathBuf, PathBuf)>,
         insists: bool,
     ) -> Result<Tunnel, Error> {
         let unfit = |error: rustls::Error| Error::Setting(error.to_string());
-        let (listed, mut roots) = (read(root, pem::certificates)?, RootCertStore::empty());
+        let (mut listed, mut roots) = (Vec::new(), RootCertStore::empty());
+        match authorities {
+            Authorities::System => _ = roots.add_parsable_certificates(load_native_certs().certs),
+            Authorities::In(file) => listed = read(file, pem::certificates)?,
+        }
         listed.iter().try_for_each(|it| roots.add(it.clone())).map_err(unfit)?;
         let provider = Arc::new(default_provider());
         let by_chain = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone());

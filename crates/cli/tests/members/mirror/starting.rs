@@ -34,6 +34,38 @@ async fn so_does_one_whose_database_is_read_only_as_in_a_failover() {
     assert!(opened.await.is_err_and(|error| database.is_away(&error)));
 }
 
+/// Without the limit, the mirror would wait for two minutes.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_silent_server_is_given_up_after_the_connect_timeout() {
+    let setting = Setting::start(&plan(8)).await;
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("postgres://office@{}/db?connect_timeout=1", silent.local_addr().unwrap());
+    let database: ledgerline_mirror::Database = url.parse().unwrap();
+    let hospital = setting.office.exchange.hospital.clone();
+    let opening =
+        ledgerline_mirror::Mirror::open(hospital, database.clone(), std::num::NonZeroUsize::MIN);
+    let opened = tokio::time::timeout(Duration::from_secs(100), opening).await.unwrap();
+    assert!(opened.is_err_and(|error| database.is_away(&error)));
+}
+
+/// A session that waited for longer would outlive its mirror's patience, and each new attempt would add another.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_server_waits_for_a_lock_no_longer_than_the_mirror_does() {
+    const NOTING: &str = "
+        CREATE TABLE noted (setting TEXT PRIMARY KEY);
+        CREATE FUNCTION note() RETURNS trigger AS $$ BEGIN
+            INSERT INTO noted VALUES (current_setting('lock_timeout')) ON CONFLICT DO NOTHING; RETURN NEW;
+        END $$ LANGUAGE plpgsql;
+        CREATE TRIGGER note BEFORE INSERT ON claims FOR EACH ROW EXECUTE FUNCTION note()";
+    let setting = Setting::start(&plan(8)).await;
+    let [_, mirror] = setting.mirrors(&setting.office.exchange.hospital);
+    mirror.catch_up();
+    query(&mirror.database, NOTING).unwrap();
+    setting.office.begin(0..1).await;
+    mirror.catch_up();
+    assert_eq!(query(&mirror.database, "SELECT setting FROM noted").unwrap(), ["2min"]);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn mirrors_that_start_together_on_an_empty_database_take_turns() {
     let setting = Setting::start(&plan(8)).await;

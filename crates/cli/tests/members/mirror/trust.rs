@@ -71,6 +71,8 @@ fn the_password_goes_only_to_a_server_that_the_settings_trust() {
         for name in right wrong; do $new -subj /CN=$name -keyout $name.key -out $name.pem; done
         $new -subj /CN=server -keyout server.key -out server.pem -CA right.pem -CAkey right.key \\
             -addext subjectAltName=IP:127.0.0.1,DNS:db.test -addext basicConstraints=CA:FALSE
+        $new -subj /CN=named -keyout named.key -out named.pem -CA right.pem -CAkey right.key \\
+            -addext subjectAltName=DNS:db.test -addext basicConstraints=CA:FALSE
         mkdir -p home/.postgresql; cp wrong.pem home/.postgresql/root.crt";
     succeed(Command::new("sh").args(["-ec", script]).current_dir(&folder));
     let marked =
@@ -79,6 +81,7 @@ fn the_password_goes_only_to_a_server_that_the_settings_trust() {
     let (secure, plain) =
         (mock(folder.path(), "server", true), mock(folder.path(), "server", false));
     let self_signed = mock(folder.path(), "right", true);
+    let named = mock(folder.path(), "named", true);
     let second_host = format!("host={},127.0.0.1", folder.path().display());
 
     // A name that is not this machine's, though the connection goes to the mock.
@@ -89,6 +92,10 @@ fn the_password_goes_only_to_a_server_that_the_settings_trust() {
         (&secure, far, "", "certificate"),
         (&plain, far, "", "does not support TLS"),
         (&secure, far, public, "encrypted"),
+        (&named, far, public, "encrypted"),
+        (&named, &format!("{far}&sslrootcert=system"), public, "encrypted"),
+        (&named, "sslmode=verify-full", public, "certificate"),
+        (&secure, "host=other.test&hostaddr=127.0.0.1", public, "certificate"),
         (&secure, far, "PGSSLROOTCERT=marked.pem", "encrypted"),
         (&plain, far, "PGSSLMODE=disable", "clear"),
         (&secure, "host=other.test&hostaddr=127.0.0.1&sslrootcert=right.pem", "", "certificate"),
@@ -113,6 +120,9 @@ fn the_password_goes_only_to_a_server_that_the_settings_trust() {
         (&secure, "sslmod=verify-full", "", "unrecognized"),
         (&secure, "channel_binding=require", "", "channel_binding"),
         (&secure, "", "PGREQUIREAUTH=scram-sha-256", "require_auth"),
+        (&secure, "target_session_attrs=standby", "", "target_session_attrs"),
+        (&secure, "target_session_attrs=read-write&connect_timeout=0", "", "encrypted"),
+        (&secure, "connect_timeout=soon", "", "whole number of seconds"),
     ] {
         let url = format!("postgres://office:{PASSWORD}@127.0.0.1:{port}/db?{parameters}");
         let mut command = Command::new(BINARY);
