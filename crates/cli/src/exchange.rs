@@ -38,8 +38,12 @@ impl Exchange {
     /// Starts clients for three members, each with its own key.
     pub async fn connect(cluster: &Cluster) -> anyhow::Result<Exchange> {
         let charter = cluster.charter();
-        let connect =
-            |member| Client::connect(charter.clone(), cluster.member_key(MemberId(member)));
+        let connect = async |member| {
+            let client =
+                Client::connect(charter.clone(), cluster.member_key(MemberId(member))).await?;
+            client.vault().use_keyring(cluster.keyring_path(MemberId(member)))?;
+            anyhow::Ok(client)
+        };
         Ok(Exchange {
             hospital: connect(charter.terms().members.len() as u16 - 1).await?,
             insurer: connect(0).await?,

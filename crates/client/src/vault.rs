@@ -88,11 +88,12 @@ impl<'a> Vault<'a> {
 
     /// A body for this member and the context's peer, under the newest key of each.
     pub async fn encrypt(self, context: Context<'_>, text: &[u8]) -> Result<Vec<u8>, VaultError> {
-        let (ours, theirs) = try_join!(self.current(self.member()), self.newest(context.peer))?;
+        let [ours, theirs] = [self.member(), context.peer].map(|it| self.newest(it, true));
+        let (ours, theirs) = try_join!(ours, theirs)?;
         if theirs.may_be_set_back {
             return Err(Locked::Unpublished.into());
         }
-        let pair = [ours, theirs.key];
+        let pair = [ours.key, theirs.key];
         match self.keys().encrypt(pair, context, text) {
             Err(Locked::Missing) => {}
             body => return Ok(body?),
@@ -174,10 +175,12 @@ impl<'a> Vault<'a> {
 
     /// The key that a member has last published, or else that which the charter has for it.
     pub async fn current(self, member: &str) -> Result<CipherKey, Error> {
-        Ok(self.newest(member).await?.key)
+        Ok(self.newest(member, false).await?.key)
     }
 
-    async fn newest(self, member: &str) -> Result<Newest, Error> {
+    /// A key file's key is remembered only if it `is_for_a_body`. An offer looks it up just before its hospital
+    /// publishes a keyring, which the first ruling must then be under.
+    async fn newest(self, member: &str, is_for_a_body: bool) -> Result<Newest, Error> {
         // The client's file may name a key that has leaked. A transaction has seen to that already.
         if self.transaction.is_none() {
             Box::pin(self.client.learn_charter(Options::default().timeout)).await?;
@@ -197,8 +200,9 @@ impl<'a> Vault<'a> {
             && self.loaded_consortium().is_some_and(|it| it != published.consortium)
             && member != self.member()
             && self.is_in_good_standing(member);
-        let key = key.unwrap_or_else(|| CipherKey::of_signing_key(&signing.0));
-        if !may_be_set_back {
+        let of_file = CipherKey::of_signing_key(&signing.0);
+        let key = key.unwrap_or(of_file);
+        if !may_be_set_back && (is_for_a_body || key != of_file) {
             known().insert(member.into(), (at, signing, key));
         }
         Ok(Newest { key, may_be_set_back })

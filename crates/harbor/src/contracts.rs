@@ -123,6 +123,14 @@ impl Contract {
     }
 }
 
+/// No claim comes before a contract, so none is then encrypted under a key file, which cannot be erased.
+async fn require_keyring(transaction: &Transaction) -> Result<(), Error> {
+    match !transaction.vault().encrypts() || transaction.has_published_keyring().await? {
+        true => Ok(()),
+        false => Err(Error::NoKeyring(transaction.client().name().into())),
+    }
+}
+
 impl Operation for Offer {
     const NAME: &str = "offer";
 
@@ -160,6 +168,7 @@ impl Operation for Offer {
         if transaction.vault().hides_names() && self.contract.payer == client.name() {
             transaction.give_pseudonyms(&self.contract.provider).await?;
         }
+        require_keyring(transaction).await?;
         transaction.create(self.contract.offer_key(contract.offered), offered.to_value());
         transaction.put(self.contract.key(), contract.to_value());
         Ok(contract.offered)
@@ -197,6 +206,7 @@ impl Operation for Accept {
         if !is_sound && before.agreed != offered {
             return Err(Error::Malformed(Offered::NAME));
         }
+        require_keyring(transaction).await?;
         transaction.keep_gift(&self.contract.payer).await?;
         let contract = Contract { offered, agreed: offered, schedule, calendar };
         transaction.put(self.contract.key(), contract.to_value());

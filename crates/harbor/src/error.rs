@@ -67,6 +67,10 @@ pub enum Error {
     BadLeft,
     #[error("the charter must be amended to Harbor's latest tables before it can hold {0}")]
     OldCharter(&'static str),
+    #[error(
+        "{0} has published no keyring, without which its claims could not be erased: run `ledgerline keys rotate` first"
+    )]
+    NoKeyring(String),
     #[error("{0} has been expelled")]
     Expelled(String),
     #[error("{0} is running off, and has no new claims")]

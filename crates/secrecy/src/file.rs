@@ -2,12 +2,12 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, fchown};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use zeroize::Zeroizing;
 
-use crate::Keyring;
+use crate::{Keyring, Secret};
 
 /// As many as Linux follows.
 const LINKS: usize = 40;
@@ -30,6 +30,20 @@ impl Keyring {
     /// Where the keyring that goes with a key file is, unless it is said to be elsewhere.
     pub fn beside(key_file: &Path) -> PathBuf {
         key_file.with_extension("keyring")
+    }
+
+    /// Writes a first keyring, for a trial cluster to hand out with a new key file. Every client that has the one then
+    /// has the other, so any of them may publish it.
+    pub fn hand_out(path: &Path, member: &str) -> io::Result<()> {
+        let keyring = Keyring { secrets: vec![Secret::generate()], ..Keyring::new(member) };
+        let mut file =
+            File::options().create(true).write(true).truncate(true).mode(0o600).open(path)?;
+        file.write_all(&Zeroizing::new(serde_json::to_vec_pretty(&keyring)?))
+    }
+
+    /// Any other keyring has its first secret from its first edition.
+    pub fn is_as_handed_out(&self) -> bool {
+        self.edition == 0 && !self.secrets.is_empty()
     }
 
     /// A member that has never rotated has no such file, and an empty keyring.

@@ -10,6 +10,7 @@ use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
     Charter, MemberId, ReplicaId, SecretKey, ShardId, ShardTerms, Timestamp,
 };
+use ledgerline_secrecy::Keyring;
 use ledgerline_storage::{DataFolder, Owner};
 use ledgerline_transport::{read_charter, read_key};
 use rustix::process::Signal;
@@ -39,7 +40,7 @@ fn new_keys(count: usize) -> Vec<SecretKey> {
 }
 
 impl Cluster {
-    /// Makes keys, a charter and the founders' data folders in `dir`. It starts nothing.
+    /// Makes keys, keyrings, a charter and the founders' data folders in `dir`. It starts nothing.
     pub fn create(dir: impl AsRef<Path>, plan: &Plan) -> Result<Cluster> {
         Cluster::create_for(dir, plan, new_keys(plan.members.into()))
     }
@@ -89,6 +90,8 @@ impl Cluster {
         folder.create()?;
         for (member, key) in charter.terms().members.iter().zip(&members) {
             folder.write_key(&member.name, key)?;
+            let keyring = Keyring::beside(&folder.key(&member.name));
+            Keyring::hand_out(&keyring, &member.name).map_err(at(&keyring))?;
         }
         for (replica, key) in charter.replicas().zip(&replicas) {
             folder.write_key(replica, key)?;
@@ -206,6 +209,10 @@ impl Cluster {
 
     pub fn member_key_path(&self, member: MemberId) -> PathBuf {
         self.folder.key(&self.charter.member(member).name)
+    }
+
+    pub fn keyring_path(&self, member: MemberId) -> PathBuf {
+        Keyring::beside(&self.member_key_path(member))
     }
 
     pub fn replica_key(&self, replica: ReplicaId) -> &SecretKey {

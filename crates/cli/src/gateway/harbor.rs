@@ -121,6 +121,7 @@ pub fn problem(error: Error) -> Problem {
         | Error::Place { .. }
         | Error::NoLeft(_)
         | Error::OldCharter(_)
+        | Error::NoKeyring(_)
         | Error::Expelled(_)
         | Error::RunningOff(_)
         | Error::SameInsurer => ProblemType::Denied,

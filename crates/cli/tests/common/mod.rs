@@ -63,10 +63,22 @@ impl TestCluster {
         cluster.serving()
     }
 
-    /// Another consortium, of the same members with the same keys.
+    /// Another consortium, of the same members with the same keys and keyrings.
     pub fn founded_again(&self, plan: &Plan) -> TestCluster {
         let keys = (0..plan.members).map(|member| self.member_key(MemberId(member)).clone());
-        TestCluster::founded_by(keys.collect(), plan)
+        let new = TestCluster::founded_by(keys.collect(), plan);
+        new.take_keyrings_of(self);
+        new
+    }
+
+    pub fn take_keyrings_of(&self, old: &Cluster) {
+        for member in (0..self.charter().terms().members.len() as u16).map(MemberId) {
+            let (from, to) = (old.keyring_path(member), self.keyring_path(member));
+            std::fs::remove_file(&to).unwrap();
+            if from.exists() {
+                std::fs::copy(from, to).unwrap();
+            }
+        }
     }
 
     pub fn founded_by(keys: Vec<ledgerline_protocol::SecretKey>, plan: &Plan) -> TestCluster {
@@ -88,7 +100,9 @@ impl TestCluster {
     /// A new client for the member with this number.
     pub async fn client(&self, member: u16) -> Client {
         let (charter, key) = (self.charter().clone(), self.member_key(MemberId(member)));
-        Client::connect_speaking(self.client_levels, charter, key).await.unwrap()
+        let client = Client::connect_speaking(self.client_levels, charter, key).await.unwrap();
+        client.vault().use_keyring(self.keyring_path(MemberId(member))).unwrap();
+        client
     }
 
     /// Waits until every running replica serves, with all that has been sent so far in its store.

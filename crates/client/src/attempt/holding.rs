@@ -39,6 +39,8 @@ pub(crate) fn has_table(charter: &Charter, name: &str) -> bool {
 }
 
 pub(crate) struct Holding {
+    /// Signs the member's list of keys.
+    pub key: SecretKey,
     /// What the key file gives.
     pub identity: Secret,
     /// Those of the key file, unless that is not the member's first. Where it [`was_loaded`], the charter cannot tell.
@@ -80,6 +82,7 @@ impl Holding {
             confirmed_edition: Mutex::default(),
             current: Mutex::default(),
             given: Mutex::default(),
+            key: key.clone(),
             identity,
         }
     }

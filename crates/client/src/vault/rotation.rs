@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ledgerline_protocol::{SecretKey, Timestamp};
-use ledgerline_secrecy::{CipherKey, Generation, Locked, Published, Secret};
+use ledgerline_secrecy::{CipherKey, Generation, Keys, Locked, Published, Secret};
 
 use super::{Draft, FRESH_FOR, Vault, VaultError, list_of};
 use crate::attempt::holding::was_loaded;
@@ -87,41 +87,48 @@ impl Vault<'_> {
 
     /// Has everyone encrypt to the newest secret in the keyring. It is safe to repeat.
     pub async fn publish(self, key: &SecretKey) -> Result<CipherKey, VaultError> {
-        let (keys, name) = (&self.reload(), self.client.name());
+        let keys = &self.reload();
         self.restore_history().await?;
+        let work = |it: Transaction| async move { self.publish_in(&it, keys, key).await };
+        let newest = self.client.transact(work).await?.value;
+        self.client.holding().current.lock().remove(self.member());
+        Ok(newest)
+    }
+
+    async fn publish_in(
+        self,
+        transaction: &Transaction,
+        keys: &Keys,
+        key: &SecretKey,
+    ) -> Result<CipherKey, VaultError> {
+        let (name, gone) = (self.member(), &keys.keyring().gone);
         let held = [&self.client.holding().identity].into_iter().chain(&keys.keyring().secrets);
-        let (gone, held) = (&keys.keyring().gone, &Vec::from_iter(held.map(Secret::public)));
-        let work = |transaction: Transaction| async move {
-            let list = transaction.get(list_of(name)).await?;
-            let list = Published::decode(list.as_deref().unwrap_or_default());
-            let mut all = list.generations;
-            for key in gone.iter().chain(held) {
-                if all.iter().all(|it| it.key != *key) {
-                    all.push(Generation { key: *key, since: self.client.now().0 });
-                }
-            }
-            // A recovery may have found keys that no list had. They are older than any that is held.
-            if let Some(newest) = all.iter().rposition(|it| keys.holds(&it.key))
-                && newest + 1 < all.len()
-            {
-                let key = all.remove(newest).key;
+        let list = transaction.get(list_of(name)).await?;
+        let list = Published::decode(list.as_deref().unwrap_or_default());
+        let mut all = list.generations;
+        for key in gone.iter().copied().chain(held.map(Secret::public)) {
+            if all.iter().all(|it| it.key != key) {
                 all.push(Generation { key, since: self.client.now().0 });
             }
-            if !all.iter().all(|it| keys.holds(&it.key) || gone.contains(&it.key)) {
-                return Err(VaultError::Locked(self.unless_unreadable(Locked::Missing)));
-            }
-            if keys.keyring().edition < list.edition {
-                return Err(VaultError::Locked(self.unless_unreadable(Locked::Outdated)));
-            }
-            let newest = all[all.len() - 1].key;
-            let mut signed = Published::sign(name, all, key.expose_seed());
-            signed.edition = keys.keyring().edition;
-            signed.consortium = self.loaded_consortium().unwrap_or_default();
-            transaction.put(list_of(name), signed.encode());
-            Ok(newest)
-        };
-        let newest = self.client.transact(work).await?.value;
-        self.client.holding().current.lock().remove(name);
+        }
+        // A recovery may have found keys that no list had. They are older than any that is held.
+        if let Some(newest) = all.iter().rposition(|it| keys.holds(&it.key))
+            && newest + 1 < all.len()
+        {
+            let key = all.remove(newest).key;
+            all.push(Generation { key, since: self.client.now().0 });
+        }
+        if !all.iter().all(|it| keys.holds(&it.key) || gone.contains(&it.key)) {
+            return Err(self.unless_unreadable(Locked::Missing).into());
+        }
+        if keys.keyring().edition < list.edition {
+            return Err(self.unless_unreadable(Locked::Outdated).into());
+        }
+        let newest = all[all.len() - 1].key;
+        let mut signed = Published::sign(name, all, key.expose_seed());
+        signed.edition = keys.keyring().edition;
+        signed.consortium = self.loaded_consortium().unwrap_or_default();
+        transaction.put(list_of(name), signed.encode());
         Ok(newest)
     }
 
@@ -134,5 +141,26 @@ impl Vault<'_> {
     /// The key that the key file gives. What is encrypted to it can be erased only once that file has been replaced.
     pub fn identity(self) -> CipherKey {
         self.client.holding().identity.public()
+    }
+}
+
+impl Transaction {
+    /// Whether what is encrypted for this member from now on is under a secret that it can erase, and not under its key
+    /// file. A keyring that was [handed out](ledgerline_secrecy::Keyring::hand_out) is published here, if it has not been.
+    pub async fn has_published_keyring(&self) -> Result<bool, VaultError> {
+        let (vault, holding) = (self.vault(), self.client().holding());
+        let list = self.get(list_of(vault.member())).await?;
+        let list = Published::decode(list.as_deref().unwrap_or_default());
+        holding.current.lock().remove(vault.member());
+        let current = list.current(vault.member(), &holding.key.public().0);
+        if current.is_some_and(|it| !vault.charter_keys(vault.member()).contains(&it)) {
+            return Ok(true);
+        }
+        let keys = vault.reload();
+        let is_due = keys.keyring().is_as_handed_out() && list.generations.len() <= 1;
+        if is_due {
+            vault.publish_in(self, &keys, &holding.key).await?;
+        }
+        Ok(is_due)
     }
 }

@@ -110,7 +110,9 @@ impl Generator {
         let gang = Gang::new(replicas.filter(|it| job.liars.contains(&it.to_string())).collect())?;
         let (mut clients, mut hostile) = (BTreeMap::new(), BTreeMap::new());
         for member in job.members() {
-            clients.insert(member, Client::connect(charter()?, key(member)).await?);
+            let client = Client::connect(charter()?, key(member)).await?;
+            client.vault().use_keyring(cluster.keyring_path(MemberId(member)))?;
+            clients.insert(member, client);
         }
         for member in job.hostile() {
             let seed = job.seed ^ u64::from(member);

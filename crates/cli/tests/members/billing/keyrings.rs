@@ -9,16 +9,15 @@ mod reloads;
 use std::fs;
 use std::path::PathBuf;
 
-use ledgerline_client::Client;
 use ledgerline_client::secrecy::{Binding, Context, Locked};
 use ledgerline_cluster::Plan;
-use ledgerline_harbor::{Coverage, CoverageId, Deductible, Enrol};
+use ledgerline_harbor::{ClaimId, Coverage, CoverageId, Deductible, Enrol, FeeSchedule, Offer};
 use ledgerline_protocol::SecretKey;
 use serde_json::Value;
 
 use super::desk::{Desk, file, scan};
 use crate::common::changes::amend;
-use crate::common::exchange::save;
+use crate::common::exchange::{adjudicate, save};
 use crate::common::{TestCluster, replica};
 
 /// Submits a claim whose document is its own name, such as `ada/m7/m0/1`, and takes it through the insurer's `steps`.
@@ -88,12 +87,6 @@ fn interrupted(desk: &Desk, member: &str, words: &str) {
     fs::write(path, before).unwrap();
 }
 
-async fn client_of(desk: &Desk, member: u16) -> Client {
-    let client = desk.cluster.client(member).await;
-    client.vault().use_keyring(key_path(desk, &format!("m{member}.keyring"))).unwrap();
-    client
-}
-
 async fn enrol_with_details(desk: &Desk, patient: &str) {
     let enrol = Enrol {
         plan: CoverageId { region: "r0".into(), patient: patient.into(), payer: "m0".into() },
@@ -102,7 +95,7 @@ async fn enrol_with_details(desk: &Desk, patient: &str) {
         days: Default::default(),
         place: None,
     };
-    save(&client_of(desk, 0).await, enrol).await.unwrap();
+    save(&desk.cluster.client(0).await, enrol).await.unwrap();
     assert!(has_details(desk, patient));
 }
 
@@ -203,12 +196,60 @@ async fn a_member_that_has_lost_every_secret_gets_all_back_from_the_other_party(
     }
 }
 
+/// Takes back the keyrings that a trial cluster has handed out, and any list of them.
+fn drop_keyrings(desk: &Desk, members: &[&str]) {
+    for member in members {
+        fs::remove_file(key_path(desk, &format!("{member}.keyring"))).unwrap();
+        desk.said(&format!("txn delete cipherkey/{member} --as {member}"));
+    }
+}
+
+/// With a contract that an earlier release has let `m0` and `m7` make before either had a keyring.
+fn without_keyrings(desk: Desk) -> Desk {
+    drop_keyrings(&desk, &["m0", "m7"]);
+    desk
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_contract_waits_for_both_keyrings_and_so_its_first_claim_can_be_erased() {
+    let desk = Desk::beside(TestCluster::start(&Plan::default()));
+    drop_keyrings(&desk, &["m0", "m7"]);
+    let publish_after_refusals = |member: &str, command: &str| {
+        for not_enough in ["show", "publish", "rotate --prepare"] {
+            desk.said(&format!("keys {not_enough} --as {member}"));
+            desk.refuses(command, &format!("{member} has published no keyring"));
+        }
+        desk.said(&format!("keys publish --as {member}"));
+    };
+    publish_after_refusals("m0", "claim contract m7 73721=1");
+
+    // This client has looked the hospital's key up before there was a keyring.
+    let (insurer, name) = (desk.cluster.client(0).await, "ada/m7/m0/1");
+    let claim = ClaimId::from_key(&format!("claim/r0/{name}").into()).unwrap();
+    let schedule = FeeSchedule { fees: [("73721".into(), 100)].into() };
+    let offer = Offer { contract: claim.contract(), schedule, days: Default::default() };
+    save(&insurer, offer).await.unwrap();
+    publish_after_refusals("m7", "claim accept m0 --as m7");
+    desk.said("claim accept m0 --as m7");
+    desk.said("claim enrol r0 ada");
+    bill(&desk, name, &[]);
+    save(&insurer, adjudicate(&claim)).await.unwrap();
+    desk.said(&format!("claim pay claim/r0/{name}"));
+    desk.said("keys rotate --as m7");
+    desk.said("keys forget --patient m0 ada --without-waiting --including rec,once --as m7");
+    assert!(opened(&desk, "m7", &[name]).is_empty());
+    desk.refuses(&format!("get response/r0/{name} --open --as m7"), "has been destroyed");
+}
+
 /// With a second hospital, more patients, a keyring for everyone, and no other application.
 fn busy_desk() -> Desk {
     let desk = Desk::beside(TestCluster::start(&Plan {
         tables: ledgerline_harbor::tables(),
         ..Plan::default()
     }));
+    for member in ["m0", "m6", "m7"] {
+        fs::remove_file(key_path(&desk, &format!("{member}.keyring"))).unwrap();
+    }
     rotate_all(&desk);
     for hospital in ["m6", "m7"] {
         desk.said(&format!("claim contract {hospital} 73721=1200"));

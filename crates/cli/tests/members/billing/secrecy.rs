@@ -312,6 +312,8 @@ async fn a_body_that_does_not_open_is_never_priced_and_stops_nothing_else() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_insurer_that_lacks_its_key_stops_denies_nothing_and_misses_nothing() {
     let desk = Desk::open();
+    fs::copy(desk.cluster.dir().join("keys/m0.keyring"), desk.folder.path().join("elsewhere"))
+        .unwrap();
     desk.said("keys rotate --keyring elsewhere");
     desk.said(&format!("claim submit {CLAIM} --line 73721=1 --document sound --as m7"));
     for command in [

@@ -76,6 +76,9 @@ async fn a_client_goes_by_the_charter_in_force_and_not_by_an_older_or_a_later_on
     })
     .await;
     let newcomer = Client::connect(chain, &key).await.unwrap();
+    let keyring = cluster.dir().join("newcomer.keyring");
+    ledgerline_client::secrecy::Keyring::hand_out(&keyring, "newcomer").unwrap();
+    newcomer.vault().use_keyring(keyring).unwrap();
     save(&newcomer, offer("newcomer", "m2")).await.unwrap();
     let (with_old_file, claim) = (cluster.client(2).await, "claim/r0/ada/m2/newcomer/1");
     let stored =

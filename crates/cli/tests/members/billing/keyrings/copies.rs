@@ -7,7 +7,7 @@ use ledgerline_client::{NotSaved, Options, Start};
 use ledgerline_harbor::{ClaimId, Error, Hold, Inbox, Inquire, reference};
 use ledgerline_protocol::SecretKey;
 
-use super::{SETTLE, bill, busy_desk, client_of, current_key, interrupted, key_path, opened};
+use super::{SETTLE, bill, busy_desk, current_key, interrupted, key_path, opened};
 use crate::billing::desk::Desk;
 use crate::common::PATIENCE;
 use crate::common::changes::commit_ahead;
@@ -16,7 +16,7 @@ use crate::common::exchange::{save, write};
 #[tokio::test(flavor = "multi_thread")]
 async fn of_two_changes_that_begin_from_one_edition_only_one_is_saved() {
     let desk = busy_desk();
-    let (client, path) = (client_of(&desk, 0).await, key_path(&desk, "m0.keyring"));
+    let (client, path) = (desk.cluster.client(0).await, key_path(&desk, "m0.keyring"));
     let before = fs::read(&path).unwrap();
     fs::write(desk.folder.path().join("second"), &before).unwrap();
     let draft = Hold::Member("m7".into()).placed(client.vault()).await.unwrap();
@@ -59,7 +59,7 @@ fn an_interrupted_erasure_outdates_other_copies_and_the_next_command_finishes_it
 async fn a_keyring_that_cannot_be_read_opens_nothing_is_tried_again_and_is_not_given_up() {
     let desk = busy_desk();
     bill(&desk, "ada/m7/m0/1", &[]);
-    let client = client_of(&desk, 0).await;
+    let client = desk.cluster.client(0).await;
     let claim = ClaimId::from_key(&"claim/r0/ada/m7/m0/1".into()).unwrap();
     let inquire = async || {
         client.vault().reload();

@@ -9,7 +9,7 @@ use ledgerline_harbor::{Adjudicate, ClaimId, Coordinate, CoverageId, Denial, Ref
 use serde_json::json;
 
 use super::{
-    SETTLE, bill, busy_desk, client_of, enrol_with_details, has_details, opened, rotate_all,
+    SETTLE, bill, busy_desk, enrol_with_details, has_details, opened, rotate_all, without_keyrings,
 };
 use crate::billing::desk::{Desk, file};
 use crate::common::changes::amend;
@@ -25,12 +25,12 @@ fn forget(patient: &str) -> String {
 #[tokio::test(flavor = "multi_thread")]
 async fn other_applications_records_go_only_with_consent_and_what_the_key_file_opens_is_a_failure()
 {
-    let (desk, names) = (Desk::open(), ["W1001/m7/m0/1", "W1001/m7/m0/2"]);
+    let (desk, names) = (without_keyrings(Desk::open()), ["W1001/m7/m0/1", "W1001/m7/m0/2"]);
     bill(&desk, names[0], SETTLE);
     desk.refuses(FORGET_ALL, "1 record under your key file");
     desk.said("keys rotate");
     bill(&desk, names[1], SETTLE);
-    let client = client_of(&desk, 0).await;
+    let client = desk.cluster.client(0).await;
     let binding = Binding { key: "rec/r0/orders/1", clear: b"" };
     let context = Context { peer: "m7", subject: "crates", binding };
     let order = client.vault().encrypt(context, b"two").await.unwrap();
@@ -77,7 +77,7 @@ async fn erasing_a_patient_reaches_a_note_that_has_been_replaced() {
     let desk = busy_desk();
     bill(&desk, "ada/m7/m0/1", SETTLE);
     rotate_all(&desk);
-    let hospital = client_of(&desk, 7).await;
+    let hospital = desk.cluster.client(7).await;
     let claim = ClaimId::from_key(&"claim/r0/ada/m7/m0/1".into()).unwrap();
     let key = claim.stored(hospital.vault()).await.unwrap().refund_key();
     save(&hospital, Refund { claim, amount: 1, note: "for Ada".into() }).await.unwrap();
@@ -116,7 +116,7 @@ async fn owed_after_an_erasure(desk: &Desk) -> serde_json::Value {
     for command in ["contract m7 73721=1200 99213=150", "accept m0 --as m7", "enrol r0 W1001"] {
         desk.said(&format!("claim {command}"));
     }
-    let (insurer, mut claims) = (client_of(desk, 0).await, Vec::new());
+    let (insurer, mut claims) = (desk.cluster.client(0).await, Vec::new());
     for (account, document) in [("S1", ""), ("S2", "a letter")] {
         let sent = file(account, &[&format!("CLM*{account}{SECONDARY}")]);
         claims.push(desk.bill("x12", sent.replacen("SBR*P*18", "SBR*S*18", 1)));
@@ -241,7 +241,7 @@ fn a_recovery_reopens_nothing_that_an_earlier_release_has_erased() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn nor_does_an_older_copy_or_a_former_key_file() {
-    let (desk, names) = (Desk::open(), ["W1001/m7/m0/1"]);
+    let (desk, names) = (without_keyrings(Desk::open()), ["W1001/m7/m0/1"]);
     let (keyring, first) = (super::key_path(&desk, "m0.keyring"), super::current_key(&desk, "m0"));
     bill(&desk, names[0], SETTLE);
     super::replace_keys(&desk, [0, 6]).await;
@@ -266,7 +266,7 @@ async fn nor_does_an_older_copy_or_a_former_key_file() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_recovery_mends_a_claim_that_was_still_sent_under_an_erased_key() {
     let (desk, names) = (busy_desk(), ["ada/m7/m0/1"]);
-    let hospital = client_of(&desk, 7).await;
+    let hospital = desk.cluster.client(7).await;
     hospital.vault().current("m0").await.unwrap();
     desk.said("keys rotate");
     desk.said(FORGET_ALL);
@@ -349,7 +349,7 @@ async fn an_erasure_that_may_be_a_thiefs_is_neither_repeated_nor_undone_unasked(
 #[tokio::test(flavor = "multi_thread")]
 async fn a_note_of_any_length_is_kept_and_outlasts_the_loss_of_its_shard() {
     let (old, note) = (busy_desk(), Vec::from_iter((0..1_500_000_u32).map(|it| (it % 251) as u8)));
-    let (client, path) = (client_of(&old, 0).await, super::key_path(&old, "m0.keyring"));
+    let (client, path) = (old.cluster.client(0).await, super::key_path(&old, "m0.keyring"));
     let mut draft = client.vault().draft().await.unwrap();
     draft.note = Some(note.clone());
     let options = Options { timeout: PATIENCE, ..Options::default() };
@@ -368,7 +368,7 @@ async fn a_note_of_any_length_is_kept_and_outlasts_the_loss_of_its_shard() {
     new.said(&format!("keys publish --keyring {}", path.display()));
     new.said("keys rotate --lost");
     new.refuses(&forget("ada"), "a hold covers");
-    let draft = client_of(&new, 0).await.vault().draft().await.unwrap();
+    let draft = new.cluster.client(0).await.vault().draft().await.unwrap();
     assert!(draft.earlier_notes()[0].1 == note);
 }
 
@@ -398,7 +398,7 @@ fn the_nights_of_an_erased_bill_are_not_paid_again() {
 async fn a_secondary_insurers_hold_on_its_own_patient_keeps_that_ones_link() {
     let desk = busy_desk();
     desk.said("keys rotate --as m1");
-    let (insurer, mut reads) = (client_of(&desk, 0).await, Vec::new());
+    let (insurer, mut reads) = (desk.cluster.client(0).await, Vec::new());
     for patient in ["ada", "bob"] {
         desk.said(&format!("claim enrol r0 {patient} --coinsurance 20"));
         desk.said(&format!("claim enrol r0 {patient}2 --place 2 --as m1"));
@@ -433,12 +433,12 @@ async fn without_pseudonyms_a_hold_that_has_lost_its_name_still_keeps_a_link() {
     let claim = ClaimId::from_key(&"claim/r0/ada/m7/m0/1".into()).unwrap();
     let read = format!("get {} --open --as m1", claim.link_key("m1"));
     let secondary = CoverageId { region: "r0".into(), patient: "ada2".into(), payer: "m1".into() };
-    save(&client_of(&desk, 0).await, Coordinate { claim, secondary, note: Vec::new() })
+    save(&desk.cluster.client(0).await, Coordinate { claim, secondary, note: Vec::new() })
         .await
         .unwrap();
     fs::remove_file(super::key_path(&desk, "m1.keyring")).unwrap();
     desk.said("keys rotate --lost --as m1");
-    let key = client_of(&desk, 0).await.vault().current("m1").await.unwrap();
+    let key = desk.cluster.client(0).await.vault().current("m1").await.unwrap();
     desk.said(&format!("keys give-back m1 given --to {key}"));
     desk.said("keys recover m0 given --as m1");
     desk.refuses("keys release --unnamed --as m1", "may cover a link");

@@ -8,8 +8,8 @@ use ledgerline_harbor::ClaimId;
 use serde_json::{Value, json};
 
 use super::{
-    SETTLE, bill, busy_desk, client_of, edit_keyring, enrol_with_details, give_back, key_path,
-    opened, replace_keys,
+    SETTLE, bill, busy_desk, edit_keyring, enrol_with_details, give_back, key_path, opened,
+    replace_keys, without_keyrings,
 };
 use crate::billing::desk::{Desk, file, replacing, resource, scan};
 use crate::common::TestCluster;
@@ -108,7 +108,7 @@ async fn an_old_file_undoes_no_correction_once_the_notes_of_its_arrival_are_give
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_keyring_with_made_up_keys_goes_on_working_and_can_be_mended() {
-    let desk = Desk::open();
+    let desk = without_keyrings(Desk::open());
     desk.said(&payment(1));
     let keyring = make_up_keys(&desk).await;
     give_back(&desk, "m0", "m7");
@@ -159,7 +159,7 @@ async fn a_backup_from_before_the_made_up_keys_still_knows_the_requests_under_th
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_insurer_that_was_billed_under_two_keys_of_pseudonyms_holds_and_names_all_its_claims() {
-    let desk = Desk::open();
+    let desk = without_keyrings(Desk::open());
     bill(&desk, "W1001/m7/m0/1", SETTLE);
     let earlier =
         format!("get claim/r0/{}/m7/m0/1 --open", desk.said("claim reference m0 W1001").trim());
@@ -257,7 +257,7 @@ async fn billing_goes_on_when_both_parties_have_lost_their_keyrings() {
     bill(&desk, "ada/m7/m0/1", SETTLE);
     // The first release that had pseudonyms gave their key under the parties' newest secrets.
     desk.said("keys rotate --as m5");
-    let (insurer, key) = (client_of(&desk, 0).await, "namekey/m0/m5");
+    let (insurer, key) = (desk.cluster.client(0).await, "namekey/m0/m5");
     let context = Context { peer: "m5", subject: "namekey", binding: Binding { key, clear: b"" } };
     let secret = insurer.vault().own_pseudonyms().unwrap().0;
     let gift = insurer.vault().encrypt(context, secret.expose()).await.unwrap();
@@ -289,7 +289,7 @@ async fn a_hospital_without_the_key_passes_no_pseudonym_off_as_an_id() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_plain_rotation_keeps_the_key_of_pseudonyms_that_is_in_use() {
-    let desk = Desk::open();
+    let desk = without_keyrings(Desk::open());
     make_up_keys(&desk).await;
     desk.said("claim enrol r0 W1001");
     bill(&desk, "W1001/m5/m0/1", &[]);
@@ -301,7 +301,7 @@ async fn a_plain_rotation_keeps_the_key_of_pseudonyms_that_is_in_use() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_hold_goes_by_both_keys_of_pseudonyms_after_a_lost_keyring_too() {
-    let desk = Desk::open();
+    let desk = without_keyrings(Desk::open());
     make_up_keys(&desk).await;
     desk.said("keys rotate --old-key cluster/keys/m0.old");
     fs::remove_file(key_path(&desk, "m0.keyring")).unwrap();
@@ -464,7 +464,7 @@ fn nothing_is_filed_against_a_claim_whose_key_is_lost() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_ending_under_a_made_up_key_still_counts_once_the_true_one_is_back() {
-    let desk = Desk::open();
+    let desk = without_keyrings(Desk::open());
     make_up_keys(&desk).await;
     desk.said("claim enrol r0 W1001 --lapsed");
     desk.said("keys rotate --old-key cluster/keys/m0.old");
@@ -474,7 +474,7 @@ async fn an_ending_under_a_made_up_key_still_counts_once_the_true_one_is_back() 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_keyring_with_a_made_up_digest_key_pays_no_earlier_request_again() {
-    let desk = Desk::open();
+    let desk = without_keyrings(Desk::open());
     desk.said(&payment(1));
     make_up_keys(&desk).await;
     desk.run(&payment(1));
@@ -551,7 +551,7 @@ fn a_file_from_an_earlier_recovery_passes_no_later_loss_off_as_an_erasure() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_key_that_the_last_release_gave_up_as_lost_does_not_pass_for_erased() {
-    let (desk, names) = (Desk::open(), ["W1001/m7/m0/1"]);
+    let (desk, names) = (without_keyrings(Desk::open()), ["W1001/m7/m0/1"]);
     bill(&desk, names[0], &[]);
     let patient = desk.said("claim reference m0 W1001");
     make_up_keys(&desk).await;

@@ -9,8 +9,8 @@ use ledgerline_protocol::SecretKey;
 
 use super::losses::make_up_keys;
 use super::{
-    SETTLE, bill, busy_desk, client_of, give_back, give_back_in_doubt, key_path, opened, recover,
-    replace_keys,
+    SETTLE, bill, busy_desk, give_back, give_back_in_doubt, key_path, opened, recover,
+    replace_keys, without_keyrings,
 };
 use crate::billing::desk::{Desk, file, scan};
 use crate::billing::truth::reload::loading::open_for_loading;
@@ -19,8 +19,8 @@ use crate::common::changes::amend;
 use crate::common::exchange::{save, write};
 
 fn export(desk: &Desk) -> String {
-    desk.said("claim contract m4 99213=1");
-    desk.back_up_through("contract/m0/m4");
+    desk.said("claim contract m4 99213=1 --as m1");
+    desk.back_up_through("contract/m1/m4");
     desk.said("backup export backups --charter cluster/charter.toml")
 }
 
@@ -52,12 +52,7 @@ async fn load_unpublished(old: &Desk, export: String) -> Desk {
     let charter =
         amend(&new.cluster, |terms| (terms.tables, terms.loading) = (tables(), false)).await;
     fs::write(new.cluster.charter_path(), charter.to_toml()).unwrap();
-    for member in ["m0", "m7"] {
-        let [from, to] = [old, &new].map(|it| key_path(it, &format!("{member}.keyring")));
-        if from.exists() {
-            fs::copy(from, to).unwrap();
-        }
-    }
+    new.cluster.take_keyrings_of(&old.cluster);
     new
 }
 
@@ -67,7 +62,7 @@ async fn a_hospital_recovers_a_later_claim_but_no_erased_one_and_needs_no_lost_g
     bill(&old, names[0], SETTLE);
     let stale = old.folder.path().join("stale");
     fs::copy(key_path(&old, "m7.keyring"), &stale).unwrap();
-    let running = client_of(&old, 7).await;
+    let running = old.cluster.client(7).await;
     running.vault().use_keyring(stale).unwrap();
     running.vault().current("m7").await.unwrap();
     old.said("keys rotate --as m7");
@@ -95,7 +90,7 @@ async fn a_hospital_recovers_a_later_claim_but_no_erased_one_and_needs_no_lost_g
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_plan_that_ended_under_only_one_key_of_pseudonyms_pays_nothing() {
-    let old = Desk::open();
+    let old = without_keyrings(Desk::open());
     make_up_keys(&old).await;
     old.said("claim enrol r0 W1001 --lapsed");
     old.said("keys rotate --old-key cluster/keys/m0.old");
@@ -215,7 +210,7 @@ async fn a_claim_under_a_lost_key_that_no_list_has_is_given_back() {
     bill(&new, "ada/m6/m0/1", &[]);
     let patient = new.said("claim reference m0 ada");
     let key = |table: &str, id: u8| format!("{table}/r0/{}/m6/m0/{id}", patient.trim());
-    let hospital = client_of(&new, 6).await;
+    let hospital = new.cluster.client(6).await;
     let mut garbled = hospital.get(key("claim", 1)).await.unwrap().unwrap().to_vec();
     let body = garbled.iter().position(|it| *it == b'\n').unwrap();
     garbled[body + 5..].iter_mut().for_each(|byte| *byte ^= 1);
@@ -229,7 +224,7 @@ async fn a_claim_under_a_lost_key_that_no_list_has_is_given_back() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_key_file_that_was_lost_just_before_a_reload_strands_nothing() {
-    let (old, names) = (Desk::open(), ["W1001/m7/m0/1"]);
+    let (old, names) = (without_keyrings(Desk::open()), ["W1001/m7/m0/1"]);
     bill(&old, names[0], SETTLE);
     export(&old);
     replace_keys(&old, [0, 6]).await;

@@ -62,7 +62,7 @@ impl Office {
     }
 
     pub fn agree_on_fees(&self) {
-        // What is under a key file cannot be erased.
+        // The second release would bill under the key file, which cannot be erased.
         self.said("keys rotate --as m7");
         for insurer in INSURERS {
             for year in YEARS {

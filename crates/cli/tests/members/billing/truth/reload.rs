@@ -10,6 +10,7 @@ use std::path::PathBuf;
 use ledgerline_cluster::Plan;
 use ledgerline_harbor::origin::LOADER;
 use ledgerline_harbor::{HOSPITAL, INSURER};
+use ledgerline_protocol::MemberId;
 use serde::{Deserialize, Serialize};
 
 use super::clerk::Clerk;
@@ -23,11 +24,14 @@ pub struct Remains {
     export: String,
     /// The hospital's.
     keyring: String,
+    /// Those of `m0` and `m1`. The second release asked them for none.
+    #[serde(default)]
+    insurers_keyrings: Vec<String>,
     clerks: Vec<Clerk>,
 }
 
-fn keyring(office: &Office) -> PathBuf {
-    office.desk.cluster.dir().join("keys/m7.keyring")
+fn keyring(office: &Office, member: u16) -> PathBuf {
+    office.desk.cluster.keyring_path(MemberId(member))
 }
 
 impl Remains {
@@ -36,7 +40,8 @@ impl Remains {
         office.said("claim contract m5 99213=1");
         office.desk.back_up_through("contract/m0/m5");
         let export = office.desk.said("backup export backups");
-        Remains { export, keyring: fs::read_to_string(keyring(&office)).unwrap(), clerks }
+        let read = |member| fs::read_to_string(keyring(&office, member)).unwrap();
+        Remains { export, keyring: read(7), insurers_keyrings: [0, 1].map(read).into(), clerks }
     }
 
     pub async fn load(self) -> (Office, Vec<Clerk>) {
@@ -44,7 +49,9 @@ impl Remains {
         let (roles, mut tables) = (roles.map(String::from).to_vec(), ledgerline_harbor::tables());
         tables.iter_mut().for_each(|table| loading::open_for_loading(table, &roles, &["m2"]));
         let office = Office::found(&Plan { tables, roles, ..Plan::default() });
-        fs::write(keyring(&office), self.keyring).unwrap();
+        for (member, text) in (0..).zip(self.insurers_keyrings).chain([(7, self.keyring)]) {
+            fs::write(keyring(&office, member), text).unwrap();
+        }
         let (own, others): (String, String) =
             self.export.split_inclusive('\n').partition(|it| it.contains("\"request/m7/"));
         for (member, lines) in [("m2", others), ("m7", own)] {
