@@ -2,13 +2,16 @@
 # set of packages and so of features, would compile RocksDB again, which takes half a CPU-hour.
 CARGO_FLAGS := --release --workspace --locked
 
+TOOLS := $(CURDIR)/target/test-tools/bin
+
 # Where scripts/setup.sh puts what it installs.
 # Only once, for some dependencies are built again whenever PATH changes.
 ifeq ($(MAKELEVEL),0)
 export PATH := $(PATH):$(HOME)/.cargo/bin
 endif
 
-.PHONY: slow-tests dist test-dist test-fresh-system install-python planted matrix promises fuzz build core quick test test-python lint demo setup
+.PHONY: build core demo dist fuzz install-python lint matrix planted promises quick setup slow-tests
+.PHONY: test test-dist test-docs test-fresh-system test-python test-tools wheel
 
 build: setup
 	cargo build $(CARGO_FLAGS)
@@ -19,6 +22,8 @@ demo: build
 lint:
 	scripts/setup.sh --test
 	cargo fmt --all --check
+	scripts/test-tools.sh
+	$(TOOLS)/ruff format --check . && $(TOOLS)/ruff check . && $(TOOLS)/mypy
 	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
 	scripts/cargo-tool.sh deny --locked check licenses bans sources
 
@@ -39,20 +44,36 @@ core: export CARGO_INCREMENTAL := 1
 core:
 	cargo test --release --locked --no-fail-fast $(CORE_CRATES:%=--package ledgerline-%) -- $(TEST)
 
-test: lint build
-	scripts/test-tools.sh
-	scripts/cargo-tool.sh nextest run $(CARGO_FLAGS)
+# Everything is built first, and then every part is checked, even if another fails. A large machine works on
+# the parts side by side. journal/a-quicker-suite.md has the timings.
+BUILT := $(MAKE) --no-print-directory --assume-old=build --assume-old=wheel --assume-old=install-python
+test:
+	scripts/setup.sh --test
+	cargo fmt --all --check
+	@scripts/side-by-side.sh \
+		'build' 'cargo build $(CARGO_FLAGS) --lib --bins --tests --examples' \
+		'build for Python' 'nice $(MAKE) --no-print-directory --assume-old=build install-python' \
+		'install tools' 'nice $(MAKE) --no-print-directory test-tools'
+	@scripts/side-by-side.sh \
+		'Rust tests' 'scripts/cargo-tool.sh nextest run $(CARGO_FLAGS)' \
+		'Python and packages' '$(BUILT) --keep-going test-python test-dist' \
+		'promises and lint' '$(BUILT) --keep-going promises PROMISES= lint test-docs'
+
+test-tools:
+	scripts/cargo-tool.sh nextest --version
+	scripts/cargo-tool.sh deny --version
+	scripts/test-tools.sh issuer
+	scripts/test-tools.sh prometheus
+
+test-docs:
 	cargo test $(CARGO_FLAGS) --doc --quiet
-	$(MAKE) test-python test-dist
-	target/release/ledgerline-promises
 
 # The tests that take minutes, or that time real replicas against a control. They run one at a time, and want an idle machine.
 slow-tests: build
 	scripts/cargo-tool.sh nextest run $(CARGO_FLAGS) --profile slow --run-ignored only
 
 # A tarball, a Debian package and a wheel, in dist/.
-dist: build
-	scripts/setup.sh --dist
+dist: build wheel
 	scripts/dist.sh
 
 # Follows docs/start/install.md from the tarball and the wheel.
@@ -65,17 +86,24 @@ test-fresh-system: dist
 	scripts/test-fresh-system.sh "$$(cargo test $(CARGO_FLAGS) --test operators --no-run --message-format json | \
 		jq -r 'select(.target.name == "operators").executable')"
 
-# Installs the package as a user would.
-TOOLS := $(CURDIR)/target/test-tools/bin
-install-python: build
-	scripts/test-tools.sh
-	$(TOOLS)/pip install --quiet --disable-pip-version-check --force-reinstall ./python
+# Builds the Python package as `pip install ./python` does. Its dependencies have other features than in the
+# workspace, so it has a target folder of its own, and neither build waits for the other or undoes it.
+wheel:
+	scripts/setup.sh --dist
+	scripts/test-tools.sh dist-tools
+	rm -rf target/wheel
+	CARGO_TARGET_DIR=$(CURDIR)/target/python PATH="$$PATH:$(CURDIR)/target/dist-tools/bin" \
+		target/dist-tools/bin/pip wheel --quiet --disable-pip-version-check --no-build-isolation --no-deps \
+		--config-settings build-args='--compatibility pypi' --wheel-dir target/wheel ./python
 
-# Checks its style and types, and tries it on real clusters.
+install-python: build wheel
+	scripts/test-tools.sh
+	$(TOOLS)/pip install --quiet --disable-pip-version-check --force-reinstall target/wheel/*.whl
+
+# Checks the package's types against its native half, and tries it on real clusters.
 test-python: install-python
-	cd python && $(TOOLS)/ruff format --check . && $(TOOLS)/ruff check . && $(TOOLS)/mypy
 	cd target && $(TOOLS)/stubtest ledgerline._native
-	$(TOOLS)/pytest python
+	$(TOOLS)/pytest python --durations 5
 
 # Checks the promises from outside, while replicas fail under load. testkit/promises/README.md has the flags.
 PROMISES ?= --shards 4 --seconds 120 --rate 200 --timed --restart-in-rotation

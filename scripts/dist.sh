@@ -1,5 +1,5 @@
 #!/bin/sh
-# Packs what `make build` built into dist/: a tarball, a Debian package, a wheel, and their checksums.
+# Packs what `make build wheel` built into dist/: a tarball, a Debian package, a wheel, and their checksums.
 set -eu
 cd "$(dirname "$0")/.."
 umask 022
@@ -61,17 +61,12 @@ debian_package() {
     SOURCE_DATE_EPOCH=$SOURCE_DATE_EPOCH dpkg-deb --root-owner-group -Zgzip -z6 --build "$root" dist >/dev/null
 }
 
-wheel() {
-    scripts/test-tools.sh dist-tools
-    target/dist-tools/bin/maturin build --quiet --release --manifest-path python/Cargo.toml --out dist
-}
-
 rm -rf dist "$work"
 mkdir -p dist "$tree"
 lay_out
 tarball
 debian_package
-wheel
+cp target/wheel/*.whl dist
 rm -r "$work"
 (cd dist && sha256sum ledgerline* >SHA256SUMS)
 ls dist/*

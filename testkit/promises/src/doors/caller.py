@@ -3,22 +3,25 @@
 import json
 import sys
 from datetime import UTC, datetime, timedelta
+from typing import Any
 
 import ledgerline
+
+Json = dict[str, Any]
 
 charter, key_file, slots, timeout = sys.argv[1:]
 client = ledgerline.Client(charter, key_file)
 
 
-def say(**line):
+def say(**line: object) -> None:
     print(json.dumps(line), flush=True)
 
 
-def held(value):
+def held(value: bytes | None) -> object:
     return "Nothing" if value is None else {"Text": value.decode("ascii", "backslashreplace")}
 
 
-def read(source, kind, key):
+def read(source: Any, kind: str, key: str) -> list[tuple[str, object]]:
     if kind == "Get":
         return [(key, held(source.get(key)))]
     if kind == "Counter":
@@ -28,7 +31,9 @@ def read(source, kind, key):
     return [(slot, held(value)) for slot, value in rows.items()]
 
 
-def write(transaction, kind, key, text):
+def write(
+    transaction: ledgerline.Transaction, kind: str, key: Any, text: str
+) -> tuple[str, object]:
     if kind == "Add":
         transaction.add(*key)
         return key[0], {"Add": key[1]}
@@ -43,10 +48,11 @@ def write(transaction, kind, key, text):
     return key, {"Create": text}
 
 
-def carry_out(plan, call, attempts):
-    def attempt(source):
+def carry_out(plan: Json, call: int, attempts: list[Json]) -> Json:
+    def attempt(source: Any) -> None:
         text = f"call {call} attempt {len(attempts)}"
-        reads, writes = [], []
+        reads: list[tuple[str, object]] = []
+        writes: list[tuple[str, object]] = []
         attempts.append({"reads": reads, "writes": writes})
         for [(kind, key)] in (step.items() for step in plan["steps"]):
             if kind in ("Get", "Counter", "Scan"):
@@ -64,11 +70,12 @@ def carry_out(plan, call, attempts):
         return {"answer": "Read", "as_of": since_1970 // timedelta(microseconds=1)}
     key = None if plan["idempotency_key"] is None else str(plan["idempotency_key"])
     saved = client.transact(attempt, idempotency_key=key, timeout=float(timeout), prove=True)
+    assert saved.proof
     return {"answer": "Saved", "proof": bytes(saved.proof).hex()}
 
 
-def make(plan, id):
-    attempts = []
+def make(plan: Json, id: int) -> None:
+    attempts: list[Json] = []
     try:
         reply = carry_out(plan, id, attempts)
     except (ledgerline.Conflict, ledgerline.Denied) as error:
@@ -86,7 +93,7 @@ def make(plan, id):
     say(attempts=attempts, **reply)
 
 
-def follow(prefix, start):
+def follow(prefix: str, start: str) -> None:
     feed = None
     while True:
         try:
@@ -94,12 +101,16 @@ def follow(prefix, start):
             change = feed.next(0.25)
         except ledgerline.Unavailable:
             continue
+        told = None
         if change is not None:
             value = change.value and change.value.decode("ascii", "backslashreplace")
-            change = {"key": change.key, "epoch": change.epoch, "value": value}
-        say(change=change, cursor=feed.cursor)
+            told = {"key": change.key, "epoch": change.epoch, "value": value}
+        say(change=told, cursor=feed.cursor)
 
 
 say()
 for request in map(json.loads, sys.stdin):
-    (make if "plan" in request else follow)(**request)
+    if "plan" in request:
+        make(**request)
+    else:
+        follow(**request)

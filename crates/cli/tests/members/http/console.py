@@ -10,13 +10,13 @@ import re
 import shutil
 import sys
 
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import Page, expect, sync_playwright
 
 PATIENCE_MS = 120_000
 QUIET = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-sync"]
 
 
-def sign_in(page, address):
+def sign_in(page: Page, address: str) -> None:
     origin, token = address.split("#token=")
     page.goto(origin)
     page.get_by_label("Token").fill("a guess")
@@ -30,16 +30,16 @@ def sign_in(page, address):
     assert token not in page.url
 
 
-def expect_claims_to_settle(page):
+def expect_claims_to_settle(page: Page) -> None:
     """Waits for a claim that was submitted after now to be paid, and to be measured."""
     now = page.evaluate("new Date().toISOString()")
     newest = page.locator("#arrivals button").first
     for _ in range(PATIENCE_MS // 1000):
-        claim = newest.get_attribute("title")
+        claim = newest.get_attribute("title") or ""
         submitted = page.evaluate(
-            "async (key) => (await (await import('./console/api.js')).get('v1/provenance', {key})).time",
+            "key => import('./console/api.js').then(api => api.get('v1/provenance', {key}))",
             claim,
-        )
+        )["time"]
         if submitted > now:
             page.get_by_label("A claim's key").fill(claim)
             page.get_by_role("button", name="Look up").click()
@@ -50,16 +50,18 @@ def expect_claims_to_settle(page):
     else:
         raise AssertionError("no new claim was paid")
     expect(page.locator("#throughput")).to_have_text(re.compile(r"^[1-9]"))
-    expect(page.locator("tbody tr").first.locator(".figure").first).to_have_text(re.compile(r"^[1-9]"))
+    expect(page.locator("tbody tr").first.locator(".figure").first).to_have_text(
+        re.compile(r"^[1-9]")
+    )
     expect(page.locator("#median")).to_have_text(re.compile(r"^\d"))
 
 
-def order(page, replica, button):
+def order(page: Page, replica: str, button: str) -> None:
     page.locator(f"#{replica}").click()
     page.get_by_role("button", name=button, exact=True).click()
 
 
-def break_things(page):
+def break_things(page: Page) -> None:
     order(page, "s0-2", "Kill")
     expect(page.locator("#s0-2")).to_have_attribute("data-look", "down")
     expect(page.locator("tr", has=page.locator("#s0-2"))).to_contain_text("no more faults")
@@ -71,17 +73,17 @@ def break_things(page):
     expect(page.locator("#liars")).to_contain_text(re.compile("s1-4.*signed both.*(commit|abort)"))
 
 
-def check_a_receipt(page):
+def check_a_receipt(page: Page) -> None:
     page.get_by_role("button", name="Check the receipt").last.click()
     expect(page.locator("#verdict")).to_contain_text(re.compile("^Valid.*by m0.*sealed in epoch"))
 
 
-def spoil_the_receipt(page):
+def spoil_the_receipt(page: Page) -> None:
     page.get_by_role("button", name="Change one bit").click()
     expect(page.locator("#verdict")).to_contain_text("Not valid")
 
 
-def main(address, screenshot=None):
+def main(address: str, screenshot: str | None = None) -> None:
     chromium = os.environ.get("CHROMIUM") or shutil.which("chromium")
     assert chromium, "put chromium on the PATH, or name another build in $CHROMIUM"
     expect.set_options(timeout=PATIENCE_MS)
@@ -89,9 +91,13 @@ def main(address, screenshot=None):
         browser = playwright.chromium.launch(executable_path=chromium, args=QUIET)
         page = browser.new_page(viewport={"width": 1360, "height": 900}, device_scale_factor=1.5)
         page.set_default_timeout(PATIENCE_MS)
-        errors, requests = [], []
+        errors: list[object] = []
+        requests: list[str] = []
         page.on("pageerror", lambda error: errors.append(error))
-        page.on("console", lambda line: "Security Policy" in line.text and errors.append(line.text))
+        page.on(
+            "console",
+            lambda line: errors.append(line.text) if "Security Policy" in line.text else None,
+        )
         page.on("request", lambda request: requests.append(request.url))
 
         sign_in(page, address)

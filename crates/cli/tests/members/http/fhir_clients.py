@@ -1,6 +1,7 @@
-"""Drives two gateways with fhirpy and with the SMART client, whose R4 models refuse what is not valid."""
+"""Drives two gateways with fhirpy and the SMART client, whose R4 models refuse what is invalid."""
 
 import os
+from typing import Any
 
 import pytest
 import requests
@@ -17,16 +18,16 @@ TOKENS = {URL: os.environ["HOSPITAL_TOKEN"], INSURER_URL: os.environ["INSURER_TO
 hospital, insurer = (SyncFHIRClient(f"{url}/fhir", f"Bearer {TOKENS[url]}") for url in TOKENS)
 
 
-def harbor(url, route, **body):
+def harbor(url: str, route: str, **body: Any) -> None:
     headers = {"Authorization": f"Bearer {TOKENS[url]}"}
     requests.post(f"{url}/harbor/{route}", json=body, headers=headers).raise_for_status()
 
 
-def concept(code, system=None):
+def concept(code: str, system: str | None = None) -> Any:
     return {"coding": [{"code": code} | ({"system": system} if system else {})]}
 
 
-def claim(name, dollars=1850, **changes):
+def claim(name: str, dollars: float = 1850, **changes: Any) -> Any:
     item = {
         "sequence": 1,
         "productOrService": concept("73721", "http://www.ama-assn.org/go/cpt"),
@@ -50,16 +51,16 @@ def claim(name, dollars=1850, **changes):
     return Claim(resource | changes).as_json()
 
 
-def submit(resource):
+def submit(resource: Any) -> Any:
     answer = hospital.execute("Claim/$submit", data=resource)
     return {"Bundle": Bundle, "ClaimResponse": ClaimResponse}[answer["resourceType"]](answer)
 
 
-def key(response):
+def key(response: Any) -> Any:
     return response.identifier[0].value.replace("response", "claim", 1)
 
 
-def refused(method, path, body=None, token=TOKENS[URL]):
+def refused(method: str, path: str, body: Any = None, token: str = TOKENS[URL]) -> tuple[int, str]:
     headers = {"Authorization": f"Bearer {token}"}
     answer = requests.request(method, f"{URL}/fhir/{path}", json=body, headers=headers)
     assert answer.headers["Content-Type"] == "application/fhir+json"
@@ -78,7 +79,10 @@ smart.session.headers["Authorization"] = f"Bearer {TOKENS[URL]}"
 # One Claim is submitted, sent again, paid, corrected and cancelled.
 first = submit(claim("1"))
 assert first.outcome == "queued"
-parameters = {"resourceType": "Parameters", "parameter": [{"name": "resource", "resource": claim("1")}]}
+parameters = {
+    "resourceType": "Parameters",
+    "parameter": [{"name": "resource", "resource": claim("1")}],
+}
 assert submit(parameters).id == first.id
 for route in ["adjudicate", "pay"]:
     harbor(INSURER_URL, route, claim=key(first))
@@ -98,11 +102,20 @@ assert Claim.read(second.id, smart).status == "cancelled"
 ben = {"resourceType": "Patient", "identifier": [{"system": "urn:mrn", "value": "2"}]}
 resources = [ben, claim("2", patient={"reference": "urn:uuid:0"}), claim("1", 5), claim("3")]
 entries = [
-    {"fullUrl": f"urn:uuid:{n}", "resource": it, "request": {"method": "POST", "url": it["resourceType"]}}
+    {
+        "fullUrl": f"urn:uuid:{n}",
+        "resource": it,
+        "request": {"method": "POST", "url": it["resourceType"]},
+    }
     for n, it in enumerate(resources)
 ]
-assert refused("POST", "", {"resourceType": "Bundle", "type": "transaction", "entry": entries}) == (409, "conflict")
-batch = Bundle(hospital.execute("", data={"resourceType": "Bundle", "type": "batch", "entry": entries}))
+assert refused("POST", "", {"resourceType": "Bundle", "type": "transaction", "entry": entries}) == (
+    409,
+    "conflict",
+)
+batch = Bundle(
+    hospital.execute("", data={"resourceType": "Bundle", "type": "batch", "entry": entries})
+)
 assert [entry.response.status[:3] for entry in batch.entry] == ["200", "201", "409", "201"]
 again = submit({"resourceType": "Bundle", "type": "collection", "entry": entries})
 assert [type(it.resource) for it in again.entry] == [ClaimResponse, OperationOutcome, ClaimResponse]
@@ -111,19 +124,29 @@ assert Claim.read(bens.id, smart).patient.identifier.value == "2"
 assert hospital.resource("Claim", **claim("4")).save()["id"].startswith("r0.ada.")
 
 # A claim that did not come as FHIR is served too.
-harbor(URL, "submit", claim="claim/r0/ada/m7/m0/5", lines=[{"procedure": "73721", "billed_cents": 5, "units": 2}])
+harbor(
+    URL,
+    "submit",
+    claim="claim/r0/ada/m7/m0/5",
+    lines=[{"procedure": "73721", "billed_cents": 5, "units": 2}],
+)
 harbor(INSURER_URL, "adjudicate", claim="claim/r0/ada/m7/m0/5", deny=[{"reason": "CO-50"}])
 assert Claim.read("r0.ada.m7.m0.5", smart).item[0].quantity.value == 2
-assert ClaimResponse.read("r0.ada.m7.m0.5", smart).item[0].adjudication[-1].reason.coding[0].code == "50"
+assert (
+    ClaimResponse.read("r0.ada.m7.m0.5", smart).item[0].adjudication[-1].reason.coding[0].code
+    == "50"
+)
 
 
-def found(client, kind, **criteria):
+def found(client: SyncFHIRClient, kind: str, **criteria: str) -> list[str]:
     return [it["id"] for it in client.resources(kind).search(**criteria).limit(2).fetch_all()]
 
 
 everything = found(hospital, "Claim")
 assert len(everything) == len(set(everything)) == 6
-assert [it.id for it in ClaimResponse.where({"_count": "4"}).perform_resources_iter(smart)] == everything
+assert [
+    it.id for it in ClaimResponse.where({"_count": "4"}).perform_resources_iter(smart)
+] == everything
 assert found(hospital, "Claim", patient="urn:mrn|2") == [bens.id]
 assert len(found(insurer, "Claim", patient="Patient/1", status="active")) == 2
 assert sorted(found(insurer, "Claim", identifier="urn:claims|1")) == sorted([first.id, second.id])

@@ -1,23 +1,32 @@
-"""Has pyx12 validate each file, and adds up any 835 in them. Prints what was paid in all, in cents."""
+"""Has pyx12 validate each file, and prints what the 835s among them pay in all, in cents."""
 
 import io
 import logging
 import re
 import sys
+from collections.abc import Iterable
 from decimal import Decimal
+from functools import partial
 from pathlib import Path
+from typing import Any
 
 import pyx12.params
 import pyx12.x12file
 import pyx12.x12n_document
 
 
-def balance(segments):
+def amount_in(segment: Any, place: int) -> Decimal:
+    return Decimal(segment.get_value(f"{place:02}") or 0)
+
+
+def balance(segments: Iterable[Any]) -> Decimal:
     """The three equations of the 835's guide: for each line, each claim and the whole."""
-    lines, claims, whole, paid = [], [], Decimal(0), Decimal(0)
+    lines: list[Decimal] = []
+    claims: list[list[Decimal]] = []
+    whole, paid = Decimal(0), Decimal(0)
     lines_before = 0
     for segment in segments:
-        amount = lambda place: Decimal(segment.get_value(f"{place:02}") or 0)
+        amount = partial(amount_in, segment)
         match segment.get_seg_id():
             case "BPR":
                 assert amount(2) >= 0
@@ -47,7 +56,9 @@ for path in sys.argv[1:]:
     interchanges = re.split(r"(?m)^(?=ISA)", Path(path).read_text())[1:]
     assert interchanges, f"{path} is empty"
     for text in interchanges:
-        is_valid = pyx12.x12n_document.x12n_document(pyx12.params.params(), io.StringIO(text), None, None)
+        is_valid = pyx12.x12n_document.x12n_document(
+            pyx12.params.params(), io.StringIO(text), None, None
+        )
         assert is_valid, f"{path}:\n{text}"
         if "ST*835" in text:
             total += balance(pyx12.x12file.X12Reader(io.StringIO(text)))
