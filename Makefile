@@ -11,7 +11,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 endif
 
 .PHONY: build core demo dist fuzz install-python lint matrix planted promises quick setup slow-tests
-.PHONY: test test-dist test-docs test-fresh-system test-python test-tools wheel
+.PHONY: smoke test test-dist test-docs test-fresh-system test-python test-tools wheel
 
 build: setup
 	cargo build $(CARGO_FLAGS)
@@ -44,9 +44,19 @@ core: export CARGO_INCREMENTAL := 1
 core:
 	cargo test --release --locked --no-fail-fast $(CORE_CRATES:%=--package ledgerline-%) -- $(TEST)
 
+# A newcomer's first check: the protocol's own tests, and simulated clusters with liars and crashes. It builds no RocksDB.
+SMOKE_FLAGS := --release --locked $(addprefix --package ledgerline-,protocol commit replica sim)
+smoke: export CARGO_TARGET_DIR := target/smoke
+smoke: export CARGO_PROFILE_RELEASE_OPT_LEVEL := 1
+smoke:
+	cargo test $(SMOKE_FLAGS) --quiet --lib --test protocol --test session
+	cargo run --release --locked --quiet --package ledgerline-sim --bin ledgerline-sim -- --seeds 100
+
 # Everything is built first, and then every part is checked, even if another fails. A large machine works on
 # the parts side by side. journal/a-quicker-suite.md has the timings.
 BUILT := $(MAKE) --no-print-directory --assume-old=build --assume-old=wheel --assume-old=install-python
+# A test of a real cluster mostly waits, and uses about a third of a core. This makes 2 on 2 cores, and 47 on 32.
+TESTS_AT_ONCE ?= $(shell echo $$(( (3 * $$(nproc) - 1) / 2 )))
 test:
 	scripts/setup.sh --test
 	cargo fmt --all --check
@@ -55,13 +65,14 @@ test:
 		'build for Python' 'nice $(MAKE) --no-print-directory --assume-old=build install-python' \
 		'install tools' 'nice $(MAKE) --no-print-directory test-tools'
 	@scripts/side-by-side.sh \
-		'Rust tests' 'scripts/cargo-tool.sh nextest run $(CARGO_FLAGS)' \
+		'Rust tests' 'scripts/cargo-tool.sh nextest run $(CARGO_FLAGS) --test-threads $(TESTS_AT_ONCE)' \
 		'Python and packages' '$(BUILT) --keep-going test-python test-dist' \
 		'promises and lint' '$(BUILT) --keep-going promises PROMISES= lint test-docs'
 
 test-tools:
 	scripts/cargo-tool.sh nextest --version
 	scripts/cargo-tool.sh deny --version
+	scripts/test-tools.sh
 	scripts/test-tools.sh issuer
 	scripts/test-tools.sh prometheus
 
@@ -76,10 +87,10 @@ slow-tests: build
 dist: build wheel
 	scripts/dist.sh
 
-# Follows docs/start/install.md from the tarball and the wheel.
+# Follows docs/start/install.md from the tarball and the wheel, and follows the packaged manual's links.
 test-dist: dist
 	PYTHON_BIN=$$(python3 -c 'import sysconfig; print(sysconfig.get_config_var("BINDIR"))') \
-		cargo test $(CARGO_FLAGS) --test operators -- --ignored from_the_tarball
+		cargo test $(CARGO_FLAGS) --test operators -- --ignored from_the_tarball the_packaged_manual
 
 # The same, and from the Debian package, in a new Debian. It needs root and debootstrap.
 test-fresh-system: dist
