@@ -30,11 +30,10 @@ lay_out() {
     install -D -m 644 -t "$tree/lib/systemd/system" deploy/*.service
     install -D -m 644 -t "$shared/samples" crates/x12/samples/*
     install -D -m 644 -t "$shared/examples" python/examples/*.*
-    install -D -m 644 -t "$shared/crates/mirror" crates/mirror/*.sql
-    install -D -m 644 -t "$shared/crates/harbor" crates/harbor/README.md crates/harbor/tables.toml
-    pages=crates/cli/tests/operators/pages
-    install -D -m 644 -t "$shared/$pages" "$pages"/before-*.md
-    cp -R README.md ARCHITECTURE.md CHANGELOG.md SECURITY.md LICENSE docs deploy journal "$shared"
+    # The manual, the files that its commands read, and whatever its links lead to.
+    scripts/linked-files.py README.md ARCHITECTURE.md CHANGELOG.md SECURITY.md LICENSE docs deploy \
+        crates/mirror/*.sql crates/harbor/tables.toml >"$work/manual"
+    xargs -d '\n' cp --parents -t "$shared" <"$work/manual"
     notices >"$shared/THIRD-PARTY-LICENSES"
     mkdir -p "$tree/share/bash-completion/completions"
     "$tree/bin/ledgerline" completions bash >"$tree/share/bash-completion/completions/ledgerline"

@@ -6,6 +6,7 @@ pub mod changes;
 pub mod direct;
 pub mod examples;
 pub mod exchange;
+pub mod links;
 pub mod load;
 pub mod lying;
 pub mod tampering;

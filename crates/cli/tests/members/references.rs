@@ -3,6 +3,8 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use crate::common::links::broken_links;
+
 fn root() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).unwrap()
 }
@@ -22,32 +24,12 @@ fn quoted(document: &str) -> Vec<String> {
     text.split('`').skip(1).step_by(2).map(str::to_owned).collect()
 }
 
-fn has_heading(document: &Path, anchor: &str) -> bool {
-    let text = fs::read_to_string(document).unwrap();
-    text.lines().filter(|line| line.starts_with('#')).any(|heading| {
-        let words = heading.trim_start_matches('#').trim().to_lowercase().replace(' ', "-");
-        words.replace(|it: char| !it.is_alphanumeric() && !"-_".contains(it), "") == anchor
-    })
-}
-
 #[test]
 fn every_link_leads_to_a_file_and_a_heading() {
     let top = ["README.md", "ARCHITECTURE.md", "CONTRIBUTING.md", "SECURITY.md", "CHANGELOG.md"];
     let below =
         ["docs", "journal", "testkit"].into_iter().flat_map(|it| files(&root().join(it), "md"));
-    let mut broken = Vec::new();
-    for document in below.chain(top.map(|name| root().join(name))) {
-        let text = fs::read_to_string(&document).unwrap();
-        let links = text.split("](").skip(1).filter_map(|rest| Some(rest.split_once(')')?.0));
-        for link in links.filter(|link| !link.contains("://")) {
-            let (file, anchor) = link.split_once('#').unwrap_or((link, ""));
-            let target =
-                if file.is_empty() { document.clone() } else { document.with_file_name(file) };
-            if !target.exists() || !(anchor.is_empty() || has_heading(&target, anchor)) {
-                broken.push(format!("{}: {link}", document.display()));
-            }
-        }
-    }
+    let broken = broken_links(below.chain(top.map(|name| root().join(name))));
     assert!(broken.is_empty(), "{broken:#?}");
 }
 
