@@ -430,3 +430,8 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [401. A restore left the records on a new volume open to other users](401-restored-volume-readable.md)
 - [402. The room that a young shard keeps for seals was denied to seals](402-seals-denied-their-room.md)
 - [464. The mirror checked a certificate against the wrong name, ignored `connect_timeout`, and left sessions behind](464-mirror-settings.md)
+- [451. The console stayed green when the gateway hung, or when seals had stopped](451-console-stays-green.md)
+- [452. The console showed one claim's payment, and its verdict, under another](452-console-mixes-claims.md)
+- [453. The console took a refused token for a silent gateway](453-console-after-a-token-expires.md)
+- [454. The console showed raw errors, hid a lost quorum on a phone, and dropped the focus](454-console-is-hard-to-use.md)
+- [455. The packaged manual had dead links](455-dead-links-in-packages.md)

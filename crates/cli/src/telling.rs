@@ -21,7 +21,7 @@ pub fn steps(story: &Story) -> Vec<Step> {
     story.versions.iter().flat_map(|version| steps_of(story, version)).collect()
 }
 
-fn steps_of(story: &Story, version: &Version) -> Vec<Step> {
+pub fn steps_of(story: &Story, version: &Version) -> Vec<Step> {
     let Version { id, claim, status, response, payment, refund, void, .. } = version;
     let (payer, provider, mut steps) = (&id.payer, &id.provider, Vec::new());
     let mut add =

@@ -2,10 +2,13 @@
 
 import { byId, element, list, median, notice, plural, shortenIds } from "./page.js";
 
-/** Built once and then updated, so that the focus stays where it is. */
+/** Built only when the seats change, and otherwise updated, so that the focus stays where it is. */
 const rows = new Map();
 const buttons = new Map();
 let latest, chosen, convicted;
+
+const WHY_IT_STAYS_RED = "The evidence is against its key, so it stays red even if it restarts and tells the truth. " +
+  "To clear it, the members amend the charter, and give its seat a new key or another operator.";
 
 /** For panels: fires "change" after each update, and when another replica is chosen. */
 export const cluster = new EventTarget();
@@ -13,29 +16,34 @@ export const chosenReplica = () => chosen;
 export const replicaButtons = () => buttons;
 
 const replicasOf = (status) => status.shards.flatMap((shard) => shard.replicas);
+const seatsOf = (status) => replicasOf(status).map(({ name, operator }) => [name, operator]).join();
 
 export function showCluster(status) {
-  if (!latest) build(status);
+  if (!latest || seatsOf(latest) !== seatsOf(status)) build(status);
   for (const shard of status.shards) showShard(shard, latest?.shards[shard.shard]);
   latest = status;
   showSummary(status);
+  showStoppages(status.shards.filter((shard) => shard.seals_stopped));
   showLiars(replicasOf(status).filter((replica) => replica.evidence));
   showChosen();
 }
 
-export function showNoAnswer() {
-  showBadge("bad", "The gateway is not answering");
+/** What is on the page may no longer be true. */
+export function showUnknown(why) {
+  showBadge("bad", why);
   document.querySelector("main").classList.add("stale");
 }
 
 function build(status) {
+  latest = undefined;
+  byId("regions").replaceChildren();
   byId("member").textContent = `as ${status.role} ${status.member}`;
   for (const [region, shards] of Map.groupBy(status.shards, (shard) => shard.region)) {
     const heading = element("tr", {},
       element("th", {}, `Region ${region}`),
-      element("th", { colspan: shards[0].replicas.length }),
-      element("th", { class: "figure", title: "Votes to commit, for all members" }, "votes/s"),
-      element("th", { class: "figure", title: "The age of the newest seal" }, "seal lag"),
+      element("th", { class: "seats", colspan: shards[0].replicas.length }),
+      element("th", { class: "figure votes", title: "Votes to commit, for all members" }, "votes/s"),
+      element("th", { class: "figure lag", title: "The age of the newest seal" }, "seal lag"),
       element("th", { class: "figure margin" }, "can take"));
     const body = element("tbody", {}, ...shards.map(buildRow));
     byId("regions").append(element("div", {}, element("table", {}, element("thead", {}, heading), body)));
@@ -49,9 +57,9 @@ function buildRow(shard) {
       showChosen();
     };
     buttons.set(name, element("button", { class: "replica", id: name, onclick }, operator));
-    return element("td", {}, buttons.get(name));
+    return element("td", { class: "seat" }, buttons.get(name));
   };
-  const [votes, lag, margin] = ["figure", "figure", "figure margin"].map((style) =>
+  const [votes, lag, margin] = ["figure votes", "figure lag", "figure margin"].map((style) =>
     element("td", { class: style }));
   rows.set(shard.shard, { votes, lag, margin });
   const name = element("th", { scope: "row" }, `Shard ${shard.shard}`);
@@ -79,11 +87,12 @@ function lookOf({ state, evidence }) {
 
 function describe({ name, operator, state, evidence }) {
   const doing = state === "down" ? "not answering" : state.replace("-", " ");
-  return `Replica ${name}, run by ${operator}, is ${doing}${evidence ? " and has been caught lying" : ""}.`;
+  return `Replica ${name}, run by ${operator}, is ${doing}${evidence ? ` and has been caught lying. ${WHY_IT_STAYS_RED}` : "."}`;
 }
 
-function marginOf({ has_quorum, spare_faults }) {
+function marginOf({ has_quorum, seals_stopped, spare_faults }) {
   if (!has_quorum) return ["bad", "no quorum"];
+  if (seals_stopped) return ["bad", "seals stopped"];
   if (spare_faults === null) return ["bad", "too many faults"];
   return spare_faults ? ["good", plural(spare_faults, "more fault")] : ["wary", "no more faults"];
 }
@@ -102,18 +111,30 @@ function showSummary(status) {
   const replicas = replicasOf(status);
   const count = (test) => status.shards.filter(test).length;
   const lost = count((shard) => !shard.has_quorum);
+  const stopped = count((shard) => shard.seals_stopped);
+  const sound = count((shard) => marginOf(shard)[0] === "good");
   const beyond = count((shard) => shard.spare_faults === null);
   const tight = count((shard) => shard.spare_faults === 0);
   document.querySelector("main").classList.remove("stale");
   byId("serving").textContent = replicas.filter((replica) => replica.state === "serving").length;
   byId("replicas").textContent = `of ${replicas.length} serving`;
   byId("margins").textContent =
-    `${status.shards.length - beyond - tight} of ${plural(status.shards.length, "shard")} can take another fault.\n` +
+    `${sound} of ${plural(status.shards.length, "shard")} can take another fault.\n` +
     `${plural(replicas.filter((replica) => replica.evidence).length, "replica")} caught lying.`;
   if (lost) showBadge("bad", `${plural(lost, "shard")} without a quorum`);
+  else if (stopped) showBadge("bad", `Seals have stopped in ${plural(stopped, "shard")}`);
   else if (beyond) showBadge("bad", `Too many faults in ${plural(beyond, "shard")}`);
   else if (tight) showBadge("wary", `Serving, with a fault in ${plural(tight, "shard")}`);
   else showBadge("good", "Every replica is serving");
+}
+
+function showStoppages(shards) {
+  const explain = ({ shard, stranded }) => {
+    const awaited = [...new Set(stranded.flatMap((transaction) => transaction.waits_for))];
+    const cause = awaited.length ? ` An undecided transaction waits for the vote of ${awaited.join(" or ")}.` : "";
+    return notice("bad", `Shard ${shard} has stopped sealing. `, `Its snapshots, receipts and feeds wait.${cause}`);
+  };
+  byId("stoppages").replaceChildren(...shards.map(explain));
 }
 
 function showBadge(look, text) {
@@ -137,7 +158,7 @@ function accusation({ name, operator, evidence }) {
     title: "Anyone can check it with: ledgerline verify --contradiction",
   }, "Download the evidence");
   const statements = evidence.statements.map(shortenIds);
-  return notice("bad", `${name}, run by ${operator}, signed both:`, list([...statements, file]));
+  return notice("bad", `${name}, run by ${operator}, signed both:`, list([...statements, file, WHY_IT_STAYS_RED]));
 }
 
 function showChosen() {

@@ -1,40 +1,51 @@
 // Signing in, and starting the parts of the page.
 
 import { showActivity } from "./activity.js";
-import { get, hasToken, poll, setToken } from "./api.js";
-import { showCluster, showNoAnswer } from "./cluster.js";
+import { NO_ANSWER, poll, signIn, signedOut, token } from "./api.js";
+import { showCluster, showUnknown } from "./cluster.js";
 import { byId } from "./page.js";
 import "./receipts.js";
 
-async function open() {
-  let activity;
-  try {
-    activity = await get("v1/activity");
-  } catch (error) {
-    byId("sign-in").hidden = false;
-    byId("sign-in-error").textContent =
-      error.kind === "unauthorized" ? "That is not this gateway's token." : error.message;
-    return;
-  }
-  byId("sign-in").hidden = true;
+function askForToken(why = "") {
+  for (const part of document.querySelectorAll("main, #summary, #member, #toolbar")) part.hidden = true;
+  byId("sign-in").hidden = false;
+  byId("sign-in-error").textContent = why;
+  byId("token").focus();
+}
+
+function showStatus(status) {
+  if (signedOut.aborted) return;
   document.querySelector("main").hidden = false;
-  showActivity(activity);
+  showCluster(status);
+  import("./panels.js");
+}
+
+function showFailure({ kind, message }) {
+  if (signedOut.aborted) return;
+  if (kind === "out-of-scope") askForToken(`The token does not open the console: ${message}.`);
+  else showUnknown(kind === "no-answer" ? NO_ANSWER : `The gateway gives no status: ${message}`);
+}
+
+/** A fragment is never sent to a server, and this takes it out of the address bar too. */
+function followLink() {
+  const linked = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (!linked) return false;
+  history.replaceState(null, "", location.pathname);
+  signIn(linked);
+  return true;
+}
+
+function start() {
+  if (token === null) return askForToken();
   poll("v1/activity", showActivity);
-  poll("v1/status", showCluster, showNoAnswer);
-  await import("./panels.js");
+  poll("v1/status", showStatus, showFailure);
 }
 
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  setToken(byId("token").value.trim());
-  open();
+  signIn(byId("token").value.trim());
 });
-
-// A fragment is never sent to a server, and this takes it out of the address bar too.
-const linked = new URLSearchParams(location.hash.slice(1)).get("token");
-if (linked) {
-  setToken(linked);
-  history.replaceState(null, "", location.pathname);
-}
-if (hasToken()) open();
-else byId("sign-in").hidden = false;
+signedOut.addEventListener("abort", () =>
+  askForToken(`The gateway refused the token: ${signedOut.reason.message}.`));
+addEventListener("hashchange", followLink);
+if (!followLink()) start();

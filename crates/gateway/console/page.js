@@ -23,7 +23,7 @@ export function list(lines) {
 
 export const plural = (count, noun) => `${count} ${noun}${count === 1 ? "" : "s"}`;
 
-export const clockTime = (date) => `${date.slice(11, 23)} UTC`;
+export const dateAndTime = (time) => `${time.slice(0, 10)} at ${time.slice(11, 19)} UTC`;
 
 export const shortenIds = (text) => text.replace(/\b([0-9a-f]{8})[0-9a-f]{56}\b/g, "$1");
 

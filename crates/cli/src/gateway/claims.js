@@ -1,19 +1,20 @@
 // New claims as they arrive, and the history of any one.
 
 import { follow, get } from "./api.js";
-import { byId, clockTime, element, notice } from "./page.js";
-import { checkReceipt } from "./receipts.js";
+import { byId, dateAndTime, element, notice } from "./page.js";
+import { checkReceipt, clearReceipt } from "./receipts.js";
 
 const LISTED = 7;
 
 const hint = (text) => element("p", { class: "muted" }, text);
+const numberOf = (key) => key.split("/").at(-1);
 const input = element("input", {
   id: "claim", "aria-label": "A claim's key", required: "", spellcheck: "false",
   placeholder: "claim/region/patient/hospital/insurer/number",
 });
 const arrivals = element("div", { id: "arrivals", class: "choices" },
   hint("New claims appear here once they are sealed."));
-const story = element("div", { id: "history" }, hint("Choose a claim to see its history."));
+const story = element("div", { id: "history", tabindex: -1 }, hint("Choose a claim to see its history."));
 const onsubmit = (event) => {
   event.preventDefault();
   showHistory(input.value.trim());
@@ -25,27 +26,52 @@ byId("panels").prepend(element("section", { class: "card wide" },
 
 let asked = 0;
 
-async function showHistory(claim) {
+async function showHistory(key) {
   const question = ++asked;
-  input.value = claim;
+  const isWanted = () => question === asked;
+  input.value = key;
+  clearReceipt();
+  if (story.contains(document.activeElement)) story.focus();
   story.replaceChildren(hint("Looking…"));
-  const answer = await get("harbor/history", { claim })
-    .then((steps) => Promise.all(steps.map(describe)))
-    .then((steps) => element("ol", { class: "timeline" }, ...steps))
-    .catch((error) => notice("wary", "No history: ", `${error.message}.`));
-  if (question === asked) story.replaceChildren(answer);
+  let claim;
+  try {
+    claim = await get("harbor/history", { claim: key });
+  } catch (error) {
+    if (isWanted()) story.replaceChildren(notice("wary", "No history: ", `${error.message}.`));
+    return;
+  }
+  if (!isWanted()) return;
+  const steps = claim.steps.map(describe);
+  story.replaceChildren(
+    element("h3", {}, `Claim ${numberOf(key)} is ${claim.stage}`),
+    ...related("It replaces", claim.replaces),
+    ...related("It was replaced by", claim.replaced_by),
+    element("ol", { class: "timeline" }, ...steps));
+  // One at a time, since a browser has few connections, and the cluster's status needs one of them.
+  for (const [index, step] of claim.steps.entries()) {
+    if (isWanted()) steps[index].lastChild.append(...(await originOf(step)));
+  }
+}
+
+function related(how, key) {
+  if (!key) return [];
+  const link = element("button", { class: "link", onclick: () => showHistory(key) }, `claim ${numberOf(key)}`);
+  return [element("p", {}, `${how} `, link, ".")];
+}
+
+function describe({ title, detail, at }) {
+  const when = at ? dateAndTime(at) : "Loaded from an earlier exchange";
+  return element("li", {}, element("b", {}, title), element("p", {}, detail), element("p", { class: "muted" }, when));
 }
 
 /** A record outlives its proof, which the replicas keep only for the retention period. */
-async function describe({ title, detail, key }) {
-  const origin = await get("v1/provenance", { key }).then(
-    ({ author, time, header }) => [
-      `by ${author} at ${clockTime(time)} · `,
+function originOf({ key }) {
+  return get("v1/provenance", { key }).then(
+    ({ author, header }) => [
+      `, by ${author} · `,
       element("button", { class: "link", onclick: () => checkReceipt(header) }, "Check the receipt"),
     ],
-    (error) => [`No proof: ${error.message}.`]);
-  return element("li", {}, element("b", {}, title), element("p", {}, detail),
-    element("p", { class: "muted" }, ...origin));
+    (error) => [` · No proof: ${error.message}.`]);
 }
 
 let newest = [];
@@ -56,14 +82,24 @@ follow("claim", ({ key }) => {
   changed = true;
 });
 
-// The list holds still while someone is about to choose from it.
-setInterval(async () => {
-  if (!changed || arrivals.querySelector("button:hover, button:focus-visible")) return;
-  changed = false;
-  const named = await Promise.all(newest.map((claim) => get("harbor/name", { claim }).catch(() => claim)));
-  arrivals.replaceChildren(...named.filter(Boolean).map((key) => {
-    const [, region, patient, provider] = key.split("/");
-    return element("button", { title: key, onclick: () => showHistory(key) },
-      patient, element("span", { class: "muted" }, ` · ${region} · ${provider}`));
-  }));
-}, 1000);
+/** The list holds still while someone is about to choose from it. */
+const isInUse = () => arrivals.querySelector("button:hover, button:focus-visible");
+
+function arrival(key) {
+  const [, region, patient, provider] = key.split("/");
+  return element("button", { title: key, onclick: () => showHistory(key) },
+    patient, element("span", { class: "muted" }, ` · claim ${numberOf(key)} · ${region} · ${provider}`));
+}
+
+async function showArrivals() {
+  if (changed && !isInUse()) {
+    changed = false;
+    const named = [];
+    for (const claim of newest) named.push(await get("harbor/name", { claim }).catch(() => claim));
+    if (isInUse()) changed = true;
+    else arrivals.replaceChildren(...named.filter(Boolean).map(arrival));
+  }
+  setTimeout(showArrivals, 1000);
+}
+
+showArrivals();

@@ -6,11 +6,15 @@ import { byId, element } from "./page.js";
 
 let settings;
 
+/** A control that is really disabled would lose the focus. */
+const isBusy = (control) => control.ariaDisabled === "true";
+
 async function send(control, path, body) {
-  control.disabled = true;
+  if (isBusy(control)) return;
+  control.ariaDisabled = "true";
   failure.textContent = "";
   await post(path, body).then(show, (error) => (failure.textContent = error.message));
-  control.disabled = false;
+  control.ariaDisabled = null;
 }
 
 function order(label, action) {
@@ -44,7 +48,7 @@ function show(latest) {
     kinds.value = "equivocate";
   }
   settings = latest;
-  if (!traffic.disabled) traffic.checked = settings.traffic;
+  if (!isBusy(traffic)) traffic.checked = settings.traffic;
   mark();
 }
 

@@ -18,6 +18,13 @@ pub fn tool(name: &str) -> Command {
     Command::new(install("test-tools").join("bin").join(name))
 }
 
+/// A script under `tests/`, which drives the console with `browser.py`.
+pub fn browser(script: &str) -> Command {
+    let (mut python, tests) = (tool("python"), repository().join("crates/cli/tests"));
+    python.arg(tests.join(script)).env("PYTHONPATH", tests.join("common"));
+    python
+}
+
 #[track_caller]
 pub fn succeed(command: &mut Command) -> String {
     let output = command.output().unwrap();

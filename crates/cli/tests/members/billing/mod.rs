@@ -3,6 +3,7 @@
 mod accounts;
 mod chains;
 mod clocks;
+mod console;
 mod days;
 mod deductibles;
 mod desk;

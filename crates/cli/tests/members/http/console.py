@@ -1,19 +1,15 @@
 """Uses the console of a development cluster in headless Chromium, as a person would.
 
-    console.py ADDRESS [SCREENSHOT]
+    PYTHONPATH=crates/cli/tests/common console.py ADDRESS [SCREENSHOT]
 
 ADDRESS is the one that `ledgerline demo` or `ledgerline dev` prints, for 2 or more shards.
 """
 
-import os
 import re
-import shutil
 import sys
 
-from playwright.sync_api import Page, expect, sync_playwright
-
-PATIENCE_MS = 120_000
-QUIET = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-sync"]
+from browser import PATIENCE_MS, browsing
+from playwright.sync_api import Page, expect
 
 
 def sign_in(page: Page, address: str) -> None:
@@ -21,7 +17,7 @@ def sign_in(page: Page, address: str) -> None:
     page.goto(origin)
     page.get_by_label("Token").fill("a guess")
     page.get_by_role("button", name="Open the console").click()
-    expect(page.locator("#sign-in-error")).to_contain_text("not this gateway's token")
+    expect(page.locator("#sign-in-error")).to_contain_text("The gateway refused the token")
     expect(page.locator("main")).to_be_hidden()
 
     page.goto("about:blank")
@@ -57,8 +53,13 @@ def expect_claims_to_settle(page: Page) -> None:
 
 
 def order(page: Page, replica: str, button: str) -> None:
-    page.locator(f"#{replica}").click()
-    page.get_by_role("button", name=button, exact=True).click()
+    """With the keyboard, whose focus must still be there once the order has been carried out."""
+    page.locator(f"#{replica}").press("Enter")
+    control = page.get_by_role("button", name=button, exact=True)
+    with page.expect_response("**/playground/replica"):
+        control.press("Enter")
+    expect(control).to_be_enabled()
+    expect(control).to_be_focused()
 
 
 def break_things(page: Page) -> None:
@@ -83,23 +84,16 @@ def spoil_the_receipt(page: Page) -> None:
     expect(page.locator("#verdict")).to_contain_text("Not valid")
 
 
-def main(address: str, screenshot: str | None = None) -> None:
-    chromium = os.environ.get("CHROMIUM") or shutil.which("chromium")
-    assert chromium, "put chromium on the PATH, or name another build in $CHROMIUM"
-    expect.set_options(timeout=PATIENCE_MS)
-    with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=chromium, args=QUIET)
-        page = browser.new_page(viewport={"width": 1360, "height": 900}, device_scale_factor=1.5)
-        page.set_default_timeout(PATIENCE_MS)
-        errors: list[object] = []
-        requests: list[str] = []
-        page.on("pageerror", lambda error: errors.append(error))
-        page.on(
-            "console",
-            lambda line: errors.append(line.text) if "Security Policy" in line.text else None,
-        )
-        page.on("request", lambda request: requests.append(request.url))
+def restart_the_liar(page: Page) -> None:
+    order(page, "s1-4", "Restart as honest")
+    expect(page.locator("#s1-4")).not_to_have_attribute("data-marked", "")
+    expect(page.locator("#s1-4")).to_have_attribute("data-look", "liar")
+    for place in "#chosen-text", "#liars":
+        expect(page.locator(place)).to_contain_text(re.compile("stays red.*amend the charter"))
 
+
+def main(address: str, screenshot: str | None = None) -> None:
+    with browsing(address) as page:
         sign_in(page, address)
         page.get_by_label("Settle sample claims").check()
         page.locator("#arrivals button").first.click()
@@ -114,10 +108,7 @@ def main(address: str, screenshot: str | None = None) -> None:
         spoil_the_receipt(page)
         order(page, "s0-2", "Restart as honest")
         expect(page.locator("#s0-2")).to_have_attribute("data-look", "serving")
-
-        assert not errors, errors
-        origin = address.split("#")[0]
-        assert all(url.startswith(origin) for url in requests), requests
+        restart_the_liar(page)
 
 
 if __name__ == "__main__":

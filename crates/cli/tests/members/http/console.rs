@@ -4,12 +4,19 @@ use std::fs;
 use std::io::Write;
 use std::process::Command;
 
-use super::{Running, repository, succeed, tool};
-use crate::common::BINARY;
+use ledgerline_cluster::Plan;
+use ledgerline_protocol::{MemberId, ShardId};
+use serde_json::json;
+
+use super::access::put;
+use super::issuer::Issuer;
+use super::{Gateway, Running, patiently, succeed};
+use crate::common::tools::browser;
+use crate::common::{BINARY, TestCluster, eventually};
 
 #[test]
 fn in_the_demo_claims_go_on_settling_when_a_replica_is_killed_and_another_lies() {
-    let mut python = tool("python");
+    let mut python = browser("members/http/console.py");
     let (temporary, out) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let mut command = Command::new(BINARY);
     command.args(["demo", "--shards", "2", "--stay", "--out"]).arg(out.path());
@@ -17,10 +24,51 @@ fn in_the_demo_claims_go_on_settling_when_a_replica_is_killed_and_another_lies()
     let address = demo.wait_to_hear("The console is at");
     demo.wait_to_hear("Press Enter");
 
-    succeed(python.arg(repository().join("crates/cli/tests/members/http/console.py")).arg(address));
+    succeed(python.arg(address));
 
     demo.0.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
     demo.wait_to_hear("The cluster is stopped");
     assert!(demo.0.wait().unwrap().success());
     assert_eq!(fs::read_dir(&temporary).unwrap().count(), 0);
+}
+
+fn play(scene: &str, gateway: &Gateway, arguments: &[&str]) {
+    let address = format!("{}/#token={}", gateway.url, gateway.token);
+    succeed(browser("members/http/console_faults.py").args([scene, &address]).args(arguments));
+}
+
+#[test]
+fn a_hung_gateway_is_said_not_to_answer_until_it_does() {
+    let cluster = TestCluster::start(&Plan::default());
+    let gateway = Gateway::start(&cluster);
+    play("hung_gateway", &gateway, &[&gateway.process.0.id().to_string()]);
+}
+
+#[test]
+fn a_proof_that_is_cut_short_is_said_not_to_be_whole() {
+    let cluster = TestCluster::start(&Plan::default());
+    let gateway = Gateway::start(&cluster);
+    let saved = patiently(|| gateway.post("/v1/commit", &put("1")));
+    play("broken_proofs", &gateway, &[saved["transaction"]["proof"].as_str().unwrap()]);
+}
+
+#[test]
+fn an_expired_token_brings_back_the_form_and_a_new_ones_link_signs_in() {
+    let (issuer, cluster) = (Issuer::start(), TestCluster::start(&Plan::default()));
+    let gateway = issuer.gateway(&cluster, MemberId(0));
+    let token = |more| issuer.token(MemberId(0), "read monitor", more);
+    play("expired_token", &gateway, &[&token(&["age=3700"]), &token(&[])]);
+}
+
+#[test]
+fn stopped_seals_and_a_lost_quorum_are_in_view_on_a_phone() {
+    let cluster = TestCluster::start(&Plan::new(2, 8));
+    let gateway = Gateway::start(&cluster);
+    ShardId(1).replicas().for_each(|replica| cluster.pause(replica).unwrap());
+    let write = |key| json!({"op": "put", "key": key, "value": {"text": "x"}});
+    let across = json!({"writes": [write("rec/r0/g/1"), write("rec/r1/g/1")]});
+    eventually("it is stranded", || {
+        gateway.post("/v1/commit", &across)["type"] == "urn:ledgerline:unknown"
+    });
+    play("stopped_seals", &gateway, &[]);
 }
