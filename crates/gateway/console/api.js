@@ -15,23 +15,18 @@ export class Problem extends Error {
   }
 }
 
-export const token = sessionStorage.getItem("token");
+export const token = () => sessionStorage.getItem("token");
+export const setToken = (next) => sessionStorage.setItem("token", next);
 const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 /** Aborted, with the Problem as its reason, once the gateway refuses the token. */
 const session = new AbortController();
 export const signedOut = session.signal;
 
-/** The page starts afresh, since the new token may be for another member or another cluster. */
-export function signIn(next) {
-  sessionStorage.setItem("token", next);
-  location.reload();
-}
-
 /** Whatever goes wrong, from the connection to the last byte that `read` reads, is thrown as a Problem. */
 async function request(path, options, read = (response) => response.json()) {
   // A header cannot carry every character that can be pasted.
-  const headers = { Authorization: `Bearer ${token.replace(/[^ -~]/g, "?")}`, ...options.headers };
+  const headers = { Authorization: `Bearer ${token().replace(/[^ -~]/g, "?")}`, ...options.headers };
   let problem;
   try {
     const response = await fetch(path, { ...options, headers });

@@ -1,7 +1,7 @@
 // Signing in, and starting the parts of the page.
 
 import { showActivity } from "./activity.js";
-import { NO_ANSWER, poll, signIn, signedOut, token } from "./api.js";
+import { NO_ANSWER, poll, setToken, signedOut, token } from "./api.js";
 import { showCluster, showUnknown } from "./cluster.js";
 import { byId } from "./page.js";
 import "./receipts.js";
@@ -27,25 +27,27 @@ function showFailure({ kind, message }) {
 }
 
 /** A fragment is never sent to a server, and this takes it out of the address bar too. */
-function followLink() {
+function takeLinkedToken() {
   const linked = new URLSearchParams(location.hash.slice(1)).get("token");
   if (!linked) return false;
+  setToken(linked);
   history.replaceState(null, "", location.pathname);
-  signIn(linked);
   return true;
 }
 
-function start() {
-  if (token === null) return askForToken();
+// With a new token the page starts afresh, since it may be for another member or another cluster.
+byId("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  setToken(byId("token").value.trim());
+  location.reload();
+});
+addEventListener("hashchange", () => takeLinkedToken() && location.reload());
+signedOut.addEventListener("abort", () => askForToken(`The gateway refused the token: ${signedOut.reason.message}.`));
+
+takeLinkedToken();
+if (token() === null) {
+  askForToken();
+} else {
   poll("v1/activity", showActivity);
   poll("v1/status", showStatus, showFailure);
 }
-
-byId("sign-in").addEventListener("submit", (event) => {
-  event.preventDefault();
-  signIn(byId("token").value.trim());
-});
-signedOut.addEventListener("abort", () =>
-  askForToken(`The gateway refused the token: ${signedOut.reason.message}.`));
-addEventListener("hashchange", followLink);
-if (!followLink()) start();
