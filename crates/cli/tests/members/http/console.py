@@ -75,7 +75,7 @@ def break_things(page: Page) -> None:
 
 
 def check_a_receipt(page: Page) -> None:
-    page.get_by_role("button", name="Check the receipt").last.click()
+    page.locator("#history li").last.get_by_role("button", name="Check the receipt").click()
     expect(page.locator("#verdict")).to_contain_text(re.compile("^Valid.*by m0.*sealed in epoch"))
 
 
