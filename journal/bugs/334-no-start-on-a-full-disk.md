@@ -13,8 +13,8 @@ epochs, so the four that signed a shard's last seal all have it. No merge begins
 The ballast counts as part of the slack, so a disk holds as much as before. A small store on a roomy disk has none, or a
 trial of 96 replicas would take 3 GiB.
 
-**What remains.** A program that goes on writing takes what a start has freed. A write that meets a full disk still ends
-the process, which its unit starts again. A start that must spill or apply more than the ballast frees needs more room,
+**What remains.** A program that goes on writing takes what a start has freed. A write that met a full disk still ended
+the process, until [439](439-exit-on-a-filled-disk.md). A start that must spill or apply more than the ballast frees needs more room,
 as does a log on a volume of its own.
 
 **Tests.** `a_shard_starts_and_reads_on_volumes_without_a_free_byte_and_writes_once_there_is_room`,

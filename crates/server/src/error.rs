@@ -18,6 +18,10 @@ pub enum ServerError {
     #[error("the key is not that of any replica of a shard that the proposal adds")]
     NotProposed,
     #[error(
+        "the proposal can never be submitted: it is for another consortium, or another change has its version"
+    )]
+    Superseded,
+    #[error(
         "--parent is for the child of a split, which needs it: name the data folder of the same seat of the parent"
     )]
     Parent,
@@ -54,4 +58,16 @@ pub enum ServerError {
     ReadLog(PathBuf, io::Error),
     #[error(transparent)]
     Transport(#[from] TransportError),
+}
+
+impl ServerError {
+    /// Whether a write has met a disk without a free byte.
+    pub(crate) fn is_for_want_of_room(&self) -> bool {
+        match self {
+            ServerError::Log(error) | ServerError::Folder(FolderError::Unusable(_, error)) => {
+                error.kind() == io::ErrorKind::StorageFull
+            }
+            other => matches!(other, ServerError::Store(StoreError::NoRoom(_))),
+        }
+    }
 }

@@ -61,6 +61,9 @@ pub(crate) fn await_birth(
     let mut seats = terms.newborn().flat_map(ShardId::replicas).filter_map(seat_of);
     let (me, seat) =
         seats.find(|(_, it)| (it.key, it.exchange_key) == ours).ok_or(ServerError::NotProposed)?;
+    let is_open = terms.consortium == config.charter.consortium()
+        && (terms.version > config.charter.version() || config.charter.holder(&seat.key).is_some());
+    is_open.then_some(()).ok_or(ServerError::Superseded)?;
     link_parent(config, terms, me, parent)?;
     // A split is submitted only once all six wait here.
     if config.charter.holder(&seat.key).is_none() {

@@ -1,6 +1,7 @@
 //! The tick loop, and what it does when it cannot go on.
 
 use std::mem;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -52,6 +53,9 @@ const LONGEST_BEAT_FROM: f64 = 24_000.0;
 
 /// Keeps a disk that damages whatever is written to it from causing a busy loop.
 const LEAST_TIME_BETWEEN_STARTS: Duration = Duration::from_secs(1);
+
+/// Starts that end sooner than this for want of room are only reported once.
+const SAID_AGAIN_AFTER: Duration = Duration::from_secs(10);
 
 /// Runs a replica on this thread. It returns when it has been told to stop, or with the reason that it had to stop.
 pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerError> {
@@ -109,23 +113,28 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
         load,
         clock,
     };
+    let mut was_full = false;
     loop {
         let began = Instant::now();
-        match server.serve(&mut network)? {
-            Ending::Stopped => return Ok(()),
-            Ending::ClockSteppedBack(by) => {
-                tracing::warn!(?by, "the clock has stepped back; restarting from the disk");
+        match server.live(&mut network) {
+            Ok(ControlFlow::Break(())) => return Ok(()),
+            Ok(ControlFlow::Continue(least)) => {
+                was_full = false;
+                std::thread::sleep(least.saturating_sub(began.elapsed()));
             }
-            Ending::ScratchLost => {
-                tracing::error!("the store has lost rows of the spill; restarting from the disk");
+            // Nothing that rests on the failed write has been sent, so this is as safe as a crash. Each start frees the
+            // ballast, and the first to have room goes on.
+            Err(error) if error.is_for_want_of_room() => {
+                if !mem::replace(&mut was_full, true) || began.elapsed() > SAID_AGAIN_AFTER {
+                    tracing::error!(%error, "restarting from the disk, as soon as there is room");
+                }
+                if server.stop.has_come() {
+                    return Ok(());
+                }
+                std::thread::sleep(LEAST_TIME_BETWEEN_STARTS.saturating_sub(began.elapsed()));
             }
-            Ending::Seeded(seed) => {
-                server.disk.take_seed(&seed)?;
-                continue;
-            }
-            Ending::StoreDamaged(damage) => server.disk.discard_store(&damage)?,
+            Err(error) => return Err(error),
         }
-        std::thread::sleep(LEAST_TIME_BETWEEN_STARTS.saturating_sub(began.elapsed()));
     }
 }
 
@@ -180,6 +189,28 @@ enum Ending {
 }
 
 impl Server {
+    /// Runs one life, and readies the disk for the next. Says how long after this one's start that may begin.
+    fn live(
+        &mut self,
+        network: &mut Network<impl Intercept>,
+    ) -> Result<ControlFlow<(), Duration>, ServerError> {
+        match self.serve(network)? {
+            Ending::Stopped => return Ok(ControlFlow::Break(())),
+            Ending::ClockSteppedBack(by) => {
+                tracing::warn!(?by, "the clock has stepped back; restarting from the disk");
+            }
+            Ending::ScratchLost => {
+                tracing::error!("the store has lost rows of the spill; restarting from the disk");
+            }
+            Ending::Seeded(seed) => {
+                self.disk.take_seed(&seed)?;
+                return Ok(ControlFlow::Continue(Duration::ZERO));
+            }
+            Ending::StoreDamaged(damage) => self.disk.discard_store(&damage)?,
+        }
+        Ok(ControlFlow::Continue(LEAST_TIME_BETWEEN_STARTS))
+    }
+
     fn serve(&mut self, network: &mut Network<impl Intercept>) -> Result<Ending, ServerError> {
         let (mut life, mut log) = self.recover()?;
         self.log_reads(life.clock.now(), &mut life.replica);
@@ -190,11 +221,11 @@ impl Server {
         let ending = loop {
             match self.round(network, &mut log, &mut life) {
                 Ok(None) => {}
-                Ok(Some(ending)) => break ending,
+                Ok(Some(ending)) => break Ok(ending),
                 Err(ServerError::Store(StoreError::Damaged(damage))) => {
-                    break Ending::StoreDamaged(damage);
+                    break Ok(Ending::StoreDamaged(damage));
                 }
-                Err(ServerError::Store(StoreError::LostScratch)) => break Ending::ScratchLost,
+                Err(ServerError::Store(StoreError::LostScratch)) => break Ok(Ending::ScratchLost),
                 Err(ServerError::Store(fork @ StoreError::Forked(_))) => {
                     return Err(ServerError::Forked(fork));
                 }
@@ -202,11 +233,11 @@ impl Server {
                     self.keep_charter(life.replica.charter())?;
                     return Err(ServerError::Level(unknown));
                 }
-                Err(error) => return Err(error),
+                Err(error) => break Err(error),
             }
         };
         self.clock = life.clock;
-        Ok(ending)
+        ending
     }
 
     fn recover(&self) -> Result<(Life, LogStage), ServerError> {

@@ -23,6 +23,7 @@ mod seeding;
 pub(crate) mod space;
 mod upkeep;
 mod vouching;
+mod waiting;
 mod warmth;
 
 use std::cell::Cell;
@@ -38,7 +39,7 @@ use ledgerline_protocol::{Epoch, RowKey, ShardId};
 use ledgerline_replica::{
     BackgroundRead, Change, Fetch, Lane, Scanned, Snapshot, Space, Store, StoreError, Visit,
 };
-use rocksdb::{DB, ErrorKind, IteratorMode, ReadOptions, WriteBatch, properties};
+use rocksdb::{DB, ErrorKind, IteratorMode, ReadOptions};
 use rustix::io::Errno;
 
 use crate::{DataFolder, aside, directory};
@@ -53,6 +54,7 @@ use readers::Readers;
 use space::Gauge;
 pub use upkeep::DEFAULT_CACHE_BYTES;
 use upkeep::Upkeep;
+use waiting::Waiting;
 use warmth::Warmth;
 
 /// A value that was replaced or deleted is in none of the store's files after this long, counted from
@@ -92,6 +94,7 @@ struct Database {
     warmth: Warmth,
     gaps: Mutex<Gaps>,
     gauge: Gauge,
+    waiting: Waiting,
 }
 
 impl Database {
@@ -113,16 +116,14 @@ impl Database {
             Occasion::Regular => SEAL_PATIENCE,
             Occasion::Requested => Duration::ZERO,
         };
-        self.attempt(|rocks| upkeep.tend(rocks, &self.gauge))?;
-        let errors =
-            self.attempt(|rocks| rocks.property_int_value(properties::BACKGROUND_ERRORS))?;
-        self.pause.at_next_seal(patience, || self.attempt(DB::flush))?;
-        if errors > Some(0) {
+        self.with_room(|rocks| upkeep.tend(rocks, &self.gauge))?;
+        self.pause.at_next_seal(patience, || self.with_room(DB::flush))?;
+        if self.has_new_errors()? {
             // Any other error fails a write. After this one RocksDB takes them, until a flush waits for good.
-            self.attempt(|rocks| {
-                rocks.write_opt(WriteBatch::default(), &options::write_options())
-            })?;
-            self.failure.get_or_init(|| StoreError::Failed("a merge has run out of space".into()));
+            self.with_room(waiting::takes_writes)?;
+            if self.has_new_errors()? {
+                self.failure.get_or_init(|| StoreError::NoRoom("a merge has run out of it".into()));
+            }
         }
         Some(())
     }
@@ -330,7 +331,7 @@ impl RocksStore {
         mut upkeep: Upkeep,
     ) -> Result<RocksStore, StoreError> {
         upkeep.size_cache(&rocks).map_err(classify)?;
-        let (backlog, pause, failure, of_newest, warmth, gaps, gauge) = Default::default();
+        let (backlog, pause, failure, of_newest, warmth, gaps, gauge, waiting) = Default::default();
         let census_bytes = upkeep.most_cache_bytes / CENSUS_ONE_IN;
         let database = Arc::new(Database {
             rocks,
@@ -343,6 +344,7 @@ impl RocksStore {
             warmth,
             gaps,
             gauge,
+            waiting,
         });
         database.gauge.measure_after(&database.rocks, || true);
         let shared = Arc::clone(&database);
@@ -394,7 +396,8 @@ impl RocksStore {
                 let keeping = database.row_key.as_ref().zip(database.census.as_ref());
                 let (row_key, census) = keeping.expect("a backup is only read");
                 census.note(&database, run.iter().flat_map(|batch| batch.puts_from(&[])));
-                database.attempt(|rocks| rocks.write_opt(batch::for_rocks(run, row_key), &options));
+                database
+                    .with_room(|rocks| rocks.write_opt(batch::for_rocks(run, row_key), &options));
             });
         };
         self.start("store-writer", work)
@@ -411,12 +414,12 @@ impl RocksStore {
     }
 
     fn measure(&self) -> Space {
-        let Database { rocks, gauge, row_key, .. } = &*self.database;
+        let Database { rocks, gauge, row_key, waiting, .. } = &*self.database;
         let space = gauge.space(rocks);
         if row_key.is_some() {
             gauge.trim_ballast(rocks, space);
         }
-        space
+        if waiting.for_room() { Space { free_bytes: 0, left_bytes: 0, ..space } } else { space }
     }
 
     /// Removes a store that is not open, however damaged. A crash leaves all of it or none.
@@ -457,6 +460,7 @@ impl RocksStore {
 impl Drop for RocksStore {
     /// Waits for the writer, so that the store is closed and can be opened again at once.
     fn drop(&mut self) {
+        self.database.waiting.hurry();
         self.database.pause.close();
         self.database.backlog.close();
         self.database.census.iter().for_each(Census::close);
@@ -612,13 +616,18 @@ fn classify(error: rocksdb::Error) -> StoreError {
     let is_lost = [Errno::NOENT, Errno::UCLEAN, Errno::BADMSG].into_iter().any(is_why);
     if is_lost || is_unreadable || error.kind() == ErrorKind::Corruption {
         StoreError::Damaged(error.into_string())
+    } else if is_why(Errno::NOSPC) {
+        StoreError::NoRoom(error.into_string())
     } else {
         StoreError::Failed(error.into_string())
     }
 }
 
 fn failed(error: io::Error) -> StoreError {
-    StoreError::Failed(error.to_string())
+    match error.kind() {
+        io::ErrorKind::StorageFull => StoreError::NoRoom(error.to_string()),
+        _ => StoreError::Failed(error.to_string()),
+    }
 }
 
 fn unless_absent(result: io::Result<()>) -> Result<(), StoreError> {

@@ -1,7 +1,7 @@
 //! One member fills its shard's volumes, beside others' load.
 
 use std::process::Command;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use ledgerline_client::{Client, Error, Outage, Transaction};
@@ -160,6 +160,58 @@ async fn a_shard_starts_and_reads_on_volumes_without_a_free_byte_and_writes_once
     fillers.iter().for_each(|filler| fs::remove_file(filler).unwrap());
     patiently(|| put(&hospital, 1)).await.unwrap();
     assert_eq!(cluster.dead(), []);
+}
+
+/// Another program, which takes every free byte of the replicas' volumes for as long as `during` runs.
+async fn while_filled(cluster: &TestCluster, during: impl Future<Output = ()>) {
+    let files = cluster.replicas().into_iter().map(|it| cluster.data_dir(it).join("filler"));
+    let files = Vec::from_iter(files);
+    let fill = || {
+        for file in &files {
+            let mut file = fs::File::options().create(true).append(true).open(file).unwrap();
+            let filled = io::copy(&mut io::repeat(1), &mut file);
+            assert_eq!(filled.unwrap_err().kind(), io::ErrorKind::StorageFull);
+        }
+    };
+    let filling = async {
+        loop {
+            fill();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! { biased; () = filling => {}, () = during => {} }
+    files.iter().for_each(|file| fs::remove_file(file).unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_replicas_go_on_reading_while_another_program_fills_their_volumes() {
+    if !crate::volume::has_own_mounts() {
+        return;
+    }
+    let mut cluster = start_on_volumes(|_| true);
+    let (load, hospital) = (Load::start(&cluster, 1_000).await, cluster.client(7).await);
+    load.wait_for_more(100);
+    patiently(|| put(&hospital, 0)).await.unwrap();
+    while_filled(&cluster, async {
+        // Longer than it takes every replica to try a flush.
+        let until = Instant::now() + Duration::from_secs(20);
+        while Instant::now() < until {
+            let found = patiently(|| hospital.get(key(0))).await.unwrap();
+            assert!(found == Some(vec![0; DOCUMENT_BYTES].into()));
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+        assert!(put(&hospital, 1).await.is_err());
+        assert_eq!(cluster.dead(), []);
+    })
+    .await;
+
+    patiently(|| put(&hospital, 1)).await.unwrap();
+    load.wait_for_more(100);
+    assert_eq!(cluster.dead(), []);
+    cluster.kill_all().unwrap();
+    cluster.start(BINARY).unwrap();
+    let audited = load.audit(&cluster).await;
+    cluster.replicas().into_iter().for_each(|replica| audited.assert_held_by(&cluster, replica));
 }
 
 #[tokio::test(flavor = "multi_thread")]

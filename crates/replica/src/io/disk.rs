@@ -187,7 +187,10 @@ pub enum StoreError {
     /// The chain has reached a level whose formats this build would take for damage. Keep the chain, and stop.
     #[error(transparent)]
     Level(#[from] ledgerline_protocol::UnknownLevel),
-    /// The disk is full or failing. The replica must stop.
+    /// A write has met a disk without a free byte. Start the replica again, on the same store, until it has room.
+    #[error("the store has no room: {0}")]
+    NoRoom(String),
+    /// The disk is failing. The replica must stop.
     #[error("the store has failed: {0}")]
     Failed(String),
 }

@@ -42,9 +42,15 @@ pub struct Writer {
     appender: Appender,
     next: Option<Segment>,
     synced: File,
-    /// The first segment as the disk has it, once the chore is done.
+    /// The first segment as the disk is known to have it.
     first_on_disk: u64,
-    chore: Option<JoinHandle<io::Result<Option<Segment>>>>,
+    chore: Option<JoinHandle<io::Result<Done>>>,
+}
+
+/// What a chore has left on the disk.
+struct Done {
+    first: u64,
+    made: Option<Segment>,
 }
 
 impl Writer {
@@ -125,8 +131,14 @@ impl Writer {
 
     fn collect_chore(&mut self) -> io::Result<()> {
         if let Some(chore) = self.chore.take_if(|chore| chore.is_finished()) {
-            let made = chore.join().map_err(|_| io::Error::other("the log's chore panicked"))??;
-            self.next = self.next.take().or(made);
+            match chore.join().map_err(|_| io::Error::other("the log's chore panicked"))? {
+                // The tail's blocks were set aside, so it takes records until a later chore has room.
+                Err(error) if error.kind() == io::ErrorKind::StorageFull => {}
+                done => {
+                    let Done { first, made } = done?;
+                    (self.first_on_disk, self.next) = (first, self.next.take().or(made));
+                }
+            }
         }
         Ok(())
     }
@@ -144,9 +156,9 @@ impl Writer {
             if retire {
                 folder.start_at(first)?;
             }
-            prepare.then(|| folder.prepare(number + 1, first)).transpose()
+            let made = prepare.then(|| folder.prepare(number + 1, first)).transpose()?;
+            Ok(Done { first, made })
         })?);
-        self.first_on_disk = first;
         Ok(())
     }
 }

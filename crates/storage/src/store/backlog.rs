@@ -134,6 +134,11 @@ impl Backlog {
         self.lock().holds_runs(BEHIND_RUNS)
     }
 
+    /// Whether the next write would wait.
+    pub fn is_full(&self) -> bool {
+        self.lock().holds_runs(FULL_RUNS)
+    }
+
     /// Oldest first.
     pub fn batches(&self) -> Vec<Arc<Batch>> {
         self.lock().batches.iter().cloned().collect()

@@ -19,7 +19,7 @@ const TABLE_FORMAT: i32 = 7;
 /// Few shards, because a table's filter is one entry of up to a megabyte or two.
 const CACHE_SHARD_BITS: i32 = 2;
 
-const MEMTABLE_BYTES: usize = 48 << 20;
+pub const MEMTABLE_BYTES: usize = 48 << 20;
 const MEMTABLES: i32 = 3;
 
 /// Values of this size and more go to blob files, so that compaction does not copy them.

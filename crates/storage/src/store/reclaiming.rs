@@ -26,7 +26,7 @@ fn merge_all(rocks: &DB, deleted: u64) -> Result<(), rocksdb::Error> {
 impl RocksStore {
     pub(super) fn start_reclaiming(&mut self) {
         self.database.pause.hurry();
-        self.database.backlog.wait();
+        self.database.waiting.hurry_during(|| self.database.backlog.wait());
         let (database, token) = (self.database.clone(), self.reclaiming.clone());
         let deleted = database.rocks.latest_sequence_number();
         let work = move || {

@@ -157,6 +157,51 @@ fn what_was_deleted_or_replaced_leaves_the_disk_and_its_neighbours_stay() {
 
 /// The documents are all of one age, as after a rebuild, and fill two thirds of the disk.
 #[test]
+fn a_store_whose_disk_is_filled_is_still_read_and_resumes_once_there_is_room() {
+    if !crate::volume::has_own_mounts() {
+        return;
+    }
+    let directory = TempDir::new().unwrap();
+    crate::volume::mount(directory.path(), 120);
+    let (path, filler) = (directory.path().join("store"), directory.path().join("filler"));
+    let mut store = RocksStore::open(&path, row_key()).unwrap();
+    for round in 1..=2 {
+        let [before, during] = ["before", "during"].map(|it| format!("{it} {round}"));
+        store.write(vec![put(&*before, vec![1; 1 << 20])]);
+        make_durable(&mut store, 2 * round - 1);
+        let mut file = fs::File::create(&filler).unwrap();
+        let mut fill = || std::io::copy(&mut std::io::repeat(1), &mut file).unwrap_err();
+        // It also takes the ballast that the store gives up.
+        eventually(|| {
+            fill();
+            store.space().free_bytes == 0
+        });
+        fill();
+        store.write(vec![put(&*during, vec![2; 1 << 20])]);
+        store.pin(Epoch(2 * round));
+        store.flush();
+        // Time for the flush to fail. If it is too little, the test only proves less.
+        std::thread::sleep(Duration::from_secs(2));
+        store.write(vec![put("last", &*during)]);
+        assert_eq!((store.check(), store.space().left_bytes), (Ok(()), 0));
+        assert_eq!(store.durable(), Some(Epoch(2 * round - 1)));
+        assert!([before, during].iter().all(|key| store.get(None, key.as_bytes()).is_some()));
+
+        drop(file);
+        fs::remove_file(&filler).unwrap();
+        eventually(|| {
+            store.check().is_err()
+                || store.space().free_bytes > 0 && store.durable() == Some(Epoch(2 * round))
+        });
+        assert_eq!(store.check(), Ok(()));
+    }
+    make_durable(&mut store, 5);
+    let (rows, crashed) = (everything(&store), Image::take(&path).restore());
+    assert_eq!(store.check(), Ok(()));
+    assert!(rows.len() == 5 && everything(&RocksStore::open(&crashed, row_key()).unwrap()) == rows);
+}
+
+#[test]
 fn old_documents_are_rewritten_only_as_fast_as_there_is_room() {
     if !crate::volume::has_own_mounts() {
         return;
