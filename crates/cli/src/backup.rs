@@ -74,7 +74,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         Arguments::Check { backup, charter, against } => {
             let backup = open(&backup)?;
             check_rows(&backup, against.as_deref(), &Arc::new(read_charter(charter)?))?;
-            // Last, since a backup that fails only this can still be exported.
+            // Last, since the rows of a backup that fails only this can still be rescued.
             let name = backup.path().display();
             backup.check_files().with_context(|| format!("no replica would start from {name}"))?;
         }
@@ -83,7 +83,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         Arguments::Salvage(salvaging) => salvage::salvage(salvaging)?,
         Arguments::Restore { backup, data } => {
             let backup = open(&backup)?;
-            let owner = backup.restore(&data)?;
+            let owner = backup.restore(&data);
+            let owner =
+                owner.with_context(|| format!("cannot restore {}", backup.path().display()))?;
             say(format!(
                 "Restored {} to {}, for {owner}.",
                 backup.path().display(),

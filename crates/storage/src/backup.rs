@@ -191,11 +191,12 @@ impl Backup {
         }
     }
 
-    /// Gives a data folder that has no store to the backup's owner, and says who that is. Without a log, the replica
-    /// will rejoin. It will use the store only if the inventory shows it to be its own.
+    /// Checks the files, and then gives a data folder that has no store to the backup's owner, and says who that is.
+    /// Without a log, the replica will rejoin. It will use the store only if the inventory shows it to be its own.
     pub fn restore(&self, data: &Path) -> Result<ReplicaId> {
         let (owner, inventory) = (self.0.owner()?, self.0.inventory());
         let listed = fs::metadata(&inventory).map_err(at(&inventory))?;
+        self.check_files()?;
         self.contents()?;
         let folder = DataFolder::lock(data, owner)?;
         if !aside::is_empty(&folder.store()) || folder.owner().is_err() {

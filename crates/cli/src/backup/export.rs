@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{bail, ensure};
 use ledgerline_protocol::{Epoch, Key, Report, ShardId, Terms};
+use ledgerline_storage::BackupError;
 use ledgerline_transport::read_charter;
 
 use super::lost_requests::LostRequests;
@@ -28,6 +29,15 @@ pub struct Exporting {
 
 pub fn export(Exporting { backup, half, charter, reconciling }: Exporting) -> anyhow::Result<()> {
     let folder = super::opening::open(&backup)?;
+    // One that has lost the end of its manifest would pass for an older one. A data folder has no inventory.
+    match folder.check_files() {
+        Ok(()) | Err(BackupError::NoInventory) => {}
+        Err(damage) => bail!(
+            "{} is damaged: {damage}. Export another backup. If there is none, move its file `inventory` \
+             away to export what can still be read, which may be an older state",
+            folder.path().display()
+        ),
+    }
     let (owner, copy) = (folder.owner()?, folder.contents()?);
     let (Report { shard: sealer, epoch, .. }, look_up) =
         (copy.report(), |key: &Key| copy.entry(key));

@@ -223,6 +223,28 @@ fn the_check_fails_a_backup_that_its_replica_would_not_start_from() {
     assert_fails("its files are not those that were backed up");
 }
 
+#[test]
+fn a_backup_with_any_file_damaged_is_neither_restored_nor_exported() {
+    let (cluster, owner) = (TestCluster::start(&Plan::default()), replica(0, 0));
+    cluster.wait_until_sealed();
+    let (backup, data) = (take(&cluster, owner).path, cluster.dir().join("restored"));
+    let export = || ledgerline(["backup", "export", text(&backup)]);
+    for file in files_in(&backup.join("store")) {
+        let sound = fs::read(&file).unwrap();
+        let Some((last, cut)) = sound.split_last() else { continue };
+        for damaged in [Some([cut, &[!last]].concat()), Some(cut.to_vec()), None] {
+            damaged.map_or_else(|| fs::remove_file(&file), |it| fs::write(&file, it)).unwrap();
+            assert_fails_with(&restore(&backup, &data), "its files are not those");
+            assert_fails_with(&export(), "its files are not those");
+            assert!(!data.exists());
+        }
+        fs::write(file, sound).unwrap();
+    }
+    printed_by(&restore(&backup, &data));
+    fs::remove_file(backup.join("inventory")).unwrap();
+    printed_by(&export());
+}
+
 /// Changes a byte of a store's oldest file, and neither its length nor its time.
 fn rot(store: &Path) {
     let files = files_in(store).into_iter().filter(|it| it.extension() == Some("sst".as_ref()));

@@ -298,8 +298,9 @@ async fn a_client_believes_no_value_that_one_member_forged_in_the_backup_that_it
     fs::rename(mark(liar), mark(victim)).unwrap();
     // It has even been shown one of the borrower's, to check its own against.
     let shown = take(&cluster, victim).path;
-    fs::copy(shown.join("inventory"), copy.join("inventory")).unwrap();
     lose_and_restore(&mut cluster, victim, &copy);
+    // `restore` would refuse that inventory, so it is put in place afterwards.
+    fs::copy(shown.join("inventory"), cluster.data_dir(victim).join("inventory")).unwrap();
     cluster.restart(victim).unwrap();
     cluster.wait_for(&[victim], |health| health.phase == Phase::Serving).unwrap();
     let log = fs::read_to_string(cluster.log_path(victim)).unwrap();
