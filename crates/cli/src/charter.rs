@@ -19,6 +19,7 @@ use ledgerline_protocol::{
 use ledgerline_transport::{read_charter, read_key};
 
 pub use self::clauses::time;
+pub use self::safety::pending_change;
 use crate::failure::{Exit, Failure};
 use crate::levels;
 use crate::output::{say, write_file};
@@ -179,8 +180,12 @@ impl Member {
     }
 }
 
+fn now() -> Timestamp {
+    SystemTime::now().into()
+}
+
 fn propose(outline: &Path, current: &Current, delay: Duration, out: &Path) -> anyhow::Result<()> {
-    let begins = Timestamp::from(SystemTime::now()) + delay;
+    let begins = now() + delay;
     let earlier = current.read()?;
     let mut terms = outline::read(outline, begins, earlier.as_ref())?;
     if let Some(charter) = earlier {
@@ -212,13 +217,15 @@ fn raise(level: Level, charter: PathBuf, delay: Duration, out: &Path) -> anyhow:
 fn successor(charter: &Charter, delay: Duration) -> anyhow::Result<Terms> {
     let days = limits::CHARTER_NOTICE_DAYS;
     ensure!(delay <= Duration::from_hours(24 * days), "--in may be {days} days at most");
-    Ok(charter.successor(charter.epoch_of(Timestamp::from(SystemTime::now()) + delay)))
+    Ok(charter.successor(charter.epoch_of(now() + delay)))
 }
 
 fn write_proposal(charter: &Charter, terms: Terms, out: &Path) -> anyhow::Result<()> {
     safety::check(&terms)?;
+    safety::check_time(charter, &terms, now())?;
     say(title(&terms))?;
     safety::warnings(charter, &terms).try_for_each(say)?;
+    pending_change(charter, now()).iter().try_for_each(|it| say(format!("Warning: {it}.")))?;
     write_file(out, Proposal::new(terms).to_toml())
 }
 
@@ -236,6 +243,9 @@ fn diff(proposal: &Proposal, current: &Current) -> anyhow::Result<()> {
     say(title(&proposal.terms))?;
     clauses::difference(old, &proposal.terms).into_iter().try_for_each(say)?;
     safety::warnings(&charter, &proposal.terms).try_for_each(say)?;
+    if let Err(too_late) = safety::check_time(&charter, &proposal.terms, now()) {
+        say(format!("Warning: {too_late}."))?;
+    }
     say(signatures(proposal, &charter)?)?;
     Ok(())
 }
@@ -254,6 +264,7 @@ async fn sign(
     ensure!(is_as_read, "these are not the terms with that fingerprint. Read them with `diff`");
     let charter = current.judge(&proposal.terms)?;
     safety::check(&proposal.terms)?;
+    safety::check_time(&charter, &proposal.terms, now())?;
     let is_member = matches!(charter.party(&key.public()), Some(Party::Member(_)));
     ensure!(is_member, "the key is not that of a member who may sign this");
     if quorum::is_at_stake(&charter, &proposal.terms) {
@@ -288,6 +299,9 @@ async fn submit(proposal: &Proposal, member: &Member, force: bool) -> anyhow::Re
     let charter = client.charter();
     if charter.chain().all(|version| *version.terms() != proposal.terms) {
         proposal.check(charter)?;
+        if let Some(pending) = pending_change(charter, client.now()) {
+            return Err(Failure::new(Exit::Denied, format!("not saved. {pending}")).into());
+        }
         let key = read_key(&member.key)?;
         guard_quorums(&client, charter, &proposal.terms, &key, force).await.map_err(|error| {
             let detail = format!("it was not sent, though an earlier attempt may count: {error}");

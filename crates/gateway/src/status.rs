@@ -35,7 +35,17 @@ pub struct Status {
     clock_ahead_ms: i64,
     /// The newest level in the chain of charters.
     level: u16,
+    /// A change of the charter that is yet to take effect. No other can be submitted until then.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pending_change: Option<PendingChange>,
     shards: Vec<Shard>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct PendingChange {
+    version: u32,
+    #[schema(format = DateTime)]
+    takes_effect: String,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -111,6 +121,10 @@ impl Status {
             role: charter.member(client.member()).role.clone(),
             clock_ahead_ms: client.clock_offset().0 / 1_000,
             level: charter.level().0,
+            pending_change: (client.now() < charter.begins()).then(|| PendingChange {
+                version: charter.version(),
+                takes_effect: crate::forms::date(charter.begins()),
+            }),
             shards: status.shards.iter().map(|status| shard(charter, status)).collect(),
         }
     }

@@ -6,7 +6,9 @@ use std::num::NonZeroU16;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use ledgerline_protocol::{Charter, Kind, ShardId, Terms};
+use ledgerline_protocol::{Charter, Kind, ShardId, Terms, Timestamp};
+
+use super::clauses::time;
 
 /// A shorter period would prune what snapshots, and the checks for lost rows, still need.
 const LEAST_RETENTION: Duration = Duration::from_secs(60);
@@ -27,6 +29,32 @@ pub fn check_change(charter: &Charter, terms: &Terms) -> anyhow::Result<()> {
         LEAST_RETENTION.as_secs()
     );
     Ok(())
+}
+
+/// Says which change has been committed and is yet to take effect, if one is.
+pub fn pending_change(charter: &Charter, now: Timestamp) -> Option<String> {
+    let (version, begins) = (charter.version(), charter.begins());
+    (now < begins).then(|| {
+        format!(
+            "Version {version} takes effect at {}, and no other change can be submitted until then",
+            time(begins)
+        )
+    })
+}
+
+/// Members sign only one proposal for each version, so none should be asked to sign one that can never be submitted.
+pub fn check_time(charter: &Charter, terms: &Terms, now: Timestamp) -> anyhow::Result<()> {
+    let Some(succession) = terms.succeeds else { return Ok(()) };
+    let earliest = charter.epoch_of(now.max(charter.begins())) + charter.notice_epochs();
+    if succession.from >= earliest {
+        return Ok(());
+    }
+    let cause = pending_change(charter, now).unwrap_or("It must be submitted before then".into());
+    bail!(
+        "this change can never take effect at {}. {cause}. Propose it for a time after {}",
+        time(terms.begins()),
+        time(charter.end_of(earliest))
+    )
 }
 
 pub fn warnings(charter: &Charter, terms: &Terms) -> impl Iterator<Item = String> {

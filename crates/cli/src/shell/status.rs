@@ -13,7 +13,7 @@ use ledgerline_protocol::{Phase, ReplicaId};
 
 use super::member::Member;
 use super::saving::keep;
-use crate::charter::time;
+use crate::charter::{pending_change, time};
 use crate::failure::{Exit, Failure, SEALS_STOPPED};
 use crate::output::{printable, say, say_json, say_table};
 
@@ -62,6 +62,8 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
         let rows = status.shards.iter().map(|shard| row(charter, shard));
         say_table(&[HEADINGS.map(String::from)].into_iter().chain(rows).collect::<Vec<_>>())?;
         levels(charter, &status).iter().try_for_each(say)?;
+        let pending = pending_change(charter, member.client.now());
+        pending.iter().try_for_each(|it| say(format!("{it}.")))?;
         accusations.iter().try_for_each(say)?;
         let stranded = status.shards.iter().flat_map(|shard| &shard.stranded);
         let stranded = BTreeMap::from_iter(stranded.map(|it| (it.header.stamp(), it)));

@@ -265,6 +265,44 @@ fn no_error_lets_a_proposal_write_on_the_terminal() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn no_one_is_asked_to_sign_a_change_that_can_never_be_submitted() {
+    let cluster = TestCluster::start(&Plan::default());
+    let run = |words: &str| {
+        let mut command = std::process::Command::new(crate::common::BINARY);
+        command.args(words.split(' ')).args(["--charter", "chain.toml"]);
+        command.env("LEDGERLINE_TIMEOUT", "60s").current_dir(cluster.dir()).output().unwrap()
+    };
+    let write = |charter: &Charter, hours: u64| {
+        let begins = std::time::SystemTime::now() + std::time::Duration::from_hours(hours);
+        let mut proposal = Proposal::new(charter.successor(charter.epoch_of(begins.into())));
+        (1..8).for_each(|it| proposal.sign(cluster.member_key(MemberId(it))));
+        fs::write(cluster.dir().join("next.toml"), proposal.to_toml()).unwrap();
+        format!(
+            "charter sign next.toml --key keys/m0.key --fingerprint {}",
+            proposal.terms.digest()
+        )
+    };
+    let (chain, submit) =
+        (cluster.dir().join("chain.toml"), "charter submit next.toml --key keys/m0.key");
+    fs::copy(cluster.charter_path(), &chain).unwrap();
+    assert_fails_with(&run(&write(cluster.charter(), 0)), "It must be submitted before then");
+    write(cluster.charter(), 72);
+    printed_by(&run(submit));
+
+    let (charter, pending) =
+        (ledgerline_client::read_charter(chain).unwrap(), "Version 2 takes effect at");
+    assert!(printed_by(&run("status --key keys/m0.key")).contains(pending));
+    assert!(printed_by(&run("status --key keys/m0.key --json")).contains("\"pending_change\":{"));
+    assert_fails_with(&run(&write(&charter, 1)), pending);
+    assert!(printed_by(&run("charter diff next.toml")).contains("can never take effect"));
+    printed_by(&run(&write(&charter, 73)));
+    let early = run(submit);
+    assert!(
+        early.status.code() == Some(5) && String::from_utf8_lossy(&early.stderr).contains(pending)
+    );
+}
+
 #[test]
 fn a_member_signs_only_the_terms_that_it_has_read() {
     let cluster = TestCluster::create(&Plan::default());
