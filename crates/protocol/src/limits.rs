@@ -57,6 +57,9 @@ pub const FRAME_BYTES: usize = PART_BYTES + (2 << 20);
 /// The most fields (numbers, hashes, texts and lengths of lists) in one message.
 pub const FRAME_FIELDS: usize = 1 << 19;
 
+/// The longest name that the tools give a new member. It is a segment of many keys, such as its idempotency keys'.
+pub const NAME_BYTES: usize = 64;
+
 /// The most shards. Headers and proofs grow with them, and messages hold hundreds of headers.
 pub const SHARDS: usize = 256;
 

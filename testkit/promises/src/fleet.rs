@@ -66,11 +66,15 @@ impl Home {
     }
 
     /// Has `ledgerline dev` make the keys and the charter, and stops it again.
+    ///
+    /// Each race has purses of its own, so a member has many. Only a stored charter may give those credit, so the
+    /// limit is put in afterwards.
     async fn found(&self, shards: u16) -> Result<Charter> {
         let output = self.folder.with_file_name("dev.log");
         let log = File::create(&output)?;
         let tables = self.folder.with_file_name("tables.toml");
-        fs::write(&tables, include_str!("tables.toml"))?;
+        let (with_credit, without) = ("hospital = 1000 }", "hospital = 0 }");
+        fs::write(&tables, include_str!("tables.toml").replace(with_credit, without))?;
         let mut dev = Command::new(&self.binary)
             .args(["dev", "--shards", &shards.to_string(), "--members", &FOUNDERS.to_string()])
             .arg("--tables")
@@ -91,7 +95,12 @@ impl Home {
             dev.wait()?;
         }
         ensure!(ready(), "`ledgerline dev` failed: {}", fs::read_to_string(&output)?);
-        Ok(read_charter(self.folder.join("charter.toml"))?)
+        let mut terms = read_charter(self.folder.join("charter.toml"))?.terms().clone();
+        for table in ledgerline_client::TableTerms::from_toml(include_str!("tables.toml"))? {
+            let founded = terms.tables.iter_mut().find(|it| it.pattern == table.pattern);
+            founded.context("the charter lacks a table")?.credit = table.credit;
+        }
+        Ok(Charter::new(terms)?)
     }
 }
 

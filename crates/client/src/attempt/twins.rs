@@ -54,10 +54,12 @@ pub fn twins<'a>(
         let lot = Hasher::new("twin").with(record).finish().0[0];
         wanted.extend(others.cycle().nth(usize::from(lot) + attempt as usize));
     }
-    // They are drawn, so that a repeat conflicts only on the record itself.
+    // They are drawn, so that a repeat conflicts only on the record itself. One that is too long for a key lies in no
+    // shard. It is kept, and has the transaction denied.
     let draws =
-        || std::iter::repeat_with(|| format!("{record}.{:x}", rand::random::<u64>()).into());
-    wanted.into_iter().filter_map(|it| draws().find(|twin| shard_of(twin) == Some(it))).collect()
+        || std::iter::repeat_with(|| format!("{record}.{:016x}", rand::random::<u64>()).into());
+    let twin_in = |shard| draws().find(|twin| shard_of(twin).is_none_or(|it| it == shard));
+    wanted.into_iter().filter_map(twin_in).collect()
 }
 
 #[cfg(test)]
@@ -88,6 +90,14 @@ mod tests {
         assert!(fits_with(&[]));
         let fitting = (0..12).filter(|it| fits_with(&added_to_shard_0(charter(), *it, &written)));
         assert_eq!(fitting.count(), 12, "bug 372: the key takes it over the limit");
+    }
+
+    #[test]
+    fn a_twin_that_is_too_long_for_a_key_is_denied_and_not_drawn_for_ever() {
+        let record = idempotency_record(&"h".repeat(178), b"invoice");
+        let written = ["note/r0/m0/1", "note/r1/m0/1"].map(Key::from);
+        let twins = twins(charter(), &record, &written, 1);
+        assert!(!twins.is_empty() && twins.iter().all(|it| charter().locate(it).is_err()));
     }
 
     #[test]

@@ -16,6 +16,8 @@ pub enum CharterError {
     Count(&'static str),
     #[error("\"{0}\" is not a name: use letters, digits, '-', '_' and '.'")]
     Name(String),
+    #[error("the name \"{0}\" is too long: a member's may have {most} bytes", most = limits::NAME_BYTES)]
+    LongName(String),
     #[error("the charter uses the name \"{0}\" twice")]
     RepeatedName(String),
     #[error("the key of {0} is also someone else's")]

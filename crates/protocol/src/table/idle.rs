@@ -5,20 +5,28 @@
 use super::expression::{Expression, Source};
 use super::mistake::at;
 use super::{Grant, Kind, Mistake, Origin, Table, TableTerms};
-use crate::{Charter, CharterError, Terms};
+use crate::{Charter, CharterError, LOADER, Terms, limits};
 
 /// A table's pattern, the clause's own text, and why it has no effect.
 type Idle<'a> = (&'a str, String, Mistake);
 
 impl Terms {
-    /// Checks that these terms have no clause without effect, unless the `earlier` charter had it too.
+    /// Checks that these terms have no clause without effect, and no name that is too long for its member's keys,
+    /// unless the `earlier` charter had it too.
     pub fn require_effect(&self, earlier: Option<&Charter>) -> Result<(), CharterError> {
         let charter = Charter::index(self.clone())?;
-        let excused = earlier.map(idle_clauses).unwrap_or_default();
-        if let Some((table, _, why)) =
-            idle_clauses(&charter).into_iter().find(|it| !excused.contains(it))
-        {
+        let mut excused = earlier.map(idle_clauses).unwrap_or_default();
+        excused.extend(earlier.into_iter().flat_map(multiplied_limits));
+        let mut found = idle_clauses(&charter);
+        found.extend(multiplied_limits(&charter).filter(|_| !is_reload(self)));
+        if let Some((table, _, why)) = found.into_iter().find(|it| !excused.contains(it)) {
             return Err(CharterError::Table(table.into(), why));
+        }
+        let is_old =
+            |name| is_reload(self) || earlier.is_some_and(|it| it.member_named(name).is_some());
+        let mut names = self.members.iter().map(|it| &it.name);
+        if let Some(name) = names.find(|it| it.len() > limits::NAME_BYTES && !is_old(it)) {
+            return Err(CharterError::LongName(name.clone()));
         }
         let mut all = charter.tables().iter().flat_map(|table| table.declared.expressions());
         let is_asked = all.any(|it| it.any(&|it| matches!(it, Expression::IsRunningOff(_))));
@@ -29,10 +37,30 @@ impl Terms {
     }
 }
 
+/// Whether the terms are for loading another consortium's data, whose members and tables they must keep. At the first
+/// level only their grants say so.
+fn is_reload(terms: &Terms) -> bool {
+    let is_loaded = |table: &TableTerms| table.write.last().is_some_and(|it| it == LOADER);
+    terms.loading || !terms.tables.is_empty() && terms.tables.iter().all(is_loaded)
+}
+
+fn listed(charter: &Charter) -> impl Iterator<Item = (&TableTerms, &Table)> {
+    let tables = charter.tables().iter().filter(|table| table.origin == Origin::Listed);
+    charter.terms().tables.iter().zip(tables.skip(1))
+}
+
+/// A credit limit binds each key, so it does not bind an owner who can have several. Only a limit of 0 still does.
+fn multiplied_limits(charter: &Charter) -> impl Iterator<Item = Idle<'_>> {
+    let why = "an owner can have several keys in this table, and could overdraw each by the whole limit. The pattern \
+               of a table with credit must have only the owner's segment";
+    listed(charter)
+        .filter(|(terms, table)| table.names.len() > 1 && terms.credit.values().any(|it| *it > 0))
+        .map(move |(terms, _)| (terms.pattern.as_str(), String::new(), at(&["credit"])(why)))
+}
+
 fn idle_clauses(charter: &Charter) -> Vec<Idle<'_>> {
-    let listed = charter.tables().iter().filter(|table| table.origin == Origin::Listed).skip(1);
     let mut found = Vec::new();
-    for (terms, table) in charter.terms().tables.iter().zip(listed) {
+    for (terms, table) in listed(charter) {
         let mut note = |clause: &[&str], text: &str, why: &str| {
             let mistake =
                 at(clause)(format!("{} has no effect, since {why}", name_of(clause, text)));

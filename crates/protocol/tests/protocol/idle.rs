@@ -1,6 +1,6 @@
 //! Clauses that can have no effect.
 
-use ledgerline_protocol::{Charter, CharterError, Epoch, TableTerms, Terms};
+use ledgerline_protocol::{Charter, CharterError, Epoch, MemberTerms, TableTerms, Terms};
 use ledgerline_samples::terms;
 
 fn terms_with(kind: &str, clauses: &str) -> Terms {
@@ -70,4 +70,37 @@ fn the_same_clauses_pass_where_they_bind() {
     ] {
         assert_eq!(terms_with(kind, clauses).require_effect(None), Ok(()), "{clauses}");
     }
+}
+
+fn with_purses(pattern: &str, limit: u64) -> Terms {
+    let mut terms = terms_with("zero-sum", &format!("credit = {{ insurer = {limit} }}"));
+    terms.tables[0].pattern = pattern.into();
+    terms
+}
+
+#[test]
+fn credit_is_refused_where_an_owner_can_have_several_keys_unless_the_table_had_it() {
+    let is_refused = |terms: &Terms, earlier| {
+        terms.require_effect(earlier).is_err_and(|it| it.to_string().contains("several keys"))
+    };
+    assert_eq!(with_purses("t/{a}", 5).require_effect(None), Ok(()));
+    let [none, some, more] = [0, 5, 9].map(|limit| with_purses("t/{a}/{name}", limit));
+    assert_eq!(none.require_effect(None), Ok(()));
+    assert!(is_refused(&some, None));
+    let [none, stored] = [none, some.clone()].map(|terms| Charter::new(terms).unwrap());
+    assert!(is_refused(&some, Some(&none)));
+    assert_eq!(more.require_effect(Some(&stored)), Ok(()));
+    let level = ledgerline_protocol::Level::SECOND;
+    assert_eq!(Terms { loading: true, level, ..some }.require_effect(None), Ok(()));
+}
+
+#[test]
+fn only_a_member_that_has_a_long_name_already_may_have_one() {
+    let mut terms = terms_with("record", "delete = 'author = {a}'");
+    let name = "h".repeat(ledgerline_protocol::limits::NAME_BYTES + 1);
+    let key = ledgerline_samples::key(&name).public();
+    terms.members.push(MemberTerms { key, name: name.clone(), role: "hospital".into() });
+    assert_eq!(terms.require_effect(None), Err(CharterError::LongName(name)));
+    let stored = Charter::new(terms).unwrap();
+    assert_eq!(stored.successor(Epoch(7)).require_effect(Some(&stored)), Ok(()));
 }

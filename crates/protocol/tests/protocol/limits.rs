@@ -35,6 +35,7 @@ fn the_published_limits_are_the_enforced_ones() {
         ("FRAME_BYTES", FRAME_BYTES),
         ("FRAME_FIELDS", FRAME_FIELDS),
         ("SHARDS", SHARDS),
+        ("NAME_BYTES", NAME_BYTES),
         ("CHARTER_NOTICE_DAYS", CHARTER_NOTICE_DAYS as usize),
     ];
     let published = DOCUMENT.lines().filter_map(|line| {

@@ -651,17 +651,14 @@ async fn nor_does_an_overdraft_by_one_who_may_not_read_the_balance() {
 }
 
 fn with_pots() -> TestCluster {
-    let pots = r#"
-        [[tables]]
-        pattern = "pot/{member}/{id}"
-        kind = "counter"
-        group = ["member"]
-        read = ["{member}"]
-        write = ["{member}"]
-        credit = { m0 = 100 }
-    "#;
+    let pot = |number| {
+        format!(
+            "[[tables]]\npattern = 'pot{number}/{{member}}'\nkind = 'counter'\ngroup = ['member']\n\
+             read = ['{{member}}']\nwrite = ['{{member}}']\ncredit = {{ m0 = 100 }}\n"
+        )
+    };
     let mut plan = Plan::new(1, 8);
-    plan.tables.extend(TableTerms::from_toml(pots).unwrap());
+    plan.tables.extend(TableTerms::from_toml(&String::from_iter((0..5).map(pot))).unwrap());
     TestCluster::start(&plan)
 }
 
@@ -672,7 +669,7 @@ async fn debits_that_begin_rounds_of_different_accounts_share_a_batch() {
     let (line, mut calls) = (Line::held(&cluster.client(0).await).await, Vec::new());
     for pot in 0..5 {
         calls.push(
-            line.add(batched(), counting_and(move |it| it.add(format!("pot/m0/{pot}"), -90))).await,
+            line.add(batched(), counting_and(move |it| it.add(format!("pot{pot}/m0"), -90))).await,
         );
     }
     line.release();
@@ -686,8 +683,8 @@ async fn a_later_credit_does_not_hide_an_overdraft_from_the_voters() {
     let client = cluster.client(0).await;
     let line = Line::held(&client).await;
     let unchecked = Options { skip_local_checks: true, ..batched() };
-    let debit = line.add(unchecked, counting_and(|it| it.add("pot/m0/1", -150))).await;
-    let credit = line.add(batched(), counting_and(|it| it.add("pot/m0/1", 150))).await;
+    let debit = line.add(unchecked, counting_and(|it| it.add("pot1/m0", -150))).await;
+    let credit = line.add(batched(), counting_and(|it| it.add("pot1/m0", 150))).await;
     line.release();
     let credit = credit.await.unwrap().unwrap();
     match debit.await.unwrap() {
