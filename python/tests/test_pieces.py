@@ -105,7 +105,7 @@ def test_a_plain_write_beside_a_joined_function_is_not_lost(cluster: Cluster, na
         transaction.put(key, "new")
 
     async def both(transaction: aio.Transaction) -> None:
-        await transaction.get(key)
+        await transactional(aio.Transaction.get)(transaction, key)
         await asyncio.gather(append(transaction), replace(transaction))
 
     async def main() -> None:
@@ -322,12 +322,10 @@ def test_functions_that_share_a_key_can_await_another(
     asyncio.run(cluster.aio_client("m41").transact(work))
 
 
-class LostUpdateError(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=LostUpdateError, reason="bug 379")
-def test_a_plain_update_keeps_one_that_is_made_within_it(cluster: Cluster, name: str) -> None:
+@pytest.mark.parametrize("reads_again", [False, True])
+def test_a_plain_update_cannot_undo_one_that_is_made_within_it(
+    cluster: Cluster, name: str, reads_again: bool
+) -> None:
     client, key = cluster.aio_client("m50"), f"rec/r0/{name}/n"
 
     @transactional
@@ -346,11 +344,12 @@ def test_a_plain_update_keeps_one_that_is_made_within_it(cluster: Cluster, name:
         async def joined() -> None:
             await has_read.wait()
             await count(transaction)
+            if reads_again:
+                await transaction.get(key)
             has_counted.set()
 
         await asyncio.gather(plain(), joined())
 
-    with suppress(ValueError):
+    with pytest.raises(ValueError, match="joined function"):
         asyncio.run(client.transact(both, timeout=PATIENCE))
-    if asyncio.run(client.get(key)) == b"1":
-        raise LostUpdateError
+    assert asyncio.run(client.get(key)) is None

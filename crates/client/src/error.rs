@@ -52,8 +52,12 @@ pub enum Error {
     #[error("the idempotency key is empty")]
     EmptyIdempotencyKey,
 
-    /// Nothing shows whether the [piece](crate::Nested) was meant to see that write, or to run alone.
-    #[error("not saved: other code wrote a record in the middle of a joined function's use of it")]
+    /// A [piece](crate::Nested) and the code around it wrote one record, one of them in the middle of the other's use
+    /// of it. Nothing shows whether that was meant to replace the other's write.
+    #[error(
+        "not saved: a joined function and the code around it overlap in their use of a record that both write. \
+         Make each update in a joined function of its own"
+    )]
     Interleaved,
 
     /// It is safe to try again later.

@@ -40,7 +40,7 @@ impl Footprint {
         self.set.iter().chain(&self.added)
     }
 
-    fn has_read(&self, key: &Key) -> bool {
+    pub fn has_read(&self, key: &Key) -> bool {
         self.read.contains(key) || self.scanned.iter().any(|range| range.contains(key.as_str()))
     }
 

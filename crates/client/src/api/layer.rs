@@ -1,6 +1,6 @@
 //! The writes of a transaction's pieces, each laid over those around it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 use std::mem::take;
 use std::sync::{Arc, Weak};
@@ -42,6 +42,10 @@ struct Layer {
     /// Its handle is gone, though pieces that it has started may be open.
     has_ended: bool,
     footprint: Footprint,
+    /// What it has read itself, outside the pieces within it.
+    own_reads: Footprint,
+    /// The keys among those that a piece has written since. A later read excuses none, since other code may have made it.
+    outdated: BTreeSet<Key>,
     /// Its place in the outer layer's company, while it is open.
     joined: Option<usize>,
     company: Company,
@@ -140,17 +144,13 @@ impl Layers {
         self.is_finished = true;
     }
 
-    pub fn note_read(
-        &mut self,
-        id: LayerId,
-        read: impl FnOnce() -> Footprint,
-        attempt: &mut ReadWriteSet,
-    ) {
+    pub fn note_read(&mut self, id: LayerId, read: Footprint, attempt: &mut ReadWriteSet) {
+        let live = self.live(id);
         if self.is_near_pieces(id) {
-            let (id, footprint) = (self.live(id), read());
-            self.prepare_for(id, &footprint, attempt);
-            self.take_in(id, footprint, Some(id));
+            self.prepare_for(live, &read, attempt);
+            self.take_in(live, read.clone(), Some(live));
         }
+        self.all[live].own_reads.absorb(read);
     }
 
     fn prepare_for(&mut self, id: LayerId, next: &Footprint, attempt: &mut ReadWriteSet) {
@@ -199,7 +199,15 @@ impl Layers {
                 return self.all[id].deferred.entry(key).or_default().push(step);
             }
         }
+        self.require_current(id, &key, &step, attempt);
         self.apply(id, key, step, attempt);
+    }
+
+    /// A layer's own write may rest on its read, and would then undo what a piece has written since. Adds undo nothing.
+    fn require_current(&self, id: LayerId, key: &Key, step: &Step, attempt: &mut ReadWriteSet) {
+        if self.all[id].outdated.contains(key) && !matches!(step, Step::Write(Write::Add(_))) {
+            attempt.failed_write.get_or_insert(Error::Interleaved);
+        }
     }
 
     fn is_near_pieces(&self, id: LayerId) -> bool {
@@ -225,10 +233,19 @@ impl Layers {
         }
     }
 
-    fn apply_all(&mut self, id: LayerId, all: Steps, attempt: &mut ReadWriteSet) {
-        let id = self.live(id);
+    /// Applies writes of the layer `by`. If that has been kept, they are a piece's.
+    fn apply_all(&mut self, by: LayerId, all: Steps, attempt: &mut ReadWriteSet) {
+        let id = self.live(by);
         for (key, steps) in all {
-            steps.into_iter().for_each(|step| self.apply(id, key.clone(), step, attempt));
+            if id != by && self.all[id].own_reads.has_read(&key) {
+                self.all[id].outdated.insert(key.clone());
+            }
+            for step in steps {
+                if id == by {
+                    self.require_current(id, &key, &step, attempt);
+                }
+                self.apply(id, key.clone(), step, attempt);
+            }
         }
     }
 
@@ -265,7 +282,7 @@ impl Layers {
         attempt: &ReadWriteSet,
     ) -> Vec<(Key, Write)> {
         let keys = attempt.writes.keys().chain(self.seen_by(id).flat_map(Steps::keys));
-        let keys = std::collections::BTreeSet::from_iter(keys.filter(|it| wanted(it)));
+        let keys = BTreeSet::from_iter(keys.filter(|it| wanted(it)));
         let with_write = |key: &Key| Some((key.clone(), self.written(id, key, attempt)?));
         keys.into_iter().filter_map(with_write).collect()
     }

@@ -57,7 +57,7 @@ impl Transaction {
     pub async fn get(&self, key: impl Into<Key>) -> Result<Option<Value>, Error> {
         let key = key.into();
         self.client.link().expect_counter(&key, false)?;
-        let _turn = self.turn_to_read(|| Footprint::of_read(&key)).await?;
+        let _turn = self.turn_to_read(Footprint::of_read(&key)).await?;
         match self.written(&key) {
             Some(Write::Put(value)) => return Ok(Some(value)),
             Some(Write::Delete) => return Ok(None),
@@ -91,7 +91,7 @@ impl Transaction {
     pub async fn counter(&self, key: impl Into<Key>) -> Result<i128, Error> {
         let key = key.into();
         self.client.link().expect_counter(&key, true)?;
-        let _turn = self.turn_to_read(|| Footprint::of_read(&key)).await?;
+        let _turn = self.turn_to_read(Footprint::of_read(&key)).await?;
         let (written, committed) = (self.written(&key), total_of(&self.view.entry(key).await?));
         Ok(match written {
             Some(Write::Add(amount)) => committed.saturating_add(amount.into()),
@@ -104,7 +104,7 @@ impl Transaction {
     /// If anyone adds, changes or removes a record in the range that was read, the transaction
     /// conflicts. The range must lie within one placement group.
     pub async fn scan(&self, range: KeyRange, limit: usize) -> Result<Vec<(Key, Value)>, Error> {
-        let _turn = self.turn_to_read(|| Footprint::of_scan(&range)).await?;
+        let _turn = self.turn_to_read(Footprint::of_scan(&range)).await?;
         let (mut records, mut written) =
             (Vec::new(), self.written_to(|it| range.contains(it.as_str())));
         let mut rest = Some(range);
@@ -234,12 +234,12 @@ impl Transaction {
     /// Comes before a read that shows the transaction's own writes. Keep the result until that is over.
     async fn turn_to_read(
         &self,
-        read: impl Fn() -> Footprint,
+        read: Footprint,
     ) -> Result<Option<OwnedRwLockReadGuard<()>>, Error> {
         let turn = || self.layers.lock().gate(self.layer).turn.clone();
         let guard = match &self.view.turns {
             Turns::None => None,
-            Turns::WithReadsOf(keys) if !read().has_read_any(keys) => turn().try_read_owned().ok(),
+            Turns::WithReadsOf(keys) if !read.has_read_any(keys) => turn().try_read_owned().ok(),
             _ => Some(Box::pin(self.view.in_time(turn().read_owned())).await?),
         };
         self.layers.lock().note_read(self.layer, read, &mut self.view.rw_set());

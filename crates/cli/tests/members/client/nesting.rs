@@ -380,6 +380,60 @@ async fn but_one_does_that_had_used_another_of_their_keys_before() {
 }
 
 #[tokio::test]
+async fn code_around_a_piece_cannot_write_what_it_read_before_the_piece_wrote_it() {
+    let cluster = start(1);
+    let (client, key) = (cluster.client(0).await, "rec/r0/g/n");
+    let count = async |around: &Transaction| {
+        let piece = around.nest().await?;
+        piece.transaction().put(key, (number(piece.transaction(), key).await? + 1).to_string());
+        Ok::<_, Error>(piece)
+    };
+    let update = async |it: &Transaction, how: &str| {
+        match how {
+            "scans" => drop(it.scan(KeyRange::prefix("rec/r0/g/"), 9).await?),
+            "never reads" => {}
+            _ => drop(it.get(key).await?),
+        }
+        let piece = count(it).await?;
+        match how {
+            "writes while it is open" => {
+                it.put(key, "7");
+                piece.keep();
+                return Ok(());
+            }
+            "drops it" => drop(piece),
+            _ => _ = piece.keep(),
+        }
+        match how {
+            "reads again" => it.put(key, (number(it, key).await? + 1).to_string()),
+            "deletes" => it.delete(key),
+            "writes in a piece" => _ = count(it).await?.keep(),
+            _ => it.put(key, "7"),
+        }
+        Ok::<_, Error>(())
+    };
+    let work = async |outer: Transaction, how, is_nested| match is_nested {
+        true => {
+            let piece = outer.nest().await?;
+            update(piece.transaction(), how).await.map(|()| _ = piece.keep())
+        }
+        false => update(&outer, how).await,
+    };
+    for is_nested in [false, true] {
+        let before = read(&client, key).await;
+        for how in ["reads", "scans", "reads again", "deletes", "writes while it is open"] {
+            let refused = run(&client, |it| work(it, how, is_nested)).await;
+            assert_eq!(refused.err(), Some(Error::Interleaved), "{how}");
+        }
+        assert_eq!(read(&client, key).await, before);
+        for (how, held) in [("never reads", "7"), ("writes in a piece", "9"), ("drops it", "7")] {
+            run(&client, |it| work(it, how, is_nested)).await.unwrap();
+            assert_eq!(read(&client, key).await.unwrap(), held, "{how}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_failure_does_not_put_pieces_in_turn() {
     let cluster = start(1);
     let work = |outer: Transaction| async move {
