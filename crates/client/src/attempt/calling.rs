@@ -10,6 +10,7 @@ use ledgerline_protocol::{Entry, Key, Submission, Timestamp};
 use super::checking::{Effect, again};
 use super::member::Member;
 use super::options::Options;
+use super::read_cache::Unconfirmed;
 use super::read_write_set::ReadWriteSet;
 use super::run::Run;
 use super::view::View;
@@ -58,6 +59,7 @@ impl Member {
         mut work: impl FnMut(Arc<View>) -> Work,
     ) -> Result<Saved<T>, E> {
         let mut run = Run::new(self, options, None);
+        let unconfirmed = Unconfirmed { cache: &self.cache, keys: run.recalled.clone() };
         run.learn_charter().await?;
         loop {
             let view = run.begin();
@@ -92,7 +94,10 @@ impl Member {
             }
             let setback = match (result, rw_set.failed_write.clone()) {
                 (Ok(value), None) => match run.save(&rw_set).await {
-                    Ok(effect) => return Ok(Saved::new(value, run.retry.attempts, effect)),
+                    Ok(effect) => {
+                        unconfirmed.confirm();
+                        return Ok(Saved::new(value, run.retry.attempts, effect));
+                    }
                     Err(
                         denial @ Setback {
                             error: Error::Denied(_) | Error::AlreadyExists { .. },
@@ -105,6 +110,7 @@ impl Member {
                 },
                 (result, failed_write) => match Box::pin(run.fail(&rw_set)).await {
                     Ok(()) => {
+                        unconfirmed.confirm();
                         let error = failed_write.map(E::from).or(result.err());
                         return Err(error.expect("the closure or a write has failed"));
                     }

@@ -1,5 +1,6 @@
 //! Running a closure as a transaction, attempt by attempt.
 
+mod asked;
 mod batch;
 mod batching;
 mod calling;

@@ -5,6 +5,7 @@
 //! they have seldom turned out stale.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use foldhash::fast::RandomState;
 use ledgerline_protocol::{Entry, Key, Stamp, Value};
@@ -144,6 +145,31 @@ impl ReadCache {
             (_, (known, _)) if known > stamp => {}
             (Some(value), (_, is_shared)) => records.insert(key, stamp, value, is_shared),
             (None, _) => records.remove(key),
+        }
+    }
+}
+
+/// The keys that one call's attempts have taken from the cache.
+pub(crate) type Recalled = Arc<Mutex<Vec<Key>>>;
+
+/// Has the cache forget what a call has recalled, unless the replicas confirm the call's reads. Only they would show a
+/// record to be stale, so one that makes its call run out of time would do the same to every later call.
+pub(super) struct Unconfirmed<'a> {
+    pub cache: &'a ReadCache,
+    pub keys: Recalled,
+}
+
+impl Unconfirmed<'_> {
+    pub fn confirm(self) {
+        self.keys.lock().clear();
+    }
+}
+
+impl Drop for Unconfirmed<'_> {
+    fn drop(&mut self) {
+        let keys = std::mem::take(&mut *self.keys.lock());
+        if !keys.is_empty() {
+            self.cache.forget(&keys);
         }
     }
 }

@@ -7,12 +7,15 @@ use ledgerline_protocol::{
     Digest, Draft, Entry, Key, Row, Scan, Stamp, Timestamp, Value, Version, Violation, Write,
 };
 
+use super::asked::Asked;
 use super::turns::Pieces;
 use crate::error::Error;
 use crate::link::{RangeRead, total_of};
 
 #[derive(Clone, Default)]
 pub(crate) struct ReadWriteSet {
+    /// What it has begun to read.
+    pub asked: Asked,
     /// What it has read of the committed state.
     pub seen: BTreeMap<Key, Entry>,
     /// Which of those were cached, and not read.

@@ -11,6 +11,7 @@ use super::checks::Checks;
 use super::idempotency::Idempotency;
 use super::member::Member;
 use super::options::Options;
+use super::read_cache::Recalled;
 use super::read_write_set::ReadWriteSet;
 use super::tickets::Ticket;
 use super::turns::Turns;
@@ -30,6 +31,7 @@ pub(super) struct Run<'a> {
     pub proves: bool,
     turns: Turns,
     aside: Aside,
+    pub recalled: Recalled,
     pub checks: Checks,
     pub idempotency: Option<Arc<Idempotency>>,
     /// The newest tag that had been sent when the latest attempt began.
@@ -68,6 +70,7 @@ impl<'a> Run<'a> {
             proves: options.prove,
             turns: Turns::None,
             aside: Aside::default(),
+            recalled: Recalled::default(),
             checks: Checks::default(),
             idempotency: Idempotency::of(options, link.name()).map(Arc::new),
             began_after: Tag::MAX,
@@ -165,6 +168,7 @@ impl<'a> Run<'a> {
             idempotency,
             turns: self.turns.clone(),
             aside: self.aside.clone(),
+            recalled: self.recalled.clone(),
             reading,
             recall,
             called_at,

@@ -9,6 +9,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use super::idempotency::Idempotency;
 use super::member::Member;
+use super::read_cache::Recalled;
 use super::read_write_set::ReadWriteSet;
 use super::turns::Turns;
 use crate::error::{Error, Outage};
@@ -35,6 +36,7 @@ pub(crate) struct View {
     pub aside: Aside,
     pub(super) reading: Reading,
     pub(super) recall: Recall,
+    pub(super) recalled: Recalled,
     /// When the call began, which is its place in any line for a record.
     pub(super) called_at: Timestamp,
     pub(super) rw_set: Mutex<ReadWriteSet>,
@@ -51,6 +53,7 @@ impl View {
             aside: Aside::default(),
             reading,
             recall,
+            recalled: Recalled::default(),
             called_at: now(),
             rw_set: Mutex::default(),
         })
@@ -88,6 +91,9 @@ impl View {
         if let Some(entry) = self.rw_set().find(&key) {
             return Ok(entry);
         }
+        let link = &self.member.link;
+        let is_admitted = self.rw_set().asked.admit(&key, link.placing());
+        self.note(is_admitted.map_err(Error::from))?;
         let cache = &self.member.cache;
         let recalled = match self.recall {
             Recall::Nothing => None,
@@ -97,13 +103,13 @@ impl View {
         let entry = match recalled {
             Some(entry) => {
                 self.rw_set().recalled.push(key.clone());
+                self.recalled.lock().push(key.clone());
                 entry
             }
             None => {
                 let known = cache.stamp(&key);
                 self.check_time()?;
-                let entry =
-                    self.note(self.member.link.read_key(self.target(&key), &self.reading).await)?;
+                let entry = self.note(link.read_key(self.target(&key), &self.reading).await)?;
                 // An answer that our own write has overtaken does not show the cache to be stale.
                 if cache.stamp(&key) == known {
                     cache.confirm(&key, &entry);

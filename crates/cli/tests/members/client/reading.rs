@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_client::{Error, Options, Transaction};
+use ledgerline_client::{Error, Options, Transaction, Violation};
 use ledgerline_cluster::Plan;
 use tokio::task::JoinSet;
 
@@ -47,6 +47,48 @@ async fn a_reader_does_not_trust_its_cache() {
     put(&reader, KEYS[0], "mine").await;
     write(&writer, patient(), |transaction| transaction.delete(KEYS[0])).await.unwrap();
     assert_eq!(run(&reader, read_both).await.unwrap().value, 0);
+}
+
+#[tokio::test]
+async fn a_cached_record_that_makes_a_call_run_out_of_time_is_not_given_to_the_next() {
+    let cluster = start(1);
+    let writer = cluster.client(1).await;
+    for is_dropped in [false, true] {
+        let reader = cluster.client(0).await;
+        put(&reader, KEYS[0], "slow").await;
+        put(&writer, KEYS[0], "quick").await;
+        let timeout = Duration::from_secs(1);
+        let has_read = &tokio::sync::Notify::new();
+        let work = |it: Transaction| async move {
+            let mode = it.get(KEYS[0]).await?;
+            if mode == Some("slow".into()) {
+                has_read.notify_one();
+                tokio::time::sleep(timeout).await;
+            }
+            Ok::<_, Error>(mode)
+        };
+        tokio::select! {
+            late = reader.transact_with(Options { timeout, ..patient() }, work) => drop(late.unwrap_err()),
+            () = has_read.notified(), if is_dropped => {}
+        }
+        let seen = std::sync::Mutex::new(Vec::new());
+        let noting =
+            async |it| work(it).await.inspect(|mode| seen.lock().unwrap().push(mode.clone()));
+        run(&reader, noting).await.unwrap();
+        assert_eq!(seen.lock().unwrap()[0], Some("quick".into()));
+    }
+}
+
+#[tokio::test]
+async fn far_too_many_reads_are_denied_before_they_are_made() {
+    let cluster = start(1);
+    let client = cluster.client(0).await;
+    let read = async |it: Transaction, keys: usize| {
+        it.get_many((0..keys).map(|id| format!("rec/r0/g/{id}"))).await.map(|found| found.len())
+    };
+    assert_eq!(run(&client, |it| read(it, 1_000)).await.unwrap().value, 1_000);
+    let denied = client.transact(|it| read(it, 100_000)).await;
+    assert_eq!(denied.err(), Some(Violation::TooLarge.into()));
 }
 
 #[tokio::test(flavor = "multi_thread")]
