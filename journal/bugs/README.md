@@ -405,7 +405,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [376. A new volume in the store's place took no backup, and its replica exited at every start](376-new-volume-passes-for-data.md)
 - [377. A backup that waited while the store was replaced hung for two minutes, and failed](377-backup-across-a-seed.md)
 - [378. A piece that was left running failed a sound call, or put its starter's write out of order](378-piece-left-running.md)
-- [379. Plain code overwrites a joined function that runs between its read and its write](379-plain-update-around-a-piece.md) (**open**)
+- [379. Plain code overwrites a joined function that runs between its read and its write](379-plain-update-around-a-piece.md)
 - [380. A large gather failed wholly if its function made a call of the client](380-call-within-a-function.md)
 - [381. An older keyring or a former key file undid the last release's erasure in silence](381-old-copy-undid-an-erasure.md)
 - [382. An export could have two kinds of line that the loader is denied](382-export-lines-that-cannot-be-loaded.md)
@@ -435,3 +435,13 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [453. The console took a refused token for a silent gateway](453-console-after-a-token-expires.md)
 - [454. The console showed raw errors, hid a lost quorum on a phone, and dropped the focus](454-console-is-hard-to-use.md)
 - [455. The packaged manual had dead links](455-dead-links-in-packages.md)
+- [433. A long `scan` or `export` showed a state that never was](433-pages-of-several-moments.md)
+- [434. `backup restore` reported success for a damaged backup](434-damaged-backup-restored.md)
+- [435. A change that could never be submitted was proposed and signed](435-doomed-change-signed.md)
+- [436. A cached record that made its call run out of time was given to every later call](436-stale-record-recalled-for-ever.md)
+- [437. A proposal could be swapped between reading and signing](437-proposal-swapped.md)
+- [438. A credit limit multiplied by the number of keys](438-credit-for-each-key.md)
+- [439. Running replicas exited when another program filled the disk](439-exit-on-a-filled-disk.md)
+- [440. A keyed call or an import never returned if its member had a long name](440-long-member-name.md)
+- [441. A transaction that read 100,000 keys was told to try again](441-too-many-reads-unavailable.md)
+- [442. `import` counted blank lines as imported](442-blank-lines-imported.md)

@@ -15,6 +15,7 @@ mod member;
 mod mirror;
 mod operations;
 mod outcome;
+mod pages;
 mod read;
 mod saving;
 mod status;

@@ -1,11 +1,13 @@
 //! Reading keys and ranges, as they are now or in a snapshot.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use futures::future::try_join_all;
 use ledgerline_client::{
-    Client, Entry, Epoch, Error, Key, Listed, Listing, RangeRead, Snapshot, Transaction, limits,
+    Client, Entry, Epoch, Error, Key, KeyRange, Listed, Listing, Outage, RangeRead, Snapshot,
+    Transaction, limits,
 };
 use ledgerline_protocol::scan_version;
 use serde::{Deserialize, Serialize};
@@ -15,6 +17,10 @@ use crate::extract::{at_most, malformed};
 use crate::forms::{self, Contents, Scanned, Whole};
 use crate::shared::State;
 use crate::{Body, Parameters, Problem, ProblemType};
+
+/// How long a scan waits for the seal of an epoch that has closed, and how often it asks.
+const SEAL_AWAITED_FOR: Duration = Duration::from_secs(7);
+const SEAL_ASKED_EVERY: Duration = Duration::from_millis(100);
 
 /// What one key holds.
 #[derive(Serialize, ToSchema)]
@@ -149,15 +155,21 @@ pub struct Page {
     items: Vec<Item>,
     /// The key range of which these are all the records.
     scanned: Scanned,
-    /// If so, scan again with `after` set to `scanned.through`.
+    /// If so, scan again at this `epoch`, with `after` set to `scanned.through`.
     more: bool,
+    /// The snapshot that the page is from, unless it is of the present.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    epoch: Option<u64>,
 }
 
 /// Read a page of the records under a prefix
+///
+/// If one page does not hold all the records, or the first `limit`, it comes from a snapshot, so that the
+/// later pages can be of the same moment. That takes about 3 s.
 #[utoipa::path(post, path = "/v1/scan", tag = "Reading", request_body = Scan,
     responses((status = OK, description = "The first records in the range", body = Page)))]
 pub async fn scan(shared: State, Body(mut scan): Body<Scan>) -> Result<Json<Page>, Problem> {
-    let limit = page_limit(scan.limit)?;
+    let (limit, wanted) = (page_limit(scan.limit)?, scan.limit.map_or(usize::MAX, |it| it.0));
     shared
         .as_stored(
             [&mut scan.prefix]
@@ -171,15 +183,39 @@ pub async fn scan(shared: State, Body(mut scan): Body<Scan>) -> Result<Json<Page
     let read = |transaction: Transaction| async move {
         transaction.read_range(range.clone(), limit).await
     };
-    let found = match snapshot_at(client, scan.epoch).await? {
-        Some(snapshot) => snapshot.read_range(range.clone(), limit).await?,
-        None => client.transact::<_, Error, _>(read).await?.value,
+    let (found, epoch) = match snapshot_at(client, scan.epoch).await? {
+        Some(snapshot) => {
+            (snapshot.read_range(range.clone(), limit).await?, Some(snapshot.epoch().0))
+        }
+        None => match client.transact::<_, Error, _>(read).await?.value {
+            first if first.is_short_of(wanted) => {
+                let snapshot = snapshot_of_now(client, range).await?;
+                (snapshot.read_range(range.clone(), limit).await?, Some(snapshot.epoch().0))
+            }
+            whole => (whole, None),
+        },
     };
     let (scanned, more) = (scanned(&found), found.more);
     let items = found.rows.into_iter().map(|row| {
         Item::new(client, &row.key, &Entry::Record { stamp: row.stamp, value: row.value })
     });
-    Ok(Json(Page { items: items.collect(), scanned, more }))
+    Ok(Json(Page { items: items.collect(), scanned, more, epoch }))
+}
+
+/// One in which `range` has all that has been saved so far.
+async fn snapshot_of_now(client: &Client, range: &KeyRange) -> Result<Snapshot, Error> {
+    let (wanted, closed) = (client.await_close().await?, Instant::now());
+    loop {
+        let shard = client.charter().placing_in(wanted).locate_range(range)?.shard;
+        match client.expect_sealed(shard, wanted).await {
+            Err(Error::Unavailable(Outage::SealsStopped { .. }))
+                if closed.elapsed() < SEAL_AWAITED_FOR =>
+            {
+                tokio::time::sleep(SEAL_ASKED_EVERY).await;
+            }
+            sealed => return sealed.map(|_| client.snapshot_at(wanted)),
+        }
+    }
 }
 
 #[derive(Deserialize, ToSchema)]

@@ -551,10 +551,20 @@ struct Wanted {
     before: Option<String>,
 }
 
+impl Wanted {
+    /// Cuts the snapshot's epoch off an `after` that is the `next` of the page before.
+    fn take_epoch(&mut self) -> Option<ledgerline_client::Epoch> {
+        let (place, epoch) = self.after.as_ref()?.rsplit_once('@')?;
+        let epoch = ledgerline_client::Epoch(epoch.parse().ok()?);
+        self.after = Some(place.into());
+        Some(epoch)
+    }
+}
+
 #[derive(Serialize, ToSchema)]
 struct Claims {
     claims: Vec<Staged>,
-    /// Missing from the last page.
+    /// Missing from the last page. It names this page's snapshot, which lasts about a minute.
     next: Option<String>,
 }
 
@@ -568,8 +578,9 @@ struct Staged {
 #[utoipa::path(get, path = "/harbor/claims", params(Wanted), responses((status = OK, body = Claims)))]
 async fn claims(
     State(client): State<Client>,
-    Parameters(wanted): Parameters<Wanted>,
+    Parameters(mut wanted): Parameters<Wanted>,
 ) -> Result<Json<Claims>, Problem> {
+    let epoch = wanted.take_epoch();
     let stage = Stage::from_word(&wanted.stage);
     let stage =
         stage.ok_or_else(|| Problem::new(ProblemType::Malformed, "there is no such stage"))?;
@@ -578,7 +589,10 @@ async fn claims(
         let detail = "`after` and `before` begin with a day such as 2030-01-31";
         return Err(Problem::new(ProblemType::Malformed, detail));
     }
-    let snapshot = client.snapshot().await?;
+    let snapshot = match epoch {
+        Some(epoch) => client.snapshot_at(epoch),
+        None => client.snapshot().await?,
+    };
     let (after, through) = (wanted.after.map(in_utc), wanted.before.map(in_utc));
     let listing = Listing { after, through, ..claims_at(&client, stage) };
     let page = snapshot.list(&listing, PAGE).await?;
@@ -588,6 +602,6 @@ async fn claims(
         let since = place.split('/').next().unwrap_or_default().into();
         claims.extend(id.map(|id| Staged { claim: id.claim_key().to_string(), since }));
     }
-    let next = page.get(PAGE - 1).map(|last| last.place.clone());
+    let next = page.get(PAGE - 1).map(|last| format!("{}@{}", last.place, snapshot.epoch().0));
     Ok(Json(Claims { claims, next }))
 }

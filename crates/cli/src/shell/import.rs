@@ -126,11 +126,11 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
     let bar = progress_bar(length);
     while import.step(&marks).await? {
         bar.set_position(import.lines.bytes_done());
-        bar.set_message(count(import.lines.done(), "line"));
+        bar.set_message(count(import.lines.saved(), "line"));
     }
     drop(bar);
 
-    let (lines, earlier) = (import.lines.done(), import.saved_earlier);
+    let (lines, earlier) = (import.lines.saved(), import.saved_earlier);
     let imported = format!("Imported {}.", count(lines - earlier, "line"));
     let told = match earlier {
         _ if member.json => say_json(&json!({ "lines": lines, "saved_earlier": earlier })),
@@ -284,8 +284,9 @@ impl Import<'_> {
         if !marks.is_of(mark, self.lines.peek(size, 0).await?) {
             return Err(self.other_lines(first).into());
         }
+        let before = self.lines.saved();
         self.lines.advance(size);
-        Ok(size as u64)
+        Ok(self.lines.saved() - before)
     }
 
     fn other_lines(&self, first: u64) -> Failure {

@@ -128,9 +128,8 @@ impl Member {
     /// Waits until `shards` have sealed all that was saved before now, and returns an epoch that
     /// they have all sealed.
     pub async fn sealed(&self, shards: &[ShardId]) -> Result<Epoch, Error> {
-        let (timing, now) = (self.charter().timing(), self.now().await?);
-        let wanted = self.charter().epoch_of(now + timing.skew());
-        tokio::time::sleep((self.charter().end_of(wanted) + timing.close_after()).since(now)).await;
+        self.client.learn_charter(self.timeout).await?;
+        let wanted = self.client.await_close().await?;
         let each = || shards.iter().map(|shard| self.client.expect_sealed(*shard, wanted));
         let epochs = self.patiently(async || try_join_all(each()).await).await?;
         Ok(epochs.into_iter().min().unwrap_or_default())

@@ -5,12 +5,15 @@ use std::io::{self, IsTerminal, Write};
 use anyhow::{Context, bail, ensure};
 use futures::future::try_join_all;
 use ledgerline_client::secrecy::Secret;
-use ledgerline_client::{Entry, Epoch, Error, Key, KeyRange, Snapshot, Transaction};
+use ledgerline_client::{
+    Entry, Epoch, Error, Expiry, Key, KeyRange, RangeRead, Snapshot, Transaction,
+};
 use ledgerline_gateway::json::Item;
 use ledgerline_harbor::Split;
 
 use super::keys::failed;
 use super::member::Member;
+use super::pages::Pages;
 use crate::failure::{Exit, Failure};
 use crate::keyring::parse_secret;
 use crate::output::{Stdout, abridged, printable, reader_has_gone, say, say_json, say_table};
@@ -134,32 +137,56 @@ async fn entries(
     }
 }
 
-/// Prints each page as it comes. Without a snapshot, each is a transaction of its own.
+/// Prints each page as it comes. One page is a transaction, and several come from a snapshot.
 pub async fn scan(member: &Member, arguments: ScanArguments) -> anyhow::Result<()> {
     let ScanArguments { prefix, after, limit, moment } = arguments;
     let prefix = member.stored(&prefix).await?.to_string();
     let after = try_join_all(after.iter().map(|key| member.stored(key))).await?.pop();
     let explain = |error: anyhow::Error| member.explain(error, [prefix.as_str()]);
-    let mut range = KeyRange { after, ..range_under(&prefix) };
-    let snapshot = moment.find(member, std::slice::from_ref(&prefix)).await.map_err(explain)?;
-    let mut left = limit.unwrap_or(usize::MAX);
-    while left > 0 && !reader_has_gone() {
-        let asked = &range;
-        let read = |transaction: Transaction| async move {
-            transaction.read_range(asked.clone(), left).await
-        };
-        let page = member.patiently(async || match &snapshot {
-            Some(snapshot) => snapshot.read_range(asked.clone(), left).await,
-            None => Ok(member.client.transact(read).await?.value),
-        });
-        let page = page.await.map_err(|error| explain(error.into()))?;
-        left = if page.more { left.saturating_sub(page.rows.len()) } else { 0 };
-        range.after = page.range.through;
-        let rows = page.rows.into_iter();
-        let rows = rows.map(|row| (row.key, Entry::Record { stamp: row.stamp, value: row.value }));
-        say_entries(member, &rows.collect::<Vec<_>>())?;
+    let range = &KeyRange { after, ..range_under(&prefix) };
+    let (prefixes, mut left) = ([range.prefix.to_string()], limit.unwrap_or(usize::MAX));
+    let epoch = match moment.find(member, &prefixes).await.map_err(explain)? {
+        Some(snapshot) => snapshot.epoch(),
+        None if left == 0 => return Ok(()),
+        None => {
+            let read =
+                move |it: Transaction| async move { it.read_range(range.clone(), left).await };
+            let first = member.patiently(async || member.client.transact(read).await).await;
+            let first = first.map_err(|error| explain(error.into()))?.value;
+            if !first.is_short_of(left) {
+                return Ok(say_page(member, first)?);
+            }
+            member.sealed(&member.shards_under(&prefixes)?).await?
+        }
+    };
+    let mut pages = Pages::new(member, &prefixes, epoch, range.after.clone());
+    while left > 0
+        && !reader_has_gone()
+        && let Some(page) = pages.next(left).await?
+    {
+        if moment.epoch.is_some() && pages.epoch() != epoch {
+            return Err(Error::Expired(Expiry::Snapshot).into());
+        }
+        if pages.stale().last() > range.after.as_ref() {
+            return Err(outlasted_snapshot().into());
+        }
+        left = left.saturating_sub(page.rows.len());
+        say_page(member, page)?;
     }
     Ok(())
+}
+
+/// What has been printed cannot be taken back.
+pub fn outlasted_snapshot() -> Failure {
+    let detail = "it has outlasted its snapshot, and records that it has passed have changed since";
+    Failure::new(Exit::Conflict, detail)
+        .advise("`export --out FILE` takes as long as it needs, and is still of one moment.")
+}
+
+fn say_page(member: &Member, page: RangeRead) -> io::Result<()> {
+    let rows = page.rows.into_iter();
+    let rows = rows.map(|row| (row.key, Entry::Record { stamp: row.stamp, value: row.value }));
+    say_entries(member, &rows.collect::<Vec<_>>())
 }
 
 /// The last slash is optional.

@@ -30,6 +30,15 @@ impl Client {
         Ok(self.snapshot_at(epochs.await?.into_iter().min().unwrap_or_default()))
     }
 
+    /// Waits until nothing more can be saved at a time before now, and returns the epoch that ends all of that.
+    /// Its seals are then about to come.
+    pub async fn await_close(&self) -> Result<Epoch, Error> {
+        let (now, timing) = (self.learn_time().await?, self.charter().timing());
+        let epoch = self.charter().epoch_of(now + timing.skew());
+        tokio::time::sleep((self.charter().end_of(epoch) + timing.close_after()).since(now)).await;
+        Ok(epoch)
+    }
+
     /// The database as it was at the end of `epoch`. Replicas serve about the last minute's.
     pub fn snapshot_at(&self, epoch: Epoch) -> Snapshot {
         Snapshot::new(self.clone(), epoch)

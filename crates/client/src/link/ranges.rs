@@ -19,6 +19,11 @@ pub struct RangeRead {
 }
 
 impl RangeRead {
+    /// Whether it takes another page to get the first `limit` records.
+    pub fn is_short_of(&self, limit: usize) -> bool {
+        self.more && self.rows.len() < limit
+    }
+
     /// What is still to be read of the range that was `asked` for.
     pub(crate) fn rest_of(&self, asked: KeyRange) -> Option<KeyRange> {
         self.more.then(|| KeyRange { after: self.range.through.clone(), ..asked })

@@ -32,6 +32,7 @@ enum Content {
     Record(Record),
     /// An idempotency key from another consortium, and its [`loaded_mark`].
     Request(Record, Key),
+    Blank,
     /// Such a mark from an earlier loading. Its key's own line makes it anew.
     OldMark,
     Total(Counter),
@@ -108,8 +109,7 @@ impl Line {
     fn parse(text: &[u8], against: &[String]) -> anyhow::Result<Line> {
         ensure!(text.len() <= LINE_BYTES, "it is longer than {LINE_BYTES} bytes");
         let (bytes, text) = (text.len(), without_mark(text).trim_ascii_end());
-        let content =
-            if text.is_empty() { Content::Writes(Vec::new()) } else { parse(text, against)? };
+        let content = if text.is_empty() { Content::Blank } else { parse(text, against)? };
         Ok(Line { content, digest: Hasher::new("import line").with(text).finish(), bytes })
     }
 
@@ -121,7 +121,7 @@ impl Line {
         };
         match &self.content {
             Content::Record(record) => vec![(&record.key, None)],
-            Content::OldMark => Vec::new(),
+            Content::Blank | Content::OldMark => Vec::new(),
             Content::Request(record, mark) => vec![(&record.key, None), (mark.as_str(), None)],
             Content::Total(counter) => {
                 counter.rest().map(|(key, amount)| (key, Some(amount))).collect()
@@ -168,7 +168,7 @@ impl Line {
                     _ => transaction.put(&key, value),
                 }
             }
-            Content::OldMark => {}
+            Content::Blank | Content::OldMark => {}
             Content::Request(Record { key, value, .. }, mark) => {
                 transaction.create(key.as_str(), value);
                 transaction.create(mark, "loaded");
@@ -237,6 +237,7 @@ pub struct Lines {
     /// What is wrong with the line after those.
     wrong: Option<String>,
     done: u64,
+    blanks_done: u64,
     bytes_done: u64,
 }
 
@@ -248,11 +249,24 @@ impl Lines {
                 let _ = sender.blocking_send(Err(error.to_string()));
             }
         }));
-        Lines { pieces, reader, ahead: Vec::new(), wrong: None, done: 0, bytes_done: 0 }
+        Lines {
+            pieces,
+            reader,
+            ahead: Vec::new(),
+            wrong: None,
+            done: 0,
+            blanks_done: 0,
+            bytes_done: 0,
+        }
     }
 
     pub fn done(&self) -> u64 {
         self.done
+    }
+
+    /// How many of those were not blank.
+    pub fn saved(&self) -> u64 {
+        self.done - self.blanks_done
     }
 
     pub fn bytes_done(&self) -> u64 {
@@ -292,6 +306,8 @@ impl Lines {
 
     /// Passes lines that [`peek`](Self::peek) has shown.
     pub fn advance(&mut self, lines: usize) {
+        let blanks = self.ahead[..lines].iter().filter(|it| matches!(it.content, Content::Blank));
+        self.blanks_done += blanks.count() as u64;
         self.done += lines as u64;
         self.bytes_done += self.ahead.drain(..lines).map(|line| line.bytes as u64).sum::<u64>();
     }

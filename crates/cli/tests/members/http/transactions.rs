@@ -100,6 +100,15 @@ fn a_page_guards_the_stretch_that_it_covered_and_no_more() {
     assert!(!write("z", &[second]));
     assert!(write("c", &[first]));
     assert!(!write("y", &[first]));
+
+    // One page cannot hold these, so it names a snapshot for the next.
+    let many = Vec::from_iter((0..999).map(|id| put(&format!("rec/r0/g/m{id}"), "")));
+    commit(&gateway, "many", &json!({ "writes": many }));
+    let first = patiently(|| gateway.post("/v1/scan", &json!({"prefix": "rec/r0/g/"})));
+    assert!(write("x", &[]));
+    let scan = json!({"prefix": "rec/r0/g/", "after": first["scanned"]["through"], "epoch": first["epoch"]});
+    let second = patiently(|| gateway.post("/v1/scan", &scan));
+    assert_eq!([&first, &second].map(|it| it["items"].as_array().unwrap().len()), [1_000, 4]);
 }
 
 #[test]

@@ -98,13 +98,27 @@ fn an_import_stops_at_the_line_that_is_wrong_and_goes_on_once_it_is_mended() {
 }
 
 #[test]
-fn an_export_resumes_after_its_last_whole_line_and_imports_back() {
+fn blank_lines_are_not_counted_as_imported_and_keep_their_numbers() {
+    let desk = Desk::new(&Plan::default());
+    let lines = format!("\n{} \r\n{}\n", record("rec/r0/g/1", "x"), record("rec/r0/g/2", "x"));
+    desk.write("beds", &lines);
+    assert_eq!(desk.said("import beds"), "Imported 2 lines.\n");
+    assert_eq!(desk.json("import beds"), json!({"lines": 2, "saved_earlier": 2}));
+    desk.write("beds", lines + "{");
+    desk.fails("import beds", 1, "line 6: it is not JSON");
+}
+
+#[tokio::test]
+async fn an_export_resumes_after_its_last_whole_line_and_imports_back() {
     let desk = Desk::with_liars();
     let key = |number: usize| format!("rec/r{}/ward/{number:05}", number / 2_500);
     let mut all: String = (0..5_000).map(|number| record(&key(number), "free")).collect();
     all += "{\"key\":\"rec/r1/ward/scan\",\"value\":{\"base64\":\"/wA=\"}}\n";
     desk.write("beds", &all);
     desk.said("import beds");
+    let client = desk.cluster.client(0).await;
+    let imported = client.await_close().await.unwrap();
+    while patiently(|| client.snapshot()).await.unwrap().epoch() < imported {}
 
     let words = "export rec/r1/ward rec/r0/ward/ rec/r1/ward --out copy";
     // It cannot finish while a shard is frozen, so it is sure to be cut short.
@@ -120,9 +134,21 @@ fn an_export_resumes_after_its_last_whole_line_and_imports_back() {
     assert!(!desk.file("copy").exists());
 
     // What a kill in the middle of a line leaves. Its first record shows that it is not made again.
+    let begun = patiently(|| client.snapshot()).await.unwrap().epoch().0;
     let all = all.replacen("free", "kept", 1);
     fs::write(partial().unwrap(), &all[..all.len() * 3 / 10]).unwrap();
-    assert_eq!(desk.json(words), json!({"records": 5_001, "one_snapshot": false}));
+    fs::write(partial().unwrap().with_extension("begun"), format!("{begun}\n")).unwrap();
+    // Records on both sides of the cut change before it resumes.
+    let (gone, changed, later) = (key(5), key(7), key(2_400));
+    desk.said(&format!("txn delete {gone} put {changed} new put {changed}a new put {later} new"));
+    let all = all
+        .replace(&record(&gone, "free"), "")
+        .replace(
+            &record(&changed, "free"),
+            &(record(&changed, "new") + &record(&format!("{changed}a"), "new")),
+        )
+        .replace(&record(&later, "free"), &record(&later, "new"));
+    assert_eq!(desk.json(words), json!({"records": 5_001, "one_snapshot": true}));
     assert!(fs::read_to_string(desk.file("copy")).unwrap() == all);
     assert_eq!(partial(), None);
 
@@ -135,9 +161,40 @@ fn an_export_resumes_after_its_last_whole_line_and_imports_back() {
     assert!(scan.0.wait().unwrap().success());
 }
 
+/// A scan that has printed its first line, and cannot finish its first page until more is read.
+fn stalled_scan(desk: &Desk, group: &str) -> (Running, impl Iterator<Item = String> + use<>) {
+    let filler = (0..1_500).map(|it| record(&format!("{group}/m{it:04}"), &"x".repeat(200)));
+    desk.write("rows", record(&format!("{group}/a"), "token") + &String::from_iter(filler));
+    desk.said(&format!("import rows --name {group}"));
+    let mut scan = desk.start(&format!("scan {group} --json"));
+    let mut lines = BufReader::new(scan.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.next().unwrap().contains("token"));
+    (scan, lines)
+}
+
+#[test]
+fn a_scan_of_several_pages_is_of_one_moment() {
+    let desk = Desk::new(&Plan::default());
+    let (mut scan, lines) = stalled_scan(&desk, "rec/r0/g");
+    desk.said("txn delete rec/r0/g/a put rec/r0/g/z token");
+    assert_eq!(lines.map(|it| assert!(!it.contains("token"))).count(), 1_500);
+    assert!(scan.0.wait().unwrap().success());
+}
+
 #[test]
 #[ignore = "it waits out a snapshot's minute"]
-fn an_export_that_has_found_nothing_before_its_snapshot_ends_is_not_from_one_snapshot() {
+fn a_scan_that_outlasts_its_snapshot_fails_only_if_what_it_has_passed_has_changed() {
+    let desk = Desk::new(&Plan::default());
+    let scans = ["rec/r0/g", "rec/r0/h"].map(|group| stalled_scan(&desk, group));
+    desk.said("txn delete rec/r0/g/a put rec/r0/g/z token put rec/r0/h/z later");
+    std::thread::sleep(Duration::from_secs(70));
+    let ends = scans.map(|(mut scan, lines)| (lines.count(), scan.0.wait().unwrap().code()));
+    assert_eq!(ends, [(999, Some(4)), (1_501, Some(0))]);
+}
+
+#[test]
+#[ignore = "it waits out a snapshot's minute"]
+fn an_export_that_outlasts_its_snapshot_is_still_of_one_moment() {
     let mut desk = Desk::new(&Plan::default());
     let reads = desk.file("reads");
     for replica in desk.cluster.replicas() {
@@ -155,7 +212,7 @@ fn an_export_that_has_found_nothing_before_its_snapshot_ends_is_not_from_one_sna
     kill_process(Pid::from_child(&export.0), Signal::CONT).unwrap();
 
     let said: Value = serde_json::from_reader(export.0.stdout.take().unwrap()).unwrap();
-    assert_eq!(said, json!({"records": 1, "one_snapshot": false}));
+    assert_eq!(said, json!({"records": 2, "one_snapshot": true}));
 }
 
 #[test]
