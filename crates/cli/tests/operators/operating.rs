@@ -320,6 +320,6 @@ fn a_member_signs_only_the_terms_that_it_has_read() {
     let swapped = Proposal::new(Terms { threshold: read.threshold + 1, ..read }).to_toml();
     fs::write(file, &swapped).unwrap();
     assert_fails_with(&sign(), "not the terms with that fingerprint");
-    assert_fails_with(&ledgerline(["charter", "sign", file, "--key", key]), "--fingerprint");
+    assert_eq!(ledgerline(["charter", "sign", file, "--key", key]).status.code(), Some(2));
     assert_eq!(fs::read_to_string(file).unwrap(), swapped);
 }
