@@ -11,6 +11,7 @@ use crate::amending::{release_unnoted, reverse_from};
 use crate::contracts::Offered;
 use crate::days::MIDNIGHT;
 use crate::document::{Shown, doubt_of_day, other_days};
+use crate::duplicates::Duplicates;
 use crate::operations::{expect, require};
 use crate::origin::Times;
 use crate::plan::{Plan, Uncovered};
@@ -317,6 +318,8 @@ impl Adjudicate {
         let (mut lines, taken) = plan
             .as_mut()
             .map_or_else(|| (self.deny(claim), Taken::new()), |plan| self.rule_alone(&case, plan));
+        let mut duplicates = Duplicates::find(transaction, id, &lineage, &case.shown, &lines).await?;
+        doubts.append(&mut duplicates.doubts);
         let remainder = case.shown.remainder.as_ref();
         let eligible = Vec::from_iter(lines.iter().map(LineRuling::eligible));
         let found = case.shown.shared(claim).map(|it| it.surely_by_line(&eligible));
@@ -347,6 +350,7 @@ impl Adjudicate {
             return Err(Error::InDoubt { insurer: owed.insurer, patient: owed.patient(), doubts });
         }
         reversal.save(transaction);
+        duplicates.save(transaction);
         if let Some(plan) = &mut plan {
             plan.note(id, taken, shows, billed);
             plan.save(transaction);

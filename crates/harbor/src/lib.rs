@@ -17,6 +17,7 @@ mod delivery;
 mod directory;
 mod document;
 mod doubting;
+mod duplicates;
 mod enrolment;
 mod erasure;
 mod error;

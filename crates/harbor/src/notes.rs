@@ -22,9 +22,7 @@ const FILED: &str = "filed";
 
 /// Since when the charter has had the table for [`Note::Key`], if it has that.
 pub(crate) fn keys_noted_since(charter: &Charter) -> Option<SystemTime> {
-    let pattern = format!("{FILED}/{{region}}/{{member}}/{{digest}}");
-    let has_it = |version: &&Charter| version.terms().tables.iter().any(|it| it.pattern == pattern);
-    Some(charter.chain().take_while(has_it).last()?.begins().date())
+    crate::tables::kept_since(charter, FILED, "/{region}/{member}/{digest}")
 }
 
 pub(crate) fn has_regional_notes(client: &Client) -> bool {

@@ -14,7 +14,7 @@ use crate::{ClaimId, Contract, CoverageId, Error, Record, Referral, tables};
 /// The tables whose keys have a patient as their third segment, with the places of their insurer and claim's number.
 fn layout(table: &str) -> Option<(usize, Option<usize>)> {
     match table {
-        "coverage" | "deductible" | "origin" => Some((3, None)),
+        "coverage" | "deductible" | "origin" | "service" => Some((3, None)),
         "claim" | "status" | "response" | "payment" | "refund" | "refunded" | "void" => {
             Some((4, Some(5)))
         }

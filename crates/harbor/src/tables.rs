@@ -1,6 +1,8 @@
 //! Harbor's tables, which `tables.toml` states as a charter does.
 
-use ledgerline_client::{Client, TableTerms, secrecy_tables};
+use std::time::SystemTime;
+
+use ledgerline_client::{Charter, Client, TableTerms, secrecy_tables};
 
 pub const INSURER: &str = "insurer";
 pub const HOSPITAL: &str = "hospital";
@@ -30,6 +32,13 @@ pub fn claims_tables(with_pseudonyms: bool) -> Vec<TableTerms> {
 pub(crate) fn declares(client: &Client, table: &str, field: &str) -> bool {
     let charter = client.charter().at(client.now());
     charter.terms().tables.iter().any(|it| it.name() == table && it.fields.contains_key(field))
+}
+
+/// Since when a charter has had a table, if it has that. The `end` of its pattern tells it from another application's.
+pub(crate) fn kept_since(charter: &Charter, table: &str, end: &str) -> Option<SystemTime> {
+    let is_it = |it: &TableTerms| it.name() == table && it.pattern.ends_with(end);
+    let has_it = |version: &&Charter| version.terms().tables.iter().any(is_it);
+    Some(charter.chain().take_while(has_it).last()?.begins().date())
 }
 
 /// Has every shard keep a copy of the contracts and the keys among `tables`. Billing and ruling then need only the

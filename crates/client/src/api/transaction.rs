@@ -75,6 +75,14 @@ impl Transaction {
         self.get(key).await
     }
 
+    /// Reads a record that nearly never exists. The first attempt takes it to be absent, which costs no round trip and
+    /// is checked as any read is. If it is there after all, the closure runs again.
+    pub async fn get_expecting_none(&self, key: impl Into<Key>) -> Result<Option<Value>, Error> {
+        let key = key.into();
+        self.view.expect_absent(&key);
+        self.get(key).await
+    }
+
     /// Reads several records in one round trip, and returns them in the order of `keys`.
     pub fn get_many<Keys: IntoIterator<Item: Into<Key>>>(
         &self,

@@ -171,6 +171,7 @@ impl<'a> Run<'a> {
             recalled: self.recalled.clone(),
             reading,
             recall,
+            may_guess: self.retry.attempts == 1,
             called_at,
             rw_set: rw_set.into(),
         })

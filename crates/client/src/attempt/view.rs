@@ -37,6 +37,8 @@ pub(crate) struct View {
     pub(super) reading: Reading,
     pub(super) recall: Recall,
     pub(super) recalled: Recalled,
+    /// Whether it is the first attempt of a call, which can be run again if it has guessed wrong.
+    pub(super) may_guess: bool,
     /// When the call began, which is its place in any line for a record.
     pub(super) called_at: Timestamp,
     pub(super) rw_set: Mutex<ReadWriteSet>,
@@ -54,6 +56,7 @@ impl View {
             reading,
             recall,
             recalled: Recalled::default(),
+            may_guess: false,
             called_at: now(),
             rw_set: Mutex::default(),
         })
@@ -73,6 +76,13 @@ impl View {
     pub fn expect_update(&self, key: &Key) {
         if !self.member.queues.is_busy(key) {
             self.rw_set().turns.push(key.clone());
+        }
+    }
+
+    /// Has `key` pass for absent, unless this client knows better.
+    pub fn expect_absent(&self, key: &Key) {
+        if self.may_guess && self.member.cache.stamp(key).is_none() {
+            self.rw_set().known.entry(key.clone()).or_insert(Entry::Absent);
         }
     }
 

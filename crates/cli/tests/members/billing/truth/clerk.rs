@@ -172,7 +172,7 @@ impl Clerk {
         self.books.insert(late, page);
     }
 
-    /// It accepts no doubt, so a hold fails the test.
+    /// It accepts a doubt only of a service that was truly done twice in a day, so any other hold fails the test.
     fn settle(&mut self, office: &Office, bill: usize) {
         let patient = &self.history.patient;
         let plan = |it: &Page| (it.bill.insurer, patient.accounts[it.bill.account].came.year);
@@ -186,8 +186,22 @@ impl Clerk {
         if *is_denied {
             office.said(&(page.command("deny") + " CO-16"));
         } else {
-            let is_approved = office.said(&page.command("adjudicate")).contains("insurer owes");
-            assert!(is_approved, "{}{patient:?}", office.said(&page.command("show")));
+            let (command, account) =
+                (page.command("adjudicate"), &patient.accounts[page.bill.account]);
+            let output = office.desk.command_of(&office.program, &command).output().unwrap();
+            let [mut said, why] =
+                [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+            if let Some((_, rest)) = why.split_once("in doubt: ") {
+                let twice = (1..).zip(services).filter(|(_, it)| account.times_done(it) > 1);
+                let due =
+                    Vec::from_iter(twice.map(|(at, _)| format!("line {at} may be a duplicate")));
+                let mut doubts = rest.split(". If that").next().unwrap().split("; ");
+                let is_due = |doubt: &str| due.iter().any(|it| doubt.starts_with(it));
+                assert!(doubts.all(is_due), "{why}{patient:?}");
+                said = office.said(&(command + " --accept-doubts"));
+            }
+            let is_approved = said.contains("insurer owes");
+            assert!(is_approved, "{why}{}{patient:?}", office.said(&page.command("show")));
             office.said(&page.command("pay"));
             page.worth = patient.worth(page.bill.insurer, services, met);
         }
