@@ -257,12 +257,15 @@ def submit(
     claim: ClaimId,
     lines: list[Line],
     *,
+    reference: str,
     place: int | None = None,
     left: list[int] | None = None,
-    reference: str | None = None,
     document: bytes | None = None,
 ) -> Operation[int]:
-    """The hospital bills the insurer, and learns how much the contract allows."""
+    """The hospital bills the insurer, and learns how much the contract allows.
+
+    `reference` is its account number for this care, which is the same for every plan.
+    """
 
 def correct(
     claim: ClaimId,

@@ -296,16 +296,17 @@ fn bill(
 }
 
 #[pyfunction]
-#[pyo3(signature = (claim, lines, *, place = None, left = None, reference = None, document = None))]
+#[pyo3(signature = (claim, lines, *, reference, place = None, left = None, document = None))]
 pub fn submit(
     claim: &ClaimId,
     lines: Vec<Line>,
+    reference: String,
     place: Option<u8>,
     left: Option<Vec<Cents>>,
-    reference: Option<String>,
     document: Option<Vec<u8>>,
 ) -> Operation {
-    let submit = rust::Submit { place, left, ..bill(claim.0.clone(), lines, reference, document) };
+    let submit =
+        rust::Submit { place, left, ..bill(claim.0.clone(), lines, Some(reference), document) };
     Operation::new(submit, Reply::of)
 }
 

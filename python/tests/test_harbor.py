@@ -73,7 +73,7 @@ def test_a_plain_claim_is_settled_and_passed_on(
     claim = ClaimId(region="r0", patient=name, provider="m60", payer="m5", id=1)
     inbox = harbor.inbox(parties.insurer)
     lines = [Line("73721", 1850_00, modifiers=["LT"], date="2027-01-05")]
-    submit = harbor.submit(claim, lines, document=b"scan")
+    submit = harbor.submit(claim, lines, reference=name, document=b"scan")
     assert parties.hospital.save(submit).value == 1200_00
     while (arrival := inbox.next(PATIENCE)) and arrival.claim != claim:
         pass
@@ -100,7 +100,7 @@ def test_a_plain_claim_is_settled_and_passed_on(
 
 def test_the_patient_owes_a_line_that_is_denied_as_theirs(parties: Parties, name: str) -> None:
     claim = ClaimId(region="r0", patient=name, provider="m60", payer="m5", id=1)
-    parties.hospital.save(harbor.submit(claim, [Line("73721", 1850_00), Line("99213", 180_00)]))
+    parties.hospital.save(harbor.submit(claim, [Line("73721", 1850_00), Line("99213", 180_00)], reference=name))
     ruling = parties.insurer.save(harbor.adjudicate(claim, deny={2: "PR-96"})).value
     assert (ruling.patient_owes, ruling.patient_denied) == (580_00, 180_00)
     assert ruling.patient_owes_by_line == [400_00, 180_00]
@@ -111,7 +111,7 @@ def test_no_replica_has_a_patients_id_or_document(
 ) -> None:
     claim = ClaimId(region="r0", patient=name, provider="m60", payer="m5", id=1)
     document, control = os.urandom(16), os.urandom(16)
-    parties.hospital.save(harbor.submit(claim, [Line("73721", 100)], document=document))
+    parties.hospital.save(harbor.submit(claim, [Line("73721", 100)], reference=name, document=document))
     parties.hospital.transact(lambda it: it.put("rec/r0/control/1", control))
     prefix = claim.key.removesuffix("1")
     [(stored, value)] = parties.hospital.transact(lambda it: it.scan(prefix, limit=9)).value
@@ -202,7 +202,7 @@ def test_the_money_and_the_deductible_follow_a_correction_and_a_void(
     first, second, third = (
         ClaimId(region="r0", patient=name, provider="m60", payer="m5", id=id) for id in (1, 2, 3)
     )
-    hospital.save(harbor.submit(first, [Line("99213", 900_00, units=3)]))
+    hospital.save(harbor.submit(first, [Line("99213", 900_00, units=3)], reference=name))
     insurer.save(harbor.adjudicate(first))
     assert insurer.save(harbor.pay(first)).value == 200_00
     assert hospital.save(harbor.correct(first, [Line("99213", 600_00, units=2)], id=2)).value == (
@@ -216,7 +216,7 @@ def test_the_money_and_the_deductible_follow_a_correction_and_a_void(
     versions = insurer.save(harbor.story(first)).value["versions"]
     assert [it["void"]["cents"] for it in versions] == [200_00, 80_00]
 
-    hospital.save(harbor.submit(third, [Line("99213", 1_00)]))
+    hospital.save(harbor.submit(third, [Line("99213", 1_00)], reference=name))
     with pytest.raises(ValueError, match="such as CO-50"):
         harbor.deny(third, "because")
     assert not insurer.save(harbor.deny(third, "PR-204")).value.approved
@@ -238,7 +238,7 @@ def test_a_hospital_cannot_show_one_amount_and_bill_another(
 ) -> None:
     del resource["total"], resource["item"][1]
     claim, document = parties.bill(resource).claim, json.dumps(resource).encode()
-    parties.hospital.save(harbor.submit(claim, [Line("73721", 1200_00)], document=document))
+    parties.hospital.save(harbor.submit(claim, [Line("73721", 1200_00)], reference=name, document=document))
     with pytest.raises(HarborError, match="did not follow its format"):
         parties.insurer.save(fhir.adjudicate(claim))
 

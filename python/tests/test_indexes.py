@@ -11,7 +11,7 @@ def test_a_hospital_pages_through_its_waiting_claims(cluster: Cluster, name: str
     for region in ["r0", "r1"]:
         insurer.save(harbor.enrol(region=region, patient=name, payer="m9"))
         claim = harbor.ClaimId(region=region, patient=name, provider="m90", payer="m9", id=1)
-        proof = hospital.save(harbor.submit(claim, [harbor.Line("1", 5)])).proof
+        proof = hospital.save(harbor.submit(claim, [harbor.Line("1", 5)], reference=name)).proof
         pseudonym = harbor.reference(hospital, payer="m9", patient=name)
         statuses.add(f"status/{region}/{pseudonym}/m90/m9/1")
     assert proof

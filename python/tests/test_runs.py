@@ -21,7 +21,7 @@ def test_a_gather_waits_its_turn_and_a_run_resumes_where_it_was_stopped(cluster:
         await hospital.save(harbor.accept(payer="m33", provider="m69"))
         plans = (harbor.enrol(region="r0", patient=it, payer="m33") for it in patients)
         await asyncio.gather(*map(insurer.save, plans))
-        bills = (harbor.submit(claim, [harbor.Line("7", 150)]) for claim in claims)
+        bills = (harbor.submit(claim, [harbor.Line("7", 150)], reference=claim.patient) for claim in claims)
         await asyncio.gather(*map(hospital.save, bills))
         steps: list[harbor.Step] = []
         total = (await harbor.run(insurer, "adjudicate", on_step=steps.append))["total"]

@@ -157,7 +157,8 @@ pub fn title(client: &Client) -> String {
 
 fn submit(claim: &ClaimId) -> Submit {
     let (claim, document) = (claim.clone(), b"MRI, left knee, no contrast".into());
-    Submit { document, ..Submit::new(claim, vec![Line::new(KNEE_SCAN, BILLED)]) }
+    let reference = Some(format!("A-{}", claim.id));
+    Submit { reference, document, ..Submit::new(claim, vec![Line::new(KNEE_SCAN, BILLED)]) }
 }
 
 fn adjudicate(claim: &ClaimId) -> Adjudicate {

@@ -318,7 +318,8 @@ impl Adjudicate {
         let (mut lines, taken) = plan
             .as_mut()
             .map_or_else(|| (self.deny(claim), Taken::new()), |plan| self.rule_alone(&case, plan));
-        let mut duplicates = Duplicates::find(transaction, id, &lineage, &case.shown, &lines).await?;
+        let mut duplicates =
+            Duplicates::find(transaction, id, &lineage, &case.shown, &lines).await?;
         doubts.append(&mut duplicates.doubts);
         let remainder = case.shown.remainder.as_ref();
         let eligible = Vec::from_iter(lines.iter().map(LineRuling::eligible));

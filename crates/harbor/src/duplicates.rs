@@ -21,7 +21,8 @@ use crate::story::lineage;
 use crate::tables::kept_since;
 use crate::x12::Sender;
 use crate::{
-    Cents, Claim, ClaimId, Dated, Day, Error, LineRuling, Record, Response, Source, Voided, opened, origin,
+    Cents, Claim, ClaimId, Dated, Day, Error, LineRuling, Record, Response, Source, Voided, opened,
+    origin,
 };
 
 /// How much of a service's digest is in its key.
@@ -215,7 +216,8 @@ impl Duplicates {
         let lists = try_join_all(keys.into_iter().map(read)).await?.into_iter().collect();
         // The keys of a ruling from before then were never written, or go by a secret that has been given up.
         let since = since.max(origin::loaded_before(charter)).max(vault.remembers_since());
-        let founded = charter.chain().last().map_or(SystemTime::UNIX_EPOCH, |it| it.begins().date());
+        let founded =
+            charter.chain().last().map_or(SystemTime::UNIX_EPOCH, |it| it.begins().date());
         let listed_from = if secrets.len() > 1 || id.coverage().aliases(vault).len() > 1 {
             Day::LAST
         } else if since > founded {

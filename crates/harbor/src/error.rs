@@ -38,6 +38,8 @@ pub enum Error {
         .doubts.join("; "), dollars(*.insurer), dollars(*.patient)
     )]
     InDoubt { insurer: Cents, patient: Cents, doubts: Vec<String> },
+    #[error("a claim needs a `reference`: the hospital's account number for this care")]
+    NoAccount,
     #[error("the patient's coverage has lapsed")]
     NotCovered,
     #[error("the offer in force on the claim's days has no fee for procedure {0}")]

@@ -29,7 +29,8 @@ pub struct Submit {
     /// What the plan before has left to the patient, of each line.
     #[borsh(serialize_with = "crate::operations::if_stated::<3, _>")]
     pub left: Option<Vec<Cents>>,
-    /// The hospital's own name for it.
+    /// The hospital's account number for this care, which is the same in its claims to every plan. Only a correction
+    /// may leave it out.
     pub reference: Option<String>,
     /// See [`Claim::mark`]. Only a [`Bill`](crate::Bill) has one.
     pub mark: Option<String>,
@@ -180,6 +181,7 @@ impl Operation for Submit {
     type Output = Cents;
 
     async fn perform(&self, transaction: &Transaction) -> Result<Cents, Error> {
+        self.reference.as_ref().filter(|it| !it.trim().is_empty()).ok_or(Error::NoAccount)?;
         let draft = self.draft();
         let is_namesake = x12::is_namesake(transaction, &draft, &[], &self.claim.payer).await?;
         let allowed = self.file(transaction, Claim { is_namesake, ..draft }, &[]).await?;

@@ -98,6 +98,7 @@ pub fn problem(error: Error) -> Problem {
         Error::Refused(_)
         | Error::OthersRemittance
         | Error::Lines
+        | Error::NoAccount
         | Error::NoReference
         | Error::NoInsurer
         | Error::BadLine { .. }
@@ -321,7 +322,7 @@ struct Submit {
     place: Option<u8>,
     /// What the plan before has left to the patient, of each line.
     left_cents: Option<Vec<u32>>,
-    /// Your own name for it.
+    /// Your account number for this care, the same for every plan. Required, unless a correction keeps its claim's.
     reference: Option<String>,
     #[serde(default)]
     document: String,

@@ -168,7 +168,7 @@ struct Billing {
     /// What the plan before has left to the patient. Repeat it for each line.
     #[arg(long, value_name = "DOLLARS", value_parser = parse_dollars)]
     left: Option<Vec<Cents>>,
-    /// Your own name for the claim, which its remittance repeats.
+    /// Your account number for this care, the same for every plan. Required, unless a correction keeps its claim's.
     #[arg(long, value_name = "TEXT")]
     reference: Option<String>,
     /// Anything that the insurer should see with it.

@@ -20,6 +20,7 @@ pub fn advised(error: Error) -> anyhow::Error {
         Error::OtherOffer(_) => {
             (Exit::Conflict, "Read it with `ledgerline get offer/INSURER/HOSPITAL/NUMBER`.")
         }
+        Error::NoAccount => (Exit::Other, "Give it with --reference."),
         Error::NoLeft(_) => (
             Exit::Other,
             "Send what that plan ruled in the 837 or the Claim, or give --left for each line.",

@@ -81,7 +81,29 @@ pub fn submit(claim: &ClaimId) -> Submit {
 
 pub fn submit_for(claim: &ClaimId, billed: Cents) -> Submit {
     let lines = vec![Line::new(PROCEDURE, billed)];
-    Submit { document: b"the bill".into(), ..Submit::new(claim.clone(), lines) }
+    Submit { document: b"the bill".into(), ..typed(claim.clone(), lines) }
+}
+
+/// A claim on an account of its own.
+pub fn typed(claim: ClaimId, lines: Vec<Line>) -> Submit {
+    Submit { reference: Some(account_of(&claim)), ..Submit::new(claim, lines) }
+}
+
+/// That of a claim to `m0` is its number, which an 835 would also give a claim that has none.
+fn account_of(ClaimId { payer, id, .. }: &ClaimId) -> String {
+    if payer == "m0" { id.to_string() } else { format!("{id}-{payer}") }
+}
+
+/// A command's words. A `claim submit` that names no account gets one of its own.
+pub fn with_account(words: &str) -> Vec<String> {
+    let mut all = Vec::from_iter(words.split(' ').map(String::from));
+    if words.starts_with("claim submit ")
+        && !words.contains("--reference")
+        && let Some(claim) = ClaimId::from_key(&all[2].as_str().into())
+    {
+        all.splice(3..3, ["--reference".into(), account_of(&claim)]);
+    }
+    all
 }
 
 pub fn adjudicate(claim: &ClaimId) -> Adjudicate {

@@ -6,11 +6,12 @@ use ledgerline_client::{Client, Error as LedgerError, Saved, Transaction};
 use ledgerline_cluster::Plan;
 use ledgerline_harbor::{
     Claim, ClaimId, Coordinate, Error, Line, Link, Operation, Record, Referral, Ruling, Stage,
-    Status, Submit, account_key,
+    Status, account_key,
 };
 use ledgerline_protocol::{Key, KeyRange, Refusal, Target, Value, Version, Violation};
 
 use crate::common::direct::Direct;
+use crate::common::exchange::typed;
 use crate::common::exchange::{
     Exchange, PROCEDURE, adjudicate, pay, save, submit, submit_for, write,
 };
@@ -145,7 +146,7 @@ async fn claims_that_earn_nothing_move_no_money() {
     let (_cluster, exchange, claim) = start().await;
     let Exchange { insurer, hospital, .. } = &exchange;
 
-    let unlisted = save(hospital, Submit::new(claim.clone(), vec![Line::new("8", 1)])).await;
+    let unlisted = save(hospital, typed(claim.clone(), vec![Line::new("8", 1)])).await;
     assert!(matches!(unlisted, Err(Error::NoFee(_))), "{unlisted:?}");
     let lapsed = exchange.stored_claim("r1", "bob", 1);
     exchange.cover(&lapsed.coverage(), false, 0).await;

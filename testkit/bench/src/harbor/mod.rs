@@ -34,6 +34,8 @@ pub(crate) struct Claim {
     pub id: u64,
     pub plan: Plan,
     pub provider: Member,
+    /// How many claims the plan has had from this hospital before. No two of them are for one service on one day.
+    pub visit: u32,
 }
 
 /// One timed transaction.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::f64::consts::TAU;
 
 use anyhow::{Result, ensure};
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use ledgerline_harbor::account_key;
 use ledgerline_protocol::{Charter, limits};
 use rand::rngs::Xoshiro256PlusPlus;
@@ -62,6 +62,7 @@ impl Workload {
             random: Xoshiro256PlusPlus::seed_from_u64(self.seed),
             job: Job { names, seed, largest_bytes, inherited, watched, ..Job::default() },
             claims: 0,
+            visits: HashMap::default(),
             plans: HashSet::default(),
             contracts: HashSet::default(),
             to_adjudicate: Queue::default(),
@@ -114,6 +115,7 @@ struct Drawing<'a> {
     random: Xoshiro256PlusPlus,
     job: Job,
     claims: u64,
+    visits: HashMap<(Plan, Member), u32>,
     plans: HashSet<Plan>,
     contracts: HashSet<(Member, Member)>,
     to_adjudicate: Queue,
@@ -192,7 +194,9 @@ impl Drawing<'_> {
     fn new_claim(&mut self) -> Claim {
         self.claims += 1;
         let (plan, _) = self.population.plans(self.population.draw_patient(&mut self.random));
-        Claim { id: self.claims, plan, provider: self.population.draw_hospital(&mut self.random) }
+        let provider = self.population.draw_hospital(&mut self.random);
+        let visit = *self.visits.entry((plan, provider)).and_modify(|it| *it += 1).or_default();
+        Claim { id: self.claims, plan, provider, visit }
     }
 
     fn load_submitted(&mut self, claim: Claim) {

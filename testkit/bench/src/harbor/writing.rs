@@ -1,11 +1,12 @@
 //! Turning the schedule's tasks and records into calls on the Harbor application.
 
 use std::ops::Range;
+use std::time::{Duration, UNIX_EPOCH};
 
 use ledgerline_client::{Client, Key, Transaction, VaultError};
 use ledgerline_harbor::{
-    self as harbor, Cents, ClaimId, Line, LineRuling, Operation, Record as _, Ruling, Status,
-    encrypted, encrypted_details,
+    self as harbor, Cents, Line, LineRuling, Operation, Record as _, Ruling, Status, encrypted,
+    encrypted_details,
 };
 use rand::{Rng, RngExt};
 
@@ -23,14 +24,23 @@ const FEES: Range<Cents> = 5_000..500_000;
 /// Less than any fee, so that every payment moves money.
 const DEDUCTIBLES: Range<Cents> = 0..FEES.start / 2;
 
+/// The day of a patient's first visits to a hospital, as days since 1970. Further ones are on the days before it.
+const LAST_DAY: u32 = 20_000;
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+
 fn note(random: &mut impl Rng) -> Vec<u8> {
     filler(random, NOTE_BYTES)
 }
 
-fn bill(random: &mut impl Rng, claim: ClaimId, bytes: u32) -> harbor::Submit {
-    let line = Line::new(random.random_range(PROCEDURES).to_string(), random.random_range(FEES));
+/// Each has an account of its own, and a service that is no duplicate.
+fn bill(random: &mut impl Rng, names: &Names, claim: Claim, bytes: u32) -> harbor::Submit {
+    let procedure = (claim.plan.patient % PROCEDURES.end + claim.visit) % PROCEDURES.end;
+    let day = harbor::Day::of(UNIX_EPOCH + DAY * LAST_DAY - DAY * (claim.visit / PROCEDURES.end));
+    let line = Line::new(procedure.to_string(), random.random_range(FEES));
+    let lines = vec![Line { date: Some(day.into()), ..line }];
+    let reference = Some(format!("{:x}-{}", names.run, claim.id));
     let (document, note) = (filler(random, bytes as usize), note(random));
-    harbor::Submit { document, note, ..harbor::Submit::new(claim, vec![line]) }
+    harbor::Submit { reference, document, note, ..harbor::Submit::new(names.claim(claim), lines) }
 }
 
 impl Task {
@@ -48,6 +58,9 @@ impl Task {
     ) -> Result<(), ledgerline_client::Error> {
         let (vault, other) = (client.vault(), names.member(self.counterparty()));
         futures::try_join!(vault.current(client.name()), vault.current(other))?;
+        if let Err(VaultError::Ledger(error)) = vault.digest_keys().await {
+            return Err(error);
+        }
         if vault.hides_names()
             && let Err(VaultError::Ledger(error)) =
                 vault.pseudonyms(names.member(self.claim.plan.payer)).await
@@ -65,7 +78,9 @@ impl Task {
     ) -> Result<(), harbor::Error> {
         let claim = names.claim(self.claim);
         match self.stage {
-            Stage::Submit { bytes } => bill(random, claim, bytes).run(transaction).await.map(drop),
+            Stage::Submit { bytes } => {
+                bill(random, names, self.claim, bytes).run(transaction).await.map(drop)
+            }
             Stage::Adjudicate { bytes } => {
                 let (document, note) = (filler(random, bytes as usize), note(random));
                 harbor::Adjudicate { document, note, ..harbor::Adjudicate::new(claim) }
@@ -158,7 +173,7 @@ impl Record {
                 harbor::Accept { contract, offer: None }.run(transaction).await?;
             }
             Record::Claim { claim, bytes } => {
-                bill(random, names.claim(claim), bytes).run(transaction).await?;
+                bill(random, names, claim, bytes).run(transaction).await?;
             }
             // It leaves the deductible alone, so that the loads of one patient do not conflict.
             Record::Approval { claim, bytes } => {

@@ -11,6 +11,7 @@ use ledgerline_cluster::Plan;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
+use crate::common::exchange::with_account;
 use crate::common::tools::{repository, succeed};
 use crate::common::{BINARY, PATIENCE, TestCluster, eventually};
 
@@ -74,7 +75,7 @@ impl Desk {
 
     pub fn command_of(&self, program: &Path, words: &str) -> Command {
         let mut command = Command::new(program);
-        command.args(words.split(' ')).current_dir(&self.folder).env_clear();
+        command.args(with_account(words)).current_dir(&self.folder).env_clear();
         command.env("LEDGERLINE_TIMEOUT", format!("{}s", PATIENCE.as_secs()));
         command
     }

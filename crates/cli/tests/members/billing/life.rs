@@ -8,6 +8,7 @@ use ledgerline_harbor::{
     Voided, account_key,
 };
 
+use crate::common::exchange::typed;
 use crate::common::exchange::{
     Exchange, PROCEDURE, adjudicate, pay, save, submit, submit_for, write,
 };
@@ -89,7 +90,7 @@ async fn each_line_is_priced_by_its_units_or_denied_with_its_reason() {
     let (units, modifiers) = (Units::try_from(2.5).unwrap(), vec!["LT".into()]);
     let first = Line { units, modifiers, ..Line::new(PROCEDURE, 30_000) };
     let lines = vec![first, Line::new(PROCEDURE, 700), Line::new("J1100", 900)];
-    let allowed = save(hospital, Submit::new(claim.clone(), lines.clone())).await.unwrap().value;
+    let allowed = save(hospital, typed(claim.clone(), lines.clone())).await.unwrap().value;
     assert_eq!(allowed, 25_700);
 
     let deny = |line| Adjudicate {
@@ -122,7 +123,7 @@ async fn the_longest_claim_is_settled_and_corrected() {
     .unwrap();
     save(&exchange.hospital, Accept { contract: claim.contract(), offer: None }).await.unwrap();
     let lines = vec![Line { units, ..Line::new(procedure, Cents::MAX / LINES as Cents) }; LINES];
-    save(&exchange.hospital, Submit::new(claim.clone(), lines.clone())).await.unwrap();
+    save(&exchange.hospital, typed(claim.clone(), lines.clone())).await.unwrap();
     let paid = settle(&exchange, &claim).await;
     let correct = Correct { replaces: 1, with: Submit::new(claim.numbered(2), lines) };
     assert_eq!(save(&exchange.hospital, correct).await.unwrap().value.returned, paid);
@@ -266,7 +267,7 @@ async fn a_correction_is_no_way_back_to_fees_that_have_been_cut() {
     let (line, cheap) = (Line::new(PROCEDURE, 15_000), Line::new(PROCEDURE, 200));
     let (cut, raised) = (Line::new("cut", 500), Line::new("raised", 500));
     agree([10_000, 500, 500]).await;
-    save(hospital, Submit::new(claim.clone(), vec![line.clone(), cheap.clone()])).await.unwrap();
+    save(hospital, typed(claim.clone(), vec![line.clone(), cheap.clone()])).await.unwrap();
     agree([100, 499, 90_000]).await;
 
     let story = save(hospital, Inquire { claim: claim.clone() }).await.unwrap().value;
@@ -350,7 +351,7 @@ async fn an_insurer_cannot_hide_a_line_or_void_a_claim_or_revive_one() {
     let (_cluster, exchange, claim) = start().await;
     let Exchange { insurer, hospital, .. } = &exchange;
     let lines = vec![Line::new(PROCEDURE, 15_000), Line::new(PROCEDURE, 500)];
-    save(hospital, Submit::new(claim.clone(), lines)).await.unwrap();
+    save(hospital, typed(claim.clone(), lines)).await.unwrap();
     let rule = |cheat: &Transaction, benefits: &[Cents], from: &str, to: &str| {
         let lines = benefits.iter().map(|&benefit| LineRuling { benefit, ..Default::default() });
         let value = Response { lines: lines.collect(), ..Response::default() }.to_value();

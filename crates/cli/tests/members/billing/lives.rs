@@ -18,6 +18,7 @@ use serde_json::Value;
 
 use super::desk::Desk;
 use super::remittances::checked_total;
+use crate::common::exchange::typed;
 use crate::common::exchange::{pay, save, write};
 use crate::common::tools::succeed;
 
@@ -340,11 +341,7 @@ impl Trial {
             }
             _ => {
                 let expected = model.submit(&id, &lines);
-                (
-                    "submit",
-                    expected,
-                    save(hospital, Submit::new(id, lines)).await.map(|it| it.value),
-                )
+                ("submit", expected, save(hospital, typed(id, lines)).await.map(|it| it.value))
             }
         }
     }

@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 
 use super::desk::{CLAIM, Desk, resource};
 use crate::common::exchange::save;
+use crate::common::exchange::typed;
 use crate::common::{self, tools::succeed};
 
 #[test]
@@ -199,7 +200,7 @@ async fn no_document_takes_its_insurer_long_to_read() {
     let hospital = desk.cluster.client(7).await;
     for (document, id) in costly_documents().into_iter().zip(1..) {
         let claim = ClaimId::from_key(&CLAIM.into()).unwrap().numbered(id);
-        let submit = Submit::new(claim.clone(), vec![Line::new("73721", 10_000)]);
+        let submit = typed(claim.clone(), vec![Line::new("73721", 10_000)]);
         save(&hospital, Submit { document: document.into(), ..submit }).await.unwrap();
         let (mut show, began) = (std::process::Command::new("timeout"), Instant::now());
         show.args(["60", common::BINARY, "fhir", "show", claim.claim_key().as_str()]);

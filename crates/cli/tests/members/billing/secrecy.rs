@@ -103,7 +103,7 @@ fn what_is_planted_through_every_interface_reaches_no_operator() {
     let lines = json!([{ "procedure": "73721", "billed_cents": 900 }]);
     hospital.post(
         "/harbor/submit",
-        &json!({ "claim": by_http, "lines": lines, "document": "HGHTTPDOC" }),
+        &json!({ "claim": by_http, "reference": "2", "lines": lines, "document": "HGHTTPDOC" }),
     );
     let x12 = |batch, frequency, dollars| {
         let claim =

@@ -7,6 +7,7 @@ use ledgerline_harbor::{
 };
 
 use super::*;
+use crate::common::exchange::typed;
 use crate::common::exchange::{Exchange, PROCEDURE, adjudicate, pay, save, submit};
 
 #[tokio::test]
@@ -144,7 +145,7 @@ async fn at_level_1_it_is_saved_as_the_last_release_spelt_it() {
     let claim = exchange.claim("r0", "ada", 1);
     exchange.cover(&claim.coverage(), true, 0).await;
     let lines = vec![Line::new(PROCEDURE, 100), Line::new(PROCEDURE, 200)];
-    save(&exchange.hospital, Submit::new(claim.clone(), lines)).await.unwrap();
+    save(&exchange.hospital, typed(claim.clone(), lines)).await.unwrap();
     let denial = |line| harbor::Denial { line: Some(line), reason: "CO-97".parse().unwrap() };
     let ruling = &harbor::Adjudicate { denials: [2, 1].map(denial).into(), ..adjudicate(&claim) };
     let rule = async |request| {

@@ -44,7 +44,7 @@ fn requests() -> Vec<(String, Option<Value>)> {
         |it: &Value| json!({ "resource": it, "request": { "method": "POST", "url": "Claim" } });
     let bundle = |kind| json!({ "resourceType": "Bundle", "type": kind, "entry": [entry(&cancelled), entry(&repeated)] });
     let (named, letter) = (json!({ "claim": PAID }), "once/r0/g/letter");
-    let again = json!({ "claim": PAID, "lines": [{ "procedure": "99213", "billed_cents": 1 }] });
+    let again = json!({ "claim": PAID, "reference": "1", "lines": [{ "procedure": "99213", "billed_cents": 1 }] });
     let mut posts = vec![
         ("/fhir", bundle("batch")),
         ("/fhir/", bundle("transaction")),
@@ -136,7 +136,7 @@ fn no_answer_shows_what_is_stored_to_a_token_that_may_not_read() {
     must(
         hospital,
         "/harbor/submit",
-        json!({ "claim": PAID, "lines": [{ "procedure": "99213", "billed_cents": 432_198 }] }),
+        json!({ "claim": PAID, "reference": "1", "lines": [{ "procedure": "99213", "billed_cents": 432_198 }] }),
     );
     let mut diagnosed = billing(claim("void", "active"), 4321.98);
     diagnosed["diagnosis"] =

@@ -128,6 +128,7 @@ harbor(
     URL,
     "submit",
     claim="claim/r0/ada/m7/m0/5",
+    reference="5",
     lines=[{"procedure": "73721", "billed_cents": 5, "units": 2}],
 )
 harbor(INSURER_URL, "adjudicate", claim="claim/r0/ada/m7/m0/5", deny=[{"reason": "CO-50"}])

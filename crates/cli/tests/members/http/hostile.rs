@@ -320,7 +320,7 @@ fn a_token_that_may_not_read_is_shown_no_record_that_it_did_not_name() {
     hospital.token = issuer.token(HOSPITAL, "bill", &[]);
     assert_eq!(hospital.get("/v1/get?key=contract/m0/m7")["status"], 403);
     let line = json!({"procedure": "73721", "billed_cents": 100});
-    let bill = json!({"claim": "claim/r0/ada/m7/m0/1", "lines": [line]});
+    let bill = json!({"claim": "claim/r0/ada/m7/m0/1", "reference": "1", "lines": [line]});
     let answer = patiently(|| hospital.post("/harbor/submit", &bill));
     let parts: Base64 = answer["parts"].as_str().unwrap().parse().unwrap();
     let shows_other_fees = String::from_utf8_lossy(&parts.0).contains("27447:3141500");

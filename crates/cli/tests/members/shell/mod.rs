@@ -21,6 +21,7 @@ use ledgerline_cluster::Plan;
 use serde_json::Value;
 use tempfile::TempDir;
 
+use crate::common::exchange::with_account;
 use crate::common::{BINARY, PATIENCE, TestCluster};
 
 /// A cluster, and a folder from which commands find it with no flags.
@@ -50,7 +51,7 @@ impl Desk {
 
     fn command(&self, words: &str) -> Command {
         let mut command = Command::new(BINARY);
-        command.args(words.split(' ')).current_dir(&self.folder).env_clear();
+        command.args(with_account(words)).current_dir(&self.folder).env_clear();
         command.env("LEDGERLINE_TIMEOUT", format!("{}s", PATIENCE.as_secs()));
         command
     }

@@ -14,6 +14,7 @@ use super::{
 use crate::billing::desk::{Desk, file};
 use crate::common::changes::amend;
 use crate::common::exchange::save;
+use crate::common::exchange::typed;
 use crate::common::{PATIENCE, TestCluster};
 
 const FORGET_ALL: &str = "keys forget --before 2999-01-01 --without-waiting";
@@ -271,8 +272,7 @@ async fn a_recovery_mends_a_claim_that_was_still_sent_under_an_erased_key() {
     desk.said("keys rotate");
     desk.said(FORGET_ALL);
     let claim = ClaimId::from_key(&"claim/r0/ada/m7/m0/1".into()).unwrap();
-    let mut submit =
-        ledgerline_harbor::Submit::new(claim, vec![ledgerline_harbor::Line::new("73721", 100)]);
+    let mut submit = typed(claim, vec![ledgerline_harbor::Line::new("73721", 100)]);
     submit.document = names[0].into();
     save(&hospital, submit).await.unwrap();
     super::give_back(&desk, "m0", "m7");

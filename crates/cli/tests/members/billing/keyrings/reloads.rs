@@ -16,6 +16,7 @@ use crate::billing::desk::{Desk, file, scan};
 use crate::billing::truth::reload::loading::open_for_loading;
 use crate::common::TestCluster;
 use crate::common::changes::amend;
+use crate::common::exchange::typed;
 use crate::common::exchange::{save, write};
 
 fn export(desk: &Desk) -> String {
@@ -69,7 +70,7 @@ async fn a_hospital_recovers_a_later_claim_but_no_erased_one_and_needs_no_lost_g
     old.said("keys forget --patient m0 ada --without-waiting --as m7");
     let claim = ClaimId::from_key(&format!("claim/r0/{}", names[1]).into()).unwrap();
     let submit =
-        Submit { document: names[1].into(), ..Submit::new(claim, vec![Line::new("73721", 100)]) };
+        Submit { document: names[1].into(), ..typed(claim, vec![Line::new("73721", 100)]) };
     save(&running, submit).await.unwrap();
     give_back(&old, "m7", "m0");
     old.settle(&format!("claim/r0/{}", names[1]));
