@@ -64,7 +64,8 @@ def test_those_that_are_gathered_run_in_turn(cluster: Cluster, name: str) -> Non
         enrol = harbor.enrol(region="r0", patient=name, payer="m11", deductible=500)
         await insurer.save(enrol, timeout=PATIENCE)
         for claim in claims:
-            await hospital.save(harbor.submit(claim, [harbor.Line("1", 1850)], reference=name), timeout=PATIENCE)
+            line = harbor.Line("1", 1850, modifiers=[str(claim.id)])
+            await hospital.save(harbor.submit(claim, [line], reference=name), timeout=PATIENCE)
         assert (await insurer.transact(together, timeout=PATIENCE)).value == (500, [1, 2, 3])
 
     asyncio.run(main())

@@ -1,10 +1,15 @@
 import asyncio
-from datetime import UTC, datetime
+from datetime import UTC, date, datetime, timedelta
 
 import pytest
 from clusters import Cluster
 
 from ledgerline import harbor
+
+
+def bill(claim: harbor.ClaimId) -> harbor.Operation[int]:
+    line = harbor.Line("7", 150, date=str(date(2025, 1, 1) + timedelta(claim.id)))
+    return harbor.submit(claim, [line], reference=f"{claim.patient}-{claim.id}")
 
 
 def test_a_gather_waits_its_turn_and_a_run_resumes_where_it_was_stopped(cluster: Cluster) -> None:
@@ -21,8 +26,7 @@ def test_a_gather_waits_its_turn_and_a_run_resumes_where_it_was_stopped(cluster:
         await hospital.save(harbor.accept(payer="m33", provider="m69"))
         plans = (harbor.enrol(region="r0", patient=it, payer="m33") for it in patients)
         await asyncio.gather(*map(insurer.save, plans))
-        bills = (harbor.submit(claim, [harbor.Line("7", 150)], reference=claim.patient) for claim in claims)
-        await asyncio.gather(*map(hospital.save, bills))
+        await asyncio.gather(*(hospital.save(bill(claim)) for claim in claims))
         steps: list[harbor.Step] = []
         total = (await harbor.run(insurer, "adjudicate", on_step=steps.append))["total"]
         assert total["agrees"] and total["saved"] == {"claims": 22_000, "cents": 2_200_000}

@@ -11,7 +11,7 @@ use borsh::BorshSerialize;
 use futures::future::try_join_all;
 use futures::try_join;
 use ledgerline_client::secrecy::PrivateKey;
-use ledgerline_client::{Key, Transaction, Value, Vault, limits};
+use ledgerline_client::{Key, Transaction, Value, Vault, VaultError, limits};
 use sha2::{Digest, Sha256};
 
 use crate::days::DAY;
@@ -200,8 +200,12 @@ impl Duplicates {
         let Some(since) = kept_since(charter, "service", "/{payer}/{service_digest}") else {
             return Ok((Duplicates::default(), Day::LAST));
         };
-        let secrets = vault.digest_keys().await?;
-        let keys = BTreeSet::from_iter(own.iter().map(|(_, it)| it.key(id, secrets.first())));
+        let has_one_secret = match vault.digest_keys().await {
+            Err(VaultError::Locked(_)) => false,
+            secrets => secrets?.len() <= 1,
+        };
+        let secret = vault.private_key().map_err(Error::Locked)?;
+        let keys = BTreeSet::from_iter(own.iter().map(|(_, it)| it.key(id, secret.as_ref())));
         if keys.iter().any(|it| it.as_str().len() > limits::KEY_BYTES) {
             return Ok((Duplicates::default(), Day::LAST));
         }
@@ -218,7 +222,7 @@ impl Duplicates {
         let since = since.max(origin::loaded_before(charter)).max(vault.remembers_since());
         let founded =
             charter.chain().last().map_or(SystemTime::UNIX_EPOCH, |it| it.begins().date());
-        let listed_from = if secrets.len() > 1 || id.coverage().aliases(vault).len() > 1 {
+        let listed_from = if !has_one_secret || id.coverage().aliases(vault).len() > 1 {
             Day::LAST
         } else if since > founded {
             Day::of(since + DAY).next()

@@ -1,9 +1,11 @@
 //! Harbor's members, and one contract between them.
 
+use std::process::Output;
+
 use ledgerline_client::{Client, Error, Options, Saved, Transaction};
 use ledgerline_harbor::{
     Accept, Adjudicate, Cents, ClaimId, ContractId, Coverage, CoverageId, Deductible, Enrol,
-    FeeSchedule, Line, Offer, Operation, Pay, Submit, account_key, queue_key,
+    FeeSchedule, Line, Offer, Operation, Pay, Ruling, Submit, account_key, queue_key,
 };
 
 use super::{PATIENCE, TestCluster, patiently};
@@ -79,8 +81,10 @@ pub fn submit(claim: &ClaimId) -> Submit {
     submit_for(claim, 15_000)
 }
 
+/// Its modifier sets it apart from the patient's other claims.
 pub fn submit_for(claim: &ClaimId, billed: Cents) -> Submit {
-    let lines = vec![Line::new(PROCEDURE, billed)];
+    let modifiers = vec![format!("{:x}", claim.id)];
+    let lines = vec![Line { modifiers, ..Line::new(PROCEDURE, billed) }];
     Submit { document: b"the bill".into(), ..typed(claim.clone(), lines) }
 }
 
@@ -104,6 +108,35 @@ pub fn with_account(words: &str) -> Vec<String> {
         all.splice(3..3, ["--reference".into(), account_of(&claim)]);
     }
     all
+}
+
+const DUPLICATE: &str = "may be a duplicate";
+
+/// Runs a command. Many tests price one scan again and again, so if a ruling is held only for repeating a service, a
+/// person consents to it.
+pub fn consenting(words: &str, run: impl Fn(&str) -> Output) -> Output {
+    let output = run(words);
+    let said = String::from_utf8_lossy(&output.stderr);
+    let doubts = said.split_once("in doubt: ").and_then(|it| it.1.split(". If that").next());
+    match doubts.is_some_and(|it| it.split("; ").all(|it| it.contains(DUPLICATE))) {
+        true => run(&format!("{words} --accept-doubts")),
+        false => output,
+    }
+}
+
+/// Saves a ruling, with a person's consent if it is held only for repeating a service.
+pub async fn rule(
+    insurer: &Client,
+    ruling: Adjudicate,
+) -> Result<Saved<Ruling>, ledgerline_harbor::Error> {
+    match save(insurer, ruling.clone()).await {
+        Err(ledgerline_harbor::Error::InDoubt { doubts, .. })
+            if doubts.iter().all(|it| it.contains(DUPLICATE)) =>
+        {
+            save(insurer, Adjudicate { accept_doubts: true, ..ruling }).await
+        }
+        saved => saved,
+    }
 }
 
 pub fn adjudicate(claim: &ClaimId) -> Adjudicate {

@@ -15,6 +15,7 @@ use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
 use super::desk::file;
+use crate::common::exchange::rule;
 use crate::common::exchange::save;
 use crate::common::{TestCluster, patiently};
 
@@ -276,7 +277,7 @@ impl Office<'_> {
             }
             let insurer = &self.insurers[place];
             let ruling =
-                save(insurer, Adjudicate { denials, ..Adjudicate::new(claim.clone()) }).await;
+                rule(insurer, Adjudicate { denials, ..Adjudicate::new(claim.clone()) }).await;
             if ruling.unwrap().value.amounts()[0] > 0 {
                 save(insurer, Pay { claim: claim.clone(), note: Vec::new() }).await.unwrap();
             }

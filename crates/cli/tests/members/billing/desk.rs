@@ -11,7 +11,7 @@ use ledgerline_cluster::Plan;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::common::exchange::with_account;
+use crate::common::exchange::{consenting, with_account};
 use crate::common::tools::{repository, succeed};
 use crate::common::{BINARY, PATIENCE, TestCluster, eventually};
 
@@ -81,12 +81,16 @@ impl Desk {
     }
 
     pub fn run(&self, words: &str) -> Output {
-        self.command(words).output().unwrap()
+        consenting(words, |words| self.command(words).output().unwrap())
     }
 
     #[track_caller]
     pub fn said(&self, words: &str) -> String {
-        succeed(&mut self.command(words))
+        let output = self.run(words);
+        let [said, complained] =
+            [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+        assert!(output.status.success(), "{words} failed:\n{said}{complained}");
+        said.into_owned()
     }
 
     #[track_caller]

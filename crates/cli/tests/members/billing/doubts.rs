@@ -53,6 +53,7 @@ fn a_stated_share_is_paid_beside_a_doubt_which_is_told_and_adds_nothing() {
         );
         let claim = desk.bill("x12", file(account, &[&claim]).replace("SBR*P*18*G", "SBR*S*18*G"));
         let said = desk.said(&format!("claim adjudicate {claim}"));
+        desk.said(&format!("claim void {claim} --as m7"));
         assert!(said.contains("insurer owes $200.00"), "{said}");
         assert_eq!(said.contains("does not say who owes it"), is_in_doubt, "{said}");
     }

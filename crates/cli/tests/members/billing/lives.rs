@@ -18,6 +18,7 @@ use serde_json::Value;
 
 use super::desk::Desk;
 use super::remittances::checked_total;
+use crate::common::exchange::rule;
 use crate::common::exchange::typed;
 use crate::common::exchange::{pay, save, write};
 use crate::common::tools::succeed;
@@ -371,7 +372,7 @@ impl Trial {
                 let denial =
                     |(_, line)| Denial { line: Some(line), reason: "PR-96".parse().unwrap() };
                 let denials = denied.iter().zip(1..).filter(|it| *it.0).map(denial).collect();
-                let saved = save(insurer, Adjudicate { denials, ..Adjudicate::new(claim) }).await;
+                let saved = rule(insurer, Adjudicate { denials, ..Adjudicate::new(claim) }).await;
                 (
                     "adjudicate",
                     model.adjudicate(number, &denied),

@@ -9,6 +9,7 @@ mod deductibles;
 mod desk;
 mod doubts;
 mod drawn;
+mod duplicates;
 mod exports;
 mod facts;
 mod filing;

@@ -13,6 +13,7 @@ use ledgerline_harbor::{
 };
 
 use super::databases::query;
+use crate::common::exchange::rule;
 use crate::common::exchange::{Exchange, PROCEDURE, adjudicate, pay, save};
 use crate::common::{PATIENCE, TestCluster};
 
@@ -54,7 +55,7 @@ impl Office {
             if number % LIVES > 0 {
                 let denial = Denial { line: None, reason: "CO-50".parse().unwrap() };
                 let denials = Vec::from_iter((number % LIVES == 1).then_some(denial));
-                save(insurer, Adjudicate { denials, ..adjudicate(&claim) }).await.unwrap();
+                rule(insurer, Adjudicate { denials, ..adjudicate(&claim) }).await.unwrap();
             }
             if number % LIVES > 2 {
                 save(insurer, pay(&claim)).await.unwrap();

@@ -21,7 +21,7 @@ use ledgerline_cluster::Plan;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::common::exchange::with_account;
+use crate::common::exchange::{consenting, with_account};
 use crate::common::{BINARY, PATIENCE, TestCluster};
 
 /// A cluster, and a folder from which commands find it with no flags.
@@ -57,7 +57,7 @@ impl Desk {
     }
 
     fn run(&self, words: &str) -> Output {
-        self.command(words).output().unwrap()
+        consenting(words, |words| self.command(words).output().unwrap())
     }
 
     fn start(&self, words: &str) -> Running {
