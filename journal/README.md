@@ -115,6 +115,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 
 ## The parts
 
+- [Paying a service once](duplicates.md)
 - [The transport: one thread, rounds, and a share for each party](transport.md)
 - [What a message costs on a cold connection](cold-connections.md). *Gone:* our own TLS records, for [libraries](libraries.md)
 - [The vote log and the store](storage.md)

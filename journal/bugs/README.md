@@ -429,6 +429,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [400. A parent that came by its split again waited for ever for room for a second seed](400-second-seed.md) (**open**)
 - [401. A restore left the records on a new volume open to other users](401-restored-volume-readable.md)
 - [402. The room that a young shard keeps for seals was denied to seals](402-seals-denied-their-room.md)
+- [403. An exact duplicate was paid twice](403-exact-duplicate.md)
 - [464. The mirror checked a certificate against the wrong name, ignored `connect_timeout`, and left sessions behind](464-mirror-settings.md)
 - [451. The console stayed green when the gateway hung, or when seals had stopped](451-console-stays-green.md)
 - [452. The console showed one claim's payment, and its verdict, under another](452-console-mixes-claims.md)
