@@ -100,7 +100,9 @@ def test_a_plain_claim_is_settled_and_passed_on(
 
 def test_the_patient_owes_a_line_that_is_denied_as_theirs(parties: Parties, name: str) -> None:
     claim = ClaimId(region="r0", patient=name, provider="m60", payer="m5", id=1)
-    parties.hospital.save(harbor.submit(claim, [Line("73721", 1850_00), Line("99213", 180_00)], reference=name))
+    parties.hospital.save(
+        harbor.submit(claim, [Line("73721", 1850_00), Line("99213", 180_00)], reference=name)
+    )
     ruling = parties.insurer.save(harbor.adjudicate(claim, deny={2: "PR-96"})).value
     assert (ruling.patient_owes, ruling.patient_denied) == (580_00, 180_00)
     assert ruling.patient_owes_by_line == [400_00, 180_00]
@@ -111,7 +113,9 @@ def test_no_replica_has_a_patients_id_or_document(
 ) -> None:
     claim = ClaimId(region="r0", patient=name, provider="m60", payer="m5", id=1)
     document, control = os.urandom(16), os.urandom(16)
-    parties.hospital.save(harbor.submit(claim, [Line("73721", 100)], reference=name, document=document))
+    parties.hospital.save(
+        harbor.submit(claim, [Line("73721", 100)], reference=name, document=document)
+    )
     parties.hospital.transact(lambda it: it.put("rec/r0/control/1", control))
     prefix = claim.key.removesuffix("1")
     [(stored, value)] = parties.hospital.transact(lambda it: it.scan(prefix, limit=9)).value
@@ -238,7 +242,9 @@ def test_a_hospital_cannot_show_one_amount_and_bill_another(
 ) -> None:
     del resource["total"], resource["item"][1]
     claim, document = parties.bill(resource).claim, json.dumps(resource).encode()
-    parties.hospital.save(harbor.submit(claim, [Line("73721", 1200_00)], reference=name, document=document))
+    parties.hospital.save(
+        harbor.submit(claim, [Line("73721", 1200_00)], reference=name, document=document)
+    )
     with pytest.raises(HarborError, match="did not follow its format"):
         parties.insurer.save(fhir.adjudicate(claim))
 

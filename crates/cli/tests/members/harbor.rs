@@ -102,7 +102,7 @@ async fn a_claim_is_submitted_adjudicated_paid_and_passed_to_another_region() {
     assert_touches(
         &adjudicated,
         "claim coverage deductible offer status",
-        "deductible response status",
+        "deductible response service status",
     );
     assert_eq!(
         adjudicated.value,

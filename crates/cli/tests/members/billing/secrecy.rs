@@ -123,7 +123,8 @@ fn what_is_planted_through_every_interface_reaches_no_operator() {
         "Claim"
     );
     for claim in [&by_hand, &by_http, &corrected, &by_file] {
-        insurer.post("/harbor/adjudicate", &json!({ "claim": claim, "document": "MSRULINGDOC" }));
+        let ruling = json!({ "claim": claim, "document": "MSRULINGDOC", "accept_doubts": true });
+        insurer.post("/harbor/adjudicate", &ruling);
         desk.said(&format!("claim pay {claim}"));
     }
     let pass_on = |patient: &Value| {

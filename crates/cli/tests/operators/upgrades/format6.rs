@@ -207,7 +207,7 @@ fn a_consortium_of_the_last_release_goes_on_with_all_that_it_had() {
 
     // The mirror and the feed had seen the first claim of each region, and not the second.
     let claim = "claim/r1/ada/m2/m0/3";
-    consortium.says(&format!("claim submit {claim} --reference A-1 --line 99213=180 --as m2"));
+    consortium.says(&format!("claim submit {claim} --reference A-1 --line 99213:76=180 --as m2"));
     consortium.says(&format!("claim adjudicate {claim}"));
     consortium.says(&format!("claim pay {claim}"));
     assert_eq!(consortium.payments_mirrored(), "2");
@@ -300,7 +300,7 @@ fn its_own_outline_turns_encryption_on_and_claims_in_the_clear_are_still_settled
     let claim = |id: u32| format!("claim/r0/ada/m2/m0/{id}");
     let is_clear = |id| consortium.says(&format!("get {}", claim(id))).contains("knee");
     consortium.says(&format!(
-        "claim submit {} --reference A-2 --line 99213=100 --document knee --as m2",
+        "claim submit {} --reference A-2 --line 99213:76=100 --document knee --as m2",
         claim(5)
     ));
     consortium
