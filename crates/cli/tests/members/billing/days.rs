@@ -371,7 +371,7 @@ fn an_undated_line_is_of_its_submission_and_an_older_document_is_a_doubt() {
     assert_eq!(fhir(created("C", "2990-01-01")), "");
     let alike = desk.bill("fhir", created("B", "2021-01-01"));
     let said = desk.said(&format!("claim adjudicate {alike}"));
-    assert!(said.contains("insurer owes $450.00") && !said.contains("in doubt"), "{said}");
+    assert!(said.contains("insurer owes $450.00") && !said.contains("may be of"), "{said}");
 
     // A correction is for the same care, whenever and however it is written.
     let corrected = desk.bill("fhir", replacing("A", created("A2", "2021-02-01")));
