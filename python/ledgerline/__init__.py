@@ -6,7 +6,7 @@ The classes here block. Those in `ledgerline.aio` are the same for asyncio.
 from ledgerline import aio
 from ledgerline._blocking import Client, Snapshot, Transaction
 from ledgerline._common import Saved
-from ledgerline._native import Change, Charter, Feed, Proof, verify
+from ledgerline._native import Change, Charter, Feed, Proof, freeze, verify
 from ledgerline._transactional import transactional
 from ledgerline.errors import (
     AlreadyExists,
@@ -43,6 +43,7 @@ __all__ = [
     "Unavailable",
     "Unknown",
     "aio",
+    "freeze",
     "transactional",
     "verify",
 ]

@@ -26,6 +26,7 @@ __all__ = [
     "correct",
     "deny",
     "enrol",
+    "freeze",
     "offer",
     "pay",
     "read_bills",
@@ -79,6 +80,19 @@ class Proof:
     def writes(self) -> dict[str, bytes | int | None] | None:
         """If there are parts: each value put, each amount added, and `None` for each delete."""
     def __bytes__(self) -> bytes: ...
+
+def freeze(
+    charter: Charter,
+    *,
+    key: str | os.PathLike[str] | None = None,
+    revocation: str | os.PathLike[str] | None = None,
+    timeout: float = 10.0,
+    force: bool = False,
+) -> None:
+    """Stops a member's key for good, by its key file or its revocation file. It blocks.
+
+    Unavailable names the shards that did not confirm it in time. The others have stopped the key.
+    """
 
 def verify(charter: Charter, proof: bytes, parts: bytes | None = None) -> Proof:
     """Checks a proof offline, and that the parts are the ones committed, or raises InvalidProof."""

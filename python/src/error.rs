@@ -82,7 +82,10 @@ impl From<FileError> for Failure {
             FileError::Unreadable(_, cause) => {
                 std::io::Error::new(cause.kind(), error.to_string()).into()
             }
-            FileError::Charter(..) | FileError::Key(_) | FileError::KeyAsName => invalid(error),
+            FileError::Charter(..)
+            | FileError::Key(_)
+            | FileError::Revocation(_)
+            | FileError::KeyAsName => invalid(error),
         })
     }
 }

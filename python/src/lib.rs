@@ -8,6 +8,7 @@ mod call;
 mod client;
 mod error;
 mod feed;
+mod freeze;
 mod harbor;
 mod naming;
 mod proof;
@@ -23,6 +24,7 @@ mod _native {
         call::{Bell, Call},
         client::{Client, Snapshot},
         feed::{Change, Feed},
+        freeze::freeze,
         harbor::{
             Arrival, Bill, ClaimId, Line, Operation, Ruling, accept, account_key, adjudicate,
             coordinate, correct, deny, enrol, offer, pay, read_bills, receive, refund, reverse,

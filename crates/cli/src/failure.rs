@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::process::ExitCode;
 
-use ledgerline_client::{Error, Expiry, Header, Outage, Refusal};
+use ledgerline_client::{Error, Expiry, Header, Outage, Refusal, Violation};
 use ledgerline_gateway::json::Base64;
 use ledgerline_transport::without_keys;
 use serde::Serialize;
@@ -110,6 +110,11 @@ impl Failure {
             Error::KeyReused { .. } => {
                 advised(Exit::Conflict, "Nothing was written. Give each request a key of its own.")
             }
+            Error::Denied(Violation::Frozen) => advised(Exit::Denied, crate::freeze::REPLACING),
+            Error::Denied(Violation::FrozenSigner) => advised(
+                Exit::Denied,
+                "`ledgerline status` shows whose keys are frozen. Have other members sign it too.",
+            ),
             Error::Denied(_)
             | Error::BrokenRule { .. }
             | Error::MayBeRepeat { .. }

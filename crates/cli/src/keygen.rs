@@ -1,11 +1,11 @@
-//! `ledgerline keygen`: a secret key that stays where it is made, and its public half.
+//! `ledgerline keygen`: a secret key that stays where it is made, its public half, and its revocation file.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use ledgerline_protocol::{ExchangeKey, PublicKey, SecretKey};
-use ledgerline_transport::{read_key, write_key};
+use ledgerline_protocol::{ExchangeKey, PublicKey, Revocation, SecretKey};
+use ledgerline_transport::{read_key, write_key, write_revocation};
 
 use crate::output::{say, sync_file};
 
@@ -14,34 +14,69 @@ const PUBLIC_PREFIX: &str = "ledgerline-public-key ";
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The file to make, for a member or for one replica. The public half goes beside it, as .pub.
+    /// The file to make, for a member or for one replica. Beside it go the public half, as .pub, and the file that
+    /// can freeze a member's key, as .revocation.
     file: PathBuf,
     /// For a replica of a split shard's child: the secret key of the same seat of the parent, whose store it is to read.
     #[arg(long, value_name = "FILE")]
     child_of: Option<PathBuf>,
+    /// Make no key: write only the revocation file of this secret key, which exists already.
+    #[arg(long, value_name = "KEY", conflicts_with = "child_of")]
+    revocation_of: Option<PathBuf>,
 }
 
-pub fn run(Arguments { file, child_of }: Arguments) -> anyhow::Result<()> {
-    let public_file = file.with_extension("pub");
+pub fn run(Arguments { file, child_of, revocation_of }: Arguments) -> anyhow::Result<()> {
+    if let Some(key_file) = revocation_of {
+        make_revocation(&file, &read_key(key_file)?)?;
+        return Ok(say(for_the_safe(&file))?);
+    }
+    let [public_file, revocation_file] = ["pub", "revocation"].map(|it| file.with_extension(it));
     ensure!(public_file != file, "a name that ends in .pub is for the public half");
-    ensure!(!public_file.exists(), "{} exists already", public_file.display());
+    ensure!(
+        revocation_file != file,
+        "a name that ends in .revocation is for a key's revocation file, which --revocation-of writes"
+    );
+    for beside in [&public_file, &revocation_file] {
+        ensure!(!beside.exists(), "{} exists already", beside.display());
+    }
     let mut key = SecretKey::generate(rand::fill);
-    if let Some(parent) = child_of {
+    if let Some(parent) = &child_of {
         key = key.child_of(&read_key(parent)?);
     }
-    write_key(&file, &key)
-        .and_then(|()| sync_file(&file))
-        .with_context(|| format!("cannot make {}", file.display()))?;
+    write_key(&file, &key).and_then(|()| sync_file(&file)).with_context(|| cannot_make(&file))?;
     let [signing, exchange] = [key.public().0, key.exchange_key().0].map(hex::encode);
+    let may_be_a_members = child_of.is_none();
     fs::write(&public_file, format!("{PUBLIC_PREFIX}{signing} {exchange}\n"))
-        .inspect_err(|_| _ = [&file, &public_file].map(fs::remove_file))
-        .with_context(|| format!("cannot make {}", public_file.display()))?;
+        .with_context(|| cannot_make(&public_file))
+        .and_then(
+            |()| if may_be_a_members { make_revocation(&revocation_file, &key) } else { Ok(()) },
+        )
+        .inspect_err(|_| _ = [&file, &public_file, &revocation_file].map(fs::remove_file))?;
     say(format!(
         "Keep {} to yourself. Share {}, which holds key {signing} and exchange key {exchange}.",
         file.display(),
         public_file.display()
     ))?;
+    if may_be_a_members {
+        say(for_the_safe(&revocation_file))?;
+    }
     Ok(())
+}
+
+fn make_revocation(file: &Path, key: &SecretKey) -> anyhow::Result<()> {
+    let written = write_revocation(file, &Revocation::of(key));
+    written.and_then(|()| sync_file(file)).with_context(|| cannot_make(file))
+}
+
+fn cannot_make(file: &Path) -> String {
+    format!("cannot make {}", file.display())
+}
+
+fn for_the_safe(file: &Path) -> String {
+    format!(
+        "If it is a member's key, move {} to a safe: whoever has it can freeze the key.",
+        file.display()
+    )
 }
 
 /// Only a replica's exchange key goes into the charter. A member has no use for its own.

@@ -8,6 +8,7 @@ mod dev;
 mod exchange;
 mod failure;
 mod files;
+mod freeze;
 mod gateway;
 mod help;
 mod keygen;
@@ -70,8 +71,10 @@ enum Command {
     Gateway(gateway::Arguments),
     /// Run one replica. On a server, use `ledgerline-replica`.
     Replica(ledgerline_server::Arguments),
-    /// Make a secret key, and the public half to share.
+    /// Make a secret key, the public half to share, and a revocation file for the safe.
     Keygen(keygen::Arguments),
+    /// Stop a member's stolen key at once, and for good.
+    Freeze(freeze::Arguments),
     /// Found a consortium, or change its charter.
     #[command(subcommand)]
     Charter(charter::Arguments),
@@ -119,6 +122,7 @@ fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     let result = match arguments.command {
         Command::Shell(command) => return Ok(shell::run(command)),
+        Command::Freeze(arguments) => return Ok(freeze::run(arguments)),
         Command::Completions(arguments) => help::completions(arguments, Arguments::command()),
         Command::Demo(arguments) => demo::run(arguments),
         Command::Dev(arguments) => dev::run(arguments),

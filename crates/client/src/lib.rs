@@ -52,6 +52,7 @@ pub use api::audit::{ShardAudit, Verdict};
 pub use api::client::Client;
 pub use api::cursor::Cursor;
 pub use api::feed::{Feed, Start};
+pub use api::freeze::{FreezeError, FreezeOptions, Freezing, FrozenKey, ShardFreezing, freeze};
 pub use api::listing::{Listed, Listing};
 pub use api::nested::Nested;
 pub use api::outcome::Outcome;
@@ -68,11 +69,11 @@ pub use error::{Error, Expiry, Outage};
 pub use ledgerline_protocol::{
     Change, Charter, ClockOffset, Entry, Epoch, Fields, Header, Health, IDEMPOTENCY_TABLE, Key,
     KeyRange, Kind, LOADER, Level, MemberId, Proof, ProofKind, Proposal, Reason, Refusal,
-    ReplicaId, SecretKey, ShardId, Stamp, Stranded, Submission, TableTerms, Timestamp,
+    ReplicaId, Revocation, SecretKey, ShardId, Stamp, Stranded, Submission, TableTerms, Timestamp,
     TransactionId, Value, Verified, Violation, Write, limits,
 };
 pub use ledgerline_secrecy as secrecy;
-pub use ledgerline_transport::{FileError, read_charter, read_key};
+pub use ledgerline_transport::{FileError, read_charter, read_key, read_revocation};
 pub use link::{Commit, RangeRead, on_behalf_of};
 pub use vault::{
     Draft, FormerRole, NotSaved, SETTLING, Vault, VaultError, past_records, secrecy_tables,

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Answer, AuditAnswer, Entry, Header, Health, Key, Proof, Reason, Receipts, Refusal, Seal,
-    ShardId, Timestamp, Verified,
+    Answer, AuditAnswer, Entry, Freezes, Header, Health, Key, Proof, Reason, Receipts, Refusal,
+    Seal, ShardId, Timestamp, Verified,
 };
 
 /// The result of one task of a [`Session`](crate::Session).
@@ -43,6 +43,7 @@ pub enum Done {
     /// One replica's word, unchecked.
     Audit(Result<Box<AuditAnswer>, ReadError>),
     Health(Result<Box<Health>, ReadError>),
+    Freezes(Result<Box<Freezes>, ReadError>),
 }
 
 /// Why a shard has no work to do for a task that is not done.

@@ -257,6 +257,11 @@ impl Session {
         self.look_up(replica.shard, Question::Health(replica.seat), deadline)
     }
 
+    /// Asks one replica which keys are frozen, from level 3. Ends in [`Done::Freezes`].
+    pub fn freezes(&mut self, replica: ReplicaId, deadline: Timestamp) -> Tag {
+        self.look_up(replica.shard, Question::Freezes(replica.seat), deadline)
+    }
+
     /// Puts an auditor's question to one replica. Ends in [`Done::Audit`].
     pub fn audit(&mut self, replica: ReplicaId, query: AuditQuery, deadline: Timestamp) -> Tag {
         self.look_up(replica.shard, Question::Audit(replica.seat, query), deadline)

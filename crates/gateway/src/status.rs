@@ -39,6 +39,15 @@ pub struct Status {
     #[serde(skip_serializing_if = "Option::is_none")]
     pending_change: Option<PendingChange>,
     shards: Vec<Shard>,
+    /// The members whose keys are frozen.
+    frozen: Vec<Frozen>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Frozen {
+    member: String,
+    /// Those in which a quorum says that it has stopped the key.
+    shards: Vec<u16>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -116,7 +125,12 @@ pub async fn status(shared: State) -> Json<Status> {
 impl Status {
     pub fn new(client: &Client, status: &ClusterStatus) -> Status {
         let charter = client.charter();
+        let frozen = status.frozen.iter().map(|it| Frozen {
+            member: charter.member(it.member).name.clone(),
+            shards: it.shards.iter().map(|shard| shard.0).collect(),
+        });
         Status {
+            frozen: frozen.collect(),
             member: client.name().to_owned(),
             role: charter.member(client.member()).role.clone(),
             clock_ahead_ms: client.clock_offset().0 / 1_000,

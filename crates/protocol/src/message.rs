@@ -10,9 +10,9 @@ use crate::lists::{ALL_REPLICAS, EVENTS};
 use crate::quorum::REPLICAS;
 use crate::{
     Amendment, Answer, AuditAnswer, AuditQuery, Check, Contradiction, Digest, Entry, Epoch,
-    Evidence, Finding, Garbled, Header, Key, Levels, Macs, Part, Peer, Query, Receipt, Receipts,
-    ReceiptsQuery, Relayed, ReplicaId, Seal, Seat, ShardId, Signed, Stamp, Timestamp,
-    TransactionId, Verdict, Viewpoint, Violation,
+    Evidence, Finding, Freezes, Garbled, Header, Key, Levels, Macs, Part, Peer, Query, Receipt,
+    Receipts, ReceiptsQuery, Relayed, ReplicaId, Revocation, Seal, Seat, ShardId, Signed, Stamp,
+    Timestamp, TransactionId, Verdict, Viewpoint, Violation,
 };
 
 /// Chosen by whoever asks, to recognize the reply.
@@ -114,6 +114,13 @@ pub enum Request {
         tag: Tag,
         query: ReceiptsQuery,
     },
+    /// From level 3. Only a courier may bring it, over a connection of its own. It is answered with
+    /// [`Reply::Freezes`], which lists it unless its key has been retired.
+    Freeze(Box<Revocation>),
+    /// From level 3: asks which keys are frozen.
+    Freezes {
+        tag: Tag,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -195,6 +202,11 @@ pub enum Reply {
         tag: Tag,
         receipts: Box<Receipts>,
     },
+    /// Replicas also send it to each other unasked, while any key is frozen.
+    Freezes {
+        tag: Tag,
+        freezes: Box<Freezes>,
+    },
 }
 
 /// Says that an answer is the key's newest state, and that the replica holds no undecided write of it.
@@ -250,6 +262,7 @@ impl Reply {
             | Reply::Parked { tag }
             | Reply::Audit { tag, .. }
             | Reply::Receipts { tag, .. }
+            | Reply::Freezes { tag, .. }
             | Reply::Header { tag, .. }
             | Reply::NewestSeal { tag, .. }
             | Reply::Health { tag, .. } => Some(Subject::Tag(*tag)),

@@ -2,12 +2,14 @@
 //!
 //! The matches here have no default, so a new kind of message does not compile until it is placed.
 
-use crate::{Message, Party, Reply, Request};
+use crate::{Message, Party, Reply, Request, Tag};
 
 impl Message {
     /// Whether it is of a kind that `from` ever has cause to send `to`.
     pub fn may_pass(&self, from: Party, to: Party) -> bool {
         match (self, from, to) {
+            // No budget refuses it, so it is not for a connection that could send it again and again.
+            (Message::Request(Request::Freeze(_)), ..) => false,
             (Message::Request(_), Party::Member(_), Party::Replica(_)) => true,
             (Message::Reply(_), Party::Replica(_), Party::Member(_)) => true,
             (_, Party::Member(_), _) | (_, _, Party::Member(_)) => false,
@@ -28,6 +30,7 @@ impl Request {
             | Request::Accuse(_)
             | Request::NewestSeal { .. }
             | Request::Health { .. }
+            | Request::Freezes { .. }
             | Request::Amendment { .. } => true,
             Request::Read { .. }
             | Request::Check { .. }
@@ -35,7 +38,31 @@ impl Request {
             | Request::Withdraw { .. }
             | Request::FindHeader { .. }
             | Request::Receipts { .. }
+            | Request::Freeze(_)
             | Request::Audit { .. } => false,
+        }
+    }
+
+    /// Its tag, if it asks about data, which a frozen key may not. Such a key may still follow the charter, and
+    /// take its transactions to their outcomes.
+    pub fn reading(&self) -> Option<Tag> {
+        match self {
+            Request::Read { tag, .. }
+            | Request::Check { tag, .. }
+            | Request::FindHeader { tag, .. }
+            | Request::Receipts { tag, .. }
+            | Request::Audit { tag, .. } => Some(*tag),
+            Request::Prepare { .. }
+            | Request::Inquire { .. }
+            | Request::Withdraw { .. }
+            | Request::Decide { .. }
+            | Request::DecideRelayed { .. }
+            | Request::Accuse(_)
+            | Request::NewestSeal { .. }
+            | Request::Health { .. }
+            | Request::Amendment { .. }
+            | Request::Freeze(_)
+            | Request::Freezes { .. } => None,
         }
     }
 }
@@ -53,6 +80,7 @@ impl Reply {
             | Reply::Refused { .. }
             | Reply::NewestSeal { .. }
             | Reply::Health { .. }
+            | Reply::Freezes { .. }
             | Reply::CharterVersion(_)
             | Reply::Amendment(_) => true,
             Reply::Answer { .. }

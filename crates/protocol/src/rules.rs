@@ -83,6 +83,11 @@ pub enum Violation {
     CreditLimit,
     #[error("a key has a real name where its table takes only a pseudonym")]
     RealName,
+    /// This and the next are of level 3. Rule 1 gives neither, since they depend on what a replica has heard.
+    #[error("this member's key is frozen, until an amendment gives it a new one")]
+    Frozen,
+    #[error("the new charter has too few signatures without those of frozen keys")]
+    FrozenSigner,
 }
 
 pub(crate) fn require(holds: bool, otherwise: Violation) -> Result<(), Violation> {

@@ -8,9 +8,11 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::at_most;
-use crate::lists::{HANDED_ENTRIES, LISTED_ENTRIES};
+use crate::lists::{CHARTER_ENTRIES, HANDED_ENTRIES, LISTED_ENTRIES};
 use crate::quorum::REPLICAS;
-use crate::{Header, Part, Round, Seal, Show, Signed, Stamp, StartNumber, Tag, Timestamp};
+use crate::{
+    Header, Part, Revocation, Round, Seal, Show, Signed, Stamp, StartNumber, Tag, Timestamp,
+};
 
 /// How far a replica is with its start, and what its log is worth.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -72,6 +74,15 @@ pub enum Rest {
         hellos: Vec<Signed>,
         #[borsh(deserialize_with = "at_most::<REPLICAS, _>")]
         positions: Vec<Signed>,
+    },
+    /// From level 3: the same, while any key is frozen.
+    EndWithFreezes {
+        #[borsh(deserialize_with = "at_most::<REPLICAS, _>")]
+        hellos: Vec<Signed>,
+        #[borsh(deserialize_with = "at_most::<REPLICAS, _>")]
+        positions: Vec<Signed>,
+        #[borsh(deserialize_with = "at_most::<CHARTER_ENTRIES, _>")]
+        revocations: Vec<Revocation>,
     },
 }
 

@@ -17,6 +17,10 @@ pub(crate) enum Stage {
     Dialling(ReplicaId),
     /// It dialled, and has not proved who it is yet.
     Accepting,
+    /// It has shown the [couriers'](crate::courier) key, and has yet to bring its revocation.
+    Courier,
+    /// A courier that waits for its answer.
+    Delivered,
     Open(Party),
 }
 

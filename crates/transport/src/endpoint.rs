@@ -1,5 +1,6 @@
 //! All of one party's connections.
 
+mod couriers;
 mod governing;
 mod lifecycle;
 mod reading;
@@ -15,7 +16,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use foldhash::HashMap;
-use ledgerline_protocol::{Address, Charter, Message, Part, Party, ReplicaId, SecretKey};
+use ledgerline_protocol::{Address, Charter, Message, Part, Party, ReplicaId, Reply, SecretKey};
 use mio::net::TcpListener;
 use mio::{Interest, Poll, Token};
 
@@ -189,6 +190,11 @@ impl Endpoint {
     /// Like [`send`](Self::send), but with a `deadline` the message waits until then for another to
     /// share its write.
     pub fn send_by(&mut self, to: Address, message: &Message, deadline: Option<Instant>) {
+        if matches!(message, Message::Reply(Reply::Freezes { .. }))
+            && self.answer_courier(to, message)
+        {
+            return;
+        }
         while let Some(recall) = self.tails_sent(to).and_then(SentTails::recall) {
             self.send_frame(to, &recall, deadline);
         }

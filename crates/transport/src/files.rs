@@ -6,7 +6,7 @@ use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use ledgerline_protocol::{Charter, CharterError, Proposal, SecretKey};
+use ledgerline_protocol::{Charter, CharterError, Proposal, Revocation, SecretKey};
 use zeroize::Zeroizing;
 
 /// Not the group, through which service managers and container platforms hand over secrets.
@@ -22,6 +22,8 @@ pub enum FileError {
     Charter(PathBuf, CharterError),
     #[error("{0} is not a key file, which holds 128 hexadecimal digits")]
     Key(PathBuf),
+    #[error("{0} is not a revocation file as `keygen` writes it, or has been damaged")]
+    Revocation(PathBuf),
     #[error("a secret key was given in place of the name of a file")]
     KeyAsName,
 }
@@ -45,12 +47,25 @@ pub fn read_key(path: impl AsRef<Path>) -> Result<SecretKey, FileError> {
     Ok(key)
 }
 
-/// Makes a file that is its owner's alone from the start. It never replaces one.
+pub fn read_revocation(path: impl AsRef<Path>) -> Result<Revocation, FileError> {
+    let path = path.as_ref();
+    Revocation::from_text(&read(path)?).ok_or_else(|| FileError::Revocation(path.into()))
+}
+
 pub fn write_key(path: impl AsRef<Path>, key: &SecretKey) -> io::Result<()> {
-    let mut file = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
-    let written = file.write_all(&key.expose_hex()).and_then(|()| file.write_all(b"\n"));
-    // Half a key would stand in the way of the next attempt.
-    written.inspect_err(|_| _ = fs::remove_file(&path))
+    write_secret(path.as_ref(), &key.expose_hex())
+}
+
+pub fn write_revocation(path: impl AsRef<Path>, revocation: &Revocation) -> io::Result<()> {
+    write_secret(path.as_ref(), revocation.to_text().as_bytes())
+}
+
+/// Makes a file of one line that is its owner's alone from the start. It never replaces one.
+fn write_secret(path: &Path, line: &[u8]) -> io::Result<()> {
+    let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+    let written = file.write_all(line).and_then(|()| file.write_all(b"\n"));
+    // Half a secret would stand in the way of the next attempt.
+    written.inspect_err(|_| _ = fs::remove_file(path))
 }
 
 /// Leaves out whatever has the form of a secret key. An error may quote a file that was given by mistake.

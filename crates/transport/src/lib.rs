@@ -12,6 +12,7 @@ mod account;
 pub mod bounds;
 mod cadence;
 mod connection;
+pub mod courier;
 mod dials;
 mod endpoint;
 mod fault;
@@ -30,6 +31,9 @@ mod tls;
 pub use cadence::Cadence;
 pub use endpoint::{Endpoint, Event};
 pub use fault::{Rejection, TransportError};
-pub use files::{FileError, read_charter, read_key, read_proposal, without_keys, write_key};
+pub use files::{
+    FileError, read_charter, read_key, read_proposal, read_revocation, without_keys, write_key,
+    write_revocation,
+};
 pub use frame::{Frame, Inbox};
 pub use tls::Credentials;

@@ -1,8 +1,10 @@
 //! Whose keys are admitted.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
-use ledgerline_protocol::{Charter, Party, PublicKey, ReplicaId, ReplicaTerms};
+use ledgerline_protocol::{Charter, Level, Party, PublicKey, ReplicaId, ReplicaTerms};
+
+use crate::courier;
 
 /// Two versions of one chain. A replica goes by an older one for seats while a key is retiring.
 #[derive(Clone, Debug)]
@@ -25,6 +27,11 @@ impl Roll {
             Party::Replica(it) if self.replica(it)?.key == *key => Some(Party::Replica(it)),
             _ => None,
         })
+    }
+
+    pub fn is_courier(&self, key: &PublicKey) -> bool {
+        static COURIERS: LazyLock<PublicKey> = LazyLock::new(|| courier::key().public());
+        *key == *COURIERS && self.members.level() >= Level::THIRD
     }
 
     /// A key that has only moved is at its new address at once, however long another takes to retire.

@@ -97,7 +97,7 @@ impl Credentials {
         ClientConnection::new(self.dialling.clone(), name)
     }
 
-    /// Begins a handshake that any of the charter's parties can complete.
+    /// Begins a handshake that any of the charter's parties, or a courier, can complete.
     pub(crate) fn answer(&self) -> Result<ServerConnection, Error> {
         ServerConnection::new(self.listening.clone())
     }
@@ -202,9 +202,10 @@ impl ClientCertVerifier for CharterCheck {
         _intermediates: &[CertificateDer<'_>],
         _now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        match holder(&self.roll, key) {
-            Some(_) => Ok(ClientCertVerified::assertion()),
-            None => Err(CertificateError::ApplicationVerificationFailure.into()),
+        let is_known = |key| self.roll.party(&key).is_some() || self.roll.is_courier(&key);
+        match decode_key(key).is_some_and(is_known) {
+            true => Ok(ClientCertVerified::assertion()),
+            false => Err(CertificateError::ApplicationVerificationFailure.into()),
         }
     }
 

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
     Answer, AuditAnswer, AuditQuery, Batch, Beacon, Change, Check, Contents, Digest, Entries,
-    Entry, Epoch, Evidence, FeedPage, FeedQuery, Finding, Footing, Garbled, HandOver, Handed,
-    Header, Heading, Health, Holding, Item, KeyRange, Lack, Level, Levels, Listed, Message, Page,
-    PageQuery, Part, Peer, Phase, Place, Position, Query, Quiet, Reached, Reason, Reasons,
-    ReceiptsQuery, Refusal, Reply, Request, Rest, Row, Said, Scan, Seal, Seat, Selection, ShardId,
-    Show, Signed, Sought, Statement, Step, Stranded, Subject, Tallies, Target, Version, Violation,
-    Walk, Watermark, Welcome,
+    Entry, Epoch, Evidence, FeedPage, FeedQuery, Finding, Footing, Freezes, Garbled, HandOver,
+    Handed, Header, Heading, Health, Holding, Item, KeyRange, Lack, Level, Levels, Listed, Message,
+    Page, PageQuery, Part, Peer, Phase, Place, Position, Query, Quiet, Reached, Reason, Reasons,
+    ReceiptsQuery, Refusal, Reply, Request, Rest, Revocation, Row, Said, Scan, Seal, Seat,
+    Selection, ShardId, Show, Signed, Sought, Statement, Step, Stranded, Subject, Tallies, Target,
+    Version, Violation, Walk, Watermark, Welcome,
 };
 
 use crate::{
@@ -26,7 +26,49 @@ pub fn messages() -> Vec<(String, Message)> {
         samples.into_iter().map(name).collect()
     }
     let peers = [on_transactions(), on_seals(), on_restarts()].concat();
-    [named("request", requests()), named("reply", replies()), named("peer", peers)].concat()
+    let first = [named("request", requests()), named("reply", replies()), named("peer", peers)];
+    first.into_iter().chain(on_freezes().map(|(family, it)| named(family, it))).flatten().collect()
+}
+
+fn on_freezes() -> [(&'static str, Named<Message>); 3] {
+    let (revocation, start) = (Revocation::of(&crate::key("m1")), position().start);
+    let freezes = Box::new(Freezes { revocations: vec![revocation], viewpoint: viewpoint() });
+    let hand_over = HandOver {
+        until: TS,
+        heading: Heading {
+            asker: start,
+            sender: start,
+            footing: Footing::Started,
+            chain: 1,
+            seal: None,
+        },
+        from: header().stamp(),
+        listed: Vec::new(),
+        rest: Rest::EndWithFreezes {
+            hellos: vec![said(Statement::Hello(start))],
+            positions: Vec::new(),
+            revocations: vec![revocation],
+        },
+    };
+    let refused =
+        Reply::Refused { subject: Subject::Tag(5), refusal: Refusal::Denied(Violation::Frozen) };
+    [
+        (
+            "request",
+            vec![
+                ("freeze", Request::Freeze(Box::new(revocation)).into()),
+                ("freezes", Request::Freezes { tag: 8 }.into()),
+            ],
+        ),
+        (
+            "reply",
+            vec![
+                ("freezes", Reply::Freezes { tag: 8, freezes }.into()),
+                ("frozen", refused.into()),
+            ],
+        ),
+        ("peer", vec![("hand-over-with-freezes", Peer::HandOver(hand_over).into())]),
+    ]
 }
 
 fn header() -> Header {

@@ -191,7 +191,7 @@ fn peer(peer: &Peer) -> String {
                 .map(|it| format!("{} {:?} {:?}", stamp(it.stamp), it.holding, it.reached));
             let rest = match &page.rest {
                 Rest::From(next) => format!("more from {}", stamp(*next)),
-                Rest::End { hellos, .. } => {
+                Rest::End { hellos, .. } | Rest::EndWithFreezes { hellos, .. } => {
                     Vec::from_iter(hellos.iter().map(|it| statement(&it.statement))).join(" ")
                 }
             };

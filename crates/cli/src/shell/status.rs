@@ -64,6 +64,7 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
         levels(charter, &status).iter().try_for_each(say)?;
         let pending = pending_change(charter, member.client.now());
         pending.iter().try_for_each(|it| say(format!("{it}.")))?;
+        status.frozen.iter().map(|it| crate::freeze::describe(charter, it)).try_for_each(say)?;
         accusations.iter().try_for_each(say)?;
         let stranded = status.shards.iter().flat_map(|shard| &shard.stranded);
         let stranded = BTreeMap::from_iter(stranded.map(|it| (it.header.stamp(), it)));

@@ -8,6 +8,7 @@ mod bench;
 mod common;
 mod crashes;
 mod fleet;
+mod freezing;
 mod full_disk;
 mod growing;
 mod hostile_wire;

@@ -8,6 +8,7 @@ pub mod cursor;
 pub mod feed;
 mod feed_rights;
 mod footprint;
+pub mod freeze;
 mod layer;
 pub mod listing;
 pub mod nested;

@@ -11,6 +11,7 @@ use ledgerline_protocol::{
 };
 
 use super::client::Client;
+use super::freeze::FrozenKey;
 use crate::error::Outage;
 use crate::time::now;
 
@@ -18,6 +19,7 @@ use crate::time::now;
 #[derive(Clone, Debug)]
 pub struct ClusterStatus {
     pub shards: Vec<ShardStatus>,
+    pub frozen: Vec<FrozenKey>,
 }
 
 #[derive(Clone, Debug)]
@@ -101,7 +103,8 @@ impl Client {
         };
         // Lag is measured from here, so that waiting for a dead replica does not add to it.
         let asked = now();
-        let answers = join_all(self.charter().replicas().map(ask)).await;
+        let answers = join_all(self.charter().replicas().map(ask));
+        let (answers, frozen) = tokio::join!(answers, self.frozen_keys(patience));
         let (mut healths, mut samples) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
         for (replica, (health, sample)) in answers.into_iter().flatten() {
             healths.insert(replica, health);
@@ -130,7 +133,7 @@ impl Client {
             let has_begun = self.charter().placing_at(then).has_shard(shard);
             ShardStatus { shard, has_begun, replicas, sealed, seal_lag, stoppage, stranded }
         };
-        ClusterStatus { shards: self.charter().shards().map(summarize).collect() }
+        ClusterStatus { shards: self.charter().shards().map(summarize).collect(), frozen }
     }
 }
 

@@ -1,5 +1,5 @@
 //! Questions that are not about data: a transaction's header, receipts, a shard's seal or quorum, a replica's
-//! health, and an auditor's.
+//! health or freezes, and an auditor's.
 
 mod follower;
 
@@ -29,6 +29,7 @@ pub(crate) enum Question {
     NewestSeal,
     Quorum,
     Health(Seat),
+    Freezes(Seat),
     Audit(Seat, AuditQuery),
 }
 
@@ -41,6 +42,7 @@ impl Question {
             Question::Quorum => Done::Quorum(false),
             Question::Audit(..) => Done::Audit(Err(error)),
             Question::Health(_) => Done::Health(Err(error)),
+            Question::Freezes(_) => Done::Freezes(Err(error)),
         }
     }
 }
@@ -95,6 +97,9 @@ impl Lookup {
             }
             (&Question::Health(seat), Reply::Health { health, .. }) if seat == from.seat => {
                 self.found = Some(Done::Health(Ok(health)));
+            }
+            (&Question::Freezes(seat), Reply::Freezes { freezes, .. }) if seat == from.seat => {
+                self.found = Some(Done::Freezes(Ok(freezes)));
             }
             (&Question::Audit(seat, _), Reply::Audit { answer, .. }) if seat == from.seat => {
                 self.found = Some(Done::Audit(Ok(answer)));
@@ -158,12 +163,16 @@ impl Lookup {
                 Question::Health(seat) if seat == replica.seat => {
                     context.send(replica, Request::Health { tag });
                 }
+                Question::Freezes(seat) if seat == replica.seat => {
+                    context.send(replica, Request::Freezes { tag });
+                }
                 Question::Audit(seat, query) if seat == replica.seat => {
                     context.send(replica, Request::Audit { tag, query });
                 }
                 Question::Quorum
                 | Question::Receipts(_)
                 | Question::Health(_)
+                | Question::Freezes(_)
                 | Question::Audit(..) => {}
             }
         }

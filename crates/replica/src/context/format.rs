@@ -13,7 +13,8 @@ mod tests {
 
     use ledgerline_protocol::Decision::Commit;
     use ledgerline_protocol::{
-        Digest, Epoch, Key, Position, Seat, Selection, ShardId, Statement, Watermark, Write, encode,
+        Digest, Epoch, Key, MemberId, Position, Revocation, Seat, Selection, ShardId, Statement,
+        Watermark, Write, encode,
     };
     use ledgerline_samples::{
         TS, batch, contradiction, payment, receipt, replica, signed, viewpoint,
@@ -28,6 +29,10 @@ mod tests {
     use crate::state::schema::{self, History, Metadata, Slice, Stored, Written};
 
     const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/disk.txt");
+
+    fn revocation() -> Revocation {
+        Revocation::of(&ledgerline_samples::key("m1"))
+    }
 
     fn records() -> Vec<(&'static str, WalRecord)> {
         let (header, part) = (payment().header, payment().parts[0].1.clone());
@@ -69,6 +74,7 @@ mod tests {
             ("outcome", later(Fact::outcome(committed), None)),
             ("sealed", WalRecord::Sealed(receipt(&header, ShardId(0), Commit).seal)),
             ("hard-state", WalRecord::HardState(Box::new(hard))),
+            ("frozen", WalRecord::Frozen(MemberId(1), revocation())),
         ]
     }
 
@@ -107,6 +113,11 @@ mod tests {
                 "contradiction",
                 schema::contradiction(replica(1, 3)),
                 encode(&(contradiction(), Some(ledgerline_samples::key("s1-3").public()))),
+            ),
+            (
+                "revocation",
+                schema::revocation(&revocation().key),
+                encode(&(MemberId(1), revocation())),
             ),
         ]
     }

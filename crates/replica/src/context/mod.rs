@@ -2,6 +2,7 @@
 
 mod background;
 mod format;
+mod freezes;
 mod guards;
 mod pulse;
 mod screen;
@@ -62,6 +63,7 @@ pub(crate) struct Context<S: ?Sized = dyn Store> {
     pub marks: Marks,
     /// Those in the store, each with the key that it was verified under.
     pub contradictions: OnceCell<Vec<(Contradiction, Option<PublicKey>)>>,
+    pub revocations: freezes::Revocations,
     pub standing: Standing,
     /// Whether its shard is new, and a listing that leaves it out might still pass. See `epoch/elders.rs`.
     pub awaits_elders: bool,
@@ -91,6 +93,7 @@ impl<S: Store> Context<S> {
             peers: Peers::new(mac_keys.owner().seat, origin + 1),
             gate,
             policy: Policy::new(mac_keys.owner().shard, &charter),
+            revocations: freezes::Revocations::load(&ledger, &charter),
             charter,
             levels: Levels::BUILT,
             verifier,

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::quorum::OVERLAP;
-use ledgerline_protocol::{Batch, Epoch, Header, Part, Seal, Seat, Signature, Stamp, encode};
+use ledgerline_protocol::{
+    Batch, Epoch, Header, MemberId, Part, Revocation, Seal, Seat, Signature, Stamp, encode,
+};
 
 use crate::safety::sign_gate::HardState;
 use crate::safety::txn_state::Fact;
@@ -27,6 +29,8 @@ pub(crate) enum WalRecord {
         seat: Seat,
         batch: Arc<Batch>,
     },
+    /// From level 3.
+    Frozen(MemberId, Revocation),
 }
 
 pub(crate) type Cited = [Citation; OVERLAP];

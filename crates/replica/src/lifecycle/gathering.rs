@@ -12,12 +12,12 @@ use ledgerline_protocol::lists::HANDED_ENTRIES;
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
     Decision, Entries, Footing, HandOver, Handed, Header, Heading, Holding, Lack, Listed, Part,
-    Peer, ReplicaId, Rest, Seat, Show, Stamp, Tally, Timestamp,
+    Party, Peer, ReplicaId, Rest, Seat, Show, Stamp, Tally, Timestamp,
 };
 
-use super::Lifecycle;
 use super::lacking::Comparison;
 use super::startup::is_newest_key;
+use super::{Lifecycle, freezing};
 use crate::admit::{validity_work_bytes, weight, whole_room_bytes};
 use crate::context::Context;
 use crate::epoch::Epochs;
@@ -293,9 +293,12 @@ impl Lifecycle {
         if !self.gathering().is_some_and(is_awaited) || !is_heeded(cx, table, epochs, heading) {
             return;
         }
+        if let Rest::EndWithFreezes { revocations, .. } = &rest {
+            freezing::take(cx, Party::Replica(peer), revocations);
+        }
         let next = match rest {
             Rest::From(next) => Some(next),
-            Rest::End { hellos, positions } => {
+            Rest::End { hellos, positions } | Rest::EndWithFreezes { hellos, positions, .. } => {
                 positions.into_iter().for_each(|signed| self.take_position(cx, signed));
                 if !hellos.into_iter().all(|hello| self.take_hello(cx, hello)) {
                     return;

@@ -111,9 +111,13 @@ pub(super) fn list(
     // Even an empty page takes a seek in the store and a sync of the log.
     cx.spend_work(Party::Replica(peer), batches * PAGE_BYTES + passed * PASSING_WORK_BYTES);
     let hard = cx.gate.hard_state();
-    let end = || Rest::End {
-        hellos: hard.hellos.words().cloned().collect(),
-        positions: hard.positions.words().cloned().collect(),
+    let end = || {
+        let hellos = hard.hellos.words().cloned().collect();
+        let positions = hard.positions.words().cloned().collect();
+        match cx.revocations_from(cx.freezes_matter_from()) {
+            revocations if revocations.is_empty() => Rest::End { hellos, positions },
+            revocations => Rest::EndWithFreezes { hellos, positions, revocations },
+        }
     };
     let rest = next.map_or_else(end, Rest::From);
     cx.effects.tell_after_sync(

@@ -3,6 +3,7 @@
 //! `startup` takes a start through its steps. It keeps track of start numbers and positions by `numbers`,
 //! and takes its hand-overs by `gathering` and `lacking`, which peers answer by `giving`.
 
+mod freezing;
 mod gathering;
 mod giving;
 mod lacking;
@@ -18,6 +19,7 @@ use crate::context::Context;
 use crate::epoch::Epochs;
 use crate::resolve::Resolver;
 use crate::table::Table;
+pub(crate) use freezing::Freezer;
 pub(crate) use numbers::on_batch;
 pub(crate) use reconfig::{on_want_amendment, tell_charter_version};
 

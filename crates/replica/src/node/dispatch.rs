@@ -10,6 +10,7 @@ use crate::admit::{SHIFTS_WAITED, Work};
 use crate::agree::equivocation;
 use crate::context::Context;
 use crate::io::Store;
+use crate::lifecycle::Freezer;
 use crate::read::CheckRequest;
 use crate::table::Table;
 use crate::{epoch, lifecycle, resolve, vote};
@@ -23,6 +24,7 @@ impl<S: Store> Replica<S> {
         for old_key in self.lifecycle.overstaying(&self.cx) {
             inbox.retain(|(from, _)| *from != old_key.into());
         }
+        self.freezer.take_from_couriers(&mut self.cx, &mut inbox);
         let batches = self.take_batches(&mut inbox);
         self.table.warm_for(&self.cx, inbox.iter().map(|(_, message)| message));
         self.prefetcher.exchange(&mut self.cx, &mut inbox);
@@ -123,6 +125,9 @@ impl<S: Store> Replica<S> {
             (Address::Replica(_), Message::Reply(Reply::NewestSeal { seal: Some(seal), .. })) => {
                 self.epochs.on_foreign_seal(&mut self.cx, *seal);
             }
+            (Address::Replica(_), Message::Reply(Reply::Freezes { freezes, .. })) => {
+                self.freezer.hear(&mut self.cx, from.party(), &freezes.revocations);
+            }
             (Address::Replica(sender), Message::Reply(reply)) => {
                 self.resolver.on_reply(&self.cx, &mut self.table, sender, reply)
             }
@@ -135,6 +140,11 @@ impl<S: Store> Replica<S> {
 
     fn on_request(&mut self, from: Address, request: Request) {
         let Replica { cx, table, resolver, reads, syncer, .. } = self;
+        if let (Address::Member { member, .. }, Some(tag)) = (from, request.reading())
+            && let Err(refusal) = cx.require_unfrozen_reader(member)
+        {
+            return cx.effects.reply(from, Reply::Refused { subject: Subject::Tag(tag), refusal });
+        }
         let (subject, result) = match request {
             Request::Read { tag, query, full } => {
                 (Subject::Tag(tag), reads.on_read(cx, table, from, tag, query, full))
@@ -177,6 +187,8 @@ impl<S: Store> Replica<S> {
             Request::Amendment { version } => {
                 return lifecycle::on_want_amendment(cx, from, version);
             }
+            Request::Freezes { tag } => (Subject::Tag(tag), Freezer::on_question(cx, from, tag)),
+            Request::Freeze(_) => unreachable!("revocations are taken out of the inbox first"),
             Request::Accuse(contradiction) => return equivocation::keep(cx, *contradiction),
         };
         if let Err(refusal) = result {

@@ -15,7 +15,7 @@ use crate::agree::{Agreement, equivocation};
 use crate::context::{Context, Finding, Screen, Screened};
 use crate::epoch::{self, Epochs};
 use crate::io::{Effects, Event, Events, Store, StoreError, WalRecord};
-use crate::lifecycle::Lifecycle;
+use crate::lifecycle::{Freezer, Lifecycle};
 use crate::read::{Disclosure, Prefetcher, Reads};
 use crate::resolve::{self, Resolver};
 use crate::state::DiskUse;
@@ -34,6 +34,7 @@ pub struct Replica<S> {
     /// By the stopwatch.
     last_tick_ended: Duration,
     next_beat: Timestamp,
+    freezer: Freezer,
     lifecycle: Lifecycle,
     syncer: Syncer,
     epochs: Epochs,
@@ -59,6 +60,7 @@ impl<S: Store> Replica<S> {
             admitted_by: [0; 2],
             last_tick_ended: Duration::ZERO,
             next_beat: Timestamp::default(),
+            freezer: Freezer::default(),
             lifecycle: Lifecycle::default(),
             syncer: Syncer::new(seed),
             epochs: Epochs::default(),
@@ -96,6 +98,7 @@ impl<S: Store> Replica<S> {
             .make_up_for(self.cx.meter.read_stopwatch().saturating_sub(self.last_tick_ended));
         self.handle_inbox();
         self.cx.screened = Screened::default();
+        self.freezer.spread(&mut self.cx);
         self.beat();
         self.work(messages)?;
         self.collect_findings();

@@ -53,6 +53,7 @@ impl<S: Store> Recovery<S> {
             }
             Ok(WalRecord::Batch { number, seat, batch }) => table.replay_batch(number, seat, batch),
             Ok(WalRecord::Sealed(seal)) => epochs.keep_seal(cx, table, seal),
+            Ok(WalRecord::Frozen(member, revocation)) => cx.replay_revocation(member, revocation),
             Ok(WalRecord::HardState(logged)) => {
                 cx.gate.replay(*logged);
                 while epochs.apply_next(cx, table) || table.spill(cx) {}

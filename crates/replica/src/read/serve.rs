@@ -70,6 +70,8 @@ pub(super) fn check_right(cx: &Context, member: MemberId, query: &Query) -> Resu
     if cx.gate.tenure.is_in_doubt(cx.now) || cx.is_retired() {
         return Err(Refusal::NotReady);
     }
+    // For a read or a check that has waited.
+    cx.require_unfrozen_reader(member)?;
     let charter = cx.charter.at(cx.now);
     let asker = charter.in_good_standing(member).ok_or(Refusal::Denied(Violation::NotAMember))?;
     let (shard, may_read) = query.target.locate(charter, Some(asker)).map_err(Refusal::Denied)?;

@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::{
-    Digest, Entry, Epoch, Hasher, Header, Key, Owned, ReplicaId, Seal, Selection, Stamp, Timestamp,
-    Value, Version, Write, encode, limits,
+    Digest, Entry, Epoch, Hasher, Header, Key, Owned, PublicKey, ReplicaId, Seal, Selection, Stamp,
+    Timestamp, Value, Version, Write, encode, limits,
 };
 
 use super::recent::Watermarks;
@@ -25,6 +25,8 @@ pub(crate) const HISTORY: u8 = b'h';
 pub(crate) const METADATA: u8 = b'm';
 /// A contradiction, by the replica that it convicts.
 pub(crate) const CONTRADICTIONS: u8 = b'c';
+/// From level 3: a member and the revocation of a key of its, by that key.
+pub(crate) const REVOCATIONS: u8 = b'f';
 /// How far the sweep after a split has come.
 pub(crate) const SWEEP: u8 = b's';
 /// A record that a catch-up has yet to copy, by its key.
@@ -131,6 +133,10 @@ pub(crate) fn history_place(row: &[u8]) -> Option<(Epoch, u32)> {
 
 pub(crate) fn contradiction(accused: ReplicaId) -> Vec<u8> {
     encode(&(CONTRADICTIONS, accused))
+}
+
+pub(crate) fn revocation(key: &PublicKey) -> Vec<u8> {
+    encode(&(REVOCATIONS, key))
 }
 
 fn sortable(stamp: Stamp) -> impl Iterator<Item = u8> {

@@ -154,7 +154,8 @@ impl Upgrade {
                 hard.stale = new.stale || !new.has_past;
             }
             Ok(WalRecord::Sealed(seal)) => _ = self.keep_seal(seal),
-            Ok(WalRecord::Transaction { .. } | WalRecord::Batch { .. }) => {}
+            Ok(WalRecord::Transaction { .. } | WalRecord::Batch { .. } | WalRecord::Frozen(..)) => {
+            }
         }
     }
 

@@ -44,6 +44,8 @@ pub(super) fn validity(
 pub(super) fn admit(cx: &mut Context, table: &mut Table, case: Case) -> Result<(), Objection> {
     let Case { handle, header, part } = case;
     let change = part.charter_record().and_then(Proposal::from_record);
+    cx.require_unfrozen_author(header, change.as_ref().map(|(_, change)| change))
+        .map_err(|violation| Objection::Abort(Reason::Denied(violation)))?;
     // So whatever members sign, the level rises only if 4 replicas of every shard can go on.
     if change.as_ref().is_some_and(|(_, change)| !cx.levels.contains(change.terms.level)) {
         return Err(Objection::Abort(Reason::Level));

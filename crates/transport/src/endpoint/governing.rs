@@ -57,7 +57,7 @@ impl Endpoint {
             Stage::Dialling(replica) => is_retired(Party::Replica(replica)),
             Stage::Open(party) => is_retired(party),
             // It will be identified by the new charter.
-            Stage::Accepting => false,
+            Stage::Accepting | Stage::Courier | Stage::Delivered => false,
         });
         for id in Vec::from_iter(retired.map(|(id, _)| id)) {
             self.close(id, Fault::Rejecting(Rejection::UnknownKey));

@@ -164,12 +164,22 @@ impl Endpoint {
         let connection = &self.connections[id];
         let mut stage = connection.stage;
         if stage == Stage::Accepting && !connection.stream.is_handshaking() {
-            stage = self.open(id)?;
+            stage = match connection
+                .stream
+                .peer()
+                .is_ok_and(|key| self.credentials.roll.is_courier(&key))
+            {
+                true => self.set_stage(id, Stage::Courier),
+                false => self.open(id)?,
+            };
         }
         for frame in frames.drain(..) {
             match (frame, stage) {
                 (Frame::Message(message), Stage::Open(party)) => {
                     self.deliver(id, party, message)?
+                }
+                (Frame::Message(message), Stage::Courier) => {
+                    stage = self.take_from_courier(id, message)?
                 }
                 (Frame::Welcome, Stage::Dialling(_)) => stage = self.open(id)?,
                 (Frame::Goodbye(rejection), _) => return Err(Fault::Rejected(rejection)),

@@ -1,6 +1,7 @@
 //! Endpoints that talk over loopback.
 
 mod common;
+mod couriers;
 mod dialling;
 mod gathering;
 mod long_lists;

@@ -136,7 +136,11 @@ impl Forge {
     /// verdict that it cannot show, or never comes to an end.
     fn pad(&mut self, wire: &mut Wire, hand_over: &mut HandOver) {
         hand_over.listed.iter_mut().for_each(|listed| listed.holding = Holding::Committed);
-        let Rest::End { hellos, positions } = &mut hand_over.rest else { return };
+        let (Rest::End { hellos, positions } | Rest::EndWithFreezes { hellos, positions, .. }) =
+            &mut hand_over.rest
+        else {
+            return;
+        };
         if wire.one_in(2) {
             hellos.iter_mut().chain(positions).for_each(|signed| postdate(wire, signed));
         }

@@ -35,6 +35,11 @@ impl World {
         proposal
     }
 
+    /// The key that speaks for a member at present.
+    pub fn member_key(&self, member: MemberId) -> SecretKey {
+        key_in(self.charter.at(self.now), Party::Member(member))
+    }
+
     /// The key that a seat had before the newest version gave it another. Anyone may have it now.
     #[track_caller]
     pub fn retired_key(&self, replica: ReplicaId) -> SecretKey {

@@ -1,0 +1,103 @@
+//! **Invariant: a replica that holds a key's revocation casts no new yes vote for that key, or for a change that
+//! needs its signature, and answers none of its reads. It never gives a revocation up.**
+//!
+//! This is the set that it holds, and all that voting and reading ask of it. `lifecycle/freezing.rs` fills it.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use ledgerline_protocol::{
+    Charter, Header, Level, MemberId, Party, Proposal, PublicKey, Refusal, Revocation, Timestamp,
+    Violation,
+};
+
+use super::Context;
+use crate::io::{Store, WalRecord};
+use crate::state::{Ledger, schema};
+
+/// At most one for each key that the chain has ever given a member. It is nearly always empty.
+#[derive(Default)]
+pub(crate) struct Revocations(BTreeMap<MemberId, Vec<Revocation>>);
+
+impl Revocations {
+    pub(super) fn load(ledger: &Ledger<impl Store>, charter: &Charter) -> Revocations {
+        let (space, mut held) = (schema::REVOCATIONS, Revocations::default());
+        if charter.level() >= Level::THIRD {
+            ledger.store().scan(None, &schema::start(space), &schema::end(space), &mut |_, row| {
+                if let Some((member, revocation)) = ledger.parse(row) {
+                    held.0.entry(member).or_default().push(revocation);
+                }
+                ControlFlow::Continue(())
+            });
+        }
+        held
+    }
+
+    pub fn has(&self, member: MemberId, key: &PublicKey) -> bool {
+        self.0.get(&member).is_some_and(|held| held.iter().any(|it| it.key == *key))
+    }
+}
+
+impl<S: Store + ?Sized> Context<S> {
+    /// Whether the key that speaks for `member` at this `time` is frozen.
+    #[inline]
+    fn is_frozen(&self, member: MemberId, time: Timestamp) -> bool {
+        self.revocations.0.get(&member).is_some_and(|held| {
+            let key = self.charter.at(time).key_of(Party::Member(member));
+            held.iter().any(|it| Some(it.key) == key)
+        })
+    }
+
+    /// A connection is that of the key which the charter of this moment gives its member.
+    pub fn require_unfrozen_reader(&self, member: MemberId) -> Result<(), Refusal> {
+        match self.is_frozen(member, self.now) {
+            true => Err(Refusal::Denied(Violation::Frozen)),
+            false => Ok(()),
+        }
+    }
+
+    /// For a part that has passed rule 1, so that each signature on a `change` is another member's.
+    pub fn require_unfrozen_author(
+        &self,
+        header: &Header,
+        change: Option<&Proposal>,
+    ) -> Result<(), Violation> {
+        if self.is_frozen(header.author(), header.ts()) {
+            return Err(Violation::Frozen);
+        }
+        let Some(change) = change else { return Ok(()) };
+        let charter = self.charter.at(header.ts());
+        let counts = |key| matches!(charter.party(key), Some(Party::Member(it)) if !self.revocations.has(it, key));
+        match change.signatures.iter().filter(|it| counts(&it.key)).count() {
+            signed if signed < charter.terms().threshold.into() => Err(Violation::FrozenSigner),
+            _ => Ok(()),
+        }
+    }
+
+    /// The first time that a freeze may still matter for, since we vote on none that we have closed.
+    pub fn freezes_matter_from(&self) -> Timestamp {
+        self.open_from().min(self.now)
+    }
+
+    /// Those of the keys that count at `time` or later.
+    pub fn revocations_from(&self, time: Timestamp) -> Vec<Revocation> {
+        let held = self.revocations.0.values().flatten();
+        held.filter(|it| self.charter.member_from(time, &it.key).is_some()).copied().collect()
+    }
+
+    /// Holds a genuine revocation for good. The log has it until the store has made a later epoch durable, and with
+    /// that its row. The row also goes into backups, and into the seed of a split.
+    pub fn keep_revocation(&mut self, member: MemberId, revocation: Revocation) {
+        self.effects.log(self.sealed() + 1, WalRecord::Frozen(member, revocation));
+        self.effects.sync_log();
+        self.replay_revocation(member, revocation);
+    }
+
+    pub fn replay_revocation(&mut self, member: MemberId, revocation: Revocation) {
+        if !self.revocations.has(member, &revocation.key) {
+            self.revocations.0.entry(member).or_default().push(revocation);
+            let row = schema::put(schema::revocation(&revocation.key), &(member, revocation));
+            self.ledger.write(vec![row]);
+        }
+    }
+}
