@@ -1,0 +1,41 @@
+# Freezing a stolen key
+
+## The problem
+
+An independent trial submitted a routine amendment with six days' notice, and then tried to replace a leaked key. The
+replacement was refused until the first took effect, and the old key went on writing. Even with nothing pending, Harbor
+needs 171 of 340 signatures. A member could not switch off its own key.
+
+## The invariant, stated first
+
+1. A replica that holds a key's revocation casts no new yes vote for that key, or for a change that needs its signature,
+   and answers none of its reads.
+2. It holds only what that key signed, confirms only what it has synced, and gives nothing up.
+3. Once four replicas of a shard have confirmed, in step, three honest ones there hold it whenever they vote.
+4. What one honest replica holds reaches all that it can reach within a second.
+
+Three is the number because a commit takes four yes votes, and two honest replicas and the liar are three.
+[The manual](../docs/internals/freezing.md) has the rest of the argument.
+
+## Options
+
+Only the chosen design was built. The others were rejected on paper, for the reasons given.
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| What is a freeze? | A signed fact in a set that only grows | **A transaction that creates a record in every shard.** One shard that is down would block it everywhere. With one for each shard, someone must come back to finish, and a new shard has no record. It would need an author, a quota and a seal, and catch-up and splits would have to carry a row that belongs to no group. **An amendment with one signature.** It waits behind a pending one, which is the bug, and links must stay checkable by the threshold alone |
+| How does it arrive? | A courier: TLS under a public key, one message | **The member's own connection.** The thief can hold all 64, use up the budget for bad signatures, or fill the output queue, and the safe has no key. **Another member's connection** needs someone else's help. **A second key in the charter** needs an amendment before any existing member is protected. **The revocation inside the TLS handshake** saves a stage, but bends RFC 7250 |
+| Where is it kept? | A log record, and a private row | **The log alone** must write it again in each epoch, and neither a seed nor a backup has the log. **The store alone** is durable only by sealed epochs, which may have stopped |
+| How does a lost disk get it back? | On the last page of each hand-over | **By gossip alone,** a replica could vote before it had heard. With three holders and a liar, that is one vote too many |
+| How does it spread? | The whole list, twice a second, to peers and to the same seat of other shards | **Digests and pulls** save nothing while the list is empty or short, and add a protocol. **All to all** is 6 times the messages for no more reach |
+| Does a returning shard wait for the others? | No. It asks three times or more while it is fenced | If it waited, one region's outage would keep every other from restarting |
+| Where is the key refused? | In the replica, with a no vote and a denial | **In the transport.** The member could not learn what became of its calls in flight, and the simulator would not run the rule |
+
+## What is left open
+
+- A key is frozen for good, and its signature counts on no amendment. If the unfrozen members are fewer than the
+  threshold, the charter is stuck. `propose` refuses a threshold of all members, and `freeze` refuses that case too.
+  Neither knows how many other keys are frozen.
+- A consortium that is founded again after a lost shard inherits no freeze. Its outline must give the member a new key.
+- A courier cannot fetch the chain, so it reports only on the shards of its file. The others learn by gossip.
+- A revocation names no consortium, because `keygen` runs before there is one. It freezes the key wherever it is shown.
