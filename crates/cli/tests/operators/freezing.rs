@@ -5,7 +5,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Command, Output};
 
-use ledgerline_client::{Error, FreezeOptions, Revocation, SecretKey, Start, Violation, freeze};
+use ledgerline_client::{
+    Error, FreezeOptions, Revocation, SecretKey, Start, Verdict, Violation, freeze,
+};
 use ledgerline_cluster::Plan;
 use ledgerline_protocol::{Level, MemberId, ShardId};
 
@@ -22,12 +24,12 @@ fn run(folder: &Path, words: &str) -> Output {
 
 #[track_caller]
 fn assert_ends(output: Output, code: i32, words: &str) {
-    assert_fails_with(&output, words);
-    assert_eq!(output.status.code(), Some(code));
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(code) && said.contains(words), "{output:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_freeze_reaches_a_shard_that_was_down_and_outlasts_every_restart_and_a_lost_disk() {
+async fn a_freeze_reaches_a_shard_that_was_down_and_outlasts_restarts_a_lost_disk_and_a_restore() {
     let mut cluster = TestCluster::start(&Plan::new(2, 8).with_liars(|_| "stale".into()));
     let folder = cluster.dir().to_owned();
     let run = |words: &str| run(&folder, words);
@@ -60,8 +62,13 @@ async fn a_freeze_reaches_a_shard_that_was_down_and_outlasts_every_restart_and_a
     printed_by(&run("put rec/r0/g/news unseen --as m1"));
     assert_eq!(feed.next().await.err(), denied);
 
+    cluster.wait_until_sealed();
+    printed_by(&run("backup take --data data/s1-3 --to backups"));
     cluster.kill_all().unwrap();
-    fs::remove_dir_all(cluster.data_dir(replica(0, 3))).unwrap();
+    for lost in [replica(0, 3), replica(1, 3)] {
+        fs::remove_dir_all(cluster.data_dir(lost)).unwrap();
+    }
+    printed_by(&run("backup restore backups --data data/s1-3"));
     cluster.replicas().into_iter().for_each(|it| cluster.restart(it).unwrap());
     cluster.wait_ready().unwrap();
     for words in [
@@ -73,6 +80,10 @@ async fn a_freeze_reaches_a_shard_that_was_down_and_outlasts_every_restart_and_a
         assert_ends(run(&format!("{words} --as m7")), 5, FROZEN);
     }
     assert_eq!(printed_by(&run("get rec/r0/g/before --as m1")).trim(), "stands");
+    assert!(!cluster.log(replica(1, 3)).contains("discard"), "{}", cluster.log(replica(1, 3)));
+    let auditor = cluster.client(1).await;
+    let audit = patiently(|| auditor.audit(ShardId(1))).await.unwrap();
+    assert!(audit.replicas[1..].iter().all(|(_, it)| *it == Verdict::Sound), "{audit:?}");
     let status: serde_json::Value =
         serde_json::from_str(&printed_by(&run("status --json --as m7"))).unwrap();
     assert_eq!(status["frozen"], serde_json::json!([{ "member": "m7", "shards": [0, 1] }]));
