@@ -45,12 +45,13 @@ core:
 	cargo test --release --locked --no-fail-fast $(CORE_CRATES:%=--package ledgerline-%) -- $(TEST)
 
 # A newcomer's first check: the protocol's own tests, and simulated clusters with liars and crashes. It builds no RocksDB.
-SMOKE_FLAGS := --release --locked $(addprefix --package ledgerline-,protocol commit replica sim)
+# A test of the simulator's is among them, so that this one command builds the simulator too.
 smoke: export CARGO_TARGET_DIR := target/smoke
 smoke: export CARGO_PROFILE_RELEASE_OPT_LEVEL := 1
 smoke:
-	cargo test $(SMOKE_FLAGS) --quiet --lib --test protocol --test session
-	cargo run --release --locked --quiet --package ledgerline-sim --bin ledgerline-sim -- --seeds 100
+	cargo test --release --locked $(addprefix --package ledgerline-,protocol commit sim) \
+		--test protocol --test session --test exhaustion -- --quiet
+	target/smoke/release/ledgerline-sim --seeds 100
 
 # Everything is built first, and then every part is checked, even if another fails. A large machine works on
 # the parts side by side. journal/a-quicker-suite.md has the timings.

@@ -6,6 +6,8 @@ import { showCluster, showUnknown } from "./cluster.js";
 import { byId } from "./page.js";
 import "./receipts.js";
 
+const isAsking = () => !byId("sign-in").hidden;
+
 function askForToken(why = "") {
   for (const part of document.querySelectorAll("main, #summary, #member, #toolbar")) part.hidden = true;
   byId("sign-in").hidden = false;
@@ -14,14 +16,14 @@ function askForToken(why = "") {
 }
 
 function showStatus(status) {
-  if (signedOut.aborted) return;
+  if (isAsking()) return;
   document.querySelector("main").hidden = false;
   showCluster(status);
   import("./panels.js");
 }
 
 function showFailure({ kind, message }) {
-  if (signedOut.aborted) return;
+  if (isAsking()) return;
   if (kind === "out-of-scope") askForToken(`The token does not open the console: ${message}.`);
   else showUnknown(kind === "no-answer" ? NO_ANSWER : `The gateway gives no status: ${message}`);
 }
