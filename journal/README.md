@@ -142,6 +142,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Naming the cause: clocks, seals and expired history](naming-the-cause.md)
 - [One request for each idempotency key](one-request-for-a-key.md)
 - [Secondary claims: the cap as a record](secondary-claims.md)
+- [A secondary claim names the claim that it follows](naming-the-earlier-claim.md)
 - [Pricing by the day of service](dates-of-service.md)
 - [One value for each fact of a document](one-value-for-each-fact.md)
 - [Growing a charter without changing its bytes](optional-fields.md)

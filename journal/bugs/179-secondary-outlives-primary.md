@@ -1,6 +1,6 @@
 # 179. A secondary plan's payment stood after the primary claim was corrected
 
-**Open,** in part. **Found by** an earlier check, and shown again by three independent checks of billing.
+**Found by** an earlier check, and shown again by three independent checks of billing.
 
 **How it showed.** The primary denies a scan and the secondary pays $1,200. The primary claim is corrected and paid, and
 the hospital holds $2,400.
@@ -8,7 +8,27 @@ the hospital holds $2,400.
 **Cause.** What is left is the hospital's word when it bills. No insurer can see another's rulings. The right amount is
 known only at the new ruling, whose insurer can neither see the secondary nor debit the hospital.
 
-**Fix.** The three events can come in any order, and each order has its rule.
+**Fix.** The later claim [names the version that it rests on](../naming-the-earlier-claim.md), and is refused unless that
+stands, has been ruled on and has its figures. Whatever withdraws that version reopens it, or is refused.
+
+| what the first fix had left | now |
+|---|---|
+| Either claim is a FHIR Claim or was typed, or their `CLM01`s differ | The name links them |
+| The secondary comes between a correction and its ruling | It is refused, since the correction has no ruling |
+| The void is made without the keyring, or the secondary cannot be corrected | The void is refused, if a later claim has named its claim |
+| The plans' ids for the patient differ, with no table `filed` | The link has the later claim's key |
+| An insurer accepts the doubt | The copy has nothing left, so the replicas let no ruling pay |
+| The denied service is billed anew under another number | That bill is refused, in any form |
+
+**What cannot be known.** A plan outside the exchange is the hospital's word, and so is saying that a plan is outside. A
+link cannot be read once the hospital has given up its keys for good. Secondaries from before this fix have no link, so
+`claim upgrade` links those whose primary it can find, and lists those that no longer agree with it.
+
+**Test.** `billing/accounts/later.rs`, and the random chains of three plans in `billing/chains.rs`.
+
+## The first fix, which a272ed92 has
+
+It matched claims by likeness. The three events can come in any order, and each order has its rule.
 
 | the last to come | what is done |
 |---|---|
@@ -30,7 +50,7 @@ that release's notes.
 - The first insurer learns that the next plan has been billed, and for no more than its own ruling left.
 - Over HTTP and in Python, only the claim's history tells of a reopening.
 
-**What is left.** The payment still stands in these cases, so the hospital must correct the secondary itself:
+**What it left.** The payment still stood in these cases:
 
 | case | why |
 |---|---|
@@ -69,6 +89,3 @@ Our own tests found that a secondary for a denied line was held if an equal line
 it would miss one that is not yet paid, and leave nothing open to show what is owed. Refusing the correction would stop
 ordinary billing, and so would reopening at every correction, as for a mended diagnosis. Correcting the secondary after
 the new ruling needs a hospital's process that watches for rulings, and an 837 that the hospital never wrote.
-
-**Test.** `billing/accounts/later.rs`. Three there, and `nor_do_two_plans_pay_more_if_the_first_has_changed_its_terms`, are
-expected to fail.

@@ -1,6 +1,6 @@
 # 180. An 837 that was held up for hours could undo a newer correction of another form
 
-**Open** for a hospital east of UTC that gives no `time_zone`. **Found by** the work on the order of versions.
+**Found by** the work on the order of versions.
 
 **How it showed.** An 837 replacement is made, the claim is corrected by hand two hours later, and then the file is sent
 for the first time. It replaced the newer correction.
@@ -12,15 +12,15 @@ and the later arrival won.
 that correction's number, or by its time. The directory's new `time_zone` makes that exact to two minutes.
 
 **Cost.** Without `time_zone`, a fresh file from New York looks just like one from a clock on UTC that is five hours
-old. So for those hours it is rejected, with both ways out. A zone takes the system's `tzdata`.
+old. So it is rejected, with both ways out, for up to 26 hours after such a correction. A zone takes the system's `tzdata`.
 
-**What it assumes.** Without `time_zone`, a clock is not ahead of UTC unless its file arrives before its own time. X12
-is American, and allowing for 14 hours would reject each hospital's files for most of a day. A hospital east of UTC must
-give its zone. Its file of nine hours ago is byte for byte a fresh one from a clock on UTC, so no rule can be right for both.
+**Wrong at first.** Without `time_zone`, a clock was taken not to be ahead of UTC unless its file arrived before its own
+time, since X12 is American. But a file of nine hours ago from Tokyo is byte for byte a fresh one from a clock on UTC, and it
+undid the correction. No rule can accept rightly in both zones, but refusing is safe in both, so that guess is gone.
 
 **What else was considered.** No set is made after it arrives, so a claim's earlier files bound its sender's zone. But
 that can only show an entry to be older, and never newer. The machine's own zone need not be the billing system's.
 
 **Test.** `an_837_of_two_hours_ago_undoes_no_correction_by_hand` and
 `a_time_zone_or_the_latest_number_puts_an_837_after_a_correction_of_another_form`.
-`nor_does_one_from_east_of_utc_with_no_time_zone` is expected to fail.
+`nor_does_one_from_east_of_utc_with_no_time_zone` shows the second.

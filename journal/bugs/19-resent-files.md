@@ -50,3 +50,10 @@ A `related` that was written as an array was read as a correction but had arrive
 **Found by a third check.** The first of those mends let another old correction in. A change back took the arrival of the first Claim that had said the same,
 so one that was passed over between the two seemed later than both. A Claim is now judged by its content's arrival, and leaves its own:
 `fhir_a_correction_that_was_passed_over_does_not_undo_a_later_change_back`.
+
+**A correction now needs a time.** The case that had no fix is refused instead: a FHIR correction's `created` must have a time of
+day. If its times equal those of the last correction, as when a Claim is edited in place and has no `meta.lastUpdated`, it is refused
+unless it follows that one in a file or names its number. So the arrivals of a correction's `id` and of its charges, which were
+guesses at its age, are gone, with their two notes. Two spellings of one moment in two zones had been put in order by their days.
+The test is `fhir_a_correction_is_refused_unless_its_time_shows_it_to_be_the_newest`. A void's `created` is that of the Claim that
+it was made from, so a void with no `meta.lastUpdated` still goes by its arrival.

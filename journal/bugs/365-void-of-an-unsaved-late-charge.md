@@ -7,12 +7,13 @@
 
 **Cause.** An entry's lines were compared with its claim's only if the account had a saved part.
 
-**Fix.** An 837I that gives only a `CLM01` is ambiguous if it is unlike every version of that claim. It is if it drops
-all the rooms, or else has none of the codes and is a void or has another period.
+**Fix.** An 837I replacement or void must give its claim's number in `REF*F8`, as payers require. A late charge that was
+never saved has none. An 837P may still go by its `CLM01`, unless the account has another bill of about its days.
 
-**Cost.** A stay that is billed again as an outpatient visit must give its `CLP07`.
+**Cost.** The hospital copies the number from the 835, or from the key that `x12 submit` prints.
 
-**What cannot be known.** Where the main bill has no rooms, an entry with one of its codes, or a replacement with its
-period, is just what an ordinary correction looks like. It acts on the main bill.
+**Wrong at first.** An 837I that gave only a `CLM01` was compared with the account's bills, by rooms, codes and period
+(`is_unlike` and `fits_alone`, in a272ed92). But where the main bill has no rooms, an entry with one of its codes is just what
+an ordinary correction looks like, and it took back the main bill. Both guesses are gone.
 
 **Test.** `an_entry_for_a_late_charge_that_was_never_saved_leaves_the_main_bill`.

@@ -1,6 +1,7 @@
 # 367. A FHIR `transaction` held fewer Claims than it had
 
-Found by an independent check of billing. Nothing was saved, and the caller was told.
+Found by an independent check of billing. Nothing was saved, and the caller was told. The fix below, which a272ed92
+has, is **withdrawn:** it let [bug 388](388-one-account-in-two-forms.md) pay twice. A `transaction` holds about 45 Claims.
 
 **How it showed.** On one shard, 445b97c2 saves a Bundle of 160 Claims, each with an `id` and an identifier. One of 130
 was denied as too large.
@@ -29,5 +30,4 @@ correction also had a key for each of its days, and a Claim was refused for one 
 **What else was considered.** Writing all three notes ahead, and reading them aside: a copy that is saved between that and
 the Bundle is then missed.
 
-**Test.** `a_transaction_of_160_claims_fits_in_one_shard`, which also saves 198, twice, and
-`a_large_transaction_voids_long_claims_and_bills_another_insurer_in_their_place`.
+**Test.** `a_transaction_that_does_not_fit_is_refused_whole`.

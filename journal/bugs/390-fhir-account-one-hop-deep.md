@@ -19,4 +19,4 @@ only an original that this release has stored.
 
 **Test.** `associated_claims_are_one_account_whichever_of_them_each_names`.
 
-**What is left** is within one large Bundle, and is open as [bug 388](388-one-account-in-two-forms.md).
+**What was left,** within one large Bundle, went with [bug 388](388-one-account-in-two-forms.md).

@@ -205,8 +205,8 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [176. A snapshot's scan or listing that needed over 5 s always failed](176-one-deadline-for-a-scan.md)
 - [177. After a short stop, a replica whose link was a third full never catches up](177-copies-fill-the-link.md)
 - [178. A replica that restarted before its new address was due listened there, and said that it was ready](178-address-not-yet-due.md)
-- [179. A secondary plan's payment stood after the primary claim was corrected](179-secondary-outlives-primary.md) (**open**)
-- [180. An 837 that was held up for hours could undo a newer correction of another form](180-zoneless-time.md) (**open**)
+- [179. A secondary plan's payment stood after the primary claim was corrected](179-secondary-outlives-primary.md)
+- [180. An 837 that was held up for hours could undo a newer correction of another form](180-zoneless-time.md)
 - [181. A secondary Claim that the first release stored could not be priced](181-stored-secondary-not-priced.md)
 - [182. An 837 with a level missing was paid for the wrong patient, or to the wrong hospital](182-missing-hl.md)
 - [183. A plan was paid as primary beside another primary, or as its own secondary](183-two-plans-in-one-place.md)
@@ -414,7 +414,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [385. A late charge stopped the correction of the next period's bill](385-late-charge-of-another-period.md)
 - [386. From afar, an account of many bills could not be corrected](386-account-of-many-bills.md)
 - [387. A coded late charge was paid again as part of a replacement's sum](387-coded-late-charge-in-a-sum.md)
-- [388. One account was paid once as an 837 and once as a FHIR Claim](388-one-account-in-two-forms.md) (**open**)
+- [388. One account was paid once as an 837 and once as a FHIR Claim](388-one-account-in-two-forms.md)
 - [389. Another NPI, `CLM01` or parent took a bill out of its account](389-bills-left-their-account.md)
 - [390. FHIR parts were compared only if they named the very same Claim](390-fhir-account-one-hop-deep.md)
 - [391. Two mirrors did not take turns if PostgreSQL's default isolation was stricter](391-mirrors-under-repeatable-read.md)

@@ -274,6 +274,7 @@ def submit(
     reference: str,
     place: int | None = None,
     left: list[int] | None = None,
+    after: ClaimId | str | None = None,
     document: bytes | None = None,
 ) -> Operation[int]:
     """The hospital bills the insurer, and learns how much the contract allows.
@@ -288,6 +289,7 @@ def correct(
     id: int,
     place: int | None = None,
     left: list[int] | None = None,
+    after: ClaimId | str | None = None,
     reference: str | None = None,
     document: bytes | None = None,
 ) -> Operation[int]:

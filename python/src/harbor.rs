@@ -285,6 +285,21 @@ pub fn refund(claim: &ClaimId, amount: Cents) -> Operation {
     Operation::new(rust::Refund { claim: claim.0.clone(), amount, note: Vec::new() }, Reply::of)
 }
 
+/// A `ClaimId`, its key, or "outside".
+pub struct After(Vec<rust::ClaimId>);
+
+impl FromPyObject<'_, '_> for After {
+    type Error = PyErr;
+
+    fn extract(given: Borrowed<'_, '_, PyAny>) -> PyResult<After> {
+        if let Ok(claim) = given.cast::<ClaimId>() {
+            return Ok(After(vec![claim.borrow().0.clone()]));
+        }
+        let after = given.extract::<String>()?.parse::<rust::After>();
+        after.map(|it| After(it.0)).map_err(pyo3::exceptions::PyValueError::new_err)
+    }
+}
+
 fn bill(
     claim: rust::ClaimId,
     lines: Vec<Line>,
@@ -296,33 +311,44 @@ fn bill(
 }
 
 #[pyfunction]
-#[pyo3(signature = (claim, lines, *, reference, place = None, left = None, document = None))]
+#[pyo3(signature = (claim, lines, *, reference, place = None, left = None, after = None, document = None))]
 pub fn submit(
     claim: &ClaimId,
     lines: Vec<Line>,
     reference: String,
     place: Option<u8>,
     left: Option<Vec<Cents>>,
+    after: Option<After>,
     document: Option<Vec<u8>>,
 ) -> Operation {
-    let submit =
-        rust::Submit { place, left, ..bill(claim.0.clone(), lines, Some(reference), document) };
+    let submit = rust::Submit {
+        place,
+        left,
+        after: after.map(|it| it.0),
+        ..bill(claim.0.clone(), lines, Some(reference), document)
+    };
     Operation::new(submit, Reply::of)
 }
 
 #[pyfunction]
-#[pyo3(signature = (claim, lines, *, id, place = None, left = None, reference = None, document = None))]
+#[expect(clippy::too_many_arguments, reason = "they are keywords")]
+#[pyo3(signature = (claim, lines, *, id, place = None, left = None, after = None, reference = None, document = None))]
 pub fn correct(
     claim: &ClaimId,
     lines: Vec<Line>,
     id: u64,
     place: Option<u8>,
     left: Option<Vec<Cents>>,
+    after: Option<After>,
     reference: Option<String>,
     document: Option<Vec<u8>>,
 ) -> Operation {
-    let with =
-        rust::Submit { place, left, ..bill(claim.0.numbered(id), lines, reference, document) };
+    let with = rust::Submit {
+        place,
+        left,
+        after: after.map(|it| it.0),
+        ..bill(claim.0.numbered(id), lines, reference, document)
+    };
     let correct = rust::WithChosenNumber(rust::Correct { replaces: claim.0.id, with });
     Operation::new(correct, |it| Reply::of(it.returned))
 }

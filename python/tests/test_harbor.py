@@ -289,7 +289,10 @@ def test_a_correction_that_was_left_unsaved_does_not_undo_a_newer_one(
 ) -> None:
     prior = {"coding": [{"code": "prior"}]}
     related = [{"claim": {"identifier": resource["identifier"][0]}, "relationship": prior}]
-    old, new = ({**resource, "related": related, "item": [item]} for item in resource["item"])
+    old, new = (
+        {**resource, "related": related, "item": [item], "created": f"2027-01-08T09:0{minute}:00Z"}
+        for minute, item in enumerate(resource["item"])
+    )
     del old["total"], new["total"]
     text = f"{json.dumps(resource)}\n{json.dumps(old)}"
     parties.hospital.save(fhir.read(text, parties.directory)[0].submit())
@@ -306,7 +309,10 @@ def test_a_correction_that_could_not_be_mapped_does_not_undo_a_newer_one(
 ) -> None:
     prior = {"coding": [{"code": "prior"}]}
     related = [{"claim": {"identifier": resource["identifier"][0]}, "relationship": prior}]
-    old, new = ({**resource, "related": related, "item": [item]} for item in resource["item"])
+    old, new = (
+        {**resource, "related": related, "item": [item], "created": f"2027-01-08T09:0{minute}:00Z"}
+        for minute, item in enumerate(resource["item"])
+    )
     del old["total"], new["total"]
     parties.hospital.save(parties.bill(resource).submit())
     assert parties.hospital.save(fhir.receive(json.dumps(old))).value is None

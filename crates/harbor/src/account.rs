@@ -2,7 +2,7 @@
 //!
 //! This file reads them. What follows from them is decided by pure functions: [`meaning`] says which claim and
 //! version an entry means, and [`overlap`] whether it bills what another claim does. [`later`] keeps the
-//! claims to later plans in step, by what [`ground`] decides. [`care`] finds those that are on no list.
+//! claims to later plans in step, by what [`ground`] decides.
 
 mod associated;
 pub(crate) mod care;
@@ -35,19 +35,11 @@ pub(crate) struct Account {
     pub parts: Vec<Story>,
     /// Its claims to any plan, of the same months.
     pub plans: Vec<Story>,
-    /// Whether its lists have the claim that the entry is for, if that is to be listed.
-    is_listed: bool,
     /// That of a claim between the entry's parties.
     id: ClaimId,
 }
 
 impl Account {
-    /// That of an entry between the parties of `id` which has no number.
-    pub fn empty(id: &ClaimId) -> Account {
-        let (parts, plans) = Default::default();
-        Account { is_split: false, parts, plans, is_listed: true, id: id.clone() }
-    }
-
     /// That of an `entry`, and of the `versions` that it may replace, between the parties of `id`.
     pub async fn read(
         transaction: &Transaction,
@@ -75,9 +67,7 @@ impl Account {
         )?;
         let (is_split, plans) = (parts.is_some(), plans.concat());
         let parts = [parts.unwrap_or_default(), associated].concat();
-        let is_listed =
-            versions.first().is_none_or(|it| plans.iter().any(|story| story.first() == *it));
-        Ok(Account { is_split, parts, plans, is_listed, id: id.clone() })
+        Ok(Account { is_split, parts, plans, id: id.clone() })
     }
 
     /// Reads its parts, for an `entry` that is an interim bill or a late charge, and may be the first such.

@@ -12,7 +12,7 @@ use ledgerline_client::{Key, Transaction};
 use ledgerline_x12::Room;
 
 use crate::account::Account;
-use crate::account::later::{Aftermath, as_reopened};
+use crate::account::later::{as_reopened, reopen_after};
 use crate::account::overlap::Change;
 use crate::days::DAY;
 use crate::document::Shown;
@@ -22,7 +22,7 @@ use crate::story::{first_id, lineage, opened_lineage};
 use crate::submitting::fetch_terms;
 use crate::{
     Cents, Claim, ClaimId, Day, Error, Line, Operation, Payment, REVISIONS, Record, Refunded,
-    Response, Stage, Status, Story, Submit, Version, Voided, bodies, origin, x12,
+    Response, Stage, Status, Story, Submit, Voided, bodies, origin, x12,
 };
 
 /// The hospital withdraws a claim for good. It gives back what it still holds of any payment, and
@@ -55,19 +55,7 @@ impl Operation for Void {
 impl Amendment for Void {
     async fn amend(&self, transaction: &Transaction) -> Result<(Cents, Vec<String>), Error> {
         let id = &as_reopened(transaction, self.claim.stored(transaction.vault()).await?).await?;
-        let returned = withdraw(transaction, id, None, &self.note).await?;
-        let reopen = async {
-            let story = Story::read(transaction, id.clone()).await?;
-            let (Version { id, claim, .. }, versions) =
-                (story.latest(), Vec::from_iter(story.claims()));
-            let account = Account::read(transaction, id, &claim.record, &versions).await?;
-            Ok(account.reopen_after(transaction, &story, &[], None).await?.doubts)
-        };
-        match Box::pin(reopen).await {
-            // A void needs no keyring.
-            Err(Error::Locked(_)) => Ok((returned, Vec::new())),
-            doubts => Ok((returned, doubts?)),
-        }
+        withdraw(transaction, id, None, &self.note).await
     }
 }
 
@@ -118,21 +106,11 @@ impl Amendment for Correct {
         if !account.is_empty() {
             account.admit(&Change::new(&entry, &versions, story.latest().ruling()))?;
         }
-        let next = Claim {
-            place: Some(earlier[0].record.place_in_order()),
-            left: with.left.clone(),
-            ..entry.clone()
-        };
-        let Aftermath { doubts, passed_on } =
-            Box::pin(account.reopen_after(transaction, &story, &[], Some(&next))).await?;
         let first = first_id(&stored, &earlier).revealed(vault).await?;
         let first = earlier[earlier.len() - 1].with(&first);
         Account::join(transaction, first, &[&versions[..], &[&entry]].concat()).await?;
         let typed_at = with.mark.is_none().then(|| micros(transaction.client().now().date()));
-        Ok((
-            replace(transaction, &stored, &with, Claim { typed_at, passed_on, ..entry }).await?,
-            doubts,
-        ))
+        replace(transaction, &stored, &with, Claim { typed_at, ..entry }).await
     }
 }
 
@@ -182,7 +160,7 @@ pub(crate) async fn replace(
     id: &ClaimId,
     with: &Submit,
     draft: Claim,
-) -> Result<Corrected, Error> {
+) -> Result<(Corrected, Vec<String>), Error> {
     let id = id.stored(transaction.vault()).await?;
     let earlier = opened_lineage(transaction, &id).await?;
     let revision = earlier[0].record.revision;
@@ -190,23 +168,25 @@ pub(crate) async fn replace(
         return Err(Error::Revisions);
     }
     let successor = with.claim.stored(transaction.vault()).await?.id;
-    let (returned, is_namesake, ()) = try_join!(
+    let ((returned, told), is_namesake, ()) = try_join!(
         withdraw(transaction, &id, Some(successor), &with.note),
         x12::is_namesake(transaction, &draft, &earlier, &id.payer),
         fetch_terms(transaction, &id),
     )?;
     let claim = Claim { replaces: Some(id.id), revision: revision + 1, is_namesake, ..draft };
-    Ok(Corrected { returned, allowed: with.file(transaction, claim, &earlier).await? })
+    Ok((Corrected { returned, allowed: with.file(transaction, claim, &earlier).await? }, told))
 }
 
+/// Gives what has gone back to the insurer, and what the hospital is to be told of the later claims that this reopens.
 pub(crate) async fn withdraw(
     transaction: &Transaction,
     id: &ClaimId,
     replaced_by: Option<u64>,
     note: &[u8],
-) -> Result<Cents, Error> {
+) -> Result<(Cents, Vec<String>), Error> {
     let id = &id.stored(transaction.vault()).await?;
-    let (status, payment, refunded) = try_join!(
+    let (told, status, payment, refunded) = try_join!(
+        reopen_after(transaction, id),
         find::<Status>(transaction, id.status_key()),
         find::<Payment>(transaction, id.payment_key()),
         find::<Refunded>(transaction, id.refund_key()),
@@ -221,7 +201,7 @@ pub(crate) async fn withdraw(
     bodies::create(transaction, id.void_key(), void.to_value()).await?;
     transaction.put(id.status_key(), Status { stage, note: Vec::new() }.to_value());
     transfer(transaction, &id.provider, &id.payer, returned);
-    Ok(returned)
+    Ok((returned, told))
 }
 
 /// The insurer closes a voided claim. What it took of the deductible is returned, and restored to the

@@ -1,29 +1,28 @@
 //! A claim that has come from a billing system, which may send it any number of times.
 
 mod aliases;
-mod fitting;
 
 use borsh::BorshSerialize;
 use futures::future::{BoxFuture, try_join_all};
 use futures::try_join;
 use ledgerline_client::{Options, Transaction};
 
-use crate::account::later::Aftermath;
 use crate::account::meaning::{
     Candidate, claim_meant, is_of_another_sender, may_be_a_copy, replaced_version,
 };
 use crate::account::overlap::Change;
 use crate::account::{Account, care};
 use crate::amending::{replace, withdraw};
-use crate::delivery::{Entry, Mark, Trail, Unused};
+use crate::delivery::{Entry, Mark, Trail};
 use crate::notes::{Name, Note, Pointer};
 use crate::operations::keep;
 use crate::pseudonyms::require_hidden;
 use crate::submitting::fetch_terms;
 use crate::x12;
-use crate::{Claim, ClaimId, Dated, Error, Line, Operation, Story, Submit, Version, fhir};
+use crate::{Claim, ClaimId, Dated, Error, Operation, Story, Submit, Version, fhir};
 
-const OUTDATED: &str = "the claim to the plan before has changed, and leaves less than this one says, so it waits for a correction or a void";
+const UNNUMBERED: &str = "an 837I replacement or void needs its claim's number in REF*F8: that is the 835's CLP07, and \
+    the end of the claim's key";
 
 /// A FHIR or X12 claim, mapped and ready to save. Saving it again does nothing.
 #[derive(Clone, Debug, BorshSerialize)]
@@ -46,16 +45,6 @@ pub struct Bill {
     pub(crate) doubts: Vec<String>,
     /// The claim that a gateway served, if this was made from one.
     pub(crate) copy_of: Option<ClaimId>,
-    /// What has been [settled ahead](fitting) of its transaction, if anything.
-    #[borsh(skip)]
-    pub(crate) ahead: Option<Standing>,
-}
-
-/// How a new claim stands to its hospital's others.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Standing {
-    is_namesake: bool,
-    is_outdated: bool,
 }
 
 /// Each lists what the earlier claim may be called, all of which must mean the same claim or none.
@@ -133,13 +122,6 @@ impl Bill {
         fhir::id_of(&self.submit.document).is_some_and(|id| taken.all(|it| it != id))
     }
 
-    /// Whether no correction in `story` has its charges.
-    fn has_new_charges(&self, story: &Story) -> bool {
-        let charges = |lines: &[Line]| Vec::from_iter(lines.iter().map(|line| line.billed));
-        let mut taken = story.versions[1..].iter().map(|it| charges(&it.claim.record.lines));
-        taken.all(|it| it != charges(&self.submit.lines))
-    }
-
     /// The id of the claim that was given this name, unless that claim has been lost.
     async fn named(&self, transaction: &Transaction, name: Name) -> Result<Option<u64>, Error> {
         let Some(noted) = Note::Claim(name).read::<Pointer>(transaction).await? else {
@@ -185,6 +167,9 @@ impl Bill {
 
     /// The claim that it replaces or voids.
     async fn target(&self, transaction: &Transaction, ids: &[Earlier]) -> Result<Target, Error> {
+        if ids.is_empty() {
+            return Err(Error::Refused(UNNUMBERED.into()));
+        }
         let entry = self.submit.draft();
         let (found, named) = try_join!(
             try_join_all(ids.iter().map(|by| self.find_all(transaction, *by))),
@@ -197,9 +182,7 @@ impl Bill {
         let saved = candidates.iter().find(|it| self.note_among(&it.story).is_some());
         let story = match saved {
             Some(saved) => saved.story.clone(),
-            None => {
-                claim_meant(&entry, matches!(self.purpose, Purpose::Void(_)), candidates, &account)?
-            }
+            None => claim_meant(&entry, candidates, &account)?,
         };
         let has_anothers_name = named.is_some() && !self.has_named(&story);
         let account = account.without(&story.latest().id);
@@ -207,7 +190,7 @@ impl Bill {
     }
 
     fn as_original(&self) -> Submit {
-        let mark = self.entry.mark(Unused { identifier: true, ..Unused::default() });
+        let mark = self.entry.mark(true);
         Submit { mark: Some(mark.to_text(self.edition)), ..self.submit.clone() }
     }
 
@@ -282,37 +265,22 @@ impl Bill {
         if !account.is_empty() {
             account.admit(&Change::new(&entry, &[], None))?;
         }
-        let Standing { is_namesake, is_outdated } = match self.ahead {
-            Some(standing) => standing,
-            None => self.enlist(transaction, &entry, &account).await?,
-        };
-        submit.file(transaction, Claim { is_namesake, is_outdated, ..entry.clone() }, &[]).await?;
+        let first = Dated::now(transaction, self.id());
+        let (is_namesake, (), ()) = try_join!(
+            x12::is_namesake(transaction, &entry, &[], &self.id().payer),
+            Box::pin(Account::join_as_resource(transaction, first.clone(), &entry)),
+            fetch_terms(transaction, self.id()),
+        )?;
+        Account::join(transaction, first, &[&entry]).await?;
+        submit.file(transaction, Claim { is_namesake, ..entry.clone() }, &[]).await?;
+        Box::pin(account.require_none_passed_over(transaction, &entry, &submit)).await?;
         if is_namesake {
             Box::pin(care::require_unbilled(transaction, self.id(), &entry)).await?;
         }
         for alias in aliases {
             Note::Alias(alias).keep(transaction, Pointer::to(self.id())).await?;
         }
-        let mut doubts = account.reopen_before(transaction, &entry).await?;
-        doubts.extend(is_outdated.then(|| OUTDATED.into()));
-        Ok(Billed { claim: self.id().clone(), effect: Effect::Submitted, doubts })
-    }
-
-    /// Puts an original `entry` on its lists, and settles whose its number is. All of that may outlive its claim.
-    async fn enlist(
-        &self,
-        transaction: &Transaction,
-        entry: &Claim,
-        account: &Account,
-    ) -> Result<Standing, Error> {
-        let first = Dated::now(transaction, self.id());
-        let (is_namesake, (), ()) = try_join!(
-            x12::is_namesake(transaction, entry, &[], &self.id().payer),
-            Box::pin(Account::join_as_resource(transaction, first.clone(), entry)),
-            fetch_terms(transaction, self.id()),
-        )?;
-        Account::join(transaction, first, &[entry]).await?;
-        Ok(Standing { is_namesake, is_outdated: account.has_overtaken(entry) })
+        Ok(Billed::new(self.id().clone(), Effect::Submitted))
     }
 
     async fn note_share(&self, transaction: &Transaction) -> Result<(), Error> {
@@ -327,16 +295,11 @@ impl Bill {
             return self.repeat_unnoted(transaction, noted).await;
         }
         let trail = Trail::read(transaction, &story).await?;
-        let unused = Unused {
-            identifier: has_free_name,
-            id: self.has_new_id(&story),
-            charges: self.has_new_charges(&story),
-        };
-        let (latest, mark) = (story.latest(), self.entry.mark(unused));
+        let (latest, mark) = (story.latest(), self.entry.mark(has_free_name));
         let is_superseded =
-            self.entry.is_superseded(&self.entry.earliest_mark(unused), &trail, true);
-        // To a claim that has been reopened, even the same figures say something new: that they still hold.
-        let confirms = latest.is_held_as_reopened() && !is_superseded && !self.entry.is_reissue;
+            self.entry.is_superseded(&self.entry.earliest_mark(has_free_name), &trail, true);
+        // A claim that has been reopened no longer asks for what its document does.
+        let confirms = latest.claim.record.is_reopened && !is_superseded && !self.entry.is_reissue;
         // A billing system may export a correction again, which then seems to be a new one.
         if latest.void.is_none() && !confirms && self.says_the_same_as(latest) {
             if !is_superseded && !self.entry.is_reissue {
@@ -371,16 +334,13 @@ impl Bill {
         let change = Change::new(&entry, &versions, latest.ruling());
         let restated = account.take_restated(&change);
         account.admit(&change)?;
-        let is_outdated = account.has_overtaken(&entry);
-        let Aftermath { mut doubts, passed_on } =
-            Box::pin(account.reopen_after(transaction, &story, &restated, Some(&entry))).await?;
-        doubts.extend(is_outdated.then(|| OUTDATED.into()));
+        Box::pin(account.require_none_passed_over(transaction, &entry, &with)).await?;
+        let mut doubts = Vec::new();
         for Version { id, .. } in &restated {
             doubts.push(format!("it restates the late charge {}, which is now void", id.id));
-            withdraw(transaction, id, None, &[]).await?;
+            doubts.extend(withdraw(transaction, id, None, &[]).await?.1);
         }
-        replace(transaction, &latest.id, &with, Claim { is_outdated, passed_on, ..entry.clone() })
-            .await?;
+        doubts.extend(replace(transaction, &latest.id, &with, entry.clone()).await?.1);
         // It takes a new name for good, or an original could bill it again.
         if is_renamed {
             Note::Claim(self.name).keep(transaction, Pointer::to(&claim)).await?;
@@ -441,8 +401,7 @@ impl Bill {
     }
 
     async fn void(&self, transaction: &Transaction, ids: &[Earlier]) -> Result<Billed, Error> {
-        let Target { story, account, has_anothers_name, .. } =
-            self.target(transaction, ids).await?;
+        let Target { story, has_anothers_name, .. } = self.target(transaction, ids).await?;
         if has_anothers_name {
             return Err(Error::Ambiguous);
         }
@@ -451,7 +410,7 @@ impl Bill {
             return Ok(repeat_of(claim));
         }
         let trail = Trail::read(transaction, &story).await?;
-        if self.entry.is_superseded(&self.entry.earliest_mark(Unused::default()), &trail, false)
+        if self.entry.is_superseded(&self.entry.earliest_mark(false), &trail, false)
             || self.reports_a_correction(&story, &trail)
         {
             return Err(Error::Superseded);
@@ -463,9 +422,8 @@ impl Bill {
                 false => Err(Error::Replaced),
             };
         }
-        self.require_newer(ids, &story, &trail, &self.entry.mark(Unused::default()))?;
-        withdraw(transaction, &claim, None, &[]).await?;
-        let doubts = Box::pin(account.reopen_after(transaction, &story, &[], None)).await?.doubts;
+        self.require_newer(ids, &story, &trail, &self.entry.mark(false))?;
+        let (_, doubts) = withdraw(transaction, &claim, None, &[]).await?;
         Ok(Billed { claim, effect: Effect::Voided, doubts })
     }
 
@@ -566,9 +524,7 @@ impl Operation for Bill {
             require_hidden(transaction.vault(), &self.id().payer, &self.id().patient).await?;
         }
         let note = Note::Entry(self.entry.known.name);
-        let has_note = self.ahead.is_none() || note.is_there_aside(transaction).await?;
-        if has_note
-            && let Some(noted) = note.read::<Noted>(transaction).await?
+        if let Some(noted) = note.read::<Noted>(transaction).await?
             && !self.is_lost(transaction, noted.0).await?
         {
             return self.repeat(transaction, noted).await;
@@ -582,9 +538,7 @@ impl Operation for Bill {
             (Purpose::Original, None) => self.submit(transaction).await,
             (Purpose::Replace(ids), None) => self.replace(transaction, ids).await,
         }?;
-        if self.ahead.is_none() {
-            note.keep(transaction, (Pointer::to(&billed.claim), self.edition)).await?;
-        }
+        note.keep(transaction, (Pointer::to(&billed.claim), self.edition)).await?;
         Ok(billed)
     }
 }
@@ -600,7 +554,7 @@ impl Operation for Bills {
 
     async fn perform(&self, transaction: &Transaction) -> Result<Vec<Billed>, Error> {
         let mut all = Vec::new();
-        for bill in self.fitted(transaction.client(), |_| Ok(())).await?.iter() {
+        for bill in &self.0 {
             all.push(bill.run(transaction).await?);
         }
         Ok(all)

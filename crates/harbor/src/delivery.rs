@@ -184,17 +184,8 @@ pub(crate) enum Arrival {
     /// An 837's set, which stays the same when a claim in it is mended.
     InSet(Name),
     /// A Claim, which is known again by its `content`, however often a file repeats that. If it is
-    /// mended, it is known only by an `identifier`, an `id` or `charges` that are [`Unused`].
-    Alone { content: Name, identifier: Name, id: Option<Name>, charges: Option<Name> },
-}
-
-/// Which of an entry's names no saved version of its claim has had.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Unused {
-    pub identifier: bool,
-    pub id: bool,
-    /// The original's do not count, since a correction often keeps them.
-    pub charges: bool,
+    /// mended, it is known only by an `identifier` that no saved claim has had.
+    Alone { content: Name, identifier: Name },
 }
 
 /// What a saved entry leaves in the record of the version that it made, so that no loss of a shard can
@@ -297,36 +288,26 @@ impl Trail {
 }
 
 impl Entry {
-    /// Its delivery must have been noted.
-    pub fn mark(&self, unused: Unused) -> Mark {
+    /// Its delivery must have been noted. If it `has_free_name`, no saved claim has had its identifier.
+    pub fn mark(&self, has_free_name: bool) -> Mark {
         let part = match self.arrival {
             Arrival::InSet(set) => set,
-            Arrival::Alone { identifier, .. } if unused.identifier => identifier,
+            Arrival::Alone { identifier, .. } if has_free_name => identifier,
             Arrival::Alone { .. } => self.known.name,
         };
-        let mark = Mark { entry: self.known, made: self.made, arrived: self.arrival_of(part) };
-        match self.arrival {
-            Arrival::Alone { id: Some(id), .. } if unused.id => self.no_later_than(id, mark),
-            _ => mark,
-        }
+        Mark { entry: self.known, made: self.made, arrived: self.arrival_of(part) }
     }
 
-    /// Its mark if it is a copy of an entry with the same content, or the mended form of a correction
-    /// with the same charges. That is likely and not certain, so it can refuse this entry, and is never
-    /// left on the claim to let an older one in.
-    pub fn earliest_mark(&self, unused: Unused) -> Mark {
-        let mark = self.mark(unused);
-        let Arrival::Alone { content, charges, .. } = self.arrival else { return mark };
-        let charges = charges.filter(|_| unused.charges && !unused.identifier && !unused.id);
-        charges.into_iter().chain([content]).fold(mark, |mark, it| self.no_later_than(it, mark))
+    /// Its mark if it is a copy of an entry with the same content. That is likely and not certain, so it can refuse
+    /// this entry, and is never left on the claim to let an older one in.
+    pub fn earliest_mark(&self, has_free_name: bool) -> Mark {
+        let mark = self.mark(has_free_name);
+        let Arrival::Alone { content, .. } = self.arrival else { return mark };
+        Mark { arrived: mark.arrived.min(self.arrival_of(content)), ..mark }
     }
 
     fn arrival_of(&self, part: Name) -> Micros {
         self.delivery.arrivals.get().expect("a bill notes its delivery first")[&part]
-    }
-
-    fn no_later_than(&self, part: Name, mark: Mark) -> Mark {
-        Mark { arrived: mark.arrived.min(self.arrival_of(part)), ..mark }
     }
 
     /// Which edition of it made `version`, if any did.
@@ -406,10 +387,14 @@ impl Entry {
         let corrected_by = match trail.last {
             _ if trail.is_original => None,
             None => trail.typed_at,
+            // Two Claims of one time are in order only within a file.
+            Some(last) if mine.made.is_tied_with(last.made) => {
+                return self.delivery.place_of(&last.entry).is_none();
+            }
             Some(last) if last.made.set.is_some() == mine.made.set.is_some() => None,
             Some(last) => last.made.window(zone).map(|(_, end)| end.min(last.arrived)),
         };
-        corrected_by.is_some_and(|at| trail.time_of(mine).may_be_before(at, mine.arrived, zone))
+        corrected_by.is_some_and(|at| trail.time_of(mine).may_be_before(at, zone))
     }
 
     /// Whether any later entry has been saved: made later, or else later in the file, or else later

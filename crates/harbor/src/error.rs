@@ -67,6 +67,18 @@ pub enum Error {
          charge, or than its document leaves"
     )]
     BadLeft,
+    #[error(
+        "a claim to a later plan must say what it comes after: the key of the claim to the last earlier plan that is \
+         a member's, or `outside` if none is"
+    )]
+    NoEarlierClaim,
+    #[error("not saved: the claim to {payer} that it follows {why}")]
+    Unfounded { payer: String, why: &'static str },
+    #[error(
+        "not saved: claim {claim} was denied one of these services, and {to} has been billed for it. Correct claim \
+         {claim} instead, or first void the claim to {to}. A true repeat takes the modifier 76 or 91"
+    )]
+    DenialPassedOn { claim: u64, to: String },
     #[error("the charter must be amended to Harbor's latest tables before it can hold {0}")]
     OldCharter(&'static str),
     #[error(
@@ -137,7 +149,7 @@ pub enum Error {
     Superseded,
     #[error(
         "not saved: its time does not show it to be newer than the correction {0}. If it is, have it name that \
-         claim. Or give its `created` a time of day, or for an 837 give the directory a `time_zone`"
+         claim. Or give a Claim a later `created`, or for an 837 give the directory a `time_zone`"
     )]
     Unordered(u64),
     #[error(

@@ -48,6 +48,7 @@ pub mod traces;
 mod unknown;
 pub mod x12;
 
+pub use account::later::After;
 pub use adjudicating::{Adjudicate, price};
 pub use amending::{Amendment, Correct, Corrected, Reverse, Void};
 pub use bill::{Bill, Billed, Bills, Effect};

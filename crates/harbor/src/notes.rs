@@ -122,38 +122,25 @@ impl<'a> Note<'a> {
     }
 
     /// What it says, under whichever digest key it was written. That is nothing if it does not open.
-    async fn find(
-        self,
-        transaction: &Transaction,
-        is_aside: bool,
-    ) -> Result<Option<Vec<u8>>, Error> {
-        let get = async |key: Key| match is_aside {
-            true => transaction.get_aside(key).await,
-            false => transaction.get(key).await,
-        };
+    async fn find(self, transaction: &Transaction) -> Result<Option<Vec<u8>>, Error> {
         let all = transaction.vault().digest_keys().await?;
         if all.is_empty() {
-            return Ok(get(self.key(transaction, None)).await?.map(|it| it.to_vec()));
+            return Ok(transaction.get(self.key(transaction, None)).await?.map(|it| it.to_vec()));
         }
         for private in &all {
             let key = self.key(transaction, Some(private));
-            if let Some(value) = get(key.clone()).await? {
+            if let Some(value) = transaction.get(&key).await? {
                 return Ok(Some(private.open(key.as_str(), &value).unwrap_or_default()));
             }
         }
         Ok(None)
     }
 
-    /// It keeps its key out of the transaction, which may so miss a note that is written meanwhile.
-    pub async fn is_there_aside(self, transaction: &Transaction) -> Result<bool, Error> {
-        Ok(self.find(transaction, true).await?.is_some())
-    }
-
     pub async fn read<T: BorshDeserialize>(
         self,
         transaction: &Transaction,
     ) -> Result<Option<T>, Error> {
-        let Some(bytes) = self.find(transaction, false).await? else { return Ok(None) };
+        let Some(bytes) = self.find(transaction).await? else { return Ok(None) };
         borsh::from_slice(&bytes).map(Some).map_err(|_| Error::Malformed("note"))
     }
 
@@ -192,7 +179,7 @@ impl<'a> Note<'a> {
         transaction: &Transaction,
         value: impl BorshSerialize,
     ) -> Result<(), Error> {
-        match self.find(transaction, false).await? {
+        match self.find(transaction).await? {
             Some(_) => Ok(()),
             None => self.write(transaction, &value),
         }

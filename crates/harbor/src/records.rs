@@ -178,9 +178,9 @@ pub struct Claim {
     pub is_namesake: bool,
     /// Whether it only copies the version before it, because the claim to an earlier plan has been taken back.
     pub is_reopened: bool,
-    /// Whether it arrived after the ruling of the earlier plan that it rests on had been overtaken.
+    /// Whether an earlier release found it to rest on a ruling that had been overtaken.
     pub is_outdated: bool,
-    /// As much as the next plan has been billed for, of what the version before it has left to the patient.
+    /// What an earlier release found the next plan to have been billed for, of what the version before it had left.
     pub passed_on: Option<Cents>,
     /// Why its body is not known, if it is not. It then has no reference, document, modifiers or dates of lines.
     pub unopened: Option<Locked>,

@@ -6,7 +6,7 @@ use ledgerline_client::{Client, Transaction};
 use ledgerline_x12::PLACES;
 
 use crate::account::overlap::Change;
-use crate::account::{Account, has_nights};
+use crate::account::{Account, has_nights, later};
 use crate::contracts::Offered;
 use crate::document::{self, Shown};
 use crate::enrolment::Cover;
@@ -29,6 +29,9 @@ pub struct Submit {
     /// What the plan before has left to the patient, of each line.
     #[borsh(serialize_with = "crate::operations::if_stated::<3, _>")]
     pub left: Option<Vec<Cents>>,
+    /// The claims to members' earlier plans that it follows. A typed claim to a later plan must say, even if there is none.
+    #[borsh(serialize_with = "crate::operations::if_stated::<4, _>")]
+    pub after: Option<Vec<ClaimId>>,
     /// The hospital's account number for this care, which is the same in its claims to every plan. Only a correction
     /// may leave it out.
     pub reference: Option<String>,
@@ -43,8 +46,8 @@ type Left = (Vec<Cents>, Option<Cents>);
 
 impl Submit {
     pub fn new(claim: ClaimId, lines: Vec<Line>) -> Submit {
-        let (place, left, reference, mark, document, note) = Default::default();
-        Submit { claim, lines, place, left, reference, mark, document, note }
+        let (place, left, after, reference, mark, document, note) = Default::default();
+        Submit { claim, lines, place, left, after, reference, mark, document, note }
     }
 
     /// As its record has it, but for what depends on other records.
@@ -122,6 +125,13 @@ impl Submit {
             claim.days = (has_places || !contract.calendar.0.is_empty()).then_some(days);
         } else if self.left.is_some() {
             return Err(Error::OldCharter("what is left of a claim that has no 837 or FHIR Claim"));
+        }
+        later::require_no_denial_passed_on(transaction, id, &claim).await?;
+        if place > 1 && self.after.is_none() && self.mark.is_none() {
+            return Err(Error::NoEarlierClaim);
+        }
+        for named in self.after.iter().flatten() {
+            Box::pin(later::link(transaction, id, &claim, named)).await?;
         }
         let status = Status { stage: Stage::Submitted, note: self.note.clone() };
         bodies::create(transaction, id.claim_key(), claim.to_value()).await?;

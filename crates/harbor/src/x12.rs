@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use ledgerline_x12::{Claim, Fault, Findings, Found, Frequency, Interchange, Party, Service, Set};
 
+use crate::account::later::unnamed;
 use crate::bill::{Earlier, Purpose};
 use crate::delivery::{Arrival, Entry, Known, Made, Tally};
 use crate::notes::Name;
@@ -113,12 +114,16 @@ fn bill(claim: &Claim, entry: Entry, directory: &Directory) -> Result<Bill, Unma
     let (account, code) = (claim.account.as_str(), claim.facility.1.as_str());
     // That plan may be with this insurer too, under another policy. Its place then tells the claims apart.
     let placed = |parts: &[&str]| name(&[parts, &["", &claim.responsibility]].concat());
-    let mut payers = claim.earlier.iter().flat_map(|earlier| &earlier.payers);
-    let is_second_policy = payers.any(|id| directory.members.get(id) == Some(&payer));
+    let mut payers = claim.earlier.iter().flat_map(|earlier| &earlier.plans);
+    let is_second_policy = payers.any(|it| directory.members.get(&it.payer) == Some(&payer));
     let own = |parts: &[&str]| if is_second_policy { placed(parts) } else { name(parts) };
     let earlier = || {
         let called = claim.original.as_deref();
         let number = called.and_then(|text| text.parse().ok()).map(Earlier::Numbered);
+        // An account may have interim bills and late charges, even such as were never saved.
+        if is_institutional(&claim.services) {
+            return Vec::from_iter(number);
+        }
         let parts = [called.unwrap_or(account)];
         let later = (claim.responsibility != "P").then(|| Earlier::Named(placed(&parts)));
         number.into_iter().chain(later).chain([Earlier::Named(name(&parts))]).collect()
@@ -135,10 +140,14 @@ fn bill(claim: &Claim, entry: Entry, directory: &Directory) -> Result<Bill, Unma
     let (aliases, name) = (Vec::from_iter(is_second_policy.then(|| name(&parts))), own(&parts));
     let id = ClaimId { region, patient, provider, payer, id: name.id() };
     let (reference, document) = (Some(account.to_owned()), claim.text.clone().into_bytes());
-    let submit = Submit { reference, document, ..Submit::new(id, lines) };
+    let (after, unnamed) = match after(claim, &id, directory) {
+        Ok(all) => (Some(all).filter(|it| !it.is_empty()), None),
+        Err(why) => (None, Some(why)),
+    };
+    let submit = Submit { after, reference, document, ..Submit::new(id, lines) };
     let edition = entry.edition(&entry.arrival, &purpose);
     let Findings { doubts, refusal, .. } = claim.findings(Line::procedures(&submit.lines));
-    let refusal = refusal.or_else(|| objection(claim, &submit.claim, directory));
+    let refusal = refusal.or_else(|| objection(claim, &submit.claim, directory)).or(unnamed);
     Ok(Bill {
         submit,
         purpose,
@@ -150,8 +159,23 @@ fn bill(claim: &Claim, entry: Entry, directory: &Directory) -> Result<Bill, Unma
         refusal,
         doubts,
         copy_of: None,
-        ahead: None,
     })
+}
+
+/// The claims to members that the claim `id` follows, or why they cannot be told.
+fn after(claim: &Claim, id: &ClaimId, directory: &Directory) -> Result<Vec<ClaimId>, String> {
+    let mut all = Vec::new();
+    for plan in claim.earlier.iter().flat_map(|it| &it.plans) {
+        let Some(payer) = directory.members.get(&plan.payer) else { continue };
+        let number = plan.claim.as_ref().and_then(|it| it.parse().ok());
+        let number = number.ok_or_else(|| unnamed(payer))?;
+        let parties = [&id.provider, payer];
+        let Patient { region, id: patient } =
+            patient(&plan.subscriber, plan.dependant.as_ref(), parties, directory)
+                .map_err(|unmapped| unmapped.to_string())?;
+        all.push(ClaimId { region, patient, payer: payer.clone(), ..id.numbered(number) });
+    }
+    Ok(all)
 }
 
 /// What else a claim names as its payee, its patient or its plan, that the `directory` does not take for those of `id`.
@@ -197,7 +221,7 @@ impl Sender {
             versions.into_iter().rev().find_map(sent_as)?;
         Some(Sender {
             provider: provider.id,
-            is_institutional: services.iter().any(|it| it.revenue_code.is_some()),
+            is_institutional: is_institutional(&services),
             place: Some(responsibility).filter(|it| !["U", ""].contains(&it.as_str())),
         })
     }
@@ -219,6 +243,10 @@ impl Sender {
     pub fn agrees_with(&self, other: &Sender) -> bool {
         self.is(other) && self.has_the_place_of(other)
     }
+}
+
+fn is_institutional(services: &[Service]) -> bool {
+    services.iter().any(|it| it.revenue_code.is_some())
 }
 
 fn sent_as(claim: &crate::Claim) -> Option<Claim> {
@@ -251,7 +279,7 @@ pub(crate) fn is_late_charge(claim: &crate::Claim) -> bool {
 
 /// The place of the plan that is billed. The first is 1.
 pub(crate) fn place(claim: &Claim) -> u8 {
-    1 + claim.earlier.as_ref().map_or(0, |earlier| earlier.payers.len() as u8)
+    1 + claim.earlier.as_ref().map_or(0, |earlier| earlier.plans.len() as u8)
 }
 
 /// Whether a claim's document has the segments of an 837's claim, sound or not.

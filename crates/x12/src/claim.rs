@@ -73,7 +73,7 @@ pub struct Party {
     /// What sort of id it has, such as `XX` for an NPI.
     pub qualifier: String,
     pub id: String,
-    /// As `2030-01-31`. Only a dependant's is read, for whom it stands in for an id.
+    /// As `2030-01-31`. For a dependant it stands in for an id.
     pub born: Option<String>,
     pub address: Postal,
     /// An organization's employer identification number.
@@ -209,7 +209,8 @@ impl Party {
         };
         let start = level.iter().position(|segment| segment.is("NM1", code)).ok_or_else(missing)?;
         let (name, own) = (&level[start], until(&level[start..], &["NM1"]));
-        let birth = own.iter().find(|segment| segment.id() == "DMG" && code == "QC");
+        let birth = own.iter().find(|segment| segment.id() == "DMG");
+        let birth = birth.filter(|it| code == "QC" || days(it, 2).is_ok());
         // A provider that cannot have an NPI gives only its tax number.
         let (qualifier, id) = match (name.element(9), find(own, "REF", "EI")) {
             ("", Some(tax)) if code == "85" => ("FI".into(), required(tax, 2, "the tax number")?),

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! CLM
-//!   SBR      another plan         CAS, AMT*D (paid), AMT*EAF (left to the patient), NM1*PR
+//!   SBR      another plan         CAS, AMT*D (paid), AMT*EAF (left to the patient), NM1*IL, NM1*PR, REF*F8
 //!   LX
 //!     SVD    its ruling on a line  CAS, AMT*EAF
 //! ```
@@ -15,8 +15,9 @@ use crate::Kind::*;
 use crate::claim::{cents, find, loops, until};
 use crate::fault::{Code, Wrong};
 use crate::figures::{ADJUSTMENTS, SHARES};
+use crate::hierarchy::SELF;
 use crate::values::scaled;
-use crate::{Claim, Effect, Fault, Figures, PLACES, Remainder, Remark, Report, Segment};
+use crate::{Claim, Effect, Fault, Figures, PLACES, Party, Remainder, Remark, Report, Segment};
 
 /// The codes of `SBR01`, in the order in which plans pay.
 const ORDER: [&str; PLACES as usize] = ["P", "S", "T", "A", "B", "C", "D", "E", "F", "G", "H"];
@@ -27,11 +28,23 @@ const UNKNOWN: [&str; 2] = ["U", ""];
 /// The plans that pay before the one that is billed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EarlierPlans {
-    /// The id of each one's payer, which is empty if it is not given.
-    pub payers: Vec<String>,
-    /// Those of them under which the subscriber has the member id and the group of the billed plan.
+    /// In the order in which they pay.
+    pub plans: Vec<EarlierPlan>,
+    /// The ids of the payers under which the subscriber has the member id and the group of the billed plan.
     pub namesakes: Vec<String>,
     pub remainder: Remainder,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EarlierPlan {
+    /// The id of its payer, which is empty if it is not given.
+    pub payer: String,
+    /// That payer's number for its claim: `REF*F8`.
+    pub claim: Option<String>,
+    /// Its subscriber, who is the billed plan's unless it has an `NM1*IL`.
+    pub subscriber: Party,
+    /// The patient, if that is not its subscriber.
+    pub dependant: Option<Party>,
 }
 
 struct Plan<'a> {
@@ -89,14 +102,14 @@ pub(crate) fn earlier(
     if places.len() <= placed.len() {
         remarks.push(Remark::new("SBR01", Effect::Objection("gives two plans the same place")));
     }
-    let payers = earlier.iter().map(|plan| plan.payer.to_owned()).collect();
+    let plans = earlier.iter().map(|plan| plan.named_in(claim)).collect();
     let alike = earlier.iter().filter(|plan| {
         let member = find(plan.own, "NM1", "IL").map(|it| it.element(9));
         member == Some(&claim.subscriber.id) && plan.own[0].element(3) == claim.group
     });
     let namesakes = alike.map(|plan| plan.payer.to_owned()).collect();
     let remainder = (own > 0).then(|| Remainder::after(&charges, &reports));
-    Ok(remainder.map(|remainder| EarlierPlans { payers, namesakes, remainder }))
+    Ok(remainder.map(|remainder| EarlierPlans { plans, namesakes, remainder }))
 }
 
 /// Rulings that are alike may be of equal parts of a line, but only a balance of their `sum` shows that.
@@ -193,6 +206,28 @@ fn figures<'a>(rulings: &[&'a [Segment]], paid: i64) -> Result<Figures, Fault> {
 }
 
 impl Plan<'_> {
+    fn named_in(&self, claim: &Claim) -> EarlierPlan {
+        let subscriber = find(self.own, "NM1", "IL").map_or(claim.subscriber.clone(), |it| Party {
+            position: it.position,
+            id: it.element(9).into(),
+            ..Party::default()
+        });
+        let patient = match self.own[0].element(2) {
+            SELF => None,
+            "" => claim.dependant.as_ref(),
+            _ => claim.dependant.as_ref().or(Some(&claim.subscriber)),
+        };
+        let number =
+            find(self.own, "REF", "F8").map(|it| it.element(2)).filter(|it| !it.is_empty());
+        EarlierPlan {
+            payer: self.payer.into(),
+            claim: number.map(String::from),
+            subscriber,
+            // At this payer, the patient's id with the billed one may be someone else's.
+            dependant: patient.map(|it| Party { id: String::new(), ..it.clone() }),
+        }
+    }
+
     fn place(&self) -> Option<usize> {
         place_of(self.own[0].element(1))
     }

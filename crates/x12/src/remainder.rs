@@ -45,10 +45,33 @@ impl Budget {
     }
 }
 
+/// What a claim says of one earlier plan's ruling, in cents.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stated {
+    pub paid: Option<i64>,
+    /// The patient's share, and what is left. The hospital may ask for less than that share.
+    pub share: i64,
+    pub left: i64,
+    /// As much of that as is left of each line alone.
+    pub lines: Vec<i64>,
+}
+
+impl Stated {
+    fn of(ruling: &Ruling) -> Stated {
+        let (all, left) = (ruling.all, ruling.left(false));
+        let budget = ruling.budget(left);
+        let own = |at| if budget.is_bundled(at) { 0 } else { budget.lines[budget.line_at[at]].own };
+        let lines = (0..budget.line_at.len()).map(own).collect();
+        Stated { paid: Some(all[Paid] + all[Sent]), share: all.share(), left, lines }
+    }
+}
+
 /// What the patient still owes after the earlier plans.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Remainder {
     cents: i64,
+    /// What it is made from, in the order in which the plans pay.
+    pub plans: Vec<Stated>,
     /// What they have paid in all.
     pub(crate) paid: i64,
     /// The charges, and then one for each plan, out of which every later plan's payment has come.
@@ -80,6 +103,7 @@ impl Remainder {
         let paid = |by: &[Ruling]| by.iter().map(|it| it.all[Paid] + it.all[Sent]).sum();
         let mut all = Remainder {
             cents: charges.iter().sum(),
+            plans: rulings.iter().map(Stated::of).collect(),
             paid: paid(&rulings),
             budgets,
             included,

@@ -89,6 +89,8 @@ pub fn problem(error: Error) -> Problem {
         | Error::BilledTwice(_)
         | Error::BesideErased(..)
         | Error::PlaceTaken(_)
+        | Error::Unfounded { .. }
+        | Error::DenialPassedOn { .. }
         | Error::Replaced
         | Error::Superseded
         | Error::Unordered(_)
@@ -107,6 +109,7 @@ pub fn problem(error: Error) -> Problem {
         | Error::Ending
         | Error::BadPlace
         | Error::BadLeft
+        | Error::NoEarlierClaim
         | Error::Coinsurance
         | Error::DeniedTwice(_)
         | Error::NoLine(_) => ProblemType::Malformed,
@@ -146,6 +149,8 @@ fn without_stored_facts(error: &Error) -> Option<&'static str> {
             "no one offer has fees for all of the claim's procedures and days"
         }
         Error::Place { .. } | Error::NoLeft(_) => "the claim does not fit the plan's place",
+        Error::Unfounded { .. } => "not saved: it does not agree with the claim that it follows",
+        Error::DenialPassedOn { .. } => "not saved: another claim bills some of the same care",
         Error::Document(_) => "not priced, since its document did not follow its format",
         Error::InDoubt { .. } => "not saved, since the ruling is in doubt",
         Error::BilledTwice(_) | Error::BesideErased(..) | Error::PlaceTaken(_) => {
@@ -322,6 +327,8 @@ struct Submit {
     place: Option<u8>,
     /// What the plan before has left to the patient, of each line.
     left_cents: Option<Vec<u32>>,
+    /// With those: the key of the claim to the last earlier plan that is a member's, or `outside` if none is.
+    after: Option<String>,
     /// Your account number for this care, the same for every plan. Required, unless a correction keeps its claim's.
     reference: Option<String>,
     #[serde(default)]
@@ -331,7 +338,11 @@ struct Submit {
 impl Submit {
     fn operation(self) -> Result<harbor::Submit, Problem> {
         let (reference, document) = (self.reference, self.document.into_bytes());
+        let after = self.after.map(|it| it.parse::<harbor::After>()).transpose();
+        let after =
+            after.map_err(|why| Problem::new(ProblemType::Malformed, format!("after: {why}")))?;
         Ok(harbor::Submit {
+            after: after.map(|it| it.0),
             place: self.place,
             left: self.left_cents,
             reference,

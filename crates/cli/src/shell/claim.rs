@@ -168,6 +168,9 @@ struct Billing {
     /// What the plan before has left to the patient. Repeat it for each line.
     #[arg(long, value_name = "DOLLARS", value_parser = parse_dollars)]
     left: Option<Vec<Cents>>,
+    /// The claim to the last earlier plan that is a member's, or `outside` if none is.
+    #[arg(long, value_name = "CLAIM|outside")]
+    after: Option<ledgerline_harbor::After>,
     /// Your account number for this care, the same for every plan. Required, unless a correction keeps its claim's.
     #[arg(long, value_name = "TEXT")]
     reference: Option<String>,
@@ -178,10 +181,18 @@ struct Billing {
 
 impl Billing {
     fn submit(self, claim: ClaimId) -> Submit {
-        let Billing { line: mut lines, procedure, billed, place, left, reference, document } = self;
+        let Billing { line: mut lines, procedure, billed, place, left, after, reference, document } =
+            self;
         lines.extend(procedure.zip(billed).map(|(procedure, billed)| Line::new(procedure, billed)));
         let document = document.unwrap_or_default().into_bytes();
-        Submit { place, left, reference, document, ..Submit::new(claim, lines) }
+        Submit {
+            place,
+            left,
+            after: after.map(|it| it.0),
+            reference,
+            document,
+            ..Submit::new(claim, lines)
+        }
     }
 }
 

@@ -25,6 +25,11 @@ pub fn advised(error: Error) -> anyhow::Error {
             Exit::Other,
             "Send what that plan ruled in the 837 or the Claim, or give --left for each line.",
         ),
+        Error::NoEarlierClaim => (Exit::Other, "Give --after CLAIM, or --after outside."),
+        Error::Unfounded { .. } => (
+            Exit::Conflict,
+            "`ledgerline claim history` shows that claim's latest number and ruling.",
+        ),
         Error::OldCharter(_) => {
             (Exit::Other, "Propose the same outline again: see docs/operate/amending.md.")
         }
@@ -58,6 +63,7 @@ pub fn advised(error: Error) -> anyhow::Error {
         }
         Error::Unordered(_)
         | Error::OtherSender
+        | Error::DenialPassedOn { .. }
         | Error::BilledTwice(_)
         | Error::BesideErased(..)
         | Error::PlaceTaken(_) => (Exit::Conflict, ""),

@@ -4,9 +4,8 @@ use futures::future::try_join_all;
 use ledgerline_client::Transaction;
 
 use super::ground::share_a_service;
-use super::{Account, numbers_of, overlap};
-use crate::notes::{Note, Pointer};
-use crate::{Claim, ClaimId, Error, INSURER, Obstacles, Record, Story, opened, x12};
+use super::overlap;
+use crate::{Claim, ClaimId, Error, Obstacles, Record, Story, opened, x12};
 
 /// What cannot be read for want of a key or a contract must not stop another plan's claim.
 fn unless_out_of_reach<T: Default>(found: Result<T, Error>) -> Result<T, Error> {
@@ -76,35 +75,4 @@ pub(super) fn distinct<S: std::borrow::Borrow<Story>>(all: impl IntoIterator<Ite
     all.sort_by_cached_key(key);
     all.dedup_by_key(|it| key(it));
     all
-}
-
-impl Account {
-    /// Lists and adds its claims to other insurers, for a claim with these `versions` that no [survey](crate::survey)
-    /// has reached. An older build's notes of names lead to those that have the same id for the patient.
-    pub(super) async fn add_unlisted(
-        &mut self,
-        transaction: &Transaction,
-        versions: &[&Claim],
-    ) -> Result<(), Error> {
-        let (members, own) = (&transaction.client().charter().terms().members, &self.id);
-        let others = members.iter().filter(|it| it.role == INSURER && it.name != own.payer);
-        let numbers = numbers_of(versions);
-        let names =
-            others.flat_map(|it| numbers.iter().map(|number| (it.name.clone(), number.clone())));
-        let find = async |(payer, number): (String, String)| {
-            let noted =
-                Note::Claim(x12::name(&payer, &[&number])).read::<Pointer>(transaction).await?;
-            let like = ClaimId { payer, ..own.clone() };
-            Ok::<_, Error>(
-                noted.filter(|it| it.is_to(&like.numbered(it.id))).map(|it| like.numbered(it.id)),
-            )
-        };
-        let found = try_join_all(Vec::from_iter(names).into_iter().map(find)).await?;
-        for story in stories_of(transaction, found.into_iter().flatten().collect()).await? {
-            let first = story.versions[0].claim.with(&story.versions[0].id);
-            Account::join(transaction, first, &Vec::from_iter(story.claims())).await?;
-            self.plans.push(story);
-        }
-        Ok(())
-    }
 }

@@ -2,178 +2,310 @@
 //!
 //! Only the hospital can give a later plan's money back, and it has no part in the earlier plan's next ruling. So:
 //!
-//! - If that ruling may leave less, the later claim is *reopened* at once: a copy takes its place, on which a ruling is
-//!   in doubt.
-//! - Otherwise the correction says how much has been [passed on](Claim::passed_on), and a ruling that does leave less
-//!   is in doubt.
-//! - A later claim that arrives after all that is saved as [outdated](Claim::is_outdated), and is in doubt too.
+//! - A later claim names the version that it rests on, which must stand and have the figures that it gives.
+//! - Whatever withdraws that version *reopens* the later claim: a copy takes its place, of which nothing is left to pay.
+//! - While a later claim rests on a denial, no other claim may bill that service.
+//!
+//! The hospital keeps the links in the table `passed`, in the shard of the earlier claim.
 
-use ledgerline_client::Transaction;
+use std::collections::BTreeSet;
+use std::str::FromStr;
 
-use super::Account;
-use super::care::distinct;
-use super::ground::{self, Shift, items, left_in_all, may_share_a_service, ruled};
-use super::overlap::{is_of_the_patient, stands};
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::future::{BoxFuture, try_join_all};
+use ledgerline_client::{Key, KeyRange, Transaction};
+
+use super::ground::{Item, denials_passed_on, items, ruled};
+use super::{Account, months};
 use crate::amending::replace;
 use crate::notes::Name;
-use crate::operations::{find, keep};
+use crate::operations::find;
 use crate::plan::micros;
 use crate::story::opened_claim;
-use crate::x12::Sender;
 use crate::{
-    Cents, Claim, ClaimId, Error, Group, LineRuling, Ruling, Story, Submit, Version, Voided,
+    Claim, ClaimId, Error, Group, LineRuling, Record, Stage, Status, Story, Submit, Version,
+    Voided, opened,
 };
 
-/// What an entry means for the claims to later plans.
-#[derive(Default)]
-pub(crate) struct Aftermath {
-    /// What the hospital is to be told.
-    pub doubts: Vec<String>,
-    pub passed_on: Option<Cents>,
+/// What a typed claim to a later plan follows: a claim's key, or `outside` if no earlier plan is a member's.
+#[derive(Clone, Debug)]
+pub struct After(pub Vec<ClaimId>);
+
+impl FromStr for After {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<After, &'static str> {
+        match ClaimId::from_key(&text.into()) {
+            None if text != "outside" => {
+                Err("it is neither claim/REGION/PATIENT/HOSPITAL/INSURER/NUMBER nor `outside`")
+            }
+            claim => Ok(After(claim.into_iter().collect())),
+        }
+    }
 }
 
-fn place_of(story: &Story) -> u8 {
-    story.latest().claim.record.place_in_order()
+/// The keys of the later claims that have named the stored version `id`.
+fn links_key(id: &ClaimId) -> Key {
+    format!("{}{}", id.prefix("passed"), id.id).into()
+}
+
+/// The denials that have been passed on, of all the claims between the parties of the stored `id`. Each is a
+/// [service](services), and the number of its version.
+fn denials_key(id: &ClaimId) -> Key {
+    format!("{}denied", id.prefix("passed")).into()
+}
+
+/// A digest of its procedure with each of its months.
+fn services(item: &Item) -> impl Iterator<Item = u64> {
+    months(item.days).into_iter().map(|month| Name::of_all(&(&item.line.procedure, month)).id())
+}
+
+fn are_kept(transaction: &Transaction) -> bool {
+    let client = transaction.client();
+    let mut patterns =
+        client.charter().at(client.now()).terms().tables.iter().map(|it| &it.pattern);
+    patterns
+        .any(|it| it.replace('~', "") == "passed/{region}/{patient}/{provider}/{payer}/{version}")
+}
+
+/// It needs a keyring only if there is such a record. One whose key the hospital has given up says nothing.
+async fn read<T: BorshDeserialize + Ord>(
+    transaction: &Transaction,
+    key: &Key,
+) -> Result<BTreeSet<T>, Error> {
+    let value = if are_kept(transaction) { transaction.get(key).await? } else { None };
+    let Some(value) = value else { return Ok(BTreeSet::new()) };
+    let bytes = match &transaction.vault().digest_keys().await?[..] {
+        [] => Some(value.to_vec()),
+        all => all.iter().find_map(|it| it.open(key.as_str(), &value)),
+    };
+    bytes.map_or(Ok(BTreeSet::new()), |it| borsh::from_slice(&it).or(Err(Error::Malformed("note"))))
+}
+
+async fn add<T: BorshDeserialize + BorshSerialize + Ord>(
+    transaction: &Transaction,
+    key: Key,
+    new: Vec<T>,
+) -> Result<(), Error> {
+    let mut all = read(transaction, &key).await?;
+    all.extend(new);
+    let bytes = borsh::to_vec(&all).expect("encoding into memory cannot fail");
+    match transaction.vault().private_key().map_err(Error::Locked)? {
+        Some(private) => transaction.put(&key, private.encrypt(key.as_str(), bytes)),
+        None => transaction.put(key, bytes),
+    }
+    Ok(())
+}
+
+/// The stored ids of the later claims that still rest on the stored version `id`.
+async fn resting_on(transaction: &Transaction, id: &ClaimId) -> Result<Vec<ClaimId>, Error> {
+    let keys = read::<String>(transaction, &links_key(id)).await?;
+    let all = keys.into_iter().filter_map(|key| ClaimId::from_key(&key.into())).map(async |id| {
+        let status = find::<Status>(transaction, id.status_key()).await?;
+        Ok::<_, Error>(status.is_some_and(|it| !it.stage.is_void()).then_some(id))
+    });
+    Ok(try_join_all(all).await?.into_iter().flatten().collect())
+}
+
+/// Links a `later` claim, whose stored id this is, to the version that it has `named`.
+pub(crate) async fn link(
+    transaction: &Transaction,
+    id: &ClaimId,
+    later: &Claim,
+    named: &ClaimId,
+) -> Result<(), Error> {
+    if !are_kept(transaction) {
+        return Err(Error::OldCharter("a claim that follows one to another member"));
+    }
+    let unfounded = |why| Error::Unfounded { payer: named.payer.clone(), why };
+    if named.provider != id.provider {
+        return Err(unfounded("is another hospital's"));
+    }
+    let version = match Version::read(transaction, named.clone()).await {
+        Err(Error::Missing(_)) => return Err(unfounded("is not there, under this patient's id")),
+        version => version?,
+    };
+    version.require_remittable()?;
+    let ruled_at = match &version.response {
+        _ if version.void.is_some() => return Err(unfounded("has been corrected or voided")),
+        _ if version.claim.record.is_reopened => return Err(unfounded("has been reopened")),
+        _ if !(1..later.place_in_order()).contains(&version.claim.record.place_in_order()) => {
+            return Err(unfounded("is not to an earlier plan"));
+        }
+        None => return Err(unfounded("has not been ruled on")),
+        Some(response) => response.at,
+    };
+    let denied = denials_passed_on(later, &version).map_err(unfounded)?;
+    let named = &named.stored(transaction.vault()).await?;
+    if !denied.is_empty() {
+        for story in rivals(transaction, named, &denied).await? {
+            let then = story.versions.iter().rfind(|it| it.claim.at <= ruled_at);
+            let (before, now) = (then.map_or(Vec::new(), ruled), ruled(story.latest()));
+            if story.latest().void.is_none() && denied.iter().any(|it| it.is_gained(&before, &now))
+            {
+                return Err(unfounded("has denied a service that another claim has billed since"));
+            }
+        }
+        let services = denied.iter().flat_map(services).map(|it| (it, named.id));
+        add(transaction, denials_key(named), services.collect()).await?;
+    }
+    add(transaction, links_key(named), vec![id.claim_key().to_string()]).await
+}
+
+/// The patient's other claims to the plan of the stored `id`, that have had one of its `denied` services.
+async fn rivals(
+    transaction: &Transaction,
+    id: &ClaimId,
+    denied: &[Item<'_>],
+) -> Result<Vec<Story>, Error> {
+    let has_a_code = |it: Claim| {
+        it.lines.iter().any(|line| denied.iter().any(|it| it.line.procedure == line.procedure))
+    };
+    let has_one = |it: Claim| items(&it).iter().any(|own| denied.iter().any(|it| own.bills(it)));
+    let mut all = Vec::new();
+    for (key, value) in
+        transaction.scan(KeyRange::prefix(id.prefix(Claim::NAME)), usize::MAX).await?
+    {
+        // Procedures are among its fields, so most bodies need not be opened.
+        if key != id.claim_key() && Claim::from_value(&value).is_some_and(has_a_code) {
+            let (value, why) = opened(transaction.vault(), &key, value).await?;
+            let is_rival = why.is_none() && Claim::from_value(&value).is_some_and(has_one);
+            all.extend(ClaimId::from_key(&key).filter(|_| is_rival));
+        }
+    }
+    try_join_all(all.into_iter().map(|id| Story::read(transaction, id))).await
+}
+
+/// Refuses a `claim`, whose stored id this is, if it adds a service on whose denial a later
+/// claim rests. Few patients have one, and for the others this asks no replica.
+pub(crate) async fn require_no_denial_passed_on(
+    transaction: &Transaction,
+    id: &ClaimId,
+    claim: &Claim,
+) -> Result<(), Error> {
+    if !are_kept(transaction) || transaction.get_expecting_none(denials_key(id)).await?.is_none() {
+        return Ok(());
+    }
+    let denials = read::<(u64, u64)>(transaction, &denials_key(id)).await?;
+    let now = items(claim);
+    let undated = now.iter().map(|it| Item { days: None, ..*it });
+    let own = BTreeSet::from_iter(
+        now.iter().copied().chain(undated).flat_map(|it| Vec::from_iter(services(&it))),
+    );
+    let numbers = denials.iter().filter(|(service, _)| own.contains(service)).map(|it| it.1);
+    for number in BTreeSet::from_iter(numbers) {
+        let before = match claim.replaces {
+            Some(number) => Some(Version::read(transaction, id.numbered(number)).await?),
+            None => None,
+        };
+        let denying = Version::read(transaction, id.numbered(number)).await?;
+        require_ungained(transaction, &denying, &before.as_ref().map_or(Vec::new(), ruled), &now)
+            .await?;
+    }
+    Ok(())
+}
+
+/// Fails if a claim has gained a service that a version has denied, and a later claim rests on that version.
+async fn require_ungained(
+    transaction: &Transaction,
+    denying: &Version,
+    before: &[Item<'_>],
+    now: &[Item<'_>],
+) -> Result<(), Error> {
+    if denying.void.is_some()
+        || !ruled(denying).iter().any(|it| it.is_denied && it.is_gained(before, now))
+    {
+        return Ok(());
+    }
+    match resting_on(transaction, &denying.id.stored(transaction.vault()).await?).await?.pop() {
+        Some(later) => Err(Error::DenialPassedOn { claim: denying.id.id, to: later.payer }),
+        None => Ok(()),
+    }
 }
 
 impl Account {
-    /// Reopens the claims that rest on the `earlier` one, and on the late charges that are `restated` with it, now that
-    /// it is void or has a `next` version.
-    pub async fn reopen_after(
-        mut self,
-        transaction: &Transaction,
-        earlier: &Story,
-        restated: &[Version],
-        next: Option<&Claim>,
-    ) -> Result<Aftermath, Error> {
-        let (last, versions) = (earlier.latest(), Vec::from_iter(earlier.claims().chain(next)));
-        if !self.is_listed {
-            self.add_unlisted(transaction, &versions).await?;
-        }
-        let withdrawn = Vec::from_iter(restated.iter().chain([last]));
-        let shift = Shift {
-            withdrawn: withdrawn.iter().flat_map(|it| ruled(it)).collect(),
-            next: next.map_or(Vec::new(), items),
-            is_late_charge: earlier.first().is_late_charge(),
-        };
-        // It has gone to the wrong insurer, for one. The later claim then rests on another's ruling.
-        let is_turned_away =
-            |it: &LineRuling| it.denial.as_ref().is_some_and(|it| it.group() != Group::Patient);
-        let is_a_stray =
-            next.is_none() && last.ruling().is_some_and(|it| it.lines.iter().all(is_turned_away));
-        let (mut doubts, mut passed_on) = (Vec::new(), 0u32);
-        let mut beside = self.in_place(place_of(earlier), &versions);
-        beside.retain(|it| !withdrawn.iter().any(|version| it.has(&version.id)));
-        for story in self.after(place_of(earlier), &versions) {
-            let later = story.latest();
-            let rests_on_it = left_in_all(&later.claim.record) > 0
-                && may_share_a_service(&ruled(later), &shift.next);
-            let is_shaken = !is_a_stray && shift.undermines(story, &beside);
-            let is_reopened = later.is_held_as_reopened()
-                || (is_shaken && Box::pin(reopen(transaction, later)).await?);
-            if rests_on_it && !is_reopened && place_of(story) == place_of(earlier) + 1 {
-                let others = beside.iter().map(Story::latest).filter(|it| it.void.is_none());
-                let theirs = others.filter_map(|it| Some(it.owed()?.patient()));
-                let own = theirs.fold(left_in_all(&later.claim.record), Cents::saturating_sub);
-                passed_on = passed_on.saturating_add(own);
-            }
-            doubts.push(advice(later, is_reopened));
-        }
-        let had_left = last.owed().map(|it| it.patient()).or(last.claim.record.passed_on);
-        Ok(Aftermath { doubts, passed_on: had_left.min(Some(passed_on)).filter(|it| *it > 0) })
-    }
-
-    /// Reopens the claims that rest on the denial or the void of a service, which an `original` now bills again.
-    pub async fn reopen_before(
+    /// Refuses an `entry` that passes over one of its claims for the same care: to an earlier plan, whose insurer its
+    /// `submit` does not name, or to another insurer in its own place, whose denial has been passed on.
+    pub async fn require_none_passed_over(
         &self,
         transaction: &Transaction,
-        original: &Claim,
-    ) -> Result<Vec<String>, Error> {
-        let mut doubts = Vec::new();
-        if self.plans.is_empty() {
-            return Ok(doubts);
-        }
-        let place = original.place_in_order();
-        let beside = self.in_place(place, &[original]);
-        for story in self.after(place, &[original]) {
-            let later = story.latest();
-            let shift = Shift::of_original(original, &later.claim.record);
-            if !beside.is_empty()
-                && !later.is_held_as_reopened()
-                && shift.undermines(story, &beside)
+        entry: &Claim,
+        submit: &Submit,
+    ) -> Result<(), Error> {
+        let is_turned_away =
+            |it: &LineRuling| it.denial.as_ref().is_some_and(|it| it.group() != Group::Patient);
+        for version in self.plans.iter().map(Story::latest).filter(|it| it.void.is_none()) {
+            let (payer, own) = (&version.id.payer, items(entry));
+            let (its_place, place) =
+                (version.claim.record.place_in_order(), entry.place_in_order());
+            let is_stray = version.stage() == Stage::Denied
+                && version.ruling().is_some_and(|it| it.lines.iter().all(is_turned_away));
+            let is_billed = |it: &Item| {
+                own.iter().any(|own| own.line.billed == it.line.billed && own.bills(it))
+            };
+            if its_place == place && *payer != self.id.payer {
+                require_ungained(transaction, version, &[], &own).await?;
+            } else if its_place < place
+                && !is_stray
+                && submit.after.iter().flatten().all(|it| it.payer != *payer)
+                && ruled(version).iter().any(is_billed)
             {
-                doubts.push(advice(later, Box::pin(reopen(transaction, later)).await?));
+                return Err(Error::Refused(unnamed(payer)));
             }
         }
-        Ok(doubts)
-    }
-
-    /// Its claims that stand after this `place`, for the care of a claim with these `versions`.
-    fn after(&self, place: u8, versions: &[&Claim]) -> Vec<&Story> {
-        let all = self.plans_for(&self.id, versions).into_iter();
-        distinct(all.filter(|it| place_of(it) > place && stands(it)))
-    }
-
-    /// Its claims for the care of the claim `id`, which has these `versions`. A stay's physicians may share its `CLM01`,
-    /// and so may a family.
-    fn plans_for(&self, id: &ClaimId, versions: &[&Claim]) -> Vec<&Story> {
-        let versions = || versions.iter().copied();
-        let is_for_it = |story: &&Story| {
-            Sender::of(story.claims()).zip(Sender::of(versions())).is_none_or(|(own, its)| {
-                own.is_institutional == its.is_institutional
-                    && is_of_the_patient(story, id, versions())
-            })
-        };
-        self.plans.iter().filter(is_for_it).collect()
-    }
-
-    fn in_place(&self, place: u8, versions: &[&Claim]) -> Vec<Story> {
-        let all = self.plans_for(&self.id, versions).into_iter();
-        distinct(all.filter(|it| place_of(it) == place).cloned())
-    }
-
-    /// Whether an `entry` to a later plan rests on a ruling that no longer holds.
-    pub fn has_overtaken(&self, entry: &Claim) -> bool {
-        !self.plans.is_empty()
-            && (1..entry.place_in_order()).any(|place| {
-                ground::is_outdated(entry, &Vec::from_iter(&self.in_place(place, &[entry])))
-            })
+        Ok(())
     }
 }
 
-fn advice(later: &Version, is_reopened: bool) -> String {
-    let advice = match is_reopened {
-        true => "it has given back any payment, and waits for its own correction or void",
-        false => "correct or void it too",
-    };
-    let ClaimId { id, payer, .. } = &later.id;
-    format!("claim {id} to {payer} rests on what this plan had left: {advice}")
+/// Why an 837 or a Claim is refused that does not name its claim to this `payer`.
+pub(crate) fn unnamed(payer: &str) -> String {
+    format!(
+        "it follows a claim to the member {payer}, so it must name that claim: in an 837 by REF*F8 in loop 2330B, with \
+         a payer id that the directory lists, and in a Claim by the `identifier` of that plan's ClaimResponse"
+    )
 }
 
-impl Version {
-    pub(crate) fn is_held_as_reopened(&self) -> bool {
-        (self.claim.record.is_reopened || self.claim.record.is_outdated)
-            && self.payment.is_none()
-            && self.ruling().is_none_or(|it| it.ruling() == Ruling::Denied)
-    }
+/// Reopens the claims that rest on the stored version `id`, which is being withdrawn. Gives what to tell the hospital.
+pub(crate) fn reopen_after<'a>(
+    transaction: &'a Transaction,
+    id: &'a ClaimId,
+) -> BoxFuture<'a, Result<Vec<String>, Error>> {
+    Box::pin(async move {
+        let mut told = Vec::new();
+        for later in resting_on(transaction, id).await? {
+            let version = Version::read(transaction, later).await?;
+            // A third plan's claim has been reopened with the second's.
+            if version.void.is_some() {
+                continue;
+            }
+            let name = format!("claim {} to {}", version.id.id, version.id.payer);
+            told.push(format!(
+                "{name} rests on what this plan had left: it has given back any payment, and waits for its own \
+                 correction or void"
+            ));
+            told.extend(reopen(transaction, &version).await.map_err(|error| match error {
+                Error::Ledger(_) | Error::Locked(_) => error,
+                _ => Error::Refused(format!(
+                    "{name} rests on it, and cannot be reopened, so void that one first: {error}"
+                )),
+            })?);
+        }
+        Ok(told)
+    })
 }
 
-/// False if it cannot be corrected, as when its insurer has been expelled. That must not stop the earlier claim.
-async fn reopen(transaction: &Transaction, version: &Version) -> Result<bool, Error> {
-    let Claim { lines, place, left, left_in_all, reference, mark, typed_at, document, .. } =
+async fn reopen(transaction: &Transaction, version: &Version) -> Result<Vec<String>, Error> {
+    let Claim { lines, place, reference, mark, typed_at, document, .. } =
         version.claim.record.clone();
     // It keeps its place among the hospital's entries.
     let typed_at = mark.is_none().then(|| typed_at.unwrap_or(micros(version.claim.at)));
     let claim = version.id.numbered(Name::of_all(&("reopened", version.id.id)).id());
-    let left = left.filter(|_| left_in_all.is_none());
-    let with = Submit { claim, lines, place, left, reference, mark, document, note: Vec::new() };
+    // With nothing left, the replicas let no ruling on it pay.
+    let (left, after) = (Some(vec![0; lines.len()]), Some(Vec::new()));
+    let with =
+        Submit { place, left, after, reference, mark, document, ..Submit::new(claim, lines) };
     let copy = Claim { is_reopened: true, typed_at, ..with.draft() };
-    let nested = transaction.nest().await?;
-    match replace(nested.transaction(), &version.id, &with, copy).await {
-        Ok(_) => keep(nested).map(|()| true),
-        Err(error @ Error::Ledger(_)) => Err(error),
-        Err(_) => Ok(false),
-    }
+    Ok(replace(transaction, &version.id, &with, copy).await?.1)
 }
 
 /// The copy that stands for the stored claim `id`, if that has been reopened. Its hospital did not choose that number.

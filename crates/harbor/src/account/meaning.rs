@@ -1,12 +1,10 @@
 //! Which claim a correction or a void means, and which version a cancelled Claim is of.
 
-use std::collections::BTreeSet;
-
+use super::Account;
 use super::overlap::meet;
-use super::{Account, has_nights};
 use crate::delivery::Mark;
 use crate::document::Shown;
-use crate::x12::{self, Sender};
+use crate::x12::Sender;
 use crate::{Claim, Error, Line, Story, Version, fhir};
 
 /// A claim that one of an entry's names leads to.
@@ -19,7 +17,6 @@ pub(crate) struct Candidate {
 /// The one claim that an `entry` replaces or voids.
 pub(crate) fn claim_meant(
     entry: &Claim,
-    is_void: bool,
     mut candidates: Vec<Candidate>,
     account: &Account,
 ) -> Result<Story, Error> {
@@ -35,79 +32,12 @@ pub(crate) fn claim_meant(
     let is_by_account = candidates.iter().all(|it| it.is_by_account);
     let story = candidates.pop().ok_or(Error::OtherSender)?.story;
     let id = &story.latest().id;
-    let is_institutional = sender.as_ref().is_some_and(|it| it.is_institutional);
-    let parts = Vec::from_iter(account.parts_beside(sender.as_slice()).filter(|it| !it.has(id)));
-    let may_be_a_part = is_by_account
-        && match account.is_split {
-            true => !fits_alone(entry, is_void, &story, &parts),
-            false => is_institutional && story.claims().all(|it| is_unlike(entry, is_void, it)),
-        };
+    let may_be_a_part =
+        is_by_account && account.parts_beside(sender.as_slice()).any(|it| !it.has(id));
     if may_be_a_part || candidates.iter().any(|it| !it.story.has(id)) {
         return Err(Error::Ambiguous);
     }
     Ok(story)
-}
-
-/// Whether an `entry` is so unlike a `version` that it may be of a late charge which was never saved. A replacement may
-/// mend every code, or the period, but hardly both.
-fn is_unlike(entry: &Claim, is_void: bool, version: &Claim) -> bool {
-    let has_rooms =
-        |it: &Claim| has_nights(&it.lines) || Shown::or_bare(it).rooms.iter().any(Option::is_some);
-    let has_a_code =
-        entry.lines.iter().any(|own| version.lines.iter().any(|it| it.procedure == own.procedure));
-    let has_other_days = || {
-        Shown::or_bare(entry)
-            .period
-            .zip(Shown::or_bare(version).period)
-            .is_some_and(|(own, its)| own != its)
-    };
-    match (has_nights(&version.lines), has_rooms(entry)) {
-        (true, has_rooms) => !has_rooms,
-        (false, _) => !has_a_code && (is_void || has_other_days()),
-    }
-}
-
-/// Whether an `entry` that gives only its account is evidently for the `main` claim, and for none of its other `parts`.
-fn fits_alone(entry: &Claim, is_void: bool, main: &Story, parts: &[&Story]) -> bool {
-    let fits = |story: &Story| {
-        story.claims().any(|it| match is_void {
-            true => it.lines == entry.lines,
-            false => it.lines.iter().any(|line| entry.lines.contains(line)),
-        })
-    };
-    let codes = |it: &Claim| BTreeSet::from_iter(it.lines.iter().map(|it| it.procedure.clone()));
-    let distance = |story: &Story| {
-        story.claims().map(|it| codes(it).symmetric_difference(&codes(entry)).count()).min()
-    };
-    // Whether it has most of those of the main claim's services that a late charge lacks.
-    let keeps_the_rest = |late: &Story| {
-        let has = |claim: &Claim, line: &Line| {
-            claim.lines.iter().any(|it| (&it.procedure, &it.date) == (&line.procedure, &line.date))
-        };
-        let all = main.latest().claim.record.lines.iter();
-        let rest = Vec::from_iter(all.filter(|it| !has(&late.latest().claim.record, it)));
-        rest.is_empty() || 2 * rest.iter().filter(|it| has(entry, it)).count() > rest.len()
-    };
-    // A replacement of the whole account has the lines of a late charge besides its own, or comes after its void.
-    let is_taken_over = |part: &Story| match part.latest() {
-        late if late.void.is_some() => {
-            distance(part) != Some(0)
-                && (keeps_the_rest(part) || !x12::is_late_charge(part.first()))
-        }
-        late => {
-            let mut rest = Claim { lines: entry.lines.clone(), ..Claim::default() };
-            let take = |line| {
-                let place = rest.lines.iter().position(|it| it == line);
-                place.map(|it| rest.lines.remove(it)).is_some()
-            };
-            x12::is_late_charge(part.first())
-                && keeps_the_rest(part)
-                && late.claim.record.lines.iter().all(take)
-                && codes(&rest).is_superset(&codes(&main.latest().claim.record))
-        }
-    };
-    let mut rivals = parts.iter().filter(|it| is_void || !is_taken_over(it));
-    fits(main) && rivals.all(|it| !fits(it) && distance(it) >= distance(main))
 }
 
 /// Whether an original `entry` may be a changed copy of a claim that has its name.

@@ -79,10 +79,6 @@ fn standing(story: &Story) -> Vec<Service<'_>> {
     }
 }
 
-pub(super) fn stands(story: &Story) -> bool {
-    !standing(story).is_empty()
-}
-
 fn period(services: &[Service]) -> Option<Days> {
     services.iter().map(|it| it.days).reduce(span)
 }

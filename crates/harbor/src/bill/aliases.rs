@@ -45,13 +45,9 @@ impl Bill {
         Ok(free)
     }
 
-    /// Whether one of the patient's claims goes by this `name`. That of a Bundle with no room for it is read aside.
+    /// Whether one of the patient's claims goes by this `name`.
     async fn is_first_name(&self, transaction: &Transaction, name: Name) -> Result<bool, Error> {
-        let key = self.id().numbered(name.id()).stored(transaction.vault()).await?.claim_key();
-        Ok(match self.ahead.is_some() && !transaction.has_written(&key) {
-            true => transaction.get_aside(key).await?.is_some(),
-            false => transaction.get(key).await?.is_some(),
-        })
+        super::exists(transaction, &self.id().numbered(name.id())).await
     }
 
     /// Whether it is a claim that stands, and has one of its names as a second `name`.

@@ -71,6 +71,11 @@ impl Made {
         }
     }
 
+    /// Whether it is that of a FHIR correction, and nothing puts it before or after another Claim's.
+    pub fn is_tied_with(self, other: Made) -> bool {
+        self.created.is_some() && other.set.is_none() && self.compare(other).is_eq()
+    }
+
     /// Whether none of its times names a zone.
     pub fn is_local(self) -> bool {
         self.created.or(self.updated).is_none()
@@ -80,13 +85,9 @@ impl Made {
         self.window(None).is_some_and(|(_, last)| last < moment)
     }
 
-    /// Whether it can have been made before a `moment`, if it has `arrived` at that time.
-    ///
-    /// X12 is American, so a clock of no known `zone` is taken not to be ahead of UTC, unless its arrival shows that.
-    pub fn may_be_before(self, moment: Micros, arrived: Micros, zone: Option<&Zone>) -> bool {
-        let in_utc = || self.window(Some(&Zone::UTC)).filter(|it| it.0 < arrived + HOUR / 2);
-        let window = zone.is_none().then(in_utc).flatten().or(self.window(zone));
-        window.is_some_and(|(first, _)| first + MINUTE + DRIFT < moment)
+    /// Whether it can have been made before a `moment`. A clock of no known `zone` may be in any.
+    pub fn may_be_before(self, moment: Micros, zone: Option<&Zone>) -> bool {
+        self.window(zone).is_some_and(|(first, _)| first + MINUTE + DRIFT < moment)
     }
 
     /// In UTC, by the latest of its times.
@@ -111,7 +112,9 @@ impl Made {
 
     /// The times of each kind that both have.
     fn pairs(self, other: Made) -> impl Iterator<Item = (u64, u64)> {
-        let times = |it: Made| [it.set, it.created, it.day, it.updated];
+        // One moment may be on two days, in two zones.
+        let goes_by_day = self.created.and(other.created).is_none();
+        let times = |it: Made| [it.set, it.created, it.day.filter(|_| goes_by_day), it.updated];
         times(self).into_iter().zip(times(other)).filter_map(|(a, b)| a.zip(b))
     }
 

@@ -23,6 +23,9 @@ use crate::{Bill, ClaimId, Directory, LINES, Line, Patient, Submit, Version};
 pub(super) const MEMBERS: &str = "urn:ledgerline:member";
 pub(super) const PATIENTS: &str = "urn:ledgerline:patient";
 
+const UNTIMED: &str = "a correction's `created` needs a time, such as 2030-01-31T09:30:00-05:00, which puts it in \
+    order among its claim's versions";
+
 /// The most entries in a Bundle.
 pub(super) const ENTRIES: usize = 2_000;
 
@@ -100,6 +103,11 @@ pub enum Flaw {
     Payee,
     #[error("a Bundle may have at most {ENTRIES} entries")]
     Entries,
+    #[error(
+        "a `transaction` holds 50 Claims, or 45 with `id`s, and fewer with more identifiers: split it, or send it as \
+         a `batch`"
+    )]
+    Transaction,
     #[error(
         "it is too large: a Claim may have about 70,000 JSON objects, with those that it takes from its Bundle"
     )]
@@ -226,8 +234,16 @@ pub(super) fn map(
         let kind = is_undated.then(|| entries.dating(sent))??;
         Some(format!("its {kind} dates the care, so each line needs its day of service"))
     });
+    let is_untimed = matches!(purpose, Purpose::Replace(_)) && entry.made.created.is_none();
+    let refusal = refusal.or(is_untimed.then(|| UNTIMED.into()));
+    let after =
+        resource.responses.iter().filter_map(|it| it.claim(&said, entries, directory).transpose());
+    let (after, refusal) = match Result::<Vec<_>, _>::from_iter(after) {
+        Ok(all) => (Some(all).filter(|it| !it.is_empty()), refusal),
+        Err(why) => (None, refusal.or(Some(why))),
+    };
     let (reference, document) = (Some(reference), document.into_bytes());
-    let submit = Submit { reference, document, ..Submit::new(claim, lines) };
+    let submit = Submit { after, reference, document, ..Submit::new(claim, lines) };
     Ok(Bill {
         submit,
         purpose,
@@ -239,7 +255,6 @@ pub(super) fn map(
         refusal,
         doubts,
         copy_of,
-        ahead: None,
     })
 }
 

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use borsh::BorshSerialize;
-use ledgerline_client::{Options, Transaction};
+use ledgerline_client::{Options, Transaction, limits};
 use ledgerline_input::spelling::Spelling;
 use ledgerline_x12::{Effect, Remark};
 use serde::de::IgnoredAny;
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use super::Flaw;
 use super::bill::{ENTRIES, map, plain_reference};
@@ -18,6 +18,9 @@ use super::size;
 use crate::delivery::{Arrival, Entry, Known, Made, Tally};
 use crate::notes::{Name, Note};
 use crate::{Bill, Bills, Delivery, Directory, Error, Operation};
+
+/// The most keys that a Claim takes with its lists and the gateway's answer, besides two for each other name.
+const KEYS: usize = 20;
 
 #[derive(Debug, thiserror::Error)]
 #[error("the resource at line {line}: {flaw}")]
@@ -115,7 +118,9 @@ impl<'a> File<'a> {
             bill.map_err(|flaw| if is_bundle { Flaw::Entry(place + 1, flaw.into()) } else { flaw })
         });
         let bills = Result::<Vec<_>, _>::from_iter(bills)?;
+        let keys = bills.iter().map(|it| KEYS + 2 * it.aliases.len()).sum::<usize>();
         Ok(match is_bundle && value["type"] == "transaction" {
+            true if keys > limits::PART_KEYS => return Err(Flaw::Transaction),
             true => vec![Bills(bills)],
             false => bills.into_iter().map(|bill| Bills(vec![bill])).collect(),
         })
@@ -227,23 +232,7 @@ fn enter(
     if known.name != content {
         delivery.add_part(known.name);
     }
-    let id = claim["id"].as_str().map(|id| Name::of_all(&("id", &own, id)));
-    let charges = Some(Name::of_all(&("charges", &own, charges_of(claim))));
-    let [id, charges] = [id, charges].map(|name| {
-        name.filter(|_| !is_original && !is_void).inspect(|name| delivery.add_part(*name))
-    });
-    (known, Arrival::Alone { content, identifier, id, charges })
-}
-
-/// What each item asks for, which mending a party, a code or a total leaves as it was.
-fn charges_of(claim: &Value) -> Name {
-    let charge = |item: &Value| match &item["net"]["value"] {
-        Value::Null => {
-            json!([item["unitPrice"]["value"], item["quantity"]["value"], item["factor"]])
-        }
-        net => net.clone(),
-    };
-    content_of(claim["item"].as_array().into_iter().flatten().map(charge).collect())
+    (known, Arrival::Alone { content, identifier })
 }
 
 pub(super) fn replaces_another(claim: &Value) -> bool {

@@ -12,8 +12,13 @@ use serde_json::Value;
 
 use super::Flaw;
 use super::adjudication::{Adjudication, Lists, Said};
-use super::inventory::is_modified;
+use super::bundle::Entries;
+use super::inventory::{entries as list, is_modified};
+use super::parties::{member, party};
 use super::resource::{Concept, Money, Reference, Resource};
+use super::response::KEYS;
+use crate::account::later::unnamed;
+use crate::{ClaimId, Directory};
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -32,6 +37,11 @@ pub(super) struct Response {
     purpose: Option<String>,
     outcome: Option<String>,
     pub patient: Option<Reference>,
+    /// These were not read at first, so a stored response may have anything in them.
+    #[serde(default)]
+    identifier: Value,
+    #[serde(default)]
+    insurer: Value,
     payee_type: Option<Concept>,
     #[serde(default)]
     item: Vec<Item<u16>>,
@@ -109,6 +119,21 @@ fn response_of(plan: &Insurance, contained: &[Value]) -> Option<Response> {
 }
 
 impl Response {
+    /// The claim that it rules on, if its insurer is a member. It fails if it does not name that claim.
+    pub fn claim(
+        &self,
+        whole: &Value,
+        entries: Entries,
+        directory: &Directory,
+    ) -> Result<Option<ClaimId>, String> {
+        let mut keys = list(&self.identifier).filter(|it| it["system"] == KEYS);
+        let named = keys.find_map(|it| ClaimId::from_key(&it["value"].as_str()?.into()));
+        match member("insurer", &party(&self.insurer, whole, entries), directory) {
+            Ok(payer) if named.as_ref().is_none_or(|it| it.payer != payer) => Err(unnamed(&payer)),
+            _ => Ok(named),
+        }
+    }
+
     /// Whether it is a final ruling, in whole cents of the Claim's currency.
     fn is_certain(&self, claim: &Resource) -> bool {
         let is = |field: &Option<String>, code| field.as_deref().is_none_or(|it| it == code);

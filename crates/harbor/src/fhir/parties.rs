@@ -83,7 +83,7 @@ pub(super) fn objection(
 }
 
 /// Every name that a `reference` gives, where `holder` contains what a `#` refers to.
-fn party(reference: &Value, holder: &Value, entries: Entries) -> Reference {
+pub(super) fn party(reference: &Value, holder: &Value, entries: Entries) -> Reference {
     let mut party = Reference::deserialize(reference).unwrap_or_default();
     party.reference = party.reference.and_then(|it| entries.name_for(it));
     let target = entries.find(reference, holder).map(|(it, ..)| it);

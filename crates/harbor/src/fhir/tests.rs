@@ -1201,7 +1201,8 @@ fn a_correction_whose_time_cannot_be_read_is_refused() {
         assert!(refusal(true, "meta", json!({ "lastUpdated": time })).is_some());
         assert_eq!(refusal(false, "created", json!(time)), None);
     }
-    for time in ["2027-01-06", "2027-01-06T09:30:00.1234567Z", "2027-01-06T09:30:00-05:00"] {
+    assert!(refusal(true, "created", json!("2027-01-06")).unwrap().contains("needs a time"));
+    for time in ["2027-01-06T09:30:00.1234567Z", "2027-01-06T09:30:00-05:00"] {
         assert_eq!(refusal(true, "created", json!(time)), None);
     }
 }

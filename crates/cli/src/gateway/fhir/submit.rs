@@ -49,10 +49,9 @@ async fn save(client: &Client, bills: &Bills) -> Result<Vec<Done>, Error> {
     if bills.0.iter().any(|bill| bill.id().provider != client.name()) {
         return Err(Error::Ledger(Violation::MayNotWrite.into()));
     }
-    let bills = &*bills.fitted(client, after_step).await?;
     let work = |transaction: Transaction| async move {
         let mut done = Vec::new();
-        for bill in bills {
+        for bill in &bills.0 {
             let Billed { claim, effect, .. } = bill.run(&transaction).await?;
             done.push(Done::new(effect, Version::read(&transaction, claim).await?));
         }

@@ -105,31 +105,28 @@ fn a_late_charge_is_paid_once_and_replaces_only_itself() {
     let late = paid(&desk, &bill(2, "5", &[visit(), scan("73721")]));
     let (changed, whole) =
         ([visit(), scan("73721:LT")], [room(2), visit(), visit(), scan("73721")]);
-    rejects(&desk, &bill(3, "7", &changed), "more than one claim");
     let in_part = [room(2), visit(), scan("73721")];
-    rejects(&desk, &bill(3, "7", &in_part), "more than one claim");
     rejects(&desk, &bill(3, &format!("7 of {main}"), &in_part), TWICE);
     paid(&desk, &bill(3, &format!("7 of {late}"), &changed));
     paid(&desk, &bill(4, &format!("7 of {main}"), &[visit(), room(2)]));
     assert_eq!(desk.balance(), 450_000);
     desk.bill("x12", bill(5, &format!("8 of {late}"), &changed));
-    paid(&desk, &bill(6, "7", &whole));
+    paid(&desk, &bill(6, &format!("7 of {main}"), &whole));
     assert_eq!(desk.balance(), 450_000);
 
     // The replacement has overtaken the late charge that it restates.
-    paid(&desk, &stay(1, "B", "1", [1, 3], &[room(2)]));
-    paid(&desk, &stay(3, "B", "7", [1, 3], &[room(2), scan("73721")]));
+    let main = paid(&desk, &stay(1, "B", "1", [1, 3], &[room(2)]));
+    paid(&desk, &stay(3, "B", &format!("7 of {main}"), [1, 3], &[room(2), scan("73721")]));
     rejects(&desk, &stay(2, "B", "5", [1, 3], &[scan("73721")]), TWICE);
 
     // One that restates all of a late charge takes its place.
     let before = desk.balance();
-    paid(&desk, &stay(1, "C", "1", [1, 3], &[room(2), visit()]));
+    let main = paid(&desk, &stay(1, "C", "1", [1, 3], &[room(2), visit()]));
     let late = paid(&desk, &stay(2, "C", "5", [1, 3], &[visit(), scan("73721")]));
-    paid(&desk, &stay(3, "C", "7", [1, 3], &whole));
+    paid(&desk, &stay(3, "C", &format!("7 of {main}"), [1, 3], &whole));
     assert_eq!(desk.latest(&late)["stage"], "voided");
     assert_eq!(desk.balance() - before, 450_000);
     let grown = [service("00142", 9, 1), visit(), scan("73721")];
-    rejects(&desk, &stay(4, "C", "7", [1, 3], &grown), "more than one claim");
     rejects(&desk, &stay(4, "C", "5", [1, 3], &grown), TWICE);
 
     // A line that it had before restates nothing.
@@ -302,31 +299,34 @@ fn physicians_bill_and_correct_their_own_claim_under_the_account_of_a_stay() {
     let desk = Desk::open();
     desk.list(json!({ "members": { "1234567893": "m7", "1245319599": "m7", "60054": "m0" } }));
     let theirs = |file: String| file.replace("1234567893", "1245319599");
-    let hospitals = |hour, frequency, nights| {
+    let hospitals = |hour, frequency: &str, nights| {
         stay(hour, "A", frequency, [1, 3], &[room(nights), service("73721", 1200, 2)])
     };
     let reading = |batch, frequency, dollars| {
         theirs(file(batch, &[&scan("A", frequency, "", dollars).replace("73721", "73721:26")]))
     };
-    paid(&desk, &hospitals(1, "1", 2));
+    let main = paid(&desk, &hospitals(1, "1", 2));
     rejects(&desk, &theirs(hospitals(2, "1", 2)), "a different claim");
     rejects(&desk, &reading("B2", 1, 1100).replace("73721:26", "73721:LT"), "a different claim");
     paid(&desk, &reading("B2", 1, 200));
     rejects(&desk, &reading("B3", 1, 190), "a different claim");
     rejects(&desk, &reading("B3", 1, 190).replace("1245319599", "1234567893"), "a different claim");
     paid(&desk, &reading("B4", 7, 190));
-    paid(&desk, &hospitals(3, "7", 1));
+    paid(&desk, &hospitals(3, &format!("7 of {main}"), 1));
     assert_eq!(desk.balance(), 289_000);
     desk.bill("x12", reading("B5", 8, 190));
     assert_eq!(desk.balance(), 270_000);
 }
 
-fn to_second_plan(time: &str, frequency: u8, [first, second]: [&str; 2]) -> String {
+/// It says that `m0` has denied the scan of the `primary` claim.
+fn to_second_plan(time: &str, frequency: u8, primary: &str) -> String {
     let earlier = format!(
-        "SBR*P*18*G2******CI~CAS*PR*96*1850~AMT*D*0~OI***Y***Y~NM1*IL*1*A*B****MI*Z~NM1*PR*2*P*****PI*{first}~LX"
+        "SBR*P*18*G2******CI~CAS*PR*96*1850~AMT*D*0~OI***Y***Y~NM1*IL*1*A*B****MI*W1001~\
+         NM1*PR*2*P*****PI*60054~REF*F8*{}~LX",
+        number(primary)
     );
     let file = made(time, &scan("A", frequency, "", 1850).replace("LX", &earlier));
-    file.replacen("SBR*P", "SBR*S", 1).replacen("PI*60054", &format!("PI*{second}"), 1)
+    file.replacen("SBR*P", "SBR*S", 1).replacen("PI*60054", "PI*70000", 1)
 }
 
 #[test]
@@ -335,8 +335,8 @@ fn an_entry_of_another_provider_kind_or_place_leaves_the_claim_that_has_its_acco
     desk.list(json!({ "members": { "1234567893": "m7", "1245319599": "m7", "60054": "m0" } }));
     paid(&desk, &made("20260101*0900", &scan("A", 1, "", 1850)));
     let physicians = file("B2", &[&scan("A", 7, "", 90)]).replace("1234567893", "1245319599");
-    let second_policy = to_second_plan("20260402*0900", 8, ["60054"; 2]);
-    for entry in [physicians, stay(1, "A", "7", [1, 2], &[room(1)]), second_policy] {
+    let second_policy = to_second_plan("20260402*0900", 8, "1").replace("70000", "60054");
+    for entry in [physicians, second_policy] {
         rejects(&desk, &entry, "another billing provider, kind of 837 or place");
     }
     assert_eq!(desk.balance(), 120_000);
@@ -422,101 +422,6 @@ async fn claims_that_were_stored_without_notes_are_not_billed_again() {
     assert!(new.remitted("CLP")[0].starts_with(&format!("CLP*{}*", number(&other))));
 }
 
-/// The first plan denies a scan and the second pays it. Gives the result of correcting the first claim, which is paid.
-fn correct_the_primary(desk: &Desk) -> Value {
-    let primary = desk.bill("x12", made("20270105*0900", &scan("A", 1, "", 1850)));
-    desk.said(&format!("claim deny {primary} PR-96"));
-    let secondary = desk.bill("x12", to_second_plan("20270106*0900", 1, ["60054", "70000"]));
-    desk.said(&format!("claim adjudicate {secondary} --as m1"));
-    desk.said(&format!("claim pay {secondary} --as m1"));
-    let result = desk.submit("x12", made("20270107*0900", &scan("A", 7, "", 1800))).remove(0);
-    desk.settle(result["claim"].as_str().unwrap());
-    result
-}
-
-#[test]
-fn a_hospital_that_corrects_a_primary_claim_is_told_of_the_secondary() {
-    let result = correct_the_primary(&with_second_insurer());
-    assert!(result["doubts"][0].to_string().contains("to m1 rests on"), "{result}");
-}
-
-#[test]
-fn two_plans_pay_no_more_than_is_allowed_after_the_primary_claim_is_corrected() {
-    let desk = with_second_insurer();
-    correct_the_primary(&desk);
-    assert!(desk.balance() == 120_000, "bug 179: the second plan's payment stands");
-}
-
-/// The first plan pays $960 for a scan, and the second the other $240. Gives both claims.
-fn pay_in_two_shares(desk: &Desk) -> [String; 2] {
-    desk.said("claim enrol r0 W1001 --coinsurance 20 --from 2027-01-01");
-    let primary = paid(desk, &made("20270105*0900", &scan("A", 1, "", 1850)));
-    let secondary = desk.bill("x12", share_of_second_plan("20270106*0900", 1));
-    pay_as_second_plan(desk, &secondary);
-    [primary, secondary]
-}
-
-fn share_of_second_plan(time: &str, frequency: u8) -> String {
-    to_second_plan(time, frequency, ["60054", "70000"])
-        .replace("CAS*PR*96*1850", "CAS*PR*2*240")
-        .replace("AMT*D*0", "CAS*CO*45*650")
-        .replace("OI***Y***Y", "AMT*D*960")
-}
-
-fn pay_as_second_plan(desk: &Desk, claim: &str) {
-    desk.said(&format!("claim adjudicate {claim} --as m1"));
-    desk.said(&format!("claim pay {claim} --as m1"));
-    assert_eq!(desk.balance(), 120_000);
-}
-
-#[test]
-fn a_secondary_claim_is_reopened_only_if_less_may_be_left_and_waits_for_its_replacement() {
-    let desk = with_second_insurer();
-    let [_, secondary] = pay_in_two_shares(&desk);
-    paid(&desk, &made("20270107*0900", &scan("A", 7, "", 1800)));
-    assert_eq!(desk.balance(), 120_000);
-
-    paid(&desk, &made("20270107*1000", &scan("A", 7, "", 1000)));
-    paid(&desk, &made("20270107*1100", &scan("A", 7, "", 1850)));
-    assert_eq!(desk.balance(), 96_000);
-    let again = desk.submit("x12", share_of_second_plan("20270106*0900", 1));
-    assert_eq!(again[0]["result"], "repeated");
-    let copy = desk.latest(&secondary)["claim"].take();
-    desk.refuses(
-        &format!("claim adjudicate {} --as m1", copy.as_str().unwrap()),
-        "less may be left",
-    );
-    pay_as_second_plan(&desk, &desk.bill("x12", share_of_second_plan("20270108*0900", 7)));
-}
-
-#[test]
-#[should_panic(expected = "bug 179:")]
-fn nor_do_two_plans_pay_more_if_the_first_has_changed_its_terms() {
-    let desk = with_second_insurer();
-    pay_in_two_shares(&desk);
-    desk.said("claim enrol r0 W1001 --coinsurance 0 --from 2027-01-01");
-    let corrected = desk.bill("x12", made("20270107*0900", &scan("A", 7, "", 1850)));
-    desk.review(&corrected);
-    desk.said(&format!("claim pay {corrected}"));
-    assert!(desk.balance() == 120_000, "bug 179: the second plan's payment stands");
-}
-
-#[test]
-fn a_secondary_claim_that_is_reopened_by_hand_still_answers_to_its_number() {
-    for (first, second) in [
-        ("void {}", "correct {} 1 --line 73721=1850 --left 0"),
-        ("correct {} 1 --line 73721=1000", "void {}"),
-    ] {
-        let desk = with_second_insurer();
-        let [primary, secondary] = pay_in_two_shares(&desk);
-        let said = desk.said(&format!("claim {} --as m7", first.replace("{}", &primary)));
-        assert!(said.contains("has given back any payment"), "{said}");
-        assert_eq!(desk.balance(), 0);
-        desk.said(&format!("claim {} --as m7", second.replace("{}", &secondary)));
-        desk.refuses(&format!("claim void {secondary} --as m7"), "has been voided or corrected");
-    }
-}
-
 #[test]
 fn a_claim_that_loses_or_changes_its_first_identifier_is_not_billed_again() {
     let desk = Desk::open();
@@ -576,10 +481,11 @@ fn an_old_entry_undoes_no_newer_correction_of_any_form() {
 
     by_hand(&desk.bill("fhir", resource("B", 100)), 2);
     assert!(
-        desk.submit("fhir", created("2026-04-02", replacing("B", resource("B", 200)))).is_empty()
+        desk.submit("fhir", created("2026-04-02T09:00:00Z", replacing("B", resource("B", 200))))
+            .is_empty()
     );
 
-    let mut newer = created("2026-04-05", replacing("", resource("C2", 900)));
+    let mut newer = created("2026-04-04T09:00:00Z", replacing("", resource("C2", 900)));
     let key = desk.bill("x12", x12(1, "C", 1, 100));
     newer["related"][0]["claim"] =
         json!({ "identifier": { "system": "urn:ledgerline:key", "value": key } });
@@ -609,7 +515,6 @@ fn an_837_of_two_hours_ago_undoes_no_correction_by_hand() {
 
 /// It was made nine hours ago in Tokyo, whose clocks then showed what UTC does now.
 #[test]
-#[should_panic(expected = "bug 180:")]
 fn nor_does_one_from_east_of_utc_with_no_time_zone() {
     let desk = Desk::open();
     let claim = desk.bill("x12", made("20260401*0900", &scan("A", 1, "", 100)));
@@ -671,10 +576,18 @@ fn mended_and_merged_bills_repeat_nothing_and_replace_only_their_own() {
     interim.iter().for_each(|it| drop(desk.said(&format!("claim void {it} --as m7"))));
     rejects(&desk, &stay(3, "A", "1", [1, 5], &[room(4), undated()]), TWICE);
 
-    desk.bill("x12", stay(1, "B", "1", [1, 5], &[scanned(1), scanned(2), visit(1)]));
+    let main = desk.bill("x12", stay(1, "B", "1", [1, 5], &[scanned(1), scanned(2), visit(1)]));
     desk.bill("x12", stay(2, "B", "5", [1, 5], &[scanned(4)]));
-    desk.bill("x12", stay(3, "B", "7", [1, 5], &[scanned(1), scanned(2), visit(1), scanned(4)]));
-    rejects(&desk, &stay(4, "B", "7", [1, 5], &[scanned(4), visit(4)]), "more than one claim");
+    desk.bill(
+        "x12",
+        stay(
+            3,
+            "B",
+            &format!("7 of {main}"),
+            [1, 5],
+            &[scanned(1), scanned(2), visit(1), scanned(4)],
+        ),
+    );
 
     desk.bill("x12", file("B1", &[&scan("C", 1, "", 400).replace("73721", "73721:26")]));
     let whole = file("B2", &[&scan("C", 1, "", 1850)]).replace("1234567893", "1245319599");
@@ -742,8 +655,8 @@ fn a_second_group_of_physicians_bills_the_same_code_for_another_day() {
 fn a_late_charge_is_not_paid_beside_a_replacement_that_has_it_whenever_it_was_made() {
     let (desk, scan) = (Desk::open(), |dollars| service("73721", dollars, 2));
     let bill = |hour, frequency: &str, lines: &[Charge]| stay(hour, "A", frequency, [1, 3], lines);
-    desk.bill("x12", bill(1, "1", &[room(2)]));
-    desk.bill("x12", bill(2, "7", &[room(2), scan(1200)]));
+    let main = desk.bill("x12", bill(1, "1", &[room(2)]));
+    desk.bill("x12", bill(2, &format!("7 of {main}"), &[room(2), scan(1200)]));
     rejects(&desk, &bill(2, "5", &[scan(1100)]), TWICE);
     rejects(&desk, &bill(3, "5", &[scan(1200)]), TWICE);
     desk.bill("x12", bill(3, "5", &[scan(900)]));
@@ -752,14 +665,21 @@ fn a_late_charge_is_not_paid_beside_a_replacement_that_has_it_whenever_it_was_ma
 #[test]
 fn an_entry_for_a_late_charge_that_was_never_saved_leaves_the_main_bill() {
     let (desk, scan) = (Desk::open(), [service("73721", 1200, 2)]);
-    desk.bill("x12", stay(1, "A", "1", [1, 3], &[room(2), scan[0].clone()]));
-    desk.bill("x12", stay(1, "B", "1", [1, 3], &[service("99213", 150, 1)]));
-    for frequency in ["7", "8"] {
-        rejects(&desk, &stay(2, "A", frequency, [1, 3], &scan), "more than one claim");
-        rejects(&desk, &stay(2, "B", frequency, [2, 2], &scan), "more than one claim");
+    let main = paid(&desk, &stay(1, "A", "1", [1, 3], &scan));
+    for frequency in ["7", "8", "7 of A", "8 of A"] {
+        rejects(&desk, &stay(2, "A", frequency, [1, 3], &scan), "its claim's number in REF*F8");
     }
-    desk.bill("x12", stay(3, "A", "7", [1, 2], &[room(1)]));
-    desk.bill("x12", stay(3, "B", "7", [1, 3], &scan));
+    assert_eq!(desk.balance(), 120_000);
+    desk.bill("x12", stay(3, "A", &format!("8 of {main}"), [1, 3], &scan));
+    assert_eq!(desk.balance(), 0);
+
+    // An 837P may go by its account while that has no other bill.
+    let visit =
+        |frequency, day| file(day, &[&self::scan("B", frequency, "", 9).replace("20270104", day)]);
+    desk.bill("x12", visit(1, "20270101"));
+    desk.bill("x12", visit(7, "20270102"));
+    desk.bill("x12", visit(5, "20270103"));
+    rejects(&desk, &visit(8, "20270103"), "more than one claim");
 }
 
 #[test]
@@ -775,14 +695,16 @@ fn a_late_charges_replacement_does_not_take_in_the_main_bill() {
 fn a_replacement_does_not_add_most_of_a_late_charge_to_a_sum() {
     let desk = Desk::open();
     desk.list(json!({ "procedures": { "0250": "73721" } }));
-    let bill = |hour, frequency, dollars| {
+    let bill = |hour, frequency: &str, dollars| {
         let drugs = (format!("SV2*0250**{dollars}*UN*1"), dollars);
         stay(hour, "A", frequency, [1, 3], &[room(2), drugs][usize::from(frequency == "5")..])
     };
-    desk.bill("x12", bill(1, "1", 1000));
+    let replacement = format!("7 of {}", desk.bill("x12", bill(1, "1", 1000)));
     desk.bill("x12", bill(2, "5", 800));
-    [1800, 1795].into_iter().for_each(|dollars| rejects(&desk, &bill(3, "7", dollars), TWICE));
-    desk.bill("x12", bill(4, "7", 1005));
+    [1800, 1795]
+        .into_iter()
+        .for_each(|dollars| rejects(&desk, &bill(3, &replacement, dollars), TWICE));
+    desk.bill("x12", bill(4, &replacement, 1005));
 }
 
 #[test]
@@ -877,51 +799,24 @@ fn a_reissue_or_a_void_with_no_time_undoes_no_correction_that_it_does_not_name()
 }
 
 #[test]
-fn a_transaction_of_160_claims_fits_in_one_shard() {
+fn a_transaction_that_does_not_fit_is_refused_whole() {
     let desk = Desk::open();
-    let saved = |numbers: std::ops::Range<u32>| {
-        let entries = numbers.map(|number| {
-            let mut claim = resource(&format!("C{number}"), 100);
+    let bundle = |count: u32| {
+        let entries = (0..count).map(|number| {
+            let mut claim = dated(&format!("C{number}"), "2027-01-04");
             claim["id"] = number.to_string().into();
             json!({ "resource": claim, "request": { "method": "POST", "url": "Claim" } })
         });
-        let bundle = json!({ "resourceType": "Bundle", "type": "transaction", "entry": Value::from_iter(entries) });
-        desk.submit("fhir", bundle).len()
+        json!({ "resourceType": "Bundle", "type": "transaction", "entry": Value::from_iter(entries) })
     };
-    assert_eq!(saved(0..120), 120);
-    assert!(saved(120..280) == 160, "bug 367: it has too many keys");
-    // It is the most that the second release took. Each is a repeat when it comes again.
-    assert_eq!([saved(280..478), saved(280..478)], [198; 2]);
-    let renamed = |number: u32| {
-        let mut claim = resource("D", 100);
-        claim["id"] = number.to_string().into();
-        desk.submit("fhir", claim).len()
-    };
-    assert_eq!([renamed(477), renamed(478)], [0, 1]);
-}
-
-#[test]
-fn a_reopened_claim_is_confirmed_by_a_replacement_with_the_same_figures() {
-    let desk = with_second_insurer();
-    for (day, frequency) in [(5, 1), (6, 7), (7, 7)] {
-        let time = format!("2027010{day}*0900");
-        let primary = desk.bill("x12", made(&time, &scan("A", frequency, "", 1850 + day)));
-        desk.said(&format!("claim deny {primary} PR-96"));
-        assert_eq!(desk.balance(), 0);
-        pay_as_second_plan(
-            &desk,
-            &desk.bill("x12", to_second_plan(&time, frequency, ["60054", "70000"])),
-        );
+    assert!(desk.submit("fhir", bundle(46)).is_empty());
+    desk.refuses("fhir submit in --directory directory --as m7", "split");
+    let answer = desk.gateway("m7").post("/fhir", &bundle(46)).to_string();
+    assert!(answer.contains("split"), "{answer}");
+    for result in ["submitted", "repeated"] {
+        let results = desk.submit("fhir", bundle(45));
+        assert_eq!(results.iter().filter(|it| it["result"] == result).count(), 45);
     }
-}
-
-#[test]
-fn the_void_of_a_late_charge_leaves_the_secondary_claim_of_the_main_bill() {
-    let desk = with_second_insurer();
-    pay_in_two_shares(&desk);
-    let late = desk.bill("x12", made("20270107*0900", &scan("A", 5, "", 10)));
-    desk.said(&format!("claim void {late} --as m7"));
-    assert_eq!(desk.balance(), 120_000);
 }
 
 #[test]
@@ -1146,7 +1041,7 @@ fn a_large_transaction_voids_long_claims_and_bills_another_insurer_in_their_plac
         let bundle = json!({ "resourceType": "Bundle", "type": "transaction", "entry": Value::from_iter(entries) });
         desk.submit("fhir", bundle).len()
     };
-    let mut claims = Vec::from_iter((0..52).map(|number: u32| {
+    let mut claims = Vec::from_iter((0..49).map(|number: u32| {
         let mut claim = resource(&format!("C{number}"), 100);
         let item = |day: u32| {
             let mut item = claim["item"][0].clone();
@@ -1157,24 +1052,23 @@ fn a_large_transaction_voids_long_claims_and_bills_another_insurer_in_their_plac
         claim["item"] = (1..=20).map(item).collect();
         claim
     }));
-    assert_eq!(saved(claims.clone()), 52);
+    assert_eq!(saved(claims.clone()), 49);
     let mut again = claims[0].clone();
     again["identifier"][0]["system"] = "urn:others".into();
     again["insurer"] = json!({ "reference": "Organization/3" });
     claims.iter_mut().for_each(|it| it["status"] = "cancelled".into());
     claims.push(again);
-    assert_eq!(saved(claims), 53);
+    assert_eq!(saved(claims), 50);
 }
 
 #[test]
-#[should_panic(expected = "bug 388:")]
 fn a_large_transaction_does_not_bill_two_insurers_in_one_place() {
     let desk = with_second_insurer();
     desk.said("claim enrol r0 W1001 --as m1");
     let mut again = dated("A", "2027-01-04");
     again["identifier"][0]["system"] = "urn:others".into();
     again["insurer"] = json!({ "reference": "Organization/3" });
-    let others = (0..55).map(|it| resource(&format!("C{it}"), 100));
+    let others = (0..45).map(|it| resource(&format!("C{it}"), 100));
     let entries = [dated("A", "2027-01-04"), again]
         .into_iter()
         .chain(others)

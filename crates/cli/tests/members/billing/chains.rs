@@ -24,9 +24,6 @@ const STEPS: usize = 10;
 const CODES: [&str; 4] = ["99213", "73721", "36415", "99285"];
 const ORDER: [&str; 3] = ["P", "S", "T"];
 
-/// The patient's deductibles renew between these.
-const DAYS: [&str; 2] = ["2025-12-31", "2026-01-01"];
-
 #[derive(Clone, Copy, Debug)]
 struct Service {
     code: &'static str,
@@ -76,6 +73,7 @@ struct Standing {
 
 struct Account {
     name: String,
+    step: usize,
     is_x12: bool,
     services: Vec<Service>,
     plans: Vec<Standing>,
@@ -95,6 +93,14 @@ fn dollars(cents: u32) -> String {
 }
 
 impl Account {
+    /// Each has two days of its own, between which the patient's deductibles renew.
+    fn day(&self, year: usize) -> String {
+        match year {
+            0 => format!("2025-12-{}", 31 - self.step),
+            _ => format!("2026-01-{:02}", 1 + self.step),
+        }
+    }
+
     fn x12(&self, place: usize, is_correction: bool, sent: usize) -> String {
         let total = dollars(self.services.iter().map(|it| it.charge).sum());
         let frequency = if is_correction { 7 } else { 1 };
@@ -107,9 +113,10 @@ impl Account {
             let paid =
                 dollars(plan.version.response.as_ref().unwrap().record.ruling().amounts()[0]);
             claim += &format!("~SBR*{}*18~AMT*D*{paid}~NM1*PR*2*PLAN*****PI*PAY{at}", ORDER[at]);
+            claim += &format!("~REF*F8*{}", plan.version.id.id);
         }
         for (line, Service { code, charge, year }) in self.services.iter().enumerate() {
-            let (charge, day) = (dollars(*charge), DAYS[*year].replace('-', ""));
+            let (charge, day) = (dollars(*charge), self.day(*year).replace('-', ""));
             claim += &format!("~LX*{}~SV1*HC:{code}*{charge}*UN*1***1~DTP*472*D8*{day}", line + 1);
             for (at, Standing { version, .. }) in others.clone() {
                 let paid = version.response.as_ref().unwrap().record.lines[line].benefit;
@@ -133,7 +140,7 @@ impl Account {
             |system, value: String| json!({ "identifier": { "system": system, "value": value } });
         let item = |(Service { code, charge, year }, sequence): (&Service, u8)| {
             json!({
-                "sequence": sequence, "net": { "value": f64::from(*charge) / 100.0 }, "servicedDate": DAYS[*year],
+                "sequence": sequence, "net": { "value": f64::from(*charge) / 100.0 }, "servicedDate": self.day(*year),
                 "productOrService": { "coding": [{ "system": "http://www.ama-assn.org/go/cpt", "code": code }] },
             })
         };
@@ -145,7 +152,8 @@ impl Account {
         let own = named("urn:claims", format!("{}-{place}", self.name));
         let related = json!({ "claim": own, "relationship": { "coding": [{ "code": "prior" }] } });
         json!({
-            "resourceType": "Claim", "status": "active", "use": "claim", "type": {}, "language": sent.to_string(),
+            "resourceType": "Claim", "status": "active", "use": "claim", "type": {},
+            "created": format!("2026-02-01T09:{:02}:{:02}Z", sent / 60, sent % 60),
             "identifier": [own["identifier"]], "related": Value::from_iter(is_correction.then_some(related)),
             "patient": named("urn:ledgerline:patient", format!("r0/{patient}")),
             "provider": named("urn:ledgerline:member", "m59".into()),
@@ -196,7 +204,7 @@ impl Office<'_> {
             let deductibles =
                 [(); 2].map(|()| dice.random_range(0..3) * dice.random_range(0..100_000));
             let percent = *[0, 10, 20, 50].choose(dice).unwrap();
-            for (remaining, from) in deductibles.into_iter().zip(["2025-01-01", DAYS[1]]) {
+            for (remaining, from) in deductibles.into_iter().zip(["2025-01-01", "2026-01-01"]) {
                 let enrol = Enrol {
                     plan: CoverageId {
                         region: "r0".into(),
@@ -294,6 +302,8 @@ impl Office<'_> {
         for (place, standing) in account.plans.iter().enumerate() {
             let claim = standing.version.id.clone();
             save(self.hospital, Void { claim: claim.clone(), note: Vec::new() }).await.unwrap();
+            let story = save(self.hospital, Inquire { claim }).await.unwrap().value;
+            let claim = story.latest().id.clone();
             let restored = save(&self.insurers[place], Reverse { claim }).await.unwrap().value;
             assert_eq!(restored, standing.met.iter().sum::<u32>());
             self.restore(place, standing);
@@ -319,7 +329,7 @@ impl Office<'_> {
                 }
                 _ => {
                     let (name, is_x12) = (format!("{}-{step}", self.patient), self.dice.random());
-                    let mut account = Account { name, is_x12, services, plans: Vec::new() };
+                    let mut account = Account { name, step, is_x12, services, plans: Vec::new() };
                     self.settle_from(&mut account, 0).await;
                     accounts.push(account);
                 }

@@ -374,7 +374,7 @@ fn an_undated_line_is_of_its_submission_and_an_older_document_is_a_doubt() {
     assert!(said.contains("insurer owes $450.00") && !said.contains("may be of"), "{said}");
 
     // A correction is for the same care, whenever and however it is written.
-    let corrected = desk.bill("fhir", replacing("A", created("A2", "2021-02-01")));
+    let corrected = desk.bill("fhir", replacing("A", created("A2", "2021-02-01T09:00:00Z")));
     assert_eq!(doubted(&corrected), "2020-12-31");
     desk.said(&format!("claim correct {corrected} 7 --line 73721=1800 --as m7"));
     assert_eq!(doubted(&claim("W1001", 7)), "2020-12-31");

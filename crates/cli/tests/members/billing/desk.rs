@@ -251,7 +251,13 @@ pub fn resource(identifier: &str, dollars: u32) -> Value {
     })
 }
 
+/// Unless it says when it was made, that is now, and after any other.
 pub fn replacing(earlier: &str, mut resource: Value) -> Value {
+    if resource["created"].is_null() {
+        std::thread::sleep(std::time::Duration::from_millis(1));
+        let now = humantime::format_rfc3339_millis(std::time::SystemTime::now());
+        resource["created"] = now.to_string().into();
+    }
     resource["related"] = json!([{
         "claim": { "identifier": { "system": "urn:claims", "value": earlier } },
         "relationship": { "coding": [{ "code": "prior" }] },

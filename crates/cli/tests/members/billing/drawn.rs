@@ -161,7 +161,10 @@ impl Draw {
         let mut claim = resource(&format!("{}{own}", entry.claim), entry.dollars);
         match entry.kind {
             Kind::Original => {}
-            Kind::Correction => claim = replacing(&entry.claim, claim),
+            Kind::Correction => {
+                claim["created"] = format!("2027-01-05T09:{:02}:00Z", entry.number).into();
+                claim = replacing(&entry.claim, claim);
+            }
             Kind::Void => claim["status"] = "cancelled".into(),
         }
         if self.is_dated {

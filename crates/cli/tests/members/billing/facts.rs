@@ -39,11 +39,16 @@ fn an_837_has_one_payee_one_patient_and_no_plan_twice_by_its_directory() {
             "{id}"
         );
     }
+    let primary = desk.bill("x12", plain("P").replace("20270104", "20270102"));
+    desk.said(&format!("claim deny {primary} PR-96"));
+    let number = primary.rsplit('/').next().unwrap();
     for (group, expected) in [("G200", "submitted"), ("G100", "insurer, member id and group")] {
         let first = format!(
-            "SBR*P*18*{group}~CAS*PR*2*200~AMT*D*800~NM1*IL*1*LOVELL*ADA****MI*W1001~NM1*PR*2*P*****PI*60055~LX"
+            "SBR*P*18*{group}~CAS*PR*96*1000~AMT*D*0~NM1*IL*1*LOVELL*ADA****MI*W1001~NM1*PR*2*P*****PI*60055~\
+             REF*F8*{number}~LX"
         );
         let text = plain(group).replace("SBR*P", "SBR*S").replace("LX", &first);
+        let text = text.replace("20270104", "20270102");
         assert!(outcome(&desk, &text).contains(expected), "{group}");
     }
 }

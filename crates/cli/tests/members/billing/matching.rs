@@ -133,8 +133,9 @@ fn x12_a_void_that_could_mean_either_of_two_claims_voids_neither() {
     for result in desk.submit("x12", file("B2", &voids.each_ref().map(String::as_str))) {
         assert!(result["reason"].to_string().contains("more than one claim"), "{result}");
     }
-    let number = results[1]["claim"].as_str().unwrap().rsplit('/').next().unwrap();
-    for (void, place) in [(scan("A", 8, number, 50), 1), (scan("A", 8, "A", 1200), 0)] {
+    for (place, dollars) in [(1, 50), (0, 1200)] {
+        let number = results[place]["claim"].as_str().unwrap().rsplit('/').next().unwrap();
+        let void = scan("A", 8, number, dollars);
         assert_eq!(desk.bill("x12", file("B3", &[&void])), results[place]["claim"]);
     }
 }
@@ -179,8 +180,7 @@ fn x12_what_may_be_meant_for_a_late_charge_leaves_the_main_claim() {
         assert_eq!(desk.balance(), 120_000, "{entry}: {results:?}");
     }
     let by_number = scan("A", 7, main.rsplit('/').next().unwrap(), 1100);
-    let with_a_visit =
-        scan("A", 7, "A", 1100).replace("A*1100*", "A*1200*") + "~LX*2~SV1*HC:99213*100*UN*1***1";
+    let with_a_visit = by_number.replace("A*1100*", "A*1200*") + "~LX*2~SV1*HC:99213*100*UN*1***1";
     desk.submit("x12", file("B3", &[&by_number, &with_a_visit]));
     assert_eq!(desk.latest(&main)["billed_cents"], 120_000);
     assert_eq!(desk.balance(), 0);

@@ -48,7 +48,9 @@ fn a_line_that_is_denied_as_the_patients_is_owed_everywhere_and_is_left_to_the_n
     assert_eq!(desk.mirrored("m1", "SELECT balance_cents FROM links"), "42000");
     let [paid, denied, by_http] = [1, 2, 3].map(|id| {
         let claim = format!("claim/r0/W1001/m7/m1/{id}");
-        desk.said(&format!("claim submit {claim} {lines} --left 240 --left 180 --left 0"));
+        desk.said(&format!(
+            "claim submit {claim} {lines} --left 240 --left 180 --after outside --left 0"
+        ));
         claim
     });
     let said = desk.said(&format!("claim adjudicate {paid} --as m1"));

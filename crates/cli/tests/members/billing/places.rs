@@ -25,7 +25,9 @@ fn the_replicas_let_no_ruling_share_out_more_than_is_left() {
         let refused = desk.write_claim(CLAIM, &format!("{BILL} {fields}")).unwrap_err();
         assert!(refused.contains("says what is left of each line"), "{fields}: {refused}");
     }
-    desk.said(&format!("claim submit {CLAIM} --line 73721=1850 --left 200 --as m7"));
+    desk.said(&format!(
+        "claim submit {CLAIM} --line 73721=1850 --after outside --left 200 --as m7"
+    ));
     let rule = |benefit: u32, share: u32| {
         let ruling = format!(
             "ruling=approved insurer_owes={benefit} patient_owes={share} benefits={benefit} deductibles=0 \
@@ -84,7 +86,9 @@ fn a_correction_keeps_its_claims_place_whatever_the_hospital_runs() {
     let refused = String::from_utf8(cheat.output().unwrap().stderr).unwrap();
     assert!(refused.contains("a correction keeps its claim's place"), "{refused}");
 
-    desk.said(&format!("claim correct {claim} 1 --line 73721=1850 --left 150 --as m7"));
+    desk.said(&format!(
+        "claim correct {claim} 1 --line 73721=1850 --after outside --left 150 --as m7"
+    ));
     desk.settle(CLAIM);
     assert_eq!(desk.balance(), 15_000);
 }
@@ -226,18 +230,21 @@ fn a_stay_has_the_days_that_all_its_rooms_count_in_whatever_units() {
 fn two_policies_with_one_insurer_may_share_a_patient_control_number() {
     let desk = Desk::open();
     desk.said("claim enrol r0 W2");
-    let second = |batch, frequency| {
-        let first_plan =
-            "~SBR*P~CAS*CO*45*850~CAS*PR*2*200~AMT*D*800~NM1*PR*2*PLAN*****PI*60054~LX";
-        let text = file(batch, &[&scan("A", frequency, "", 1850).replace("~LX", first_plan)]);
-        text.replace("SBR*P*18*G", "SBR*S*18*G").replace("MI*W1001", "MI*W2")
-    };
     let first = desk.bill("x12", file("B1", &[&scan("A", 1, "", 1850)]));
+    desk.said(&format!("claim deny {first} PR-96"));
+    let second = |batch, frequency| {
+        let first_plan = format!(
+            "~SBR*P~CAS*PR*96*1850~AMT*D*0~NM1*IL*1*A*B****MI*W1001~NM1*PR*2*PLAN*****PI*60054~REF*F8*{}~LX",
+            first.rsplit('/').next().unwrap()
+        );
+        let text = file(batch, &[&scan("A", frequency, "", 1850).replace("~LX", &first_plan)]);
+        text.replace("SBR*P*18*G", "SBR*S*18*G").replacen("MI*W1001", "MI*W2", 1)
+    };
     let results = [("B2", 1), ("B2", 1), ("B3", 7), ("B4", 8)].map(|(batch, frequency)| {
         desk.submit("x12", second(batch, frequency))[0]["result"].clone()
     });
     assert_eq!(results, ["submitted", "repeated", "corrected", "voided"]);
-    assert_eq!(desk.latest(&first)["stage"], "submitted");
+    assert_eq!(desk.latest(&first)["stage"], "denied");
 }
 
 /// Two scans, of which the first plan has left a deductible of $400 in all.

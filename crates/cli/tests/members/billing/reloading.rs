@@ -122,6 +122,7 @@ async fn a_file_whose_notes_were_lost_undoes_no_correction_and_voids_no_later_cl
 async fn a_change_back_is_not_said_to_be_saved_because_its_notes_were_lost() {
     let correction = |version: &str, dollars| {
         let mut claim = replacing("A", resource("A", dollars));
+        claim["created"] = "2027-01-05T09:00:00Z".into();
         claim["meta"] = json!({ "versionId": version });
         claim.to_string()
     };

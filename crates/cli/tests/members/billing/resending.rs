@@ -154,7 +154,7 @@ fn a_file_may_change_a_claim_back_to_what_it_has_said_before() {
     let desk = Desk::open();
     let [low, high] = [500, 1100].map(|dollars| scan("A", 7, "A", dollars));
     let x12 = file("B1", &[&scan("A", 1, "", 1000), &low, &high, &low]);
-    let [low, high] = [500, 1100].map(|dollars| replacing("A", resource("A", dollars)));
+    let [low, high] = [500, 1100].map(|dollars| created("2027-01-05T09:00:00Z", dollars));
     let fhir = format!("{}\n{low}\n{high}\n{low}", resource("A", 1000));
     for (format, text) in [("x12", x12), ("fhir", fhir)] {
         let results = desk.submit(format, &text);
@@ -179,37 +179,41 @@ fn fhir_an_old_correction_that_comes_twice_in_a_file_undoes_nothing() {
     assert_eq!(words(&desk.submit("fhir", format!("{first}{new}"))), ["repeated"; 2]);
 }
 
-/// They have no time and no name of their own.
-#[test]
-fn fhir_a_correction_that_is_mended_and_sent_alone_is_known_by_its_charges() {
-    let desk = Desk::open();
-    let [mut old, new, newest] = [1000, 500, 600].map(|it| replacing("A", resource("A", it)));
-    old["item"][0]["modifier"] = json!([{ "coding": [{ "code": "LT" }] }]);
-    desk.bill("fhir", resource("A", 1000));
-    assert!(desk.submit("fhir", for_a_stranger(old.clone())).is_empty());
-    desk.settle(&desk.bill("fhir", new));
-    let mended = desk.submit("fhir", &old);
-    assert_eq!(desk.balance(), 50_000, "{mended:?}");
-
-    assert_eq!(words(&desk.submit("fhir", newest)), ["corrected"]);
-    old["id"] = "still-wanted".into();
-    old["created"] = "2027-01-05".into();
-    assert_eq!(words(&desk.submit("fhir", old)), ["corrected"]);
+/// A correction of `A` that keeps its identifier.
+fn created(time: &str, dollars: u32) -> Value {
+    let mut claim = replacing("A", resource("A", dollars));
+    claim["created"] = time.into();
+    claim
 }
 
 #[test]
-fn fhir_a_correction_of_an_earlier_day_undoes_none_that_gives_its_time_too() {
+fn fhir_a_correction_is_refused_unless_its_time_shows_it_to_be_the_newest() {
     let desk = Desk::open();
-    let created = |time: &str, dollars| {
-        let mut claim = replacing("A", resource("A", dollars));
-        claim["created"] = time.into();
-        claim
-    };
     desk.bill("fhir", resource("A", 1000));
-    desk.settle(&desk.bill("fhir", created("2027-01-09T22:00:00-05:00", 500)));
-    let late = desk.submit("fhir", created("2027-01-05", 1100));
-    assert_eq!(desk.balance(), 50_000, "{late:?}");
-    assert_eq!(words(&desk.submit("fhir", created("2027-01-09", 600))), ["corrected"]);
+    let mut untimed = created("2027-01-05", 1100);
+    for _ in 0..2 {
+        assert!(desk.submit("fhir", &untimed).is_empty());
+        desk.refuses("fhir submit in --directory directory --as m7", "`created` needs a time");
+        untimed.as_object_mut().unwrap().remove("created");
+    }
+    desk.settle(&desk.bill("fhir", created("2027-01-08T22:00:00-05:00", 500)));
+    for time in ["2027-01-09T02:59:59Z", "2027-01-09T03:00:00Z"] {
+        let late = desk.submit("fhir", created(time, 1100));
+        assert_eq!((desk.balance(), late.len()), (50_000, 0), "{time}");
+    }
+    assert_eq!(words(&desk.submit("fhir", created("2027-01-09T03:00:01Z", 600))), ["corrected"]);
+}
+
+#[test]
+fn fhir_a_correction_that_is_mended_and_sent_alone_undoes_no_later_one() {
+    let desk = Desk::open();
+    let [mut old, new] = [1100, 500].map(|it| replacing("A", resource("A", it)));
+    desk.bill("fhir", resource("A", 1000));
+    assert!(desk.submit("fhir", for_a_stranger(old.clone())).is_empty());
+    desk.settle(&desk.bill("fhir", new));
+    old["item"][0]["net"]["value"] = 1050.into();
+    let mended = desk.submit("fhir", &old);
+    assert_eq!(desk.balance(), 50_000, "{mended:?}");
 }
 
 #[test]
@@ -457,31 +461,10 @@ fn fhir_a_correction_that_was_passed_over_undoes_nothing_when_its_file_is_mended
     assert_eq!(words(&desk.submit("fhir", text(old))), ["repeated"; 2]);
 }
 
-/// All are made on one day and keep the claim's identifier, so only its `id` tells which is which.
-#[test]
-fn fhir_a_correction_that_is_mended_and_sent_alone_is_known_by_its_id() {
-    let desk = Desk::open();
-    let correction = |id: &str, dollars| {
-        let mut claim = replacing("A", resource("A", dollars));
-        (claim["id"], claim["created"]) = (id.into(), "2027-01-05".into());
-        claim
-    };
-    desk.bill("fhir", resource("A", 1000));
-    assert!(desk.submit("fhir", for_a_stranger(correction("2", 1100))).is_empty());
-    desk.settle(&desk.bill("fhir", correction("3", 500)));
-    let mended = desk.submit("fhir", correction("2", 1100));
-    assert_eq!(desk.balance(), 50_000, "{mended:?}");
-
-    // A resource that has been saved may be edited again, after any other.
-    for (id, dollars) in [("4", 600), ("3", 700)] {
-        assert_eq!(words(&desk.submit("fhir", correction(id, dollars))), ["corrected"]);
-    }
-}
-
 #[test]
 fn fhir_a_correction_that_was_passed_over_does_not_undo_a_later_change_back() {
     let desk = Desk::open();
-    let [low, high, mut old] = [500, 1100, 700].map(|it| replacing("A", resource("A", it)));
+    let [low, high, mut old] = [500, 1100, 700].map(|it| created("2027-01-05T09:00:00Z", it));
     old["item"][0]["productOrService"] = json!({ "coding": [{ "code": "scan" }] });
     desk.submit("fhir", format!("{}{low}", resource("A", 1000)));
     assert!(desk.submit("fhir", &old).is_empty());

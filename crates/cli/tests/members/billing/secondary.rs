@@ -126,7 +126,9 @@ fn a_correction_that_leaves_out_the_first_plan_is_not_paid_in_full() {
     let claim = "CLM*A*1850***11:B:1*Y*A*Y*Y~SBR*P*18*******CI~AMT*D*800~AMT*EAF*200~\
         LX*1~SV1*HC:73721*1850*UN*1***1";
     let claim = desk.bill("x12", file("B1", &[claim]).replace("SBR*P*18*G", "SBR*S*18*G"));
-    desk.said(&format!("claim correct {claim} 2 --line 73721:LT=1850 --left 200 --as m7"));
+    desk.said(&format!(
+        "claim correct {claim} 2 --line 73721:LT=1850 --after outside --left 200 --as m7"
+    ));
     let again = "claim correct claim/r0/W1001/m7/m0/2 1 --line 73721:RT=1850 --as m7";
     desk.refuses(again, "must say what");
     desk.settle("claim/r0/W1001/m7/m0/2");

@@ -40,7 +40,7 @@ def claim(name: str, dollars: float = 1850, **changes: Any) -> Any:
         "status": "active",
         "use": "claim",
         "type": concept("institutional"),
-        "created": "2027-01-05",
+        "created": "2027-01-05T09:00:00Z",
         "priority": concept("normal"),
         "patient": {"reference": "Patient/1"},
         "provider": {"reference": "Organization/1"},

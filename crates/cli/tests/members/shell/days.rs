@@ -47,7 +47,7 @@ fn what_is_left_and_what_is_doubtful_are_shown_and_mirrored() {
     desk.said("claim enrol r0 ada --place 2");
     let submit = "claim submit claim/r0/ada/m7/m0/1 --line 73721=1850 --line 73721=900 --as m7";
     desk.fails(submit, 1, "give --left for each line");
-    desk.said(&format!("{submit} --left 240 --left 30.50"));
+    desk.said(&format!("{submit} --left 240 --left 30.50 --after outside"));
     assert!(desk.said("claim adjudicate claim/r0/ada/m7/m0/1").contains("insurer owes $270.50"));
     assert!(desk.said("claim show claim/r0/ada/m7/m0/1").contains("$240.00, $30.50"));
 

@@ -21,6 +21,10 @@ fn is_refused(bill: Result<Bill, Flaw>) -> bool {
     bill.refusal.is_some()
 }
 
+fn timed() -> Value {
+    with(claim(), json!({ "created": "2027-01-06T09:30:00Z" }))
+}
+
 fn related(codes: &[&str]) -> Value {
     let coding = Value::from_iter(codes.iter().map(|code| json!({ "code": code })));
     json!([{ "claim": { "reference": "Claim/1" }, "relationship": { "coding": coding } }])
@@ -44,7 +48,7 @@ fn a_type_of_bill_counts_wherever_it_is_given() {
         assert_eq!(is_refused(changed("/subType", concept("urn:ours", own))), expected, "{own}");
     }
     let fields = json!({ "subType": concept(BILL_TYPES, "0137"), "related": related(&["prior"]) });
-    let correction = with(claim(), fields);
+    let correction = with(timed(), fields);
     assert!(!is_refused(bill(&correction)));
     assert!(is_refused(bill(&with(correction, json!({ "supportingInfo": told("0131") })))));
 }
@@ -54,7 +58,7 @@ fn a_late_charge_or_a_later_interim_bill_does_not_replace_the_bill_before_it() {
     for code in ["0135", "0113", "0114"] {
         let refused = |relationship| {
             let fields = json!({ "subType": concept(BILL_TYPES, code), "related": related(&[relationship]) });
-            is_refused(bill(&with(claim(), fields)))
+            is_refused(bill(&with(timed(), fields)))
         };
         assert_eq!(["prior", "associated"].map(refused), [true, false], "{code}");
     }
@@ -62,7 +66,7 @@ fn a_late_charge_or_a_later_interim_bill_does_not_replace_the_bill_before_it() {
 
 #[test]
 fn a_relationship_must_be_one_that_is_understood_and_test_data_is_not_billed() {
-    let refused = |codes| is_refused(changed("/related", related(codes)));
+    let refused = |codes| is_refused(bill(&with(timed(), json!({ "related": related(codes) }))));
     assert_eq!([&["prior"][..], &["associated"], &["ours", "replaces"]].map(refused), [false; 3]);
     assert_eq!(
         [&["Prior"][..], &["replacement"], &["prior", "associated"]].map(refused),

@@ -89,5 +89,5 @@ pub fn directory<'a>(patients: impl Iterator<Item = &'a Patient>) -> Value {
         names.extend(parent.as_ref().map(|parent| (x12::child_of(parent), id.as_str())));
     }
     let listed = names.into_iter().map(|(name, id)| (name, json!({ "region": "r0", "id": id })));
-    json!({ "patients": Map::from_iter(listed) })
+    json!({ "time_zone": "UTC", "patients": Map::from_iter(listed) })
 }

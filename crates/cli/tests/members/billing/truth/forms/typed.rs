@@ -23,5 +23,8 @@ pub fn write(draft: &Draft) -> String {
             words += &format!(" --left {}", it.left());
         }
     }
+    if patient.has_earlier_plan && *purpose != Purpose::Void {
+        words += " --after outside";
+    }
     words + &format!(" --idempotency-key {id}-{number}")
 }

@@ -72,7 +72,8 @@ fn claim(draft: &Draft) -> String {
         let status = if bill.period.1 == draft.account().left { "01" } else { "30" };
         text += &format!("DTP*435*DT*{}0800~CL1*1*1*{status}~", d8(day));
     }
-    let is_evident = *is_terse && bill.is_alone && bill.form == Form::X12;
+    let is_evident =
+        *is_terse && bill.is_alone && bill.form == Form::X12 && !draft.account().is_stay();
     if let Some(key) = draft.key.filter(|_| !is_evident) {
         text += &format!("REF*F8*{}~", key.rsplit('/').next().unwrap());
     }
