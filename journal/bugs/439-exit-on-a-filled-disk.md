@@ -20,8 +20,10 @@ smaller change, but a program that goes on writing takes what a start frees, and
 disk filled during another test, that store never resumed. RocksDB resumes only when its threads are idle, and one sleeps for a
 second after each flush that it refuses. The store now asks with an empty write, and is reopened if it has had room for a minute.
 
-**What remains.** If the log has used up its segment and the other program has taken the ballast too, the replica answers
-nothing until there is room. It cannot answer without logging the epochs that it closes.
+**Open in part.** If the log has used up its segment and the other program has taken the ballast too, the replica answers
+nothing until there is room. It cannot answer without logging the epochs that it closes. The slow test
+`replicas_whose_logs_run_out_of_room_wait_for_it` is expected to fail for that, and also checks that none exits and all resume.
+A log that always held a second file of full size could rewrite itself for ever, but that was not built.
 
 **Tests.** `running_replicas_go_on_reading_while_another_program_fills_their_volumes` and
 `a_store_whose_disk_is_filled_is_still_read_and_resumes_once_there_is_room`.

@@ -442,7 +442,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [436. A cached record that made its call run out of time was given to every later call](436-stale-record-recalled-for-ever.md)
 - [437. A proposal could be swapped between reading and signing](437-proposal-swapped.md)
 - [438. A credit limit multiplied by the number of keys](438-credit-for-each-key.md)
-- [439. Running replicas exited when another program filled the disk](439-exit-on-a-filled-disk.md)
+- [439. Running replicas exited when another program filled the disk](439-exit-on-a-filled-disk.md) (**open**)
 - [440. A keyed call or an import never returned if its member had a long name](440-long-member-name.md)
 - [441. A transaction that read 100,000 keys was told to try again](441-too-many-reads-unavailable.md)
 - [442. `import` counted blank lines as imported](442-blank-lines-imported.md)

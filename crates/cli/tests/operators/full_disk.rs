@@ -214,6 +214,41 @@ async fn running_replicas_go_on_reading_while_another_program_fills_their_volume
     cluster.replicas().into_iter().for_each(|replica| audited.assert_held_by(&cluster, replica));
 }
 
+/// Only the last assertion shows the bug. The replicas must not exit, and must resume.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it waits for idle logs to use up their segments"]
+#[should_panic(expected = "bug 439:")]
+async fn replicas_whose_logs_run_out_of_room_wait_for_it() {
+    assert!(
+        crate::volume::has_own_mounts(),
+        "bug 439: it has failed as expected in its own namespaces"
+    );
+    let cluster = start_on_volumes(|_| true);
+    let hospital = cluster.client(7).await;
+    patiently(|| save(&hospital, |it| it.put(key(0), "x"))).await.unwrap();
+    let logged =
+        |words| cluster.replicas().iter().filter(|it| cluster.log(**it).contains(words)).count();
+    let mut read = Ok(None);
+    while_filled(&cluster, async {
+        let began = Instant::now();
+        while logged("as soon as there is room") < 6 {
+            assert!(began.elapsed() < 3 * PATIENCE, "their logs never ran out");
+            // As if the other program had been quicker than each start that frees it.
+            for replica in cluster.replicas() {
+                let _ = fs::remove_file(cluster.data_dir(replica).join("store/ballast"));
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        read = hospital.get(key(0)).await;
+    })
+    .await;
+
+    assert_eq!(cluster.dead(), []);
+    patiently(|| put(&hospital, 1)).await.unwrap();
+    assert_eq!(patiently(|| hospital.get(key(0))).await, Ok(Some("x".into())));
+    assert!(read.is_ok(), "bug 439: {read:?}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_damaged_store_is_refilled_on_a_volume_that_cannot_hold_it_twice() {
     if !crate::volume::has_own_mounts() {

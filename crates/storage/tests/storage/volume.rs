@@ -12,7 +12,12 @@ pub fn has_own_mounts() -> bool {
     if !is_inside {
         let mut again = Command::new("unshare");
         again.args(["--map-root-user", "--mount"]).arg(env::current_exe().unwrap());
-        again.args(["--nocapture", "--exact", thread::current().name().unwrap()]);
+        again.args([
+            "--nocapture",
+            "--include-ignored",
+            "--exact",
+            thread::current().name().unwrap(),
+        ]);
         assert!(again.env(INSIDE, "").status().unwrap().success());
     }
     is_inside
