@@ -34,7 +34,7 @@ pub(crate) struct Claim {
     pub id: u64,
     pub plan: Plan,
     pub provider: Member,
-    /// How many claims the plan has had from this hospital before. No two of them are for one service on one day.
+    /// How many claims the plan has had from this hospital before. No two of them are for one service.
     pub visit: u32,
 }
 

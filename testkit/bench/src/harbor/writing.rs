@@ -1,7 +1,6 @@
 //! Turning the schedule's tasks and records into calls on the Harbor application.
 
 use std::ops::Range;
-use std::time::{Duration, UNIX_EPOCH};
 
 use ledgerline_client::{Client, Key, Transaction, VaultError};
 use ledgerline_harbor::{
@@ -24,20 +23,16 @@ const FEES: Range<Cents> = 5_000..500_000;
 /// Less than any fee, so that every payment moves money.
 const DEDUCTIBLES: Range<Cents> = 0..FEES.start / 2;
 
-/// The day of a patient's first visits to a hospital, as days since 1970. Further ones are on the days before it.
-const LAST_DAY: u32 = 20_000;
-const DAY: Duration = Duration::from_secs(24 * 60 * 60);
-
 fn note(random: &mut impl Rng) -> Vec<u8> {
     filler(random, NOTE_BYTES)
 }
 
-/// Each has an account of its own, and a service that is no duplicate.
+/// Each has an account of its own, and is no duplicate: once a patient has had every procedure, they get modifiers.
 fn bill(random: &mut impl Rng, names: &Names, claim: Claim, bytes: u32) -> harbor::Submit {
     let procedure = (claim.plan.patient % PROCEDURES.end + claim.visit) % PROCEDURES.end;
-    let day = harbor::Day::of(UNIX_EPOCH + DAY * LAST_DAY - DAY * (claim.visit / PROCEDURES.end));
+    let round = Some(claim.visit / PROCEDURES.end).filter(|it| *it > 0);
     let line = Line::new(procedure.to_string(), random.random_range(FEES));
-    let lines = vec![Line { date: Some(day.into()), ..line }];
+    let lines = vec![Line { modifiers: round.iter().map(u32::to_string).collect(), ..line }];
     let reference = Some(format!("{:x}-{}", names.run, claim.id));
     let (document, note) = (filler(random, bytes as usize), note(random));
     harbor::Submit { reference, document, note, ..harbor::Submit::new(names.claim(claim), lines) }

@@ -304,7 +304,7 @@ fn its_own_outline_turns_encryption_on_and_claims_in_the_clear_are_still_settled
         claim(5)
     ));
     consortium
-        .says(&format!("claim correct {} 3 --line 99213=100 --document knee --as m2", claim(5)));
+        .says(&format!("claim correct {} 3 --line 99213:76=100 --document knee --as m2", claim(5)));
     assert_fails_with(&consortium.run("ledgerline keys rotate"), "must first be amended");
 
     fs::write(consortium.path("outline.toml"), outline_of(&consortium)).unwrap();
@@ -319,7 +319,7 @@ fn its_own_outline_turns_encryption_on_and_claims_in_the_clear_are_still_settled
     });
 
     consortium
-        .says(&format!("claim correct {} 4 --line 99213=100 --document knee --as m2", claim(2)));
+        .says(&format!("claim correct {} 4 --line 99213:77=100 --document knee --as m2", claim(2)));
     assert_eq!([3, 4, 5].map(is_clear), [false; 3]);
     for claim in [3, 4].map(claim) {
         consortium.says(&format!("claim adjudicate {claim}"));
