@@ -400,7 +400,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [371. Restarts under load fill the disk of a replica that has stopped storing](371-restarts-fill-the-disk.md)
 - [372. A keyed transaction at the limit of 3,000 items was always denied](372-twin-over-the-item-limit.md)
 - [373. Every keyed write in a later region needed shard 0](373-later-region-needs-shard-0.md)
-- [374. After the loss of a shard and a keyring, `recover` reopens the last erasure without asking](374-last-erasure-reopened.md) (**open**)
+- [374. After the loss of a shard and a keyring, `recover` reopens the last erasure without asking](374-last-erasure-reopened.md)
 - [375. A replica that has lost its marks exits at every start, if its store has no row to show](375-unmarked-and-unflushed.md)
 - [376. A new volume in the store's place took no backup, and its replica exited at every start](376-new-volume-passes-for-data.md)
 - [377. A backup that waited while the store was replaced hung for two minutes, and failed](377-backup-across-a-seed.md)

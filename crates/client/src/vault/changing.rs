@@ -33,6 +33,8 @@ pub struct Draft {
     pub(super) missing: BTreeSet<CipherKey>,
     /// Those under which something may have been erased since the ledger's last record.
     pub(super) unexplained: BTreeSet<CipherKey>,
+    /// The key whose secret it generates.
+    pub(super) adds: Option<CipherKey>,
     /// Of its record in the history.
     number: u64,
 }
@@ -163,8 +165,20 @@ impl Vault<'_> {
             disowns_erasures: false,
             missing,
             unexplained,
+            adds: None,
             number,
         })
+    }
+
+    /// Whether something may have been erased under `key` before this consortium was loaded. The lost shard may have
+    /// had the only record of that, and no copy of the keyring can show that it had none.
+    pub(super) fn is_from_before_loading(self, draft: &Draft, key: &CipherKey) -> bool {
+        let charter = self.client.charter();
+        let adds_it =
+            |it: &Revision| it.adds == Some(*key) && it.consortium == charter.consortium().0;
+        was_loaded(charter)
+            && !self.charter_keys(self.member()).contains(key)
+            && !draft.history.revisions().iter().any(adds_it)
     }
 
     fn secrets_generated(self, keyring: &Keyring, list: &Published) -> u64 {
@@ -186,6 +200,10 @@ impl Vault<'_> {
         let (name, mut keyring) = (self.client.name(), draft.keyring.clone());
         let mut revision = Revision::of(&keyring, draft.number, draft.note.clone());
         (revision.disowns_after, revision.loses) = (draft.disowns_after, draft.missing.clone());
+        revision.adds = draft.adds;
+        if was_loaded(self.client.charter()) {
+            revision.consortium = self.client.charter().consortium().0.into();
+        }
         revision.secrets = self.secrets_generated(&keyring, &draft.list);
         (revision.erases, revision.unexplained) = (draft.erases.clone(), draft.unexplained.clone());
         keyring.lasting_mut().history =

@@ -1,9 +1,9 @@
 //! What the ledger remembers of a keyring. Each change has a record in the member's own `request` table.
 
-use ledgerline_protocol::{Entry, IDEMPOTENCY_TABLE, Key};
-use ledgerline_secrecy::{History, Published, Revision};
+use ledgerline_protocol::{IDEMPOTENCY_TABLE, Key};
+use ledgerline_secrecy::{History, Revision};
 
-use super::{Vault, list_of};
+use super::Vault;
 use crate::attempt::holding::{is_loading, was_loaded};
 use crate::{Error, Transaction};
 
@@ -30,15 +30,6 @@ impl Vault<'_> {
                 .await?;
         }
         Ok(())
-    }
-
-    /// Whether a keyring has [restored](Self::restore_history) the history, as each does before it writes the list.
-    pub(super) async fn has_shown_keyring_since_loading(self) -> Result<bool, Error> {
-        let Entry::Record { stamp, value } = self.client.entry(list_of(self.member())).await?
-        else {
-            return Ok(false);
-        };
-        Ok(Published::decode(&value).edition > 0 && !is_loading(self.client.charter().at(stamp.ts)))
     }
 
     /// Leaves `revision` with as much of its note as one record takes.

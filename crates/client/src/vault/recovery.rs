@@ -228,10 +228,11 @@ impl<'a> Vault<'a> {
                 listed.contains(key) || draft.before.holds(key) || draft.keyring.gone.contains(key)
             };
             let unlisted =
-                named.into_iter().filter(|key| !is_known(key)).take(UNLISTED_KEYS).collect();
+                named.iter().copied().filter(|key| !is_known(key)).take(UNLISTED_KEYS).collect();
             draft.keyring.lose(&unlisted);
-            // Whatever took them off the list may have taken the records of erasures under them.
-            draft.unexplained.extend(unlisted);
+            let gone = named.intersection(&draft.keyring.gone).copied();
+            let doubted = Vec::from_iter(gone.filter(|it| self.is_from_before_loading(&draft, it)));
+            draft.unexplained.extend(doubted);
         }
         let count = draft.keyring.recover(peer, given.shared);
         // A file has nothing of the keys that came after the one which it is encrypted to.

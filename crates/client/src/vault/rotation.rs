@@ -65,15 +65,21 @@ impl Vault<'_> {
         draft.keyring.lose(&draft.missing);
         if are_lost && was_loaded(self.client.charter()) {
             draft.keyring.lose_unlisted();
-            if !self.has_shown_keyring_since_loading().await? {
-                // The history may lack its last records, and no copy is left to show that.
-                let files = self.charter_keys(self.member());
-                let former =
-                    draft.keyring.gone.iter().copied().chain(old.iter().map(Secret::public));
-                draft.unexplained.extend(former.filter(|it| !files.contains(it)));
-            }
         }
-        draft.keyring.secrets.push(Secret::generate());
+        // A former key file may bring back an erased key, and an outdated copy may still hold any.
+        let copy = draft.before.keyring();
+        let regained =
+            old.iter().map(Secret::public).filter(|it| are_lost || copy.gone.contains(it));
+        let kept = copy.kept.iter().map(|it| it.reach.pair.ours);
+        let held =
+            copy.secrets.iter().map(Secret::public).chain(kept).filter(|_| draft.is_outdated());
+        let doubted = Vec::from_iter(
+            regained.chain(held).filter(|it| self.is_from_before_loading(&draft, it)),
+        );
+        draft.unexplained.extend(doubted);
+        let secret = Secret::generate();
+        draft.adds = Some(secret.public());
+        draft.keyring.secrets.push(secret);
         Ok(draft)
     }
 
@@ -89,17 +95,20 @@ impl Vault<'_> {
     pub async fn publish(self, key: &SecretKey) -> Result<CipherKey, VaultError> {
         let keys = &self.reload();
         self.restore_history().await?;
-        let work = |it: Transaction| async move { self.publish_in(&it, keys, key).await };
+        let recorded = self.history().await?.0.last().map_or(0, |it| it.edition);
+        let work = |it: Transaction| async move { self.publish_in(&it, keys, key, recorded).await };
         let newest = self.client.transact(work).await?.value;
         self.client.holding().current.lock().remove(self.member());
         Ok(newest)
     }
 
+    /// A lost shard may have set the list back, behind the last edition that is `recorded` in the history.
     async fn publish_in(
         self,
         transaction: &Transaction,
         keys: &Keys,
         key: &SecretKey,
+        recorded: u64,
     ) -> Result<CipherKey, VaultError> {
         let (name, gone) = (self.member(), &keys.keyring().gone);
         let held = [&self.client.holding().identity].into_iter().chain(&keys.keyring().secrets);
@@ -121,7 +130,7 @@ impl Vault<'_> {
         if !all.iter().all(|it| keys.holds(&it.key) || gone.contains(&it.key)) {
             return Err(self.unless_unreadable(Locked::Missing).into());
         }
-        if keys.keyring().edition < list.edition {
+        if keys.keyring().edition < list.edition.max(recorded) {
             return Err(self.unless_unreadable(Locked::Outdated).into());
         }
         let newest = all[all.len() - 1].key;
@@ -159,7 +168,7 @@ impl Transaction {
         let keys = vault.reload();
         let is_due = keys.keyring().is_as_handed_out() && list.generations.len() <= 1;
         if is_due {
-            vault.publish_in(self, &keys, &holding.key).await?;
+            vault.publish_in(self, &keys, &holding.key, 0).await?;
         }
         Ok(is_due)
     }

@@ -221,6 +221,7 @@ async fn a_loaded_consortium_does_not_take_a_later_key_file_for_the_first() {
     let keys = (0..8)
         .map(|it| ledgerline_client::read_key(key_path(&old, &format!("m{it}.key"))).unwrap());
     let new = Desk::beside(TestCluster::founded_by(keys.collect(), &plan));
+    fs::remove_file(key_path(&new, "m0.keyring")).unwrap();
     let load = |record: &str| {
         let member = record.split('/').nth(1).unwrap();
         let value = old.said(&format!("get {record} --raw --as {member}"));

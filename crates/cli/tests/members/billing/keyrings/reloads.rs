@@ -9,8 +9,8 @@ use ledgerline_protocol::SecretKey;
 
 use super::losses::make_up_keys;
 use super::{
-    SETTLE, bill, busy_desk, give_back, give_back_in_doubt, key_path, opened, recover,
-    replace_keys, without_keyrings,
+    SETTLE, bill, busy_desk, give_back, give_back_in_doubt, key_path, opened, replace_keys,
+    without_keyrings,
 };
 use crate::billing::desk::{Desk, file, scan};
 use crate::billing::truth::reload::loading::open_for_loading;
@@ -79,13 +79,16 @@ async fn a_hospital_recovers_a_later_claim_but_no_erased_one_and_needs_no_lost_g
         export(&old).split_inclusive('\n').filter(|it| !it.contains("namekey/m0/m7")).collect();
     let new = load(&old, rows).await;
     fs::remove_file(key_path(&new, "m7.keyring")).unwrap();
-    recover(&new, "m7", "m0");
+    new.said("keys rotate --lost --as m7");
+    give_back_in_doubt(&new, "m7", "m0");
+    new.said("keys recover m0 given --may-reopen --as m7");
     assert_eq!(opened(&new, "m7", &names), names[1..]);
 
     // With no keyring and its old key, only the member can say that the erasure was a thief's.
     fs::remove_file(key_path(&new, "m7.keyring")).unwrap();
     new.said("keys rotate --lost --may-reopen --as m7");
-    give_back(&new, "m7", "m0");
+    give_back_in_doubt(&new, "m7", "m0");
+    new.said("keys recover m0 given --may-reopen --as m7");
     assert_eq!(opened(&new, "m7", &names), names);
 }
 
@@ -161,11 +164,10 @@ async fn the_last_erasure_is_not_undone_unasked_once_its_shard_and_the_keyring_a
     new.said("keys recover m7 given --may-reopen");
     new.said("keys publish");
     new.said("keys forget --patient m0 ada --without-waiting");
-    assert!(opened(&new, "m0", &names).is_empty(), "bug 374: the erased claim opens again");
+    assert!(opened(&new, "m0", &names).is_empty());
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "bug 374:")]
 async fn nor_by_a_copy_that_the_surviving_history_shows_to_be_outdated() {
     let (old, names) = (busy_desk(), ["ada/m7/m0/1"]);
     old.said("keys rotate");
@@ -183,8 +185,32 @@ async fn nor_by_a_copy_that_the_surviving_history_shows_to_be_outdated() {
     let rows = rows.split_inclusive('\n').filter(|it| !it.contains(&erasure)).collect();
     fs::write(key_path(&old, "m0.keyring"), copy).unwrap();
     let new = load_unpublished(&old, rows).await;
-    let is_refused = !new.run("keys rotate --lost").status.success();
-    assert!(is_refused || opened(&new, "m0", &names).is_empty(), "bug 374: it opens again");
+    new.refuses("keys publish", "another copy");
+    new.refuses("keys rotate --lost", "Add --own-erasures --may-reopen");
+    new.said("keys rotate --lost --own-erasures --may-reopen");
+    new.said("keys forget --patient m0 ada --without-waiting");
+    assert!(opened(&new, "m0", &names).is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_asks_about_every_key_from_before_a_reload_and_about_no_later_one() {
+    let (old, names) = (busy_desk(), ["ada/m7/m0/1", "ada/m7/m0/2"]);
+    bill(&old, names[0], SETTLE);
+    let (new, keyring) = (load(&old, export(&old)).await, "m0.keyring");
+    let backup = fs::read(key_path(&new, keyring)).unwrap();
+    new.said("keys rotate");
+    bill(&new, names[1], SETTLE);
+    fs::write(key_path(&new, keyring), backup).unwrap();
+    new.said("keys rotate --lost --own-erasures --may-reopen");
+    give_back(&new, "m0", "m7");
+    assert_eq!(opened(&new, "m0", &names), names);
+
+    // That a keyring has been published since the reload shows nothing.
+    fs::remove_file(key_path(&new, keyring)).unwrap();
+    new.said("keys rotate --lost");
+    give_back_in_doubt(&new, "m0", "m7");
+    new.said("keys recover m7 given --may-reopen");
+    assert_eq!(opened(&new, "m0", &names), names);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -280,7 +306,9 @@ async fn a_keyring_as_old_as_the_list_does_not_call_a_later_claim_garbled() {
     bill(&old, "ada/m7/m0/1", &[]);
     old.said(&format!("put cipherkey/m0 {}", list.trim()));
     fs::write(keyring, backup).unwrap();
-    let new = load(&old, export(&old)).await;
+    let rows =
+        export(&old).split_inclusive('\n').filter(|it| !it.contains("m0/keyring-1")).collect();
+    let new = load(&old, rows).await;
     new.said("keys rotate --lost");
     new.refuses("claim deny claim/r0/ada/m7/m0/1 CO-16", "its key is lost");
     // That copy has been published, but it knows nothing of what became of the later key.
