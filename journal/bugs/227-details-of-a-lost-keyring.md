@@ -1,6 +1,6 @@
 # 227. An enrolment's details go with a lost keyring
 
-**Open.** An independent check of keyrings and erasure showed what the manual admits. Only the Rust library can store
+**Fixed,** by taking the feature away. An independent check of keyrings and erasure showed what the manual admitted. Only the Rust library could store
 such details, and nothing is priced by them.
 
 They are encrypted from the insurer to itself, so once every copy of that secret is gone, no key opens them. For stored
@@ -18,4 +18,9 @@ loss, they could restore after an erasure.
 
 Only the last keeps both promises, and it needs a new protocol between members.
 
-**Test,** expected to fail: `an_enrolments_details_outlast_a_lost_keyring`.
+**Fix.** `Enrol` refuses `details`, and the code that encrypted them is gone. Stored ones still open, and holds and erasures
+treat them as before. As before, the next enrolment of that patient replaces them. That a stored one goes with its last key
+is a limit.
+
+**Tests.** `an_enrolment_takes_no_details_which_a_lost_keyring_would_take_with_it`, and for stored ones
+`the_details_of_enrolments_go_only_with_consent_and_never_under_a_hold`.

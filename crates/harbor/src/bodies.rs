@@ -125,16 +125,6 @@ pub async fn encrypted(vault: Vault<'_>, key: &Key, value: Value) -> Result<Valu
     Ok(whole.map_or(value, Value::from))
 }
 
-/// What to store as the `details` of the coverage or the deductible at `key`.
-pub async fn encrypted_details(
-    vault: Vault<'_>,
-    key: &Key,
-    details: &[u8],
-) -> Result<Vec<u8>, Error> {
-    let split = Split { binding: Binding { key: key.as_str(), clear: &[] }, body: details.into() };
-    Ok(split.encrypt(vault).await?.unwrap_or_else(|| details.into()))
-}
-
 /// A claim's record as its author wrote it. If that cannot be had, it is its fields alone, with the reason.
 ///
 /// It fails if this client only lacks a key, since the record would then pass for one with no body.

@@ -3,17 +3,14 @@
 use std::time::SystemTime;
 
 use borsh::BorshSerialize;
-use ledgerline_client::{Fields, Key, Transaction, Value, Vault};
+use ledgerline_client::{Fields, Transaction, Value};
 use ledgerline_x12::PLACES;
 
 use crate::plan::{Period, Plan, Terms, micros};
 use crate::pseudonyms::require_hidden;
-use crate::{
-    Calendar, Coverage, CoverageId, Day, Days, Deductible, Error, Operation, Record, Split,
-    encrypted_details,
-};
+use crate::{Calendar, Coverage, CoverageId, Day, Days, Deductible, Error, Operation, Record};
 
-/// The insurer starts, renews or ends a patient's plan. Both records go to the same shard.
+/// The insurer starts, renews or ends a patient's plan. Both records go to the same shard. Neither may have `details`.
 #[derive(Clone, Debug, BorshSerialize)]
 pub struct Enrol {
     pub plan: CoverageId,
@@ -73,11 +70,11 @@ impl Cover {
 }
 
 impl Enrol {
-    fn begin(&self, plan: &mut Plan, details: Vec<u8>, now: SystemTime) -> Result<(), Error> {
+    fn begin(&self, plan: &mut Plan, now: SystemTime) -> Result<(), Error> {
         let (today, earlier) = (Day::of(now), plan.periods.len());
         let (_, last) = self.days.or_from(if earlier == 0 { Day::FIRST } else { today })?;
         let terms = Terms { days: self.days, place: self.place, ends_after: None };
-        let deductible = Deductible { details, ..self.deductible };
+        let deductible = self.deductible.clone();
         let restated = self.restated(plan).pop();
         let grant = plan.grant(restated, deductible.remaining);
         let is_the_same = |it: &Period| {
@@ -118,21 +115,6 @@ impl Enrol {
         }
     }
 
-    /// The coverage's details as they are to be stored: as they were `before`, if those say the same.
-    async fn details(
-        &self,
-        vault: Vault<'_>,
-        key: &Key,
-        before: Option<&Value>,
-    ) -> Result<Vec<u8>, Error> {
-        if let Some(before) = before.map(|value| Split::of(key, value))
-            && before.open(vault).await.is_ok_and(|it| it == self.coverage.details)
-        {
-            return Ok(before.body.into());
-        }
-        encrypted_details(vault, key, &self.coverage.details).await
-    }
-
     /// Says whether that changes anything.
     fn end(&self, plan: &mut Plan, now: SystemTime) -> bool {
         let terms = Terms { ends_after: self.days.until, ..Terms::default() };
@@ -170,6 +152,9 @@ impl Operation for Enrol {
         if self.deductible.coinsurance_percent > 100 {
             return Err(Error::Coinsurance);
         }
+        if !self.coverage.details.is_empty() || !self.deductible.details.is_empty() {
+            return Err(Error::Details);
+        }
         if !self.coverage.active && (self.days.from.is_some() || self.place.is_some()) {
             return Err(Error::Ending);
         }
@@ -189,31 +174,21 @@ impl Operation for Enrol {
         };
         let is_changed = match self.coverage.active {
             true => {
-                let details =
-                    encrypted_details(vault, &id.deductible_key(), &self.deductible.details)
-                        .await?;
                 let restated = self.restated(&plan);
                 plan.count_met(transaction, &restated).await?;
-                self.begin(&mut plan, details, now).map(|()| true)?
+                self.begin(&mut plan, now).map(|()| true)?
             }
             false => self.end(&mut plan, now),
         };
         let calendar = if plan.has_terms() { plan.calendar() } else { Calendar::default() };
         let before = transaction.get(id.coverage_key()).await?;
-        let details = self
-            .details(vault, &id.coverage_key(), before.as_ref().filter(|_| !is_changed))
-            .await?;
-        let cover = |details| {
-            Cover { coverage: Coverage { details, ..self.coverage }, calendar: calendar.clone() }
-                .to_value()
-        };
-        let (value, bare) = (cover(details), cover(Vec::new()));
+        let value = Cover { coverage: self.coverage.clone(), calendar }.to_value();
         let aliases = Vec::from_iter(
             id.aliases(vault).iter().filter(|it| *it != id).map(CoverageId::coverage_key),
         );
         let mut is_stale = before.as_ref() != Some(&value);
         for alias in &aliases {
-            is_stale |= transaction.get(alias).await?.as_ref() != Some(&bare);
+            is_stale |= transaction.get(alias).await?.as_ref() != Some(&value);
         }
         // Otherwise its coverage keeps the timestamp of the first ending.
         if is_changed || is_stale {
@@ -221,8 +196,8 @@ impl Operation for Enrol {
                 let (deductible, terms) = (last.deductible.clone(), last.terms);
                 plan.periods.push(Period { since: micros(now), active: false, deductible, terms });
             }
-            transaction.put(id.coverage_key(), value);
-            aliases.iter().for_each(|alias| transaction.put(alias, bare.clone()));
+            transaction.put(id.coverage_key(), value.clone());
+            aliases.iter().for_each(|alias| transaction.put(alias, value.clone()));
         }
         if let Some((_, earlier)) = plan.periods.split_last_mut() {
             earlier.iter_mut().for_each(|period| period.deductible.details.clear());

@@ -54,6 +54,10 @@ pub enum Error {
     Days { first: Day, last: Day },
     #[error("the end of a plan may state its last day, but no first day and no place")]
     Ending,
+    #[error(
+        "an enrolment takes no `details`, since no one could give them back after a lost keyring"
+    )]
+    Details,
     #[error("a plan's place is from 1 to {PLACES}")]
     BadPlace,
     #[error("the claim is to the plan in place {stated}, but {by} place {wanted}")]

@@ -52,7 +52,7 @@ pub use account::later::After;
 pub use adjudicating::{Adjudicate, price};
 pub use amending::{Amendment, Correct, Corrected, Reverse, Void};
 pub use bill::{Bill, Billed, Bills, Effect};
-pub use bodies::{Split, encrypted, encrypted_details, opened};
+pub use bodies::{Split, encrypted, opened};
 pub use contracts::{Accept, Offer};
 pub use days::{Calendar, Day, Days};
 pub use delivery::{Delivery, Zone};

@@ -107,6 +107,7 @@ pub fn problem(error: Error) -> Problem {
         | Error::BadProcedure
         | Error::Days { .. }
         | Error::Ending
+        | Error::Details
         | Error::BadPlace
         | Error::BadLeft
         | Error::NoEarlierClaim

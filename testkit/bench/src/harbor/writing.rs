@@ -5,7 +5,6 @@ use std::ops::Range;
 use ledgerline_client::{Client, Key, Transaction, VaultError};
 use ledgerline_harbor::{
     self as harbor, Cents, Line, LineRuling, Operation, Record as _, Ruling, Status, encrypted,
-    encrypted_details,
 };
 use rand::{Rng, RngExt};
 
@@ -133,14 +132,13 @@ impl Record {
     ) -> Result<(), harbor::Error> {
         match *self {
             Record::Plan(plan) => {
-                let (plan, vault) = (names.stored_plan(plan), transaction.vault());
-                let details = encrypted_details(vault, &plan.coverage_key(), &note(random)).await?;
-                let coverage = harbor::Coverage { active: true, details };
+                // Nothing reads the `details`. They give each record the size that the workload calls for.
+                let (plan, details) = (names.stored_plan(plan), filler(random, 2 * NOTE_BYTES));
+                let coverage = harbor::Coverage { active: true, details: details.clone() };
                 let deductible = harbor::Deductible {
                     remaining: random.random_range(DEDUCTIBLES),
                     coinsurance_percent: 20,
-                    details: encrypted_details(vault, &plan.deductible_key(), &note(random))
-                        .await?,
+                    details,
                 };
                 // A first enrolment, with no reads, so that hundreds load in one round of voting.
                 transaction.put(plan.coverage_key(), coverage.to_value());

@@ -11,13 +11,13 @@ use std::path::PathBuf;
 
 use ledgerline_client::secrecy::{Binding, Context, Locked};
 use ledgerline_cluster::Plan;
-use ledgerline_harbor::{ClaimId, Coverage, CoverageId, Deductible, Enrol, FeeSchedule, Offer};
+use ledgerline_harbor::{ClaimId, Coverage, CoverageId, FeeSchedule, Offer, Record};
 use ledgerline_protocol::SecretKey;
 use serde_json::Value;
 
 use super::desk::{Desk, file, scan};
 use crate::common::changes::amend;
-use crate::common::exchange::{adjudicate, save};
+use crate::common::exchange::{adjudicate, save, write};
 use crate::common::{TestCluster, replica};
 
 /// Submits a claim whose document is its own name, such as `ada/m7/m0/1`, and takes it through the insurer's `steps`.
@@ -87,15 +87,17 @@ fn interrupted(desk: &Desk, member: &str, words: &str) {
     fs::write(path, before).unwrap();
 }
 
+/// As an earlier release stored them.
 async fn enrol_with_details(desk: &Desk, patient: &str) {
-    let enrol = Enrol {
-        plan: CoverageId { region: "r0".into(), patient: patient.into(), payer: "m0".into() },
-        coverage: Coverage { active: true, details: "an address".into() },
-        deductible: Deductible { remaining: 0, coinsurance_percent: 0, details: Vec::new() },
-        days: Default::default(),
-        place: None,
-    };
-    save(&desk.cluster.client(0).await, enrol).await.unwrap();
+    let (insurer, [region, payer]) = (desk.cluster.client(0).await, ["r0", "m0"].map(String::from));
+    let plan = CoverageId { region, patient: patient.into(), payer };
+    let plan = plan.stored(insurer.vault()).await.unwrap();
+    let key = plan.coverage_key();
+    let binding = Binding { key: key.as_str(), clear: b"" };
+    let context = Context { peer: "m0", subject: &plan.patient, binding };
+    let details = insurer.vault().encrypt(context, b"an address").await.unwrap();
+    let coverage = Coverage { active: true, details };
+    write(&insurer, |it| it.put(&key, coverage.to_value())).await.unwrap();
     assert!(has_details(desk, patient));
 }
 

@@ -4,17 +4,17 @@ use std::fs;
 
 use ledgerline_client::secrecy::{Binding, Context, Names, Secret};
 use ledgerline_cluster::Plan;
-use ledgerline_harbor::ClaimId;
+use ledgerline_harbor::{ClaimId, Coverage, CoverageId, Deductible, Enrol, Error};
 use serde_json::{Value, json};
 
 use super::{
-    SETTLE, bill, busy_desk, edit_keyring, enrol_with_details, give_back, key_path, opened,
-    replace_keys, without_keyrings,
+    SETTLE, bill, busy_desk, edit_keyring, give_back, key_path, opened, replace_keys,
+    without_keyrings,
 };
 use crate::billing::desk::{Desk, file, replacing, resource, scan};
 use crate::common::TestCluster;
 use crate::common::changes::amend;
-use crate::common::exchange::write;
+use crate::common::exchange::{save, write};
 
 const NO_DIGEST_KEY: &str = "knows its earlier requests is lost";
 const NO_PSEUDONYM_KEY: &str = "pseudonyms is lost";
@@ -427,13 +427,24 @@ fn a_false_key_that_is_given_back_hides_and_destroys_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "bug 227:")]
-async fn an_enrolments_details_outlast_a_lost_keyring() {
-    let desk = busy_desk();
-    enrol_with_details(&desk, "ada").await;
-    fs::remove_file(key_path(&desk, "m0.keyring")).unwrap();
-    super::recover(&desk, "m0", "m7");
-    assert!(super::has_details(&desk, "ada"), "bug 227: no one can give their key back");
+async fn an_enrolment_takes_no_details_which_a_lost_keyring_would_take_with_it() {
+    let desk = Desk::open();
+    let insurer = desk.cluster.client(0).await;
+    for [of_coverage, of_deductible] in [["an address", ""], ["", "an address"]] {
+        let enrol = Enrol {
+            plan: CoverageId { region: "r0".into(), patient: "ada".into(), payer: "m0".into() },
+            coverage: Coverage { active: true, details: of_coverage.into() },
+            deductible: Deductible {
+                remaining: 0,
+                coinsurance_percent: 0,
+                details: of_deductible.into(),
+            },
+            days: Default::default(),
+            place: None,
+        };
+        assert!(matches!(save(&insurer, enrol).await, Err(Error::Details)));
+    }
+    assert!(!desk.run("get coverage/r0/ada/m0").status.success());
 }
 
 #[test]
