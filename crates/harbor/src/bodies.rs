@@ -56,6 +56,13 @@ impl<'a> Split<'a> {
         keys.open(self.context(&keys.keyring().member)?, &self.body).ok()
     }
 
+    /// A claim's record with its body, and `true`, or else without it.
+    pub(crate) fn as_opened_by(&self, keys: &Keys) -> (Vec<u8>, bool) {
+        let body =
+            if self.is_encrypted() { self.opened_by(keys) } else { Some(self.body.to_vec()) };
+        ([self.binding.clear, body.as_deref().unwrap_or_default()].concat(), body.is_some())
+    }
+
     /// Whether it is a ruling's, and says only what was left of each line. Amounts are never erased.
     pub(crate) fn has_only_amounts(&self, keys: &Keys) -> bool {
         let ruling = || {

@@ -4,6 +4,7 @@
 //! through all of the member's claims. What cannot be listed is kept whole, or else the erasure is refused. Only this
 //! member's keyring changes: the other party must do the same.
 
+mod figures;
 mod memory;
 mod narrowing;
 mod recovering;
@@ -17,6 +18,7 @@ use ledgerline_client::{
     Charter, Client, Draft, FormerRole, Key, SETTLING, Snapshot, TableTerms, Timestamp, Value,
 };
 
+pub(crate) use figures::Figures;
 pub use memory::Hold;
 pub use narrowing::Survivors;
 pub use recovering::{Checked, check_recovery, give_back};
@@ -109,7 +111,7 @@ pub struct Erasure {
 type Retired = [(CipherKey, Timestamp)];
 
 impl Erase {
-    /// It takes account of all that was saved before `snapshot`.
+    /// It takes account of all that was saved before `snapshot`. It stores the figures of rulings that must outlast it.
     pub async fn plan(&self, snapshot: Snapshot, consent: &Consent) -> Result<Erasure, NotErased> {
         let (client, vault) = (snapshot.client(), snapshot.client().vault());
         let mut draft = vault.draft().await.map_err(Error::from)?;
@@ -165,8 +167,9 @@ impl Erase {
         consent.check(client, &memory, &retired, &scope)?;
 
         let scopes = std::slice::from_ref(&scope);
-        let Narrowed { survivors, spared, .. } =
+        let Narrowed { survivors, spared, figures, .. } =
             Narrowing::apply(vault, &memory, scopes, &mut rows, &mut draft.keyring).await?;
+        Figures::store(client, &figures).await?;
         scope.spared = matches!(self, Erase::Before(_)).then_some(spared);
         Change::Erase(scope.clone()).note_in(&mut draft);
         draft.erases.clone_from(&scope.keys);

@@ -29,6 +29,11 @@ pub(crate) fn has_regional_notes(client: &Client) -> bool {
     keys_noted_since(client.charter().at(client.now())).is_some()
 }
 
+/// That of a record in [`FILED`] that is no [`Note`], since what it is known by is no secret in its region.
+pub(crate) fn filed_key(client: &Client, region: &str, known_by: &impl BorshSerialize) -> Key {
+    format!("{FILED}/{region}/{}/{}", client.name(), hex::encode(Name::of_all(known_by).0)).into()
+}
+
 /// The digest of what something is known by. A claim's id follows from its name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Name([u8; 32]);

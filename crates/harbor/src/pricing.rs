@@ -96,14 +96,33 @@ impl Claim {
 
     /// Why each cent of each line is not in its benefit. A line's reductions and its benefit add up to its charge.
     pub fn reductions(&self, response: &Response) -> Vec<Vec<(Reason, Cents)>> {
-        // The first release noted no `left`, and put its adjustment down to other plans. A reversal must say the same.
-        let is_of_first_release = (self.place, &response.left) == (None, &None)
-            && response.basis.is_empty()
-            && shows_other_plan(&self.document);
-        let cut =
-            if is_of_first_release { (Group::Other, "23") } else { (Group::PayerInitiated, "45") };
+        let cut = match self.is_of_first_release(response) {
+            true => (Group::Other, "23"),
+            false => (Group::PayerInitiated, "45"),
+        };
         let all = self.lines.iter().zip(self.basis(response)).zip(&response.lines);
         all.map(|((line, basis), ruling)| reductions(line.billed, basis, cut, ruling)).collect()
+    }
+
+    /// That release noted no `left`, and put its adjustment down to other plans. A reversal must say the same.
+    fn is_of_first_release(&self, response: &Response) -> bool {
+        (self.place, &response.left) == (None, &None)
+            && response.basis.is_empty()
+            && shows_other_plan(&self.document)
+    }
+
+    /// One that gives the same [`reductions`](Self::reductions) once the bodies have been erased.
+    pub(crate) fn lasting_basis(&self, response: &Response) -> Vec<Basis> {
+        let mut all = self.basis(response);
+        if self.is_of_first_release(response) {
+            for (basis, line) in
+                all.iter_mut().zip(&response.lines).filter(|it| it.1.denial.is_none())
+            {
+                basis.left -= basis.covered.min(basis.left).saturating_sub(line.eligible());
+                basis.covered = line.eligible();
+            }
+        }
+        all
     }
 
     /// That of each line: as the `response` states it, or else by the bodies that open.

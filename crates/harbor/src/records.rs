@@ -372,13 +372,13 @@ pub struct Basis {
 }
 
 impl Basis {
-    fn fields(all: &[Basis]) -> String {
+    pub(crate) fn fields(all: &[Basis]) -> String {
         let amounts = |amount: fn(&Basis) -> Cents| list(all.iter().map(amount));
         let (left, covered) = (amounts(|it| it.left), amounts(|it| it.covered));
         format!(" left={left} covered={covered} not_covered={}", amounts(|it| it.not_covered))
     }
 
-    fn of_lines(fields: Fields, count: usize) -> Option<Vec<Basis>> {
+    pub(crate) fn of_lines(fields: Fields, count: usize) -> Option<Vec<Basis>> {
         let (mut left, mut covered) = (entries(fields, "left")?, entries(fields, "covered")?);
         let mut not_covered = entries(fields, "not_covered")?;
         let next = |_| {

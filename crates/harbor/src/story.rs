@@ -13,6 +13,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use crate::document::{doubt_of_day, other_days};
+use crate::erasure::Figures;
 use crate::{
     Cents, Claim, ClaimId, Day, Error, Line, LineRuling, Operation, Owed, Payment, Reason, Record,
     Refunded, Response, Stage, Status, Voided, opened, origin,
@@ -178,7 +179,7 @@ impl Version {
         }
         let unopened = Mutex::default();
         let (vault, id) = (source.vault(), id.stored(source.vault()).await?);
-        let (mut claim, status, response, payment, refund, mut void) = try_join!(
+        let (mut claim, status, mut response, payment, refund, mut void) = try_join!(
             opened_claim(source, &id),
             other(source, id.status_key(), &unopened),
             other(source, id.response_key(), &unopened),
@@ -187,6 +188,10 @@ impl Version {
             other::<Voided>(source, id.void_key(), &unopened),
         )?;
         let status = status.ok_or(Error::Missing(Claim::NAME))?;
+        let bodies = [claim.record.unopened, unopened.lock().get(Response::NAME).copied()];
+        if let Some(ruling) = response.as_mut().filter(|_| bodies.contains(&Some(Locked::Erased))) {
+            Figures::recall(vault.client(), &id, &mut ruling.record).await?;
+        }
         let is_undated = claim.record.lines.iter().any(|line| line.date.is_none());
         let other_day = match claim.record.replaces {
             Some(_) if is_undated && claim.record.unopened.is_none() => {

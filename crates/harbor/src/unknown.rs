@@ -19,21 +19,28 @@ impl Claim {
             .filter(|why| *why == Locked::Lost)
             .map_or(Ok(()), |why| Err(Error::Locked(why)))
     }
-}
 
-impl Version {
-    /// Why it is not known what earlier plans had left of each line, if it is not.
-    fn hides_left(&self) -> Option<Locked> {
-        let (claim, response) = (&self.claim.record, &self.response.as_ref()?.record);
-        let of_claim = if_gone(claim.unopened);
-        let of_ruling = if_gone(self.unopened.get(Response::NAME).copied());
-        match (&claim.left, claim.left_in_all) {
+    /// Why it is not known what earlier plans had left of each line, if it is not. The body of the `response` may be
+    /// `unopened` too.
+    pub(crate) fn hides_left(
+        &self,
+        response: &Response,
+        unopened: Option<Locked>,
+    ) -> Option<Locked> {
+        let (of_claim, of_ruling) = (if_gone(self.unopened), if_gone(unopened));
+        match (&self.left, self.left_in_all) {
             _ if !response.basis.is_empty() => None,
             (Some(_), None) => None,
             (Some(_), Some(_)) => of_ruling.or(of_claim.filter(|_| response.left.is_none())),
-            (None, _) if claim.place.is_none() && of_claim.is_some() => of_ruling,
-            (None, _) => of_ruling.filter(|_| claim.place_in_order() > 1),
+            (None, _) if self.place.is_none() && of_claim.is_some() => of_ruling,
+            (None, _) => of_ruling.filter(|_| self.place_in_order() > 1),
         }
+    }
+}
+
+impl Version {
+    fn hides_left(&self) -> Option<Locked> {
+        self.claim.record.hides_left(self.ruling()?, self.unopened.get(Response::NAME).copied())
     }
 
     pub(crate) fn knows_patients_share(&self) -> bool {

@@ -6,6 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_client::secrecy::{CipherKey, Kept, Keyring, Keys, Level, Reach};
 use ledgerline_client::{Key, Value, Vault};
 
+use super::Figures;
 use super::memory::{Memory, Scope, Target};
 use super::rows::{Kind, Records, Row, Rows};
 use crate::{ClaimId, Error, Split};
@@ -30,6 +31,8 @@ pub(super) struct Narrowed {
     pub spared: BTreeSet<u64>,
     /// Those among them that were spared only for having been sent later.
     pub later: BTreeSet<u64>,
+    /// What must be stored before the keys are destroyed.
+    pub figures: Vec<Figures>,
 }
 
 pub(super) struct Narrowing<'a> {
@@ -84,7 +87,7 @@ impl<'a> Narrowing<'a> {
         }
 
         let (tried, mut survivors) = (this.result(), Survivors::default());
-        let (mut spared, mut later) = (BTreeSet::new(), BTreeSet::new());
+        let (mut spared, mut later, mut figures) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
         let try_out = |row: &Row, records: Records| {
             survivors.has_met_clear |=
                 records.own.iter().any(|(key, it)| Split::of(key, it).is_in_the_clear());
@@ -98,12 +101,13 @@ impl<'a> Narrowing<'a> {
                 later.extend(is_later.then(|| row.number()));
             } else if row.kind != Kind::Refund {
                 records.own.iter().for_each(|record| survivors.count(vault, &tried, record));
+                figures.extend(Figures::at_stake(&row.id, &records.own, [&this.before, &tried]));
             }
             Ok::<_, Error>(())
         };
         rows.each(|_| true, try_out).await?;
         *keyring = this.result().keyring().clone();
-        Ok(Narrowed { survivors, spared, later })
+        Ok(Narrowed { survivors, spared, later, figures })
     }
 
     /// These serve other applications' records too.

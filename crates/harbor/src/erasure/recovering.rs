@@ -5,10 +5,12 @@ use std::collections::BTreeSet;
 use ledgerline_client::secrecy::Pair;
 use ledgerline_client::{Draft, Vault};
 
+use super::Figures;
 use super::memory::{Change, Memory, Scope};
-use super::narrowing::Narrowing;
+use super::narrowing::{Narrowed, Narrowing};
 use super::rows::{Kind, Records, Row, Rows};
 use crate::listing::is_insurer;
+use crate::notes::has_regional_notes;
 use crate::{Error, Split, origin, snapshot_after};
 
 /// What [`check_recovery`] has done to a draft.
@@ -129,8 +131,12 @@ async fn repeat_erasures(
     }
     if !scopes.is_empty() {
         let mut rows = Rows::since(snapshot_after(client, client.now().date()).await?);
-        let later =
-            Narrowing::apply(vault, &memory, &scopes, &mut rows, &mut draft.keyring).await?.later;
+        let Narrowed { later, figures, .. } =
+            Narrowing::apply(vault, &memory, &scopes, &mut rows, &mut draft.keyring).await?;
+        // The erasure has been made already, so a charter with no place for them holds up no recovery.
+        if has_regional_notes(client) {
+            Figures::store(client, &figures).await?;
+        }
         if !later.is_empty() && draft.note.is_none() {
             Change::Later(later).note_in(draft);
         }

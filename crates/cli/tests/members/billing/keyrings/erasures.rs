@@ -146,6 +146,11 @@ async fn owed_after_an_erasure(desk: &Desk) -> serde_json::Value {
 async fn what_a_patient_owes_of_a_shared_amount_is_remitted_after_an_erasure() {
     let desk = busy_desk();
     assert_eq!(owed_after_an_erasure(&desk).await, json!([2000, 2000]));
+    assert_remit_alike(&desk);
+}
+
+/// Only the hospital has erased anything.
+fn assert_remit_alike(desk: &Desk) {
     let insurers = desk.remitted("CAS");
     desk.said("x12 remit out --as m7");
     let hospitals = fs::read_to_string(desk.folder.path().join("out")).unwrap();
@@ -153,8 +158,9 @@ async fn what_a_patient_owes_of_a_shared_amount_is_remitted_after_an_erasure() {
 }
 
 /// Under the second release's tables, a ruling has no fields for its basis.
-fn desk_before_the_amendment() -> Desk {
+fn desk_before_the_amendment(without: &[&str]) -> Desk {
     let mut tables = ledgerline_harbor::tables();
+    tables.retain(|it| !without.contains(&it.name()));
     let rulings = tables.iter_mut().find(|it| it.name() == "response").unwrap();
     rulings.fields.retain(|name, _| name != "left" && !name.ends_with("covered"));
     let desk = Desk::beside(TestCluster::start(&Plan { tables, ..Plan::default() }));
@@ -163,12 +169,20 @@ fn desk_before_the_amendment() -> Desk {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn what_a_patient_owes_stays_the_same_after_an_erasure_or_is_unknown() {
-    let desk = desk_before_the_amendment();
-    assert_eq!(owed_after_an_erasure(&desk).await, json!([2000, null]));
-    desk.refuses("x12 remit out --as m7", "has been destroyed");
-    let query = "SELECT patient_owes_cents, (SELECT count(*) FROM unreadable WHERE record LIKE 'response/%') FROM rulings";
-    assert_eq!(desk.mirrored("m7", query), "2000|1");
+async fn what_a_patient_owes_by_an_older_ruling_stays_the_same_after_an_erasure() {
+    let desk = desk_before_the_amendment(&[]);
+    assert_eq!(owed_after_an_erasure(&desk).await, json!([2000, 2000]));
+    assert_remit_alike(&desk);
+    let query = "SELECT group_concat(patient_owes_cents) FROM rulings";
+    assert_eq!(desk.mirrored("m7", query), "2000,2000");
+}
+
+#[test]
+fn an_erasure_is_refused_if_the_figures_of_an_older_ruling_cannot_be_stored() {
+    let desk = desk_before_the_amendment(&["filed"]);
+    let claim = pay_a_stay_that_is_covered_in_part(&desk);
+    desk.refuses(&forget("W1001"), "the figures of older rulings");
+    desk.said(&format!("get {claim} --open"));
 }
 
 #[test]
@@ -177,12 +191,12 @@ fn an_835_gives_the_same_reasons_after_an_erasure() {
 }
 
 #[test]
-#[should_panic(expected = "bug 229:")]
 fn nor_does_an_erasure_change_the_reasons_of_an_older_ruling() {
-    remit_before_and_after_an_erasure(&desk_before_the_amendment());
+    remit_before_and_after_an_erasure(&desk_before_the_amendment(&[]));
 }
 
-fn remit_before_and_after_an_erasure(desk: &Desk) {
+/// The insurer then rotates, so that it can erase the claim.
+fn pay_a_stay_that_is_covered_in_part(desk: &Desk) -> String {
     for command in ["contract m7 0120=1500", "accept m0 --as m7", "enrol r0 W1001"] {
         desk.said(&format!("claim {command}"));
     }
@@ -190,11 +204,16 @@ fn remit_before_and_after_an_erasure(desk: &Desk) {
     let claim = desk.bill("x12", file("B1", &[stay]).replace("005010X222A1", "005010X223A2"));
     desk.review(&claim);
     desk.said(&format!("claim pay {claim}"));
-    let reasons = ["CAS*CO*96*600~"];
-    assert_eq!(desk.remitted("CAS"), reasons);
     desk.said("keys rotate");
+    claim
+}
+
+fn remit_before_and_after_an_erasure(desk: &Desk) {
+    let (claim, reasons) = (pay_a_stay_that_is_covered_in_part(desk), ["CAS*CO*96*600~"]);
+    assert_eq!(desk.remitted("CAS"), reasons);
     desk.said(&forget("W1001"));
-    assert!(desk.remitted("CAS") == reasons, "bug 229: only the document said what is not covered");
+    desk.refuses(&format!("get {claim} --open"), "has been destroyed");
+    assert_eq!(desk.remitted("CAS"), reasons);
 }
 
 #[test]
