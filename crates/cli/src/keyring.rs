@@ -13,9 +13,13 @@ pub struct KeyringFile {
 }
 
 impl KeyringFile {
+    pub fn path(&self, key_file: &Path) -> PathBuf {
+        self.keyring.clone().unwrap_or_else(|| Keyring::beside(key_file))
+    }
+
     /// Has `client` use it, and says where it is.
     pub fn give(&self, client: &Client, key_file: &Path) -> Result<PathBuf, KeyringError> {
-        let path = self.keyring.clone().unwrap_or_else(|| Keyring::beside(key_file));
+        let path = self.path(key_file);
         client.vault().use_keyring(&path).map(|()| path)
     }
 }

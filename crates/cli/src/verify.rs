@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use borsh::BorshDeserialize;
-use ledgerline_client::secrecy::Secret;
+use ledgerline_client::decrypt_parts;
+use ledgerline_client::secrecy::{Keyring, Secret};
 use ledgerline_gateway::json::{Base64, Lie, Verdict};
 use ledgerline_harbor::Split;
 use ledgerline_protocol::{
@@ -20,7 +21,7 @@ use ledgerline_transport::{read_charter, read_key};
 use serde_json::json;
 
 use crate::files::DEVELOPMENT_CHARTER;
-use crate::keyring::parse_secret;
+use crate::keyring::{KeyringFile, parse_secret};
 use crate::output::{ascii_json, say, say_json};
 
 #[derive(clap::Args)]
@@ -38,9 +39,12 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE")]
     parts: Option<PathBuf>,
 
-    /// The key with which a gateway encrypted the parts. With --json, they are printed decrypted.
+    /// The member's key, if its gateway encrypted the parts. With --json, they are printed decrypted.
     #[arg(long, value_name = "FILE", requires = "parts")]
     decrypt_with: Option<PathBuf>,
+
+    #[command(flatten)]
+    keyring: KeyringFile,
 
     /// Show the one body in the parts that this opens. `claim disclose` prints it.
     #[arg(long, value_name = "SECRET", requires = "parts", value_parser = parse_secret)]
@@ -107,7 +111,11 @@ fn check_proof(
     ensure!(suffices, "it is a proof of votes, and not a receipt");
     let charter = verifier.charter();
     let parts = arguments.parts.as_ref().map(|path| match &arguments.decrypt_with {
-        Some(key) => decrypt(&read_bytes(path, charter)?, &proof.header, key),
+        Some(key) => {
+            let author = &charter.member(proof.header.author()).name;
+            let keyring = Keyring::read(&arguments.keyring.path(key), author)?;
+            decrypt(&read_bytes(path, charter)?, &proof.header, key, &keyring)
+        }
         None => read(path, "set of parts", charter),
     });
     let parts: Option<Submission> = parts.transpose()?;
@@ -141,8 +149,13 @@ fn open(parts: &Submission, secret: &Secret) -> anyhow::Result<(Key, Vec<u8>)> {
     opened.context("that secret opens nothing in the parts")
 }
 
-fn decrypt(parts: &[u8], header: &Header, key: &Path) -> anyhow::Result<Submission> {
-    let parts = read_key(key)?.parts_key().decrypt(header, parts);
+fn decrypt(
+    parts: &[u8],
+    header: &Header,
+    key: &Path,
+    keyring: &Keyring,
+) -> anyhow::Result<Submission> {
+    let parts = decrypt_parts(&read_key(key)?.parts_key(), keyring, header, parts);
     Ok(decode(&parts.context("that key did not encrypt these parts, for this transaction")?)?)
 }
 

@@ -76,5 +76,6 @@ pub use ledgerline_secrecy as secrecy;
 pub use ledgerline_transport::{FileError, read_charter, read_key, read_revocation};
 pub use link::{Commit, RangeRead, on_behalf_of};
 pub use vault::{
-    Draft, FormerRole, NotSaved, SETTLING, Vault, VaultError, past_records, secrecy_tables,
+    Draft, FormerRole, NotSaved, SETTLING, Vault, VaultError, decrypt_parts, past_records,
+    secrecy_tables,
 };

@@ -13,8 +13,10 @@ use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use futures::try_join;
-use ledgerline_protocol::{Charter, Entry, Key, Kind, PublicKey, TableTerms, Value, Violation};
-use ledgerline_secrecy::{CipherKey, Context, Envelope, Keys, Locked, Published};
+use ledgerline_protocol::{
+    Charter, Entry, Header, Key, Kind, PartsKey, PublicKey, TableTerms, Value, Violation,
+};
+use ledgerline_secrecy::{CipherKey, Context, Envelope, Keyring, Keys, Locked, Published};
 
 pub use changing::{Draft, NotSaved};
 pub use past::{FormerRole, past_records};
@@ -243,6 +245,17 @@ impl<'a> Vault<'a> {
             None => self.client.get(key).await,
         }
     }
+}
+
+/// Parts that a member's gateway has encrypted, with its present `key` or under a former key file that its `keyring` has seen.
+pub fn decrypt_parts(
+    key: &PartsKey,
+    keyring: &Keyring,
+    header: &Header,
+    parts: &[u8],
+) -> Option<Vec<u8>> {
+    let former = || keyring.parts_secrets().find_map(|it| PartsKey::new(it).decrypt(header, parts));
+    key.decrypt(header, parts).or_else(former)
 }
 
 fn key_files_of(charter: &Charter, member: &str) -> Vec<CipherKey> {

@@ -1,13 +1,15 @@
 //! What became of a transaction, and checking the proof of it.
 
 use axum::Json;
-use ledgerline_client::{Charter, Client, Entry, Header, Key, Proof, Submission, Verified};
-use ledgerline_protocol::{PartsKey, ShardProof, Verifier, Write, decode};
+use ledgerline_client::{
+    Charter, Client, Entry, Header, Key, Proof, Submission, Verified, decrypt_parts,
+};
+use ledgerline_protocol::{ShardProof, Verifier, Write, decode};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::forms::{self, Base64, Contents};
-use crate::shared::State;
+use crate::shared::{Shared, State};
 use crate::{Body, Parameters, Problem, ProblemType};
 
 /// What a verified proof says.
@@ -192,15 +194,17 @@ pub async fn verify(shared: State, Body(exhibit): Body<Exhibit>) -> Result<Json<
         client.newest_charter().await?;
     }
     let mut verifier = Verifier::new(client.charter().clone(), rand::random());
-    Ok(Json(exhibit.judge(&mut verifier, &shared.parts_key).unwrap_or_else(Verdict::invalid)))
+    Ok(Json(exhibit.judge(&mut verifier, shared.as_ref()).unwrap_or_else(Verdict::invalid)))
 }
 
 impl Exhibit {
-    fn judge(&self, verifier: &mut Verifier, key: &PartsKey) -> Result<Verdict, String> {
+    fn judge(&self, verifier: &mut Verifier, shared: &Shared) -> Result<Verdict, String> {
         let proof: Proof = decode(&self.proof.0).map_err(|_| "it is not a proof")?;
         let proof = proof.verify(verifier).map_err(|invalid| invalid.to_string())?;
-        let decrypted =
-            self.parts.as_ref().and_then(|it| key.decrypt(&proof.header, &it.0)).map(Base64);
+        let keys = shared.client.vault().keys();
+        let decrypt =
+            |it: &Base64| decrypt_parts(&shared.parts_key, keys.keyring(), &proof.header, &it.0);
+        let decrypted = self.parts.as_ref().and_then(decrypt).map(Base64);
         let parts = decrypted.as_ref().or(self.parts.as_ref()).map(|parts| {
             decode::<Submission>(&parts.0)
                 .ok()

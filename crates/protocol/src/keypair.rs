@@ -3,7 +3,7 @@
 
 use std::fmt;
 
-use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce};
+use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::agreement::{self, UnparsedPublicKey, X25519};
 use aws_lc_rs::hkdf::{HKDF_SHA256, Prk, Salt};
 use aws_lc_rs::hmac::{self, HMAC_SHA256};
@@ -140,10 +140,17 @@ impl SecretKey {
     }
 
     pub fn parts_key(&self) -> PartsKey {
+        PartsKey::new(&self.expose_parts_secret())
+    }
+
+    /// What a keyring keeps of the [`parts_key`](Self::parts_key), for when this key has been replaced.
+    pub fn expose_parts_secret(&self) -> Zeroizing<[u8; 32]> {
         let secret = Salt::new(HKDF_SHA256, b"ledgerline").extract(self.0.as_flattened());
-        let key =
-            secret.expand(&[b"parts key"], &AES_256_GCM_SIV).expect("it is as long as a digest");
-        PartsKey(LessSafeKey::new(key.into()))
+        let mut bytes = Zeroizing::new([0; 32]);
+        let filled =
+            secret.expand(&[b"parts key"], &AES_256_GCM_SIV).and_then(|it| it.fill(&mut *bytes));
+        filled.expect("it is as long as a digest");
+        bytes
     }
 
     pub(crate) fn sign(&self, message: Digest) -> [u8; 64] {
@@ -208,6 +215,11 @@ impl RowKey {
 pub struct PartsKey(LessSafeKey);
 
 impl PartsKey {
+    pub fn new(secret: &[u8; 32]) -> PartsKey {
+        let key = UnboundKey::new(&AES_256_GCM_SIV, secret).expect("its keys have 32 bytes");
+        PartsKey(LessSafeKey::new(key))
+    }
+
     pub fn encrypt(&self, parts: &Submission) -> Vec<u8> {
         let mut bytes = encode(parts);
         let sealed =

@@ -31,6 +31,8 @@ pub struct Lasting {
     pub names: Names,
     /// Other members' pseudonym keys, where they have given back one that the ledger does not give.
     pub given: BTreeMap<String, Pseudonyms>,
+    /// The secrets with which its gateways encrypt a transaction's parts, of each key file that it has seen.
+    pub parts: Vec<Secret>,
     /// A copy of the ledger's, since a lost shard can take some of that.
     pub history: Vec<Revision>,
     /// The last edition that may have brought back keys which were gone.
@@ -97,6 +99,17 @@ impl Keyring {
 
     pub fn given_by(&self, owner: &str) -> Option<&Pseudonyms> {
         self.lasting.as_ref()?.given.get(owner)
+    }
+
+    /// See [`Lasting::parts`].
+    pub fn parts_secrets(&self) -> impl Iterator<Item = &[u8; 32]> {
+        self.lasting.iter().flat_map(|it| &it.parts).map(Secret::expose)
+    }
+
+    pub fn keep_parts_secret(&mut self, secret: &[u8; 32]) {
+        if self.parts_secrets().all(|it| it != secret) {
+            self.lasting_mut().parts.extend(Secret::from_bytes(secret));
+        }
     }
 
     pub fn lasting_mut(&mut self) -> &mut Lasting {

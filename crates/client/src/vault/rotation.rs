@@ -77,6 +77,9 @@ impl Vault<'_> {
             regained.chain(held).filter(|it| self.is_from_before_loading(&draft, it)),
         );
         draft.unexplained.extend(doubted);
+        for key in old_keys.iter().chain([&self.client.holding().key]) {
+            draft.keyring.keep_parts_secret(&key.expose_parts_secret());
+        }
         let secret = Secret::generate();
         draft.adds = Some(secret.public());
         draft.keyring.secrets.push(secret);

@@ -7,15 +7,16 @@ use std::time::{Duration, Instant};
 
 use ledgerline_cluster::Plan;
 use ledgerline_gateway::json::Base64;
-use ledgerline_protocol::{MemberId, scan_version};
+use ledgerline_protocol::{MemberId, SecretKey, scan_version};
 use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
 use serde_json::{Value, json};
 
 use super::access::{access_log, put};
 use super::issuer::{Issuer, audience};
 use super::{Gateway, patiently};
+use crate::common::changes::amend;
 use crate::common::tools::succeed;
-use crate::common::{BINARY, PATIENCE, TestCluster, eventually};
+use crate::common::{BINARY, PATIENCE, TestCluster, assert_fails_with, eventually};
 
 const INSURER: MemberId = MemberId(0);
 const HOSPITAL: MemberId = MemberId(7);
@@ -346,6 +347,22 @@ fn a_token_that_may_not_read_is_shown_no_record_that_it_did_not_name() {
     verify.args(["verify", "--json", "--charter"]).arg(cluster.charter_path()).arg(proof);
     verify.arg("--parts").arg(parts).arg("--decrypt-with").arg(cluster.member_key_path(HOSPITAL));
     assert_eq!(serde_json::from_str::<Value>(&succeed(&mut verify)).unwrap(), verdict);
+
+    // Nor once its key has been replaced, and the old file destroyed.
+    let (key, path) = (SecretKey::generate(rand::fill), cluster.member_key_path(HOSPITAL));
+    let replace = amend(&cluster, |terms| terms.members[7].key = key.public());
+    let chain = tokio::runtime::Runtime::new().unwrap().block_on(replace);
+    std::fs::write(cluster.charter_path(), chain.to_toml()).unwrap();
+    let old = path.with_extension("old");
+    std::fs::rename(&path, &old).unwrap();
+    ledgerline_transport::write_key(&path, &key).unwrap();
+    assert_fails_with(&verify.output().unwrap(), "did not encrypt these parts");
+    let mut rotate = Command::new(BINARY);
+    rotate.args(["keys", "rotate", "--as=m7", "--timeout=2m", "--old-key"]).arg(&old);
+    succeed(rotate.arg("--charter").arg(cluster.charter_path()));
+    std::fs::remove_file(old).unwrap();
+    assert_eq!(serde_json::from_str::<Value>(&succeed(&mut verify)).unwrap(), verdict);
+    assert_eq!(plain_gateway(&cluster, &issuer, HOSPITAL).post("/v1/verify", &exhibit), verdict);
 }
 
 /// If a commit told an empty range from another, halving the range would spell out each key in it.
