@@ -277,7 +277,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [248. `import` saved lines that it denies alone](248-import-hides-a-wrong-line.md)
 - [249. A payment that was lost with its shard, and made again, was in two 835s](249-lost-payment-remitted-twice.md)
 - [250. A member whose idempotency keys were not loaded paid twice](250-keys-not-loaded.md)
-- [251. A client whose file names only retired keys believes them](251-retired-keys-in-an-old-file.md) (**open**)
+- [251. A client whose file names only retired keys believes them](251-retired-keys-in-an-old-file.md)
 - [252. A password that was written into a file as a wrong value was quoted](252-password-as-a-wrong-value.md)
 - [253. A token that may not read was shown what is stored](253-answers-beyond-a-token.md)
 - [254. A ruling's parts showed other hospitals' rulings](254-parts-show-other-hospitals.md)

@@ -63,7 +63,8 @@ class BaseClient:
     def __init__(self, charter: Charter | Path, key: Path, keyring: Path | None = None) -> None:
         """Reads the charter and the member's key. It dials no one until its first call.
 
-        The member's keyring, if it has one, is by default beside the key, as `.keyring`.
+        The member's keyring, if it has one, is by default beside the key, as `.keyring`. Each newer
+        charter that the client verifies is added to the charter's file.
         """
         given = charter if isinstance(charter, Charter) else Charter(charter)
         self._native = _native.Client(given, key, keyring)

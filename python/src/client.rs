@@ -30,6 +30,7 @@ const DEPTHS: usize = 4;
 pub struct Client {
     pub runtime: Runtime,
     pub client: rust::Client,
+    charter_file: Option<PathBuf>,
     admissions: [Admission; DEPTHS],
 }
 
@@ -87,9 +88,10 @@ impl Client {
         let keyring = keyring.unwrap_or_else(|| rust::secrecy::Keyring::beside(&key));
         let (runtime, key) = (Runtime::of_this_process()?, rust::read_key(key)?);
         let client = runtime.tokio()?.block_on(rust::Client::connect(charter.0.clone(), &key))?;
+        charter.1.iter().for_each(|path| client.keep_charter_in(path));
         client.vault().use_keyring(keyring).map_err(invalid)?;
         let admissions = std::array::from_fn(|_| Admission::new(CALLS_AT_ONCE));
-        Ok(Client { runtime, client, admissions })
+        Ok(Client { runtime, client, admissions, charter_file: charter.1.clone() })
     }
 
     fn name(&self) -> &str {
@@ -97,7 +99,7 @@ impl Client {
     }
 
     fn charter(&self) -> Charter {
-        Charter(self.client.charter().clone())
+        Charter(self.client.charter().clone(), self.charter_file.clone())
     }
 
     fn clock_ahead(&self) -> f64 {

@@ -12,14 +12,18 @@ use pyo3::types::PyDict;
 use crate::error::Failure;
 use crate::error::exceptions::InvalidProof;
 
+// With the file that it was read from, which a client keeps up to date.
 #[pyclass(module = "ledgerline", frozen)]
-pub struct Charter(pub Arc<protocol::Charter>);
+pub struct Charter(pub Arc<protocol::Charter>, pub Option<PathBuf>);
 
 #[pymethods]
 impl Charter {
     #[new]
     fn new(path: PathBuf) -> Result<Charter, Failure> {
-        Ok(Charter(Arc::new(ledgerline_client::read_charter(path)?)))
+        Ok(Charter(
+            Arc::new(ledgerline_client::read_charter(&path)?),
+            std::path::absolute(path).ok(),
+        ))
     }
 
     #[getter]

@@ -66,13 +66,20 @@ def test_a_restarted_application_goes_by_the_newest_charter(tmp_path: Path) -> N
     (tmp_path / "tables.toml").write_text(TABLES)
     flags = ("--members", "8", "--tables", str(tmp_path / "tables.toml"))
     with running(tmp_path / "cluster", 1, *flags) as cluster:
+        founding = cluster.charter.read_text()
         amend(cluster, tmp_path)
         writer = cluster.client("m1")
         proof = writer.transact(lambda it: it.put("finding/1", "x"), timeout=PATIENCE).proof
         assert proof and ledgerline.verify(writer.charter, bytes(proof))
         header = proof.header
-        assert eventually(lambda: [cluster.client("m1").outcome(header)], Unknown) != [None]
-        assert eventually(lambda: cluster.client("m1").get("finding/1"), Unavailable) == b"x"
-        feed = eventually(lambda: cluster.client("m1").feed("finding", "oldest"), Unavailable)
+        assert ledgerline.verify(ledgerline.Charter(cluster.charter), bytes(proof))
+
+        def restarted() -> ledgerline.Client:
+            cluster.charter.write_text(founding)
+            return cluster.client("m1")
+
+        assert eventually(lambda: [restarted().outcome(header)], Unknown) != [None]
+        assert eventually(lambda: restarted().get("finding/1"), Unavailable) == b"x"
+        feed = eventually(lambda: restarted().feed("finding", "oldest"), Unavailable)
         assert next(feed).key == "finding/1"
     shutil.rmtree(cluster.folder / "data")

@@ -154,7 +154,8 @@ async fn serve(arguments: Arguments) -> anyhow::Result<()> {
     let directory = directory.map(|path| crate::files::read(&path, Directory::from_json));
     let directory = directory.transpose()?.unwrap_or_default();
     let key = read_key(&key_file)?;
-    let client = Client::connect(Arc::new(read_charter(charter)?), &key).await?;
+    let client = Client::connect(Arc::new(read_charter(&charter)?), &key).await?;
+    client.keep_charter_in(charter);
     keyring.give(&client, &key_file)?;
     // Harbor's tables may have come with a later charter. In an outage it must start all the same.
     if !runs_harbor(&client) {

@@ -1,10 +1,9 @@
-use ledgerline_client::{Client, Error, Transaction, read_charter, read_key};
+use ledgerline_client::{Client, Error, Transaction};
 
 /// Start `ledgerline dev`, and then from the same folder: `cargo run --release --example transfer`.
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let charter = read_charter("cluster/charter.toml")?;
-    let client = Client::connect(charter.into(), &read_key("cluster/keys/m0.key")?).await?;
+    let client = Client::open("cluster/charter.toml", "cluster/keys/m0.key").await?;
     let pay = |transaction: Transaction| async move {
         let balance = transaction.counter("acct/m0/main").await?;
         transaction.add("acct/m0/main", -120);

@@ -30,6 +30,7 @@
 //!
 //! | module | its one idea |
 //! |---|---|
+//! | `opening` | starting a client from a member's files |
 //! | `vault` | encrypting records, and keeping names out of their keys |
 //! | `api` | what a member's program calls: transactions, snapshots, feeds and audits |
 //! | `attempt` | running a closure, attempt by attempt, with the cache, the turns and the batches |
@@ -44,6 +45,7 @@ mod attempt;
 pub mod control;
 mod error;
 mod link;
+mod opening;
 mod time;
 mod vault;
 

@@ -64,6 +64,7 @@ impl Membership {
             advised(error, "Name a member's key with --key, or a development member with --as.")
         })?;
         let client = Client::connect_speaking(crate::levels::spoken(), charter, &key).await?;
+        client.keep_charter_in(&self.charter);
         if self.member.is_some() && client.name() != name {
             let failure = Failure::other(format!("the key is {}'s, not {name}'s", client.name()));
             return Err(failure.advise("Leave out --as, or --key and LEDGERLINE_KEY.").into());

@@ -1,4 +1,4 @@
-//! Changing the charter of a test's cluster. Its own file stays the founding one.
+//! Changing the charter of a test's cluster. Its own file stays as it is, until a command adds the change.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};

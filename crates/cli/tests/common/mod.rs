@@ -106,6 +106,11 @@ impl TestCluster {
         client
     }
 
+    /// Takes out of the charter's file whatever commands have added to it.
+    pub fn set_charter_file_back(&self) {
+        std::fs::write(self.charter_path(), self.charter().to_toml()).unwrap();
+    }
+
     /// Waits until every running replica serves, with all that has been sent so far in its store.
     pub fn wait_until_sealed(&self) {
         let mut running = self.replicas();

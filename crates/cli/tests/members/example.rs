@@ -18,8 +18,7 @@ fn the_example_pays_each_time_that_it_is_run() {
     main().unwrap();
 
     tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let key = read_key("cluster/keys/m5.key").unwrap();
-        let payee = Client::connect(cluster.charter().clone(), &key).await.unwrap();
+        let payee = Client::open("cluster/charter.toml", "cluster/keys/m5.key").await.unwrap();
         assert_eq!(payee.counter("acct/m5/main").await, Ok(240));
         assert_eq!(payee.get("rec/r0/invoices/17").await, Ok(Some("paid".into())));
     });

@@ -1,5 +1,6 @@
 //! A member's connection to the consortium: who it is, and what it knows of the charter and the time.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +27,8 @@ pub struct Client(pub(super) Arc<Member>);
 impl Client {
     /// Starts a client for the member that holds `key`, on the current Tokio runtime. A busy client spreads
     /// its work over up to 8 of the runtime's threads, and has a connection to each replica for each.
+    ///
+    /// If the charter and the key are in files, use [`open`](Self::open).
     pub async fn connect(charter: Arc<Charter>, key: &SecretKey) -> Result<Client, Error> {
         Client::connect_speaking(Levels::BUILT, charter, key).await
     }
@@ -38,6 +41,12 @@ impl Client {
         key: &SecretKey,
     ) -> Result<Client, Error> {
         Member::new(levels, &charter, key).map(Client)
+    }
+
+    /// Has it add each newer charter that it verifies to the file that its own came from. It warns if it cannot.
+    pub fn keep_charter_in(&self, path: impl AsRef<Path>) {
+        let path = path.as_ref();
+        self.link().chain.keep_in(std::path::absolute(path).unwrap_or_else(|_| path.into()));
     }
 
     /// Fails, as every call then does, if the chain that it has is at a level that this build does not speak.

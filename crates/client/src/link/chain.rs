@@ -1,5 +1,6 @@
 //! The client's chain of charters, and whether it may still go by it.
 
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -7,6 +8,7 @@ use std::time::Duration;
 use ledgerline_protocol::{Charter, ClockOffset, Levels, Timestamp};
 use tokio::sync::Mutex;
 
+use super::charter_file;
 use crate::error::{Error, Outage};
 use crate::time::wall_clock;
 
@@ -43,11 +45,13 @@ pub(crate) struct SharedChain {
     longer: OnceLock<Box<SharedChain>>,
     /// Those that the client speaks.
     levels: Levels,
+    /// Where the first one has each longer one saved.
+    file: parking_lot::Mutex<Option<PathBuf>>,
 }
 
 impl SharedChain {
     pub fn new(charter: Arc<Charter>) -> SharedChain {
-        SharedChain { charter, longer: OnceLock::new(), levels: Levels::BUILT }
+        SharedChain { charter, longer: OnceLock::new(), levels: Levels::BUILT, file: None.into() }
     }
 
     pub fn speaking(self, levels: Levels) -> SharedChain {
@@ -77,7 +81,24 @@ impl SharedChain {
         &self.last().charter
     }
 
+    pub fn keep_in(&self, path: PathBuf) {
+        let mut file = self.file.lock();
+        if self.longer.get().is_some() {
+            charter_file::extend(&path, self.newest());
+        }
+        *file = Some(path);
+    }
+
+    /// It is saved before any call goes by it, so that not even the shortest command leaves its file behind.
     pub fn grow(&self, charter: &Arc<Charter>) {
+        let is_longer = || self.newest().version() < charter.version();
+        if !is_longer() {
+            return;
+        }
+        let file = self.file.lock();
+        if let Some(path) = file.as_ref().filter(|_| is_longer()) {
+            charter_file::extend(path, charter);
+        }
         let mut last = self.last();
         while last.charter.version() < charter.version() {
             last = last

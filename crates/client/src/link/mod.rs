@@ -2,6 +2,7 @@
 
 mod call;
 mod chain;
+mod charter_file;
 mod clock;
 mod driver;
 mod handle;

@@ -135,10 +135,11 @@ async fn a_replica_that_was_replaced_cannot_help_a_later_liar_to_forge_a_value()
         Impostor::start(&founding, key, address, forge.clone())
     });
 
-    // The member's file is the founding charter, as the guide leaves it.
+    // Each time, the member's file is the founding charter.
     let charter = cluster.charter_path().display().to_string();
     let mut printed = BTreeMap::<String, usize>::new();
     for _ in 0..150 {
+        std::fs::write(&charter, founding.to_toml()).unwrap();
         let output = ledgerline(["get", KEY, "--charter", &charter]);
         *printed.entry(String::from_utf8(output.stdout).unwrap().trim().into()).or_default() += 1;
     }
@@ -146,16 +147,23 @@ async fn a_replica_that_was_replaced_cannot_help_a_later_liar_to_forge_a_value()
 }
 
 /// So many seats of shard 0 have been replaced, and the next has gone bad. They all tell of the charter, and of
-/// the time, as those were before. Returns the values that new clients then read.
-async fn read_beside_retired_keys(shards: u16, retired: u64) -> BTreeSet<String> {
+/// the time, as those were before. Returns the values that new clients then read, whose file may have been
+/// in use meanwhile.
+async fn read_beside_retired_keys(shards: u16, retired: u64, is_in_use: bool) -> BTreeSet<String> {
     let mut cluster = start(shards);
     let founding = cluster.charter().clone();
     let stamp =
         put(&cluster.client(0).await, KEY, "true").await.expect_commit().proof.header.stamp();
     cluster.wait_until_sealed();
     let forge = forger(stamp, cluster.health(replica(0, 0)).ok());
+    let (file, key) = (cluster.dir().join("mine.toml"), cluster.member_key_path(MemberId(0)));
+    std::fs::write(&file, founding.to_toml()).unwrap();
     for seat in 0..retired {
         replace(&mut cluster, seat).await;
+        if is_in_use {
+            let client = Client::open(&file, &key).await.unwrap();
+            patiently(|| client.get(KEY)).await.unwrap();
+        }
     }
     cluster.kill(replica(0, retired)).unwrap();
     let _impostors = Vec::from_iter((0..=retired).map(|seat| replica(0, seat)).map(|it| {
@@ -165,7 +173,11 @@ async fn read_beside_retired_keys(shards: u16, retired: u64) -> BTreeSet<String>
 
     let mut values = BTreeSet::new();
     for _ in 0..20 {
-        let client = Client::connect(founding.clone(), cluster.member_key(MemberId(0))).await;
+        let client = Client::connect(
+            ledgerline_client::read_charter(&file).unwrap().into(),
+            cluster.member_key(MemberId(0)),
+        )
+        .await;
         let read = |transaction: Transaction| async move { transaction.get(KEY).await };
         // A draft is not checked, so it shows whom the client believes.
         values.extend(client.unwrap().draft(read).await.ok().and_then(|(value, _)| text(value)));
@@ -175,20 +187,19 @@ async fn read_beside_retired_keys(shards: u16, retired: u64) -> BTreeSet<String>
 
 #[tokio::test(flavor = "multi_thread")]
 async fn retired_keys_cannot_put_a_clients_clock_back_to_when_they_counted() {
-    assert_eq!(read_beside_retired_keys(1, 2).await, ["true".into()].into());
+    assert_eq!(read_beside_retired_keys(1, 2, false).await, ["true".into()].into());
 }
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "the other shard has to answer within 250 ms"]
 async fn a_quorum_of_retired_keys_does_not_win_by_answering_before_another_shard() {
-    assert_eq!(read_beside_retired_keys(2, 4).await, ["true".into()].into());
+    assert_eq!(read_beside_retired_keys(2, 4, false).await, ["true".into()].into());
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "bug 251:")]
-async fn a_file_that_names_only_retired_keys_and_a_liar_deceives_no_client() {
-    let values = read_beside_retired_keys(1, 5).await;
-    assert!(!values.contains("forged"), "bug 251: it believed them");
+async fn a_file_that_was_in_use_names_no_retired_keys_to_deceive_the_next_client() {
+    let values = read_beside_retired_keys(1, 5, true).await;
+    assert_eq!(values, ["true".into()].into());
 }
 
 #[tokio::test(flavor = "multi_thread")]

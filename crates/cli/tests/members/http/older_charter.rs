@@ -10,6 +10,7 @@ use crate::common::changes::{add_findings, amend};
 
 /// It has asked the replicas nothing yet, not even whether they are ready.
 fn just_started(cluster: &TestCluster) -> Gateway {
+    cluster.set_charter_file_back();
     let mut gateway = Gateway::launch(cluster, MemberId(0), &[]);
     gateway.token = fs::read_to_string(gateway.file("gateway.token")).unwrap().trim().into();
     gateway
@@ -36,4 +37,5 @@ async fn a_gateways_first_answer_goes_by_the_newest_charter() {
     assert_eq!(verdict["valid"], true, "{verdict}");
     let item = patiently(|| just_started(&cluster).get("/v1/get?key=finding/1"));
     assert_eq!(item["key"], "finding/1", "{item}");
+    assert_eq!(ledgerline_client::read_charter(cluster.charter_path()).unwrap().version(), 2);
 }

@@ -1,11 +1,12 @@
 //! The shell, given a charter file that a later change has left behind.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::sync::Arc;
 
-use ledgerline_client::{Client, Transaction};
+use ledgerline_client::{Client, Transaction, read_charter};
 use ledgerline_cluster::Plan;
 use ledgerline_protocol::{
     Charter, Kind, MemberId, MemberTerms, SecretKey, ShardId, TableTerms, Terms,
@@ -24,6 +25,7 @@ async fn amend(cluster: &TestCluster, edit: impl Fn(&mut Terms)) -> (Arc<Charter
 }
 
 fn run(cluster: &TestCluster, charter: &Path, words: &str) -> Output {
+    cluster.set_charter_file_back();
     let mut command = Command::new(BINARY);
     command.args(words.split(' ')).arg("--charter").arg(charter);
     command.arg("--key").arg(cluster.member_key_path(MemberId(0))).output().unwrap()
@@ -159,4 +161,33 @@ async fn an_audit_does_not_blame_a_seats_next_operator() {
         told.contains("s0-5 (run by")
     });
     assert!(told.contains("s0-5 (run by m5)"), "{told}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_and_a_running_client_each_save_a_newer_charter_and_spoil_no_other_file() {
+    let cluster = TestCluster::start(&Plan::default());
+    let [target, link, running, reused] =
+        ["target", "link", "running", "reused"].map(|it| cluster.dir().join(it));
+    let mut clients = Vec::new();
+    for path in [&target, &running, &reused] {
+        fs::copy(cluster.charter_path(), path).unwrap();
+    }
+    for path in [&running, &reused] {
+        clients.push(Client::open(path, cluster.member_key_path(MemberId(0))).await.unwrap());
+    }
+    let anothers = TestCluster::create(&Plan::default()).charter().to_toml();
+    fs::write(&reused, &anothers).unwrap();
+    fs::set_permissions(&target, fs::Permissions::from_mode(0o640)).unwrap();
+    std::os::unix::fs::symlink(&target, &link).unwrap();
+    let (chain, _) = amend(&cluster, changes::add_findings).await;
+
+    assert!(run(&cluster, &link, "put finding/1 x --timeout=2m").status.success());
+    for client in &clients {
+        patiently(|| client.get("finding/1")).await.unwrap();
+    }
+    for path in [&target, &running] {
+        assert_eq!(read_charter(path).unwrap().terms(), chain.terms());
+    }
+    assert_eq!(fs::read_to_string(reused).unwrap(), anothers);
+    assert!(link.is_symlink() && target.metadata().unwrap().permissions().mode() & 0o777 == 0o640);
 }
