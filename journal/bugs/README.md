@@ -254,7 +254,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [225. Two claims of one hospital's stopped an insurer's PostgreSQL mirror](225-twin-keys.md)
 - [226. A real id with the form of a pseudonym was stored in the clear](226-id-like-a-pseudonym.md)
 - [227. An enrolment's details go with a lost keyring](227-details-of-a-lost-keyring.md)
-- [228. A hospital that was once offered a contract can reverse that insurer's pseudonyms for good](228-one-key-for-all-pseudonyms.md) (**open**)
+- [228. A hospital that was once offered a contract can reverse that insurer's pseudonyms for good](228-one-key-for-all-pseudonyms.md)
 - [229. An 835 that was written after an erasure could give other reasons](229-835-after-an-erasure.md)
 - [230. At a distance, a few denied calls made most of a batch's other calls fail](230-denied-calls-cut-a-batch.md) (**open**)
 - [231. A child's replica that loses its disk during a split's notice never takes its seed](231-child-loses-its-parent.md)

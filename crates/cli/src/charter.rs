@@ -153,7 +153,12 @@ impl Current {
     /// The charter whose members are to sign `terms`, provided that the terms could be adopted.
     fn judge(&self, terms: &Terms) -> anyhow::Result<Arc<Charter>> {
         levels::spoken().require(terms.level)?;
-        let Some(charter) = self.read()? else {
+        let current = self.read()?;
+        let before = current.as_ref().map(Charter::terms);
+        if !ledgerline_cluster::is_trial(before.unwrap_or(terms)) {
+            ledgerline_harbor::check_seats(before, terms)?;
+        }
+        let Some(charter) = current else {
             ensure!(terms.succeeds.is_none(), "this changes a charter. Name that with --charter");
             terms.require_effect(None)?;
             return Ok(Arc::new(Charter::new(terms.clone())?));
@@ -170,6 +175,7 @@ impl Member {
     async fn connect(&self) -> anyhow::Result<Client> {
         let (charter, key) = (Arc::new(read_charter(&self.charter)?), read_key(&self.key)?);
         let client = Client::connect_speaking(levels::spoken(), charter, &key).await?;
+        client.keep_charter_in(&self.charter);
         patiently(self.timeout, async || client.newest_charter().await).await?;
         Ok(client)
     }

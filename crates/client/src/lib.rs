@@ -71,8 +71,8 @@ pub use error::{Error, Expiry, Outage};
 pub use ledgerline_protocol::{
     Change, Charter, ClockOffset, Entry, Epoch, Fields, Header, Health, IDEMPOTENCY_TABLE, Key,
     KeyRange, Kind, LOADER, Level, MemberId, Proof, ProofKind, Proposal, Reason, Refusal,
-    ReplicaId, Revocation, SecretKey, ShardId, Stamp, Stranded, Submission, TableTerms, Timestamp,
-    TransactionId, Value, Verified, Violation, Write, limits,
+    ReplicaId, Revocation, SecretKey, ShardId, Stamp, Stranded, Submission, TableTerms, Terms,
+    Timestamp, TransactionId, Value, Verified, Violation, Write, limits,
 };
 pub use ledgerline_secrecy as secrecy;
 pub use ledgerline_transport::{FileError, read_charter, read_key, read_revocation};

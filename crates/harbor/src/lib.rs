@@ -39,6 +39,7 @@ mod refunded;
 mod renumbering;
 pub mod run;
 mod sealed;
+mod seats;
 mod story;
 mod subjects;
 mod submitting;
@@ -82,6 +83,7 @@ pub use records::{
 pub use refunded::Refunded;
 pub use renumbering::WithChosenNumber;
 pub use sealed::snapshot_after;
+pub use seats::{HospitalSeat, check_seats, hospital_seats};
 pub use story::{Dated, Inquire, Source, Story, StoryForm, Version};
 pub use subjects::Subject;
 pub use submitting::Submit;

@@ -125,6 +125,12 @@ pub fn development_tables() -> Vec<TableTerms> {
     [ledgerline_harbor::tables(), trace_tables()].concat()
 }
 
+/// Whether these are a development cluster's. One folder then holds every key, so it keeps nothing from any member.
+pub fn is_trial(terms: &Terms) -> bool {
+    terms.members.first().is_some_and(|it| it.name == "m0")
+        && trace_tables().iter().all(|table| terms.tables.contains(table))
+}
+
 /// The tables that replayed traces use, which every development cluster has beside Harbor's.
 pub fn trace_tables() -> Vec<TableTerms> {
     let open = |pattern, kind| {

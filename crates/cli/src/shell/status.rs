@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use anyhow::Context;
 use ledgerline_client::{Charter, ClusterStatus, Outage, ReplicaStatus, ShardStatus, Stranded};
+use ledgerline_cluster::is_trial;
 use ledgerline_gateway::json::Status;
+use ledgerline_harbor::hospital_seats;
 use ledgerline_protocol::quorum::RESPONSIVE;
 use ledgerline_protocol::{Phase, ReplicaId};
 
@@ -56,7 +58,9 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
         accusations.push(next);
     }
 
+    let seats = seats_of_hospitals(charter);
     if member.json {
+        seats.inspect(|it| tracing::warn!("{it}"));
         say_json(&Status::new(&member.client, &status))?;
     } else {
         let rows = status.shards.iter().map(|shard| row(charter, shard));
@@ -65,6 +69,7 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
         let pending = pending_change(charter, member.client.now());
         pending.iter().try_for_each(|it| say(format!("{it}.")))?;
         status.frozen.iter().map(|it| crate::freeze::describe(charter, it)).try_for_each(say)?;
+        seats.into_iter().try_for_each(say)?;
         accusations.iter().try_for_each(say)?;
         let stranded = status.shards.iter().flat_map(|shard| &shard.stranded);
         let stranded = BTreeMap::from_iter(stranded.map(|it| (it.header.stamp(), it)));
@@ -72,6 +77,15 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
     }
 
     Ok(verdict(&status)?)
+}
+
+/// Those that a charter has given before Harbor refused to.
+fn seats_of_hospitals(charter: &Charter) -> Option<String> {
+    let seats = hospital_seats(charter.terms()).filter(|_| !is_trial(charter.terms()));
+    let seats =
+        Vec::from_iter(seats.map(|it| format!("{} ({})", it.seat, printable(&it.hospital))));
+    let advice = "and can name other hospitals' patients there. Give those seats to other members.";
+    (!seats.is_empty()).then(|| format!("Hospitals run {}, {advice}", seats.join(", ")))
 }
 
 /// Who speaks what, from the first replica's upgrade until the level has risen.

@@ -21,6 +21,7 @@ mod referees;
 mod regions;
 mod repair;
 mod replica_process;
+mod seats;
 mod splitting;
 mod steady_state;
 mod upgrades;

@@ -262,12 +262,18 @@ fn a_real_id_that_has_the_form_of_a_pseudonym_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "bug 228:")]
-fn a_hospital_that_was_only_offered_a_contract_cannot_name_a_patient() {
+fn a_hospital_that_was_only_offered_a_contract_learns_of_cover_and_of_no_rivals_claim() {
     let desk = Desk::open();
     desk.said("claim contract m6 73721=1");
-    let found = desk.run("get coverage/r0/W1001/m0 --as m6");
-    assert!(!found.status.success(), "bug 228: it has the key of all that insurer's pseudonyms");
+    desk.said(&format!("claim submit {CLAIM} --line 73721=1 --as m7"));
+    desk.said("get coverage/r0/W1001/m0 --as m6");
+    for read in [
+        format!("get {CLAIM}"),
+        "scan claim/r0/W1001/m7/m0/".into(),
+        "get deductible/r0/W1001/m0".into(),
+    ] {
+        desk.refuses(&format!("{read} --as m6"), "denied");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
