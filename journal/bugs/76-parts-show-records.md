@@ -13,6 +13,7 @@ decrypt it.
 the parts back in both ways.
 
 **Cost.** A member must keep a key that it has replaced, or decrypt its parts first. If that key is lost, so are they.
+[Bug 427](427-old-parts-locked.md) ended that.
 
 **What failed.** Leaving out the quotes: the header commits to the whole part, which then no longer matches it.
 

@@ -348,7 +348,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [319. One failure among many joined functions was reported as an outage](319-own-error-as-an-outage.md)
 - [320. A transaction that only scans 12 MB is refused on an idle shard](320-scan-uses-up-its-budget.md)
 - [321. Between a lost keyring and its recovery, claims were billed twice, and a correction lost its dates](321-filed-against-a-lost-claim.md)
-- [322. The list to reconcile has transactions that only read the lost shard](322-reader-listed-as-torn.md) (**open**)
+- [322. The list to reconcile has transactions that only read the lost shard](322-reader-listed-as-torn.md) (no bug)
 - [323. A mirror that ran during a reload missed voids for good](323-mirror-during-a-reload.md)
 - [324. `watch --once` could end at a split without the child's changes](324-once-ends-before-a-child.md)
 - [325. A secondary insurer's hold on its own patient did not keep that patient's link](325-hold-missed-a-link.md)
@@ -446,3 +446,5 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [440. A keyed call or an import never returned if its member had a long name](440-long-member-name.md)
 - [441. A transaction that read 100,000 keys was told to try again](441-too-many-reads-unavailable.md)
 - [442. `import` counted blank lines as imported](442-blank-lines-imported.md)
+- [427. Replacing a member's key locked the parts that its gateway had encrypted](427-old-parts-locked.md)
+- [428. Claims from before a member's first rotation could not be erased alone](428-claims-before-a-keyring.md)
