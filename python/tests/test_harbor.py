@@ -1,6 +1,7 @@
 import json
 import os
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from decimal import Decimal
 from typing import Any
 
@@ -56,6 +57,7 @@ def resource(name: str) -> Any:
     """A visit for 135.57 and a scan for 1850.00."""
     resource = json.loads((EXAMPLES / "claims.ndjson").read_text().splitlines()[0])
     resource["identifier"][0]["value"] = name
+    resource["billablePeriod"] = {"start": datetime.now(UTC).date().isoformat()}
     return resource
 
 
@@ -192,10 +194,7 @@ def test_an_item_without_a_fee_is_denied_and_a_claim_of_such_items_is_refused(
 
     parties.agree({"99213": 150_00})
     parties.hospital.save(bill.submit())
-    # It has no dates, and was created before these fees were agreed.
-    with pytest.raises(HarborError, match="in doubt"):
-        parties.insurer.save(fhir.adjudicate(bill.claim))
-    ruled = valid(parties.insurer.save(fhir.adjudicate(bill.claim, accept_doubts=True)).value)
+    ruled = valid(parties.insurer.save(fhir.adjudicate(bill.claim)).value)
     assert ruled.item[1].adjudication[-1].reason.coding[0].code == "96"
 
 

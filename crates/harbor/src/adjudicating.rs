@@ -10,7 +10,7 @@ use ledgerline_client::{Key, Transaction};
 use crate::amending::{release_unnoted, reverse_from};
 use crate::contracts::Offered;
 use crate::days::MIDNIGHT;
-use crate::document::{Shown, doubt_of_day, other_days};
+use crate::document::Shown;
 use crate::duplicates::Duplicates;
 use crate::operations::{expect, require};
 use crate::origin::Times;
@@ -29,11 +29,13 @@ const NOT_BEGUN: &str = "26";
 const PLAN_ENDED: &str = "27";
 const NOT_INSURED: &str = "31";
 const NOT_COVERED: &str = "96";
+const BILLED_TOO_SOON: &str = "110";
 const COVERED_IN_PART: &str = "239";
 
 const UNKNOWN_TIME: &str =
     "its cover depends on when it was billed, and it was loaded without that time";
-const UNKNOWN_DAY: &str = "an undated line may be of a day that only an unopened version gives";
+const UNKNOWN_DAY: &str =
+    "an undated line is priced as of the claim's first submission, but may be of another day";
 
 /// The insurer prices each line of a claim, or denies it.
 #[derive(Clone, Debug, BorshSerialize)]
@@ -134,35 +136,11 @@ impl Case<'_> {
                 return Ok(Some(UNKNOWN_TIME.into()));
             }
         }
-        if shown.days.contains(&None) && lineage.iter().any(|it| it.record.unopened.is_some()) {
+        if shown.days.contains(&None) && !lineage.iter().all(|it| it.record.is_of_its_submission())
+        {
             let contract: Contract = require(transaction, id.contract().key()).await?;
             if !plan.is_timeless() || !contract.calendar.0.is_empty() {
                 return Ok(Some(UNKNOWN_DAY.into()));
-            }
-        }
-        Ok(self.day_in_doubt(transaction, id, plan).await?.map(doubt_of_day))
-    }
-
-    /// The first of its [`other_days`] on which an undated line would have another enrolment or fee.
-    async fn day_in_doubt(
-        &self,
-        transaction: &Transaction,
-        id: &ClaimId,
-        plan: &Plan,
-    ) -> Result<Option<Day>, Error> {
-        let Case { lineage, shown, offer, billed, .. } = self;
-        let periods = |days: &[_]| plan.periods_of(lineage, days, *billed);
-        for day in other_days(lineage) {
-            let days = Vec::from_iter(shown.days.iter().map(|it| it.or(Some((day, day)))));
-            let contract: Contract = require(transaction, id.contract().key()).await?;
-            let Ok(other) = contract.offer_for((day, day)) else { return Ok(Some(day)) };
-            let fees: FeeSchedule = require(transaction, id.contract().offer_key(other)).await?;
-            let is_repriced =
-                lineage[0].record.lines.iter().zip(&shown.days).any(|(line, days)| {
-                    days.is_none() && fees.allowed(line) != offer.schedule.allowed(line)
-                });
-            if is_repriced || periods(&days) != periods(&shown.days) {
-                return Ok(Some(day));
             }
         }
         Ok(None)
@@ -219,6 +197,9 @@ impl Adjudicate {
             let line = &claim.lines[number];
             let is_excluded = line.billed > 0 && shown.not_covered[number] == line.billed;
             let priced = match (period, offer.schedule.allowed(line)) {
+                _ if shown.day_to_come(number, lineage[0].at + MIDNIGHT).is_some() => {
+                    Err(BILLED_TOO_SOON)
+                }
                 (Err(Uncovered::NotBegun), _) => Err(NOT_BEGUN),
                 (Err(Uncovered::Ended), _) => Err(PLAN_ENDED),
                 (Err(Uncovered::InPart), _) => Err(COVERED_IN_PART),

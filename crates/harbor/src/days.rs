@@ -17,6 +17,9 @@ pub(crate) const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 /// How far a record's timestamp may be from the moment at which its author worked out the day.
 pub(crate) const MIDNIGHT: Duration = Duration::from_secs(10 * 60);
 
+/// How far ahead of UTC the earliest time zone is.
+const AHEAD: Duration = Duration::from_secs(14 * 60 * 60);
+
 /// From the first of 1970 to the last of 9999.
 const DAYS_TO_LAST: u32 = 2_932_896;
 
@@ -48,6 +51,11 @@ impl Day {
         let time = time.clamp(SystemTime::UNIX_EPOCH, SystemTime::UNIX_EPOCH + DAY * DAYS_TO_LAST);
         let text = humantime::format_rfc3339_seconds(time).to_string();
         Day(text[..10].replace('-', "").parse().expect("a date is digits and dashes"))
+    }
+
+    /// The latest day that has begun anywhere by then. A claim names no time zone, so only a later day is surely to come.
+    pub(crate) fn latest_at(time: SystemTime) -> Day {
+        Day::of(time + AHEAD)
     }
 
     /// Another member's record may hold a number that is no day. That begins with the first of all.
@@ -214,6 +222,13 @@ mod tests {
         {
             assert!(text.parse::<Day>().is_err(), "{text}");
         }
+    }
+
+    #[test]
+    fn a_day_has_begun_once_it_has_in_the_earliest_time_zone() {
+        let at = |time| Day::latest_at(humantime::parse_rfc3339(time).unwrap());
+        assert_eq!(at("2026-12-31T09:59:59Z"), day("2026-12-31"));
+        assert_eq!(at("2026-12-31T10:00:00Z"), day("2027-01-01"));
     }
 
     #[test]

@@ -17,7 +17,7 @@ use ledgerline_client::{Client, Commit, Options, Transaction};
 use crate::bill::Purpose;
 use crate::notes::{Name, Note};
 use crate::plan::micros;
-use crate::{Claim, ClaimId, Day, Error, Story, Version};
+use crate::{Claim, ClaimId, Error, Story, Version};
 
 pub(crate) use made::Made;
 pub use made::Zone;
@@ -229,12 +229,6 @@ impl Mark {
         let [one, other] =
             [one, other].map(|it| Mark::with_edition(it).map(|(_, edition)| edition));
         one.is_some() && one == other
-    }
-
-    /// The `BHT04` of the 837 in which a claim came.
-    pub fn day_of_set(claim: &Claim) -> Option<Day> {
-        let number = Mark::with_edition(claim)?.0.made.set? / 1_000_000;
-        Day(number.try_into().ok()?).to_string().parse().ok()
     }
 
     pub async fn leave(

@@ -4,13 +4,10 @@
 //! Claim must be one that the mapping accepts, and must show what the claim bills. Any other is not read.
 //! But an earlier release may have stored it, so what only a later mapping refuses is no more than a doubt here.
 
-use std::collections::BTreeSet;
-
 use ledgerline_client::Vault;
 use ledgerline_client::secrecy::Locked;
 use ledgerline_x12::{Charge, Extent, Findings, Remainder, Room};
 
-use crate::delivery::Mark;
 use crate::{Cents, Claim, ClaimId, Dated, Day, Error, Line, Response, fhir, x12};
 
 const REOPENED: &str =
@@ -35,8 +32,6 @@ pub(crate) struct Shown {
     /// The days that the whole claim is for, and that of the discharge.
     pub period: Option<(Day, Day)>,
     pub discharge: Option<Day>,
-    /// The first day on which the document shows that the care had been billed or ruled on.
-    written: Option<Day>,
     /// What the hospital itself says is not covered of each line.
     pub not_covered: Vec<Cents>,
     /// The thousandths of a unit that this is the whole charge for.
@@ -63,13 +58,17 @@ impl Shown {
             revenue_codes: vec![None; lines.len()],
             period: None,
             discharge: None,
-            written: None,
             not_covered,
             uncovered_units: vec![0; lines.len()],
             flaw,
             has_bad_day: bad.is_some(),
             doubts: Vec::new(),
         }
+    }
+
+    /// Whether a document passes for an 837 or a FHIR Claim.
+    pub fn is_form(document: &[u8]) -> bool {
+        fhir::passes_for_claim(document) || x12::passes_for_claim(document)
     }
 
     pub fn read(claim: &Claim) -> Result<Shown, Error> {
@@ -81,14 +80,11 @@ impl Shown {
             let resource = fhir::shown_by(claim).map_err(Error::Document)?;
             let findings = resource.findings(procedures);
             shown.has_bad_day |= resource.check_days().is_err();
-            shown.written = resource.written;
             (shown.place, shown.remainder) = (Some(resource.place), resource.remainder);
             findings
         } else if x12::passes_for_claim(&claim.document) {
             let sent = x12::shown_by(claim).map_err(|why| Error::Document(why.into()))?;
             let findings = sent.findings(procedures);
-            let ruled_on = sent.ruled_on.as_ref().and_then(|day| day.parse().ok());
-            shown.written = Mark::day_of_set(claim).into_iter().chain(ruled_on).min();
             shown.not_covered = sent.services.iter().map(|it| it.not_covered).collect();
             shown.revenue_codes = sent.services.iter().map(|it| it.revenue_code.clone()).collect();
             shown.uncovered_units =
@@ -241,27 +237,6 @@ fn charge(line: &Line) -> Charge<'_> {
     Charge { room: None, units, payable_units: units, is_in_days: false, days }
 }
 
-/// The days, besides that of its first submission, to which a claim's versions point for an undated line of the newest:
-/// those that an earlier version gave, and any earlier day on which one was written or ruled on.
-pub(crate) fn other_days(lineage: &[Dated<Claim>]) -> BTreeSet<Day> {
-    if lineage[0].record.lines.iter().all(|line| line.date.is_some()) {
-        return BTreeSet::new();
-    }
-    let all = Vec::from_iter(lineage.iter().map(|it| Shown::or_bare(&it.record)));
-    if !all[0].days.contains(&None) {
-        return BTreeSet::new();
-    }
-    let billed = || Day::of(lineage[lineage.len() - 1].at);
-    let written = all.iter().filter_map(|it| it.written).filter(|day| *day < billed());
-    let given = all[1..].iter().flat_map(|it| it.days.iter().flatten()).map(|days| days.0);
-    written.chain(given.filter(|day| *day != billed())).collect()
-}
-
-/// What is told of one of those.
-pub(crate) fn doubt_of_day(day: Day) -> String {
-    format!("an undated line is priced as of the claim's first submission, but may be of {day}")
-}
-
 /// The place that these versions of a claim have given its plan, if any has.
 pub(crate) fn place_of(versions: &[Dated<Claim>]) -> Option<u8> {
     versions
@@ -272,11 +247,10 @@ pub(crate) fn place_of(versions: &[Dated<Claim>]) -> Option<u8> {
 
 /// Whether the last document among these versions fails its checks, and yet shows another plan.
 pub(crate) fn may_hide_a_plan(versions: &[Dated<Claim>]) -> bool {
-    let is_read = |it: &[u8]| fhir::passes_for_claim(it) || x12::passes_for_claim(it);
     versions
         .iter()
         .map(|it| &it.record)
-        .find(|it| is_read(&it.document))
+        .find(|it| Shown::is_form(&it.document))
         .is_some_and(|claim| Shown::read(claim).is_err() && shows_other_plan(&claim.document))
 }
 

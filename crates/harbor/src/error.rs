@@ -107,6 +107,8 @@ pub enum Error {
     Lines,
     #[error("line {line} needs {needs}")]
     BadLine { line: usize, needs: &'static str },
+    #[error("line {line} is for care on {day}, which is in the future")]
+    InTheFuture { line: usize, day: Day },
     #[error("a procedure is 1 to 16 letters, digits, dots and dashes")]
     BadProcedure,
     #[error("the claim has no line {0}")]

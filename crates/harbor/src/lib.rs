@@ -12,6 +12,7 @@ mod amending;
 mod bill;
 mod bodies;
 mod contracts;
+mod dating;
 mod days;
 mod delivery;
 mod directory;

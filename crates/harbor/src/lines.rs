@@ -44,7 +44,7 @@ pub struct Line {
     #[serde(rename = "billed_cents")]
     #[schema(value_type = u32)]
     pub billed: Cents,
-    /// The day of the service, as `2030-01-31`.
+    /// The day of the service, as `2026-01-31`. Without it, a new claim's line is dated today, in UTC.
     #[serde(default)]
     pub date: Option<String>,
 }

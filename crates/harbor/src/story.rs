@@ -12,10 +12,9 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use crate::document::{doubt_of_day, other_days};
 use crate::erasure::Figures;
 use crate::{
-    Cents, Claim, ClaimId, Day, Error, Line, LineRuling, Operation, Owed, Payment, Reason, Record,
+    Cents, Claim, ClaimId, Error, Line, LineRuling, Operation, Owed, Payment, Reason, Record,
     Refunded, Response, Stage, Status, Voided, opened, origin,
 };
 
@@ -159,8 +158,6 @@ pub struct Version {
     pub payment: Option<Dated<Payment>>,
     pub refund: Option<Dated<Refunded>>,
     pub void: Option<Dated<Voided>>,
-    /// A day that an undated line may be of, other than the one which prices it.
-    pub other_day: Option<Day>,
     /// The table of each of its other records whose body does not open, with the reason.
     pub unopened: BTreeMap<&'static str, Locked>,
 }
@@ -192,13 +189,6 @@ impl Version {
         if let Some(ruling) = response.as_mut().filter(|_| bodies.contains(&Some(Locked::Erased))) {
             Figures::recall(vault.client(), &id, &mut ruling.record).await?;
         }
-        let is_undated = claim.record.lines.iter().any(|line| line.date.is_none());
-        let other_day = match claim.record.replaces {
-            Some(_) if is_undated && claim.record.unopened.is_none() => {
-                other_days(&opened_lineage(source, &id).await?).pop_first()
-            }
-            _ => other_days(std::slice::from_ref(&claim)).pop_first(),
-        };
         let later = void.as_mut().and_then(|void| void.record.replaced_by.as_mut());
         for number in claim.record.replaces.iter_mut().chain(later) {
             *number = id.numbered(*number).shown(vault).await?.id;
@@ -211,7 +201,6 @@ impl Version {
             payment,
             refund,
             void,
-            other_day,
             unopened: unopened.into_inner(),
         })
     }
@@ -253,12 +242,7 @@ impl Version {
     /// What its document, and any ruling on it, leave in doubt.
     pub fn doubts(&self) -> Vec<String> {
         let claim = &self.claim.record;
-        let mut doubts = self
-            .response
-            .as_ref()
-            .map_or_else(|| claim.doubts(), |it| claim.doubts_after(&it.record));
-        doubts.extend(self.other_day.map(doubt_of_day));
-        doubts
+        self.response.as_ref().map_or_else(|| claim.doubts(), |it| claim.doubts_after(&it.record))
     }
 
     pub fn owed(&self) -> Option<Owed> {

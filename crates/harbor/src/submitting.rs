@@ -79,12 +79,14 @@ impl Submit {
         let (shown, is_sound) = Shown::read(&claim)
             .map_or_else(|_| (Shown::bare(&claim.lines), false), |it| (it, true));
         shown.check_patient(transaction.vault(), &claim, id).await?;
-        let today = Day::of(client.now().date());
+        let now = client.now().date();
+        shown.check_days(&claim, earlier, now)?;
+        let today = Day::of(now);
         let [billed, undated] =
             earlier.last().map_or([today; 2], |it| day_billed(client, &contract, it));
         let days = days(&shown, undated);
         if earlier.is_empty() {
-            require_cover(cover.as_ref().ok_or(Error::Missing(Cover::NAME))?, &shown, billed)?;
+            require_cover(cover.as_ref().ok_or(Error::Missing(Cover::NAME))?, &shown)?;
         }
         if contract.agreed == 0 {
             return Err(Error::Missing(Contract::NAME));
@@ -192,12 +194,13 @@ impl Operation for Submit {
 
     async fn perform(&self, transaction: &Transaction) -> Result<Cents, Error> {
         self.reference.as_ref().filter(|it| !it.trim().is_empty()).ok_or(Error::NoAccount)?;
-        let draft = self.draft();
+        let dated = self.dated(Day::of(transaction.client().now().date()));
+        let draft = dated.draft();
         let is_namesake = x12::is_namesake(transaction, &draft, &[], &self.claim.payer).await?;
         let allowed = self.file(transaction, Claim { is_namesake, ..draft }, &[]).await?;
-        if self.mark.is_none() && self.reference.is_some() && has_nights(&self.lines) {
+        if self.mark.is_none() && self.reference.is_some() && has_nights(&dated.lines) {
             let place = self.place.or(self.left.as_ref().map(|_| 2));
-            let entry = Claim { place, ..self.draft() };
+            let entry = Claim { place, ..dated.draft() };
             let id = &self.claim.clone().revealed(transaction.vault()).await?;
             let mut account = Account::read(transaction, id, &entry, &[]).await?;
             account.add_named(transaction, id, &entry).await?;
@@ -236,20 +239,13 @@ fn require_parties(client: &Client, id: &ClaimId, is_new: bool) -> Result<(), Er
 }
 
 /// A plan that has been ended takes only a claim that has a day from before the end.
-fn require_cover(
-    Dated { at, record }: &Dated<Cover>,
-    shown: &Shown,
-    today: Day,
-) -> Result<(), Error> {
+fn require_cover(Dated { at, record }: &Dated<Cover>, shown: &Shown) -> Result<(), Error> {
     if record.coverage.active {
         return Ok(());
     }
     let last = record.calendar.0.last().map_or_else(|| Day::of(*at), |span| span.last);
-    let is_in_time = |days: &Option<(Day, Day)>| match days {
-        Some((first, _)) => *first <= last,
-        None => !record.calendar.0.is_empty() && today <= last,
-    };
-    shown.days.iter().any(is_in_time).then_some(()).ok_or(Error::NotCovered)
+    let is_in_time = shown.days.iter().flatten().any(|(first, _)| *first <= last);
+    is_in_time.then_some(()).ok_or(Error::NotCovered)
 }
 
 /// The first and the last day of a claim, in which a line without one is of the day when it was `billed`.

@@ -105,8 +105,6 @@ pub struct Claim {
     pub filing_indicator: String,
     /// `None` if it is to the patient's first plan, or is a void.
     pub earlier: Option<EarlierPlans>,
-    /// The first day on which another plan ruled on it: `DTP*573`.
-    pub ruled_on: Option<String>,
     /// The days of the admission and of the discharge, as far as it shows them.
     pub(crate) admission: [Option<String>; 2],
     /// What else it says, for [`Claim::findings`].
@@ -259,11 +257,6 @@ impl Claim {
             group: policy(3).into(),
             filing_indicator: policy(9).into(),
             earlier: None,
-            ruled_on: run
-                .iter()
-                .filter(|it| it.is("DTP", "573"))
-                .filter_map(|it| date(it.element(3)))
-                .min(),
             remarks: Vec::new(),
             payees: Vec::new(),
             currency: find(billing, "CUR", "85").map(|it| it.element(2).into()),

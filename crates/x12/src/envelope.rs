@@ -165,15 +165,11 @@ fn set(group: &Segment, header: Segment, segments: &mut Segments) -> Set {
         claims.iter_mut().for_each(|found| found.claim = Err(fault.clone()));
     }
     let made = beginning.and_then(made);
-    // A time that cannot be read would let an old replacement undo a newer one, and hide that an undated line is older.
+    // A time that cannot be read would let an old replacement undo a newer one.
     if made.is_none() && beginning.is_some_and(|it| !it.element(4).is_empty()) {
-        let why = "order a claim's versions and are held against its undated lines, so they must be such as 20300131 and 0930";
+        let why = "order a claim's versions, so they must be such as 20300131 and 0930";
         let sound = claims.iter_mut().flat_map(|found| &mut found.claim);
-        let is_undated = |it: &crate::Claim| it.services.iter().any(|line| line.date.is_none());
-        for claim in sound.filter(|it| match it.frequency {
-            crate::Frequency::Original => is_undated(it),
-            frequency => frequency == crate::Frequency::Replacement,
-        }) {
+        for claim in sound.filter(|it| it.frequency == crate::Frequency::Replacement) {
             claim.remarks.insert(0, Remark::new("BHT04 and BHT05", Effect::Refused(why)));
         }
     }

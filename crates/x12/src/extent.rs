@@ -112,10 +112,6 @@ impl<'a> Extent<'a> {
         self.lines.iter().any(|it| it.payable_units > 0)
     }
 
-    pub(crate) fn has_undated_line(&self) -> bool {
-        self.lines.iter().any(|it| it.days == [None; 2])
-    }
-
     /// Where its lines disagree with its period, or with each other.
     pub(crate) fn remarks(&self) -> Vec<Remark> {
         let mut remarks = Vec::new();
@@ -135,7 +131,6 @@ impl<'a> Extent<'a> {
         remarks.extend(
             outlasts(self.period, self.payable_days(), true).map(|it| named("the claim", it)),
         );
-        let has_dates = self.lines.iter().any(|it| it.days != [None; 2]);
         for (line @ Charge { days, .. }, number) in self.lines.iter().zip(1..) {
             let is_room = line.room.is_some();
             if (is_room || line.is_in_days) && nights(*days) > Some(0) {
@@ -148,11 +143,6 @@ impl<'a> Extent<'a> {
             if gap > Some(0) {
                 remarks.push(Remark::new(
                     &format!("the claim's period, which line {number} is outside,"),
-                    Effect::Doubt,
-                ));
-            } else if has_dates && *days == [None; 2] {
-                remarks.push(Remark::new(
-                    &format!("another line's date, where line {number} has none,"),
                     Effect::Doubt,
                 ));
             }

@@ -18,7 +18,7 @@ const ANYWHERE: Table = &[
     (Inert, "HL NM1 N2 N3 N4 REF PER PRV PAT DMG NTE K3 PWK CL1 OI MOA MIA"),
     (Inert, "CR1 CR2 CR3 CR5 CR6 CR7 CRC HSD MEA LIN CTP LQ FRM"),
     (Inert, "QTY*PT QTY*FL QTY*CA QTY*CD QTY*LA"),
-    (Dates, "DTP*435 DTP*096"),
+    (Inert, "DTP*435 DTP*096"),
     (Inert, "DTP*573 DTP*431 DTP*454 DTP*304 DTP*453 DTP*439 DTP*484 DTP*455"),
     (Inert, "DTP*471 DTP*314 DTP*360 DTP*361 DTP*297 DTP*296 DTP*090 DTP*091 DTP*444 DTP*050"),
     (Inert, "DTP*607 DTP*463 DTP*461 DTP*738 DTP*739 DTP*011 DTP*438 DTP*330 DTP*938"),
@@ -68,7 +68,7 @@ const ELEMENTS: [(&str, &[usize]); 6] = [
 ];
 
 /// The lists of an `HI` that are of diagnoses, case mixes and events.
-const CLINICAL: &str = "ABK BK ABF BF ABJ BJ APR PR ABN BN DR BH TC";
+const CLINICAL: &str = "ABK BK ABF BF ABJ BJ APR PR ABN BN DR BH TC BBR BR BBQ BQ CAH BP BO";
 
 /// Only the first of each is read, so no other may differ from it.
 const SINGLE: &str = "SBR CUR NM1*85 NM1*IL NM1*PR NM1*QC REF*F8";
@@ -190,9 +190,6 @@ fn of_code(element: &str) -> Option<Remark> {
     let [list, code, span, amount] =
         [0, 1, 3, 4].map(|at| element.split(':').nth(at).unwrap_or("").trim());
     match list {
-        "BBR" | "BR" | "BBQ" | "BQ" | "CAH" | "BP" | "BO" => {
-            (!span.is_empty()).then(|| Remark::new("a procedure in an HI", Dates))
-        }
         _ if code.is_empty() || CLINICAL.split(' ').any(|it| it == list) => None,
         "BE" => VALUE_CODES.remark(code, 0).with_amount(scaled(amount, 2)),
         "BG" => Some(CONDITION_CODES.remark(code, 0)),

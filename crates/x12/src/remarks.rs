@@ -42,8 +42,6 @@ pub enum Effect {
     UncoveredDays,
     /// It spans days for which no room is to be paid. What it means for other services is a doubt.
     UncoveredSpan,
-    /// It shows when there was care, without saying that any line is of those days.
-    Dates,
 }
 
 /// Lists of names, with spaces between them.
@@ -194,17 +192,7 @@ impl Findings {
                 (Effect::CoveredDays, _) if rooms <= *cents => continue,
                 (Effect::UncoveredDays, None) if !are_left_out(*cents) => NOT_LEFT_OUT,
                 (Effect::UncoveredSpan, None) if rooms > 0 && unpayable < *cents => NOT_LEFT_OUT,
-                (Effect::Dates, _) if extent.has_undated_line() => {
-                    "dates the care, so each line needs its day of service"
-                }
-                (
-                    Effect::Used
-                    | Effect::Inert
-                    | Effect::Dates
-                    | Effect::Owed
-                    | Effect::PaidBefore,
-                    _,
-                )
+                (Effect::Used | Effect::Inert | Effect::Owed | Effect::PaidBefore, _)
                 | (Effect::Accepted, Some(_))
                 | (Effect::ForDenial | Effect::UncoveredDays, None) => continue,
                 // Whatever has not been found to agree. After another plan, it may be only that one that does not cover it.

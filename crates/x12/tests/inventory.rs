@@ -139,9 +139,7 @@ fn rooms_are_held_to_the_days_that_are_covered() {
 
 #[test]
 fn a_line_does_not_pass_in_silence_for_another_day_than_its_claim_shows() {
-    assert!(with(false, 1, "DTP*435*D8*20261201~").starts_with("refused: DTP*435 dates the care"));
     let dated = "DTP*472*D8*20261205~";
-    assert!(with(false, 3, dated).starts_with("doubt: another line's date, where line 2 has none"));
     for (stay, start) in
         [("01-20261204", "doubt"), ("06-20261207", "doubt"), ("04-20261205", "clean")]
     {
@@ -247,9 +245,8 @@ fn a_lines_own_days_are_held_against_its_units_and_its_claim() {
 }
 
 #[test]
-fn a_procedures_date_or_a_discharge_refuses_an_undated_line() {
+fn a_procedures_date_or_a_discharge_changes_nothing() {
     for segment in ["HI*BBR:0SRC0J9:D8:20261201~", "DTP*096*D8*20261201~"] {
-        assert!(with(false, 1, segment).contains("dates the care"), "{segment}");
         assert_eq!(with(false, 1, &format!("DTP*434*D8*20261201~{segment}")), "clean");
     }
     assert_eq!(with(false, 1, "HI*BP:33414~"), "clean");

@@ -43,7 +43,6 @@ fn denied(claim: Claim) -> Version {
     let lines =
         vec![LineRuling::denied("CO-50".parse().expect("it is a reason")); claim.lines.len()];
     Version {
-        other_day: None,
         unopened: Default::default(),
         id: ClaimId::from_key(&"claim/r0/ada/m1/m0/1".into()).expect("it is a key"),
         claim: dated(claim),

@@ -104,6 +104,7 @@ pub fn problem(error: Error) -> Problem {
         | Error::NoReference
         | Error::NoInsurer
         | Error::BadLine { .. }
+        | Error::InTheFuture { .. }
         | Error::BadProcedure
         | Error::Days { .. }
         | Error::Ending

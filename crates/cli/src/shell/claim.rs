@@ -327,8 +327,11 @@ pub async fn run(member: &Member, Arguments { action, saving }: Arguments) -> an
             clerk.operate(key, enrol, |()| String::new()).await
         }
         Action::Submit { claim: Named { id }, bill } => {
-            let tell = |allowed| format!("Submitted. The contract allows {}.", dollars(allowed));
-            clerk.operate(id.claim_key(), bill.submit(id), tell).await
+            let (key, submit) = (id.claim_key(), bill.submit(id));
+            let today =
+                if submit.is_of_today() { " Lines with no day are dated today." } else { "" };
+            let tell = |it| format!("Submitted. The contract allows {}.{today}", dollars(it));
+            clerk.operate(key, submit, tell).await
         }
         Action::Correct { claim: Named { id }, number, bill } => {
             let correct = Correct { replaces: id.id, with: bill.submit(id.numbered(number)) };

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use ledgerline_client::{Client, Error as LedgerError, Saved, Transaction};
 use ledgerline_cluster::Plan;
 use ledgerline_harbor::{
-    Claim, ClaimId, Coordinate, Error, Line, Link, Operation, Record, Referral, Ruling, Stage,
-    Status, account_key,
+    Claim, ClaimId, Coordinate, Coverage, Days, Deductible, Enrol, Error, Line, Link, Operation,
+    Record, Referral, Ruling, Stage, Status, account_key,
 };
 use ledgerline_protocol::{Key, KeyRange, Refusal, Target, Value, Version, Violation};
 
@@ -149,7 +149,15 @@ async fn claims_that_earn_nothing_move_no_money() {
     let unlisted = save(hospital, typed(claim.clone(), vec![Line::new("8", 1)])).await;
     assert!(matches!(unlisted, Err(Error::NoFee(_))), "{unlisted:?}");
     let lapsed = exchange.stored_claim("r1", "bob", 1);
-    exchange.cover(&lapsed.coverage(), false, 0).await;
+    exchange.cover(&lapsed.coverage(), true, 0).await;
+    let ending = Enrol {
+        plan: lapsed.coverage(),
+        coverage: Coverage { active: false, details: Vec::new() },
+        deductible: Deductible { remaining: 0, coinsurance_percent: 0, details: Vec::new() },
+        days: Days { from: None, until: "2020-12-31".parse().ok() },
+        place: None,
+    };
+    save(insurer, ending).await.unwrap();
     assert!(matches!(save(hospital, submit(&lapsed)).await, Err(Error::NotCovered)));
 
     // The deductible takes all of it.

@@ -229,11 +229,6 @@ pub(super) fn map(
     let refusal = refusal.map(|flaw| flaw.to_string()).or(found);
     let refusal = refusal
         .or_else(|| objection(sent, entries, &resource, &claim, directory).map(String::from));
-    let refusal = refusal.or_else(|| {
-        let is_undated = !resource.is_cancelled() && lines.iter().any(|it| it.date.is_none());
-        let kind = is_undated.then(|| entries.dating(sent))??;
-        Some(format!("its {kind} dates the care, so each line needs its day of service"))
-    });
     let is_untimed = matches!(purpose, Purpose::Replace(_)) && entry.made.created.is_none();
     let refusal = refusal.or(is_untimed.then(|| UNTIMED.into()));
     let after =

@@ -149,16 +149,6 @@ impl<'a> Entries<'a> {
         }
     }
 
-    /// The type of an entry that a Claim refers to, and that may show when there was care.
-    pub fn dating(self, value: &Value) -> Option<&'a str> {
-        match value {
-            Value::Array(values) => values.iter().find_map(|it| self.dating(it)),
-            Value::Object(fields) => (self.target(value).and_then(super::inventory::dating))
-                .or_else(|| fields.values().find_map(|it| self.dating(it))),
-            _ => None,
-        }
-    }
-
     fn entry_for(self, reference: &Value) -> Option<&'a Value> {
         self.entries_for(reference).filter(|all| all.len() == 1)?.pop()
     }

@@ -134,48 +134,6 @@ pub(super) fn ends(period: &Value) -> [Option<&str>; 2] {
     ["start", "end"].map(|it| period[it].as_str())
 }
 
-/// Resources whose dates are not those of the care. Any other's may be.
-const TIMELESS: &str = "Patient RelatedPerson Person Practitioner PractitionerRole Organization Location \
-    Coverage Contract Account Claim ClaimResponse CoverageEligibilityResponse Condition Device Medication \
-    ServiceRequest MedicationRequest DeviceRequest VisionPrescription";
-
-/// Likewise the categories of a `supportingInfo`.
-const BESIDE_CARE: &[&str] =
-    &["onset", "related", "employmentimpacted", "missingtooth", "prosthesis"];
-
-/// Whether it has a date anywhere but in what describes the record itself.
-fn has_date(value: &Value) -> bool {
-    let is_content = |name: &str| {
-        !["id", "meta", "identifier", "extension", "text", "valueString"].contains(&name)
-    };
-    match value {
-        Value::String(text) => text.split('T').next().is_some_and(crate::is_date),
-        Value::Array(values) => values.iter().any(has_date),
-        Value::Object(fields) => fields.iter().any(|(name, it)| is_content(name) && has_date(it)),
-        _ => false,
-    }
-}
-
-/// The type of a resource that may show when there was care.
-pub(super) fn dating(resource: &Value) -> Option<&str> {
-    let kind = resource["resourceType"].as_str()?;
-    (TIMELESS.split(' ').all(|it| it != kind) && has_date(resource)).then_some(kind)
-}
-
-/// Of a date that no item goes by, unless it is known not to be that of the care.
-pub(super) fn of_dates(claim: &Value) -> Option<Remark> {
-    let info = &claim["supportingInfo"];
-    let dated = |all: &mut dyn Iterator<Item = &Value>| all.filter(|it| has_date(it)).count();
-    let name = if dated(&mut entries(info)) > dated(&mut told(info, BESIDE_CARE)) {
-        "Claim.supportingInfo".into()
-    } else if let Some(field) = ["procedure", "event"].iter().find(|it| has_date(&claim[**it])) {
-        format!("Claim.{field}")
-    } else {
-        format!("its {}", entries(&claim["contained"]).find_map(dating)?)
-    };
-    Some(Remark::new(&name, Effect::Dates))
-}
-
 /// Tells whether a `coding` in an entry of `supportingInfo` is of the UB-04's list with a name and a number.
 /// That list may be named by its system, by that system's OID, or by the entry's category.
 pub(super) fn list_of(info: &Value, coding: &Value) -> impl Fn(&str, u8) -> bool + use<> {

@@ -12,7 +12,7 @@ use super::Flaw;
 use super::admission::{admission, stay};
 use super::bundle::Entries;
 use super::file::of_times;
-use super::inventory::{CLAIM, RESPONSE, entries, of_codes, of_dates};
+use super::inventory::{CLAIM, RESPONSE, entries, of_codes};
 use super::other_plans::{Insurance, Response, responses};
 use super::{purpose, size};
 use crate::lines::whole;
@@ -67,9 +67,6 @@ pub(crate) struct Resource {
     pub place: u8,
     #[serde(skip)]
     pub remainder: Option<Remainder>,
-    /// The first day on which it, or a response that it contains, was `created`.
-    #[serde(skip)]
-    pub written: Option<Day>,
     /// The kind of facility and the frequency code in its type of bill, as an 837 gives them.
     #[serde(skip)]
     pub facility: Option<(String, String)>,
@@ -283,8 +280,6 @@ impl Resource {
         // The patient of an interim bill is still there at its end.
         self.admission[1]
             .take_if(|_| matches!(&self.facility, Some((_, it)) if it == "2" || it == "3"));
-        let dated = contained.iter().filter(|it| it["resourceType"] == "ClaimResponse");
-        self.written = dated.chain([&whole]).filter_map(created).min();
         Ok(())
     }
 
@@ -321,14 +316,7 @@ impl Resource {
         let is_correction = self.prior().is_ok_and(|names| !names.is_empty());
         remarks.extend(of_codes(whole));
         remarks.extend(purpose::remarks(whole, is_correction));
-        remarks.extend(of_dates(whole));
         remarks.extend(of_times(whole).filter(|_| is_correction));
-        if !whole["created"].is_null() && created(whole).is_none() {
-            remarks.push(Remark::new(
-                "Claim.created, which is not such as 2030-01-31,",
-                Effect::Dates,
-            ));
-        }
         for Item { sequence, .. } in self.item.iter().filter(|it| it.has_two_dates()) {
             let name = format!("item {sequence}'s servicedPeriod");
             remarks.push(Remark::new(&name, Effect::Refused("is not its servicedDate")));
@@ -559,10 +547,6 @@ impl Item {
 /// Of FHIR's `date` or `dateTime`, in the time zone in which it is given.
 fn day_of(time: &str) -> Option<Day> {
     time.split('T').next()?.parse().ok()
-}
-
-fn created(resource: &Value) -> Option<Day> {
-    day_of(resource["created"].as_str()?)
 }
 
 fn is_measure(text: &str) -> bool {

@@ -30,7 +30,6 @@ fn submitted(bill: Bill) -> Version {
         payment: None,
         refund: None,
         void: None,
-        other_day: None,
         unopened: Default::default(),
     }
 }
@@ -1214,20 +1213,20 @@ fn a_file_in_utf_16_is_refused_for_its_encoding() {
 }
 
 #[test]
-fn an_undated_item_is_of_its_admission_and_is_refused_beside_any_other_date_of_care() {
+fn an_undated_item_is_of_its_admission_and_of_no_other_date() {
     let period = json!({ "start": "2026-12-01", "end": "2026-12-04" });
     let info =
         |code| json!([{ "category": response::concept("urn:any", code), "timingPeriod": period }]);
     let admitted = changed("/supportingInfo", info("admissionperiod")).unwrap();
     assert_eq!(admitted.submit.lines[0].date.as_deref(), Some("2026-12-01"));
     assert_eq!((admitted.refusal, admitted.doubts), (None, vec![]));
-    assert_eq!(changed("/supportingInfo", info("onset")).unwrap().refusal, None);
     for (pointer, value) in [
+        ("/supportingInfo", info("onset")),
         ("/supportingInfo", info("hospitalized")),
         ("/procedure", json!([{ "date": "2026-12-02" }])),
         ("/contained", json!([{ "resourceType": "Encounter", "period": period }])),
     ] {
-        assert!(changed(pointer, value).unwrap().refusal.unwrap().contains("dates the care"));
+        assert_eq!(changed(pointer, value).unwrap().submit.lines[0].date, None);
     }
 }
 
@@ -1237,42 +1236,6 @@ fn an_item_that_gives_only_its_end_begins_with_its_claim() {
     claim["billablePeriod"] = json!({ "start": "2026-12-30", "end": "2027-01-02" });
     claim["item"][0]["servicedPeriod"] = json!({ "end": "2027-01-02" });
     assert_eq!(bill(&claim).unwrap().submit.lines[0].date.as_deref(), Some("2026-12-30"));
-}
-
-#[test]
-fn an_undated_claim_is_refused_if_its_created_is_no_day() {
-    for created in ["01/06/2027", "20270106", "2026-12"] {
-        let refusal = changed("/created", json!(created)).unwrap().refusal;
-        assert!(refusal.unwrap().starts_with("Claim.created"), "{created}");
-    }
-    assert_eq!(changed("/created", json!("2027-01-06T09:30")).unwrap().refusal, None);
-}
-
-#[test]
-fn any_date_that_may_be_of_the_care_refuses_an_undated_item_and_no_dated_one() {
-    let visit =
-        json!({ "resourceType": "Encounter", "id": "1", "period": { "start": "2026-12-01" } });
-    let done = json!({ "resourceType": "Procedure", "performedDateTime": "2026-12-01T09:00:00Z" });
-    let info =
-        json!({ "category": response::concept("urn:any", "visit"), "timingDate": "2026-12-01" });
-    for (field, value) in [
-        ("contained", json!([done])),
-        ("supportingInfo", json!([info])),
-        ("event", json!([{ "whenDateTime": "2026-12-01" }])),
-        ("encounter", json!([{ "reference": "Encounter/1" }])),
-    ] {
-        let mut claim = claim();
-        claim[field] = value;
-        let refusal = |claim: &Value| {
-            let entries = json!([{ "resource": claim }, { "resource": visit }]);
-            bill(&json!({ "resourceType": "Bundle", "entry": entries })).unwrap().refusal
-        };
-        assert!(refusal(&claim).unwrap().contains("dates the care"), "{field}");
-        claim["billablePeriod"] = visit["period"].clone();
-        assert_eq!(refusal(&claim), None, "{field}");
-    }
-    let born = json!([{ "resourceType": "Patient", "birthDate": "1950-01-01" }]);
-    assert_eq!(changed("/contained", born).unwrap().refusal, None);
 }
 
 #[test]

@@ -146,7 +146,8 @@ fn late_charges_and_corrections_that_add_nothing_go_through() {
     rejects(&desk, &bill(3, "5", &[visit(40, 2)]), "a different claim");
     let raised = paid(&desk, &bill(4, &format!("7 of {main}"), &[visit(50, 1), visit(100, 2)]));
     assert_eq!(desk.balance(), 20_000);
-    desk.said(&format!("claim correct {raised} 1 --line 99213=50 --line 99213=90 --as m7"));
+    let lines = "--line 99213=50,1,2026-03-01 --line 99213=90,1,2026-03-02";
+    desk.said(&format!("claim correct {raised} 1 {lines} --as m7"));
 }
 
 #[test]
@@ -273,7 +274,8 @@ fn a_stay_that_is_billed_or_corrected_by_hand_keeps_its_nights() {
     let desk = Desk::open();
     for (id, frequency, days) in [(1, "2", [1, 3]), (2, "4", [4, 7])] {
         let claim = desk.bill("x12", stay(1, "A", frequency, days, &[room(3)]));
-        desk.said(&format!("claim correct {claim} {id} --line 0120=4000,3 --line 0250=9 --as m7"));
+        let lines = format!("--line 0120=4000,3 --line 0250=9,1,2026-03-0{}", days[0]);
+        desk.said(&format!("claim correct {claim} {id} {lines} --as m7"));
         assert_eq!(desk.latest(&claim)["lines"][0]["date"], format!("2026-03-0{}", days[0]));
     }
     rejects(&desk, &stay(2, "A", "1", [1, 7], &[room(6)]), TWICE);
@@ -290,8 +292,7 @@ fn a_stay_that_is_billed_or_corrected_by_hand_keeps_its_nights() {
     let whole = "--line 0120=3000,2 --line 73721=1200,1,2026-03-02";
     desk.refuses(&format!("claim correct claim/r0/W1001/m7/m0/3 4 {whole} --as m7"), TWICE);
     // Nothing says which of its nights are left.
-    desk.said(&format!("claim correct {last} 4 --line 0120=3000,2 --as m7"));
-    assert_eq!(desk.latest(&last)["lines"][0]["date"], Value::Null);
+    desk.refuses(&format!("claim correct {last} 4 --line 0120=3000,2 --as m7"), "needs its day");
 }
 
 #[test]
@@ -952,6 +953,7 @@ fn associated_claims_are_one_account_whichever_of_them_each_names() {
         }
         let [start, end] = [first, last].map(|day| format!("2026-03-{day:02}"));
         claim["billablePeriod"] = json!({ "start": start, "end": end });
+        claim["item"][0].as_object_mut().unwrap().remove("servicedDate");
         claim["subType"] = json!({ "coding": [{ "code": kind }] });
         claim["id"] = name.into();
         if beside.starts_with("Claim/") {

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use ledgerline_harbor::Day;
 use serde_json::{Value, json};
 
-use super::desk::{Desk, file, replacing, resource, scan};
+use super::desk::{Desk, file, resource, scan};
 
 fn claim(patient: &str, id: u8) -> String {
     format!("claim/r0/{patient}/m7/m0/{id}")
@@ -40,6 +40,26 @@ fn billed(desk: &Desk, claim: &str, days: &[&str]) -> Vec<String> {
     ruled(desk, claim)
 }
 
+/// Checks the days of a plan or a contract. No claim can show those that are still to come.
+#[track_caller]
+fn check_calendar(desk: &Desk, key: &str, expected: &str) {
+    let record = desk.said(&format!("get {key}"));
+    assert!(record.contains(expected), "{record}");
+}
+
+/// A scan, as a hospital's own software might write it.
+fn write_scan(desk: &Desk, claim: &str, fields: &str, day: Option<Day>, document: &str) {
+    let bill = "procedures=73721 units=1000 charges=120000 replaces=none revision=0";
+    let details = json!({ "reference": null, "lines": [[[], day]] });
+    desk.write_claim(claim, &format!("{bill} {fields}\n{details}\n{document}")).unwrap();
+}
+
+fn undated(identifier: &str) -> Value {
+    let mut claim = resource(identifier, 1200);
+    claim["item"][0].as_object_mut().unwrap().remove("servicedDate");
+    claim
+}
+
 fn agree(desk: &Desk, terms: &str) {
     desk.said(&format!("claim contract m7 {terms}"));
     desk.said("claim accept m0 --as m7");
@@ -51,7 +71,7 @@ fn a_late_bill_has_the_deductible_of_its_day_and_a_reversal_restores_that_one() 
     desk.said("claim enrol r0 ada --deductible 200");
     assert_eq!(billed(&desk, &claim("ada", 1), &[before]), ["1000"]);
     desk.said("claim enrol r0 ada --deductible 1000");
-    assert_eq!(billed(&desk, &claim("ada", 2), &[before, &day(1).to_string()]), ["1200", "200"]);
+    assert_eq!(billed(&desk, &claim("ada", 2), &[before, &day(0).to_string()]), ["1200", "200"]);
 
     // Terms that are given later, for those same days, do not have what the earlier ones took.
     desk.said(&format!("claim enrol r0 ada --deductible 50 --from {before} --until {before}"));
@@ -59,7 +79,7 @@ fn a_late_bill_has_the_deductible_of_its_day_and_a_reversal_restores_that_one() 
         desk.said(&format!("claim void {} --as m7", claim("ada", id)));
         desk.said(&format!("claim reverse {}", claim("ada", id)));
     }
-    let days = [day(-3), day(-2), day(1)].map(|day| day.to_string());
+    let days = [day(-3), day(-2), day(0)].map(|day| day.to_string());
     assert_eq!(
         billed(&desk, &claim("ada", 3), &days.each_ref().map(|it| &**it)),
         ["1000", "1150", "200"]
@@ -69,12 +89,14 @@ fn a_late_bill_has_the_deductible_of_its_day_and_a_reversal_restores_that_one() 
 #[test]
 fn a_plan_that_has_ended_still_pays_for_the_days_on_which_it_was_in_force() {
     let desk = Desk::open();
-    let days = [day(-9), day(0), day(2)].map(|day| day.to_string());
+    let days = [day(-9), day(-5), day(0)].map(|day| day.to_string());
     let days = days.each_ref().map(|it| &**it);
     desk.said("claim enrol r0 W1001 --lapsed");
-    assert_eq!(billed(&desk, &claim("W1001", 1), &days), ["1200", "1200", "CO-27"]);
+    assert_eq!(billed(&desk, &claim("W1001", 1), &days), ["1200"; 3]);
+    desk.said(&format!("claim enrol r0 W1001 --lapsed --until {}", day(-5)));
+    assert_eq!(billed(&desk, &claim("W1001", 2), &days), ["1200", "1200", "CO-27"]);
     desk.refuses(
-        &format!("claim submit {} {} --as m7", claim("W1001", 2), scans(&days[2..])),
+        &format!("claim submit {} {} --as m7", claim("W1001", 6), scans(&days[2..])),
         "lapsed",
     );
 
@@ -89,8 +111,8 @@ fn a_plan_that_has_ended_still_pays_for_the_days_on_which_it_was_in_force() {
 #[test]
 fn days_outside_an_enrolment_are_denied() {
     let desk = Desk::open();
-    desk.said("claim enrol r0 ada --from 2026-01-01 --until 2026-12-31");
-    let days = ["2015-06-01", "2025-12-31", "2026-01-01", "2026-12-31", "2027-01-01", "2031-06-01"];
+    desk.said("claim enrol r0 ada --from 2025-01-01 --until 2025-12-31");
+    let days = ["2015-06-01", "2024-12-31", "2025-01-01", "2025-12-31", "2026-01-01", "2026-06-01"];
     assert_eq!(
         billed(&desk, &claim("ada", 1), &days),
         ["CO-26", "CO-26", "1200", "1200", "CO-27", "CO-27"]
@@ -99,32 +121,31 @@ fn days_outside_an_enrolment_are_denied() {
 
     // An earlier enrolment that had no end does not come back after one that has.
     desk.said("claim enrol r0 W1001 --until 2990-12-31");
-    assert_eq!(
-        billed(&desk, &claim("W1001", 1), &["2015-06-01", "2990-12-31", "2991-01-01"]),
-        ["1200", "1200", "CO-27"]
-    );
+    check_calendar(&desk, "coverage/r0/W1001/m0", ",29901231 places=");
     // Nor does one whose days that one had taken.
     for days in ["--from 2020-01-01 --until 2990-12-31", "--from 2021-01-01", "--until 2990-01-31"]
     {
         desk.said(&format!("claim enrol r0 bob {days}"));
     }
-    assert_eq!(billed(&desk, &claim("bob", 1), &["2990-01-31", "2990-02-01"]), ["1200", "CO-27"]);
-    let stay = scan("A", 1, "", 1200).replace("D8*20270104", "RD8*29901230-29910102");
+    check_calendar(&desk, "coverage/r0/bob/m0", ",29900131 places=");
+
+    desk.said("claim enrol r0 W1001 --lapsed --until 2020-12-31");
+    let stay = scan("A", 1, "", 1200).replace("D8*20270104", "RD8*20201230-20210102");
     assert_eq!(ruled(&desk, &desk.bill("x12", file("B1", &[&stay]))), ["CO-239"]);
-    let range = ["DTM*150*29901230~", "DTM*151*29910102~"].map(String::from);
+    let range = ["DTM*150*20201230~", "DTM*151*20210102~"].map(String::from);
     assert!(desk.remitted("DTM").windows(2).any(|it| it == range));
     for (days, expected) in [(2, "1200"), (3, "CO-239")] {
         let stay = scan(&format!("D{days}"), 1, "", 1200).replace("UN*1", &format!("DA*{days}"));
-        let x12 = desk.bill("x12", file("B2", &[&stay.replace("20270104", "29901230")]));
+        let x12 = desk.bill("x12", file("B2", &[&stay.replace("20270104", "20201230")]));
         let mut stay = resource(&format!("F{days}"), 1200);
-        stay["item"][0]["servicedDate"] = "2990-12-30".into();
+        stay["item"][0]["servicedDate"] = "2020-12-30".into();
         stay["item"][0]["quantity"] = json!({ "value": days, "unit": "days" });
         assert_eq!([ruled(&desk, &x12), ruled(&desk, &desk.bill("fhir", stay))], [[expected]; 2]);
     }
     // A room's days may be dated at the discharge.
     let mut stay = resource("E", 1200);
-    stay["billablePeriod"] = json!({ "start": "2990-12-28", "end": "2990-12-31" });
-    stay["item"][0]["servicedDate"] = "2990-12-31".into();
+    stay["billablePeriod"] = json!({ "start": "2020-12-28", "end": "2020-12-31" });
+    stay["item"][0]["servicedDate"] = "2020-12-31".into();
     stay["item"][0]["quantity"] = json!({ "value": 3, "unit": "days" });
     assert_eq!(ruled(&desk, &desk.bill("fhir", stay)), ["1200"]);
 }
@@ -141,21 +162,31 @@ fn a_service_is_priced_by_the_offer_of_its_day() {
     desk.said("claim contract m7 73721=1100 --from 2015-01-01");
     assert_eq!(billed(&desk, &claim("W1001", 3), &[before]), ["1200"]);
     agree(&desk, "73721=700 --from 2020-02-01 --until 2020-02-29");
-    agree(&desk, "73721=500 --from 2990-01-01 --until 2990-12-31");
-    let days = ["2020-01-31", "2020-02-29", "2020-03-01", "2989-12-31", "2990-01-01"];
+    let days = ["2020-01-31", "2020-02-29", "2020-03-01"];
     let paid =
         days.iter().zip(10..).flat_map(|(day, id)| billed(&desk, &claim("W1001", id), &[day]));
-    assert_eq!(Vec::from_iter(paid), ["1200", "700", "1200", "900", "500"]);
+    assert_eq!(Vec::from_iter(paid), ["1200", "700", "1200"]);
     let submit = |days| format!("claim submit {} {} --as m7", claim("W1001", 20), scans(days));
-    desk.refuses(&submit(&["2991-01-01"]), "no offer in force on 2991-01-01");
     desk.refuses(&submit(&["2020-03-01", "2020-01-05"]), "in force from 2020-02-01");
 
-    let mut stay = resource("A", 1200);
-    stay["billablePeriod"] = json!({ "start": "2989-12-30", "end": "2990-01-02" });
+    let mut stay = undated("A");
+    stay["billablePeriod"] = json!({ "start": "2020-01-30", "end": "2020-02-02" });
     assert_eq!(desk.submit("fhir", stay), [Value::Null; 0]);
-    let stay = scan("A", 1, "", 1200).replace("D8*20270104", "RD8*29891230-29900102");
+    let stay = scan("A", 1, "", 1200).replace("D8*20270104", "RD8*20200130-20200202");
     let results = desk.submit("x12", file("B1", &[&stay]));
-    assert!(results[0]["reason"].to_string().contains("from 2990-01-01"), "{results:?}");
+    assert!(results[0]["reason"].to_string().contains("from 2020-02-01"), "{results:?}");
+
+    agree(&desk, "73721=500 --from 2990-01-01 --until 2990-12-31");
+    check_calendar(&desk, "contract/m0/m7", ",29891231,29901231 offers=1,4,1,2,5 ");
+}
+
+#[test]
+fn no_day_before_the_first_offer_is_billed() {
+    let desk = Desk::beside(crate::common::TestCluster::start(&Default::default()));
+    agree(&desk, "73721=900 --from 2021-01-01");
+    desk.said("claim enrol r0 W1001");
+    let early = format!("claim submit {} {} --as m7", claim("W1001", 1), scans(&["2020-12-31"]));
+    desk.refuses(&early, "no offer in force on 2020-12-31");
 }
 
 #[test]
@@ -163,11 +194,8 @@ fn an_offer_that_a_temporary_one_has_ended_does_not_come_back_before_a_future_on
     let desk = Desk::open();
     agree(&desk, "73721=900 --from 2991-01-01");
     agree(&desk, "73721=500 --from 2990-01-01 --until 2990-01-31");
-    let after = format!("claim submit {} {} --as m7", claim("W1001", 1), scans(&["2990-02-01"]));
-    desk.refuses(&after, "no offer in force");
-    let days = ["2989-12-31", "2990-01-31", "2991-01-01"].into_iter().zip(1..);
-    let paid = days.flat_map(|(day, id)| billed(&desk, &claim("W1001", id), &[day]));
-    assert_eq!(Vec::from_iter(paid), ["1200", "500", "900"]);
+    let calendar = "starts=0,29900101,29910101 ends=29891231,29900131,99991231 offers=1,3,2";
+    check_calendar(&desk, "contract/m0/m7", calendar);
 }
 
 #[test]
@@ -316,23 +344,18 @@ fn a_hospital_accepts_no_calendar_but_the_one_that_follows_from_an_offers_days()
 fn a_document_whose_date_is_no_day_is_not_priced_as_if_it_had_none() {
     let (desk, mut document) = (Desk::open(), resource("A", 1200));
     document["item"][0]["servicedDate"] = "2015-06".into();
-    desk.said(&format!(
-        "claim submit {} --line 73721=1200 --document {document} --as m7",
-        claim("W1001", 1)
-    ));
+    write_scan(&desk, &claim("W1001", 1), "offer=1 place=1", None, &document.to_string());
     desk.refuses(&format!("claim adjudicate {}", claim("W1001", 1)), "needs dates");
 }
 
 #[test]
 fn a_charge_that_the_hospital_marks_as_not_covered_is_not_paid() {
     let desk = Desk::open();
-    desk.said("claim enrol r0 W1001 --coinsurance 20");
-    let stay =
-        "CLM*A*2500***11:A:1**A*Y*Y~LX*1~SV2*0120**1600*DA*1**600~LX*2~SV2*0120**900*DA*1**900";
+    desk.said("claim enrol r0 W1001 --coinsurance 20 --from 2027-01-01");
+    let stay = "CLM*A*2500***11:A:1**A*Y*Y~DTP*434*RD8*20270102-20270104~\
+        LX*1~SV2*0120**1600*DA*1**600~LX*2~SV2*0120**900*DA*1**900";
     let claim = desk.bill("x12", file("B1", &[stay]).replace("005010X222A1", "005010X223A2"));
-    // It has no dates, and its file is older than the enrolment.
-    desk.review(&claim);
-    assert_eq!(outcomes(&desk, &claim), ["800", "CO-96"]);
+    assert_eq!(ruled(&desk, &claim), ["800", "CO-96"]);
     desk.said(&format!("claim pay {claim}"));
     assert_eq!(desk.remitted("CAS"), ["CAS*CO*96*600~", "CAS*PR*2*200~", "CAS*CO*96*900~"]);
 }
@@ -347,70 +370,66 @@ fn a_date_that_is_no_day_does_not_pass_for_today() {
 }
 
 #[test]
-fn an_undated_line_is_of_its_submission_and_an_older_document_is_a_doubt() {
-    let desk = Desk::open();
-    desk.said("claim enrol r0 W1001 --coinsurance 50 --from 2021-01-01");
-    agree(&desk, "73721=900 --from 2021-01-01");
-    let created = |name: &str, day: &str| {
-        let mut claim = resource(name, 1850);
-        claim["created"] = day.into();
-        claim
-    };
-    // Each is priced as of today. Gives the day that is in doubt.
-    let doubted = |claim: &str| {
-        let said = desk.said(&format!("claim adjudicate {claim} --accept-doubts"));
-        assert!(said.contains("insurer owes $450.00, patient $450.00"), "{said}");
-        let day = |said: &str| Some(said.split_once("may be of ")?.1[..10].to_owned());
-        for command in ["claim", "fhir"] {
-            assert_eq!(day(&desk.said(&format!("{command} show {claim} --as m7"))), day(&said));
-        }
-        day(&said).unwrap_or_default()
-    };
-    let fhir = |claim: Value| doubted(&desk.bill("fhir", claim));
-    assert_eq!(fhir(created("A", "2020-12-31T23:30:00-05:00")), "2020-12-31");
-    assert_eq!(fhir(created("C", "2990-01-01")), "");
-    let alike = desk.bill("fhir", created("B", "2021-01-01"));
-    let said = desk.said(&format!("claim adjudicate {alike}"));
-    assert!(said.contains("insurer owes $450.00") && !said.contains("may be of"), "{said}");
+fn care_in_the_future_is_refused_in_every_form_and_denied_if_it_is_written_anyway() {
+    let (desk, first) = (Desk::open(), claim("W1001", 1));
+    let (soon, future) = (day(2).to_string(), "which is in the future");
+    desk.refuses(&format!("claim submit {first} {} --as m7", scans(&[&soon])), future);
+    desk.refuses(&format!("claim submit {first} --line 0120=4500,3 --as m7"), future);
+    let until = format!("RD8*20270104-{}", soon.replace('-', ""));
+    let results =
+        desk.submit("x12", file("B1", &[&scan("A", 1, "", 1200).replace("D8*20270104", &until)]));
+    assert!(results[0]["reason"].to_string().contains(future), "{results:?}");
+    let mut document = resource("B", 1200);
+    document["item"][0]["servicedDate"] = soon.as_str().into();
+    assert!(desk.gateway("m7").post("/fhir/Claim", &document).to_string().contains(future));
 
-    // A correction is for the same care, whenever and however it is written.
-    let corrected = desk.bill("fhir", replacing("A", created("A2", "2021-02-01T09:00:00Z")));
-    assert_eq!(doubted(&corrected), "2020-12-31");
-    desk.said(&format!("claim correct {corrected} 7 --line 73721=1800 --as m7"));
-    assert_eq!(doubted(&claim("W1001", 7)), "2020-12-31");
+    // It is today somewhere.
+    let east = Day::of(SystemTime::now() + Duration::from_secs(13 * 3_600)).to_string();
+    assert_eq!(billed(&desk, &first, &[&east]), ["1200"]);
+    desk.refuses(&format!("claim correct {first} 2 {} --as m7", scans(&[&soon])), future);
+
+    write_scan(&desk, &claim("W1001", 3), "offer=1", Some(day(2)), "");
+    write_scan(&desk, &claim("W1001", 4), "offer=1", Some(day(-1)), &document.to_string());
+    assert_eq!([3, 4].map(|id| ruled(&desk, &claim("W1001", id))), [["CO-110"]; 2]);
+}
+
+#[test]
+fn a_typed_line_with_no_day_is_dated_today_and_any_other_is_refused() {
+    let (desk, first, before) = (Desk::open(), claim("W1001", 1), day(0));
+    let lines = "--line 73721=1200 --line 99213=150,1,2020-12-30";
+    assert!(desk.said(&format!("claim submit {first} {lines} --as m7")).contains("dated today"));
+    let given = &desk.latest(&first)["lines"][0]["date"];
+    assert!([json!(before), json!(day(0))].contains(given), "{given}");
+
     // No one day is there for its correction to keep.
-    let dated = claim("W1001", 8);
-    desk.said(&format!(
-        "claim submit {dated} --line 73721=1850,1,2020-12-30 --line 73721=9,1,2020-12-31 --as m7"
-    ));
-    desk.said(&format!("claim correct {dated} 9 --line 73721=1800 --as m7"));
-    assert_eq!(doubted(&claim("W1001", 9)), "2020-12-30");
+    let needs = "line 1 needs its day of service";
+    desk.refuses(&format!("claim correct {first} 2 --line 00142=60 --as m7"), needs);
+    let bare = file("B1", &[&scan("A", 1, "", 1200)]).replace("DTP*472", "DTP*471");
+    assert!(desk.submit("x12", bare)[0]["reason"].to_string().contains(needs));
+    assert!(desk.gateway("m7").post("/fhir/Claim", &undated("B")).to_string().contains(needs));
+    let typed = format!("--line 73721=1200 --document {}", undated("C"));
+    desk.refuses(&format!("claim submit {} {typed} --as m7", claim("W1001", 3)), needs);
+}
 
-    let undated =
-        |name| file(name, &[&scan(name, 1, "", 1850).replace("~DTP*472*D8*20270104", "")]);
-    let made = |name, day: &str| {
-        undated(name).replace(&format!("{name}*20270106"), &format!("{name}*{day}"))
-    };
-    assert_eq!(doubted(&desk.bill("x12", made("X", "20201231"))), "2020-12-31");
-    assert!(desk.submit("x12", made("Y", "12312020"))[0]["reason"].to_string().contains("BHT04"));
+#[test]
+fn a_stored_line_with_no_day_is_of_its_submission_and_is_held_only_if_its_day_matters() {
+    let (desk, key) = (Desk::open(), |id| claim("W1001", id));
+    write_scan(&desk, &key(1), "offer=1", None, &undated("A").to_string());
+    assert_eq!(ruled(&desk, &key(1)), ["1200"]);
 
-    // The first plan had ruled on it before the renewal.
-    let mut secondary = created("S", "2021-02-01");
-    let total = [("benefit", 0), ("deductible", 1850)]
-        .map(|(code, value)| json!({ "category": { "coding": [{ "code": code }] }, "amount": { "value": value } }));
-    secondary["contained"] = json!([{ "resourceType": "ClaimResponse", "id": "1", "created": "2020-12-20", "total": total }]);
-    secondary["insurance"] = json!([{ "claimResponse": { "reference": "#1" } }, { "focal": true }]);
-    assert_eq!(fhir(secondary), "2020-12-20");
+    desk.said("claim enrol r0 W1001 --coinsurance 50 --from 2021-01-01");
+    desk.said(&format!("claim correct {} 2 --line 73721:LT=1200 --as m7", key(1)));
+    desk.refuses(&format!("claim adjudicate {}", key(2)), "may be of another day");
+    desk.said(&format!("claim adjudicate {} --accept-doubts", key(2)));
+    assert_eq!(outcomes(&desk, &key(2)), ["600"]);
+    desk.said(&format!("claim correct {} 3 {} --as m7", key(2), scans(&["2020-12-31"])));
+    assert_eq!(ruled(&desk, &key(3)), ["1200"]);
 
-    // Only the fee differs, and then only the enrolment.
-    agree(&desk, "73721=700 --from 2021-03-01 --until 2021-03-31");
-    assert_eq!(fhir(created("F", "2021-03-05")), "2021-03-05");
-    desk.said("claim enrol r0 W1001 --from 2021-04-01 --until 2021-04-30");
-    assert_eq!(fhir(created("E", "2021-04-05")), "2021-04-05");
-
-    desk.said("claim enrol r0 W1001 --lapsed --until 2021-06-30");
-    let refusal = json!(desk.submit("x12", made("D", "20210630"))).to_string();
-    assert!(refusal.contains("lapsed"), "{refusal}");
+    // One that was typed has always meant that day.
+    write_scan(&desk, &key(4), "offer=1", None, "");
+    assert_eq!(ruled(&desk, &key(4)), ["600"]);
+    desk.said(&format!("claim correct {} 5 --line 73721=1000 --as m7", key(4)));
+    assert_eq!(ruled(&desk, &key(5)), ["500"]);
 }
 
 #[test]

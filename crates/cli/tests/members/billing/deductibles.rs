@@ -89,8 +89,8 @@ async fn so_does_one_that_an_earlier_release_made() {
 
 #[test]
 fn what_a_voided_claim_took_goes_to_the_next_though_it_has_not_been_reversed() {
-    let (desk, day) = (Desk::open(), "2999-01-01");
-    desk.said("claim enrol r0 W1001 --deductible 500");
+    let (desk, day) = (Desk::open(), "2026-06-01");
+    desk.said("claim enrol r0 W1001 --deductible 500 --from 2026-01-01");
     assert_eq!(owes(&desk, 1, 1200, day), 500);
     desk.said(&format!("claim void {CLAIM} --as m7"));
     assert_eq!(owes(&desk, 2, 1200, day), 500);
@@ -136,11 +136,11 @@ fn a_ruling_asks_more_than_two_replicas_for_another_hospitals_void() {
     let (desk, other) = (Desk::open_on(cluster.serving()), "claim/r0/W1001/m6/m0/1");
     desk.said("claim contract m6 73721=1200");
     desk.said("claim accept m0 --as m6");
-    desk.said("claim enrol r0 W1001 --deductible 500");
+    desk.said("claim enrol r0 W1001 --deductible 500 --from 2026-01-01");
     desk.said(&format!("claim submit {other} --line 73721=1200 --as m6"));
     desk.settle(other);
     desk.said(&format!("claim void {other} --as m6"));
-    assert_eq!(owes(&desk, 2, 1200, "2999-01-01"), 500);
+    assert_eq!(owes(&desk, 2, 1200, "2026-06-01"), 500);
     let was_asked = |path: &&String| {
         let log = std::fs::read_to_string(path).unwrap_or_default();
         log.lines().any(|it| it.contains("\"m0\"") && it.contains("void/") && it.contains("/m6/"))

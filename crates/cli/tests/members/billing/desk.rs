@@ -245,7 +245,7 @@ pub fn resource(identifier: &str, dollars: u32) -> Value {
         "provider": { "reference": "Organization/1" },
         "insurer": { "reference": "Organization/2" },
         "item": [{
-            "sequence": 1, "net": { "value": dollars, "currency": "USD" },
+            "sequence": 1, "servicedDate": "2027-01-03", "net": { "value": dollars, "currency": "USD" },
             "productOrService": { "coding": [{ "system": "http://www.ama-assn.org/go/cpt", "code": "73721" }] },
         }],
     })
@@ -266,11 +266,17 @@ pub fn replacing(earlier: &str, mut resource: Value) -> Value {
 }
 
 /// An 837P for the subscriber `W1001`. Each claim is its segments, from `CLM` on, with `~` between them.
+/// One whose lines are not all dated is given a day.
 pub fn file(batch: &str, claims: &[&str]) -> String {
     let sample = fs::read_to_string(repository().join("crates/x12/samples/professional.837"));
     let sample = sample.unwrap().replace("B1011", batch);
     let mut text = sample[..sample.find("CLM").unwrap()].to_owned();
-    claims.iter().flat_map(|it| it.split('~')).for_each(|it| text += &format!("{it}~\n"));
+    for claim in claims {
+        let is_dated = claim.contains("DTP*434")
+            || claim.matches("DTP*472").count() >= claim.matches("LX*").count();
+        let claim = claim.replacen('~', "~DTP*472*D8*20270104~", usize::from(!is_dated));
+        claim.split('~').for_each(|it| text += &format!("{it}~\n"));
+    }
     let segments = text.lines().count() - 1;
     text + &format!("SE*{segments}*0001~\nGE*1*101~\nIEA*1*000000101~\n")
 }

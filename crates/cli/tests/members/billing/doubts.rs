@@ -10,10 +10,10 @@ fn a_ruling_that_is_in_doubt_is_shown_and_then_saved_only_if_that_is_accepted() 
     desk.said("claim enrol r0 W1001 --deductible 100 --from 2021-01-01");
     let [shell, fhir, http, denied] = ["A", "B", "C", "D"].map(|name| {
         let mut claim = resource(name, 1200);
-        claim["created"] = "2020-12-31".into();
+        claim["item"][0]["unitPrice"] = json!({ "value": 1 });
         desk.bill("fhir", claim)
     });
-    let why = "may be of 2020-12-31. If that is accepted, insurer owes $1100.00, patient $100.00";
+    let why = "is not applied. If that is accepted, insurer owes $1100.00, patient $100.00";
     let gateway = desk.gateway("m0");
     desk.refuses(&format!("claim adjudicate {shell}"), why);
     desk.refuses(&format!("fhir adjudicate {fhir}"), why);

@@ -102,7 +102,8 @@ async fn each_line_is_priced_by_its_units_or_denied_with_its_reason() {
     assert_eq!(save(insurer, pay(&claim)).await.unwrap().value, 16_000);
 
     let story = save(hospital, Inquire { claim }).await.unwrap().value;
-    assert_eq!(story.latest().claim.record.lines, lines);
+    let undated = |line: &Line| Line { date: None, ..line.clone() };
+    assert_eq!(Vec::from_iter(story.latest().claim.record.lines.iter().map(undated)), lines);
     let reductions = story.latest().reductions().into_iter().flatten();
     assert_eq!(
         Vec::from_iter(reductions.map(|(reason, cents)| format!("{reason} {cents}"))),
@@ -240,7 +241,9 @@ async fn a_hospital_cannot_void_or_correct_and_keep_the_money() {
         withdraw(honest, Some(2));
         let today = Day::of(hospital.now().date());
         let (days, in_force) = (Some((today, today)), Some(2));
-        file(honest, &second, &Claim { days, in_force, ..correction() });
+        let mut dated = Claim { days, in_force, ..correction() };
+        dated.lines[0].date = Some(today.into());
+        file(honest, &second, &dated);
     };
     write(hospital, honest).await.unwrap();
     let today = Day::of(hospital.now().date());

@@ -194,6 +194,7 @@ fn fhir_no_other_measure_is_priced_as_units() {
     let is_billed = |quantity: Value| {
         let mut claim = resource(&quantity.to_string(), 100);
         claim["item"][0]["quantity"] = quantity;
+        claim["item"][0]["servicedDate"] = "2026-01-01".into();
         !desk.submit("fhir", claim).is_empty()
     };
     let measures = [ucum("mg"), ucum("[mi_i]"), written("mL"), written("minute(s)")];
@@ -207,9 +208,10 @@ fn fhir_no_other_measure_is_priced_as_units() {
 #[test]
 fn an_835_does_not_give_one_number_to_the_claims_of_two_billing_systems() {
     let desk = Desk::open();
-    for system in ["urn:wards", "urn:laboratory"] {
+    for (system, day) in [("urn:wards", "2027-01-02"), ("urn:laboratory", "2027-01-03")] {
         let mut claim = resource("1001", 100);
         claim["identifier"][0]["system"] = system.into();
+        claim["item"][0]["servicedDate"] = day.into();
         desk.settle(&desk.bill("fhir", claim));
     }
     let advices = desk.remitted("CLP");

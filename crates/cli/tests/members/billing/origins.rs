@@ -85,7 +85,12 @@ async fn a_mirror_that_has_run_during_the_loading_misses_nothing() {
 async fn loaded_claims_keep_their_offer_their_cover_and_their_order() {
     let old = Desk::open_under(&Plan { tables: claims_tables(false), ..Plan::default() });
     let key = |patient: &str, id: u8| format!("claim/r0/{patient}/m7/m0/{id}");
-    old.said(&format!("claim submit {CLAIM} --line 73721:LT=1850 --as m7"));
+    // An earlier release gave a typed line no day.
+    let undated = |claim: &str, procedure, cents| {
+        let bill = format!("procedures={procedure} units=1000 charges={cents}");
+        old.write_claim(claim, &format!("{bill} offer=1 replaces=none revision=0 place=1")).unwrap()
+    };
+    undated(CLAIM, 73721, 185_000);
     let filed = old.bill("fhir", resource("A", 100));
     old.said(&format!("claim correct {filed} 5 --line 73721=200 --as m7"));
     // It arrives after that, and cannot be mapped yet.
@@ -94,7 +99,7 @@ async fn loaded_claims_keep_their_offer_their_cover_and_their_order() {
     assert!(old.submit("fhir", &late).is_empty());
     for patient in ["bob", "cy"] {
         old.said(&format!("claim enrol r0 {patient}"));
-        old.said(&format!("claim submit {} --line 99213=180 --as m7", key(patient, 1)));
+        undated(&key(patient, 1), 99213, 18_000);
         old.said(&format!(
             "claim correct {} 2 --line 99213=180 --line 73721=1850 --as m7",
             key(patient, 1)

@@ -8,6 +8,7 @@ use crate::common::patiently;
 
 const SECOND: &str = "claim/r0/W1001/m7/m0/2";
 const THIRD: &str = "claim/r0/W1001/m7/m0/3";
+const END_IN_2020: &str = "claim enrol r0 W1001 --lapsed --until 2020-12-31";
 
 fn end_the_plan(desk: &Desk) {
     let ended = json!({ "region": "r0", "patient": "W1001", "lapsed": true });
@@ -18,15 +19,15 @@ fn end_the_plan(desk: &Desk) {
 fn lapsed_a_claim_that_is_written_after_the_plan_has_ended_is_not_paid() {
     let desk = Desk::open();
     end_the_plan(&desk);
-    let honest = desk.run(&format!("claim submit {CLAIM} --line 73721=1200 --as m7"));
-    assert!(String::from_utf8_lossy(&honest.stderr).contains("lapsed"));
-
     let bill = "procedures=73721 units=1000 charges=120000 offer=1 replaces=none revision=0";
     let status = CLAIM.replacen("claim", "status", 1);
     let mut cheat = desk.command("txn --as m7");
     cheat.args(["create", CLAIM, bill, "create", &status, "stage=submitted"]).output().unwrap();
     desk.settle(CLAIM);
     assert_eq!(desk.balance(), 0, "the insurer has paid for a patient whom it no longer covers");
+
+    desk.said(END_IN_2020);
+    desk.refuses(&format!("claim submit {SECOND} --line 73721=1200 --as m7"), "lapsed");
 }
 
 #[test]
@@ -62,8 +63,8 @@ fn a_claim_from_after_the_end_is_denied_though_the_plan_is_ended_again_or_begun_
 fn a_correction_after_the_end_is_owed_but_not_for_a_day_that_it_adds_after_the_end() {
     let desk = Desk::open();
     desk.said(&format!("claim submit {CLAIM} --line 73721=1000,1,2020-01-01 --as m7"));
-    end_the_plan(&desk);
-    let lines = "--line 73721=1200,1,2020-01-02 --line 99213=150,1,2999-01-01";
+    desk.said(END_IN_2020);
+    let lines = "--line 73721=1200,1,2020-01-02 --line 99213=150,1,2021-01-01";
     desk.said(&format!("claim correct {CLAIM} 2 {lines} --as m7"));
     desk.settle(SECOND);
     assert_eq!(desk.latest(CLAIM)["lines"][1]["denial"], "CO-27");
@@ -128,7 +129,8 @@ async fn a_claim_keeps_its_enrolment_when_the_coverage_is_written_again_as_it_st
 #[test]
 fn a_correction_after_the_end_adds_no_service_without_saying_when_it_was_given() {
     let desk = Desk::open();
-    desk.said(&format!("claim submit {CLAIM} --line 99213=1 --as m7"));
+    let undated = "procedures=99213 units=1000 charges=100 offer=1 replaces=none revision=0";
+    desk.write_claim(CLAIM, undated).unwrap();
     desk.said(&format!("claim correct {CLAIM} 2 --line 99213=1 --line 00142=60 --as m7"));
     end_the_plan(&desk);
     let lines = "--line 73721=12000.00,10 --line 99213=150 --line 99213=150 --line 00142=60";
@@ -141,6 +143,7 @@ fn a_correction_after_the_end_adds_no_service_without_saying_when_it_was_given()
 #[test]
 fn a_fhir_item_without_a_day_has_that_of_its_claim_as_a_line_of_an_837_does() {
     let (desk, mut stay) = (Desk::open(), super::desk::resource("A", 1000));
+    stay["item"][0].as_object_mut().unwrap().remove("servicedDate");
     stay["billablePeriod"] = json!({ "start": "2027-01-01T08:00:00-05:00", "end": "2027-01-03" });
     assert_eq!(desk.latest(&desk.bill("fhir", stay))["lines"][0]["date"], "2027-01-01");
 }
@@ -150,13 +153,13 @@ fn a_fhir_item_without_a_day_has_that_of_its_claim_as_a_line_of_an_837_does() {
 fn a_day_after_the_end_is_not_owed_though_only_the_claims_document_gives_it() {
     let desk = Desk::open();
     let x12 = "NM1*85*2*H*****XX*1234567893~SBR*P~NM1*IL*1*LOVELL*ADA****MI*W1001~\
-        NM1*PR*2*P*****PI*60054~CLM*A*1200***11:B:7~LX*1~SV1*HC:73721*1200*UN*1~DTP*472*D8*29990101~";
+        NM1*PR*2*P*****PI*60054~CLM*A*1200***11:B:7~LX*1~SV1*HC:73721*1200*UN*1~DTP*472*D8*20210101~";
     let mut fhir = super::desk::resource("A", 1200);
-    fhir["item"][0]["servicedDate"] = "2999-01-01".into();
+    fhir["item"][0]["servicedDate"] = "2021-01-01".into();
     for claim in [CLAIM, SECOND] {
         desk.said(&format!("claim submit {claim} --line 73721=1 --as m7"));
     }
-    end_the_plan(&desk);
+    desk.said(END_IN_2020);
     for (claim, id, document) in [(CLAIM, 3, x12.into()), (SECOND, 4, fhir.to_string())] {
         let bill = format!("--line 73721=1200 --document {document}");
         desk.said(&format!("claim correct {claim} {id} {bill} --as m7"));

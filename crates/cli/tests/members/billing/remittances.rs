@@ -26,7 +26,7 @@ pub fn checked_total(desk: &Desk) -> i64 {
 fn remittance_the_insurer_is_told_what_it_paid_for_and_not_what_a_document_says() {
     let desk = Desk::open();
     let document = "NM1*85*2*OTHER*****XX*1245319599~SBR*P~NM1*IL*1*HALE*BOB****MI*W2002~\
-        NM1*PR*2*P*****PI*60054~CLM*A*1200***11:B:1~LX*1~SV1*HC:99213*1200*UN*1~";
+        NM1*PR*2*P*****PI*60054~CLM*A*1200***11:B:1~LX*1~SV1*HC:99213*1200*UN*1~DTP*472*D8*20270104~";
     desk.said(&format!("claim submit {CLAIM} --line 73721=1200 --document {document} --as m7"));
     desk.settle(CLAIM);
     let all = desk.remitted("").concat();
@@ -44,7 +44,7 @@ fn where_an_837_has_other_codes_and_ids_the_835_gives_the_ledgers() {
     desk.settle(&claim);
 
     let document = "NM1*85*2*OTHER*****XX*1245319599~SBR*P~NM1*IL*1*HALE*BOB****MI*W2002~\
-        NM1*PR*2*P*****PI*60054~CLM*B*9***11:B:1~LX*1~SV1*QQ:99213:25*9*UN*1~";
+        NM1*PR*2*P*****PI*60054~CLM*B*9***11:B:1~LX*1~SV1*QQ:99213:25*9*UN*1~DTP*472*D8*20270104~";
     let bill = format!("--line 99213=9 --reference B --document {document}");
     desk.said(&format!("claim submit {CLAIM} {bill} --as m7"));
     desk.settle(CLAIM);
@@ -256,7 +256,7 @@ async fn volume_a_remittance_is_written_however_many_claims_have_changed_since()
 /// Pays `m7` for an 837 that names another hospital.
 fn pay_under_anothers_npi(desk: &Desk) {
     let document = "NM1*85*2*OTHER*****XX*1245319599~SBR*P~NM1*IL*1*LOVELL*ADA****MI*W1001~\
-        NM1*PR*2*P*****PI*60054~CLM*B*9***11:B:1~LX*1~SV1*HC:99213*9*UN*1~";
+        NM1*PR*2*P*****PI*60054~CLM*B*9***11:B:1~LX*1~SV1*HC:99213*9*UN*1~DTP*472*D8*20270104~";
     let bill = format!("--line 99213=9 --reference B --document {document}");
     desk.said(&format!("claim submit {CLAIM} {bill} --as m7"));
     desk.settle(CLAIM);
@@ -291,7 +291,7 @@ fn an_835_takes_no_subscriber_from_a_document_nor_what_the_directory_says_of_a_m
     desk.list(json!({ "organizations": { "m0": insurer, "m7": { "name": "Bay Hospital" } } }));
     let document = "NM1*85*2*OTHER*****XX*1234567893~SBR*P~NM1*IL*1*HALE*BOB****MI*W2002~\
         NM1*PR*2*OTHER*****PI*60054~N3*OTHER~N4*OTHER*??*0~NM1*QC*1*HALE*EVE~\
-        CLM*B*9***11:B:1~LX*1~SV1*HC:99213*9*UN*1~";
+        CLM*B*9***11:B:1~LX*1~SV1*HC:99213*9*UN*1~DTP*472*D8*20270104~";
     let bill = format!("--line 99213=9 --reference B --document {document}");
     desk.said(&format!("claim submit {CLAIM} {bill} --as m7"));
     desk.settle(CLAIM);

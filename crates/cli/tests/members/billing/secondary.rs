@@ -69,7 +69,7 @@ fn to_the_second_plan(identifier: &str, reference: &str) -> Value {
 #[test]
 fn a_secondary_fhir_claim_is_paid_what_the_first_plans_response_leaves_to_the_patient() {
     let desk = with_a_second_plan();
-    desk.said("claim enrol r0 W1001 --coinsurance 20");
+    desk.said("claim enrol r0 W1001 --coinsurance 20 --from 2027-01-01");
     let first = desk.bill("fhir", resource("A", 1850));
     desk.settle(&first);
     assert_eq!(desk.balance(), 96_000);

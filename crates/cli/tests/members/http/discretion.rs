@@ -31,7 +31,7 @@ fn claim(id: &str, status: &str) -> Value {
 fn billing(mut claim: Value, dollars: f64) -> Value {
     let coding = json!([{ "system": "http://www.ama-assn.org/go/cpt", "code": "99213" }]);
     claim["item"] = json!([{
-        "sequence": 1, "productOrService": { "coding": coding }, "net": { "value": dollars, "currency": "USD" },
+        "sequence": 1, "servicedDate": "2027-01-04", "productOrService": { "coding": coding }, "net": { "value": dollars, "currency": "USD" },
     }]);
     claim
 }

@@ -30,6 +30,7 @@ def concept(code: str, system: str | None = None) -> Any:
 def claim(name: str, dollars: float = 1850, **changes: Any) -> Any:
     item = {
         "sequence": 1,
+        "servicedDate": "2027-01-04",
         "productOrService": concept("73721", "http://www.ama-assn.org/go/cpt"),
         "modifier": [concept("LT")],
         "net": {"value": dollars, "currency": "USD"},

@@ -220,7 +220,7 @@ fn a_known_claim_identifier_is_refused_with_other_content() {
             "resourceType": "Claim", "id": "1", "status": "active", "use": "claim", "type": {},
             "patient": {"reference": patient},
             "provider": {"reference": "h"}, "insurer": {"reference": "i"},
-            "item": [{"sequence": 1, "productOrService": scan, "net": {"value": dollars}}],
+            "item": [{"sequence": 1, "servicedDate": "2027-01-04", "productOrService": scan, "net": {"value": dollars}}],
         })
     };
     let submit = "fhir submit claim --directory directory --as m7";

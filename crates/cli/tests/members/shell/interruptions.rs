@@ -36,7 +36,7 @@ fn every_claim_is_billed_though_the_output_is_closed() {
             "resourceType": "Claim", "id": id.to_string(), "status": "active", "use": "claim",
             "type": {}, "patient": {"reference": "ada"},
             "provider": {"reference": "h"}, "insurer": {"reference": "i"},
-            "item": [{"sequence": 1, "productOrService": scan, "net": {"value": 100}}],
+            "item": [{"sequence": 1, "servicedDate": "2027-01-04", "productOrService": scan, "net": {"value": 100}}],
         });
         format!("{claim}\n")
     };

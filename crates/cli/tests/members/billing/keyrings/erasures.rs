@@ -197,10 +197,12 @@ fn nor_does_an_erasure_change_the_reasons_of_an_older_ruling() {
 
 /// The insurer then rotates, so that it can erase the claim.
 fn pay_a_stay_that_is_covered_in_part(desk: &Desk) -> String {
-    for command in ["contract m7 0120=1500", "accept m0 --as m7", "enrol r0 W1001"] {
+    for command in
+        ["contract m7 0120=1500 --from 2027-01-01", "accept m0 --as m7", "enrol r0 W1001"]
+    {
         desk.said(&format!("claim {command}"));
     }
-    let stay = "CLM*A*1600***11:A:1**A*Y*Y~LX*1~SV2*0120**1600*DA*1**600";
+    let stay = "CLM*A*1600***11:A:1**A*Y*Y~DTP*434*D8*20270104~LX*1~SV2*0120**1600*DA*1**600";
     let claim = desk.bill("x12", file("B1", &[stay]).replace("005010X222A1", "005010X223A2"));
     desk.review(&claim);
     desk.said(&format!("claim pay {claim}"));

@@ -183,7 +183,7 @@ async fn an_insurer_that_was_billed_under_two_keys_of_pseudonyms_holds_and_names
     let query = "SELECT sum(patient_owes_cents) FROM rulings WHERE claim LIKE '%/ada/%'";
     assert_eq!(desk.mirrored("m0", query), "150");
     assert_eq!(desk.mirrored("m0", "SELECT sum(change_cents) FROM payments"), "-300");
-    desk.said("claim enrol r0 ada --lapsed");
+    desk.said("claim enrol r0 ada --lapsed --until 2020-12-31");
     for hospital in ["m5", "m7"] {
         let submit =
             format!("claim submit claim/r0/ada/{hospital}/m0/2 --line 73721=1 --as {hospital}");
@@ -480,7 +480,10 @@ async fn an_ending_under_a_made_up_key_still_counts_once_the_true_one_is_back() 
     make_up_keys(&desk).await;
     desk.said("claim enrol r0 W1001 --lapsed");
     desk.said("keys rotate --old-key cluster/keys/m0.old");
-    bill(&desk, "W1001/m7/m0/1", &["adjudicate"]);
+    // A line with today's date would still be covered.
+    let undated = "procedures=73721 units=1000 charges=100 offer=1 replaces=none revision=0";
+    desk.write_claim("claim/r0/W1001/m7/m0/1", undated).unwrap();
+    desk.said("claim adjudicate claim/r0/W1001/m7/m0/1");
     assert_eq!(desk.latest("claim/r0/W1001/m7/m0/1")["stage"], "denied");
 }
 
