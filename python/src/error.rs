@@ -60,6 +60,7 @@ impl From<Error> for Failure {
             }
             Error::Expired(_) => Expired::new_err(message),
             Error::BadCursor
+            | Error::BadBound(_)
             | Error::RequestUnstated
             | Error::Interleaved
             | Error::EmptyIdempotencyKey => PyValueError::new_err(message),

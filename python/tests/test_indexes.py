@@ -1,3 +1,6 @@
+from datetime import timedelta, timezone
+
+import pytest
 from clusters import Cluster, eventually
 
 from ledgerline import harbor
@@ -22,3 +25,8 @@ def test_a_hospital_pages_through_its_waiting_claims(cluster: Cluster, name: str
     [(second, _)] = snapshot.by_index(*waiting, limit=9, after=place)
     assert {first, second} == statuses
     assert snapshot.by_index(*waiting, limit=9, through="2020-01-01") == []
+    earlier = (proof.time - timedelta(hours=1)).astimezone(timezone(timedelta(hours=9))).isoformat()
+    assert snapshot.by_index(*waiting, limit=9, through=earlier) == []
+    assert len(snapshot.by_index(*waiting, limit=9, after=earlier)) == 2
+    with pytest.raises(ValueError, match="upper bound"):
+        snapshot.by_index(*waiting, limit=9, through="31/12/2020")

@@ -154,6 +154,7 @@ impl Failure {
                 Exit::NotFound,
                 "Delete any cursor, read what is there, and then watch `--from kept`.",
             ),
+            Error::BadBound(_) => advised(Exit::Usage, ""),
             Error::BadCursor => advised(Exit::Other, "Keep one cursor for each member and prefix."),
             Error::Setup(_) => advised(Exit::Other, ""),
         }

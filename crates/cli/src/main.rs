@@ -23,7 +23,6 @@ mod playground;
 mod receipts;
 mod shell;
 mod telling;
-mod times;
 mod verify;
 
 use std::process::ExitCode;

@@ -85,6 +85,10 @@ pub enum Error {
     #[error("the cursor is damaged, or is from another member, prefix or consortium")]
     BadCursor,
 
+    /// A value in a [`Listing`](crate::Listing) is not of its column's type.
+    #[error("cannot use {0}")]
+    BadBound(String),
+
     #[error("this key is not the key of any member in the charter")]
     Stranger,
 

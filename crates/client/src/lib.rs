@@ -51,6 +51,7 @@ mod vault;
 
 pub use api::admission::Admission;
 pub use api::audit::{ShardAudit, Verdict};
+pub use api::bounds::{TimeSpan, parse_time};
 pub use api::client::Client;
 pub use api::cursor::Cursor;
 pub use api::feed::{Feed, Start};

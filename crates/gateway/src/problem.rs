@@ -124,6 +124,7 @@ impl From<Error> for Problem {
                 Problem::new(ProblemType::NotKept, Refusal::NotKept.to_string())
             }
             Error::CursorExpired | Error::Expired(_) => of_type(ProblemType::NotKept),
+            Error::BadBound(_) => of_type(ProblemType::Malformed),
             Error::BadCursor => of_type(ProblemType::NotFound),
             Error::Unavailable(_) | Error::Setup(_) => of_type(ProblemType::Unavailable),
             Error::Unknown { header, .. } => {

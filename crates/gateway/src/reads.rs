@@ -227,7 +227,7 @@ pub struct List {
     /// What the index's first columns must hold.
     #[schema(max_items = 12)]
     leading: Vec<String>,
-    /// A `place`, or the start of one, such as a date.
+    /// A `place`, or its first columns, such as a number, a day or a time with its offset.
     after: Option<String>,
     through: Option<String>,
     /// The default is the most.

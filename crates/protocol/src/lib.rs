@@ -89,8 +89,8 @@ pub use starting::{
 pub use starts::{Quorum, StartNumber, Viewpoint};
 pub use statement::{Decision, Position, Round, Signed, Statement};
 pub use table::{
-    Cover, CreditLine, CreditRound, Fields, IDEMPOTENCY_TABLE, Index, Kind, Location, Mistake,
-    RuleId, Steps, TableId, TableTerms, TransferTerms,
+    ColumnType, Cover, CreditLine, CreditRound, Fields, IDEMPOTENCY_TABLE, Index, Kind, Location,
+    Mistake, RuleId, Steps, TableId, TableTerms, TransferTerms,
 };
 pub use tally::Tally;
 pub use time::{ClockOffset, Epoch, Timestamp};

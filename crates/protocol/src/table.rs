@@ -20,7 +20,7 @@ pub use self::declared::RuleId;
 pub(crate) use self::declared::{Consequences, Writer};
 pub(crate) use self::expression::Records;
 pub use self::fields::Fields;
-pub use self::index::Index;
+pub use self::index::{ColumnType, Index};
 pub use self::mistake::Mistake;
 pub(crate) use self::segments::Segments;
 pub use self::steps::Steps;

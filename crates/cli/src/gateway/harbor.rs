@@ -27,8 +27,6 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use crate::times::in_utc;
-
 const PAGE: usize = 1_000;
 
 pub const TO_KNOW_MORE: &str = "The details need the scope ledgerline.read";
@@ -559,9 +557,9 @@ async fn story(
 struct Wanted {
     /// submitted, approved, denied, paid, voided or reversed.
     stage: String,
-    /// A day such as 2030-01-31, from which on to list, or the `next` of the page before.
+    /// A day such as 2030-01-31 or a time with its offset, from which on to list, or the `next` of the page before.
     after: Option<String>,
-    /// Only those that reached the stage before this day.
+    /// Only those that reached the stage before this day or time.
     before: Option<String>,
 }
 
@@ -598,17 +596,12 @@ async fn claims(
     let stage = Stage::from_word(&wanted.stage);
     let stage =
         stage.ok_or_else(|| Problem::new(ProblemType::Malformed, "there is no such stage"))?;
-    let mut days = wanted.after.iter().chain(&wanted.before).map(|bound| bound.split('T').next());
-    if !days.all(|day| day.is_some_and(harbor::is_date)) {
-        let detail = "`after` and `before` begin with a day such as 2030-01-31";
-        return Err(Problem::new(ProblemType::Malformed, detail));
-    }
     let snapshot = match epoch {
         Some(epoch) => client.snapshot_at(epoch),
         None => client.snapshot().await?,
     };
-    let (after, through) = (wanted.after.map(in_utc), wanted.before.map(in_utc));
-    let listing = Listing { after, through, ..claims_at(&client, stage) };
+    let listing =
+        Listing { after: wanted.after, through: wanted.before, ..claims_at(&client, stage) };
     let page = snapshot.list(&listing, PAGE).await?;
     let mut claims = Vec::new();
     for Listed { place, key } in &page {

@@ -3,6 +3,7 @@
 
 use axum::Json;
 use axum::extract::State;
+use ledgerline_client::parse_time;
 use ledgerline_client::{Client, Options};
 use ledgerline_gateway::{
     Body, Problem, ProblemType, Routes, Scope, caller_may_read, expect_caller, note_transaction,
@@ -15,7 +16,6 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::harbor::problem;
-use crate::times::parse_time;
 
 const MOST: usize = 50_000;
 

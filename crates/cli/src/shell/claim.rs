@@ -10,7 +10,7 @@ use ledgerline_harbor::{
     Accept, Adjudicate, Amendment, Cents, ClaimId, Contract, ContractId, Correct, Corrected,
     Coverage, CoverageId, Day, Days, Deductible, Denial, Enrol, FeeSchedule, HOSPITAL, Line, Offer,
     OfferNumber, Operation, Pay, Procedure, Reason, Refund, Reverse, Stage, Submit, Void,
-    WithDoubts, WithLaterClaims, claims_at, is_date,
+    WithDoubts, WithLaterClaims, claims_at,
 };
 use serde_json::json;
 
@@ -209,8 +209,8 @@ fn parse_line(text: &str) -> Result<Line, &'static str> {
     let is_plain = |units: &&str| units.bytes().all(|it| it.is_ascii_digit() || it == b'.');
     let units = Some(rest.next().unwrap_or("1")).filter(is_plain).and_then(|it| it.parse().ok());
     let units: f64 = units.ok_or("units are a number such as 4 or 1.5")?;
-    let (units, date) = (units.try_into()?, rest.next().map(parse_date).transpose()?);
-    Ok(Line { procedure, modifiers: codes.collect(), units, billed, date })
+    let (units, date) = (units.try_into()?, rest.next().map(str::parse::<Day>).transpose()?);
+    Ok(Line { procedure, modifiers: codes.collect(), units, billed, date: date.map(String::from) })
 }
 
 /// Whether whole dollars and then units also read as thousands, as in `1,850.00`, or as cents, as in `185,05`.
@@ -232,20 +232,16 @@ struct Wanted {
     /// submitted, approved, denied, paid, voided or reversed.
     #[arg(value_parser = parse_stage)]
     stage: Stage,
-    /// Only those that reached it on this day or later, in UTC.
-    #[arg(long, value_name = "YYYY-MM-DD", value_parser = parse_date)]
+    /// Only those that reached it at this time or later: 2030-01-31, in UTC, or 2030-01-31T09:30:00-05:00.
+    #[arg(long, value_name = "TIME")]
     since: Option<String>,
-    /// Only those that reached it before this day.
-    #[arg(long, value_name = "YYYY-MM-DD", value_parser = parse_date)]
+    /// Only those that reached it before this time.
+    #[arg(long, value_name = "TIME")]
     before: Option<String>,
 }
 
 fn parse_stage(text: &str) -> Result<Stage, &'static str> {
     Stage::from_word(text).ok_or("it is not submitted, approved, denied, paid, voided or reversed")
-}
-
-fn parse_date(text: &str) -> Result<String, &'static str> {
-    is_date(text).then(|| text.to_owned()).ok_or("it is not a date such as 2030-01-31")
 }
 
 #[derive(clap::Args)]

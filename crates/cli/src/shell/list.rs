@@ -13,10 +13,10 @@ pub struct Arguments {
     /// What the index's first columns must hold, such as: m40 paid
     #[arg(value_name = "VALUE")]
     leading: Vec<String>,
-    /// Begin after this place, or at a date if a time comes next in the index.
+    /// Begin after this place or number, or at this time, such as 2030-01-31 or 2030-01-31T09:30:00-05:00.
     #[arg(long, value_name = "PLACE")]
     after: Option<String>,
-    /// End at this place, or before a date.
+    /// End with this place or number, or before this time.
     #[arg(long, value_name = "PLACE")]
     through: Option<String>,
 }
@@ -29,13 +29,6 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
             false => say(printable(key.as_str())),
         }?)
     };
-    let next_column = index.split_once('.').and_then(|(table, name)| {
-        let table = member.charter().terms().tables.iter().find(|it| it.name() == table)?;
-        let is_own = table.pattern.contains("{time}") || table.fields.contains_key("time");
-        table.indexes.get(name)?.split('/').nth(leading.len()).filter(|_| !is_own)
-    });
-    let bound = |it| if next_column == Some("{time}") { crate::times::in_utc(it) } else { it };
-    let [after, through] = [after, through].map(|it| it.map(bound));
     each(member, Listing { index, leading, after, through }, tell).await
 }
 

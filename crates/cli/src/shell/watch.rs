@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use ledgerline_client::parse_time;
 use ledgerline_client::{Change, Error, Feed, Outage, Start};
 use ledgerline_gateway::json::{Changed, date};
 use tempfile::NamedTempFile;
@@ -16,7 +17,6 @@ use super::cursor_file::CursorFile;
 use super::member::Member;
 use crate::output::{abridged, printable, reader_has_gone, say, say_json};
 use crate::patience::may_pass;
-use crate::times::parse_time;
 
 /// How often a quiet feed's cursor is kept, so that it does not expire.
 const HEARTBEAT: Duration = Duration::from_secs(10);

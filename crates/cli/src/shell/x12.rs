@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use ledgerline_client::Error::Conflict;
+use ledgerline_client::parse_time;
 use ledgerline_harbor::snapshot_after;
 use ledgerline_harbor::x12::{self, Remitted, Unmapped};
 use ledgerline_harbor::{
@@ -22,7 +23,6 @@ use super::operations::advised;
 use crate::failure::Failure;
 use crate::money::dollars;
 use crate::output::{count, printable, progress_bar, say, say_json, sync_file};
-use crate::times::parse_time;
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -16,6 +16,9 @@ pub struct Listing {
     /// What the index's first columns must hold. They must give the right to read all that follows.
     pub leading: Vec<String>,
     /// Bounds on the [`place`](Listed::place). For the next page, give the last place as `after`.
+    ///
+    /// A bound may be only the first columns of a place, each of which is read by its type. A time or a word stands
+    /// before the places that begin with it, and a number after them.
     pub after: Option<String>,
     pub through: Option<String>,
 }
@@ -85,10 +88,11 @@ impl Listing {
         scan: impl Fn(KeyRange) -> Scan,
     ) -> Result<Vec<Listed>, Error> {
         let index = charter.index_named(&self.index)?;
-        let leading: Vec<&str> = self.leading.iter().map(String::as_str).collect();
+        let typed = &self.as_in(index)?;
+        let leading: Vec<&str> = typed.leading.iter().map(String::as_str).collect();
         let (leading, scan) = (&leading, &scan);
         let from_shard = |(shard, mut read): (ShardId, Unlisted)| async move {
-            let Some([after, through]) = self.bounds_for(index, &charter.shard(shard).region)
+            let Some([after, through]) = typed.bounds_for(index, &charter.shard(shard).region)
             else {
                 return Ok(read);
             };
@@ -105,7 +109,7 @@ impl Listing {
                     key: index.record(row),
                 }));
                 after = page.get(limit - 1).map(|last| format!("{prefix}{}", last.place).into());
-                read.rows.extend(page.into_iter().filter(|it| self.admits(&it.place)));
+                read.rows.extend(page.into_iter().filter(|it| typed.admits(&it.place)));
                 read.is_all = after.is_none();
             }
             Ok::<_, Error>(read)
@@ -149,6 +153,73 @@ mod tests {
     use ledgerline_protocol::{Kind, TableTerms, Terms};
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_bound_is_read_by_the_type_of_its_column() {
+        let toml = r#"[[tables]]
+            pattern = "t/{id}"
+            kind = "record"
+            group = ["id"]
+            read = ["anyone"]
+            write = ["anyone"]
+            fields = { n = "number" }
+            indexes = { n = "{n}/{time}", time = "{time}", last = "{id}/{n}" }"#;
+        let tables = TableTerms::from_toml(toml).unwrap();
+        let charter = &Charter::new(Terms { tables, ..ledgerline_samples::terms() }).unwrap();
+        // Each was written so many minutes into 2030.
+        let rows = [9, 10, 11, 100, 101].into_iter().flat_map(|n: u64| {
+            let written = ledgerline_protocol::Timestamp((1_893_456_000 + 60 * n) * 1_000_000);
+            charter
+                .index_rows(&format!("t/{n}").into(), written, format!("n={n}").as_bytes())
+                .unwrap()
+        });
+        let rows = &std::collections::BTreeSet::from_iter(rows);
+        let scan = |range: KeyRange| async move {
+            let found = rows.iter().filter(|row| range.contains(row.as_str()));
+            Ok(found.map(|row| (row.clone(), Value::from(""))).collect())
+        };
+        let listed = async |index, leading: &[&str], bounds: [&str; 2]| {
+            let [after, through] = bounds.map(|it| (!it.is_empty()).then(|| it.to_owned()));
+            let listing = Listing { after, through, ..Listing::new(index, leading.to_vec()) };
+            let page = listing.merge(charter, 9, &mut None, scan).await?;
+            Ok::<_, Error>(Vec::from_iter(page.iter().map(|it| &it.key.as_str()[2..])).join(" "))
+        };
+        for (index, leading, bounds, expected) in [
+            ("t.n", &[][..], ["10", "100"], "11 100"),
+            ("t.n", &[], ["100", ""], "101"),
+            (
+                "t.n",
+                &[],
+                ["C10/2030-01-01T00:10:00Z/10", "D100/2030-01-01T01:40:00Z/100"],
+                "11 100",
+            ),
+            ("t.n", &[], ["10/2030-01-01T01:10:00+01:00", "011"], "10 11"),
+            ("t.n", &["010"], ["2030", "2030-02"], "10"),
+            ("t.last", &["10"], ["9", "10"], "10"),
+            ("t.last", &["10"], ["10", ""], ""),
+            ("t.time", &[], ["2030-01-01T09:10:00+09:00", "2029-12-31T20:40:00.5-05:00"], "10 11"),
+            ("t.time", &[], ["2030-01-01T01:40Z", ""], "100 101"),
+            ("t.time", &[], ["", "20300101"], ""),
+            ("t.time", &["2030-01-01T01:09:00+01:00"], ["", ""], "9"),
+        ] {
+            assert_eq!(listed(index, leading, bounds).await.unwrap(), expected, "{bounds:?}");
+        }
+        for (index, leading, bound) in [
+            ("t.n", &[][..], "-1"),
+            ("t.n", &[], "1.5"),
+            ("t.n", &[], "B10"),
+            ("t.n", &["ten"], ""),
+            ("t.last", &["10", "10"], ""),
+            ("t.time", &[], "31/12/2020"),
+            ("t.time", &[], "2020/12/31"),
+            ("t.time", &[], "2030-01-01T09:00:00"),
+            ("t.time", &[], "1893456000"),
+            ("t.time", &["2030-01-01"], ""),
+        ] {
+            let refused = listed(index, leading, ["", bound]).await;
+            assert!(matches!(refused, Err(Error::BadBound(_))), "{leading:?} {bound}");
+        }
+    }
 
     #[tokio::test]
     async fn pages_miss_nothing_and_tell_no_shard_of_another_regions_group() {

@@ -3,6 +3,7 @@
 pub mod admission;
 mod amend;
 pub mod audit;
+pub mod bounds;
 pub mod client;
 pub mod cursor;
 pub mod feed;

@@ -59,6 +59,21 @@ enum Column {
     Time,
 }
 
+/// What a column of an index holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ColumnType {
+    Text,
+    Number,
+    Time,
+}
+
+impl ColumnType {
+    /// What leads a number of so many `digits` in a row.
+    pub fn letter_for(digits: usize) -> char {
+        char::from(b'A' + digits.min(usize::from(b'z' - b'A')) as u8)
+    }
+}
+
 impl Column {
     fn named(name: &str, table: &Table) -> Result<Column, String> {
         match table.field(name) {
@@ -78,7 +93,7 @@ impl Column {
 
     fn write(&self, text: &str, row: &mut Key) {
         if let Column::Number(_) = self {
-            row.push_display(char::from(b'A' + text.len().min(usize::from(b'z' - b'A')) as u8));
+            row.push_display(ColumnType::letter_for(text.len()));
         }
         row.push(text);
     }
@@ -141,6 +156,14 @@ impl Index {
         start.push("/");
         start.push(itoa::Buffer::new().format(shard.0));
         start
+    }
+
+    pub fn column_types(&self) -> impl ExactSizeIterator<Item = ColumnType> {
+        self.columns.iter().map(|column| match column {
+            Column::Segment(_) | Column::Word(_) => ColumnType::Text,
+            Column::Number(_) => ColumnType::Number,
+            Column::Time => ColumnType::Time,
+        })
     }
 
     /// The prefix of the rows in `shard` whose first columns hold `leading`.

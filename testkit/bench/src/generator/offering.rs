@@ -235,6 +235,7 @@ impl Generator {
                 | Error::CursorExpired
                 | Error::Expired(_)
                 | Error::BadCursor
+                | Error::BadBound(_)
                 | Error::Stranger
                 | Error::Setup(_) => Outcome::Unavailable,
                 Error::Denied(_)

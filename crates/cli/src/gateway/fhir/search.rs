@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use axum::http::Uri;
 use futures::future::try_join_all;
-use ledgerline_client::{Client, Epoch, Listing, Snapshot};
+use ledgerline_client::{Client, Epoch, Listing, Snapshot, TimeSpan};
 use ledgerline_gateway::{Parameters, Problem, ProblemType};
 use ledgerline_harbor::fhir::{claim_summary, number_in, patient_named, resource_id};
 use ledgerline_harbor::snapshot_after;
@@ -134,15 +134,19 @@ fn is_token(token: &str, identifier: &Value) -> bool {
 /// Compares a time with a bound such as `ge2030-01-31`, at the bound's precision. `None` if it is no bound.
 fn compare(bound: &str, time: &str) -> Option<bool> {
     let (prefix, date) = bound.split_at(bound.find(|it: char| it.is_ascii_digit())?);
-    let filled = format!("{date}{}", "0000-01-01T00:00:00Z".get(date.len()..)?);
-    humantime::parse_rfc3339(&filled).ok().filter(|_| [4, 7, 10, 20].contains(&date.len()))?;
-    let order = time.get(..date.len())?.cmp(date);
+    let (span, time) = (date.parse::<TimeSpan>().ok()?, time.parse::<jiff::Timestamp>().ok()?);
+    // A claim's time has whole seconds, so it may lie on either side of a fraction.
+    let (is_before, is_after) = (time.as_second() < span.start.as_second(), time >= span.end);
+    let is_across = span.start.subsec_nanosecond() > 0 && !is_before && !is_after;
     Some(match prefix {
-        "" | "eq" => order.is_eq(),
-        "gt" => order.is_gt(),
-        "ge" => order.is_ge(),
-        "lt" => order.is_lt(),
-        "le" => order.is_le(),
+        "" | "eq" => !is_before && !is_after,
+        "ne" => is_before || is_after,
+        "gt" => is_after || is_across,
+        "ge" => !is_before,
+        "sa" => is_after,
+        "lt" => is_before || is_across,
+        "le" => !is_after,
+        "eb" => is_before,
         _ => return None,
     })
 }
@@ -271,7 +275,7 @@ impl Search {
                         .all(|it| compare(it, "2030-01-31T09:30:00Z").is_some()) =>
                 {
                     return Err(malformed(
-                        "_lastUpdated is as ge2030-01-31 or lt2030-01-31T09:30:00Z",
+                        "_lastUpdated is as ge2030-01-31, or lt2030-01-31T09:30:00Z with any offset, whose + is written %2B",
                     ));
                 }
                 name if parameters(kind).any(|(known, _)| known == name) => {
@@ -379,7 +383,22 @@ mod tests {
         let at = |bound| compare(bound, "2030-01-31T09:30:00Z");
         assert_eq!(["2030-01-31", "le2030-01", "ge2030-01-31T09:30:00Z"].map(at), [Some(true); 3]);
         assert_eq!(["gt2030-01-31", "lt2030"].map(at), [Some(false); 2]);
-        assert_eq!(["", "ap2030", "2030-02-30", "2030-01-31T09:30:00+01:00"].map(at), [None; 4]);
+        assert_eq!(["", "ap2030", "2030-02-30", "2030-01-31T09:30:00"].map(at), [None; 4]);
+    }
+
+    #[test]
+    fn a_time_may_have_an_offset_or_a_fraction() {
+        let at = |bound: &str| {
+            let with = |prefix: &str| {
+                compare(&format!("{prefix}2030-01-31T{bound}"), "2030-01-31T09:30:30Z")
+            };
+            let prefixes = ["eq", "ne", "gt", "ge", "sa", "lt", "le", "eb"].into_iter();
+            Vec::from_iter(prefixes.filter(|it| with(it).unwrap())).join(" ")
+        };
+        let same = ["09:30:30+00:00", "04:30:30-05:00", "09:30:30.000Z", "20:30+11:00"];
+        assert_eq!(same.map(at), ["eq ge le"; 4]);
+        assert_eq!(["10:30:29+01:00", "10:30:31+01:00"].map(at), ["ne gt ge sa", "ne lt le eb"]);
+        assert_eq!(at("09:30:30.5Z"), "eq gt ge lt le");
     }
 
     #[test]

@@ -3,6 +3,7 @@
 use std::io;
 use std::time::SystemTime;
 
+use ledgerline_client::parse_time;
 use ledgerline_harbor::Error;
 use ledgerline_harbor::run::{Handled, Run, Step, Sum, Task, Total, Verdict};
 
@@ -11,7 +12,6 @@ use crate::money::dollars;
 use crate::output::{ascii_json, count, printable, progress_bar, say, say_json};
 use crate::patience::may_pass;
 use crate::shell::member::Member;
-use crate::times::parse_time;
 
 #[derive(clap::Args)]
 pub struct Arguments {
