@@ -14,6 +14,7 @@ mod part;
 mod parties;
 mod procedure;
 mod purpose;
+mod request;
 mod resource;
 mod response;
 mod served;

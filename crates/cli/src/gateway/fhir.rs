@@ -1,6 +1,7 @@
 //! FHIR R4's RESTful API, for Claim and ClaimResponse. `docs/harbor/fhir.md` is its guide.
 
 mod answer;
+mod options;
 mod outcome;
 mod search;
 mod server;
@@ -12,6 +13,7 @@ use axum::Router;
 use axum::extract::Path;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, Uri};
+use axum::middleware::from_fn;
 use axum::routing::{get, post};
 use ledgerline_client::{Client, Transaction};
 use ledgerline_gateway::{Problem, ProblemType, Routes, Scope};
@@ -48,6 +50,7 @@ pub fn routes(client: Client, directory: Directory) -> Routes {
         reading = reading.route(&path, get(search)).route(&format!("{path}/{{id}}"), get(read));
     }
     let server = Arc::new(Server { client, directory });
+    let [billing, reading] = [billing, reading].map(|it| it.route_layer(from_fn(options::admit)));
     Routes::default()
         .needing(Scope::Bill, billing.with_state(server.clone()))
         .needing(Scope::Read, reading.with_state(server))
@@ -55,7 +58,8 @@ pub fn routes(client: Client, directory: Directory) -> Routes {
 
 /// Clients ask what a server can do before they show a token.
 pub fn open_routes() -> Router {
-    Router::new().route("/fhir/metadata", get(async || Fhir(capabilities())))
+    let metadata = get(async || Fhir(capabilities()));
+    Router::new().route("/fhir/metadata", metadata).route_layer(from_fn(options::admit))
 }
 
 async fn read(client: &Client, id: &str) -> Result<Version, Problem> {

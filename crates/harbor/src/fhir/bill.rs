@@ -78,10 +78,14 @@ pub enum Flaw {
         "each `related` needs a relationship, and only one may be `prior`, which must name a claim"
     )]
     Related,
-    #[error(
-        "entry {0} of the Bundle must be a Claim by itself, to be POSTed or PUT, or else hold no Claim"
-    )]
+    #[error("entry {0} of the Bundle must be a Claim by itself, or else hold no Claim")]
     Misplaced(usize),
+    #[error(
+        "its request must be a POST or a PUT of its resource, with no query for a Claim, and no operation but $submit"
+    )]
+    Request,
+    #[error("{0} is not supported")]
+    Unsupported(String),
     #[error(
         "its `insurance` must have at most {PLACES} plans, of which exactly one is `focal`, and that one has no `claimResponse`"
     )]

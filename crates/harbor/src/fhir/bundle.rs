@@ -63,20 +63,12 @@ impl<'a> Entries<'a> {
         resources.enumerate().filter(|(_, resource)| resource["resourceType"] == "Claim")
     }
 
-    /// The place of an entry whose Claim would be passed over, or be billed though it asks for
-    /// something else.
+    /// The place of an entry whose Claim would be passed over.
     pub fn misplaced(self) -> Option<usize> {
-        self.all.iter().position(|entry| {
-            let (resource, request) = (&entry["resource"], &entry["request"]);
-            let is_for_claims = request["url"]
-                .as_str()
-                .is_some_and(|url| url.split(['/', '?']).any(|segment| segment == "Claim"));
+        self.all.iter().map(|entry| &entry["resource"]).position(|resource| {
             match resource["resourceType"].as_str() {
-                Some("Claim") => {
-                    request["method"].as_str().is_some_and(|it| !["POST", "PUT"].contains(&it))
-                }
-                Some(_) => is_for_claims || holds_claim(resource),
-                None => is_for_claims || !resource.is_null(),
+                Some(kind) => kind != "Claim" && holds_claim(resource),
+                None => !resource.is_null(),
             }
         })
     }

@@ -14,7 +14,7 @@ use super::Flaw;
 use super::bill::{ENTRIES, map, plain_reference};
 use super::bundle::{Bundle, Entries};
 use super::resource::{REPLACING, Reference, Resource, name_of};
-use super::size;
+use super::{request, size};
 use crate::delivery::{Arrival, Entry, Known, Made, Tally};
 use crate::notes::{Name, Note};
 use crate::{Bill, Bills, Delivery, Directory, Error, Operation};
@@ -54,7 +54,7 @@ impl<'a> File<'a> {
             let Ok(value) = serde_json::from_str(text) else { continue };
             let bundle = bundle_in(&value);
             let (all, claims) = (bundle.entries(), claims_in(&value, bundle.entries()));
-            if size::check_all(&value, all, &claims).is_err() {
+            if request::check(&value).is_err() || size::check_all(&value, all, &claims).is_err() {
                 continue;
             }
             for (place, claim) in claims {
@@ -101,6 +101,7 @@ impl<'a> File<'a> {
         if let Some(place) = all.misplaced() {
             return Err(Flaw::Misplaced(place + 1));
         }
+        request::check(&value)?;
         if claims.is_empty() {
             return Err(Flaw::OtherResource("Bundle without Claims".into()));
         }

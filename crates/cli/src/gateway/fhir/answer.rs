@@ -6,6 +6,7 @@ use ledgerline_harbor::fhir::resource_id;
 use ledgerline_harbor::{Effect, Version};
 use serde_json::{Value, json};
 
+use super::outcome::information;
 use super::server::Kind;
 use crate::gateway::harbor::TO_KNOW_MORE;
 
@@ -29,6 +30,10 @@ impl Done {
 
     pub fn id(&self) -> String {
         resource_id(&self.version.id)
+    }
+
+    pub fn outcome(&self) -> Value {
+        information(&format!("It is {}.", self.effect.word()))
     }
 
     /// A new claim holds only what was `sent`. Of any other, a caller that may not read gets just that back.

@@ -33,6 +33,12 @@ async fn translate(request: Request, next: Next) -> Response {
     Response::from_parts(parts, Body::from(outcome.to_string()))
 }
 
+/// One that tells of no failure.
+pub(super) fn information(text: &str) -> Value {
+    let issue = json!({ "severity": "information", "code": "informational", "diagnostics": text });
+    json!({ "resourceType": "OperationOutcome", "issue": [issue] })
+}
+
 /// Of a [`Problem`] as JSON. Its type is kept among the details, for programs to go by.
 pub(super) fn outcome(problem: &Value) -> Value {
     let code = match problem["status"].as_u64() {

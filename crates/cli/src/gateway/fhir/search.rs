@@ -2,18 +2,20 @@
 //! then through that of its refunds. All pages of one search come from one snapshot, so they miss and repeat nothing.
 
 use std::collections::VecDeque;
+use std::num::NonZeroUsize;
 
 use axum::http::Uri;
 use futures::future::try_join_all;
 use ledgerline_client::{Client, Epoch, Listing, Snapshot, TimeSpan};
-use ledgerline_gateway::{Parameters, Problem, ProblemType};
+use ledgerline_gateway::{Parameters, Problem};
 use ledgerline_harbor::fhir::{claim_summary, number_in, patient_named, resource_id};
 use ledgerline_harbor::snapshot_after;
 use ledgerline_harbor::{ClaimId, Directory, Stage, Version, claims_at, refunds};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::server::{Fhir, Kind, Server};
+use super::options::is_usual;
+use super::server::{Fhir, Kind, Server, malformed};
 use crate::gateway::harbor::problem;
 
 const USUAL_COUNT: usize = 50;
@@ -38,10 +40,6 @@ pub fn parameters(kind: Kind) -> impl Iterator<Item = (&'static str, &'static st
     let tokens = ["_id", "identifier", "status"].map(|name| (name, "token"));
     let others = [("patient", "reference"), ("insurer", "reference"), ("_lastUpdated", "date")];
     tokens.into_iter().chain(others).chain(own.iter().copied())
-}
-
-fn malformed(detail: impl Into<String>) -> Problem {
-    Problem::new(ProblemType::Malformed, detail)
 }
 
 /// One parameter. A claim meets it by matching any of its values.
@@ -244,24 +242,28 @@ struct Search {
     criteria: Vec<Criterion>,
     count: usize,
     cursor: Option<Cursor>,
+    needs_total: bool,
 }
 
 impl Search {
     /// What it does not understand is refused: to ignore it would show claims that were not asked for.
     fn parse(kind: Kind, uri: &Uri) -> Result<Search, Problem> {
         let Parameters(pairs) = Parameters::<Vec<(String, String)>>::of(uri)?;
-        let mut search = Search { criteria: Vec::new(), count: USUAL_COUNT, cursor: None };
+        let mut search =
+            Search { criteria: Vec::new(), count: USUAL_COUNT, cursor: None, needs_total: false };
         for (name, value) in pairs {
-            match name
-                .strip_suffix(":identifier")
-                .or(name.strip_suffix(".identifier"))
-                .unwrap_or(&name)
-            {
-                "_format" | "_total" => {}
+            let stem = name.strip_suffix(":identifier").or(name.strip_suffix(".identifier"));
+            let stem = stem.filter(|stem| parameters(kind).any(|it| it == (*stem, "reference")));
+            match stem.unwrap_or(&name) {
+                _ if value.is_empty() => return Err(malformed(format!("`{name}` has no value"))),
+                _ if is_usual(&name, &value) => {}
+                "_total" if ["none", "estimate", "accurate"].contains(&&*value) => {
+                    search.needs_total = value == "accurate";
+                }
                 "_count" => {
-                    let count: usize =
-                        value.parse().map_err(|_| malformed("_count is a number"))?;
-                    search.count = count.clamp(1, LARGEST_COUNT);
+                    let count = value.parse::<NonZeroUsize>();
+                    let count = count.map_err(|_| malformed("_count is a number, from 1"))?;
+                    search.count = count.get().min(LARGEST_COUNT);
                 }
                 "_page" => {
                     let cursor =
@@ -284,7 +286,7 @@ impl Search {
                 }
                 _ => {
                     return Err(malformed(format!(
-                        "there is no search by `{name}`: see /fhir/metadata"
+                        "there is no search by `{name}`, or none with that value: see /fhir/metadata"
                     )));
                 }
             }
@@ -294,7 +296,7 @@ impl Search {
 }
 
 pub async fn search(server: &Server, kind: Kind, base: &str, uri: &Uri) -> Result<Fhir, Problem> {
-    let Search { criteria, count, cursor } = Search::parse(kind, uri)?;
+    let Search { criteria, count, cursor, needs_total } = Search::parse(kind, uri)?;
     let is_first = cursor.is_none();
     let is_by_date = criteria.iter().any(|criterion| criterion.name == "_lastUpdated");
     let mut rows = Rows::open(&server.client, cursor, is_by_date).await?;
@@ -332,6 +334,8 @@ pub async fn search(server: &Server, kind: Kind, base: &str, uri: &Uri) -> Resul
         page(&format!("{base}/{}", kind.name()), uri, found, (!is_over).then_some(&rows.cursor));
     if is_first && is_over {
         bundle["total"] = bundle["entry"].as_array().map_or(0, Vec::len).into();
+    } else if needs_total {
+        return Err(malformed("_total=accurate is supported only for a search that fits one page"));
     }
     Ok(Fhir(bundle))
 }

@@ -7,6 +7,7 @@ use axum::http::HeaderMap;
 use axum::http::header::{CONTENT_TYPE, HOST};
 use axum::response::{IntoResponse, Response};
 use ledgerline_client::Client;
+use ledgerline_gateway::{Problem, ProblemType};
 use ledgerline_harbor::fhir::{ClaimResponse, claim_resource, claim_summary};
 use ledgerline_harbor::{Directory, Version};
 use serde_json::Value;
@@ -19,6 +20,10 @@ pub struct Server {
 }
 
 pub type Shared = State<Arc<Server>>;
+
+pub fn malformed(detail: impl ToString) -> Problem {
+    Problem::new(ProblemType::Malformed, detail.to_string())
+}
 
 /// A resource, as a response.
 pub struct Fhir(pub Value);

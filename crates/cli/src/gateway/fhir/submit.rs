@@ -4,7 +4,7 @@ use axum::http::HeaderMap;
 use axum::http::header::LOCATION;
 use axum::response::IntoResponse;
 use ledgerline_client::{Client, Commit, Options, Transaction, Violation};
-use ledgerline_gateway::{Body, Problem, ProblemType, expect_caller, note_transaction};
+use ledgerline_gateway::{Body, Problem, expect_caller, note_transaction};
 use ledgerline_harbor::fhir;
 use ledgerline_harbor::{Billed, Bills, Error, Obstacles, Operation, Version};
 use ledgerline_input::spelling::Spelling;
@@ -12,13 +12,10 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::answer::Done;
-use super::outcome::outcome;
-use super::server::{Fhir, Kind, Server, Shared, base};
+use super::options::Return;
+use super::outcome::{information, outcome};
+use super::server::{Fhir, Kind, Server, Shared, base, malformed};
 use crate::gateway::harbor::problem;
-
-fn malformed(detail: impl ToString) -> Problem {
-    Problem::new(ProblemType::Malformed, detail.to_string())
-}
 
 fn parse(body: &RawValue) -> Result<(Value, Spelling<'_>), Problem> {
     Ok((serde_json::from_str(body.get()).map_err(malformed)?, Spelling::of(body.get().as_bytes())))
@@ -70,19 +67,29 @@ async fn save_one(server: &Server, claim: &Value, spelling: Spelling<'_>) -> Res
     Ok(save(&server.client, &bills).await.map_err(problem)?.remove(0))
 }
 
+/// The `resource` of a Parameters, if that asks for nothing else.
+fn only_parameter<'a>(body: &'a Value, whole: Spelling<'a>) -> Option<(&'a Value, Spelling<'a>)> {
+    let has_only = |it: &Value, names: &[&str]| {
+        it.as_object().is_some_and(|fields| fields.keys().all(|name| names.contains(&&**name)))
+    };
+    let [one] = &body["parameter"].as_array()?[..] else { return None };
+    let is_plain = has_only(body, &["resourceType", "id", "meta", "language", "parameter"])
+        && has_only(one, &["id", "extension", "name", "resource"]);
+    let spelling = whole.field("parameter").items().next()?.field("resource");
+    is_plain.then_some((&one["resource"], spelling))
+}
+
 /// Takes a Claim or a Bundle, bare or as the `resource` of a Parameters.
 pub async fn operation(server: Shared, Body(text): Body<Box<RawValue>>) -> Result<Fhir, Problem> {
     let (body, whole) = parse(&text)?;
-    let parameters = body["parameter"].as_array().filter(|_| body["resourceType"] == "Parameters");
-    let mut given =
-        parameters.into_iter().flatten().zip(whole.field("parameter").items()).filter(|(it, _)| {
-            it["name"] == "resource" || it.get("resource").or(it.get("part")).is_some()
-        });
-    let (resource, spelling) =
-        given.next().map_or((&body, whole), |(it, text)| (&it["resource"], text.field("resource")));
-    if given.next().is_some() {
-        return Err(malformed("the Parameters must have one resource: put several in a Bundle"));
-    }
+    let (resource, spelling) = match body["resourceType"] == "Parameters" {
+        true => only_parameter(&body, whole).ok_or_else(|| {
+            malformed(
+                "the Parameters must have one resource, and nothing else: put several in a Bundle",
+            )
+        })?,
+        false => (&body, whole),
+    };
     if resource["resourceType"] != "Bundle" {
         return Ok(Fhir(
             save_one(&server, resource, spelling).await?.show(Kind::ClaimResponse, resource),
@@ -107,7 +114,12 @@ pub async fn create(
     let (claim, spelling) = parse(&text)?;
     let done = save_one(&server, &claim, spelling).await?;
     let location = format!("{}/Claim/{}", base(&headers), done.id());
-    Ok((done.status(), [(LOCATION, location)], Fhir(done.show(Kind::Claim, &claim))))
+    let body = match Return::of(&headers)? {
+        Return::Representation => Fhir(done.show(Kind::Claim, &claim)).into_response(),
+        Return::Outcome => Fhir(done.outcome()).into_response(),
+        Return::Minimal => ().into_response(),
+    };
+    Ok((done.status(), [(LOCATION, location)], body))
 }
 
 /// A result for each Claim. A `transaction` is saved whole or not at all, and any other Claim by Claim.
@@ -135,17 +147,19 @@ async fn save_bundle(
 }
 
 /// A batch or a transaction. Each of its entries gets one in the answer, Claim or not.
-pub async fn bundle(server: Shared, Body(text): Body<Box<RawValue>>) -> Result<Fhir, Problem> {
+pub async fn bundle(
+    server: Shared,
+    headers: HeaderMap,
+    Body(text): Body<Box<RawValue>>,
+) -> Result<Fhir, Problem> {
+    let wanted = Return::of(&headers)?;
     let (bundle, spelling) = parse(&text)?;
     let kind = bundle["type"].as_str().filter(|kind| ["batch", "transaction"].contains(kind));
     let kind = kind.filter(|_| bundle["resourceType"] == "Bundle");
     let kind = kind.ok_or_else(|| malformed("the body must be a batch or a transaction Bundle"))?;
     let entries = bundle["entry"].as_array().map_or(&[][..], Vec::as_slice);
-    if !entries
-        .iter()
-        .all(|it| it["request"]["method"] == "POST" || it["request"]["method"] == "PUT")
-    {
-        return Err(malformed("the request of each entry must be a POST or a PUT"));
+    if entries.iter().any(|it| it["request"].is_null()) {
+        return Err(malformed("each entry needs its request"));
     }
     let mut results = save_bundle(&server, &bundle, spelling).await?.into_iter();
     let answer = |entry: &Value| {
@@ -153,8 +167,15 @@ pub async fn bundle(server: Shared, Body(text): Body<Box<RawValue>>) -> Result<F
         match is_claim.then(|| results.next()).flatten() {
             Some(Ok(done)) => {
                 let location = format!("Claim/{}", done.id());
-                let response = json!({ "status": done.status().to_string(), "location": location });
-                json!({ "resource": done.show(Kind::Claim, &entry["resource"]), "response": response })
+                let mut answer = json!({ "response": { "status": done.status().to_string(), "location": location } });
+                match wanted {
+                    Return::Representation => {
+                        answer["resource"] = done.show(Kind::Claim, &entry["resource"])
+                    }
+                    Return::Outcome => answer["response"]["outcome"] = done.outcome(),
+                    Return::Minimal => {}
+                }
+                answer
             }
             Some(Err(problem)) => {
                 let problem = json!(problem);
@@ -162,9 +183,7 @@ pub async fn bundle(server: Shared, Body(text): Body<Box<RawValue>>) -> Result<F
             }
             None => {
                 let why = "only Claims are kept: this served to resolve their references";
-                let issue = json!({ "severity": "information", "code": "informational", "diagnostics": why });
-                let outcome = json!({ "resourceType": "OperationOutcome", "issue": [issue] });
-                json!({ "response": { "status": "200 OK", "outcome": outcome } })
+                json!({ "response": { "status": "200 OK", "outcome": information(why) } })
             }
         }
     };

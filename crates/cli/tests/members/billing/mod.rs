@@ -25,6 +25,7 @@ mod places;
 mod plans;
 mod reloading;
 mod remittances;
+mod requests;
 mod resending;
 mod responses;
 mod secondary;
