@@ -1,21 +1,25 @@
 # 302. A mirror silently lacked the receipts of earlier refunds that an older client made
 
-**Open,** and no fix is possible: the mirror now says so, but cannot get them. It is what is left of [bug
+**Fixed** for each refund from the amendment on. Earlier ones stay `unknown`. It was what was left of [bug
 261](261-unlisted-receipts.md).
 
 **How it showed.** In an independent check of that fix, a hospital on 445b97c2 made three refunds. Both parties' new
 mirrors were complete, and listed one.
 
-**Cause.** No rule requires a refund's row in `refunded`.
+**Cause.** No rule required a refund's row in `refunded`.
 
-**Fix.** If a claim has a refund with no such row, `ledgerline receipts` has one more line for it, which says `unknown`.
+**First fix.** If a claim has a refund with no such row, `ledgerline receipts` has one more line for it, which says
+`unknown`. A rule that requires the row was turned down then, since it denies every refund by a program that follows the
+manual of 445b97c2. That was the wrong trade: such a program can be upgraded, and a lost receipt cannot be had again.
 
-**Why no more is possible.** A receipt is asked for by its transaction's stamp. A record keeps only its last writer's,
+**Fix.** A charter that has the table `refunded` gives `refund` the rule that the row for its new total exists. That
+alone would let a hospital write the row ahead, in another transaction, so the row's own rule now says that its total is
+the refund's. A total only rises, so the two must share a transaction. A consortium that is being loaded has no rules, so
+refunds without rows still load.
+
+**Why the past stays unknown.** A receipt is asked for by its transaction's stamp. A record keeps only its last writer's,
 and so does a slice of history. A feed gives none for a record that can change, and names it once in each epoch. So three
 bare refunds of a cent in one epoch leave just what one of three cents does, and no one can even count them.
 
-**What else was considered.** A rule that requires the row would deny every refund by a program that follows the manual
-of 445b97c2. A row in `missed_receipts` would raise an alarm for each single refund by such a program, whose receipt is kept.
-
-**Test.** `it_says_that_refunds_which_leave_no_trace_are_unknown`.
-`refunds_that_leave_no_trace_have_receipts_or_are_listed_as_missed` is expected to fail.
+**Tests.** `a_hospital_can_refund_what_it_was_paid_and_no_more`, and for the past
+`it_says_that_refunds_which_leave_no_trace_are_unknown`.

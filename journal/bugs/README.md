@@ -328,7 +328,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [299. A hold whose name was unknown could not be released](299-hold-without-a-name.md)
 - [300. At level 1, a hospital that lost its key file could not bill until its insurer gave keys back](300-one-copy-of-a-gift.md)
 - [301. A gift that went with a lost shard stopped all of a hospital's listings and its mirror](301-lost-gift-stops-listings.md)
-- [302. A mirror silently lacked the receipts of earlier refunds that an older client made](302-untraced-refunds.md) (**open**)
+- [302. A mirror silently lacked the receipts of earlier refunds that an older client made](302-untraced-refunds.md)
 - [303. The last release called the repeat of a ruling another request, if its denials were out of order](303-old-build-misses-a-repeat.md)
 - [304. An account's second late charge for one day was rejected, and so were its physicians' bills](304-second-late-charge.md)
 - [305. One file could not move a night from a later bill to an earlier one](305-night-moved-in-one-file.md)

@@ -4,6 +4,8 @@ use std::time::SystemTime;
 
 use ledgerline_client::{Charter, Client, TableTerms, secrecy_tables};
 
+use crate::traces;
+
 pub const INSURER: &str = "insurer";
 pub const HOSPITAL: &str = "hospital";
 
@@ -12,7 +14,9 @@ pub const AUDITOR: &str = "auditor";
 
 /// The tables of a new consortium: Harbor's own, and those for encryption and pseudonyms.
 pub fn tables() -> Vec<TableTerms> {
-    [claims_tables(true), secrecy_tables(true), crate::traces::tables(true)].concat()
+    let mut tables = [claims_tables(true), secrecy_tables(true), traces::tables(true)].concat();
+    traces::require_of_refunds(&mut tables);
+    tables
 }
 
 /// The tables that a charter needs for Harbor to run on it.

@@ -14,6 +14,20 @@ pub fn tables(with_pseudonyms: bool) -> Vec<TableTerms> {
     TableTerms::from_toml(&text).expect("Harbor's tables are well-formed")
 }
 
+/// Has each refund come with its trace, if these `tables` have Harbor's for both.
+pub fn require_of_refunds(tables: &mut [TableTerms]) {
+    let traces =
+        tables.iter().find(|it| it.name() == "refunded" && it.consults.contains_key("refund"));
+    let Some(pattern) = traces.map(|it| it.pattern.replace('~', "")) else { return };
+    for table in tables.iter_mut().filter(|it| it.name() == "refund") {
+        table.consults.insert("trace".into(), pattern.clone());
+        table.rules.insert(
+            "without its row in refunded, it would have no receipt".into(),
+            "exists trace".into(),
+        );
+    }
+}
+
 /// Whether this version of the charter has their tables.
 fn are_kept(charter: &Charter) -> bool {
     let tables = || charter.terms().tables.iter();

@@ -192,6 +192,9 @@ impl Outline {
             let place = earlier.position(|it| it.name() == table.name()).unwrap_or(usize::MAX);
             tables.insert(place.min(tables.len()), table);
         }
+        if self.harbor {
+            traces::require_of_refunds(&mut tables);
+        }
         if self.loading {
             let loaders = Vec::from_iter(
                 self.members.iter().filter(|it| it.role == LOADER).map(|it| &*it.name),

@@ -169,3 +169,12 @@ pub async fn write(client: &Client, writes: impl Fn(&Transaction)) -> Result<(),
     };
     client.transact_with(unchecked(), work).await.map(drop)
 }
+
+/// With the tables of a charter from before a refund had to come with its row in `refunded`.
+pub fn with_bare_refunds(mut plan: ledgerline_cluster::Plan) -> ledgerline_cluster::Plan {
+    for table in plan.tables.iter_mut().filter(|it| it.name() == "refund") {
+        table.consults.remove("trace");
+        table.rules.retain(|_, rule| rule != "exists trace");
+    }
+    plan
+}

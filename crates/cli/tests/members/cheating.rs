@@ -268,9 +268,17 @@ async fn a_quote_is_no_longer_than_a_line_of_fields() {
 async fn a_hospital_can_refund_what_it_was_paid_and_no_more() {
     let (_cluster, exchange, claim) = start(&plan()).await;
     let Exchange { insurer, hospital, .. } = &exchange;
-    let refund = |cheat: &Transaction, total, moved: Cents| {
+    let trace = |cheat: &Transaction, total: Cents| {
+        let prefix = claim.refund_key().as_str().replacen("refund", "refunded", 1);
+        cheat.create(format!("{prefix}/{total}"), "");
+    };
+    let bare = |cheat: &Transaction, total, moved: Cents| {
         cheat.put(claim.refund_key(), Refunded { total, ..Refunded::default() }.to_value());
         send(cheat, hospital.name(), insurer.name(), moved);
+    };
+    let refund = |cheat: &Transaction, total, moved| {
+        bare(cheat, total, moved);
+        trace(cheat, total);
     };
     save(insurer, adjudicate(&claim)).await.unwrap();
     save(insurer, pay(&claim)).await.unwrap();
@@ -278,6 +286,8 @@ async fn a_hospital_can_refund_what_it_was_paid_and_no_more() {
         let honest = Refund { claim: claim.clone(), amount: 1_000, note: Vec::new() };
         assert_eq!(save(hospital, honest).await.unwrap().value, total);
     }
+    denied(hospital, "without its row in refunded", |cheat| bare(cheat, 3_000, 1_000)).await;
+    denied(hospital, "it comes with its refund", |ahead| trace(ahead, 3_000)).await;
     denied(hospital, NO_TRANSFER, |cheat| refund(cheat, 5_000, 1)).await;
     denied(hospital, "never taken back", |cheat| refund(cheat, 1, 1)).await;
     denied(hospital, "no more is refunded than was paid", |it| refund(it, OWED + 1, 1)).await;

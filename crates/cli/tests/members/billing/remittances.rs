@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 use super::desk::{CLAIM, Desk, file, resource, scan};
 use crate::common::changes::amend;
-use crate::common::exchange::{Exchange, adjudicate, pay, save, submit, write};
+use crate::common::exchange::{Exchange, adjudicate, pay, save, submit, with_bare_refunds, write};
 use crate::common::tools::{repository, succeed, tool};
 use crate::common::{TestCluster, patiently};
 
@@ -108,7 +108,8 @@ async fn each_refund_is_in_the_835_of_its_own_period_for_good() {
 /// At level 1 an older build may write any 835, and make any refund. The second refund here is as it makes them.
 #[tokio::test(flavor = "multi_thread")]
 async fn refunds_from_before_the_second_level_are_reported_when_it_begins() {
-    let desk = Desk::open_on(TestCluster::at_level(&Plan::default(), Level::FIRST));
+    let desk =
+        Desk::open_on(TestCluster::at_level(&with_bare_refunds(Plan::default()), Level::FIRST));
     let mut since = String::from("2020-01-01");
     for id in [1, 2] {
         desk.said(&format!("claim submit {CLAIM}{id} --line 73721=1000 --as m7"));
@@ -375,7 +376,8 @@ fn a_typed_claim_does_not_share_its_account_number_in_another_835() {
 
 /// The dollars in the 835s of a claim for $1,000, of which $400 is refunded by `first`, and then $100 by other software.
 fn remitted_after_two_refunds(plan: &Plan, first: &str) -> i64 {
-    let (desk, mut since) = (Desk::open_under(plan), String::from("2020-01-01"));
+    let (desk, mut since) =
+        (Desk::open_under(&with_bare_refunds(plan.clone())), String::from("2020-01-01"));
     desk.said(&format!("claim submit {CLAIM} --line 73721=1000 --as m7"));
     desk.settle(CLAIM);
     desk.said(first);

@@ -227,9 +227,10 @@ async fn both_parties_have_the_receipts_of_every_refund_and_link_and_an_exact_ti
     assert_eq!(charter.end_of(charter.epoch_of(as_of) - 1), as_of);
 }
 
-/// What the insurer's mirror says of three refunds by other software.
-async fn receipts_of_bare_refunds() -> Vec<Value> {
-    let setting = Setting::start(&plan(8)).await;
+/// Other software could make those before the charter had a rule against them.
+#[tokio::test(flavor = "multi_thread")]
+async fn it_says_that_refunds_which_leave_no_trace_are_unknown() {
+    let setting = Setting::start(&crate::common::exchange::with_bare_refunds(plan(8))).await;
     let Exchange { hospital, insurer, .. } = &setting.office.exchange;
     let claim = setting.office.exchange.stored_claim("r0", "p6", 6);
     setting.office.begin(6..7).await;
@@ -246,18 +247,6 @@ async fn receipts_of_bare_refunds() -> Vec<Value> {
     mirror.catch_up();
     let told =
         mirror.take_out(&setting.office.exchange.claim("r0", "p6", 6), setting.folder.path());
-    told.into_iter().filter(|it| it["record"].as_str().unwrap().starts_with("refund/")).collect()
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn it_says_that_refunds_which_leave_no_trace_are_unknown() {
-    let told = receipts_of_bare_refunds().await;
-    assert_eq!(Vec::from_iter(told.iter().map(|it| &it["receipt"])), ["kept", "unknown"]);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "bug 302:")]
-async fn refunds_that_leave_no_trace_have_receipts_or_are_listed_as_missed() {
-    let told = receipts_of_bare_refunds().await;
-    assert_eq!(told.len(), 3, "bug 302: {told:?}");
+    let refunds = told.iter().filter(|it| it["record"].as_str().unwrap().starts_with("refund/"));
+    assert_eq!(Vec::from_iter(refunds.map(|it| &it["receipt"])), ["kept", "unknown"]);
 }
