@@ -168,6 +168,8 @@ pub enum Error {
         "it has been saved before, but for another patient or insurer than the directory now gives"
     )]
     Remapped,
+    #[error("no 835 was written: the period {0}")]
+    Period(String),
     #[error("one of the posted 835s is not between you and one other member")]
     OthersRemittance,
 }

@@ -5,6 +5,8 @@
 mod accounts;
 mod decisions;
 mod parties;
+mod periods;
+mod remit;
 mod remitting;
 mod unposted;
 
@@ -20,7 +22,8 @@ use crate::{Bill, ClaimId, Delivery, Directory, Line, Patient, Submit, Units};
 
 pub(crate) use accounts::{is_namesake, is_of_one_account, number};
 pub(crate) use decisions::second_level;
-pub use remitting::{Remitted, remittances, unposted};
+pub use remit::{Remit, Written};
+pub use remitting::{Remitted, remittances};
 
 /// Why a claim cannot be billed. It may quote a patient's id.
 #[derive(Debug, thiserror::Error)]

@@ -97,6 +97,7 @@ pub fn problem(error: Error) -> Problem {
         | Error::Remapped => ProblemType::Conflict,
         Error::Refused(_)
         | Error::OthersRemittance
+        | Error::Period(_)
         | Error::Lines
         | Error::NoAccount
         | Error::NoReference

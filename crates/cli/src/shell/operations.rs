@@ -53,6 +53,10 @@ pub fn advised(error: Error) -> anyhow::Error {
         Error::IdentifierReused => {
             (Exit::Conflict, "The first one stands. A correction must say which claim it replaces.")
         }
+        Error::Period(_) => (
+            Exit::Other,
+            "With no --since or --before it writes what is new. An earlier period's --before alone writes that one again.",
+        ),
         Error::Ambiguous => (Exit::Conflict, "Name it in one way only."),
         Error::Superseded | Error::Reverted => (
             Exit::Conflict,

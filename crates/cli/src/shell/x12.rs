@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use ledgerline_client::Error::Conflict;
 use ledgerline_client::parse_time;
-use ledgerline_harbor::snapshot_after;
-use ledgerline_harbor::x12::{self, Remitted, Unmapped};
+use ledgerline_harbor::x12::{self, Remit, Remitted, Unmapped, Written};
 use ledgerline_harbor::{
     Bill, Billed, Bills, ClaimId, ContractId, Coverage, Directory, Effect, Error, Obstacles, Record,
 };
@@ -34,7 +33,7 @@ pub struct Arguments {
 enum Command {
     /// As a hospital: bill, correct or void each claim in an 837 file, exactly once. Run it again to resume.
     Submit(Submitting),
-    /// As either: write the 835 of what was paid, denied and voided in a period.
+    /// As either: write the 835 of what was paid, denied and voided since the last one.
     Remit(Remitting),
 }
 
@@ -57,10 +56,10 @@ struct Submitting {
 struct Remitting {
     /// Where to write it.
     file: PathBuf,
-    /// When the period begins, in UTC: 2030-01-31 or 2030-01-31T09:30:00Z. By default, with the ledger.
+    /// When the period begins: 2030-01-31, in UTC, or 2030-01-31T09:30:00Z. By default, where the one before ended.
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     since: Option<SystemTime>,
-    /// When it ends. By default, now.
+    /// When it ends. By default, now. Give an earlier period's end to write its 835 again.
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     before: Option<SystemTime>,
     /// Only the claims between you and this member.
@@ -257,27 +256,21 @@ async fn remit(member: &Member, arguments: Remitting) -> anyhow::Result<()> {
     }
     let directory = directory.map(|path| crate::files::read(&path, Directory::from_json));
     let directory = directory.transpose()?.unwrap_or_default();
-    let seconds = member.client.now().date().duration_since(SystemTime::UNIX_EPOCH)?.as_secs();
-    let now = SystemTime::UNIX_EPOCH + Duration::from_secs(seconds + 1);
-    let period = since.unwrap_or(SystemTime::UNIX_EPOCH)..before.unwrap_or(now);
-    let utc = humantime::format_rfc3339(now);
-    ensure!(period.start.max(period.end) <= now, "the period is not over: it is now {utc}");
-    ensure!(period.start <= period.end, "--since is later than --before");
     if let Some(name) = &with {
         ensure!(
             member.charter().member_named(name).is_some(),
             "the charter has no member called {name}"
         );
     }
-    let snapshot = snapshot_after(&member.client, period.end).await?;
-    let all = match paths.is_empty() {
-        true => x12::remittances(&snapshot, period.clone(), with.as_deref(), &directory).await,
-        false => x12::unposted(&snapshot, period.end, with.as_deref(), &directory, posted).await,
-    };
-    let all = all.map_err(advised)?;
-    write(&file, &String::from_iter(all.iter().map(|remitted| remitted.text.as_str())))?;
+    let posted = (!paths.is_empty()).then_some(posted);
+    let remit = Remit { since, before, with, directory, posted };
+    let keep =
+        |all: &[Remitted]| write(&file, &String::from_iter(all.iter().map(|it| it.text.as_str())));
+    let written = remit.write(&member.client, member.options(), keep).await;
+    let Written { remittances: all, end } =
+        written.map_err(|error| error.downcast().map_or_else(|it| it, advised))?;
 
-    let next = humantime::format_rfc3339(period.end).to_string();
+    let next = humantime::format_rfc3339(end).to_string();
     if member.json {
         let form = |Remitted { between, advices, cents, .. }: &Remitted| json!({ "insurer": between.payer, "hospital": between.provider, "claims": advices, "paid_cents": cents });
         return Ok(say_json(
@@ -288,9 +281,9 @@ async fn remit(member: &Member, arguments: Remitting) -> anyhow::Result<()> {
         let claims = count(*advices as u64, "claim");
         say(format!("{payer} to {provider}: {claims}, {} paid", dollars(*cents)))?;
     }
-    if directory.members.is_empty() && !all.is_empty() {
+    if remit.directory.members.is_empty() && !all.is_empty() {
         say("It has no NPI or payer id. If your billing system needs them, give --directory.")?;
     }
     let (written, file) = (count(all.len() as u64, "remittance"), file.display());
-    Ok(say(format!("Wrote {written} to {file}. For the next, give --since {next}."))?)
+    Ok(say(format!("Wrote {written} to {file}. To write the same again, give --before {next}."))?)
 }

@@ -27,7 +27,8 @@ pub struct Remitted {
 
 /// An 835 for each insurer and payee, of what was paid, denied, refunded or voided in `period`, which must be
 /// over in `snapshot`. With `only`, it is of the claims to which that member is a party as well.
-/// An 837's NPI and payer id are repeated only if `directory` lists them for its claim's parties.
+///
+/// It remembers nothing, so it suits checking another party's 835s. Those to post come from [`Remit`](super::Remit).
 pub async fn remittances(
     snapshot: &Snapshot,
     period: Range<SystemTime>,
@@ -38,7 +39,7 @@ pub async fn remittances(
 }
 
 /// The same for all time up to `end`, but only of what differs from all the 835s that have been `posted`.
-pub async fn unposted(
+pub(super) async fn unposted(
     snapshot: &Snapshot,
     end: SystemTime,
     only: Option<&str>,

@@ -161,10 +161,29 @@ impl Desk {
         self.said("get account/m7 --as m7").trim().parse().unwrap()
     }
 
+    /// The 835s of all time, which it also leaves in `out`: those of each earlier period again, and then the next.
+    #[track_caller]
+    pub fn remit_all(&self, flags: &str) -> String {
+        let (mut all, mut since, out) =
+            (String::new(), "1970-01-01".to_owned(), self.folder.path().join("out"));
+        loop {
+            let words = format!("x12 remit out --since {since}{flags}");
+            let output = self.run(&words);
+            let error = String::from_utf8(output.stderr).unwrap();
+            let end = error.split_once("Z to ").and_then(|(_, rest)| rest.lines().next());
+            assert!(output.status.success() || end.is_some(), "{error}");
+            end.inspect(|end| drop(self.said(&format!("{words} --before {end}"))));
+            all += &fs::read_to_string(&out).unwrap();
+            let Some(end) = end else { break };
+            since = end.into();
+        }
+        fs::write(out, &all).unwrap();
+        all
+    }
+
+    #[track_caller]
     pub fn remitted(&self, id: &str) -> Vec<String> {
-        self.said("x12 remit out");
-        let text = fs::read_to_string(self.folder.path().join("out")).unwrap();
-        text.lines().filter(|line| line.starts_with(id)).map(String::from).collect()
+        self.remit_all("").lines().filter(|line| line.starts_with(id)).map(String::from).collect()
     }
 
     /// Backs the first replica up into `backups`, until the export has `sign` in it.

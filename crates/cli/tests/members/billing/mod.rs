@@ -21,6 +21,7 @@ mod matching;
 mod origins;
 mod owed;
 mod paying;
+mod periods;
 mod places;
 mod plans;
 mod reloading;

@@ -165,12 +165,10 @@ fn a_lost_payment_that_is_made_again_is_remitted_once() {
         Vec::from_iter(all.map(|it| format!("{} {}", it[1], it[4])))
     };
 
-    let said =
-        new.said("x12 remit rest --posted posted posted --directory directory --json --as m7");
+    new.said("x12 remit rest --posted posted posted --directory directory --as m7");
     assert_eq!(advices("rest"), ["A -1000", "B -400", "B 500", "D 200"]);
     new.settle(&claims[0]);
-    let since = said.parse::<Value>().unwrap()["next_since"].take();
-    new.said(&format!("x12 remit next --since {} --as m7", since.as_str().unwrap()));
+    new.said("x12 remit next --as m7");
     assert_eq!(advices("next"), ["A 1000"]);
     new.said("x12 remit none --posted next rest posted");
     assert_eq!(advices("none"), [""; 0]);

@@ -50,8 +50,7 @@ fn where_an_837_has_other_codes_and_ids_the_835_gives_the_ledgers() {
     desk.settle(CLAIM);
 
     let bare = desk.remitted("").concat();
-    desk.said("x12 remit out --directory directory");
-    let all = std::fs::read_to_string(desk.folder.path().join("out")).unwrap();
+    let all = desk.remit_all(" --directory directory");
     for all in [&bare, &all] {
         assert!(all.contains(number) && !all.contains("W2002"), "{all}");
         assert!(all.contains("SVC*HC:73721*1000*1000**1*HC:G0463~"), "{all}");
@@ -78,7 +77,7 @@ fn posted(segments: &[String]) -> Vec<(String, i64)> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn each_refund_is_in_the_835_of_its_own_period_for_good() {
-    let (desk, mut since) = (Desk::open(), String::from("2020-01-01"));
+    let (desk, mut since) = (Desk::open(), String::from("1970-01-01"));
     let claim = desk.bill("x12", file("B1", &[&scan("A", 1, "", 1000)]));
     let refund = |words| desk.said(&format!("claim refund {claim} {words} --as m7"));
     let dollars = |all: &[String]| Vec::from_iter(posted(all).into_iter().map(|it| it.1));
@@ -98,10 +97,12 @@ async fn each_refund_is_in_the_835_of_its_own_period_for_good() {
     desk.said(&format!("claim void {claim} --as m7"));
     assert_eq!((dollars(&next_835(&desk, &mut since).0), desk.balance()), (vec![-450], 0));
 
-    desk.said(&format!("x12 remit again --since 2020-01-01 --before {first_end} --as m7"));
+    desk.said(&format!("x12 remit again --before {first_end} --as m7"));
     let again = std::fs::read_to_string(desk.folder.path().join("again")).unwrap();
     assert_eq!(Vec::from_iter(again.lines()), first);
-    assert!(desk.remitted("PLB")[0].ends_with("*-1000~"));
+    let offset =
+        |it: &String| it.trim_end_matches('~').rsplit('*').next().unwrap().parse::<i64>().unwrap();
+    assert_eq!(desk.remitted("PLB").iter().map(offset).sum::<i64>(), -1_000);
     assert_eq!(checked_total(&desk), 100_000);
 }
 
@@ -323,7 +324,7 @@ fn an_835_names_its_parties_from_the_claim_or_the_directory_and_is_valid_without
     };
     assert_eq!(parties(""), "N1*PR*m0~N4*UNKNOWN***US~N1*PE*m7*FI*000000000~");
     assert_eq!(
-        parties(" --directory directory"),
+        parties(" --directory directory --as m7"),
         "N1*PR*m0~N4*UNKNOWN***US~N1*PE*m7*XX*1234567893~"
     );
     desk.settle(&desk.bill("x12", file("B1", &[&scan("A", 1, "", 1000)])));

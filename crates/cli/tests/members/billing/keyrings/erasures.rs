@@ -152,7 +152,7 @@ async fn what_a_patient_owes_of_a_shared_amount_is_remitted_after_an_erasure() {
 /// Only the hospital has erased anything.
 fn assert_remit_alike(desk: &Desk) {
     let insurers = desk.remitted("CAS");
-    desk.said("x12 remit out --as m7");
+    desk.remit_all(" --as m7");
     let hospitals = fs::read_to_string(desk.folder.path().join("out")).unwrap();
     assert_eq!(Vec::from_iter(hospitals.lines().filter(|it| it.starts_with("CAS"))), insurers);
 }

@@ -59,8 +59,11 @@ impl Postings {
     }
 
     fn post(&mut self, office: &Office) {
-        let since = self.since.as_ref().map_or(String::new(), |it| format!(" --since {it}"));
-        let said = office.said(&format!("x12 remit out{since} --json --as m7"));
+        if self.since.is_none() {
+            office.desk.refuses("x12 remit out --as m7", "from before a lost shard");
+        }
+        let since = self.since.as_deref().unwrap_or("1970-01-01");
+        let said = office.said(&format!("x12 remit out --since {since} --json --as m7"));
         self.since = said.parse::<Value>().unwrap()["next_since"].as_str().map(String::from);
         let text = fs::read_to_string(office.desk.folder.path().join("out")).unwrap();
         let mut insurer = "";

@@ -1,0 +1,94 @@
+//! Each payment is in the 835s under one trace number, however they are asked for.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use serde_json::Value;
+
+use super::desk::Desk;
+
+/// The dollars of each trace number in these files, as a billing system would post them.
+fn posted(desk: &Desk, files: &[&str]) -> Vec<u32> {
+    let (mut all, mut dollars) = (BTreeMap::new(), 0);
+    for file in files {
+        for segment in fs::read_to_string(desk.folder.path().join(file)).unwrap().lines() {
+            match Vec::from_iter(segment.split('*'))[..] {
+                ["BPR", _, paid, ..] => dollars = paid.parse().unwrap(),
+                ["TRN", _, trace, ..] => {
+                    assert_eq!(*all.entry(trace.to_owned()).or_insert(dollars), dollars)
+                }
+                _ => {}
+            }
+        }
+    }
+    let mut all = Vec::from_iter(all.into_values());
+    all.sort_unstable();
+    all
+}
+
+fn pay(desk: &Desk, hospital: &str, dollars: u8) {
+    let claim = format!("claim/r0/W1001/{hospital}/m0/{dollars}");
+    let line = format!("73721={dollars},1,2026-01-{dollars:02}");
+    desk.said(&format!(
+        "claim submit {claim} --line {line} --reference A{dollars} --as {hospital}"
+    ));
+    desk.settle(&claim);
+}
+
+/// Gives the period's end.
+fn remit(desk: &Desk, words: &str) -> String {
+    let said: Value = desk.said(&format!("x12 remit {words} --json")).parse().unwrap();
+    said["next_since"].as_str().unwrap().into()
+}
+
+#[test]
+fn an_835_begins_where_the_last_ended_with_each_member_and_an_exact_period_is_written_again() {
+    let desk = Desk::open();
+    desk.said("claim contract m6 73721=1200");
+    desk.said("claim accept m0 --as m6");
+    let pay_both =
+        |dollars| [("m7", dollars), ("m6", dollars + 10)].map(|it| pay(&desk, it.0, it.1));
+    pay_both(1);
+    let first = remit(&desk, "first");
+    pay_both(2);
+    remit(&desk, "one --with m6");
+    pay_both(3);
+    let last = remit(&desk, "last");
+    let all = ["first", "one", "last"].map(|it| posted(&desk, &[it]));
+    assert_eq!(all, [vec![1, 11], vec![12], vec![5, 13]]);
+
+    let read = |name| fs::read(desk.folder.path().join(name)).unwrap();
+    for (file, period) in [
+        ("first", format!("--since 1970-01-01 --before {first}")),
+        ("last", format!("--before {last}")),
+    ] {
+        remit(&desk, &format!("again {period}"));
+        assert_eq!(read("again"), read(file));
+    }
+    for period in
+        ["--since 2020-01-01", "--before 2020-01-01", &format!("--since {first} --with m7")]
+    {
+        desk.refuses(&format!("x12 remit refused {period}"), "partly overlaps");
+    }
+    assert!(!desk.folder.path().join("refused").exists());
+}
+
+#[test]
+fn no_payment_is_lost_with_a_file_or_numbered_twice_by_two_programs_at_once() {
+    let desk = Desk::open();
+    pay(&desk, "m7", 1);
+    desk.refuses("x12 remit no/such/folder", "cannot write");
+    pay(&desk, "m7", 2);
+    remit(&desk, "first");
+    assert_eq!(posted(&desk, &["first"]), [1, 2]);
+
+    pay(&desk, "m7", 4);
+    std::thread::scope(|scope| {
+        for words in ["a", "b", "c --with m7"] {
+            let desk = &desk;
+            scope.spawn(move || remit(desk, words));
+            std::thread::sleep(std::time::Duration::from_millis(600));
+        }
+    });
+    assert_eq!(posted(&desk, &["a", "b", "c"]), [4]);
+}
