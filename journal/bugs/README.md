@@ -448,3 +448,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [442. `import` counted blank lines as imported](442-blank-lines-imported.md)
 - [427. Replacing a member's key locked the parts that its gateway had encrypted](427-old-parts-locked.md)
 - [428. Claims from before a member's first rotation could not be erased alone](428-claims-before-a-keyring.md)
+- [417. Care in 2072 was paid, and a line with no day was priced by the day of billing](417-care-in-the-future.md)
+- [418. A request only to validate a Claim billed it, and `If-None-Exist` was ignored](418-dry-run-billed.md)
+- [419. Each `x12 remit` reported all payments again, under a new trace number](419-remittance-repeats.md)
+- [420. A listing's bound was compared as text, and a FHIR search refused ordinary times](420-bounds-as-text.md)
