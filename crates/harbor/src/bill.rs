@@ -19,7 +19,7 @@ use crate::operations::keep;
 use crate::pseudonyms::require_hidden;
 use crate::submitting::fetch_terms;
 use crate::x12;
-use crate::{Claim, ClaimId, Dated, Error, Operation, Story, Submit, Version, fhir};
+use crate::{Claim, ClaimId, Dated, Error, Operation, Story, Submit, Version, fhir, survey};
 
 const UNNUMBERED: &str = "an 837I replacement or void needs its claim's number in REF*F8: that is the 835's CLP07, and \
     the end of the claim's key";
@@ -202,6 +202,7 @@ impl Bill {
         if !is_plain || self.refusal.is_some() || self.copy_of.is_some() {
             return self.run(transaction).await;
         }
+        survey::NOTES.require(transaction).await?;
         self.entry.delivery.note(transaction.client(), Options::default()).await?;
         let nested = transaction.nest().await?;
         let billed = self.open(nested.transaction()).await?;
@@ -518,6 +519,7 @@ impl Operation for Bill {
     type Output = Billed;
 
     async fn perform(&self, transaction: &Transaction) -> Result<Billed, Error> {
+        survey::NOTES.require(transaction).await?;
         // In a transaction of its own, since that note must stand even if this bill is refused.
         self.entry.delivery.note(transaction.client(), Options::default()).await?;
         if self.purpose == Purpose::Original {

@@ -15,7 +15,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::bill::Purpose;
 use crate::notes::Name;
-use crate::{Bill, Billed, Bills, Error, Obstacles, Operation, fhir};
+use crate::{Bill, Billed, Bills, Error, Obstacles, Operation, fhir, survey};
 
 /// The most originals in one transaction, and the most bytes of their documents.
 pub(crate) const TOGETHER: usize = 64;
@@ -154,6 +154,11 @@ impl Filing {
         let (client, pace) = (client.clone(), pace());
         let (obstacles, saved_alone) = Default::default();
         Filing { client, options, all, obstacles, pace, seems_new: true.into(), saved_alone }
+    }
+
+    /// Refuses a whole file, where each of its bills would be refused until the [upgrade](crate::upgrade) has run.
+    pub async fn require_upgraded(client: &Client, options: Options) -> Result<(), Error> {
+        survey::NOTES.require_ahead(client, options).await
     }
 
     /// Saves them, and gives the outcome of each, in their order. One that fails stops no other.

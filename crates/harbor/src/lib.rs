@@ -48,6 +48,7 @@ mod survey;
 mod tables;
 pub mod traces;
 mod unknown;
+pub mod upgrade;
 pub mod x12;
 
 pub use account::later::After;
@@ -88,7 +89,6 @@ pub use seats::{HospitalSeat, check_seats, hospital_seats};
 pub use story::{Dated, Inquire, Source, Story, StoryForm, Version};
 pub use subjects::Subject;
 pub use submitting::Submit;
-pub use survey::survey;
 pub use tables::{
     AUDITOR, HOSPITAL, INSURER, admit_auditors, claims_tables, keep_contracts_everywhere, tables,
 };

@@ -104,8 +104,8 @@ pub(crate) enum Note<'a> {
     Alias(Name),
     /// One of an account's claims to any plan, which are numbered from 0.
     Plan(Name, u32),
-    /// How far the [survey](crate::survey) that began anew at this time had come. They are numbered from 0.
-    Survey(u64, u32),
+    /// That stored claims to one insurer have this number, though their references differ.
+    SharedNumber(Name),
     /// The stored key of a claim in this region. It names a patient, so it is kept there, in [`FILED`].
     Key(&'a str, Pointer),
     /// The time and the total of one of a claim's refunds that has left no trace, as either party's 835 has found it.
@@ -149,19 +149,12 @@ impl<'a> Note<'a> {
         borsh::from_slice(&bytes).map(Some).map_err(|_| Error::Malformed("note"))
     }
 
-    /// The last of a series that is numbered from 0, which is found by doubling strides, and how many there are.
+    /// See [`last_of`].
     pub async fn last<T: BorshDeserialize>(
         transaction: &Transaction,
         numbered: impl Fn(u32) -> Note<'a>,
     ) -> Result<(Option<T>, u32), Error> {
-        let (mut last, mut count, mut stride) = (None, 0, 1);
-        while stride > 0 {
-            match numbered(count + stride - 1).read(transaction).await? {
-                Some(next) => (last, count, stride) = (Some(next), count + stride, stride * 2),
-                None => stride /= 2,
-            }
-        }
-        Ok((last, count))
+        last_of(|number| numbered(number).read(transaction)).await
     }
 
     pub fn write(
@@ -189,4 +182,18 @@ impl<'a> Note<'a> {
             None => self.write(transaction, &value),
         }
     }
+}
+
+/// The last of a series that is numbered from 0, which is found by doubling strides, and how many there are.
+pub(crate) async fn last_of<T, E: Into<Error>, Read: Future<Output = Result<Option<T>, E>>>(
+    read: impl Fn(u32) -> Read,
+) -> Result<(Option<T>, u32), Error> {
+    let (mut last, mut count, mut stride) = (None, 0, 1);
+    while stride > 0 {
+        match read(count + stride - 1).await.map_err(Into::into)? {
+            Some(next) => (last, count, stride) = (Some(next), count + stride, stride * 2),
+            None => stride /= 2,
+        }
+    }
+    Ok((last, count))
 }

@@ -14,6 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::try_join;
 use ledgerline_client::{Transaction, Value};
 
+pub(crate) use self::counting::DEDUCTIBLES;
 use self::deductible::Taken;
 use crate::days::{DAY, Span};
 use crate::{

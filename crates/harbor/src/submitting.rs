@@ -15,7 +15,7 @@ use crate::pseudonyms::require_hidden;
 use crate::tables::declares;
 use crate::{
     Cents, Claim, ClaimId, Contract, Dated, Day, Error, FeeSchedule, Line, OfferNumber, Operation,
-    Record, Stage, Status, bodies, origin, story, x12,
+    Record, Stage, Status, bodies, origin, story, survey, x12,
 };
 
 /// The hospital bills the insurer, and learns how much the contract allows.
@@ -196,9 +196,13 @@ impl Operation for Submit {
         self.reference.as_ref().filter(|it| !it.trim().is_empty()).ok_or(Error::NoAccount)?;
         let dated = self.dated(Day::of(transaction.client().now().date()));
         let draft = dated.draft();
+        if x12::posted_number(&draft).is_some() {
+            survey::NOTES.require(transaction).await?;
+        }
         let is_namesake = x12::is_namesake(transaction, &draft, &[], &self.claim.payer).await?;
         let allowed = self.file(transaction, Claim { is_namesake, ..draft }, &[]).await?;
         if self.mark.is_none() && self.reference.is_some() && has_nights(&dated.lines) {
+            survey::NOTES.require(transaction).await?;
             let place = self.place.or(self.left.as_ref().map(|_| 2));
             let entry = Claim { place, ..dated.draft() };
             let id = &self.claim.clone().revealed(transaction.vault()).await?;

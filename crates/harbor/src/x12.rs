@@ -20,7 +20,7 @@ use crate::delivery::{Arrival, Entry, Known, Made, Tally};
 use crate::notes::Name;
 use crate::{Bill, ClaimId, Delivery, Directory, Line, Patient, Submit, Units};
 
-pub(crate) use accounts::{is_namesake, is_of_one_account, number};
+pub(crate) use accounts::{is_namesake, is_of_one_account, number, posted_number};
 pub(crate) use decisions::second_level;
 pub use remit::{Remit, Written};
 pub use remitting::{Remitted, remittances};

@@ -127,6 +127,8 @@ pub fn problem(error: Error) -> Problem {
         | Error::NoLeft(_)
         | Error::OldCharter(_)
         | Error::NoKeyring(_)
+        | Error::NotUpgraded
+        | Error::FirstLevel
         | Error::Expelled(_)
         | Error::RunningOff(_)
         | Error::SameInsurer => ProblemType::Denied,

@@ -3,6 +3,7 @@
 mod disclosing;
 mod running;
 mod showing;
+mod upgrading;
 
 use anyhow::ensure;
 use ledgerline_client::{Key, Listed, Listing};
@@ -118,6 +119,8 @@ enum Action {
         #[arg(value_name = "DOLLARS", value_parser = parse_dollars)]
         amount: Cents,
     },
+    /// As either: bring your stored claims up to this release, once. Run it again to resume.
+    Upgrade(upgrading::Arguments),
     /// As either: see how far a claim has got.
     Show(Named),
     /// As either: see all that has happened to a claim and its corrections.
@@ -361,6 +364,10 @@ pub async fn run(member: &Member, Arguments { action, saving }: Arguments) -> an
         Action::Run(arguments) => {
             clerk.saving.refuse("a run has many transactions, and is safe to repeat")?;
             running::run(member, arguments).await
+        }
+        Action::Upgrade(arguments) => {
+            clerk.saving.refuse("an upgrade has many transactions, and is safe to repeat")?;
+            upgrading::run(member, arguments).await
         }
         Action::Refund { claim: Named { id }, amount } => {
             let (key, refund) = (id.refund_key(), Refund { claim: id, amount, note: Vec::new() });

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::{Arc, mpsc};
 
 use futures::StreamExt;
-use ledgerline_harbor::{Billed, Bills, Delivery, Error, Filing, survey};
+use ledgerline_harbor::{Billed, Bills, Delivery, Error, Filing};
 use tokio::runtime::Handle;
 
 use super::member::Member;
@@ -12,10 +12,10 @@ use crate::failure::Failure;
 
 pub type Outcomes = mpsc::IntoIter<Result<Vec<Billed>, Error>>;
 
-/// What must be noted before any of a `delivery` is saved.
+/// What must hold, and be noted, before any of a `delivery` is saved.
 pub async fn prepare(member: &Member, delivery: &Delivery) -> Result<(), Error> {
-    delivery.note(&member.client, member.options()).await?;
-    survey(&member.client, member.options()).await
+    Filing::require_upgraded(&member.client, member.options()).await?;
+    delivery.note(&member.client, member.options()).await
 }
 
 /// Keeps the error with which a file is to end, and returns any other. That is its last, unless that would hide

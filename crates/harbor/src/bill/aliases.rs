@@ -7,8 +7,7 @@ use ledgerline_client::Transaction;
 
 use crate::delivery::Arrival;
 use crate::notes::{Name, Note, Pointer, alias};
-use crate::survey::unnoted_before;
-use crate::{Bill, Claim, ClaimId, Day, Error, Record, Story, fhir, opened};
+use crate::{Bill, Error, Story, fhir};
 
 impl Bill {
     /// Where a Claim's names are to be noted. It fails if another claim is this one, under one of them.
@@ -28,7 +27,7 @@ impl Bill {
             return Ok(free);
         }
         let names = BTreeSet::from_iter(self.aliases.iter().copied().chain([self.name]));
-        let mut namesakes = self.unnoted_namesakes(transaction, &names).await?;
+        let mut namesakes = Vec::new();
         for name in names {
             let mut alias = alias(name, self.id());
             while let Some(noted) = Note::Alias(alias).read::<Pointer>(transaction).await? {
@@ -59,33 +58,5 @@ impl Bill {
         let has_an_id = story.claims().any(|it| fhir::id_of(&it.document).is_some());
         let is_another = has_an_id && self.has_new_id(story);
         story.latest().void.is_none() && (name == self.name || (has_its_lines && !is_another))
-    }
-
-    /// The patient's originals that have one of these `names` as a second one, of those that may have no note of it.
-    /// A gateway and Python make no [survey](crate::survey), so this reads the claims themselves.
-    async fn unnoted_namesakes(
-        &self,
-        transaction: &Transaction,
-        names: &BTreeSet<Name>,
-    ) -> Result<Vec<(Name, ClaimId)>, Error> {
-        let (vault, mut all) = (transaction.vault(), Vec::new());
-        let days = self.submit.lines.iter().map(|it| it.date.as_ref()?.parse::<Day>().ok());
-        // Care is not billed before its day has begun somewhere.
-        let is_old = |end: &_| {
-            let since = days.min().flatten().and_then(|day| day.start().duration_since(*end).ok());
-            since.is_none_or(|since| since < crate::days::DAY)
-        };
-        let end = unnoted_before(transaction.client().charter()).filter(is_old);
-        let Some(end) = end else { return Ok(all) };
-        let rows =
-            transaction.scan_aside(self.id().stored(vault).await?.prefix(Claim::NAME)).await?;
-        for row in rows.into_iter().filter(|it| it.stamp.ts.date() < end) {
-            let claim = Claim::from_value(&opened(vault, &row.key, row.value).await?.0);
-            let original = claim.filter(|it| it.replaces.is_none() && it.mark.is_some());
-            let Some((claim, id)) = original.zip(ClaimId::from_key(&row.key)) else { continue };
-            let its = fhir::other_names(&claim.document).into_iter();
-            all.extend(its.filter(|it| names.contains(it)).map(|name| (name, id.clone())));
-        }
-        Ok(all)
     }
 }

@@ -1,81 +1,78 @@
-//! Finding what has been met of a deductible that an earlier release gave, or took from.
+//! An insurer's pass of the [upgrade](crate::upgrade), which notes the rulings that earlier releases did not.
+//!
+//! From then on a plan's record names every ruling that holds some of its deductibles.
 
-use std::time::SystemTime;
-
-use futures::{StreamExt, TryStreamExt, stream, try_join};
-use ledgerline_client::Transaction;
+use futures::try_join;
+use ledgerline_client::{Level, Transaction};
 
 use super::Plan;
 use crate::amending::deductible_in;
-use crate::listing::contracts;
 use crate::operations::require;
-use crate::story::lineage;
-use crate::{Cents, ClaimId, CoverageId, Error, Record, Response, Source, Stage, Status, origin};
+use crate::story::{self, lineage};
+use crate::upgrade::{Pass, Visit};
+use crate::{Error, INSURER, Response, Stage, Status, origin};
 
-const SCANS_AT_ONCE: usize = 128;
+pub(crate) const DEDUCTIBLES: Pass = Pass {
+    name: "deductibles",
+    role: INSURER,
+    needless_from: Level::THIRD,
+    visit: |visit| Box::pin(note_ruling(visit)),
+};
+
+async fn note_ruling(visit: &Visit<'_>) -> Result<Option<String>, Error> {
+    let id = &visit.id;
+    if !matches!(visit.stage, Stage::Approved | Stage::Paid | Stage::Voided) {
+        return Ok(None);
+    }
+    let read = |it| async move { story::find::<Response>(&it, id.response_key()).await };
+    let shows = deductible_in(visit.sealed.read(read).await?.map(|it| it.record));
+    if shows == 0 {
+        return Ok(None);
+    }
+    let work = |transaction: Transaction| async move {
+        let coverage = id.coverage();
+        let (plan, status, mut lineage) = try_join!(
+            Plan::read(&transaction, &coverage),
+            require::<Status>(&transaction, id.status_key()),
+            lineage(&transaction, id),
+        )?;
+        origin::restore_times(&transaction, id, &mut lineage).await?;
+        let billed = lineage[lineage.len() - 1].at;
+        if let Some(mut plan) = plan.filter(|_| status.stage != Stage::Reversed)
+            && !plan.has_noted(id)
+            && plan.may_be_held_unnoted(plan.usual(billed))
+        {
+            plan.note_as_shown(id, shows, billed);
+            plan.save(&transaction);
+        }
+        Ok(None)
+    };
+    visit.transact(work).await
+}
 
 impl Plan {
-    /// Sees that the deductible of `periods`, which are one enrolment, has a known whole, and a note of each ruling.
+    /// Refuses, if rulings that have yet to be noted may hold some of the deductible of any of these `periods`.
+    pub async fn require_noted(
+        &self,
+        transaction: &Transaction,
+        periods: &[usize],
+    ) -> Result<(), Error> {
+        match periods.iter().any(|period| self.may_be_held_unnoted(*period)) {
+            true => DEDUCTIBLES.require(transaction).await,
+            false => Ok(()),
+        }
+    }
+
+    /// Sees that the deductible of `periods`, which are one enrolment, has a known whole.
     pub async fn count_met(
         &mut self,
         transaction: &Transaction,
         periods: &[usize],
     ) -> Result<(), Error> {
-        let Some(&last) = periods.last().filter(|last| self.may_be_held_unnoted(**last)) else {
-            return Ok(());
-        };
-        let mut unnoted = Vec::new();
-        if periods != [self.periods.len() - 1] || !self.is_as_enrolled(transaction).await? {
-            let mut parties = Vec::new();
-            for CoverageId { region, patient, payer } in self.id.aliases(transaction.vault()) {
-                let any = ClaimId { region, patient, payer, provider: String::new(), id: 0 };
-                let contracts = contracts(transaction.client()).into_iter();
-                parties
-                    .extend(contracts.map(|it| ClaimId { provider: it.provider, ..any.clone() }));
-            }
-            let found = Vec::from_iter(parties.iter().map(|it| self.unnoted(transaction, it)));
-            unnoted = stream::iter(found).buffered(SCANS_AT_ONCE).try_concat().await?;
-        }
-        for (id, shows, billed) in unnoted {
-            self.note_as_shown(&id, shows, billed);
-        }
-        if !self.is_counted(last) {
+        self.require_noted(transaction, periods).await?;
+        if periods.last().is_some_and(|last| !self.is_counted(*last)) {
             self.count(periods);
         }
         Ok(())
-    }
-
-    /// Whether no ruling has written its record since the last enrolment.
-    async fn is_as_enrolled(&self, transaction: &Transaction) -> Result<bool, Error> {
-        let keys = (self.id.coverage_key(), self.id.deductible_key());
-        let (coverage, terms) = try_join!(transaction.dated(keys.0), transaction.dated(keys.1))?;
-        let loaded_before = origin::loaded_before(transaction.charter());
-        Ok(self.id.aliases(transaction.vault()).len() == 1
-            && !transaction.has_written(&self.id.deductible_key())
-            && coverage
-                .zip(terms)
-                .is_some_and(|(one, other)| one.at == other.at && one.at >= loaded_before))
-    }
-
-    /// The rulings between these `parties` that hold some deductible and have no note, with how much, and when each was
-    /// billed. They are read aside, since any new one writes the plan's record.
-    async fn unnoted(
-        &self,
-        transaction: &Transaction,
-        parties: &ClaimId,
-    ) -> Result<Vec<(ClaimId, Cents, SystemTime)>, Error> {
-        let mut found = Vec::new();
-        for row in transaction.scan_aside(parties.prefix(Response::NAME)).await? {
-            let shows = deductible_in(Response::from_value(&row.value));
-            if let Some(id) =
-                ClaimId::from_key(&row.key).filter(|id| shows > 0 && !self.has_noted(id))
-                && require::<Status>(transaction, id.status_key()).await?.stage != Stage::Reversed
-            {
-                let mut lineage = lineage(transaction, &id).await?;
-                origin::restore_times(transaction, &id, &mut lineage).await?;
-                found.push((id, shows, lineage[lineage.len() - 1].at));
-            }
-        }
-        Ok(found)
     }
 }

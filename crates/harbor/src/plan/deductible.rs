@@ -154,7 +154,7 @@ impl Plan {
 
     /// The period that had last been made when a claim was first `billed`. Its deductible is the one that a
     /// response shows, unless something else is noted.
-    fn usual(&self, billed: SystemTime) -> usize {
+    pub(super) fn usual(&self, billed: SystemTime) -> usize {
         self.periods.iter().rposition(|period| period.since <= micros(billed)).unwrap_or(0)
     }
 

@@ -24,6 +24,16 @@ pub(crate) fn number(claim: &Claim) -> Option<String> {
     (account.chars().count() <= ledgerline_x12::ACCOUNT_CHARACTERS).then(|| account.into())
 }
 
+/// The number by which a claim is known among its hospital's claims to one insurer.
+///
+/// A typed claim needs only its patient's shard, so it takes no part unless its document makes the number differ
+/// from its reference.
+pub(crate) fn posted_number(claim: &Claim) -> Option<String> {
+    let account = written_account(&account(claim)?);
+    let is_plain = claim.document.is_empty() || claim.reference.as_ref() == Some(&account);
+    (claim.mark.is_some() || !is_plain).then_some(account)
+}
+
 /// Whether two claims have one number, in whichever forms and systems.
 pub(crate) fn is_of_one_account(one: &Claim, other: &Claim) -> bool {
     number(one).is_some_and(|it| Some(it) == number(other))
@@ -31,21 +41,13 @@ pub(crate) fn is_of_one_account(one: &Claim, other: &Claim) -> bool {
 
 /// Whether a `claim` has the number of a reference that none of its `earlier` versions had. If no one has that number,
 /// it is now its own.
-///
-/// A typed claim needs only its patient's shard, so it takes no part unless its document makes the number differ
-/// from its reference.
 pub(crate) async fn is_namesake(
     transaction: &Transaction,
     claim: &Claim,
     earlier: &[Dated<Claim>],
     payer: &str,
 ) -> Result<bool, Error> {
-    let Some(account) = account(claim).map(|it| written_account(&it)) else { return Ok(false) };
-    if claim.mark.is_none()
-        && (claim.document.is_empty() || claim.reference.as_ref() == Some(&account))
-    {
-        return Ok(false);
-    }
+    let Some(account) = posted_number(claim) else { return Ok(false) };
     let note = Note::Posting(Name::of_all(&(payer, account)));
     let name = |it: &Claim| Name::of_all(&it.reference);
     match note.read::<Name>(transaction).await? {

@@ -4,16 +4,14 @@ mod later;
 
 use std::time::{Duration, SystemTime};
 
-use ledgerline_client::Level;
 use ledgerline_cluster::Plan;
 use ledgerline_harbor::{ClaimId, Operation, Void, claims_tables, traces};
 use ledgerline_protocol::MemberId;
 use serde_json::{Value, json};
 
 use super::desk::{CLAIM, Desk, file, replacing, resource, scan};
-use super::reloading::{exported, load};
+use super::reloading::exported;
 use crate::client::links::{Wire, member_behind};
-use crate::common::changes::amend;
 
 /// A line's segments, and its dollars.
 type Charge = (String, u32);
@@ -344,11 +342,11 @@ fn an_entry_of_another_provider_kind_or_place_leaves_the_claim_that_has_its_acco
 }
 
 /// `m1` knows the patient by another id.
-fn with_second_insurer() -> Desk {
+pub(super) fn with_second_insurer() -> Desk {
     add_second_insurer(Desk::open())
 }
 
-fn add_second_insurer(desk: Desk) -> Desk {
+pub(super) fn add_second_insurer(desk: Desk) -> Desk {
     desk.said("claim contract m7 73721=1200 --as m1");
     desk.said("claim accept m1 --as m7");
     desk.said("claim enrol r0 Z9 --as m1");
@@ -388,39 +386,6 @@ fn no_note_outside_a_patients_region_has_the_key_of_a_claim() {
         notes.map(|it| it.parse::<Value>().unwrap()["value"].to_string().len()).sum::<usize>()
     });
     assert!(sizes[0] > 0 && sizes[1] == 2 * sizes[0], "{sizes:?}");
-}
-
-/// They come in as an older build's would: without notes, before this one's first file, and between that and level 2.
-#[tokio::test(flavor = "multi_thread")]
-async fn claims_that_were_stored_without_notes_are_not_billed_again() {
-    let old = with_second_insurer();
-    let first = |account: &str| file(account, &[&scan(account, 1, "", 1850)]);
-    let named = |names: &[&str]| {
-        let mut claim = resource("", 100);
-        claim["identifier"] =
-            names.iter().map(|it| json!({ "system": "urn:claims", "value": it })).collect();
-        claim
-    };
-    let at_first_level = Plan { level: Some(Level::FIRST), ..Plan::default() };
-    let mut new = add_second_insurer(Desk::open_on(old.cluster.founded_again(&at_first_level)));
-    let mut loaded = Vec::new();
-    for (account, trace, name, hospital) in [("A", "T1", "F1", "m5"), ("B", "T2", "F2", "m6")] {
-        old.bill("x12", first(account));
-        old.bill("fhir", named(&[trace, name]));
-        old.said(&format!("claim contract {hospital} 99213=1"));
-        let mut lines = exported(&old, &["claim", "status"], &format!("contract/m0/{hospital}"));
-        lines.retain(|it| !loaded.contains(it));
-        new = load(new, account, &lines);
-        loaded.extend(lines);
-        if account == "B" {
-            amend(&new.cluster, |terms| terms.level = Level::SECOND).await;
-        }
-        rejects(&new, &first(account).replace("60054", "70000"), "m0 is billed");
-        assert_eq!(new.submit("fhir", named(&[name])), [Value::Null; 0]);
-    }
-    // Nor does another claim get the number by which one of them is posted.
-    let other = paid(&new, &first("T1"));
-    assert!(new.remitted("CLP")[0].starts_with(&format!("CLP*{}*", number(&other))));
 }
 
 #[test]

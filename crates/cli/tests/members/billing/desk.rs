@@ -55,6 +55,15 @@ impl Desk {
         desk
     }
 
+    /// Has both insurers and the hospital run the upgrade step.
+    pub fn upgrade(&self) {
+        std::thread::scope(|scope| {
+            for member in ["m0", "m1", "m7"] {
+                scope.spawn(move || self.said(&format!("claim upgrade --as {member}")));
+            }
+        });
+    }
+
     /// Writes the directory, with these fields in place of the usual ones.
     pub fn list(&self, fields: Value) {
         let mut directory = json!({

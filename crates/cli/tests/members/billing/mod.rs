@@ -33,6 +33,7 @@ mod secondary;
 mod secrecy;
 mod stored;
 mod truth;
+mod upgrade;
 
 use ledgerline_cluster::Plan;
 

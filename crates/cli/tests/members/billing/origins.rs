@@ -53,6 +53,7 @@ fn load(desk: &Desk, lines: impl IntoIterator<Item = Value>) {
 
 async fn put_rules_in_force(desk: &Desk) {
     amend(&desk.cluster, |terms| terms.tables = claims_tables(false)).await;
+    desk.upgrade();
 }
 
 #[tokio::test(flavor = "multi_thread")]

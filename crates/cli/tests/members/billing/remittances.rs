@@ -447,20 +447,3 @@ fn a_correction_by_hand_is_remitted_to_the_npi_that_billed() {
     let all = std::fs::read_to_string(desk.folder.path().join("out")).unwrap();
     assert!(all.contains("XX*1234567893"), "{all}");
 }
-
-/// Each comes from a consortium of its own, and so without a note, as an earlier release stored them.
-#[test]
-#[should_panic(expected = "bug 291:")]
-fn two_claims_with_no_notes_do_not_share_their_account_number_in_two_835s() {
-    use super::reloading::{exported, load};
-
-    let (old, mut since) = (Desk::open(), String::from("2020-01-01"));
-    let desk = old.founded_again();
-    desk.settle(&desk.bill("fhir", resource("77", 100)));
-    let first = posted(&next_835(&desk, &mut since).0);
-    let claim = old.bill("x12", file("B1", &[&scan("77", 1, "", 300)]));
-    let desk = load(desk, "older", &exported(&old, &["claim", "status"], "status/"));
-    desk.settle(&claim);
-    let second = posted(&next_835(&desk, &mut since).0);
-    assert!(first[0].0 != second[0].0, "bug 291: two references have one CLP01");
-}

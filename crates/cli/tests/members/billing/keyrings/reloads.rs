@@ -130,6 +130,7 @@ async fn a_list_that_a_reload_has_set_back_has_no_claim_sent_under_an_erased_key
         .replace("~LX", "~SBR*P*18*******CI~CAS*CO*45*850~CAS*PR*2*200~AMT*D*800~LX")
         + "~LX*2~SV1*HC:73721*150*UN*1***1~DTP*472*D8*20270105";
     let claim = claim.replace("CLM*A*1850", "CLM*A*2000").replace("*45*850", "*45*1000");
+    new.said("claim upgrade --as m7 --skip-locked");
     new.bill("x12", file("B1", &[&claim]).replace("SBR*P*18*G", "SBR*S*18*G"));
     new.refuses("claim run adjudicate", "1 claim skipped");
     assert!(new.said("claim history claim/r0/ada/m5/m0/1").contains("adjudicated"));

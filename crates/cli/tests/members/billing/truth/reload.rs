@@ -60,6 +60,7 @@ impl Remains {
         }
         amend(&office.desk.cluster, |terms| terms.tables = ledgerline_harbor::tables()).await;
         office.said("charter fetch --charter cluster/charter.toml --key cluster/keys/m7.key");
+        office.desk.upgrade();
         office.desk.list(directory(self.clerks.iter().map(|it| &it.history.patient)));
         (office, self.clerks)
     }
