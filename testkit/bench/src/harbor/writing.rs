@@ -132,17 +132,20 @@ impl Record {
     ) -> Result<(), harbor::Error> {
         match *self {
             Record::Plan(plan) => {
-                // Nothing reads the `details`. They give each record the size that the workload calls for.
-                let (plan, details) = (names.stored_plan(plan), filler(random, 2 * NOTE_BYTES));
-                let coverage = harbor::Coverage { active: true, details: details.clone() };
-                let deductible = harbor::Deductible {
-                    remaining: random.random_range(DEDUCTIBLES),
-                    coinsurance_percent: 20,
-                    details,
+                let (remaining, details) = (random.random_range(DEDUCTIBLES), Vec::new);
+                let enrol = harbor::Enrol {
+                    plan: names.plan(plan),
+                    coverage: harbor::Coverage { active: true, details: details() },
+                    deductible: harbor::Deductible {
+                        remaining,
+                        coinsurance_percent: 20,
+                        details: details(),
+                    },
+                    days: Default::default(),
+                    place: None,
                 };
-                // A first enrolment, with no reads, so that hundreds load in one round of voting.
-                transaction.put(plan.coverage_key(), coverage.to_value());
-                transaction.put(plan.deductible_key(), deductible.to_value());
+                // Each is another patient's, so a batch's enrolments need not wait for each other's reads.
+                enrol.perform(transaction).await?;
             }
             Record::Offer { payer, provider } => {
                 let fees = PROCEDURES.map(|code| (code.to_string(), random.random_range(FEES)));
