@@ -7,7 +7,7 @@ use borsh::BorshSerialize;
 use futures::try_join;
 use ledgerline_client::{Key, Transaction};
 
-use crate::amending::{release_unnoted, reverse_from};
+use crate::amending::reverse_from;
 use crate::contracts::Offered;
 use crate::days::MIDNIGHT;
 use crate::document::Shown;
@@ -19,8 +19,7 @@ use crate::story::{opened_claim, opened_lineage};
 use crate::tables::declares;
 use crate::{
     Cents, Claim, ClaimId, Contract, Dated, Day, Denial, Error, FeeSchedule, Group, LineRuling,
-    Operation, Reason, Record, Response, Ruling, Source, Stage, Status, bodies, origin, pricing,
-    x12,
+    Operation, Reason, Record, Response, Ruling, Stage, Status, bodies, origin, pricing, x12,
 };
 
 /// X12's reason codes.
@@ -246,7 +245,7 @@ impl Adjudicate {
     ) -> Result<(Claim, Response, Vec<String>), Error> {
         let id = &self.claim.stored(transaction.vault()).await?;
         let coverage = id.coverage();
-        let ((mut lineage, offer), status, mut plan, _) = try_join!(
+        let ((mut lineage, offer), status, mut plan) = try_join!(
             async {
                 let lineage = opened_lineage(transaction, id).await?;
                 let key = id.contract().offer_key(lineage[0].record.offer);
@@ -254,8 +253,6 @@ impl Adjudicate {
             },
             require::<Status>(transaction, id.status_key()),
             Plan::read(transaction, &coverage),
-            // So that its time takes no round trip of its own.
-            transaction.dated(origin::of_claim(id)),
         )?;
         expect(&status, Stage::Submitted)?;
         let times = origin::restore_times(transaction, id, &mut lineage).await?;
@@ -290,10 +287,8 @@ impl Adjudicate {
             doubts.extend(case.doubt(transaction, id, plan).await?);
             let periods = plan.periods_of(&lineage, &case.shown.days, billed);
             let periods = Vec::from_iter(periods.into_iter().flatten());
+            plan.require_noted(transaction, &periods).await?;
             plan.release_voided(transaction, &id.provider, &periods).await?;
-            if periods.iter().any(|period| plan.may_be_held_unnoted(*period)) {
-                release_unnoted(transaction, id, plan, &reversal).await?;
-            }
         }
 
         let (mut lines, taken) = plan
@@ -312,7 +307,6 @@ impl Adjudicate {
                 &mut lines,
             );
         }
-        let shows = lines.iter().map(|line| line.deductible).sum();
         let needs_document = found.is_some() || case.shown.not_covered.iter().any(|it| *it > 0);
         let document = self.document.clone();
         let keeps_account = claim.reference.is_none()
@@ -334,7 +328,7 @@ impl Adjudicate {
         reversal.save(transaction);
         duplicates.save(transaction);
         if let Some(plan) = &mut plan {
-            plan.note(id, taken, shows, billed);
+            plan.note(id, taken);
             plan.save(transaction);
         }
         let ruling = response.ruling();

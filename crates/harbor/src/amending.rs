@@ -6,7 +6,6 @@
 use std::time::SystemTime;
 
 use borsh::BorshSerialize;
-use futures::future::try_join_all;
 use futures::try_join;
 use ledgerline_client::{Key, Transaction};
 use ledgerline_x12::Room;
@@ -282,34 +281,4 @@ pub(crate) async fn reverse_from(
 
 pub(crate) fn deductible_in(response: Option<Response>) -> Cents {
     response.iter().flat_map(|response| &response.lines).map(|line| line.deductible).sum()
-}
-
-/// Gives a `plan` back what is held by voided claims that it has no note of, between the parties of `id`. Those of the
-/// `reversal` have given theirs.
-pub(crate) async fn release_unnoted(
-    transaction: &Transaction,
-    id: &ClaimId,
-    plan: &mut Plan,
-    reversal: &Reversal,
-) -> Result<(), Error> {
-    // A patient has far fewer voids than claims, and most have none.
-    if transaction.scan_aside(id.prefix(Voided::NAME)).await?.is_empty() {
-        return Ok(());
-    }
-    let mut rows = transaction.scan_aside(id.prefix(Status::NAME)).await?;
-    rows.retain(|row| Status::from_value(&row.value).is_some_and(|it| it.stage == Stage::Voided));
-    let mut ids = Vec::from_iter(rows.iter().filter_map(|row| ClaimId::from_key(&row.key)));
-    ids.retain(|id| !plan.has_noted(id) && !reversal.claims.contains(id));
-    let responses = Vec::from_iter(ids.iter().map(|id| transaction.get_aside(id.response_key())));
-    for (id, response) in ids.iter().zip(try_join_all(responses).await?) {
-        let shows = deductible_in(response.and_then(|it| Response::from_value(&it)));
-        if shows > 0
-            && require::<Status>(transaction, id.status_key()).await?.stage == Stage::Voided
-        {
-            let mut lineage = lineage(transaction, id).await?;
-            origin::restore_times(transaction, id, &mut lineage).await?;
-            plan.release(id, shows, lineage[lineage.len() - 1].at);
-        }
-    }
-    Ok(())
 }

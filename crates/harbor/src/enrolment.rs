@@ -88,9 +88,7 @@ impl Enrol {
             }
         }
         let earlier = plan.periods.len() - 1;
-        if self.days != Days::default() {
-            plan.give(earlier, grant);
-        }
+        plan.give(earlier, grant);
         // One with no end lasts until another takes over, and does not come back.
         for number in (0..earlier).filter(|_| last >= today) {
             if plan.periods[number].active && plan.bounds(number).0 <= plan.bounds(earlier).0 {

@@ -19,6 +19,22 @@ pub fn loaded_before(charter: &Charter) -> SystemTime {
     first_with_rules.map_or(Timestamp(u64::MAX), Charter::begins).date()
 }
 
+/// The origin at `key` of a record that bears the time `at`. One that was written after the last loading has none, so
+/// nothing is read for it.
+async fn read(
+    source: &impl Source,
+    key: Key,
+    at: SystemTime,
+) -> Result<Option<Dated<Value>>, Error> {
+    let is_closed = |version: &&Charter| {
+        version.terms().tables.iter().all(|it| it.name() != "origin" || it.write.is_empty())
+    };
+    match source.charter().chain().take_while(is_closed).last() {
+        Some(first) if at >= first.begins().date() => Ok(None),
+        _ => source.dated(key).await,
+    }
+}
+
 /// The key of a record's origin, if its time bears on money. It cannot if that key is too long, since the plan's
 /// deductible or the claim's status would be too.
 pub fn key_of(key: &Key, value: &Value) -> Option<Key> {
@@ -62,7 +78,7 @@ pub(crate) async fn time(
     key: Key,
     at: SystemTime,
 ) -> Result<SystemTime, Error> {
-    Ok(earliest(at, source.dated(key).await?))
+    Ok(earliest(at, read(source, key, at).await?))
 }
 
 /// What is known of when a claim's versions were submitted.
@@ -85,7 +101,8 @@ pub(crate) async fn restore_times(
     let numbers = Vec::from_iter([id.id].into_iter().chain(earlier));
     let (mut earliest, mut known, mut is_unknown) = (Vec::new(), SystemTime::UNIX_EPOCH, false);
     for (version, number) in lineage.iter_mut().zip(numbers).rev() {
-        let origin = first_time(version.at, source.dated(of_claim(&id.numbered(number))).await?);
+        let origin = read(source, of_claim(&id.numbered(number)), version.at).await?;
+        let origin = first_time(version.at, origin);
         is_loaded |= origin.is_some() || version.at < loaded_before;
         let time = origin.or(Some(version.at).filter(|at| *at >= loaded_before));
         match time {

@@ -11,8 +11,8 @@ use ledgerline_client::Transaction;
 use super::{Plan, micros};
 use crate::{Cents, ClaimId, CoverageId, Error};
 
-/// How many rulings are noted for one period if their responses tell the same. Each costs later rulings a read.
-const NOTED: usize = 256;
+/// How many of its hospital's voids a ruling may have among its keys. It reads any more aside.
+const VOIDS_IN_PART: usize = 256;
 
 /// No provider has this name.
 const AS_SAVED: &str = "/";
@@ -158,25 +158,15 @@ impl Plan {
         self.periods.iter().rposition(|period| period.since <= micros(billed)).unwrap_or(0)
     }
 
-    /// Notes what a ruling has `taken` of each period's deductible, of which its response `shows` so much.
-    pub fn note(
-        &mut self,
-        id: &ClaimId,
-        taken: BTreeMap<usize, Cents>,
-        shows: Cents,
-        billed: SystemTime,
-    ) {
-        let usual = self.usual(billed);
-        let taken = Vec::from_iter(taken.into_iter().filter(|(_, cents)| *cents > 0));
-        let count = self.taken.iter().filter(|it| it.is_ruling_in(&[usual])).count();
-        if count < NOTED || taken != [(usual, shows)] {
-            self.taken.extend(taken.into_iter().map(|(period, cents)| Taken {
-                provider: id.provider.clone(),
-                claim: id.id,
-                period: period as u32,
-                cents,
-            }));
-        }
+    /// Notes what a ruling has `taken` of each period's deductible.
+    pub fn note(&mut self, id: &ClaimId, taken: BTreeMap<usize, Cents>) {
+        let taken = taken.into_iter().filter(|(_, cents)| *cents > 0);
+        self.taken.extend(taken.map(|(period, cents)| Taken {
+            provider: id.provider.clone(),
+            claim: id.id,
+            period: period as u32,
+            cents,
+        }));
     }
 
     /// No more comes back than the deductible has, if it has been lowered since.
@@ -199,19 +189,13 @@ impl Plan {
     }
 
     /// Whether rulings that have no note may hold some of a period's deductible.
-    pub fn may_be_held_unnoted(&self, period: usize) -> bool {
+    pub(super) fn may_be_held_unnoted(&self, period: usize) -> bool {
         let known = self.periods[period].deductible.remaining.saturating_add(self.held(period));
         self.whole(period).is_none_or(|whole| whole.cents > known)
     }
 
-    pub fn has_noted(&self, id: &ClaimId) -> bool {
+    pub(super) fn has_noted(&self, id: &ClaimId) -> bool {
         self.taken.iter().any(|it| it.claim == id.id && it.provider == id.provider)
-    }
-
-    /// Like [`restore`](Self::restore), ahead of the claim's reversal, which then finds nothing.
-    pub fn release(&mut self, id: &ClaimId, shows: Cents, billed: SystemTime) {
-        self.restore(id, shows, billed);
-        self.note_as_shown(id, 0, billed);
     }
 
     /// Gives back what voided claims hold of these `periods`' deductibles. Their reversals then find nothing to restore.
@@ -226,12 +210,12 @@ impl Plan {
         let sharing = Vec::from_iter(periods.iter().flat_map(|it| self.sharing(*it)));
         let holds = |place: &usize| self.taken[*place].is_ruling_in(&sharing);
         let places = Vec::from_iter((0..self.taken.len()).filter(holds));
-        let void = |place: usize| {
+        let void = |(number, &place): (usize, &usize)| {
             let (CoverageId { region, patient, payer }, it) = (self.id.clone(), &self.taken[place]);
             let claim =
                 ClaimId { region, patient, provider: it.provider.clone(), payer, id: it.claim };
             async move {
-                match claim.provider == hospital {
+                match claim.provider == hospital && number < VOIDS_IN_PART {
                     // It has only just been ruled on, so the calls of a batch need no round trip each.
                     _ if transaction.has_written(&claim.response_key()) => Ok(None),
                     true => transaction.get(claim.void_key()).await,
@@ -240,7 +224,8 @@ impl Plan {
             }
         };
         let voids =
-            futures::future::try_join_all(Vec::from_iter(places.iter().copied().map(void))).await?;
+            futures::future::try_join_all(Vec::from_iter(places.iter().enumerate().map(void)))
+                .await?;
         for (place, _) in places.into_iter().zip(voids).filter(|(_, void)| void.is_some()) {
             let cents = std::mem::take(&mut self.taken[place].cents);
             self.give_back(self.taken[place].period as usize, cents);
@@ -308,7 +293,7 @@ mod tests {
     #[test]
     fn and_it_finds_a_rulings_note_under_the_period_that_is_in_force() {
         let mut plan = with_left(200);
-        plan.note(&claim(), [(0, 300)].into(), 300, SystemTime::UNIX_EPOCH);
+        plan.note(&claim(), [(0, 300)].into());
         plan.count(&[0]);
         plan.periods.append(&mut with_left(500).periods);
         plan.give(1, plan.grant(Some(0), 500));

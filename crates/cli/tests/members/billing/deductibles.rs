@@ -3,14 +3,21 @@
 use ledgerline_client::{Options, Transaction};
 use ledgerline_cluster::Plan;
 use ledgerline_harbor::{
-    Adjudicate, Cents, ClaimId, Coverage, Day, Days, Deductible, Enrol, Operation, claims_tables,
+    Adjudicate, Cents, ClaimId, Coverage, Day, Days, Deductible, Enrol, Line, Operation, Ruling,
+    Submit, claims_tables,
 };
 
 use super::desk::{CLAIM, Desk};
+use crate::common::exchange::{Exchange, PROCEDURE, save, write};
 use crate::common::{PATIENCE, TestCluster, eventually};
 
 fn claim(id: u8) -> String {
     format!("claim/r0/W1001/m7/m0/{id}")
+}
+
+/// Another for each `id`.
+fn day(id: u64) -> String {
+    format!("2025-{:02}-{:02}", 1 + id / 28, 1 + id % 28)
 }
 
 /// The dollars that the patient owes of a new claim for so many.
@@ -44,6 +51,7 @@ fn an_enrolment_that_is_given_again_keeps_what_has_been_met() {
 }
 
 /// Leaves the plan's record as an earlier release would, with no note of any ruling, and perhaps not its `whole`.
+/// Then runs the upgrade.
 async fn forget_what_was_met(desk: &Desk, whole: bool) {
     let key = &ClaimId::from_key(&CLAIM.replace("W1001", "ada").into())
         .unwrap()
@@ -60,6 +68,7 @@ async fn forget_what_was_met(desk: &Desk, whole: bool) {
     };
     let options = Options { timeout: PATIENCE, ..Options::default() };
     desk.cluster.client(0).await.transact_with(options, forget).await.unwrap();
+    desk.said("claim upgrade --from-the-start");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -96,6 +105,39 @@ fn what_a_voided_claim_took_goes_to_the_next_though_it_has_not_been_reversed() {
     assert_eq!(owes(&desk, 2, 1200, day), 500);
     assert!(desk.said(&format!("claim reverse {CLAIM}")).contains("restored $0.00"));
     assert_eq!(owes(&desk, 3, 1200, day), 0);
+}
+
+/// The hospital voids with its own software, which tells Harbor nothing.
+#[tokio::test(flavor = "multi_thread")]
+async fn so_does_what_the_last_of_hundreds_took() {
+    let cluster = TestCluster::start(&Plan::default());
+    let exchange = Exchange::open(&cluster).await;
+    let (claim, count) = (|id| exchange.claim("r0", "ada", id), 260);
+    exchange.cover(&claim(0).coverage(), true, 100 * count as Cents).await;
+    let bill = |id| Submit {
+        reference: Some(format!("A{id}")),
+        ..Submit::new(claim(id), vec![Line { date: Some(day(id)), ..Line::new(PROCEDURE, 100) }])
+    };
+    let owed = async |id| {
+        save(&exchange.hospital, bill(id)).await.unwrap();
+        save(&exchange.insurer, Adjudicate::new(claim(id))).await.unwrap().value
+    };
+    let all = Ruling::Approved { insurer_owes: 0, patient_owes: 100, adjustment: 0 };
+    for id in 0..count {
+        assert_eq!(owed(id).await, all);
+    }
+    let last = exchange.stored_claim("r0", "ada", count - 1);
+    let void = |transaction: &Transaction| {
+        transaction.create(last.void_key(), "returned=0 replaced_by=none");
+        transaction.put(last.status_key(), "stage=voided");
+    };
+    write(&exchange.hospital, void).await.unwrap();
+    cluster.wait_until_sealed();
+    assert_eq!(owed(count).await, all);
+    assert_eq!(
+        owed(count + 1).await,
+        Ruling::Approved { insurer_owes: 80, patient_owes: 20, adjustment: 0 }
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

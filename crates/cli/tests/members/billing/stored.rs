@@ -9,7 +9,7 @@
 //! - Offer 2 cuts the fee to $900.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use ledgerline_client::TableTerms;
+use ledgerline_client::{Level, TableTerms};
 use ledgerline_cluster::Plan;
 use serde_json::{Value, json};
 
@@ -44,7 +44,8 @@ async fn stored() -> Desk {
         false => table,
     };
     let tables = first_tables().into_iter().map(open).collect();
-    let cluster = TestCluster::start(&Plan { tables, ..Plan::default() });
+    let cluster =
+        TestCluster::start(&Plan { tables, level: Some(Level::SECOND), ..Plan::default() });
     let (insurer, hospital) = (cluster.client(0).await, cluster.client(7).await);
     let lines = include_str!("stored/records.ndjson").lines();
     let lines = Vec::from_iter(lines.map(|line| line.parse::<Value>().unwrap()));
@@ -82,6 +83,7 @@ fn owed(desk: &Desk, claim: &str) -> [Value; 2] {
 }
 
 fn settle_all(desk: &Desk) {
+    desk.upgrade();
     let claim = |id: u8| format!("claim/r0/W1001/m7/m0/{id}");
     desk.said(&format!("claim pay {}", claim(2)));
     assert_eq!(owed(desk, &claim(3)), [96_000, 24_000], "by its own offer and enrolment");
@@ -133,6 +135,10 @@ async fn a_stored_claim_that_is_voided_and_billed_anew_meets_the_deductible() {
     adopt(&desk, tables.concat()).await;
     desk.said("claim void claim/r0/W1001/m7/m0/1 --as m7");
     desk.said(&format!("claim submit {claim} --line 73721=1850,1,2027-01-04 --as m7"));
+    desk.refuses(&format!("claim adjudicate {claim}"), "must first run `ledgerline claim upgrade`");
+    for options in ["", " --from-the-start"] {
+        desk.said(&format!("claim upgrade{options}"));
+    }
     assert_eq!(
         owed(&desk, claim),
         [56_000, 34_000],
