@@ -77,6 +77,8 @@ pub use ledgerline_protocol::{
 };
 pub use ledgerline_secrecy as secrecy;
 pub use ledgerline_transport::{FileError, read_charter, read_key, read_revocation};
+#[doc(hidden)]
+pub use link::{Asked, Meter};
 pub use link::{Commit, RangeRead, on_behalf_of};
 pub use vault::{
     Draft, FormerRole, NotSaved, SETTLING, Vault, VaultError, decrypt_parts, past_records,

@@ -147,6 +147,12 @@ impl Client {
         self.link().lanes.all().iter().map(|driver| driver.verifications()).sum()
     }
 
+    /// Counts this client's reads from now on, which slows them.
+    #[doc(hidden)]
+    pub fn meter(&self) -> &crate::Meter {
+        self.link().meter.get_or_init(Default::default)
+    }
+
     /// One replica's word on itself, unchecked.
     pub async fn health(&self, replica: ReplicaId) -> Result<Health, Error> {
         self.link().driver().health(replica).await

@@ -75,6 +75,12 @@ impl Link {
         target: Target,
         reading: &Reading,
     ) -> Result<Answer, Error> {
+        let Some(meter) = self.meter.get() else { return self.ask(target, reading).await };
+        let is_scan = matches!(target, Target::Range { .. });
+        Box::pin(meter.count(is_scan, self.ask(target, reading))).await
+    }
+
+    async fn ask(self: &Arc<Self>, target: Target, reading: &Reading) -> Result<Answer, Error> {
         let Reading { breadth, at, deadline, .. } = *reading;
         self.learn_charter_by(deadline).await?;
         in_time(deadline)?;

@@ -17,6 +17,7 @@ pub(crate) struct Link {
     pub currency: Currency,
     pub clock: Arc<Clock>,
     pub lanes: Lanes,
+    pub meter: std::sync::OnceLock<super::Meter>,
 }
 
 impl Link {
@@ -26,7 +27,8 @@ impl Link {
         };
         let (chain, clock) = (Arc::new(SharedChain::new(charter).speaking(levels)), Arc::default());
         let lanes = Lanes::spawn(&chain, &clock, key)?;
-        Ok(Arc::new(Link { member, chain, currency: Currency::default(), clock, lanes }))
+        let (currency, meter) = Default::default();
+        Ok(Arc::new(Link { member, chain, currency, clock, lanes, meter }))
     }
 
     pub fn charter(&self) -> &Arc<Charter> {

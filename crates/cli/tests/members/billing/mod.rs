@@ -4,6 +4,7 @@ mod accounts;
 mod chains;
 mod clocks;
 mod console;
+mod costs;
 mod days;
 mod deductibles;
 mod desk;
