@@ -160,6 +160,7 @@ impl Current {
         }
         let Some(charter) = current else {
             ensure!(terms.succeeds.is_none(), "this changes a charter. Name that with --charter");
+            ensure!(!terms.level.is_first(), "level 1 is too old to found a consortium at");
             terms.require_effect(None)?;
             return Ok(Arc::new(Charter::new(terms.clone())?));
         };

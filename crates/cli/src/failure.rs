@@ -122,6 +122,9 @@ impl Failure {
             | Error::Interleaved
             | Error::EmptyIdempotencyKey => advised(Exit::Denied, ""),
             Error::Stranger => advised(Exit::Denied, "Check that --key and --charter go together."),
+            Error::Unavailable(Outage::FirstLevel) => {
+                advised(Exit::Other, "See docs/operate/upgrading.md.")
+            }
             Error::Unavailable(Outage::TooOld(_)) => {
                 advised(Exit::Unavailable, "See docs/operate/rolling-upgrades.md.")
             }

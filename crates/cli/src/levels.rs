@@ -1,4 +1,4 @@
-//! The levels that this process speaks. Tests have it play the next build, which `ledgerline-replica` cannot.
+//! The levels that this process speaks. Tests have it play another build, which `ledgerline-replica` cannot.
 
 use std::sync::OnceLock;
 
@@ -6,8 +6,8 @@ use ledgerline_protocol::Levels;
 
 static PLAYED: OnceLock<Levels> = OnceLock::new();
 
-pub fn play_the_next_build() {
-    PLAYED.get_or_init(|| Levels::WITH_TRIAL);
+pub fn play(levels: Levels) {
+    PLAYED.get_or_init(|| levels);
 }
 
 pub fn spoken() -> Levels {

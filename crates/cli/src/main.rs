@@ -28,6 +28,7 @@ mod verify;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use ledgerline_protocol::Levels;
 use ledgerline_server::process::{self, LogFormat, VERSION};
 
 #[global_allocator]
@@ -52,6 +53,10 @@ struct Arguments {
     /// Speak the level that exists only for tests. Replicas without this vote against it.
     #[arg(long, global = true, hide = true)]
     test_as_next_build: bool,
+
+    /// Speak only level 1, so that a test can store data at that level.
+    #[arg(long, global = true, hide = true)]
+    test_as_first_build: bool,
 }
 
 #[derive(Subcommand)]
@@ -117,7 +122,9 @@ fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         ledgerline_cluster::die_with(parent)?;
     }
     if arguments.test_as_next_build {
-        levels::play_the_next_build();
+        levels::play(Levels::WITH_TRIAL);
+    } else if arguments.test_as_first_build {
+        levels::play(Levels::ONLY_FIRST);
     }
     let result = match arguments.command {
         Command::Shell(command) => return Ok(shell::run(command)),

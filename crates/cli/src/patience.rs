@@ -24,7 +24,9 @@ pub async fn patiently<T>(
 
 pub fn may_pass(error: &Error) -> bool {
     match error {
-        Error::Unavailable(Outage::Stopped | Outage::Rejected(_) | Outage::TooOld(_)) => false,
+        Error::Unavailable(
+            Outage::Stopped | Outage::Rejected(_) | Outage::TooOld(_) | Outage::FirstLevel,
+        ) => false,
         Error::Unavailable(outage) => *outage != Outage::Refused(Refusal::NotKept),
         _ => matches!(error, Error::Conflict | Error::Unknown { .. }),
     }

@@ -140,6 +140,11 @@ pub enum Outage {
     /// Trying again will not help.
     #[error("the charter's level has been raised: {0}")]
     TooOld(UnknownLevel),
+    /// Programs that would misread what this build writes may still be running. Trying again will not help.
+    #[error(
+        "nothing can be written at level 1, so first raise that with `ledgerline charter raise 2`"
+    )]
+    FirstLevel,
     /// It was shed without being sent. Try again later, and more slowly.
     #[error("more is being asked than can be served")]
     Overloaded,

@@ -19,7 +19,7 @@ use crate::story::{opened_claim, opened_lineage};
 use crate::tables::declares;
 use crate::{
     Cents, Claim, ClaimId, Contract, Dated, Day, Denial, Error, FeeSchedule, Group, LineRuling,
-    Operation, Reason, Record, Response, Ruling, Stage, Status, bodies, origin, pricing, x12,
+    Operation, Reason, Record, Response, Ruling, Stage, Status, bodies, origin, pricing,
 };
 
 /// X12's reason codes.
@@ -309,10 +309,8 @@ impl Adjudicate {
         }
         let needs_document = found.is_some() || case.shown.not_covered.iter().any(|it| *it > 0);
         let document = self.document.clone();
-        let keeps_account = claim.reference.is_none()
-            && lineage.iter().any(|it| it.record.reference.is_some())
-            && x12::second_level(transaction.client().charter())
-                <= transaction.client().now().date();
+        let keeps_account =
+            claim.reference.is_none() && lineage.iter().any(|it| it.record.reference.is_some());
         let mut response =
             Response { lines, left: found, basis: Vec::new(), keeps_account, document };
         if needs_document && declares(transaction.client(), Response::NAME, "not_covered") {

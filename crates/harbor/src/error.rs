@@ -93,10 +93,6 @@ pub enum Error {
         "this member has claims from an earlier release or a reload, so it must first run `ledgerline claim upgrade`"
     )]
     NotUpgraded,
-    #[error(
-        "the charter is at level 1, and must first be raised with `ledgerline charter raise 2`"
-    )]
-    FirstLevel,
     #[error("{0} has been expelled")]
     Expelled(String),
     #[error("{0} is running off, and has no new claims")]

@@ -37,7 +37,7 @@ pub trait Operation: Sync + BorshSerialize + Subject {
             if transaction.is_request(|| self.request()) {
                 let same = Box::pin(self.respelt(transaction.vault())).await?;
                 let others = same.iter().flat_map(|it| [it.request(), spelling(it)]);
-                transaction.respell_request(spelling(self), others.chain([self.request()]));
+                transaction.respell_request(others.chain([spelling(self)]));
             }
             let nested = transaction.nest().await?;
             let output = self.perform(nested.transaction()).await?;

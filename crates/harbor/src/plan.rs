@@ -135,22 +135,22 @@ impl Plan {
 
     /// The record holds the latest deductible. Then come its time and the earlier periods, and then every period's
     /// terms and what has been taken. What is empty at the end is left out.
-    fn encode(&self, taken: &[Taken]) -> Value {
+    fn encode(&self) -> Value {
         let (latest, earlier) = self.periods.split_last().expect("a plan has a period");
         let mut value = latest.deductible.to_value().to_vec();
-        let has_more = self.has_terms() || !taken.is_empty();
+        let has_more = self.has_terms() || !self.taken.is_empty();
         if has_more || !earlier.is_empty() {
             (latest.since, earlier).serialize(&mut value).expect("memory takes anything");
         }
         if has_more {
             let terms = Vec::from_iter(self.periods.iter().map(|period| period.terms));
-            (terms, taken).serialize(&mut value).expect("memory takes anything");
+            (terms, &self.taken).serialize(&mut value).expect("memory takes anything");
         }
         value.into()
     }
 
     pub fn save(&self, transaction: &Transaction) {
-        let value = self.encode(&self.taken_to_save());
+        let value = self.encode();
         self.id
             .aliases(transaction.vault())
             .iter()

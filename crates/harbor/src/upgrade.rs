@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_client::{
-    Charter, Client, IDEMPOTENCY_TABLE, Key, Level, Listing, Options, Transaction,
+    Charter, Client, IDEMPOTENCY_TABLE, Key, Level, Listing, Options, Outage, Transaction,
 };
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -153,7 +153,7 @@ impl Upgrade {
         mut tell: impl FnMut(Progress),
     ) -> Result<(), Error> {
         if client.governing_charter().await?.level_at(client.now()) < Level::SECOND {
-            return Err(Error::FirstLevel);
+            return Err(Error::Ledger(Outage::FirstLevel.into()));
         }
         let sealed = Renewed::new(snapshot_after(client, client.now().date()).await?);
         for pass in PASSES.iter().filter(|it| client.role() == Some(it.role)) {

@@ -128,7 +128,6 @@ pub fn problem(error: Error) -> Problem {
         | Error::OldCharter(_)
         | Error::NoKeyring(_)
         | Error::NotUpgraded
-        | Error::FirstLevel
         | Error::Expelled(_)
         | Error::RunningOff(_)
         | Error::SameInsurer => ProblemType::Denied,

@@ -46,8 +46,8 @@ const RESUME: &str = "Run the same command again: it resumes, and saves nothing 
 const OVERLAP: &str = "Two exports overlap, or one was loaded under another name. A backup from before a split \
                        needs `backup export --half`. If such a one is loaded already, found the consortium again.";
 
-const OWN_REQUESTS: &str = "At level 1, each member must import the lines under request/MEMBER/ itself. Run the same \
-                            command without those, or found the consortium again with no `level` in its outline.";
+const OWN_REQUESTS: &str = "Under this charter, each member must import the lines under request/MEMBER/ itself. Run \
+                            the same command without those, or found the consortium again.";
 
 const TORN: &str =
     "Compare the file with the ledger, and import the lines that are missing under another --name.";

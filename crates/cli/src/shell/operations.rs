@@ -33,7 +33,7 @@ pub fn advised(error: Error) -> anyhow::Error {
         Error::OldCharter(_) => {
             (Exit::Other, "Propose the same outline again: see docs/operate/amending.md.")
         }
-        Error::NotUpgraded | Error::FirstLevel => (Exit::Other, "See docs/operate/upgrading.md."),
+        Error::NotUpgraded => (Exit::Other, "See docs/operate/upgrading.md."),
         Error::Expelled(_) | Error::RunningOff(_) => (Exit::Denied, ""),
         Error::Missing(Contract::NAME) | Error::NoFee(_) | Error::NoOffer(_) => (
             Exit::NotFound,

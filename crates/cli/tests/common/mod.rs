@@ -55,13 +55,27 @@ impl TestCluster {
         TestCluster::create(plan).serving()
     }
 
-    /// The same, founded at an earlier level than this build's newest.
+    /// The same, founded at an earlier level than this build's newest. Its clients speak no later one if that is 1.
     pub fn at_level(plan: &Plan, level: Level) -> TestCluster {
         let mut cluster = TestCluster::create(plan);
         let charter = Charter::new(Terms { level, ..cluster.charter().terms().clone() }).unwrap();
         std::fs::write(cluster.charter_path(), charter.to_toml()).unwrap();
         cluster.follow(charter.into());
+        if level.is_first() {
+            cluster.client_levels = Levels::ONLY_FIRST;
+        }
         cluster.serving()
+    }
+
+    /// What has a command speak the same levels as its clients.
+    pub fn build_flag(&self) -> Option<&str> {
+        (self.client_levels == Levels::ONLY_FIRST).then_some("--test-as-first-build")
+    }
+
+    /// Takes this build's clients, and raises the level to 2.
+    pub async fn leave_first_level(&mut self) {
+        self.client_levels = Levels::BUILT;
+        changes::amend(self, |terms| terms.level = Level::SECOND).await;
     }
 
     /// Another consortium, of the same members with the same keys and keyrings.

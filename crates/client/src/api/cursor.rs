@@ -28,7 +28,7 @@ pub struct Cursor {
     /// Stands for the consortium, the member and the prefix.
     feed: Check,
     pub(crate) places: BTreeMap<ShardId, Place>,
-    /// The last build of level 1 cannot read this, so it is left out wherever as much would be presumed.
+    /// A cursor that has yet to move has none, and nor may an earlier release's.
     pub(crate) note: Option<Narrowed>,
 }
 

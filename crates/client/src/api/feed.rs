@@ -406,6 +406,8 @@ impl Feed {
     }
 
     fn note_rights(&mut self) {
-        self.cursor.note = self.client.feed_rights(&self.prefix).note(&self.cursor, self.narrowed);
+        let presumed =
+            self.client.feed_rights(&self.prefix).presume(self.resumed_at.iter().copied());
+        self.cursor.note = Some(self.narrowed.max(presumed));
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ledgerline_protocol::{Charter, Epoch, MemberId, Readable, Refusal, Timestamp, Violation};
 
-use super::cursor::{Cursor, Narrowed};
+use super::cursor::Narrowed;
 use crate::error::{Error, Expiry};
 
 /// One member's rights to one prefix, through all versions of a charter.
@@ -51,16 +51,6 @@ impl FeedRights<'_> {
         let time = |it: Epoch| self.chain.end_of(it.max(Epoch(1)) - 1) - Duration::from_micros(1);
         let is_presumed = |it: &Charter| it.level().is_first() && self.are_narrowed(it);
         reached.map(time).filter(|it| is_presumed(self.chain.at(*it))).max()
-    }
-
-    /// What a `cursor` must note, lest other rights be presumed than those under which it has moved.
-    pub fn note(&self, cursor: &Cursor, narrowed: Narrowed) -> Option<Narrowed> {
-        let rights = |time: Narrowed| time.map(|it| self.under(self.chain.at(it)));
-        let goes_without_saying = match (rights(self.presume(cursor.epochs())), rights(narrowed)) {
-            (Some(presumed), Some(had)) => presumed.includes(&had) && had.includes(&presumed),
-            (presumed, had) => presumed.is_none() && had.is_none(),
-        };
-        (!goes_without_saying).then_some(narrowed)
     }
 
     /// Takes in a page that `came` at this time. `narrowed` is when the feed last had one under narrowed rights.

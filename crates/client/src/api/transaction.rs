@@ -165,9 +165,9 @@ impl Transaction {
         self.view.idempotency.as_ref().is_some_and(|it| it.stands_for(&request()))
     }
 
-    /// Says how its request was `typed`, and how else it could have been. If any of those is saved, this is its repeat.
-    pub fn respell_request(&self, typed: Vec<u8>, others: impl Iterator<Item = Vec<u8>>) {
-        self.view.rw_set().spellings = [typed].into_iter().chain(others).collect();
+    /// Says how else its request could have been spelt. If any of those is saved, this is its repeat.
+    pub fn respell_request(&self, spellings: impl Iterator<Item = Vec<u8>>) {
+        self.view.rw_set().spellings = spellings.collect();
     }
 
     /// The committed state of each key that this attempt has read so far.

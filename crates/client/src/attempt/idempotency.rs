@@ -3,11 +3,9 @@
 //! A transaction with an idempotency key also creates a record that is named after the key, in a
 //! write-once table, so two of them cannot both be saved. The record holds a digest of the request,
 //! which tells a repeat from another request that came with the same key. If the request is the transaction's
-//! writes, then from level 2 a second digest says which of them it created.
+//! writes, then a second digest says which of them it created.
 
-use ledgerline_protocol::{
-    Charter, Digest, Hasher, IDEMPOTENCY_TABLE, Key, Level, Value, Write, encode,
-};
+use ledgerline_protocol::{Charter, Digest, Hasher, IDEMPOTENCY_TABLE, Key, Value, Write, encode};
 
 use super::options::Options;
 use super::read_write_set::ReadWriteSet;
@@ -55,7 +53,6 @@ impl Idempotency {
         charter: &Charter,
         attempt: u32,
     ) {
-        let level = charter.level();
         rw_set.created.remove(&self.record);
         rw_set.writes.remove(&self.record);
         let is_unstated = rw_set.has_read() && rw_set.failed_write.is_none();
@@ -66,16 +63,13 @@ impl Idempotency {
             return rw_set.assumed_absent.retain(|key| *key != self.record);
         }
         let of_writes = digest(&self.secret, &encode(&rw_set.writes));
-        // A build of level 1 knows a request only as it was typed.
-        let typed = rw_set.spellings.first().filter(|_| level.is_first());
-        let request = typed.map(|it| digest(&self.secret, it)).or(self.stated).unwrap_or(of_writes);
+        let request = self.stated.unwrap_or(of_writes);
         let mut value = request.0.to_vec();
-        if request == of_writes && level >= Level::SECOND {
+        if request == of_writes {
             value.extend(digest(&self.secret, &encode(&rw_set.created)).0);
         }
         let write = Write::Put(value.into());
-        // At the first level a twin would count among the transaction's keys.
-        if succeeded && level >= Level::SECOND {
+        if succeeded {
             let stored = rw_set.writes.iter().filter(|(_, write)| **write != Write::Delete);
             for twin in twins(charter, &self.record, stored.map(|(key, _)| key), attempt) {
                 rw_set.assumed_absent.push(twin.clone());

@@ -174,9 +174,12 @@ impl Retry {
                 Next::Contest { yields }
             }
             (Error::Unavailable(Outage::Overloaded | Outage::Late), _) => Next::Fail(self.cause()),
-            (Error::Unavailable(Outage::Stopped | Outage::Rejected(_) | Outage::TooOld(_)), _) => {
-                Next::Fail(error.clone())
-            }
+            (
+                Error::Unavailable(
+                    Outage::Stopped | Outage::Rejected(_) | Outage::TooOld(_) | Outage::FirstLevel,
+                ),
+                _,
+            ) => Next::Fail(error.clone()),
             (Error::Unavailable(outage), _) => {
                 if is_want_of_quorum(*outage) {
                     self.deadlines.begin_outage();

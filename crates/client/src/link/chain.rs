@@ -72,6 +72,12 @@ impl SharedChain {
         Ok(self.levels.require(level).map_err(Outage::TooOld)?)
     }
 
+    /// A consortium at level 1 can be read and amended, and that is all. Only tests play a build that speaks no other.
+    pub fn require_writable(&self, ts: Timestamp) -> Result<(), Error> {
+        let is_outgrown = self.newest().level_at(ts).is_first() && !self.levels.newest.is_first();
+        if is_outgrown { Err(Outage::FirstLevel.into()) } else { Ok(()) }
+    }
+
     fn last(&self) -> &SharedChain {
         let chains = std::iter::successors(Some(self), |chain| chain.longer.get().map(Box::as_ref));
         chains.last().expect("there is a first")

@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use ledgerline_commit::{Done, Session};
 use ledgerline_protocol::{
-    Built, Draft, Header, Level, Proof, Reason, Refusal, ShardId, Submission, Timestamp, Verified,
-    Version,
+    Built, Draft, Header, Proof, Reason, Refusal, ShardId, Submission, Timestamp, Verified, Version,
 };
 
 use super::call::Call;
@@ -67,7 +66,7 @@ impl Link {
         met_outage: bool,
     ) -> Option<Cargo> {
         let most = if met_outage { RESENT_AT_ONCE_BYTES } else { SENT_AT_ONCE_BYTES };
-        if demand.bytes <= most || self.charter().level_at(self.now()) < Level::SECOND {
+        if demand.bytes <= most {
             return None;
         }
         let submission = self.assemble(draft, self.now(), entropy).ok()?.into_submission();
@@ -88,6 +87,9 @@ impl Link {
         };
         let ts = draft.reads.values().filter_map(just_after).fold(aim, Timestamp::max);
         self.require_whole_listings(draft, ts)?;
+        if !draft.writes.is_empty() {
+            self.chain.require_writable(ts)?;
+        }
         Ok(draft.assemble(self.charter(), self.member, ts, entropy)?)
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::SystemTime;
 
-use ledgerline_protocol::{Key, Level, Timestamp};
+use ledgerline_protocol::{Key, Timestamp};
 use ledgerline_secrecy::{
     Binding, CipherKey, Context, Locked, Names, PrivateKey, Pseudonyms, Published, Secret,
 };
@@ -20,7 +20,7 @@ pub(super) fn context<'a>(peer: &'a str, gift: &'a Key) -> Context<'a> {
     Context { peer, subject: NAME_KEYS, binding: Binding { key: gift.as_str(), clear: &[] } }
 }
 
-/// From level 2, a gift may be two bodies of this size, under different keys of its holder's.
+/// A gift may be two bodies of this size, under different keys of its holder's.
 pub(super) const GIFT_BYTES: usize = 172;
 
 impl<'a> Vault<'a> {
@@ -213,18 +213,16 @@ impl<'a> Vault<'a> {
 impl Transaction {
     /// Lets `holder` make and reverse this member's pseudonyms, for good.
     ///
-    /// It is encrypted to the holder's newest secret, and from level 2 to its key file as well. At any level, the holder
+    /// It is encrypted to the holder's newest secret, and to its key file as well. The holder
     /// can [keep](Self::keep_gift) a copy that outlasts the loss of either.
     pub async fn give_pseudonyms(&self, holder: &str) -> Result<(), VaultError> {
         let (vault, gift) = (self.vault(), gift_of(self.client().name(), holder));
         if self.get(&gift).await?.is_none() {
             vault.learn_names().await?;
             let Pseudonyms(secret) = vault.own_pseudonyms()?;
-            let mut theirs = vec![vault.current(holder).await?];
-            if self.client().charter().level_at(self.client().now()) >= Level::SECOND {
-                theirs.insert(0, CipherKey::of_signing_key(&vault.signing_key(holder)?.0));
-                theirs.dedup();
-            }
+            let newest = vault.current(holder).await?;
+            let mut theirs = vec![CipherKey::of_signing_key(&vault.signing_key(holder)?.0), newest];
+            theirs.dedup();
             let copy = |key| {
                 vault.keys().encrypt(
                     [vault.identity(), key],

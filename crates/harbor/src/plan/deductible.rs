@@ -20,8 +20,7 @@ const AS_SAVED: &str = "/";
 /// What a ruling has taken of one period's deductible.
 ///
 /// One with no `provider` is that period's whole deductible, and its `claim` is the first period to have had that. One
-/// of [`AS_SAVED`] is what the periods that share it had left. The record can have no other list, since earlier releases
-/// must read it.
+/// of [`AS_SAVED`] is what the periods that share it had left. Only an earlier release wrote such.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Taken {
     provider: String,
@@ -104,11 +103,8 @@ impl Plan {
         self.join(sharing, first, whole, remaining);
     }
 
-    /// What is held is noted as the last period's. That is in force, and an earlier release gives back to no other.
     fn join(&mut self, sharing: Vec<usize>, first: u64, whole: Cents, remaining: Cents) {
         let period = *sharing.last().expect("a period has it");
-        let rulings = self.taken.iter_mut().filter(|it| it.is_ruling_in(&sharing));
-        rulings.for_each(|it| it.period = period as u32);
         self.taken.retain(|it| !it.provider.is_empty() || it.claim != first);
         self.taken.extend(sharing.into_iter().map(|period| Taken {
             provider: String::new(),
@@ -119,18 +115,7 @@ impl Plan {
         self.leave(period, remaining);
     }
 
-    /// The list as it is stored.
-    pub(super) fn taken_to_save(&self) -> Vec<Taken> {
-        let is_first = |it: &&Taken| it.provider.is_empty() && it.claim == u64::from(it.period);
-        let firsts = self.taken.iter().filter(is_first).map(|it| it.period as usize);
-        let as_saved = firsts.filter(|it| self.sharing(*it).len() > 1).filter_map(|period| {
-            let cents = self.periods.get(period)?.deductible.remaining;
-            Some(Taken { provider: AS_SAVED.into(), claim: 0, period: period as u32, cents })
-        });
-        self.taken.iter().cloned().chain(as_saved).collect()
-    }
-
-    /// An earlier release takes from one period, and gives back to one. This does the same to all that share with it.
+    /// A build of level 1 took from one period, and gave back to one. This does the same to all that share with it.
     pub(super) fn share_changes(&mut self) {
         for saved in Vec::from_iter(self.taken.extract_if(.., |it| it.provider == AS_SAVED)) {
             let (period, mut given, mut taken): (_, Cents, Cents) = (saved.period as usize, 0, 0);
@@ -280,23 +265,13 @@ mod tests {
             plan.join(vec![0], 0, 500, 200);
             plan.periods.append(&mut with_left(500).periods);
             plan.give(1, plan.grant(Some(0), 500));
-            let taken = plan.taken_to_save();
+            plan.taken.push(Taken { provider: AS_SAVED.into(), claim: 0, period: 0, cents: 200 });
             plan.periods
                 .iter_mut()
                 .zip(changed)
                 .for_each(|(it, left)| it.deductible.remaining = left);
-            let read = Plan::decode(&claim().coverage(), &plan.encode(&taken)).unwrap();
+            let read = Plan::decode(&claim().coverage(), &plan.encode()).unwrap();
             assert_eq!([0, 1].map(|it| read.periods[it].deductible.remaining), [expected; 2]);
         }
-    }
-
-    #[test]
-    fn and_it_finds_a_rulings_note_under_the_period_that_is_in_force() {
-        let mut plan = with_left(200);
-        plan.note(&claim(), [(0, 300)].into());
-        plan.count(&[0]);
-        plan.periods.append(&mut with_left(500).periods);
-        plan.give(1, plan.grant(Some(0), 500));
-        assert!(plan.taken.iter().any(|it| it.is_ruling_in(&[1]) && it.cents == 300));
     }
 }

@@ -78,6 +78,10 @@ impl Levels {
     #[doc(hidden)]
     pub const WITH_TRIAL: Levels = Levels { newest: Level::TRIAL, ..Levels::BUILT };
 
+    /// Those of this build while a test has it store data at level 1.
+    #[doc(hidden)]
+    pub const ONLY_FIRST: Levels = Levels { oldest: Level::FIRST, newest: Level::FIRST };
+
     pub fn contains(self, level: Level) -> bool {
         (self.oldest..=self.newest).contains(&level)
     }

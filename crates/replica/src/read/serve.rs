@@ -1,7 +1,7 @@
 //! Answering a read, at once or when the write that it would miss has been decided.
 
 use ledgerline_protocol::{
-    Address, Answer, Key, Level, MemberId, Part, Phase, Query, Quiet, Refusal, Reply, Subject, Tag,
+    Address, Answer, Key, MemberId, Part, Phase, Query, Quiet, Refusal, Reply, Subject, Tag,
     Target, Timestamp, Violation,
 };
 
@@ -224,10 +224,7 @@ impl Reads {
                     Some(snapshot) => cx.ledger.scan_inherited(snapshot, range, limit, reach),
                     None => cx.ledger.scan(at, range, limit, reach),
                 };
-                let may_advise = cx.charter.level_at(cx.now) >= Level::SECOND;
-                let page =
-                    scanned.ok().filter(|it| may_advise || matches!(it, Answer::Rows { .. }));
-                page.ok_or_else(|| refuse_scan(cx, read.from))?
+                scanned.map_err(|CutShort| refuse_scan(cx, read.from))?
             }
             Target::Changes(query) => Answer::Changes(Box::new(feed_page(cx, read.from, query)?)),
         };

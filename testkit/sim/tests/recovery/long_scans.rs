@@ -110,16 +110,6 @@ fn even_if_that_is_a_hundred_thousand_keys() {
 }
 
 #[test]
-#[should_panic(expected = "bug 175:")]
-fn even_at_the_first_level_whose_clients_may_not_know_of_advice() {
-    assert_eq!(
-        first_without_seals(Level::FIRST, delete_most),
-        Some(1_000),
-        "bug 175: it is refused"
-    );
-}
-
-#[test]
 fn a_liar_cannot_stop_a_reader_whose_replicas_all_give_different_advice() {
     let lies: [fn(&Key) -> String; 4] = [
         |_| format!("{PREFIX}0"),

@@ -3,7 +3,7 @@
 //! Each batch's transaction also creates a **mark**, in the member's own idempotency table, under the import's name
 //! and the batch's first line. It says how many lines the batch had, and has their digest.
 //!
-//! That table has no region, so a mark must not confirm a guess at a line. From level 2 its digest is salted with the
+//! That table has no region, so a mark must not confirm a guess at a line. Its digest is salted with the
 //! import's name, under the member's digest key if it has one. Its own key depends on no secret, so a mark is always found.
 //!
 //! A lost shard may take a batch's lines and leave its mark, or the reverse. So the mark has an empty [twin](ledgerline_client::twins)
@@ -11,7 +11,7 @@
 //! that the import is [torn].
 
 use ledgerline_client::{Client, Key, Value, VaultError};
-use ledgerline_protocol::{Digest, Hasher, IDEMPOTENCY_TABLE, Level, decode, encode};
+use ledgerline_protocol::{Digest, Hasher, IDEMPOTENCY_TABLE, decode, encode};
 
 use super::lines::Line;
 
@@ -43,7 +43,6 @@ impl Marks {
         source: Source<'_>,
     ) -> Result<Marks, VaultError> {
         let charter = client.governing_charter().await?;
-        let hides = charter.level() >= Level::SECOND;
         let is_export = !matches!(source, Source::File);
         let prefix = |is_export| {
             let mut hash = Hasher::new("import");
@@ -53,12 +52,12 @@ impl Marks {
             }
             format!("{IDEMPOTENCY_TABLE}/{}/import-{}", client.name(), hash.finish())
         };
-        let keys = match hides && !matches!(source, Source::ExportedRequests(_)) {
-            true => client.vault().digest_keys().await?,
-            false => Vec::new(),
+        let keys = match source {
+            Source::ExportedRequests(_) => Vec::new(),
+            _ => client.vault().digest_keys().await?,
         };
         let keyed = keys.iter().map(|key| key.digest(name.as_bytes()).into());
-        let salts = keyed.chain(hides.then(|| name.into())).map(Some).chain([None]).collect();
+        let salts = keyed.chain([name.into()]).map(Some).chain([None]).collect();
         // The release of level 1 named an export's marks as a file's. Such a one may also have been loaded,
         // and then the first line has not.
         let may_be_older = is_export

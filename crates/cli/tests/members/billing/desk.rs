@@ -84,6 +84,7 @@ impl Desk {
 
     pub fn command_of(&self, program: &Path, words: &str) -> Command {
         let mut command = Command::new(program);
+        command.args(self.cluster.build_flag());
         command.args(with_account(words)).current_dir(&self.folder).env_clear();
         command.env("LEDGERLINE_TIMEOUT", format!("{}s", PATIENCE.as_secs()));
         command

@@ -135,11 +135,8 @@ async fn loaded_claims_keep_their_offer_their_cover_and_their_order() {
 
 /// The `CLP01` of a correction with no reference, as an earlier release wrote them, that was paid at this `level`.
 async fn account_before_and_after_a_reload(level: Level) -> [String; 2] {
-    let old = Desk::open_under(&Plan {
-        tables: claims_tables(false),
-        level: Some(level),
-        ..Plan::default()
-    });
+    let plan = Plan { tables: claims_tables(false), ..Plan::default() };
+    let old = Desk::open_on(TestCluster::at_level(&plan, level));
     old.said(&format!("claim submit {CLAIM} --line 73721=150 --reference A7 --as m7"));
     let key = |table: &str, id: u8| format!("{table}/r0/W1001/m7/m0/{id}");
     let record = "procedures=73721 units=1000 charges=90000 offer=1 replaces=1 revision=1 place=1";
@@ -154,6 +151,19 @@ async fn account_before_and_after_a_reload(level: Level) -> [String; 2] {
     ]);
     correct.args(["create", &key("void", 1), "returned=0 replaced_by=2"]);
     succeed(correct.args(["put", &key("status", 1), "stage=voided"]));
+    if level.is_first() {
+        let ruling = "ruling=approved insurer_owes=90000 patient_owes=0 benefits=90000 deductibles=0 \
+                      coinsurances=0 adjustments=0 groups=ok reasons=-";
+        let mut rule = old.command("txn");
+        succeed(rule.args([
+            "create",
+            &key("response", 2),
+            ruling,
+            "put",
+            &key("status", 2),
+            "stage=approved",
+        ]));
+    }
     old.settle(&key("claim", 2));
     old.back_up_through("payment/r0");
     let (export, new) = (old.said("backup export backups"), open_for_loading().await);

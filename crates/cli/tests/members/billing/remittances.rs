@@ -10,7 +10,6 @@ use ledgerline_harbor::{ClaimId, Directory, Refund};
 use serde_json::{Value, json};
 
 use super::desk::{CLAIM, Desk, file, resource, scan};
-use crate::common::changes::amend;
 use crate::common::exchange::{Exchange, adjudicate, pay, save, submit, with_bare_refunds, write};
 use crate::common::tools::{repository, succeed, tool};
 use crate::common::{TestCluster, patiently};
@@ -109,7 +108,7 @@ async fn each_refund_is_in_the_835_of_its_own_period_for_good() {
 /// At level 1 an older build may write any 835, and make any refund. The second refund here is as it makes them.
 #[tokio::test(flavor = "multi_thread")]
 async fn refunds_from_before_the_second_level_are_reported_when_it_begins() {
-    let desk =
+    let mut desk =
         Desk::open_on(TestCluster::at_level(&with_bare_refunds(Plan::default()), Level::FIRST));
     let mut since = String::from("2020-01-01");
     for id in [1, 2] {
@@ -117,18 +116,19 @@ async fn refunds_from_before_the_second_level_are_reported_when_it_begins() {
         desk.settle(&format!("{CLAIM}{id}"));
         desk.said(&format!("claim refund {CLAIM}{id} 400 --as m7"));
     }
-    let mut next =
-        || Vec::from_iter(posted(&next_835(&desk, &mut since).0).into_iter().map(|it| it.1));
-    assert_eq!(next(), [1000, 1000]);
+    let mut next = |desk: &Desk| {
+        Vec::from_iter(posted(&next_835(desk, &mut since).0).into_iter().map(|it| it.1))
+    };
+    assert_eq!(next(&desk), [1000, 1000]);
     let refund = CLAIM.replace("claim", "refund");
     desk.said(&format!(
         "txn --as m7 put {refund}1 total=50000 add account/m7 -10000 add account/m0 10000"
     ));
     desk.said(&format!("claim void {CLAIM}2 --as m7"));
-    amend(&desk.cluster, |terms| terms.level = Level::SECOND).await;
-    assert_eq!((next(), desk.balance()), (vec![-1000, -1000, 500], 50_000));
+    desk.cluster.leave_first_level().await;
+    assert_eq!((next(&desk), desk.balance()), (vec![-1000, -1000, 500], 50_000));
     desk.said(&format!("claim void {CLAIM}1 --as m7"));
-    assert_eq!(next(), [-500]);
+    assert_eq!(next(&desk), [-500]);
 }
 
 #[test]

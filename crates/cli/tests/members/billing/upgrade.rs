@@ -8,7 +8,6 @@ use super::accounts::{add_second_insurer, with_second_insurer};
 use super::desk::{Desk, file, resource, scan};
 use super::reloading::{exported, load};
 use crate::common::TestCluster;
-use crate::common::changes::amend;
 
 const NOT_UPGRADED: &str = "must first run `ledgerline claim upgrade`";
 
@@ -18,8 +17,8 @@ fn at_first_level() -> Plan {
 
 /// The members of `old` in a consortium that began at level 1, with the hospital's claims and none of their notes.
 async fn raised_with_claims_of(old: &Desk) -> Desk {
-    let cluster = old.cluster.founded_again(&at_first_level());
-    amend(&cluster, |terms| terms.level = Level::SECOND).await;
+    let mut cluster = old.cluster.founded_again(&at_first_level());
+    cluster.leave_first_level().await;
     let new = add_second_insurer(Desk::open_on(cluster));
     add_claims_of(old, new, "m5")
 }
@@ -53,8 +52,12 @@ fn findings(desk: &Desk, options: &str) -> Vec<Value> {
 #[test]
 fn a_consortium_at_level_1_must_raise_that_first() {
     let desk = Desk::beside(TestCluster::start(&at_first_level()));
-    desk.refuses("claim upgrade --as m7", "`ledgerline charter raise 2`");
-    assert_eq!(desk.said("scan request/m7/ --as m7"), "");
+    for words in ["claim upgrade --as m7", "put request/m7/a b --create --as m7"] {
+        desk.refuses(words, "`ledgerline charter raise 2`");
+    }
+    desk.cluster.wait_until_sealed();
+    desk.said("backup take --data cluster/data/s0-0 --to backups");
+    assert!(!desk.said("backup export backups").contains("request/"));
 }
 
 /// The second two come from an older program that was still running, and a second run finds them.

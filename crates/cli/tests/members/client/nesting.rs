@@ -138,9 +138,8 @@ fn the_order_of_a_rulings_denials_makes_no_other_request() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn at_level_1_it_is_saved_as_the_last_release_spelt_it() {
-    let level = Some(ledgerline_protocol::Level::FIRST);
-    let cluster = TestCluster::start(&ledgerline_cluster::Plan { level, ..Default::default() });
+async fn one_that_an_earlier_release_saved_as_it_was_typed_is_still_known() {
+    let cluster = start(1);
     let exchange = Exchange::open(&cluster).await;
     let claim = exchange.claim("r0", "ada", 1);
     exchange.cover(&claim.coverage(), true, 0).await;
@@ -154,8 +153,8 @@ async fn at_level_1_it_is_saved_as_the_last_release_spelt_it() {
         let work = |it: Transaction| async move { ruling.run(&it).await };
         exchange.insurer.transact_with(options, work).await
     };
-    rule(ruling.request()).await.unwrap();
-    let repeat = rule(borsh::to_vec(&(harbor::Adjudicate::NAME, ruling)).unwrap()).await;
+    rule(borsh::to_vec(&(harbor::Adjudicate::NAME, ruling)).unwrap()).await.unwrap();
+    let repeat = rule(ruling.request()).await;
     assert!(matches!(repeat, Err(harbor::Error::Ledger(Error::AlreadySaved { .. }))));
 }
 

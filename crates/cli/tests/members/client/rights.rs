@@ -190,7 +190,8 @@ fn with_shared_memos(level: Option<ledgerline_protocol::Level>) -> TestCluster {
     let tables = MEMOS
         .replace(r#"["insurer {member}"]"#, r#"["{member}", "insurer"]"#)
         .replace("look_up", "# ");
-    TestCluster::start(&ledgerline_cluster::Plan { level, ..with_tables(1, &tables) })
+    let newest = ledgerline_protocol::Levels::BUILT.newest;
+    TestCluster::at_level(&with_tables(1, &tables), level.unwrap_or(newest))
 }
 
 async fn next_key(feed: &mut ledgerline_client::Feed) -> Result<String, Error> {
@@ -265,26 +266,27 @@ async fn so_does_a_cursor_of_level_1_that_was_kept_while_it_was_catching_up() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn once_that_has_caught_up_it_has_the_form_that_the_last_release_reads() {
+async fn so_does_one_in_the_form_that_level_1_had() {
     let cluster = with_shared_memos(Some(ledgerline_protocol::Level::FIRST));
     let (client, other) = (cluster.client(0).await, cluster.client(1).await);
-    let has_old_form = |feed: &ledgerline_client::Feed| {
-        type Body = ([u8; 8], BTreeMap<ledgerline_client::ShardId, ledgerline_protocol::Place>);
-        let bytes = hex::decode(feed.cursor().to_string()).unwrap();
-        ledgerline_protocol::decode::<Body>(&bytes[8..]).is_ok()
-    };
-    put(&other, "memo/m0/1", "x").await;
-    put(&other, "memo/m0/2", "x").await;
     amend(&cluster, |terms| terms.members[0].role = "suspended".into()).await;
     cluster.wait_until_sealed();
-    put(&other, "memo/m0/3", "x").await;
+    put(&other, "memo/m1/1", "x").await;
+    put(&other, "memo/m0/1", "x").await;
     let mut feed = client.feed("memo", Start::Oldest).await.unwrap();
     assert_eq!(next_key(&mut feed).await.unwrap(), "memo/m0/1");
-    assert!(!has_old_form(&feed));
-    for key in ["memo/m0/2", "memo/m0/3"] {
-        assert_eq!(next_key(&mut feed).await.unwrap(), key);
-    }
-    assert!(has_old_form(&feed));
+
+    type Body = ([u8; 8], BTreeMap<ledgerline_client::ShardId, ledgerline_protocol::Place>);
+    let bytes = hex::decode(feed.cursor().to_string()).unwrap();
+    let body: Body = borsh::BorshDeserialize::deserialize(&mut &bytes[8..]).unwrap();
+    let body = ledgerline_protocol::encode(&body);
+    let check = ledgerline_protocol::Hasher::new("cursor").with(&body[..]).finish();
+    let kept = Start::After(hex::encode([&check.0[..8], &body].concat()).parse().unwrap());
+
+    amend(&cluster, |terms| terms.members[0].role = "insurer".into()).await;
+    put(&other, "memo/m1/2", "x").await;
+    let next = next_key(&mut client.feed("memo", kept).await.unwrap()).await;
+    assert_eq!(next, Err(Error::Expired(ledgerline_client::Expiry::Rights)));
 }
 
 #[tokio::test(flavor = "multi_thread")]

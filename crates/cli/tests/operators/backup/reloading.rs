@@ -28,7 +28,7 @@ fn open_for_loading() -> Plan {
 fn run_in(folder: &Path, cluster: &TestCluster, words: &str) -> Output {
     let mut command = Command::new(BINARY);
     command.args(words.split(' ')).args(["--timeout=2m", "--charter"]).arg(cluster.charter_path());
-    command.current_dir(folder).output().unwrap()
+    command.args(cluster.build_flag()).current_dir(folder).output().unwrap()
 }
 
 fn export(cluster: &TestCluster) -> String {
@@ -113,12 +113,13 @@ fn a_member_that_has_no_part_in_the_loading_does_not_pay_twice() {
 /// Its tables let the loader go on writing once the charter is no longer open for loading.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_reload_that_the_last_release_began_is_resumed() {
-    let cluster = TestCluster::at_level(&open_for_loading(), Level::FIRST);
+    let mut cluster = TestCluster::at_level(&open_for_loading(), Level::FIRST);
     let line = r#"{"writes":[{"op":"add","key":"acct/m0/a","amount":-1},{"op":"add","key":"acct/m1/a","amount":1}]}"#;
     let lines = vec![Hasher::new("import line").with(line).finish()];
     let mark = encode(&(1_u64, Hasher::new("import batch").with(&lines).finish()));
     let key = format!("request/m0/import-{}-1", Hasher::new("import").with("begun").finish());
     write(&cluster.client(0).await, |it| it.create(key.as_str(), mark.clone())).await.unwrap();
+    cluster.leave_first_level().await;
     fs::write(cluster.dir().join("rows"), format!("{line}\n{line}\n")).unwrap();
     let said = |words| printed_by(&run_in(cluster.dir(), &cluster, words));
     let load = || ["import rows --name begun", "import rows", "get acct/m1/a"].map(said);

@@ -11,7 +11,7 @@ use std::process::{Command, Output};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use ledgerline_cluster::Cluster;
-use ledgerline_protocol::{MemberTerms, ReplicaId};
+use ledgerline_protocol::{MemberId, MemberTerms, Proposal, ReplicaId};
 use tempfile::TempDir;
 
 use crate::common::tools::succeed;
@@ -148,6 +148,24 @@ impl Consortium {
         });
     }
 
+    /// Nothing can be written before this.
+    fn raise(&self) {
+        let put = "ledgerline put note/r0/m4/eager yes --as m4 --idempotency-key eager";
+        assert_fails_with(&self.run(put), "`ledgerline charter raise 2`");
+        self.says("charter raise 2 --charter charter.toml --in 30s --out next.toml");
+        // Each `charter sign` would wait for the replicas that are down.
+        let mut proposal = Proposal::from_toml(&self.read("next.toml")).unwrap();
+        (0..4).for_each(|it| proposal.sign(self.cluster.member_key(MemberId(it))));
+        fs::write(self.path("next.toml"), proposal.to_toml()).unwrap();
+        self.says("charter submit next.toml --force --charter charter.toml --key keys/m0.key");
+        eventually("a write is saved", || self.run(put).status.success());
+    }
+
+    fn upgrade_claims(&self) {
+        self.says("claim upgrade --as m0");
+        self.says("claim upgrade --as m2");
+    }
+
     /// Each is what the old build printed last.
     fn assert_nothing_is_lost(&self) {
         assert_eq!(self.says("export $(cat seen/prefixes)"), self.read("seen/export"));
@@ -188,12 +206,6 @@ fn a_consortium_of_the_last_release_goes_on_with_all_that_it_had() {
     let (drained, [down, late]) = (consortium.drained(), stragglers());
     drained.iter().for_each(|replica| consortium.convert(*replica, "exports/*"));
     consortium.start(&drained);
-    // A member does not wait for the shards to serve.
-    eventually("a write is saved", || {
-        let put =
-            "ledgerline put note/r0/m4/eager yes --as m4 --idempotency-key eager --timeout 2s";
-        consortium.run(put).status.success()
-    });
     consortium.wait_until_serving([5, 5]);
     consortium.assert_nothing_is_lost();
 
@@ -204,6 +216,9 @@ fn a_consortium_of_the_last_release_goes_on_with_all_that_it_had() {
         consortium.says(&format!("receipt --proof proofs/{name}.proof"));
     }
     consortium.says("verify proofs/outcomes.proof");
+
+    consortium.raise();
+    consortium.upgrade_claims();
 
     // The mirror and the feed had seen the first claim of each region, and not the second.
     let claim = "claim/r1/ada/m2/m0/3";
@@ -297,6 +312,7 @@ fn its_own_outline_turns_encryption_on_and_claims_in_the_clear_are_still_settled
     drained.iter().for_each(|replica| consortium.convert(*replica, "exports/*"));
     consortium.start(&drained);
     consortium.wait_until_serving([5, 5]);
+    consortium.raise();
     let claim = |id: u32| format!("claim/r0/ada/m2/m0/{id}");
     let is_clear = |id| consortium.says(&format!("get {}", claim(id))).contains("knee");
     consortium.says(&format!(
@@ -309,14 +325,14 @@ fn its_own_outline_turns_encryption_on_and_claims_in_the_clear_are_still_settled
 
     fs::write(consortium.path("outline.toml"), outline_of(&consortium)).unwrap();
     consortium.says("charter propose outline.toml --charter charter.toml --in 15s --out next.toml");
-    let proposal = fs::read_to_string(consortium.path("next.toml")).unwrap();
-    let fingerprint = ledgerline_protocol::Proposal::from_toml(&proposal).unwrap().terms.digest();
+    let fingerprint = Proposal::from_toml(&consortium.read("next.toml")).unwrap().terms.digest();
     let sign = format!("charter sign next.toml --charter charter.toml --fingerprint {fingerprint}");
     (0..4).for_each(|it| drop(consortium.says(&format!("{sign} --key keys/m{it}.key"))));
     consortium.says("charter submit next.toml --charter charter.toml --key keys/m0.key");
     eventually("the change is in force", || {
         consortium.run("ledgerline keys rotate").status.success()
     });
+    consortium.upgrade_claims();
 
     consortium
         .says(&format!("claim correct {} 4 --line 99213:77=100 --document knee --as m2", claim(2)));
@@ -356,6 +372,7 @@ fn a_shard_that_cannot_start_without_an_undrained_folder_starts_once_that_drops_
     consortium.start(&working);
     consortium.wait_until_serving([5, 5]);
     consortium.assert_nothing_is_lost();
+    consortium.raise();
     consortium.says("txn put note/r0/m4/after yes put note/r1/m4/after yes --as m4");
 }
 

@@ -49,7 +49,7 @@ async fn put(transaction: Transaction) -> Result<(), Error> {
 async fn replicas_upgrade_in_turn_and_the_level_rises_with_no_failed_call() {
     let (old, new) = (Levels::BUILT, Levels::WITH_TRIAL);
     let plan = Plan::new(2, 8).with_liars(|it| ["forge", "equivocate"][usize::from(it.0)].into());
-    let mut cluster = TestCluster::start(&Plan { level: Some(Level::FIRST), ..plan });
+    let mut cluster = TestCluster::start(&Plan { level: Some(Level::SECOND), ..plan });
     let old_client = cluster.client(6).await;
     cluster.client_levels = new;
     let load = Load::start(&cluster, 200).await;
@@ -73,10 +73,8 @@ async fn replicas_upgrade_in_turn_and_the_level_rises_with_no_failed_call() {
     let mut old_feed = old_client.feed("rec/r0/quiet", Start::Now).await.unwrap();
     assert_eq!(count(&cluster, replica(0, 4), "further_slice"), 0);
 
-    for level in [Level::SECOND, Level::THIRD] {
-        amend(&cluster, |terms| terms.level = level).await;
-        load.wait_for_more(50);
-    }
+    amend(&cluster, |terms| terms.level = Level::THIRD).await;
+    load.wait_for_more(50);
     amend(&cluster, |terms| terms.level = Level::TRIAL).await;
     eventually("the old build has stopped", || cluster.dead() == [laggard]);
     assert!(cluster.last_words(laggard).contains(UPGRADE), "{}", cluster.log(laggard));
@@ -134,6 +132,38 @@ fn the_old_build_touches_nothing(cluster: &mut TestCluster, replica: ReplicaId) 
         assert_eq!(output.status.code(), Some(78), "its service is not to restart it");
         assert!(contents_of(&folder) == before);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn data_at_level_1_is_read_exported_and_restored_and_its_level_can_be_raised() {
+    let mut cluster = TestCluster::at_level(&Plan::default(), Level::FIRST);
+    let first_build = cluster.client(6).await;
+    patiently(|| first_build.transact(put)).await.unwrap();
+    cluster.wait_until_sealed();
+    cluster.client_levels = Levels::BUILT;
+    let client = cluster.client(6).await;
+    assert_eq!(client.transact(put).await.err(), Some(Outage::FirstLevel.into()));
+
+    let said =
+        |cluster: &TestCluster, words| printed_by(&run(cluster, &format!("ledgerline {words}")));
+    said(&cluster, "backup take --data data/s0-0 --to backups");
+    assert!(
+        said(&cluster, "backup export backups --charter charter.toml").contains("rec/r0/level/x")
+    );
+    cluster.kill(replica(0, 0)).unwrap();
+    fs::remove_dir_all(cluster.data_dir(replica(0, 0))).unwrap();
+    said(&cluster, "backup restore backups --data data/s0-0");
+    cluster.restart(replica(0, 0)).unwrap();
+    cluster.wait_ready().unwrap();
+    assert_eq!(patiently(|| client.get("rec/r0/level/x")).await.unwrap(), Some("value".into()));
+
+    let founding = Proposal::new(cluster.charter().terms().clone());
+    fs::write(cluster.dir().join("v1.toml"), founding.to_toml()).unwrap();
+    assert_fails_with(&run(&cluster, "ledgerline charter diff v1.toml"), "too old to found");
+
+    cluster.leave_first_level().await;
+    let client = cluster.client(6).await;
+    patiently(|| client.transact(put)).await.unwrap();
 }
 
 #[tokio::test]

@@ -333,10 +333,8 @@ async fn a_thiefs_hold_stops_no_erasure_of_enrolments() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn at_level_1_a_hospital_that_loses_its_key_file_or_its_keyring_keeps_its_pseudonyms() {
-    let desk = Desk::open_under(&Plan {
-        level: Some(ledgerline_protocol::Level::FIRST),
-        ..Plan::default()
-    });
+    let first = ledgerline_protocol::Level::FIRST;
+    let desk = Desk::open_on(crate::common::TestCluster::at_level(&Plan::default(), first));
     // m7's contract is from before its first rotation, and m6 has yet to accept its own.
     for hospital in ["m5", "m6", "m7"] {
         desk.said(&format!("keys rotate --as {hospital}"));
