@@ -29,6 +29,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [An independent check of starting, keys, sealing and the upgrade](verdicts-attack.md)
 - [Upgrading a released consortium to shard verdicts](verdicts-upgrade.md)
 - [Levels, and a retention period that can change](levels.md)
+- [One upgrade step, in place of older data's costs in every claim](upgrade-step.md)
 - [Opening a region](opening-regions.md), and [an independent check of that and of bulk receipts](regions-check.md)
 - [Splitting a shard](splitting-shards.md), and [an independent check of it](splitting-check.md)
 - [Replicas keep outcomes, not evidence](outcomes-not-evidence.md)

@@ -1,6 +1,6 @@
 # 175. A scan that must pass over many rows fails, however often it is tried
 
-**Open** for a transaction that passes over 25,000 unsealed deletes, and at level 1 for deletes and splits.
+**Open** for a transaction that passes over 25,000 unsealed deletes.
 
 **How it showed.** Independent checks met it in four ways. Each is refused, mostly as over the member's budget, and none
 gives a wrong answer.
@@ -14,7 +14,7 @@ gives a wrong answer.
 
 **Cause.** A scan that reaches `RANGE_WORK_BYTES` is cut short with no place to resume from.
 
-**Fix.** From level 2, a replica that cannot finish a range names a key as far as which it could. The client asks for that
+**Fix.** A replica that cannot finish a range names a key as far as which it could. The client asks for that
 much, and then for the rest, and joins the pieces into the page that it was asked for. The advice needs no quorum, since
 rows are vouched for as before. Of three advised ends it takes the middle one, which lies between two honest ones.
 Three costs were also out of proportion, and those fixes need no level.
@@ -36,6 +36,6 @@ still cannot pass more than about 90,000 unsealed deletes. A snapshot has no suc
 independent check found the limit lower: at 40,000 the page was read, but 8 of 8 calls failed to have it confirmed. Next to try:
 have the cursor tell that a key's newest spilled write is a delete, which would save a seek for each.
 
-**Test.** `long_scans.rs`, in which three are expected to fail: at 100,000 keys, at level 1, and in confirming 40,000. Also
+**Test.** `long_scans.rs`, in which two are expected to fail: at 100,000 keys, and in confirming 40,000. Also
 `pieces_make_up_the_page_that_one_answer_would_give_and_leave_no_gap`, and
 `pages_miss_nothing_and_tell_no_shard_of_another_regions_group`.

@@ -9,8 +9,8 @@
 **Fix.** The plan notes the rulings that hold its deductible. Each new ruling first takes back what voided ones hold, at
 any hospital.
 
-**Cost.** A ruling reads one key for each such claim. Rulings of an earlier release, and those after the 256th of one
-enrolment, have no note and [take a scan](293-older-claims-have-no-notes.md).
+**Cost.** A ruling reads one key for each such claim. [The upgrade step](../upgrade-step.md) notes the rulings of earlier
+releases.
 
 **What else was considered.** Reversing those claims too would make the insurer's own `claim reverse` fail.
 

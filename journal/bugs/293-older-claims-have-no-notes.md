@@ -8,7 +8,10 @@ identifier](197-lost-identifier.md), or was billed to [a second plan as primary]
 
 **Cause.** Each check finds the earlier claim by a note, which older builds do not write, and a lost shard can take.
 
-**Fix.**
+**Fix.** [The upgrade step](../upgrade-step.md) writes all three kinds of note once, and what relies on them is refused until
+it has run. No check scans any more.
+
+**The first fix,** which that has replaced, made every ruling on a plain enrolment pay for a scan:
 
 | check | how it finds a claim with no note | cost |
 |---|---|---|
@@ -16,7 +19,8 @@ identifier](197-lost-identifier.md), or was billed to [a second plan as primary]
 | A lost identifier | A new Claim scans its patient's claims, unless its care is later than level 2 and any reload | One more round trip for such a Claim |
 | Two primaries | `x12 submit` and `fhir submit` first write the notes of all the hospital's stored claims, in a pass that resumes | The first file waits for that, at one transaction for each claim. At level 1, every file waits for a seal, and visits what has changed |
 
-A consortium that was founded at level 2 pays none of this. The scans are outside the transaction, which may have only
+We believed that a consortium which was founded at level 2 paid none of this, and were wrong: a plain enrolment recorded
+no whole deductible, so it looked like an older one. The scans are outside the transaction, which may have only
 16. A void with no note at another hospital still needs its reversal, and so may a claim that an older build bills at
 the same moment be missed.
 

@@ -10,15 +10,14 @@ read.
 **Fix.** A feed notes when it last moved under narrowed rights. If they have grown since, it ends as an expired one does,
 and names the cause. It does so even if there were no changes to miss. A feed that did not run meanwhile goes on.
 
-445b97c2 cannot read a cursor with such a note. So a cursor with none is presumed to have moved under the rights of the
-time that it has reached, if that is of level 1, and the note is left out wherever that is true.
+A cursor with no such note, as 445b97c2 stored them, is presumed to have moved under the rights of the time that it has
+reached, if that is of level 1. While that build could still be running, the note was left out wherever that was true.
 
 **A wrong guess.** We first stored no note at level 1, and relied on the presumption. That was wrong both ways while a feed
 was catching up. One that was behind the beginning of its narrowed rights skipped changes in silence. And an independent
 check found that one which was passing through a past suspension expired, although it had missed nothing.
 
-**Cost.** In just those two cases, a client of 445b97c2 refuses the cursor as damaged, until a newer one has taken it
-further. Nothing can be known of a cursor that 445b97c2 stored. Within a time of narrowed rights it expires, and
+**Cost.** Nothing can be known of a cursor that 445b97c2 stored. Within a time of narrowed rights it expires, and
 anywhere else it goes on. An independent check found that the same needless expiry meets a cursor of ours that starts at such a
 time, if it is stored before its first page by a client whose charter file is older than that time. It can be started anew. To
 mend that, opening such a feed would have to wait for the replicas, and so fail in an outage.

@@ -7,7 +7,8 @@ from 445b97c2, as during an upgrade. That said that the key had been used for a 
 
 **Cause.** The denials were sorted at every level.
 
-**Fix.** At level 1 a request is saved as it was typed. So until the level is raised, a repeat in another order can
-still be called another request, as in 445b97c2.
+**Fix.** Nothing is written at level 1 any more, so 445b97c2 never meets a request that a later build has saved. One
+that it saved as it was typed is still known. The first fix saved a request as it was typed while the level was 1.
 
-**Test.** `at_level_1_it_is_saved_as_the_last_release_spelt_it`.
+**Test.** `one_that_an_earlier_release_saved_as_it_was_typed_is_still_known` and
+`a_consortium_at_level_1_must_raise_that_first`.

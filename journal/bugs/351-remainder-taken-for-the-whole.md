@@ -8,9 +8,9 @@ the patient owed $500 more.
 **Cause.** That release kept only what was left. To give its enrolment again was refused, unless the amount was that
 remainder, which was taken to mean that nothing had been met.
 
-**Fix.** The rulings are counted. The first time that such an enrolment is given again, each standing response that shows
-a deductible is noted, so the whole is known. The refusal, and the whole that stood for "unknown", are gone.
+**Fix.** The rulings are counted. [The upgrade step](../upgrade-step.md) notes each standing response that shows
+a deductible, so the whole is known when such an enrolment is given again. The refusal, and the whole that stood for "unknown", are gone.
 
-**Cost.** That takes one scan for each member of the charter, once for each patient who has had a ruling since enrolment.
+**Cost.** None beside that step. At first the enrolment counted them itself, with one scan for each member of the charter.
 
 **Test.** `so_does_one_that_an_earlier_release_made`.

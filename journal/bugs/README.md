@@ -317,7 +317,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [288. Two replicas that missed a member's admission turned any outage into a rejection](288-laggards-reject-a-member.md)
 - [289. The shell and Python rewrote the keys of another application's table](289-anothers-keys-rewritten.md)
 - [290. A reload refused a record from before its table had fields](290-text-from-before-a-field.md)
-- [291. A claim of an earlier release can share its `CLP01` with another](291-old-claims-share-an-account.md) (**open**)
+- [291. A claim of an earlier release can share its `CLP01` with another](291-old-claims-share-an-account.md)
 - [292. A second refund by other software reported the first again](292-refund-without-history.md)
 - [293. Claims that an earlier release stored lacked the notes of three checks](293-older-claims-have-no-notes.md)
 - [294. An insurer that was billed under a made-up pseudonym key, and under its true one, could use only one](294-two-keys-of-pseudonyms.md)
@@ -452,3 +452,4 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [418. A request only to validate a Claim billed it, and `If-None-Exist` was ignored](418-dry-run-billed.md)
 - [419. Each `x12 remit` reported all payments again, under a new trace number](419-remittance-repeats.md)
 - [420. A listing's bound was compared as text, and a FHIR search refused ordinary times](420-bounds-as-text.md)
+- [459. A voided ruling with no note kept its deductible at another hospital](459-unnoted-void-at-another-hospital.md)
