@@ -220,6 +220,7 @@ impl Member {
             | Violation::CreditLimit => {
                 vec!["docs/build/rules.md explains the rules that tables declare.".into()]
             }
+            Violation::Frozen => Vec::new(),
             _ => vec!["docs/reference/limits.md has the limits.".into()],
         };
         lines.join("\n")

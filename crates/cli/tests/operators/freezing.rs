@@ -74,6 +74,7 @@ async fn a_freeze_reaches_a_shard_that_was_down_and_outlasts_restarts_a_lost_dis
     for words in [
         "put rec/r0/g/after stolen",
         "get rec/r0/g/before",
+        "audit",
         "scan rec/r1/g/",
         "watch rec --once --from kept",
     ] {

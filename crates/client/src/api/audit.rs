@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledgerline_commit::Done;
-use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, VOUCH};
+use ledgerline_protocol::quorum::{BLOCKING, OVERLAP, REPLICAS, VOUCH};
 use ledgerline_protocol::{
     AuditAnswer, AuditQuery, Comparison, Epoch, ReplicaId, Report, ShardId, Tallies, Walk,
 };
@@ -101,6 +101,10 @@ impl Client {
         let verdicts = pace.gather(shard.replicas().map(follow)).await;
         let verdicts = verdicts.map(|verdict| verdict.unwrap_or(Verdict::Unchecked));
         audit.replicas = shard.replicas().zip(verdicts).collect();
+        // Each replica is asked alone, and one refusal is not believed.
+        if audit.replicas.iter().filter(|(_, it)| *it == Verdict::Unchecked).count() >= BLOCKING {
+            self.require_unfrozen().await?;
+        }
         let history = |page| Verdict::HistoryDiffers { page };
         audit.history_pages = self.walk(&mut audit, pace, Some(oldest), history).await?;
         audit.data_pages =

@@ -11,14 +11,15 @@ use ledgerline_commit::{Done, Session};
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, VOUCH};
 use ledgerline_protocol::{
     Charter, Freezes, Level, MemberId, Party, PublicKey, ReplicaId, Revocation, ShardId, Tally,
-    Timestamp,
+    Timestamp, Violation,
 };
 use ledgerline_transport::Rejection;
 use ledgerline_transport::bounds::HANDSHAKE_TIMEOUT;
 use ledgerline_transport::courier::{Undelivered, deliver};
 
 use super::client::Client;
-use crate::time::now;
+use crate::error::Error;
+use crate::time::{TIMEOUT, now};
 
 const REPEATED_AFTER: Duration = Duration::from_millis(250);
 
@@ -188,6 +189,15 @@ pub struct FrozenKey {
 }
 
 impl Client {
+    /// For a call that cannot tell a freeze from silence.
+    pub(super) async fn require_unfrozen(&self) -> Result<(), Error> {
+        let own = self.charter().at(self.now()).key_of(Party::Member(self.member()));
+        match self.frozen_keys(TIMEOUT).await.iter().any(|it| Some(it.key) == own) {
+            true => Err(Violation::Frozen.into()),
+            false => Ok(()),
+        }
+    }
+
     pub(super) async fn frozen_keys(&self, patience: Duration) -> Vec<FrozenKey> {
         if self.charter().level_at(self.now()) < Level::THIRD {
             return Vec::new();
