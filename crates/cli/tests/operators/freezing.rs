@@ -74,12 +74,12 @@ async fn a_freeze_reaches_a_shard_that_was_down_and_outlasts_restarts_a_lost_dis
     for words in [
         "put rec/r0/g/after stolen",
         "get rec/r0/g/before",
-        "audit",
         "scan rec/r1/g/",
         "watch rec --once --from kept",
     ] {
         assert_ends(run(&format!("{words} --as m7")), 5, FROZEN);
     }
+    assert_ends(run("audit --as m7"), 1, FROZEN);
     assert_eq!(printed_by(&run("get rec/r0/g/before --as m1")).trim(), "stands");
     assert!(!cluster.log(replica(1, 3)).contains("discard"), "{}", cluster.log(replica(1, 3)));
     let auditor = cluster.client(1).await;

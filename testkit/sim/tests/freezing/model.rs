@@ -148,21 +148,21 @@ impl Run {
         self.recover(shard, &self.frozen(), &honest);
     }
 
-    /// Old revocations come again, and the liar pins one key's signature on another.
+    /// The revocations of retired keys come again, and a liar pins the signature of its own key on a member's.
     fn replay(&mut self) {
+        let replicas = Vec::from_iter(self.world.charter().replicas());
         for (member, revocation) in self.revoked.clone() {
-            let replicas = Vec::from_iter(self.world.charter().replicas());
-            courier(&mut self.world, member, revocation, replicas.clone());
-            let key = self.world.member_key(self.dice.pick(&[member, BYSTANDER])).public();
-            let liar = *replicas.iter().find(|it| self.world.is_faulty(**it)).unwrap();
-            let viewpoint = self.world.viewpoint_of(liar, self.world.now());
-            let freezes = Box::new(Freezes {
-                revocations: vec![Revocation { key, ..revocation }],
-                viewpoint,
-            });
-            replicas.iter().for_each(|to| {
-                self.world.send(liar, *to, Reply::Freezes { tag: 0, freezes: freezes.clone() })
-            });
+            if revocation != revocation_of(&self.world, member) {
+                courier(&mut self.world, member, revocation, replicas.clone());
+            }
+        }
+        let liar = *replicas.iter().find(|it| self.world.is_faulty(**it)).unwrap();
+        let key = self.world.member_key(self.dice.pick(&[VICTIMS[0], BYSTANDER])).public();
+        let revocations = vec![Revocation { key, ..Revocation::of(&self.world.secret_key(liar)) }];
+        let viewpoint = self.world.viewpoint_of(liar, self.world.now());
+        let freezes = Box::new(Freezes { revocations, viewpoint });
+        for to in replicas {
+            self.world.send(liar, to, Reply::Freezes { tag: 0, freezes: freezes.clone() });
         }
     }
 
@@ -265,11 +265,11 @@ fn run(seed: u64) -> usize {
         (2, Run::freeze_barely as fn(&mut Run)),
         (1, Run::freeze_during_an_outage),
         (2, Run::fail),
-        (1, Run::replay),
         (4, Run::amend),
     ];
     for _ in 0..STEPS {
         run.dice.weighted(&steps)(&mut run);
+        run.replay();
         run.compare();
     }
     run.world.settle();
