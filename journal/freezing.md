@@ -31,6 +31,21 @@ Only the chosen design was built. The others were rejected on paper, for the rea
 | Does a returning shard wait for the others? | No. It asks three times or more while it is fenced | If it waited, one region's outage would keep every other from restarting |
 | Where is the key refused? | In the replica, with a no vote and a denial | **In the transport.** The member could not learn what became of its calls in flight, and the simulator would not run the rule |
 
+## How it was tested
+
+The simulator has a script for each rule, and a model that draws freezes among outages, bad disks, splits, new regions,
+replacements, changed grants and new keys, beside a liar in each shard. It turns the gossip off for its hardest case, in
+which only three honest replicas hold a freeze and one loses its disk. With gossip on, a missing hand-over cannot be seen.
+
+Of 14 planted bugs, the model's four default seeds first missed the forged revocation, because its liar forged only once
+a key had been frozen. It now forges after every step. After that change the same seeds missed the empty hand-over, so
+that row names its script.
+
+On real processes, a consortium of a272ed92 was upgraded one replica at a time under an old client's writes, none of
+which failed, and raised to level 3. A thief then held all 64 of a member's connections. `freeze` took 73 ms in that one
+run, on one shard, and all 64 feeds ended with the denial. That run also showed `audit` calling every replica silent for
+a frozen member, since it asks each alone and believes no single refusal. It now names the freeze.
+
 ## What is left open
 
 - A key is frozen for good, and its signature counts on no amendment. If the unfrozen members are fewer than the
