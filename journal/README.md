@@ -163,6 +163,8 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [A model of the rules](model.md). *Gone:* its models of voting and deciding
 - [A model of shard verdicts](verdicts-model.md)
 - [A simulator that assumes the worst, and what it found](simulator.md)
+- [A quicker `make test`](a-quicker-suite.md)
+- [A client's memory grows, and then stops](client-memory.md)
 - [Checking histories](checking-histories.md)
 - [Cutting the manual](manual.md)
 - [What changed before the first release](first-release.md)
