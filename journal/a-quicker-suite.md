@@ -54,7 +54,7 @@ clusters that have real timeouts. Now they get what the clusters leave.
 
 **Is that too much load?** 47 clusters at 0.3 are 14 cores of 32. The run above got only about 8 cores for its 16
 clusters and its sweeps, and no Rust test failed. On 4 shared cores the promises were all kept, although the replicas waited for
-a core 1.4 times as long as they ran.
+a core 1.4 times as long as they ran, and again beside pytest, at 2.9 times.
 
 ## Not chosen
 

@@ -237,7 +237,7 @@ def test_the_longest_claim_fits_in_one_transaction(parties: Parties, resource: A
 
 
 def test_a_hospital_cannot_show_one_amount_and_bill_another(
-    parties: Parties, resource: Any
+    parties: Parties, resource: Any, name: str
 ) -> None:
     del resource["total"], resource["item"][1]
     claim, document = parties.bill(resource).claim, json.dumps(resource).encode()
