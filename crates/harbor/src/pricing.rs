@@ -197,6 +197,20 @@ impl Deductible {
 mod tests {
     use super::*;
 
+    #[test]
+    fn the_first_releases_adjustment_is_still_the_other_plans_once_its_document_is_erased() {
+        let fields = "procedures=73721 units=1000 charges=1850 offer=1 replaces=none revision=0";
+        let erased = <Claim as crate::Record>::from_value(fields.as_bytes()).unwrap();
+        let claim = Claim { document: b"SBR*S*18~".into(), ..erased.clone() };
+        let lines = vec![LineRuling { benefit: 200, adjustment: 1000, ..LineRuling::default() }];
+        let ruling = Response { lines, ..Response::default() };
+        let [contract, others] = [(Group::Contractual, "45", 650), (Group::Other, "23", 1000)]
+            .map(|(group, code, cents)| (Reason::new(group, code), cents));
+        assert_eq!(claim.reductions(&ruling), [[contract.clone(), others.clone()]]);
+        let ruling = Response { basis: claim.lasting_basis(&ruling), ..ruling };
+        assert_eq!(erased.reductions(&ruling), [[others, contract]]);
+    }
+
     #[track_caller]
     fn check(allowed: Cents, (before, after): (Cents, Cents), percent: u8, patient_owes: Cents) {
         let mut deductible =
