@@ -11,6 +11,7 @@ pub(crate) mod later;
 mod lists;
 pub(crate) mod meaning;
 pub(crate) mod overlap;
+pub(crate) mod stored;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;

@@ -26,6 +26,7 @@ pub use bill::{Flaw, is_claim};
 pub(crate) use bill::{id_of, is_copy, is_correction, is_same, other_names, without_system};
 pub use case::{Action, Settle};
 pub use file::{File, Receive, Rejected, read, read_all};
+pub(crate) use other_plans::claims_followed;
 pub(crate) use part::{Part, is_partial};
 pub(crate) use parties::check_patient;
 pub use parties::patient_named;

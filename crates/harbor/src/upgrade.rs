@@ -22,7 +22,8 @@ use crate::{
 };
 
 /// In the order in which they run.
-const PASSES: &[Pass] = &[survey::NOTES, survey::SHARED_NUMBERS, plan::DEDUCTIBLES];
+const PASSES: &[Pass] =
+    &[survey::NOTES, survey::SHARED_NUMBERS, plan::DEDUCTIBLES, crate::account::stored::LINKS];
 
 const PAGE: usize = 1_000;
 const AT_ONCE: usize = 32;

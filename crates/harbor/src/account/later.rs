@@ -16,6 +16,7 @@ use futures::future::{BoxFuture, try_join_all};
 use ledgerline_client::{Key, KeyRange, Transaction};
 
 use super::ground::{Item, denials_passed_on, items, ruled};
+use super::stored::require_linked;
 use super::{Account, months};
 use crate::amending::replace;
 use crate::notes::Name;
@@ -98,7 +99,10 @@ async fn add<T: BorshDeserialize + BorshSerialize + Ord>(
 }
 
 /// The stored ids of the later claims that still rest on the stored version `id`.
-async fn resting_on(transaction: &Transaction, id: &ClaimId) -> Result<Vec<ClaimId>, Error> {
+pub(super) async fn resting_on(
+    transaction: &Transaction,
+    id: &ClaimId,
+) -> Result<Vec<ClaimId>, Error> {
     let keys = read::<String>(transaction, &links_key(id)).await?;
     let all = keys.into_iter().filter_map(|key| ClaimId::from_key(&key.into())).map(async |id| {
         let status = find::<Status>(transaction, id.status_key()).await?;
@@ -271,6 +275,7 @@ pub(crate) fn reopen_after<'a>(
     id: &'a ClaimId,
 ) -> BoxFuture<'a, Result<Vec<String>, Error>> {
     Box::pin(async move {
+        require_linked(transaction, id).await?;
         let mut told = Vec::new();
         for later in resting_on(transaction, id).await? {
             let version = Version::read(transaction, later).await?;

@@ -118,7 +118,18 @@ fn response_of(plan: &Insurance, contained: &[Value]) -> Option<Response> {
     Response::deserialize(found).ok().filter(|_| is_plain)
 }
 
+/// The claims that the earlier plans' responses name, if a document is a Claim.
+pub(crate) fn claims_followed(document: &[u8]) -> Vec<ClaimId> {
+    let responses = Resource::parse(document).map(|it| it.responses).unwrap_or_default();
+    responses.iter().filter_map(Response::named).collect()
+}
+
 impl Response {
+    fn named(&self) -> Option<ClaimId> {
+        let mut keys = list(&self.identifier).filter(|it| it["system"] == KEYS);
+        keys.find_map(|it| ClaimId::from_key(&it["value"].as_str()?.into()))
+    }
+
     /// The claim that it rules on, if its insurer is a member. It fails if it does not name that claim.
     pub fn claim(
         &self,
@@ -126,8 +137,7 @@ impl Response {
         entries: Entries,
         directory: &Directory,
     ) -> Result<Option<ClaimId>, String> {
-        let mut keys = list(&self.identifier).filter(|it| it["system"] == KEYS);
-        let named = keys.find_map(|it| ClaimId::from_key(&it["value"].as_str()?.into()));
+        let named = self.named();
         match member("insurer", &party(&self.insurer, whole, entries), directory) {
             Ok(payer) if named.as_ref().is_none_or(|it| it.payer != payer) => Err(unnamed(&payer)),
             _ => Ok(named),

@@ -1,5 +1,7 @@
 //! Two plans pay no more than one service is worth, however and whenever the first comes to pay more of it.
 
+use ledgerline_client::Level;
+
 use super::*;
 
 const SECOND: &str = "claim/r0/Z9/m7/m1/1";
@@ -200,6 +202,12 @@ fn a_typed_claim_names_it_in_the_shell_and_over_http() {
 fn a_primary_claim_stands_while_its_secondary_cannot_be_reopened() {
     let desk = with_second_insurer();
     let [primary, secondary] = pay_after_a_denial(&desk);
+    let stored = desk.said(&format!("claim disclose {primary} --as m7"));
+    let stored = stored.split_whitespace().find(|it| it.starts_with("claim/")).unwrap();
+    let output = desk.run(&format!("claim void {stored} --keyring none --as m7"));
+    assert_eq!(desk.latest(&primary)["stage"] == "voided", desk.balance() == 0, "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("locked"), "{output:?}");
+
     let mut latest = secondary;
     for id in 1..=ledgerline_harbor::REVISIONS {
         desk.said(&format!(
@@ -273,4 +281,35 @@ fn no_claim_follows_a_members_until_the_charter_has_the_table_for_the_link() {
     let primary = denied(&desk, desk.bill("x12", to_first_plan(5, "A", 1)));
     rejects(&desk, &to_second_plan("20270106*0900", 1, &primary), "must be amended");
     paid(&desk, &to_first_plan(7, "A", 7));
+}
+
+/// A claim that says `outside` has no link, like one that an earlier release has stored.
+#[test]
+fn the_upgrade_links_stored_secondary_claims_and_lists_those_that_are_outdated() {
+    let plan = Plan { level: Some(Level::SECOND), ..Plan::default() };
+    let desk = add_second_insurer(Desk::open_under(&plan));
+    desk.said("claim enrol r0 W1001 --as m1");
+    let [sound, outdated] = [1, 2].map(|day| {
+        let bill = format!("--line 73721=1850,1,2027-01-0{day} --as m7 --reference");
+        let [first, second] = ["m0", "m1"].map(|it| format!("claim/r0/W1001/m7/{it}/{day}"));
+        desk.said(&format!("claim submit {first} {bill} P{day}"));
+        denied(&desk, first.clone());
+        desk.said(&format!("claim submit {second} {bill} S{day} --left 1850 --after outside"));
+        pay_as_second_plan(&desk, &second);
+        [first, second]
+    });
+    desk.said(&format!("claim correct {} 3 --line 73721=1850 --as m7", outdated[0]));
+
+    let turned_away = desk.bill("x12", to_first_plan(5, "A", 1));
+    desk.said(&format!("claim deny {turned_away} CO-27"));
+    let unlinked = to_second_plan("20270106*0900", 1, "X").replace("60054", "99999");
+    pay_as_second_plan(&desk, &desk.bill("x12", unlinked));
+    desk.refuses(&format!("claim void {turned_away} --as m7"), "claim upgrade");
+
+    let said = desk.said("claim upgrade --as m7");
+    assert!(said.contains(&outdated[1]) && said.contains("with 1 finding"), "{said}");
+    for (primary, balance) in [(&sound[0], 240_000), (&turned_away, 120_000)] {
+        desk.said(&format!("claim void {primary} --as m7"));
+        assert_eq!(desk.balance(), balance);
+    }
 }
