@@ -11,7 +11,7 @@ use ledgerline_client::{Key, Transaction};
 use ledgerline_x12::Room;
 
 use crate::account::Account;
-use crate::account::later::{as_reopened, reopen_after};
+use crate::account::later::{as_reopened, reopen_after, resting_on};
 use crate::account::overlap::Change;
 use crate::days::DAY;
 use crate::document::Shown;
@@ -90,10 +90,12 @@ impl Amendment for Correct {
     async fn amend(&self, transaction: &Transaction) -> Result<(Corrected, Vec<String>), Error> {
         let (vault, id) = (transaction.vault(), self.with.claim.numbered(self.replaces));
         let named = id.stored(vault).await?;
-        let (stored, story, ()) = try_join!(
+        let (stored, story, (), _) = try_join!(
             as_reopened(transaction, named.clone()),
-            Box::pin(Story::read(transaction, named)),
+            Box::pin(Story::read(transaction, named.clone())),
             fetch_terms(transaction, &id),
+            // So that its links take no round trip of their own.
+            Box::pin(resting_on(transaction, &named)),
         )?;
         let earlier = opened_lineage(transaction, &stored).await?;
         earlier.iter().try_for_each(|it| it.record.require_not_lost())?;

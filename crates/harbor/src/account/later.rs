@@ -99,7 +99,7 @@ async fn add<T: BorshDeserialize + BorshSerialize + Ord>(
 }
 
 /// The stored ids of the later claims that still rest on the stored version `id`.
-pub(super) async fn resting_on(
+pub(crate) async fn resting_on(
     transaction: &Transaction,
     id: &ClaimId,
 ) -> Result<Vec<ClaimId>, Error> {
