@@ -19,10 +19,10 @@ an exact period again, and refuses any other overlap.
   there until `--posted` has been run.
 
 **What else was considered.** A file beside the key would not be shared by two machines. Encrypted notes would be lost
-with a keyring, and the next 835 would then repeat everything without a word.
+with a keyring, and the next 835 would then repeat everything without a word. A way round the memory for an expelled member
+was built and removed, since the replicas turn such a member away altogether.
 
 **What is left.** Earlier releases remembered nothing, so the first run after the upgrade needs `--since` one last time.
-An expelled member cannot write, so its periods are not remembered, and it must give `--since`.
 
 **Tests.** `billing/periods.rs`, `a_period_is_an_earlier_one_exactly_or_overlaps_none` and
 `a_lost_payment_that_is_made_again_is_remitted_once`.

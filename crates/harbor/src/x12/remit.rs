@@ -59,23 +59,12 @@ impl Remit {
             let end = self.end(client)?;
             let parts = self.parts(client, &all, end)?;
             let remittances = self.make(client, &all, &parts, end).await?;
-            let is_saved = match save(client, &options, &all, &parts).await {
-                Ok(false) => continue,
-                // A member that has been expelled can save nothing, and is still owed its 835s.
-                Err(Error::Ledger(ledgerline_client::Error::Denied(_)))
-                    if self.since.is_some() || self.posted.is_some() =>
-                {
-                    false
-                }
-                saved => saved?,
-            };
-            write(&remittances)?;
-            if is_saved {
-                all.iter_mut()
-                    .zip(&parts)
-                    .for_each(|(it, part)| it.periods.extend(part.new.clone()));
-                mark(client, &options, &all, &parts).await?;
+            if !save(client, &options, &all, &parts).await? {
+                continue;
             }
+            write(&remittances)?;
+            all.iter_mut().zip(&parts).for_each(|(it, part)| it.periods.extend(part.new.clone()));
+            mark(client, &options, &all, &parts).await?;
             return Ok(Written { remittances, end });
         }
     }
