@@ -41,3 +41,29 @@ keyrings an older release had made up. They now search as well.
 
 **What is no duplicate.** Equal lines in one claim say what more units would. A facility and its physicians bill one
 emergency visit under one code, as an 837I and an 837P. A late charge under a bare revenue code adds to its day.
+
+## Two insurers
+
+The plan was a key under the hospital's account, which each insurer that is billed would write as it rules. We did not
+build it, for three reasons.
+
+- **The replicas cannot limit it to those insurers.** A rule may consult only its own group or a table with no region.
+  The key can be in neither patient's group, so it cannot consult the claim.
+- Two insurers share no secret, so the hospital would have to choose its name. A lying hospital evades it either way.
+- It would put a second shard into every ruling, where the busiest patients queue.
+
+So the hospital makes the check, with the lists that it already kept for 837s, and `Submit::file` does that for every
+form. That adds no table, works under every charter, and shows insurers nothing. A typed claim gains one key, which is
+read together with its coverage and its contract. The hospital cannot hold a ruling, so it marks the claim, and the
+mark is a doubt.
+
+A typed claim does not note its key, which would be a second key in a third shard. So a rival under another member id
+takes the search of [bug 347](bugs/347-two-primaries-before-the-amendment.md). A FHIR Claim must have another identifier
+for each insurer, so its account number alone would never match. Requiring a second identifier would have refused every
+Claim that is written today, so it is also listed by its `patient` and its first day.
+
+## What went, and what stayed
+
+The aliases of FHIR Claims, the search for a namesake's care, the comparison of names, and the rules for a second
+primary by sender and by erasure are gone. The rest of `account/overlap.rs` stays, because equal lines cannot show it:
+nights that overlap from different first days, and a late charge that has gone into a sum.

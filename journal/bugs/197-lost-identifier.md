@@ -16,3 +16,6 @@ have no such notes.
 **What else was considered.** Matching on a second name alone would refuse two Claims of one visit.
 
 **Test.** `a_claim_that_loses_or_changes_its_first_identifier_is_not_billed_again`.
+
+**Since then.** The insurer holds such a copy as [a duplicate](../duplicates.md), so these notes are gone. The test is now
+`a_claim_that_loses_or_changes_its_first_identifier_is_not_paid_again`.

@@ -18,3 +18,6 @@ key](337-claims-key-left-its-region.md). Elsewhere a claim is found only if both
 and misses a patient with two ids.
 
 **Test.** `a_second_plan_is_billed_as_the_primary_only_after_a_denial_or_a_void`.
+
+**Since then.** Every claim has an account number, and [all forms are checked](../duplicates.md#two-insurers). The tests are in
+`billing/rivals.rs`.

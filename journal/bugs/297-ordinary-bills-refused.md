@@ -19,3 +19,6 @@ showed that with only an apostrophe, which no longer counts.
 `a_claim_that_was_corrected_by_hand_can_still_be_edited_and_cancelled`,
 `a_place_is_taken_in_each_month_of_a_claim_and_for_its_own_patient` and
 `a_claim_that_loses_or_changes_its_first_identifier_is_not_billed_again`.
+
+**Since then.** Names are no longer compared. A claim under another member id is [held](../duplicates.md#two-insurers), however
+its name is spelt, and so is a sibling's.

@@ -21,3 +21,5 @@ would stop the bill that follows a denial, and a doubt would not stop the paymen
 
 **Test.** `a_second_primary_is_rejected_under_a_charter_with_no_table_for_keys` and
 `a_second_primary_is_rejected_in_a_consortium_without_pseudonyms`.
+
+**Since then.** Such a claim is [held](../duplicates.md#two-insurers), and the tests' names say so.

@@ -25,3 +25,6 @@ overtaken it, which would take a read for every Claim and make [bug 367](367-few
 
 **Test.** In `billing/accounts.rs`, those from
 `a_late_charge_is_not_paid_beside_a_replacement_that_has_it_whenever_it_was_made` on.
+
+**Since then.** A line that repeats another is [held by the insurer](../duplicates.md), in whichever account it comes, and names
+are no longer compared.

@@ -24,3 +24,6 @@ stored is on no list, so only its own insurer's claims are compared with it.
 
 **Test.** `an_accounts_care_is_not_billed_once_in_each_form`.
 `a_large_transaction_does_not_bill_two_insurers_in_one_place` and `a_transaction_that_does_not_fit_is_refused_whole`.
+
+**Since then.** The search for a namesake's care is gone, since the insurer holds [any duplicate](../duplicates.md). The test is now
+`an_accounts_care_is_not_paid_once_in_each_form`.

@@ -1,16 +1,16 @@
 //! An account: the claims that a hospital has billed under one patient control number, an 837's `CLM01`.
 //!
 //! This file reads them. What follows from them is decided by pure functions: [`meaning`] says which claim and
-//! version an entry means, and [`overlap`] whether it bills what another claim does. [`later`] keeps the
-//! claims to later plans in step, by what [`ground`] decides.
+//! version an entry means, and [`overlap`] whether it bills what another claim does. [`rivals`] looks at
+//! its claims to other insurers. [`later`] keeps the claims to later plans in step, by what [`ground`] decides.
 
-mod associated;
-pub(crate) mod care;
+pub(crate) mod associated;
 mod ground;
 pub(crate) mod later;
 mod lists;
 pub(crate) mod meaning;
 pub(crate) mod overlap;
+pub(crate) mod rivals;
 pub(crate) mod stored;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,7 +24,7 @@ use ledgerline_x12::Room;
 
 use crate::document::Shown;
 use crate::notes::{Name, Note};
-use crate::{Claim, ClaimId, Dated, Day, Error, Line, Record, Story, fhir, opened, x12};
+use crate::{Claim, ClaimId, Dated, Day, Error, Line, Record, Story, opened, x12};
 
 /// In how many of its first months' lists a version is.
 const MONTHS: usize = 12;
@@ -51,7 +51,6 @@ impl Account {
         let all = [&[entry], versions].concat();
         let (numbers, lists) = (numbers_of(&all), lists_of(&all));
         let notes = numbers.iter().map(|it| Note::Shared(x12::name(&id.payer, &[it])));
-        let place = || versions.first().unwrap_or(&entry).place_in_order();
         let split = async {
             match try_join_all(notes.map(|it| it.read::<bool>(transaction)))
                 .await?
@@ -64,7 +63,7 @@ impl Account {
         let (parts, associated, plans) = try_join!(
             Box::pin(split),
             Box::pin(associated::read(transaction, id, entry, versions)),
-            try_join_all(lists.into_iter().map(|list| lists::read(transaction, list, id, place()))),
+            try_join_all(lists.into_iter().map(|list| lists::read(transaction, list, id))),
         )?;
         let (is_split, plans) = (parts.is_some(), plans.concat());
         let parts = [parts.unwrap_or_default(), associated].concat();
@@ -107,26 +106,6 @@ impl Account {
         self.parts.retain(|story| !story.has(id));
         self.plans.retain(|story| !story.has(id));
         self
-    }
-
-    /// Lists a dated FHIR `entry` as an 837 with its number would be, unless another insurer has its place there.
-    pub async fn join_as_resource(
-        transaction: &Transaction,
-        first: Dated<&ClaimId>,
-        entry: &Claim,
-    ) -> Result<(), Error> {
-        let is_dated = entry.lines.iter().any(|it| it.date.is_some());
-        let number =
-            x12::number(entry).filter(|_| is_dated && fhir::passes_for_claim(&entry.document));
-        let Some(number) = number else { return Ok(()) };
-        let (id, place, lists) =
-            (first.record, entry.place_in_order(), lists_under(&number, entry));
-        let read = lists.iter().map(|list| lists::read(transaction, *list, id, place));
-        let (stories, ()) = try_join!(try_join_all(read), lists::note_key(transaction, id))?;
-        for story in stories.iter().flatten() {
-            overlap::require_free_place(entry, id, story)?;
-        }
-        lists::add(transaction, lists, first, place).await
     }
 
     /// Lists a claim by its `first` id for the rest of its account to find, in each month of its `versions`.
@@ -212,5 +191,12 @@ async fn parts(
         !references(claim).is_disjoint(&numbers) && overlap::is_near(claim, entry)
     });
     let ids = Vec::from_iter(wanted.map(|(id, _)| id.clone()));
-    Ok(care::distinct(try_join_all(ids.into_iter().map(|id| Story::read(transaction, id))).await?))
+    Ok(distinct(try_join_all(ids.into_iter().map(|id| Story::read(transaction, id))).await?))
+}
+
+fn distinct<S: std::borrow::Borrow<Story>>(all: impl IntoIterator<Item = S>) -> Vec<S> {
+    let (mut all, key) = (Vec::from_iter(all), |it: &S| it.borrow().latest().id.claim_key());
+    all.sort_by_cached_key(key);
+    all.dedup_by_key(|it| key(it));
+    all
 }

@@ -1,17 +1,17 @@
 //! A claim that has come from a billing system, which may send it any number of times.
 
-mod aliases;
-
 use borsh::BorshSerialize;
 use futures::future::{BoxFuture, try_join_all};
 use futures::try_join;
 use ledgerline_client::{Options, Transaction};
 
+use crate::account::Account;
+use crate::account::associated::note_id;
 use crate::account::meaning::{
     Candidate, claim_meant, is_of_another_sender, may_be_a_copy, replaced_version,
 };
 use crate::account::overlap::Change;
-use crate::account::{Account, care};
+use crate::account::rivals::Rivals;
 use crate::amending::{replace, withdraw};
 use crate::delivery::{Entry, Mark, Trail};
 use crate::notes::{Name, Note, Pointer};
@@ -34,7 +34,7 @@ pub struct Bill {
     pub(crate) name: Name,
     /// The name of the claim whose `CLM01` it shares, if it is an interim bill or a late charge.
     pub(crate) shares: Option<Name>,
-    /// What else a Claim is called. It may have been billed under one of these before.
+    /// What else a Claim is called.
     pub(crate) aliases: Vec<Name>,
     /// The digest of what may differ when it is exported again: a Claim's `id` and `meta`, or an
     /// 837's set.
@@ -252,13 +252,15 @@ impl Bill {
         Ok((is_further && !may_be_a_copy(&entry, &first)).then(|| self.name.next()))
     }
 
-    /// Makes its claim, unless another has billed the same under some other name.
+    /// Makes its claim, unless its account has billed the same care.
     async fn open(&self, transaction: &Transaction) -> Result<Billed, Error> {
         let submit = self.as_original();
         let entry = submit.draft();
-        let (mut account, aliases) = try_join!(
+        let rivals = Rivals::of(&entry);
+        let (mut account, (), ()) = try_join!(
             Account::read(transaction, self.id(), &entry, &[]),
-            self.free_aliases(transaction),
+            Box::pin(rivals.fetch(transaction, self.id())),
+            note_id(transaction, self.id(), &entry.document),
         )?;
         if self.shares.is_some() {
             account.split(transaction, self.id(), &entry).await?;
@@ -267,20 +269,13 @@ impl Bill {
             account.admit(&Change::new(&entry, &[], None))?;
         }
         let first = Dated::now(transaction, self.id());
-        let (is_namesake, (), ()) = try_join!(
+        let (is_namesake, ()) = try_join!(
             x12::is_namesake(transaction, &entry, &[], &self.id().payer),
-            Box::pin(Account::join_as_resource(transaction, first.clone(), &entry)),
             fetch_terms(transaction, self.id()),
         )?;
         Account::join(transaction, first, &[&entry]).await?;
         submit.file(transaction, Claim { is_namesake, ..entry.clone() }, &[]).await?;
         Box::pin(account.require_none_passed_over(transaction, &entry, &submit)).await?;
-        if is_namesake {
-            Box::pin(care::require_unbilled(transaction, self.id(), &entry)).await?;
-        }
-        for alias in aliases {
-            Note::Alias(alias).keep(transaction, Pointer::to(self.id())).await?;
-        }
         Ok(Billed::new(self.id().clone(), Effect::Submitted))
     }
 

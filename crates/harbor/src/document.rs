@@ -15,6 +15,9 @@ const REOPENED: &str =
 
 const PASSED_ON: &str = "it leaves the patient less than the next plan has been billed for, so the hospital must correct that claim";
 
+const RIVAL: &str =
+    "its hospital has billed another insurer, in the same place, for what may be the same care";
+
 /// What a claim and its document say together.
 pub(crate) struct Shown {
     /// The plan's place among the patient's, if the document is read.
@@ -75,6 +78,7 @@ impl Shown {
         claim.require_opened()?;
         let mut shown = Shown::bare(&claim.lines);
         shown.doubts.extend((claim.is_reopened || claim.is_outdated).then(|| REOPENED.into()));
+        shown.doubts.extend(claim.has_rival.then(|| RIVAL.into()));
         let procedures = Line::procedures(&claim.lines);
         let findings = if fhir::passes_for_claim(&claim.document) {
             let resource = fhir::shown_by(claim).map_err(Error::Document)?;

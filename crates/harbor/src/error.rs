@@ -142,11 +142,6 @@ pub enum Error {
     )]
     BilledTwice(u64),
     #[error(
-        "not saved: this account's claim {0} to {1} may bill the same care, and its days have been erased, so \
-         void that one first, or use a new CLM01"
-    )]
-    BesideErased(u64, String),
-    #[error(
         "not saved: {0} is billed for this care as the plan in the same place, so void that claim first, or \
          bill this plan after it"
     )]

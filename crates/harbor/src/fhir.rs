@@ -23,7 +23,7 @@ mod size;
 mod tests;
 
 pub use bill::{Flaw, is_claim};
-pub(crate) use bill::{id_of, is_copy, is_correction, is_same, other_names, without_system};
+pub(crate) use bill::{id_of, is_copy, is_correction, is_same, patient_of, without_system};
 pub use case::{Action, Settle};
 pub use file::{File, Receive, Rejected, read, read_all};
 pub(crate) use other_plans::claims_followed;

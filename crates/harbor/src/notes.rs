@@ -100,7 +100,7 @@ pub(crate) enum Note<'a> {
     Mark(&'a ClaimId, u32),
     /// The reference of the claims that an insurer's 835s report under this number.
     Posting(Name),
-    /// Points to an original Claim that has this name.
+    /// Points to an original Claim that has this `id`.
     Alias(Name),
     /// One of an account's claims to any plan, which are numbered from 0.
     Plan(Name, u32),

@@ -167,7 +167,7 @@ pub struct Claim {
     pub replaces: Option<u64>,
     /// How many corrections have led to it.
     pub revision: u8,
-    /// The hospital's own name for it, such as X12's patient control number.
+    /// The hospital's account number, such as X12's patient control number, or a FHIR Claim's identifier.
     pub reference: Option<String>,
     /// Places it among the entries of the hospital's files, if it came in one. The insurer reads only that file's day.
     pub mark: Option<String>,
@@ -176,6 +176,8 @@ pub struct Claim {
     pub document: Vec<u8>,
     /// Whether an 835 would write its reference as it does another claim's, which came first.
     pub is_namesake: bool,
+    /// Whether its hospital has billed another insurer, in the same place, for what may be the same care.
+    pub has_rival: bool,
     /// Whether it only copies the version before it, because the claim to an earlier plan has been taken back.
     pub is_reopened: bool,
     /// Whether an earlier release found it to rest on a ruling that had been overtaken.
@@ -192,6 +194,8 @@ struct Details {
     reference: Option<String>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_namesake: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_rival: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_reopened: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -231,9 +235,10 @@ impl Claim {
             return String::new();
         }
         let lines = self.lines.iter().map(|it| (it.modifiers.clone(), it.date.clone())).collect();
-        let Claim { is_namesake, is_reopened, is_outdated, passed_on, .. } = *self;
+        let Claim { is_namesake, has_rival, is_reopened, is_outdated, passed_on, .. } = *self;
         let details = Details {
             is_namesake,
+            has_rival,
             is_reopened,
             is_outdated,
             passed_on,
@@ -303,6 +308,7 @@ impl Record for Claim {
             typed_at: details.typed_at,
             unopened,
             is_namesake: details.is_namesake,
+            has_rival: details.has_rival,
             is_reopened: details.is_reopened,
             is_outdated: details.is_outdated,
             passed_on: details.passed_on,

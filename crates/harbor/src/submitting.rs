@@ -6,6 +6,7 @@ use ledgerline_client::{Client, Transaction};
 use ledgerline_x12::PLACES;
 
 use crate::account::overlap::Change;
+use crate::account::rivals::Rivals;
 use crate::account::{Account, has_nights, later};
 use crate::contracts::Offered;
 use crate::document::{self, Shown};
@@ -72,9 +73,13 @@ impl Submit {
             require_hidden(transaction.vault(), &self.claim.payer, &self.claim.patient).await?;
         }
         let id = &self.claim.stored(transaction.vault()).await?;
-        let (cover, contract) = try_join!(
+        let oldest = earlier.iter().rev().find_map(|it| it.record.replaces).or(claim.replaces);
+        let first = oldest.map_or_else(|| self.claim.clone(), |it| id.numbered(it));
+        let (first, rivals) = (&first.revealed(transaction.vault()).await?, Rivals::of(&claim));
+        let (cover, contract, ()) = try_join!(
             story::find::<Cover>(transaction, id.coverage().coverage_key()),
             require::<Contract>(transaction, id.contract().key()),
+            Box::pin(rivals.fetch(transaction, first)),
         )?;
         let (shown, is_sound) = Shown::read(&claim)
             .map_or_else(|_| (Shown::bare(&claim.lines), false), |it| (it, true));
@@ -135,6 +140,10 @@ impl Submit {
         for named in self.after.iter().flatten() {
             Box::pin(later::link(transaction, id, &claim, named)).await?;
         }
+        claim.has_rival = Box::pin(rivals.find(transaction, first, &claim, place)).await?;
+        let first =
+            earlier.last().map_or_else(|| Dated::now(transaction, first), |it| it.with(first));
+        Box::pin(rivals.enter(transaction, &first, place)).await?;
         let status = Status { stage: Stage::Submitted, note: self.note.clone() };
         bodies::create(transaction, id.claim_key(), claim.to_value()).await?;
         bodies::create(transaction, id.status_key(), status.to_value()).await?;

@@ -6,10 +6,12 @@
 use ledgerline_client::{Level, Transaction};
 
 use crate::account::Account;
-use crate::notes::{Name, Note, Pointer, alias};
+use crate::account::associated::note_id;
+use crate::account::rivals::Rivals;
+use crate::notes::{Name, Note};
 use crate::story::{first_id, opened_claim, opened_lineage};
 use crate::upgrade::{Pass, Visit};
-use crate::{Claim, ClaimId, Error, HOSPITAL, fhir, x12};
+use crate::{ClaimId, Error, HOSPITAL, x12};
 
 pub(crate) const NOTES: Pass = Pass {
     name: "notes",
@@ -41,24 +43,12 @@ async fn write_notes(visit: &Visit<'_>) -> Result<Option<String>, Error> {
             sharing(id, &number).keep(&transaction, ()).await?;
         }
         if claim.replaces.is_none() && claim.mark.is_some() {
-            note_aliases(&transaction, first.record, claim).await?;
+            note_id(&transaction, first.record, &claim.document).await?;
         }
+        Rivals::of(claim).enter(&transaction, first, claim.place_in_order()).await?;
         Account::join(&transaction, first.clone(), versions).await
     };
     visit.transact(work).await.map(|()| None)
-}
-
-/// Notes an original Claim under each of its further names, where a new one is.
-async fn note_aliases(transaction: &Transaction, id: &ClaimId, claim: &Claim) -> Result<(), Error> {
-    for name in fhir::other_names(&claim.document) {
-        let mut alias = alias(name, id);
-        while Note::Alias(alias).read::<Pointer>(transaction).await?.is_some_and(|it| !it.is_to(id))
-        {
-            alias = Name::of_all(&(alias, &claim.lines));
-        }
-        Note::Alias(alias).keep(transaction, Pointer::to(id)).await?;
-    }
-    Ok(())
 }
 
 fn sharing(id: &ClaimId, number: &str) -> Note<'static> {

@@ -45,8 +45,8 @@ pub(crate) fn kept_since(charter: &Charter, table: &str, end: &str) -> Option<Sy
     Some(charter.chain().take_while(has_it).last()?.begins().date())
 }
 
-/// Has every shard keep a copy of the contracts and the keys among `tables`. Billing and ruling then need only the
-/// patient's shard, but a contract can change only while every shard is up.
+/// Has every shard keep a copy of the contracts and the keys among `tables`. A ruling then needs only the
+/// patient's shard, and a bill that and its account's, but a contract can change only while every shard is up.
 pub fn keep_contracts_everywhere(tables: &mut [TableTerms]) {
     let names = ["contract", "offer", "cipherkey", "namekey"];
     for table in tables.iter_mut().filter(|table| names.contains(&table.name())) {

@@ -20,7 +20,7 @@ use crate::delivery::{Arrival, Entry, Known, Made, Tally};
 use crate::notes::Name;
 use crate::{Bill, ClaimId, Delivery, Directory, Line, Patient, Submit, Units};
 
-pub(crate) use accounts::{is_namesake, is_of_one_account, number, posted_number};
+pub(crate) use accounts::{is_namesake, posted_number};
 pub(crate) use decisions::second_level;
 pub use remit::{Remit, Written};
 pub use remitting::{Remitted, remittances};
@@ -254,16 +254,6 @@ fn is_institutional(services: &[Service]) -> bool {
 
 fn sent_as(claim: &crate::Claim) -> Option<Claim> {
     Claim::from_text(str::from_utf8(&claim.document).ok()?)
-}
-
-/// Whether the last 837s among two claims' versions name the same patient. A family may share one `CLM01`.
-pub(crate) fn name_one_patient<'a>(
-    one: impl DoubleEndedIterator<Item = &'a crate::Claim>,
-    other: impl DoubleEndedIterator<Item = &'a crate::Claim>,
-) -> bool {
-    let patient = |claim| sent_as(claim).map(|it| it.dependant.unwrap_or(it.subscriber));
-    let both = one.rev().find_map(patient).zip(other.rev().find_map(patient));
-    both.is_some_and(|(one, other)| one.has_the_name_of(&other))
 }
 
 /// Whether two 837s have a dependant with just one name and birthday, under two subscribers.

@@ -464,19 +464,3 @@ impl Service {
         })
     }
 }
-
-impl Party {
-    /// Each insurer's card has its own accents and punctuation, and may add an initial or a suffix.
-    pub fn has_the_name_of(&self, other: &Party) -> bool {
-        let words = |name: &str| {
-            let name = crate::writer::clean(name, usize::MAX).to_uppercase();
-            Vec::from_iter(
-                name.split([' ', '-']).map(|it| it.replace(|it: char| !it.is_alphabetic(), "")),
-            )
-        };
-        [[&self.name, &other.name], [&self.first_name, &other.first_name]].iter().all(|names| {
-            let [one, other] = names.map(|it| words(it));
-            one.concat() == other.concat() || one.starts_with(&other) || other.starts_with(&one)
-        })
-    }
-}

@@ -85,7 +85,6 @@ pub fn problem(error: Error) -> Problem {
         | Error::Ambiguous
         | Error::OtherSender
         | Error::BilledTwice(_)
-        | Error::BesideErased(..)
         | Error::PlaceTaken(_)
         | Error::Unfounded { .. }
         | Error::DenialPassedOn { .. }
@@ -155,7 +154,7 @@ fn without_stored_facts(error: &Error) -> Option<&'static str> {
         Error::DenialPassedOn { .. } => "not saved: another claim bills some of the same care",
         Error::Document(_) => "not priced, since its document did not follow its format",
         Error::InDoubt { .. } => "not saved, since the ruling is in doubt",
-        Error::BilledTwice(_) | Error::BesideErased(..) | Error::PlaceTaken(_) => {
+        Error::BilledTwice(_) | Error::PlaceTaken(_) => {
             "not saved: another claim bills some of the same care"
         }
         _ => return None,

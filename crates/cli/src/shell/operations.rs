@@ -70,7 +70,6 @@ pub fn advised(error: Error) -> anyhow::Error {
         | Error::OtherSender
         | Error::DenialPassedOn { .. }
         | Error::BilledTwice(_)
-        | Error::BesideErased(..)
         | Error::PlaceTaken(_) => (Exit::Conflict, ""),
         Error::Revived => (Exit::Conflict, "A void is final. Bill it under a new identifier."),
         Error::Remapped => (Exit::Conflict, "The first one stands. Check the directory."),

@@ -173,7 +173,11 @@ async fn check_contracts(plan: &Plan) -> usize {
         let submitted = save(hospital, submit(&claim)).await.unwrap();
         let adjudicated = save(insurer, adjudicate(&claim)).await.unwrap();
         for commit in [submitted.expect_commit(), adjudicated.expect_commit()] {
-            most_shards = most_shards.max(commit.submission.parts.len());
+            // A bill's entry on its account's list has a shard of its own.
+            let is_a_note = |key: &ledgerline_client::Key| key.as_str().starts_with("request/");
+            let parts = commit.submission.parts.iter();
+            let others = parts.filter(|it| !it.1.items.iter().all(|it| is_a_note(&it.key)));
+            most_shards = most_shards.max(others.count());
         }
     }
     most_shards
@@ -185,7 +189,7 @@ async fn a_contract_changes_only_when_both_agree_and_never_for_a_bill_already_ma
 }
 
 #[tokio::test]
-async fn that_holds_when_contracts_are_kept_everywhere_and_a_bill_needs_one_shard() {
+async fn that_holds_when_contracts_are_kept_everywhere_and_a_claims_records_need_one_shard() {
     let mut plan = plan();
     keep_contracts_everywhere(&mut plan.tables);
     assert_eq!(check_contracts(&plan).await, 1);

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use futures::future::try_join_all;
 use ledgerline_client::Transaction;
 
-use super::care::distinct;
+use super::distinct;
 use super::lists;
 use crate::fhir::{self, Part};
 use crate::notes::{Name, Note, Pointer, alias};
@@ -17,6 +17,17 @@ use crate::{Claim, ClaimId, Error, Story};
 /// The list of the parts of the Claim with this `number`.
 fn parts_of(like: &ClaimId, number: u64) -> Name {
     Name::of_all(&("parts", like.numbered(number)))
+}
+
+/// Lets a part name the original Claim that is this `document` by its `id`.
+pub(crate) async fn note_id(
+    transaction: &Transaction,
+    id: &ClaimId,
+    document: &[u8],
+) -> Result<(), Error> {
+    let Some(name) = fhir::id_of(document) else { return Ok(()) };
+    let name = alias(Name::of(&format!("Claim/{name}")), id);
+    Note::Alias(name).keep(transaction, Pointer::to(id)).await
 }
 
 /// The numbers of the Claims that these `versions` name, and of those to which they lead. The farthest is last.
@@ -61,7 +72,7 @@ pub(super) async fn read(
     };
     let own = BTreeSet::from_iter(resources.flat_map(names).flatten().map(|it| Name::of(&it).id()));
     let listing = &own | &heads;
-    let listed = listing.into_iter().map(|it| lists::read(transaction, parts_of(id, it), id, 0));
+    let listed = listing.into_iter().map(|it| lists::read(transaction, parts_of(id, it), id));
     let mut all = try_join_all(listed).await?.concat();
     let found =
         try_join_all(heads.iter().map(|it| Story::find(transaction, id.numbered(*it)))).await?;

@@ -4,7 +4,6 @@ use ledgerline_x12::{Figures, Kind, Stated};
 
 use super::overlap::{Days, coincide, is_one_service};
 use crate::document::Shown;
-use crate::x12::Sender;
 use crate::{Claim, Line, Version};
 
 /// The modifiers which say that a service is not the day's first of its kind.
@@ -54,21 +53,6 @@ impl Item<'_> {
         };
         units(now) > units(before)
     }
-}
-
-/// Whether two claims show that by themselves, with its charge and its days. Without days, it takes one reference.
-pub(super) fn share_a_service(one: &Claim, other: &Claim) -> bool {
-    let has_one_reference = one.reference.is_some() && one.reference == other.reference;
-    let is_it = |a: &Item, b: &Item| {
-        is_one_service(a.line, b.line)
-            && a.has_the_days_of(b)
-            && a.line.billed == b.line.billed
-            && (has_one_reference || a.days.and(b.days).is_some())
-    };
-    let its = items(other);
-    let senders = || Sender::of([one]).zip(Sender::of([other]));
-    items(one).iter().any(|a| its.iter().any(|b| is_it(a, b)))
-        && senders().is_none_or(|(own, its)| own.is_institutional == its.is_institutional)
 }
 
 /// What a `later` claim says of the plan in this `place`. A typed one says only what the last before it has left.

@@ -51,50 +51,77 @@ pub(super) async fn note_key(transaction: &Transaction, id: &ClaimId) -> Result<
     Ok(())
 }
 
-/// Puts a claim to the plan in this `place` on those of the `lists` that lack it.
+pub(super) async fn count(transaction: &Transaction, list: Name) -> Result<usize, Error> {
+    Ok(entries(transaction, list).await?.len())
+}
+
+/// Puts a claim to the plan in this `place` on a `list`, unless it is there.
+pub(super) async fn enter(
+    transaction: &Transaction,
+    list: Name,
+    Dated { at, record: id }: &Dated<&ClaimId>,
+    place: u8,
+) -> Result<(), Error> {
+    let all = entries(transaction, list).await?;
+    if all.iter().any(|it| it.claim.is_to(id)) {
+        return Ok(());
+    }
+    let (payer, region) = (id.payer.clone(), id.region.clone());
+    let listed = Listed { payer, claim: Pointer::to(id), region, place, since: micros(*at) };
+    Note::Plan(list, all.len() as u32).write(transaction, &listed)
+}
+
+/// Does that for each of the `lists`, and notes its key.
 pub(super) async fn add(
     transaction: &Transaction,
     lists: BTreeSet<Name>,
-    Dated { at, record: id }: Dated<&ClaimId>,
+    first: Dated<&ClaimId>,
     place: u8,
 ) -> Result<(), Error> {
-    let ClaimId { payer, region, .. } = id.clone();
-    let listed = Listed { payer, claim: Pointer::to(id), region, place, since: micros(at) };
-    note_key(transaction, id).await?;
+    note_key(transaction, first.record).await?;
     for list in lists {
-        let all = entries(transaction, list).await?;
-        if all.iter().all(|it| !it.claim.is_to(id)) {
-            Note::Plan(list, all.len() as u32).write(transaction, &listed)?;
-        }
+        enter(transaction, list, &first, place).await?;
     }
     Ok(())
 }
 
-/// The claims on a `list`. One whose key has not been noted takes a search. That is made only for a rival of a claim
-/// `like` this one for its `place`, which is rare.
+/// The claims on a `list` that have the patient of a claim `like` them, or whose keys have been noted.
 pub(super) async fn read(
+    transaction: &Transaction,
+    list: Name,
+    like: &ClaimId,
+) -> Result<Vec<Story>, Error> {
+    let find = async |it: Listed| story(transaction, it.look_up(transaction, like).await?).await;
+    let all = try_join_all(entries(transaction, list).await?.into_iter().map(find)).await?;
+    Ok(all.into_iter().flatten().collect())
+}
+
+/// Those that are to another insurer, in this `place`. They are rare, and one whose key has not been noted takes a search.
+pub(super) async fn rivals(
     transaction: &Transaction,
     list: Name,
     like: &ClaimId,
     place: u8,
 ) -> Result<Vec<Story>, Error> {
-    let story = async |listed: Listed| {
-        let is_needed = listed.place == place && listed.payer != like.payer;
+    let mut all = Vec::new();
+    let listed = entries(transaction, list).await?.into_iter();
+    for listed in listed.filter(|it| it.place == place && it.payer != like.payer) {
         let id = match listed.look_up(transaction, like).await? {
-            None if is_needed => Box::pin(listed.search(transaction.client())).await?,
+            None => Box::pin(listed.search(transaction.client())).await?,
             id => id,
         };
-        match id {
-            // Unlike `find`, this does not first ask whether it is there.
-            Some(id) => match Story::read_known(transaction, id).await {
-                Err(Error::Missing(Claim::NAME)) => Ok(None),
-                story => story.map(Some),
-            },
-            None => Ok(None),
-        }
-    };
-    let all = try_join_all(entries(transaction, list).await?.into_iter().map(story)).await?;
-    Ok(all.into_iter().flatten().collect())
+        all.extend(Box::pin(story(transaction, id)).await?);
+    }
+    Ok(all)
+}
+
+/// Unlike [`Story::find`], this does not first ask whether it is there.
+async fn story(transaction: &Transaction, id: Option<ClaimId>) -> Result<Option<Story>, Error> {
+    let Some(id) = id else { return Ok(None) };
+    match Story::read_known(transaction, id).await {
+        Err(Error::Missing(Claim::NAME)) => Ok(None),
+        story => story.map(Some),
+    }
 }
 
 impl Listed {

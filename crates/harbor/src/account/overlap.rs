@@ -1,17 +1,17 @@
 //! Whether an entry bills what another claim of its account does.
 //!
-//! Equal lines on two claims are no proof of that: a patient may have one test twice in a day.
+//! The insurer [holds](crate::duplicates) any line that repeats another. This refuses what that check cannot see:
+//! nights and periods that overlap, and charges that have gone into a sum.
 
 use std::cell::LazyCell;
 
 use ledgerline_x12::{Room, share_a_night};
 
 use super::Account;
-use super::ground::share_a_service;
 use crate::delivery::Mark;
 use crate::document::Shown;
 use crate::x12::{self, Sender};
-use crate::{Claim, ClaimId, Day, Error, Line, Response, Story, Version, fhir};
+use crate::{Claim, Day, Error, Line, Response, Story, Version};
 
 pub(super) type Days = (Day, Day);
 
@@ -30,7 +30,7 @@ struct Service<'a> {
     discharge: Option<Day>,
 }
 
-const ALWAYS: Days = (Day::FIRST, Day::LAST);
+pub(super) const ALWAYS: Days = (Day::FIRST, Day::LAST);
 
 /// Those of the last of a claim's `versions`, but for the lines that its `ruling` denies.
 fn services<'a>(versions: &[&'a Claim], ruling: Option<&Response>) -> Vec<Service<'a>> {
@@ -213,38 +213,6 @@ fn bill_one_charge(one: &[Service], other: &[Service]) -> bool {
     one.iter().any(|a| other.iter().any(|b| a.may_be_a_copy_of(b)))
 }
 
-/// Whether an `entry` has a service that stands in another claim, of which neither adds to the other.
-pub(super) fn is_billed_by(entry: &Claim, other: &Story) -> bool {
-    let is_it = |a: &Service, b: &Service| a.may_be_a_copy_of(b) && is_one_service(a.line, b.line);
-    let its = standing(other);
-    let is_partial = |it: &Claim| it.is_late_charge() || fhir::is_partial(&it.document);
-    is_partial(entry) == is_partial(other.first())
-        && billed(entry).iter().any(|own| its.iter().any(|it| is_it(own, it)))
-}
-
-/// Refuses an `entry` with this `id` if a claim with its patient and its number has one of its lines, for another insurer in its place.
-pub(super) fn require_free_place(entry: &Claim, id: &ClaimId, other: &Story) -> Result<(), Error> {
-    let (ClaimId { region, patient, payer, .. }, claim) =
-        (&other.latest().id, &other.latest().claim.record);
-    let is_taken = *payer != id.payer
-        && (region, patient) == (&id.region, &id.patient)
-        && claim.place_in_order() == entry.place_in_order()
-        && share_a_service(entry, claim)
-        && is_billed_by(entry, other);
-    if is_taken { Err(Error::PlaceTaken(payer.clone())) } else { Ok(()) }
-}
-
-/// Whether a claim has the patient of another with this `id` and these `versions`, by the ledger's id or by name.
-pub(super) fn is_of_the_patient<'a>(
-    story: &'a Story,
-    id: &ClaimId,
-    versions: impl DoubleEndedIterator<Item = &'a Claim>,
-) -> bool {
-    let its = &story.latest().id;
-    (&its.region, &its.patient) == (&id.region, &id.patient)
-        || x12::name_one_patient(story.claims(), versions)
-}
-
 /// An entry, as the next version of its claim.
 pub(crate) struct Change<'a> {
     /// Oldest first. The last is the entry.
@@ -365,14 +333,6 @@ fn has_taken_in(
     }
 }
 
-/// Whether two bills have a procedure in common, or both have rooms. No more is known of one that has been erased.
-fn bill_one_kind(one: &[Service], other: &[Service]) -> bool {
-    let are_alike = |a: &String, b: &String| {
-        a == b || Room::named(a).is_some_and(|room| Room::named(b) == Some(room))
-    };
-    one.iter().any(|a| other.iter().any(|b| are_alike(&a.line.procedure, &b.line.procedure)))
-}
-
 impl Account {
     /// Takes out the late charges that a replacement restates, line for line. They are to be voided with it.
     pub fn take_restated(&mut self, change: &Change) -> Vec<Version> {
@@ -413,7 +373,7 @@ impl Account {
 
     /// Refuses a `change` that would have a service paid twice. Its own claim is not in this account.
     pub fn admit(&self, change: &Change) -> Result<(), Error> {
-        let Change { versions, senders, own, .. } = change;
+        let Change { versions, senders, .. } = change;
         let parts = || self.parts_beside(senders);
         let (late, bills): (Vec<_>, Vec<_>) = parts().partition(|it| it.first().is_late_charge());
         // Nothing says which kind of bill a typed one is, so beside it only nights count, as beside another sender's.
@@ -431,42 +391,7 @@ impl Account {
             .chain(bills.iter().filter(|_| !is_typed))
             .copied()
             .find(|it| change.repeats(it, &bills, &late));
-        if let Some(story) =
-            repeated.or_else(|| self.parts.iter().chain(&self.plans).find(has_its_nights))
-        {
-            return Err(Error::BilledTwice(story.latest().id.id));
-        }
-        for story in &self.plans {
-            let (id, claim, its) =
-                (&story.latest().id, &story.latest().claim.record, standing(story));
-            if claim.place_in_order() != versions[0].place_in_order() {
-                continue;
-            }
-            let is_a_relatives = id.payer == self.id.payer && id.coverage() != self.id.coverage();
-            if claim.unopened.is_some() && !is_a_relatives && change.newly(bill_one_kind, &its) {
-                claim.require_not_lost()?;
-                return Err(Error::BesideErased(id.id, id.payer.clone()));
-            }
-            if versions.len() == 1 && !senders.is_empty() && fhir::passes_for_claim(&claim.document)
-            {
-                require_free_place(versions[0], &self.id, story)?;
-            }
-            // One hospital may be known to each insurer by another NPI, but so is a second group of its physicians.
-            let is_alike = |(own, other): (&Sender, Sender)| {
-                own.is_institutional == other.is_institutional
-                    && own.has_the_place_of(&other)
-                    && (own.is(&other)
-                        || own.is_institutional
-                        || its.iter().any(|it| it.is_among(&change.own)))
-            };
-            if id.payer != self.id.payer
-                && senders.last().zip(Sender::of(story.claims())).is_some_and(is_alike)
-                && is_of_the_patient(story, &self.id, versions.iter().copied())
-                && its.iter().any(|its| own.iter().any(|it| it.may_be(its)))
-            {
-                return Err(Error::PlaceTaken(id.payer.clone()));
-            }
-        }
-        Ok(())
+        let other = repeated.or_else(|| self.parts.iter().chain(&self.plans).find(has_its_nights));
+        other.map_or(Ok(()), |it| Err(Error::BilledTwice(it.latest().id.id)))
     }
 }

@@ -146,10 +146,9 @@ pub(crate) fn id_of(document: &[u8]) -> Option<String> {
     Resource::read(document).ok()?.0.id
 }
 
-/// What the Claim that a document is would be called without its first identifiers.
-pub(crate) fn other_names(document: &[u8]) -> Vec<Name> {
-    let resource = Resource::read(document).ok();
-    resource.iter().flat_map(|it| it.0.other_names()).map(|name| Name::of(&name)).collect()
+/// What the Claim that a document is calls its patient.
+pub(crate) fn patient_of(document: &[u8]) -> Option<String> {
+    Resource::read(document).ok()?.0.patient.names().next()
 }
 
 /// Whether a document is a Claim that says that it replaces another.

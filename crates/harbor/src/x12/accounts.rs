@@ -15,7 +15,7 @@ pub(super) fn account(claim: &Claim) -> Option<String> {
 }
 
 /// The same, whether or not another claim has had it first.
-pub(crate) fn number(claim: &Claim) -> Option<String> {
+fn number(claim: &Claim) -> Option<String> {
     let reference = claim.reference.as_deref()?;
     let account = match crate::fhir::without_system(reference, &claim.document) {
         Some(value) => Some(value).filter(|value| ledgerline_x12::is_plain(value))?,
@@ -26,17 +26,12 @@ pub(crate) fn number(claim: &Claim) -> Option<String> {
 
 /// The number by which a claim is known among its hospital's claims to one insurer.
 ///
-/// A typed claim needs only its patient's shard, so it takes no part unless its document makes the number differ
+/// To spare it a key, a typed claim takes no part unless its document makes the number differ
 /// from its reference.
 pub(crate) fn posted_number(claim: &Claim) -> Option<String> {
     let account = written_account(&account(claim)?);
     let is_plain = claim.document.is_empty() || claim.reference.as_ref() == Some(&account);
     (claim.mark.is_some() || !is_plain).then_some(account)
-}
-
-/// Whether two claims have one number, in whichever forms and systems.
-pub(crate) fn is_of_one_account(one: &Claim, other: &Claim) -> bool {
-    number(one).is_some_and(|it| Some(it) == number(other))
 }
 
 /// Whether a `claim` has the number of a reference that none of its `earlier` versions had. If no one has that number,

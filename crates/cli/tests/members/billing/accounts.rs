@@ -10,7 +10,9 @@ use ledgerline_protocol::MemberId;
 use serde_json::{Value, json};
 
 use super::desk::{CLAIM, Desk, file, replacing, resource, scan};
+use super::duplicates::{hold_on, repeats};
 use super::reloading::exported;
+use super::rivals::is_held;
 use crate::client::links::{Wire, member_behind};
 
 /// A line's segments, and its dollars.
@@ -64,6 +66,13 @@ fn paid(desk: &Desk, file: &str) -> String {
 fn rejects(desk: &Desk, file: &str, why: &str) {
     let results = desk.submit("x12", file);
     assert!(results[0]["reason"].to_string().contains(why), "{results:?}");
+}
+
+/// It is saved, and its insurer holds it because another is billed in its place.
+#[track_caller]
+fn holds(desk: &Desk, file: &str) {
+    let claim = desk.bill("x12", file);
+    assert!(is_held(desk, &claim), "both plans would pay as the first");
 }
 
 const TWICE: &str = "bills some of the same care";
@@ -190,7 +199,7 @@ fn a_claim_that_was_corrected_by_hand_can_still_be_edited_and_cancelled() {
 }
 
 #[test]
-fn a_place_is_taken_in_each_month_of_a_claim_and_for_its_own_patient() {
+fn a_place_is_taken_in_each_month_of_a_claim() {
     let desk = with_second_insurer();
     let first = |account, frequency| file("B1", &[&scan(account, frequency, "", 1850)]);
     let earlier = "~LX*2~SV1*HC:99213*150*UN*1***1~DTP*472*D8*20261230";
@@ -201,17 +210,12 @@ fn a_place_is_taken_in_each_month_of_a_claim_and_for_its_own_patient() {
     desk.bill("x12", first("B", 1).replace("D8*20270104", "D8*20261230"));
     desk.bill("x12", first("B", 7));
     for account in ["A", "B"] {
-        let second = first(account, 1).replace("60054", "70000");
-        rejects(&desk, &second, "m0 is billed");
-        rejects(&desk, &second.replace("LOVELL*ADA", "LO'VELL*Ada"), "m0 is billed");
-        desk.bill("x12", second.replace("LOVELL*ADA", "LOVELL*BOB"));
+        holds(&desk, &first(account, 1).replace("60054", "70000"));
     }
     desk.bill("x12", stay(1, "C", "1", [1, 6], &[room(8)]).replace("20260301", "20260226"));
-    rejects(
-        &desk,
-        &stay(2, "C", "1", [1, 6], &[room(5)]).replace("60054", "70000"),
-        "m0 is billed",
-    );
+    desk.said("claim contract m7 0120=1500 --from 2026-01-01 --as m1");
+    desk.said("claim accept m1 --as m7");
+    holds(&desk, &stay(2, "C", "1", [1, 6], &[room(5)]).replace("60054", "70000"));
 }
 
 #[test]
@@ -360,6 +364,8 @@ pub(super) fn add_second_insurer(desk: Desk) -> Desk {
 #[test]
 fn a_second_plan_is_billed_as_the_primary_only_after_a_denial_or_a_void() {
     let desk = with_second_insurer();
+    desk.said("claim enrol r0 W1001 --as m1");
+    desk.list(json!({}));
     for (account, ending) in [("A", "deny {} CO-22"), ("B", "void {} --as m7")] {
         let first = file(account, &[&scan(account, 1, "", 1850)]);
         let second = first.replace("60054", "70000");
@@ -389,7 +395,7 @@ fn no_note_outside_a_patients_region_has_the_key_of_a_claim() {
 }
 
 #[test]
-fn a_claim_that_loses_or_changes_its_first_identifier_is_not_billed_again() {
+fn a_claim_that_loses_or_changes_its_first_identifier_is_not_paid_again() {
     let desk = Desk::open();
     let claim = |id: &str, names: &[&str], dollars| {
         let mut claim = resource("", dollars);
@@ -401,15 +407,10 @@ fn a_claim_that_loses_or_changes_its_first_identifier_is_not_billed_again() {
     let pairs: [(_, &[_], &[_]); 3] =
         [("a", &["T1", "A"], &["A"]), ("b", &["B"], &[]), ("c", &["T2", "C"], &["T3", "C"])];
     for (id, first, then) in pairs {
-        desk.bill("fhir", claim(id, first, 100));
-        assert_eq!(desk.submit("fhir", claim(id, then, 100)), [Value::Null; 0], "{then:?}");
+        let [first, copy] = [first, then].map(|names| desk.bill("fhir", claim(id, names, 100)));
+        assert_eq!([hold_on(&desk, &first), hold_on(&desk, &copy)], [None, repeats(1, &first)]);
+        desk.said(&format!("claim void {first} --as m7"));
     }
-    // Another Claim of the same visit, and one that is billed anew after its void.
-    let other = desk.bill("fhir", claim("d", &["T4", "C"], 200));
-    assert_eq!(desk.submit("fhir", claim("d", &["T5", "C"], 200)), [Value::Null; 0]);
-    desk.said(&format!("claim void {other} --as m7"));
-    desk.bill("fhir", claim("d", &["T5", "C"], 200));
-    desk.bill("fhir", claim("e", &["T6", "C"], 200));
 }
 
 #[test]
@@ -577,26 +578,27 @@ fn an_original_does_not_repeat_the_late_charge_that_came_before_it() {
 }
 
 #[test]
-fn a_second_primary_is_rejected_under_a_charter_with_no_table_for_keys() {
+fn a_second_primary_is_held_under_a_charter_with_no_table_for_keys() {
     let mut plan = Plan::default();
     plan.tables.retain(|it| it.name() != "filed");
-    rejects_a_second_primary_until_a_denial(&plan);
+    holds_a_second_primary_until_a_denial(&plan);
 }
 
 #[test]
-fn a_second_primary_is_rejected_in_a_consortium_without_pseudonyms() {
+fn a_second_primary_is_held_in_a_consortium_without_pseudonyms() {
     let tables = [claims_tables(false), traces::tables(false)].concat();
-    rejects_a_second_primary_until_a_denial(&Plan { tables, ..Plan::default() });
+    holds_a_second_primary_until_a_denial(&Plan { tables, ..Plan::default() });
 }
 
-fn rejects_a_second_primary_until_a_denial(plan: &Plan) {
+fn holds_a_second_primary_until_a_denial(plan: &Plan) {
     let desk = add_second_insurer(Desk::open_under(plan));
     let first = file("A", &[&scan("A", 1, "", 1850)]);
+    desk.bill("x12", &first);
+    holds(&desk, &first.replace("60054", "70000"));
+    let first = first.replace("CLM*A", "CLM*B").replace("20270104", "20270103");
     let claim = desk.bill("x12", &first);
-    let results = desk.submit("x12", first.replace("60054", "70000"));
-    assert!(results[0]["result"] == "rejected", "bug 347: both plans are billed as the first");
     desk.said(&format!("claim deny {claim} CO-22"));
-    desk.bill("x12", first.replace("60054", "70000"));
+    assert_eq!(hold_on(&desk, &desk.bill("x12", first.replace("60054", "70000"))), None);
 }
 
 #[test]
@@ -675,14 +677,11 @@ fn a_replacement_does_not_add_most_of_a_late_charge_to_a_sum() {
 
 #[test]
 fn a_place_is_taken_however_each_insurers_card_spells_the_patient() {
-    let (desk, first) = (with_second_insurer(), file("A", &[&scan("A", 1, "", 1850)]));
-    desk.bill("x12", &first);
-    for name in ["LOVELL*ADA J", "LOVÉLL*ADA", "LOVELL JR*ADA", "LOVELL-KING*ADA"] {
-        rejects(
-            &desk,
-            &first.replace("60054", "70000").replace("LOVELL*ADA", name),
-            "m0 is billed",
-        );
+    let desk = with_second_insurer();
+    for (account, name) in [("A", "LOVÉLL*ADA J"), ("B", "LOVEL*ADDA"), ("C", "KING*AUGUSTA")] {
+        let first = file(account, &[&scan(account, 1, "", 1850)]);
+        desk.bill("x12", &first);
+        holds(&desk, &first.replace("60054", "70000").replace("LOVELL*ADA", name));
     }
 }
 
@@ -848,27 +847,23 @@ fn a_replacement_does_not_roll_a_coded_late_charge_into_its_sum() {
 }
 
 #[test]
-fn an_accounts_care_is_not_billed_once_in_each_form() {
+fn an_accounts_care_is_not_paid_once_in_each_form() {
     let desk = with_second_insurer();
     desk.said("claim enrol r0 W1001 --as m1");
     desk.list(json!({}));
     let x12 = |account| file(account, &[&scan(account, 1, "", 1850)]);
     let first = desk.bill("x12", x12("A"));
-    assert_eq!(desk.submit("fhir", dated("A", "2027-01-04")), [Value::Null; 0]);
-    desk.said(&format!("claim deny {first} CO-16"));
-    desk.bill("fhir", dated("A", "2027-01-04"));
-
-    desk.bill("fhir", dated("B", "2027-01-04"));
-    rejects(&desk, &x12("B"), TWICE);
-    desk.bill("x12", x12("B").replace("20270104", "20270103"));
+    let copy = desk.bill("fhir", dated("A", "2027-01-04"));
+    assert_eq!([hold_on(&desk, &copy), hold_on(&desk, &first)], [None, repeats(1, &copy)]);
+    desk.said(&format!("claim deny {first} OA-18"));
 
     // Nor to two insurers as the first.
     rejects(&desk, &x12("A").replace("60054", "70000"), "m0 is billed");
     desk.bill("x12", x12("C").replace("60054", "70000"));
     assert_eq!(desk.submit("fhir", dated("C", "2027-01-04")), [Value::Null; 0]);
-    // Another patient may have the same number in another system.
+    // Under another id it may be a sibling, which is for a person to say.
     desk.bill("x12", x12("D").replace("60054", "70000").replace("W1001", "Z9"));
-    desk.bill("fhir", dated("D", "2027-01-04"));
+    assert!(is_held(&desk, &desk.bill("fhir", dated("D", "2027-01-04"))));
 }
 
 fn dated(identifier: &str, day: &str) -> Value {

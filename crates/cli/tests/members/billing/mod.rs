@@ -30,6 +30,7 @@ mod remittances;
 mod requests;
 mod resending;
 mod responses;
+mod rivals;
 mod secondary;
 mod secrecy;
 mod stored;

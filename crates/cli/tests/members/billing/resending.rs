@@ -6,6 +6,7 @@ use ledgerline_client::Transaction;
 use serde_json::{Value, json};
 
 use super::desk::{CLAIM, Desk, file, replacing, resource, scan};
+use super::duplicates::{hold_on, repeats};
 use crate::common::exchange::write;
 
 /// The claim that it voids was billed before the hospital joined the exchange.
@@ -390,21 +391,23 @@ fn an_older_correction_that_arrives_late_undoes_nothing() {
 }
 
 #[test]
-fn fhir_a_claim_is_not_billed_again_when_it_gains_an_identifier() {
+fn fhir_a_claim_is_not_paid_again_when_it_gains_an_identifier() {
     let desk = Desk::open();
-    let mut claim = resource("A", 100);
-    let first = claim.as_object_mut().unwrap().remove("identifier").unwrap()[0].clone();
-    claim["id"] = "2027-0001".into();
-    desk.bill("fhir", &claim);
-    claim["identifier"] = json!([first]);
-    let given_one = desk.submit("fhir", &claim);
+    let is_held = |first: &Value, copy: &Value| {
+        let [first, copy] = [first, copy].map(|it| desk.bill("fhir", it));
+        assert_eq!([hold_on(&desk, &first), hold_on(&desk, &copy)], [None, repeats(1, &first)]);
+        desk.said(&format!("claim void {first} --as m7"));
+    };
+    let mut given_one = resource("A", 100);
+    given_one["id"] = "2027-0001".into();
+    let mut bare = given_one.clone();
+    bare.as_object_mut().unwrap().remove("identifier");
+    is_held(&bare, &given_one);
 
-    let mut claim = resource("B", 100);
-    desk.bill("fhir", &claim);
-    claim["identifier"] =
+    let (claim, mut put_in_front) = (resource("B", 100), resource("B", 100));
+    put_in_front["identifier"] =
         json!([{ "system": "urn:clearing", "value": "7" }, claim["identifier"][0]]);
-    let put_in_front = desk.submit("fhir", &claim);
-    assert_eq!((given_one.len(), put_in_front.len()), (0, 0));
+    is_held(&claim, &put_in_front);
 }
 
 fn for_a_stranger(mut claim: Value) -> Value {

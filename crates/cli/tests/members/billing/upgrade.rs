@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use super::accounts::{add_second_insurer, with_second_insurer};
 use super::desk::{Desk, file, resource, scan};
 use super::reloading::{exported, load};
+use super::rivals::is_held;
 use crate::common::TestCluster;
 
 const NOT_UPGRADED: &str = "must first run `ledgerline claim upgrade`";
@@ -68,11 +69,9 @@ async fn claims_that_were_stored_without_notes_are_not_billed_again() {
         old.bill("x12", original(account));
         old.bill("fhir", named(&names));
     };
-    let is_known = |new: &Desk, account, name| {
+    let is_known = |new: &Desk, account| {
         assert_eq!(findings(new, ""), [Value::Null; 0]);
-        let results = new.submit("x12", original(account).replace("60054", "70000"));
-        assert!(results[0]["reason"].to_string().contains("m0 is billed"), "{results:?}");
-        assert_eq!(new.submit("fhir", named(&[name])), [Value::Null; 0]);
+        assert!(is_held(new, &new.bill("x12", original(account).replace("60054", "70000"))));
     };
     bill("A", ["T1", "F1"]);
     let new = raised_with_claims_of(&old).await;
@@ -84,14 +83,14 @@ async fn claims_that_were_stored_without_notes_are_not_billed_again() {
         std::fs::write(new.folder.path().join("in"), text).unwrap();
         new.refuses(&format!("{format} submit in --directory directory --as m7"), NOT_UPGRADED);
     }
-    is_known(&new, "A", "F1");
+    is_known(&new, "A");
     let mut later = named(&["F9"]);
     later["item"][0]["servicedDate"] = "2026-03-01".into();
     assert_eq!(gateway.post("/fhir/Claim", &later)["resourceType"], "Claim");
 
     bill("B", ["T2", "F2"]);
     let new = add_claims_of(&old, new, "m6");
-    is_known(&new, "B", "F2");
+    is_known(&new, "B");
 
     // Nor does another claim get the number by which one of them is posted.
     let other = new.bill("x12", original("T1").replace("20270104", "20260401"));
