@@ -13,8 +13,9 @@ mirrors were complete, and listed one.
 manual of 445b97c2. That was the wrong trade: such a program can be upgraded, and a lost receipt cannot be had again.
 
 **Fix.** A charter that has the table `refunded` gives `refund` the rule that the row for its new total exists. That
-alone would let a hospital write the row ahead, in another transaction, so the row's own rule now says that its total is
-the refund's. A total only rises, so the two must share a transaction. A consortium that is being loaded has no rules, so
+alone would let a hospital write the row ahead, in another transaction, so the row's own rule now says that the refund has
+reached its total. A total only rises, so the two must share a transaction. That rule first asked for the same total,
+which denied two refunds in one transaction. A consortium that is being loaded has no rules, so
 refunds without rows still load.
 
 **Why the past stays unknown.** A receipt is asked for by its transaction's stamp. A record keeps only its last writer's,
