@@ -283,6 +283,31 @@ def test_a_transaction_bundle_is_saved_whole_or_not_at_all(parties: Parties, res
     assert results == [(bills[0].claim, "submitted"), (bills[1].claim, "repeated")]
 
 
+def test_a_secondary_claim_names_its_primary_and_is_reopened_with_it(
+    cluster: Cluster, parties: Parties, name: str
+) -> None:
+    hospital, insurer = parties.hospital, cluster.client("m8")
+    insurer.save(harbor.enrol(region="r0", patient=name, payer="m8"))
+    insurer.save(harbor.offer(payer="m8", provider="m60", fees={"73721": 1200_00}))
+    hospital.save(harbor.accept(payer="m8", provider="m60"))
+    first, second = (
+        ClaimId(region="r0", patient=name, provider="m60", payer=it, id=1) for it in ["m5", "m8"]
+    )
+    lines = [Line("73721", 1850_00, date="2027-01-05")]
+    hospital.save(harbor.submit(first, lines, reference=name))
+    parties.insurer.save(harbor.adjudicate(first))
+    with pytest.raises(HarborError, match="what it comes after"):
+        hospital.save(harbor.submit(second, lines, reference=name, left=[400_00]))
+    with pytest.raises(ValueError, match="nor `outside`"):
+        harbor.submit(second, lines, reference=name, left=[400_00], after="m5")
+    hospital.save(harbor.submit(second, lines, reference=name, left=[400_00], after=first))
+    insurer.save(harbor.adjudicate(second))
+    before = parties.balance()
+    assert insurer.save(harbor.pay(second)).value == 400_00
+    hospital.save(harbor.void(first))
+    assert parties.balance() == before
+
+
 def test_a_correction_that_was_left_unsaved_does_not_undo_a_newer_one(
     parties: Parties, resource: Any
 ) -> None:
