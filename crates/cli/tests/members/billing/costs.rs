@@ -26,7 +26,7 @@ coordinate                         1      4      0     13      4
 refund                             3      5      0     11      3
 submit another                     1      2      0      8      2
 adjudicate, deductible in use      2      5      0     13      2
-correct                            4     14      0     24      2
+correct                            3     14      0     24      2
 adjudicate the correction          5      9      0     20      2
 void                               2      5      0     10      1
 reverse                            4      8      0     12      1
