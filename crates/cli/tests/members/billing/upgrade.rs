@@ -115,3 +115,16 @@ async fn stored_claims_that_share_a_number_are_listed() {
         assert_eq!(found, pair.each_ref().map(|it| json!({ "claim": it, "finding": finding })));
     }
 }
+
+#[test]
+fn a_locked_claim_stops_the_step_unless_it_is_to_be_skipped() {
+    let desk = Desk::open();
+    desk.said("keys rotate --as m7");
+    let claim = desk.bill("x12", original("A"));
+    std::fs::remove_file(desk.cluster.dir().join("keys/m7.keyring")).unwrap();
+    desk.said("keys rotate --lost --as m7");
+    desk.refuses("claim upgrade --as m7", "--skip-locked");
+    let found = findings(&desk, " --skip-locked");
+    assert_eq!(found[0]["claim"], claim);
+    assert!(found[0]["finding"].to_string().contains("passed over"), "{found:?}");
+}
