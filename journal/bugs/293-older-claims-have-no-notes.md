@@ -8,7 +8,7 @@ identifier](197-lost-identifier.md), or was billed to [a second plan as primary]
 
 **Cause.** Each check finds the earlier claim by a note, which older builds do not write, and a lost shard can take.
 
-**Fix.** [The upgrade step](../upgrade-step.md) writes all three kinds of note once, and what relies on them is refused until
+**Fix.** [The upgrade step](../upgrade-step.md) writes the missing notes once, and what relies on them is refused until
 it has run. No check scans any more.
 
 **The first fix,** which that has replaced, made every ruling on a plain enrolment pay for a scan:
