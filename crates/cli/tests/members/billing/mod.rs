@@ -7,7 +7,7 @@ mod console;
 mod costs;
 mod days;
 mod deductibles;
-mod desk;
+pub mod desk;
 mod doubts;
 mod drawn;
 mod duplicates;

@@ -8,6 +8,7 @@ use std::process::Stdio;
 use serde_json::{Value, json};
 
 use super::Desk;
+use crate::billing::desk::{file, scan};
 use crate::common::replica;
 use crate::common::tools::{repository, succeed, tool};
 
@@ -141,25 +142,19 @@ fn an_old_correction_that_is_sent_again_does_not_undo_a_newer_one() {
 #[test]
 fn a_replacement_that_renames_its_claim_takes_the_new_name() {
     let desk = open();
-    let stay = |account: &str, frequency: &str, replaces: &str| {
-        let text = sample("institutional").replace("H-2001", account);
-        let text = text.replace("A:1", &format!("A:{frequency}"));
-        if replaces.is_empty() {
-            text
-        } else {
-            text.replace("CL1*1*1*01", &format!("REF*F8*{replaces}"))
-        }
-    };
+    // Only an 837P may go by a name.
+    let visit =
+        |account, frequency, replaces| file("B1", &[&scan(account, frequency, replaces, 1850)]);
     let steps = [
-        (stay("A", "1", ""), "submitted"),
-        (stay("OTHER", "1", ""), "submitted"),
-        (stay("B", "7", "A"), "corrected"),
-        (stay("B", "7", "A"), "repeated"),
-        (stay("B", "1", ""), "rejected"),
-        (stay("OTHER", "7", "A"), "rejected"),
-        (stay("C", "7", "B"), "corrected"),
-        (stay("A", "7", "C"), "corrected"),
-        (stay("B", "8", ""), "voided"),
+        (visit("A", 1, ""), "submitted"),
+        (visit("OTHER", 1, ""), "submitted"),
+        (visit("B", 7, "A"), "corrected"),
+        (visit("B", 7, "A"), "repeated"),
+        (visit("B", 1, ""), "rejected"),
+        (visit("OTHER", 7, "A"), "rejected"),
+        (visit("C", 7, "B"), "corrected"),
+        (visit("A", 7, "C"), "corrected"),
+        (visit("B", 8, ""), "voided"),
     ];
     let results = desk.submit(&String::from_iter(steps.iter().map(|it| &*it.0)));
     assert_eq!(words(&results), steps.map(|it| it.1));
@@ -199,7 +194,8 @@ fn a_bad_claim_is_rejected_with_its_position_and_its_reason_and_the_rest_go_in()
         (stay.replace("H-2001", "H3").replace("W1001", "W/1"), "list `W/1` in the directory"),
         (stay.replace("60054", "99999"), "the directory's members do not list `99999`"),
         (stay.replace("1234567893", "1245319599"), "its billing provider is m6"),
-        (stay.replace("H-2001", "H4").replace("A:1", "A:7"), "none to correct or void"),
+        (stay.replace("A:1", "A:7"), "needs its claim's number in REF*F8"),
+        (stay.replace("A:1", "A:7").replace("CL1*1*1*01", "REF*F8*4"), "none to correct or void"),
         (stay.replace("H-2001", "H5").replace("0120", "0999").replace("73721", "1"), "no fee"),
         (stay.replace("LX*2", "NTE*2"), "needs an LX of its own"),
         (stay.replace("NM1*PR", "NM1*XX"), "under no payer"),
