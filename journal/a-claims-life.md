@@ -48,7 +48,7 @@ the insurer's index lists, and the insurer moves it to `reversed` as it restores
 - A claim's id could be any word. A hospital could then name `07` as a correction, and leave the insurer a story that it could not read.
 - A hospital could file more lines than a ruling has room for, so that the claim could not even be denied.
 
-`crates/cli/tests/members/billing` tries each of these, with the client's checks off and a liar in every shard.
+`crates/cli/tests/harbor/billing` tries each of these, with the client's checks off and a liar in every shard.
 
 ## Two that we closed later
 

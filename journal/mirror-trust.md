@@ -28,7 +28,7 @@ No feature of the driver builds it without roots, and it takes no stream but its
 
 It costs a copy of each byte, which was not measured, and needs a temporary folder. It can go when the driver lets us choose the roots.
 
-`crates/cli/tests/members/mirror/trust.rs` tries 24 settings against a mock that asks for the password in the clear.
+`crates/cli/tests/harbor/mirror/trust.rs` tries 24 settings against a mock that asks for the password in the clear.
 
 **Still weaker in one way, on purpose:** with `verify-full` and no root file, libpq fails, and we trust the system's authorities, as it does for `sslrootcert=system`.
 Otherwise verifying could not be the default.

@@ -8,7 +8,7 @@ set -eu
 cd "$(dirname "$0")/.."
 set=${1:-test-tools}
 tools=target/$set
-issuer=crates/cli/tests/members/http/issuer
+issuer=crates/cli/tests/common/issuer
 
 install_python() {
     python3 -m venv "$tools"

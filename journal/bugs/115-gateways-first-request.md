@@ -9,7 +9,7 @@
 
 **Fix.** `Client::learn_time` gives the time once replicas have told it, and fails as unavailable if they cannot. All three use it.
 
-**Test.** The three in `crates/cli/tests/members/billing/clocks.rs`.
+**Test.** The three in `crates/cli/tests/harbor/billing/clocks.rs`.
 
 **Cost.** The first such request takes one more round trip, or a second more while shard 0 has no quorum.
 

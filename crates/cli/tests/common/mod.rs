@@ -5,12 +5,15 @@
 pub mod changes;
 pub mod direct;
 pub mod examples;
-pub mod exchange;
+pub mod gateway;
+pub mod issuer;
 pub mod links;
 pub mod load;
 pub mod lying;
+pub mod shell;
 pub mod tampering;
 pub mod tools;
+pub mod wire;
 
 use std::ffi::OsStr;
 use std::ops::{Deref, DerefMut};

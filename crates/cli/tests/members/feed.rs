@@ -10,8 +10,8 @@ use ledgerline_cluster::Plan;
 use ledgerline_harbor::{Accept, Arrival, ClaimId, FeeSchedule, Inbox, Offer};
 use ledgerline_protocol::{Timing, limits};
 
-use crate::common::exchange::{Exchange, save, submit, write};
 use crate::common::{PATIENCE, TestCluster, replica};
+use crate::exchange::{Exchange, save, submit, write};
 
 fn plan_with_liars() -> Plan {
     let kinds = ["forge", "stale"];

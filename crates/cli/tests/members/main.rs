@@ -1,19 +1,17 @@
-//! What members use, on real processes: the client, the shell, the gateway, Harbor and the mirror.
+//! What members use, on real processes: the client, the shell and the gateway.
 
-mod billing;
-mod cheating;
 mod circles;
 mod client;
 #[path = "../common/mod.rs"]
 mod common;
-mod demo;
 mod dev;
 mod documents;
 mod example;
+#[allow(dead_code, reason = "each test binary uses only some of this")]
+#[path = "../harbor/exchange.rs"]
+mod exchange;
 mod feed;
-mod harbor;
 mod http;
-mod mirror;
 mod references;
 mod shell;
 mod verify;

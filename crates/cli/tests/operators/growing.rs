@@ -13,9 +13,9 @@ use ledgerline_protocol::{Key, ShardId, ShardTerms, TableTerms, Verifier};
 use tokio::task::JoinHandle;
 
 use crate::common::changes::{commit, until_in_force};
-use crate::common::exchange::{Exchange, save, submit};
 use crate::common::load::{Failure, Load};
 use crate::common::{PATIENCE, TestCluster, ledgerline, patiently, printed_by, replica};
+use crate::exchange::{Exchange, save, submit};
 
 const STAYS: &str = r#"
 [[tables]]

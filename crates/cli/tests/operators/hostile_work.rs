@@ -22,8 +22,8 @@ use ledgerline_transport::{Credentials, Frame};
 use rustls::{ClientConnection, StreamOwned};
 
 use crate::common::direct::Direct;
-use crate::common::exchange::{self, Exchange};
 use crate::common::{PATIENCE, TestCluster, replica};
+use crate::exchange::{self, Exchange};
 
 /// An insurer, and a hospital that has nothing to do with it.
 const HOSTILE: u16 = 1;

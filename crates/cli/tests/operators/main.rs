@@ -7,6 +7,9 @@ mod bench;
 #[path = "../common/mod.rs"]
 mod common;
 mod crashes;
+#[allow(dead_code, reason = "each test binary uses only some of this")]
+#[path = "../harbor/exchange.rs"]
+mod exchange;
 mod fleet;
 mod freezing;
 mod full_disk;

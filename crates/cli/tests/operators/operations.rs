@@ -11,8 +11,8 @@ use serde_json::{Value, json};
 
 use crate::common::changes::{amend, commit_ahead};
 use crate::common::direct::Direct;
-use crate::common::exchange::{Exchange, save, submit};
 use crate::common::{TestCluster, eventually, replica};
+use crate::exchange::{Exchange, save, submit};
 
 const PATIENT: &str = "zebulon-marker";
 

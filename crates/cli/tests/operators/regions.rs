@@ -18,8 +18,8 @@ use ledgerline_server::{Config, Intercept};
 use ledgerline_storage::VoteLog;
 
 use crate::common::direct::Direct;
-use crate::common::exchange::{Exchange, adjudicate, pay, save, submit, write};
 use crate::common::{TestCluster, eventually, files_in, patiently};
+use crate::exchange::{Exchange, adjudicate, pay, save, submit, write};
 
 /// Shard `n` is alone in region `n`. All of its keys hold the first marker, its values the second.
 const MARKERS: [[&str; 2]; 2] = [

@@ -10,9 +10,9 @@ use ledgerline_protocol::{Charter, Entry, Health, Key, SecretKey, ShardId, Table
 use ledgerline_storage::DataFolder;
 
 use crate::common::changes::{amend, commit, commit_ahead, until_in_force};
-use crate::common::exchange::{Exchange, save, submit, write};
 use crate::common::load::Load;
 use crate::common::{TestCluster, assert_fails_with, ledgerline, patiently, printed_by, replica};
+use crate::exchange::{Exchange, save, submit, write};
 
 const PARENT: ShardId = ShardId(0);
 const CHILD: ShardId = ShardId(1);

@@ -6,7 +6,7 @@ mod errors;
 mod following;
 mod idempotency;
 mod isolation;
-pub mod links;
+mod links;
 mod listing;
 mod nesting;
 mod older_charter;

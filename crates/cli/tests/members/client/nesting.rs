@@ -7,8 +7,8 @@ use ledgerline_harbor::{
 };
 
 use super::*;
-use crate::common::exchange::typed;
-use crate::common::exchange::{Exchange, PROCEDURE, adjudicate, pay, save, submit};
+use crate::exchange::typed;
+use crate::exchange::{Exchange, PROCEDURE, adjudicate, pay, save, submit};
 
 #[tokio::test]
 async fn a_piece_sees_the_writes_around_it_and_its_own_count_only_if_it_is_kept() {

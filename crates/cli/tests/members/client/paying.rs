@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use super::{patient, start, write};
 use crate::common::TestCluster;
-use crate::common::exchange::{Exchange, adjudicate, pay, save, submit};
+use crate::exchange::{Exchange, adjudicate, pay, save, submit};
 
 async fn transfer(from: &Client, to: &str, amount: i64, options: Options) -> Result<(), Error> {
     let adds = |transaction: &Transaction| {

@@ -9,9 +9,9 @@ use ledgerline_client::{Error, Options, Transaction, Violation};
 use ledgerline_cluster::Plan;
 use tokio::task::JoinSet;
 
-use super::links::{Wire, client_behind};
 use super::{patient, put, run, start, write};
 use crate::common::TestCluster;
+use crate::common::wire::{Wire, client_behind};
 
 const KEYS: [&str; 2] = ["rec/r0/g/a", "rec/r1/g/b"];
 

@@ -8,8 +8,8 @@ use ledgerline_protocol::{MemberId, MemberTerms, SecretKey, Terms, limits};
 
 use super::*;
 use crate::common::changes::{amend, commit_ahead};
-use crate::common::exchange::save;
 use crate::common::patiently;
+use crate::exchange::save;
 
 const MEMOS: &str = r#"
 [[tables]]

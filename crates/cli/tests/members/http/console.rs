@@ -9,8 +9,8 @@ use ledgerline_protocol::{MemberId, ShardId};
 use serde_json::json;
 
 use super::access::put;
-use super::issuer::Issuer;
 use super::{Gateway, Running, patiently, succeed};
+use crate::common::issuer::Issuer;
 use crate::common::tools::browser;
 use crate::common::{BINARY, TestCluster, eventually};
 

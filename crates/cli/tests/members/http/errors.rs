@@ -89,7 +89,7 @@ fn an_unknown_outcome_can_be_asked_for_later_and_an_unavailable_commit_has_no_ef
     eventually("it refuses to send", || put("probe")["type"] == "urn:ledgerline:unavailable");
     assert_eq!(put("refused")["status"], 503);
 
-    cluster.start(super::BINARY).unwrap();
+    cluster.start(crate::common::BINARY).unwrap();
     eventually("the gateway is ready again", || gateway.call("/readyz", &[]).0 == 200);
     assert!(!exists("refused"));
 }

@@ -12,9 +12,9 @@ use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, se
 use serde_json::{Value, json};
 
 use super::access::{access_log, put};
-use super::issuer::{Issuer, audience};
 use super::{Gateway, patiently};
 use crate::common::changes::amend;
+use crate::common::issuer::{Issuer, audience};
 use crate::common::tools::succeed;
 use crate::common::{BINARY, PATIENCE, TestCluster, assert_fails_with, eventually};
 

@@ -8,8 +8,8 @@ use ledgerline_cluster::Plan;
 use ledgerline_protocol::MemberId;
 use serde_json::{Value, json};
 
-use super::issuer::Issuer;
 use super::{Gateway, Running, repository, succeed};
+use crate::common::issuer::Issuer;
 use crate::common::tools::install;
 use crate::common::{TestCluster, eventually, replica};
 

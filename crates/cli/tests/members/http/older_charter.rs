@@ -1,8 +1,10 @@
 //! A gateway that starts from a charter file which a later change has left behind.
 
+use std::fs;
+
 use ledgerline_client::{Client, Error, Transaction};
 use ledgerline_gateway::json::Base64;
-use ledgerline_protocol::{MemberTerms, SecretKey};
+use ledgerline_protocol::{MemberId, MemberTerms, SecretKey};
 use serde_json::json;
 
 use super::*;

@@ -12,8 +12,8 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use super::{Desk, Running};
-use crate::common::exchange::write;
 use crate::common::{eventually, patiently};
+use crate::exchange::write;
 
 /// A line that is saved twice shows in the account, and one that is lost in both.
 fn payment(number: usize) -> String {

@@ -5,48 +5,13 @@ use std::time::SystemTime;
 
 use ledgerline_cluster::Plan;
 use ledgerline_protocol::{Draft, MemberId, Proof, Proposal, Timing, Write, decode, encode};
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use super::Desk;
 use crate::common::changes::now;
 use crate::common::direct::Direct;
 use crate::common::lying::contradiction;
 use crate::common::{eventually, replica};
-
-#[test]
-fn each_mistake_has_its_exit_code_and_says_what_to_do() {
-    let desk = Desk::with_liars();
-    desk.said("put once/r0/g/1 first --create");
-    for (words, code, advice) in [
-        ("get rec/r0/g/1 --charter nowhere", 1, "Start `ledgerline dev`"),
-        ("get rec/r0/g/1 --as m7 --key cluster/keys/m1.key", 1, "the key is m1's, not m7's"),
-        ("outcome 0123abcd", 1, "An id is not enough"),
-        ("txn put rec/r0/g/1 x add acct/m0/a 1.5", 2, "step 2: \"1.5\" is not a whole number"),
-        ("put rec/r0/g/1 x --idempotency-key=", 2, "--idempotency-key"),
-        ("claim submit claim/r0/p/m7/m0/1 --procedure 1 --billed 1.5", 2, "such as 1850"),
-        ("claim contract m1 1=5", 1, "no hospital called m1"),
-        ("get rec/r0/g/1 --epoch 99999999", 3, "in the future"),
-        ("scan acct/m0", 5, "Counters cannot be scanned"),
-        ("get rec/r0/g/2", 3, "rec/r0/g/2 holds nothing"),
-        ("claim pay claim/r0/p/m7/m0/1", 3, "submitted, adjudicated, and then paid"),
-        ("put once/r0/g/1 second --create", 4, "once/r0/g/1 is taken"),
-        ("txn expect once/r0/g/1 absent put rec/r0/g/2 x", 4, "once/r0/g/1 has changed"),
-        ("put once/r0/g/2 x", 5, "put --create"),
-        ("get beds/1", 5, "rec/{region}/{group}/{id}"),
-        ("scan rec/r0", 5, "a prefix must name {group}"),
-        ("txn add acct/m7/a -1 add acct/m0/a 1", 5, "You are insurer m0."),
-        ("get rec/r0/g/1 --key cluster/keys/s0-1.key", 5, "not the key of any member"),
-    ] {
-        desk.fails(words, code, advice);
-    }
-    desk.fails("get rec/r0/g/2", 3, "holds nothing");
-
-    desk.said("claim contract m7 1=5");
-    desk.said("claim accept m0 --as m7");
-    desk.said("claim enroll r0 p");
-    desk.said("claim submit claim/r0/p/m7/m0/1 --line 1=5 --as m7");
-    desk.fails("claim adjudicate claim/r0/p/m7/m0/1 --as m7", 5, "written by: insurer {payer}");
-}
 
 /// A script repeats a payment that has failed, unless it is told that there is doubt.
 #[test]
@@ -162,76 +127,6 @@ fn that_denial_waits_however_short_the_epochs_and_not_past_the_timeout() {
         assert_eq!(output.status.code(), Some(code), "{output:?}");
         assert!(code == 7 || now() > proposal.terms.begins(), "it did not wait: {output:?}");
     }
-}
-
-#[test]
-fn a_key_that_a_file_has_in_quotes_is_not_printed() {
-    let desk = Desk::new(&Plan::default());
-    let key = fs::read_to_string(desk.file("cluster/keys/m0.key")).unwrap();
-    desk.write("secret", format!("{:?}", key.trim()));
-    for words in ["import secret", "fhir submit secret --directory secret --json"] {
-        let said = String::from_utf8(desk.run(words).stderr).unwrap();
-        assert!(said.contains("(hidden)") && !said.contains(&key[..16]), "{said}");
-    }
-}
-
-#[test]
-fn an_idempotency_key_stands_for_one_request() {
-    let desk = Desk::with_liars();
-    let bed = |patient| format!("txn expect rec/r0/g/1 absent put rec/r0/g/1 {patient}");
-    let fee = |dollars| format!("claim contract m7 1={dollars}");
-    let bill =
-        |dollars| format!("claim submit claim/r0/p/m7/m0/1 --procedure 1 --billed {dollars}");
-    desk.said("claim enrol r0 p");
-    for (key, first, other) in [
-        ("bed", bed("ada"), bed("bob")),
-        ("fee", fee(5), fee(6)),
-        ("bill --as m7", bill(5), bill(6)),
-    ] {
-        let [first, other] = [first, other].map(|it| format!("{it} --idempotency-key {key}"));
-        if key.starts_with("bill") {
-            desk.said("claim accept m0 --as m7");
-        }
-        desk.said(&first);
-        desk.fails(&other, 4, "for a different request");
-        assert!(desk.said(&first).starts_with("Already saved"));
-    }
-}
-
-#[test]
-fn a_known_claim_identifier_is_refused_with_other_content() {
-    let desk = Desk::with_liars();
-    for words in [
-        "claim contract m7 1=500",
-        "claim accept m0 --as m7",
-        "claim enrol r0 ada",
-        "claim enrol r1 bob",
-    ] {
-        desk.said(words);
-    }
-    let directory = json!({
-        "currency": "USD", "members": {"h": "m7", "i": "m0"}, "procedures": {"scan": "1"},
-        "patients": {"ada": {"region": "r0", "id": "ada"}, "bob": {"region": "r1", "id": "bob"}},
-    });
-    desk.write("directory", directory.to_string());
-    let claim = |patient: &str, dollars: u32| {
-        let scan = json!({"coding": [{"code": "scan"}]});
-        json!({
-            "resourceType": "Claim", "id": "1", "status": "active", "use": "claim", "type": {},
-            "patient": {"reference": patient},
-            "provider": {"reference": "h"}, "insurer": {"reference": "i"},
-            "item": [{"sequence": 1, "servicedDate": "2027-01-04", "productOrService": scan, "net": {"value": dollars}}],
-        })
-    };
-    let submit = "fhir submit claim --directory directory --as m7";
-    desk.write("claim", claim("ada", 100).to_string());
-    desk.said(submit);
-    for corrected in [claim("ada", 90), claim("bob", 100)] {
-        desk.write("claim", corrected.to_string());
-        desk.fails(submit, 4, "different claim with this identifier");
-    }
-    desk.write("claim", format!("{:#}", claim("ada", 100)));
-    assert!(desk.said(submit).contains("already saved"));
 }
 
 #[test]

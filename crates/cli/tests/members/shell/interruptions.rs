@@ -6,45 +6,9 @@ use ledgerline_cluster::Plan;
 use ledgerline_gateway::json::Base64;
 use ledgerline_protocol::{Draft, MemberId, Timing, Write, encode};
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::json;
 
 use super::Desk;
 use crate::common::{eventually, replica};
-
-impl Desk {
-    /// The exit code, when whoever was to read the output has already gone.
-    fn unread(&self, words: &str) -> i32 {
-        let (_, pipe) = std::io::pipe().unwrap();
-        self.command(words).stdout(pipe).status().unwrap().code().unwrap()
-    }
-}
-
-#[test]
-fn every_claim_is_billed_though_the_output_is_closed() {
-    let desk = Desk::new(&Plan::new(1, 8));
-    for words in ["claim contract m7 1=500", "claim accept m0 --as m7", "claim enrol r0 ada"] {
-        desk.said(words);
-    }
-    let directory = json!({
-        "currency": "USD", "members": {"h": "m7", "i": "m0"}, "procedures": {"scan": "1"},
-        "patients": {"ada": {"region": "r0", "id": "ada"}},
-    });
-    desk.write("directory", directory.to_string());
-    let claim = |id: u32| {
-        let scan = json!({"coding": [{"code": "scan"}]});
-        let claim = json!({
-            "resourceType": "Claim", "id": id.to_string(), "status": "active", "use": "claim",
-            "type": {}, "patient": {"reference": "ada"},
-            "provider": {"reference": "h"}, "insurer": {"reference": "i"},
-            "item": [{"sequence": 1, "servicedDate": "2027-01-04", "productOrService": scan, "net": {"value": 100}}],
-        });
-        format!("{claim}\n")
-    };
-    desk.write("claims", String::from_iter((0..10).map(claim)));
-    let submit = "fhir submit claims --directory directory --as m7";
-    assert_eq!(desk.unread(submit), 0);
-    assert_eq!(desk.said(submit).matches("already saved").count(), 10);
-}
 
 #[test]
 fn a_verdict_decides_the_exit_code_though_the_output_is_closed() {

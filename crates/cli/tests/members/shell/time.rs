@@ -79,7 +79,7 @@ async fn seals_that_have_stopped_are_reported_with_their_age() {
 
 /// Makes `skew.so`, which moves the clock of a command that preloads it.
 fn compile_skew(desk: &Desk) {
-    desk.write("skew.c", include_str!("skew.c"));
+    desk.write("skew.c", include_str!("../../common/skew.c"));
     let mut compile = Command::new("cc");
     compile.args(["-shared", "-fPIC", "-o", "skew.so", "skew.c"]).current_dir(&desk.folder);
     printed_by(&compile.output().unwrap());

@@ -8,28 +8,6 @@ use ledgerline_protocol::{Charter, MemberId, Timing};
 use super::Desk;
 
 #[test]
-fn what_could_be_misread_is_refused_by_its_cause() {
-    let desk = Desk::new(&Plan::new(1, 8));
-    desk.fails("claim submit claim/r0/a/m7/m0/1 --line 73721=1,850.00 --as m7", 2, "that comma");
-    desk.fails("claim contract m7 73721=1200 99213=1 73721=900", 2, "73721 is given twice");
-    desk.fails("import none --against acct/m0/a --against acct/m0/b", 2, "two accounts");
-    desk.write("directory.json", "\u{feff}{}");
-    for (claim, why) in [
-        ("", "the file is empty"),
-        ("\u{feff}\r\n", "the file is empty"),
-        (
-            r#"{"resourceType": "Claim", "total": {"value": 1, "value": 2}}"#,
-            "\"value\" is given twice",
-        ),
-    ] {
-        desk.write("claim.json", claim);
-        desk.fails("fhir submit claim.json --directory directory.json --as m7", 1, why);
-    }
-    desk.write("directory.json", b"\xff\xfe{\0}\0");
-    desk.fails("fhir submit claim.json --directory directory.json --as m7", 1, "not UTF-8");
-}
-
-#[test]
 fn a_byte_order_mark_and_a_partial_timing_are_read() {
     let desk = Desk::new(&Plan::new(1, 8));
     let files = [desk.cluster.charter_path(), desk.cluster.member_key_path(MemberId(0))];

@@ -11,8 +11,8 @@ use ledgerline_protocol::{Hasher, Kind, Level, MemberId, SecretKey, TableTerms, 
 
 use super::take;
 use crate::common::changes::{add_findings, amend};
-use crate::common::exchange::write;
 use crate::common::{BINARY, TestCluster, assert_fails_with, patiently, printed_by, replica};
+use crate::exchange::write;
 
 /// m0 is the loader. The tables are not Harbor's, though one has the name of one of those.
 fn open_for_loading() -> Plan {

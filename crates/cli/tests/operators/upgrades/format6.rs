@@ -40,7 +40,7 @@ impl Consortium {
     fn unpack() -> Consortium {
         let dir = tempfile::tempdir().unwrap();
         succeed(Command::new("tar").args(["--no-same-owner", "-xf", ARCHIVE]).current_dir(&dir));
-        fs::write(dir.path().join("skew.c"), include_str!("../../members/shell/skew.c")).unwrap();
+        fs::write(dir.path().join("skew.c"), include_str!("../../common/skew.c")).unwrap();
         succeed(
             Command::new("cc")
                 .args(["-shared", "-fPIC", "-o", "skew.so", "skew.c"])

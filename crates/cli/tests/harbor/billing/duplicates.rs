@@ -1,0 +1,137 @@
+//! An insurer pays a service once, whatever numbers and forms it comes under.
+
+use futures::future::join_all;
+use ledgerline_cluster::Plan;
+use ledgerline_harbor::{Adjudicate, ClaimId, Error, Operation, claims_tables};
+use serde_json::json;
+
+use super::desk::{Desk, file, resource, scan};
+use crate::common::changes::amend;
+use crate::exchange::harbor_plan;
+
+const DAY: &str = "2027-01-04";
+
+fn key(id: u32) -> String {
+    format!("claim/r0/W1001/m7/m0/{id}")
+}
+
+fn typed(desk: &Desk, id: u32, services: &[&str]) -> String {
+    let lines = String::from_iter(services.iter().map(|it| format!(" --line {it}=1850,1,{DAY}")));
+    desk.said(&format!("claim submit {}{lines} --as m7", key(id)));
+    key(id)
+}
+
+/// Rules on a claim with no one's consent, and says why it is held, if it is.
+#[track_caller]
+pub fn hold_on(desk: &Desk, claim: &str) -> Option<String> {
+    let insurer = claim.split('/').nth(4).unwrap();
+    let output =
+        desk.command(&format!("claim adjudicate {claim} --as {insurer}")).output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    let why = said.split_once("in doubt: ").and_then(|it| it.1.split(". If that").next());
+    assert_eq!(why.is_none(), output.status.success(), "{said}");
+    why.map(String::from)
+}
+
+pub fn repeats(line: u32, claim: &str) -> Option<String> {
+    let number = claim.rsplit('/').next().unwrap();
+    Some(format!("line {line} may be a duplicate of one in claim {number}"))
+}
+
+#[test]
+fn a_service_is_paid_once_in_whichever_forms_it_comes() {
+    let desk = Desk::open();
+    let first = typed(&desk, 1, &["73721"]);
+    let mut claim = resource("F", 1700);
+    claim["item"][0]["servicedDate"] = json!(DAY);
+    let sent = desk.bill("x12", file("B1", &[&scan("X", 1, "", 1800)]));
+    let copies = [typed(&desk, 2, &["73721"]), sent, desk.bill("fhir", claim)];
+    assert_eq!(hold_on(&desk, &first), None);
+    for copy in &copies {
+        assert_eq!(hold_on(&desk, copy), repeats(1, &first));
+    }
+    let run = String::from_utf8(desk.run("claim run adjudicate").stdout).unwrap();
+    assert_eq!(run.matches("may be a duplicate").count(), 3, "{run}");
+    desk.said("claim run pay");
+    assert_eq!(desk.balance(), 120_000);
+}
+
+#[test]
+fn a_repeat_needs_a_modifier_its_own_claims_word_or_a_persons_consent() {
+    let desk = Desk::open();
+    let first = typed(&desk, 1, &["73721:LT:26", "73721:LT:26"]);
+    assert_eq!(hold_on(&desk, &first), None);
+    for (id, service) in [(2, "73721:RT:26"), (3, "73721:LT:26:76"), (4, "73721:LT:26:91")] {
+        assert_eq!(hold_on(&desk, &typed(&desk, id, &[service])), None, "{service}");
+    }
+    assert_eq!(hold_on(&desk, &typed(&desk, 5, &["73721:LT:26:76"])), repeats(1, &key(3)));
+    let copy = typed(&desk, 6, &["99213", "73721:26:lt"]);
+    assert_eq!(hold_on(&desk, &copy), repeats(2, &first));
+    desk.said(&format!("claim adjudicate {copy} --accept-doubts"));
+    desk.said(&format!("claim void {first} --as m7"));
+    assert_eq!(hold_on(&desk, &typed(&desk, 7, &["73721:LT:26"])), repeats(1, &copy));
+    desk.said(&format!("claim submit {} --line 73721:LT:26=9,1,2027-01-03 --as m7", key(8)));
+    assert_eq!(hold_on(&desk, &key(8)), None);
+}
+
+fn only_a_line_that_stands_is_repeated(desk: &Desk) {
+    let first = typed(desk, 1, &["73721", "99213"]);
+    desk.said(&format!("claim adjudicate {first} --deny 2=CO-16"));
+    assert_eq!(hold_on(desk, &typed(desk, 2, &["99213"])), None);
+    let correct = |from, to, code| {
+        desk.said(&format!("claim correct {} {to} --line {code}=900,1,{DAY} --as m7", key(from)));
+        hold_on(desk, &key(to))
+    };
+    assert_eq!(correct(1, 3, "73721"), None);
+    assert_eq!(hold_on(desk, &typed(desk, 4, &["73721"])), repeats(1, &key(3)));
+    assert_eq!(correct(3, 5, "99213"), repeats(1, &key(2)));
+    assert_eq!(hold_on(desk, &key(4)), None);
+    desk.said(&format!("claim void {} --as m7", key(2)));
+    assert_eq!(hold_on(desk, &key(5)), None);
+}
+
+#[test]
+fn what_is_denied_corrected_or_void_may_be_billed_again() {
+    only_a_line_that_stands_is_repeated(&Desk::open());
+}
+
+#[tokio::test]
+async fn an_older_charter_has_the_check_and_its_rulings_count_after_the_amendment() {
+    let desk = Desk::open_under(&Plan { tables: claims_tables(false), ..harbor_plan(1, 8) });
+    only_a_line_that_stands_is_repeated(&desk);
+    let tables = [claims_tables(false), ledgerline_harbor::traces::tables(false)].concat();
+    amend(&desk.cluster, |terms| terms.tables = tables.clone()).await;
+    assert_eq!(hold_on(&desk, &typed(&desk, 6, &["73721"])), repeats(1, &key(4)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_rulings_that_race_or_share_a_batch_only_one_is_saved() {
+    let desk = Desk::open();
+    let clients = [desk.cluster.client(0).await, desk.cluster.client(0).await];
+    let claims = Vec::from_iter((1..=6).map(|id| typed(&desk, id, &["73721"])));
+    let rule = async |(at, claim): (usize, &String)| {
+        let claim = ClaimId::from_key(&claim.as_str().into()).unwrap();
+        loop {
+            match Adjudicate::new(claim.clone()).save(&clients[at % 2]).await {
+                Ok(_) | Err(Error::WrongStage { .. }) => return true,
+                Err(Error::InDoubt { .. }) => return false,
+                Err(error) => assert!(matches!(error, Error::Ledger(_)), "{error}"),
+            }
+        }
+    };
+    let saved = join_all(claims.iter().enumerate().map(rule)).await;
+    assert_eq!(saved.iter().filter(|it| **it).count(), 1, "{saved:?}");
+}
+
+#[tokio::test]
+async fn a_ruling_leaves_one_key_for_each_service() {
+    let desk = Desk::open();
+    let claim = typed(&desk, 1, &["73721", "99213", "99213"]);
+    let ruling = &Adjudicate::new(ClaimId::from_key(&claim.into()).unwrap());
+    let work = |transaction| async move {
+        ruling.run(&transaction).await?;
+        Ok::<_, Error>(transaction.writes())
+    };
+    let writes = desk.cluster.client(0).await.transact(work).await.unwrap().value;
+    assert_eq!(writes.iter().filter(|it| it.0.as_str().starts_with("service/")).count(), 2);
+}

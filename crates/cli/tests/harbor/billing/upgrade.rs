@@ -1,0 +1,131 @@
+//! The step that each member runs over its stored claims, and what waits for it.
+
+use ledgerline_client::Level;
+use ledgerline_cluster::Plan;
+use serde_json::{Value, json};
+
+use super::accounts::{add_second_insurer, with_second_insurer};
+use super::desk::{Desk, file, resource, scan};
+use super::reloading::{exported, load};
+use super::rivals::is_held;
+use crate::common::TestCluster;
+use crate::exchange::harbor_plan;
+
+const NOT_UPGRADED: &str = "must first run `ledgerline claim upgrade`";
+
+fn at_first_level() -> Plan {
+    Plan { level: Some(Level::FIRST), ..harbor_plan(1, 8) }
+}
+
+/// The members of `old` in a consortium that began at level 1, with the hospital's claims and none of their notes.
+async fn raised_with_claims_of(old: &Desk) -> Desk {
+    let mut cluster = old.cluster.founded_again(&at_first_level());
+    cluster.leave_first_level().await;
+    let new = add_second_insurer(Desk::open_on(cluster));
+    add_claims_of(old, new, "m5")
+}
+
+/// The old insurer's offer to a `hospital` shows that the backup is late enough.
+fn add_claims_of(old: &Desk, new: Desk, hospital: &str) -> Desk {
+    old.said(&format!("claim contract {hospital} 99213=1"));
+    let mut lines = exported(old, &["claim", "status"], &format!("contract/m0/{hospital}"));
+    let key = |line: &String| line.parse::<Value>().unwrap()["key"].as_str().unwrap().to_owned();
+    lines.retain(|it| !new.run(&format!("get {} --as m7", key(it))).status.success());
+    load(new, hospital, &lines)
+}
+
+fn original(account: &str) -> String {
+    file(account, &[&scan(account, 1, "", 1850)])
+}
+
+fn named(names: &[&str]) -> Value {
+    let mut claim = resource("", 100);
+    claim["identifier"] =
+        names.iter().map(|it| json!({ "system": "urn:claims", "value": it })).collect();
+    claim
+}
+
+fn findings(desk: &Desk, options: &str) -> Vec<Value> {
+    let said = desk.said(&format!("claim upgrade --json --as m7{options}"));
+    let lines = said.lines().map(|it| it.parse::<Value>().unwrap());
+    lines.filter(|it| it["finding"].is_string()).collect()
+}
+
+#[test]
+fn a_consortium_at_level_1_must_raise_that_first() {
+    let desk = Desk::beside(TestCluster::start(&at_first_level()));
+    for words in ["claim upgrade --as m7", "put request/m7/a b --create --as m7"] {
+        desk.refuses(words, "`ledgerline charter raise 2`");
+    }
+    desk.cluster.wait_until_sealed();
+    desk.said("backup take --data cluster/data/s0-0 --to backups");
+    assert!(!desk.said("backup export backups").contains("request/"));
+}
+
+/// The second two come from an older program that was still running, and a second run finds them.
+#[tokio::test(flavor = "multi_thread")]
+async fn claims_that_were_stored_without_notes_are_not_billed_again() {
+    let old = with_second_insurer();
+    let bill = |account, names: [&str; 2]| {
+        old.bill("x12", original(account));
+        old.bill("fhir", named(&names));
+    };
+    let is_known = |new: &Desk, account| {
+        assert_eq!(findings(new, ""), [Value::Null; 0]);
+        assert!(is_held(new, &new.bill("x12", original(account).replace("60054", "70000"))));
+    };
+    bill("A", ["T1", "F1"]);
+    let new = raised_with_claims_of(&old).await;
+
+    let gateway = new.gateway("m7");
+    let refused = gateway.post("/fhir/Claim", &named(&["F9"]));
+    assert!(refused.to_string().contains(NOT_UPGRADED), "{refused}");
+    for (format, text) in [("x12", original("Z")), ("fhir", named(&["F1"]).to_string())] {
+        std::fs::write(new.folder.path().join("in"), text).unwrap();
+        new.refuses(&format!("{format} submit in --directory directory --as m7"), NOT_UPGRADED);
+    }
+    is_known(&new, "A");
+    let mut later = named(&["F9"]);
+    later["item"][0]["servicedDate"] = "2026-03-01".into();
+    assert_eq!(gateway.post("/fhir/Claim", &later)["resourceType"], "Claim");
+
+    bill("B", ["T2", "F2"]);
+    let new = add_claims_of(&old, new, "m6");
+    is_known(&new, "B");
+
+    // Nor does another claim get the number by which one of them is posted.
+    let other = new.bill("x12", original("T1").replace("20270104", "20260401"));
+    new.settle(&other);
+    let number = other.rsplit('/').next().unwrap();
+    assert!(new.remitted("CLP")[0].starts_with(&format!("CLP*{number}*")));
+}
+
+/// Each comes from a consortium of its own, so neither was told apart when it came.
+#[tokio::test(flavor = "multi_thread")]
+async fn stored_claims_that_share_a_number_are_listed() {
+    let one = Desk::open();
+    let other = one.founded_again();
+    one.bill("x12", original("78"));
+    let mut pair = [one.bill("fhir", resource("77", 100)), other.bill("x12", original("77"))];
+    pair.sort();
+    let new = add_claims_of(&other, raised_with_claims_of(&one).await, "m6");
+    for options in ["", " --from-the-start"] {
+        let mut found = findings(&new, options);
+        found.sort_by_key(|it| it["claim"].to_string());
+        let finding = "shares its CLP01, 77, with another claim to m0";
+        assert_eq!(found, pair.each_ref().map(|it| json!({ "claim": it, "finding": finding })));
+    }
+}
+
+#[test]
+fn a_locked_claim_stops_the_step_unless_it_is_to_be_skipped() {
+    let desk = Desk::open();
+    desk.said("keys rotate --as m7");
+    let claim = desk.bill("x12", original("A"));
+    std::fs::remove_file(desk.cluster.dir().join("keys/m7.keyring")).unwrap();
+    desk.said("keys rotate --lost --as m7");
+    desk.refuses("claim upgrade --as m7", "--skip-locked");
+    let found = findings(&desk, " --skip-locked");
+    assert_eq!(found[0]["claim"], claim);
+    assert!(found[0]["finding"].to_string().contains("passed over"), "{found:?}");
+}
