@@ -25,7 +25,7 @@ resumed, or that outlasted its snapshot, went on in a newer one and only said so
 | Over HTTP, use a snapshot whenever `more` is true | A caller that takes the first of a queue and commits on it would wait 3 s, and then conflict |
 | Over HTTP, refuse `after` without an `epoch` | A commit that lists several pages under `scans` is right without one |
 
-**What remains.** Each HTTP request is of one moment, but a caller that leaves out the `epoch` asks for another.
+That left an HTTP caller that sent no `epoch`, until [465](465-small-pages-of-several-moments.md).
 
 **Tests.** `a_scan_of_several_pages_is_of_one_moment` and `an_export_resumes_after_its_last_whole_line_and_imports_back`.
 Two slow tests wait out a snapshot's minute.

@@ -13,6 +13,7 @@ use crate::caller::Caller;
 use crate::extract::{at_most, single};
 use crate::forms::{self, Base64, Contents, Scanned, Whole};
 use crate::guard::parts_for_caller;
+use crate::paging::key_in;
 use crate::proofs::Committed;
 use crate::reads::scanned;
 use crate::shared::State;
@@ -151,6 +152,8 @@ pub async fn commit(
     if !(commit.reads.is_empty() && commit.scans.is_empty()) {
         caller.may(Scope::Read)?;
     }
+    let ends = commit.scans.iter_mut().flat_map(|scan| &mut scan.through);
+    ends.for_each(|through| through.truncate(key_in(through).len()));
     let written = commit.writes.iter_mut().map(|write| {
         let (Write::Put { key, .. }
         | Write::Create { key, .. }

@@ -98,6 +98,7 @@ impl From<&Contents> for Value {
 pub struct Scanned {
     pub prefix: String,
     pub after: Option<String>,
+    /// If the page has `more`, this is its last key and its moment.
     pub through: Option<String>,
     pub version: String,
 }

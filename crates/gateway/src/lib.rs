@@ -18,6 +18,7 @@ mod issuer;
 mod meter;
 mod metrics;
 mod openapi;
+mod paging;
 mod pool;
 mod problem;
 mod proofs;

@@ -15,6 +15,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::extract::{at_most, malformed};
 use crate::forms::{self, Contents, Scanned, Whole};
+use crate::paging::{PageMoment, key_in};
 use crate::shared::State;
 use crate::{Body, Parameters, Problem, ProblemType};
 
@@ -139,12 +140,13 @@ async fn within_limit(
 pub struct Scan {
     /// Whole segments, with a `/` at the end. They must fix the placement group.
     prefix: String,
+    /// A key, or the `scanned.through` of the page before, which keeps this page to the same moment.
     after: Option<String>,
     through: Option<String>,
     /// The default is the most.
     #[schema(value_type = Option<u32>, minimum = 1, maximum = 1000)]
     limit: Option<Whole<usize>>,
-    /// Read the snapshot at this epoch, and not the present. This keeps several pages consistent.
+    /// Read the snapshot at this epoch, and not the present.
     #[schema(value_type = Option<u64>, maximum = 1e15)]
     epoch: Option<Whole<u64>>,
 }
@@ -155,7 +157,7 @@ pub struct Page {
     items: Vec<Item>,
     /// The key range of which these are all the records.
     scanned: Scanned,
-    /// If so, scan again at this `epoch`, with `after` set to `scanned.through`.
+    /// If so, scan again with `after` set to `scanned.through`.
     more: bool,
     /// The snapshot that the page is from, unless it is of the present.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -164,42 +166,47 @@ pub struct Page {
 
 /// Read a page of the records under a prefix
 ///
-/// If one page does not hold all the records, or the first `limit`, it comes from a snapshot, so that the
-/// later pages can be of the same moment. That takes about 3 s.
+/// A page that holds all the records, or the first `limit`, is of the present. Any other waits about 3 s for a
+/// snapshot, and the pages after it are from the same one. If a page of the present has changed by then, the
+/// second page is a conflict.
 #[utoipa::path(post, path = "/v1/scan", tag = "Reading", request_body = Scan,
     responses((status = OK, description = "The first records in the range", body = Page)))]
 pub async fn scan(shared: State, Body(mut scan): Body<Scan>) -> Result<Json<Page>, Problem> {
     let (limit, wanted) = (page_limit(scan.limit)?, scan.limit.map_or(usize::MAX, |it| it.0));
-    shared
-        .as_stored(
-            [&mut scan.prefix]
-                .into_iter()
-                .chain(&mut scan.after)
-                .chain(&mut scan.through)
-                .collect(),
-        )
-        .await?;
+    let earlier = PageMoment::named_by(scan.after.as_deref().unwrap_or_default())?;
+    let mut keys = Vec::from_iter(scan.after.iter_mut().chain(&mut scan.through));
+    keys.iter_mut().for_each(|bound| bound.truncate(key_in(bound).len()));
+    keys.push(&mut scan.prefix);
+    shared.as_stored(keys).await?;
     let (client, range) = (&shared.client, &forms::range(&scan.prefix, &scan.after, &scan.through));
     let read = |transaction: Transaction| async move {
         transaction.read_range(range.clone(), limit).await
     };
-    let (found, epoch) = match snapshot_at(client, scan.epoch).await? {
-        Some(snapshot) => {
-            (snapshot.read_range(range.clone(), limit).await?, Some(snapshot.epoch().0))
-        }
+    let asked = scan.epoch.or(earlier.as_ref().and_then(|it| Some(Whole(it.epoch()?.0))));
+    let snapshot = match snapshot_at(client, asked).await? {
+        Some(snapshot) => snapshot,
+        None if earlier.is_some() => snapshot_of_now(client, range).await?,
         None => match client.transact::<_, Error, _>(read).await?.value {
-            first if first.is_short_of(wanted) => {
-                let snapshot = snapshot_of_now(client, range).await?;
-                (snapshot.read_range(range.clone(), limit).await?, Some(snapshot.epoch().0))
-            }
-            whole => (whole, None),
+            first if first.is_short_of(wanted) => snapshot_of_now(client, range).await?,
+            whole => return Ok(Json(page(client, whole, None))),
         },
     };
-    let (scanned, more) = (scanned(&found), found.more);
+    if let Some(earlier) = earlier {
+        earlier.confirm(range, &snapshot).await?;
+    }
+    let found = snapshot.read_range(range.clone(), limit).await?;
+    Ok(Json(page(client, found, Some(snapshot.epoch()))))
+}
+
+fn page(client: &Client, found: RangeRead, epoch: Option<Epoch>) -> Page {
+    let (mut scanned, more) = (scanned(&found), found.more);
+    if let Some(through) = scanned.through.as_mut().filter(|_| more) {
+        PageMoment::of(&found, epoch).add_to(through);
+    }
     let items = found.rows.into_iter().map(|row| {
         Item::new(client, &row.key, &Entry::Record { stamp: row.stamp, value: row.value })
     });
-    Ok(Json(Page { items: items.collect(), scanned, more, epoch }))
+    Page { items: items.collect(), scanned, more, epoch: epoch.map(|it| it.0) }
 }
 
 /// One in which `range` has all that has been saved so far.

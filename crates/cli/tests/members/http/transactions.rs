@@ -106,9 +106,47 @@ fn a_page_guards_the_stretch_that_it_covered_and_no_more() {
     commit(&gateway, "many", &json!({ "writes": many }));
     let first = patiently(|| gateway.post("/v1/scan", &json!({"prefix": "rec/r0/g/"})));
     assert!(write("x", &[]));
-    let scan = json!({"prefix": "rec/r0/g/", "after": first["scanned"]["through"], "epoch": first["epoch"]});
+    let scan = json!({"prefix": "rec/r0/g/", "after": first["scanned"]["through"]});
     let second = patiently(|| gateway.post("/v1/scan", &scan));
     assert_eq!([&first, &second].map(|it| it["items"].as_array().unwrap().len()), [1_000, 4]);
+}
+
+#[test]
+fn small_pages_are_of_one_moment_or_end_in_a_conflict() {
+    let cluster = cluster_with_liars();
+    let gateway = Gateway::start(&cluster);
+    let key = |id: &str| format!("rec/r0/g/{id}");
+    let move_token = |from: &str, to: &str| {
+        let writes = [json!({"op": "delete", "key": key(from)}), put(&key(to), "token")];
+        commit(&gateway, to, &json!({ "writes": writes }));
+    };
+    let page = |after: &Value| {
+        let scan = json!({"prefix": key(""), "limit": 2, "after": after});
+        let mut page = Value::Null;
+        eventually("the scan is answered", || {
+            page = gateway.post("/v1/scan", &scan);
+            page["status"] != 503
+        });
+        page
+    };
+    let next = |before: &Value| page(&before["scanned"]["through"]);
+    let rows = ["0", "a", "b", "c", "d", "e"].map(|id| put(&key(id), ""));
+    commit(&gateway, "rows", &json!({ "writes": rows }));
+
+    let first = page(&Value::Null);
+    move_token("a", "y");
+    assert_eq!(next(&first)["type"], "urn:ledgerline:conflict");
+
+    let first = page(&json!(key("0")));
+    let second = next(&first);
+    move_token("d", "z");
+    let third = next(&second);
+    let items =
+        [&first, &second, &third].into_iter().flat_map(|it| it["items"].as_array().unwrap());
+    let keys = Vec::from_iter(items.map(|it| it["key"].as_str().unwrap()));
+    assert_eq!(keys, ["b", "c", "d", "e", "y"].map(key));
+    assert_eq!(third["more"], false);
+    assert_eq!(page(&json!(key("b //x")))["type"], "urn:ledgerline:malformed");
 }
 
 #[test]
