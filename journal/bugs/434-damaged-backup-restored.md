@@ -6,7 +6,7 @@
 **Cause.** Only the replica's start held the files against the inventory.
 
 **Fix.** `restore` does so before it makes anything, which costs one more read of the backup. So does `backup export`, to which
-a manifest without its end would pass for an older state. It still exports a folder that has no inventory, since that may
-be a shard's last copy, and every row that it reads has a checksum.
+a manifest without its end would pass for an older state. It still exported a folder that had no inventory, until
+[466](466-export-without-an-inventory.md).
 
 **Test.** `a_backup_with_any_file_damaged_is_neither_restored_nor_exported`.

@@ -172,6 +172,11 @@ impl Backup {
         matches.then_some(()).ok_or(BackupError::OtherFiles)
     }
 
+    /// Whether it is a replica's own folder, which has a vote log and needs no inventory.
+    pub fn is_data_folder(&self) -> bool {
+        self.0.log().exists()
+    }
+
     /// Reads the vote log, which is there if this is a stopped replica's own folder.
     pub fn replay_log(
         &self,

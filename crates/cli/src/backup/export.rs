@@ -23,20 +23,26 @@ pub struct Exporting {
     /// The consortium's newest charter, which shows whether the shard has been split since the backup.
     #[arg(long, value_name = "FILE", env = "LEDGERLINE_CHARTER")]
     charter: Option<PathBuf>,
+    /// Export what can still be read of a backup that fails its inventory. That may be an older state.
+    #[arg(long)]
+    damaged: bool,
     #[command(flatten)]
     reconciling: Reconciling,
 }
 
-pub fn export(Exporting { backup, half, charter, reconciling }: Exporting) -> anyhow::Result<()> {
+pub fn export(
+    Exporting { backup, half, charter, damaged, reconciling }: Exporting,
+) -> anyhow::Result<()> {
     let folder = super::opening::open(&backup)?;
-    // One that has lost the end of its manifest would pass for an older one. A data folder has no inventory.
+    // One that has lost the end of its manifest would pass for an older one.
     match folder.check_files() {
-        Ok(()) | Err(BackupError::NoInventory) => {}
-        Err(damage) => bail!(
-            "{} is damaged: {damage}. Export another backup. If there is none, move its file `inventory` \
-             away to export what can still be read, which may be an older state",
+        Err(BackupError::NoInventory) if folder.is_data_folder() => {}
+        Err(damage) if !damaged => bail!(
+            "{} is damaged: {damage}. Export another backup. If there is none, --damaged exports what \
+             can still be read, which may be an older state",
             folder.path().display()
         ),
+        _ => {}
     }
     let (owner, copy) = (folder.owner()?, folder.contents()?);
     let (Report { shard: sealer, epoch, .. }, look_up) =

@@ -241,8 +241,15 @@ fn a_backup_with_any_file_damaged_is_neither_restored_nor_exported() {
         fs::write(file, sound).unwrap();
     }
     printed_by(&restore(&backup, &data));
-    fs::remove_file(backup.join("inventory")).unwrap();
-    printed_by(&export());
+    let whole = printed_by(&export());
+
+    // Nothing then shows whether the other files are whole.
+    let inventory = backup.join("inventory");
+    fs::write(&inventory, "").unwrap();
+    assert_fails_with(&export(), "its inventory is lost or damaged");
+    fs::remove_file(inventory).unwrap();
+    assert_fails_with(&export(), "its inventory is lost or damaged");
+    assert_eq!(printed_by(&ledgerline(["backup", "export", text(&backup), "--damaged"])), whole);
 }
 
 /// Changes a byte of a store's oldest file, and neither its length nor its time.
