@@ -154,9 +154,8 @@ impl Current {
     fn judge(&self, terms: &Terms) -> anyhow::Result<Arc<Charter>> {
         levels::spoken().require(terms.level)?;
         let current = self.read()?;
-        let before = current.as_ref().map(Charter::terms);
-        if !ledgerline_cluster::is_trial(before.unwrap_or(terms)) {
-            ledgerline_harbor::check_seats(before, terms)?;
+        if !ledgerline_cluster::is_trial(current.as_ref().map_or(terms, Charter::terms)) {
+            ledgerline_harbor::check_seats(current.as_ref(), terms)?;
         }
         let Some(charter) = current else {
             ensure!(terms.succeeds.is_none(), "this changes a charter. Name that with --charter");

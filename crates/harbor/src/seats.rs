@@ -2,15 +2,16 @@
 //!
 //! An offer gives a hospital the key of that insurer's pseudonyms. With a replica's disk as well, it could name its rivals'
 //! patients, whose procedures and amounts are in the clear. Every shard is in a region, and has such records.
+//! A member that was once a hospital still has that key, whatever its role is now.
 
-use ledgerline_client::{LOADER, ReplicaId, ShardId, TableTerms, Terms};
+use ledgerline_client::{Charter, LOADER, ReplicaId, ShardId, TableTerms, Terms};
 
 use crate::{Claim, HOSPITAL, Record};
 
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "{hospital} is a hospital, and with the disk of {seat} it could name other hospitals' patients. Give that seat to an \
-     insurer, or to a member with a neutral role"
+    "{hospital} is or was a hospital, and with the disk of {seat} it could name other hospitals' patients. Give that seat \
+     to an insurer, or to another member with a neutral role"
 )]
 pub struct HospitalSeat {
     pub seat: ReplicaId,
@@ -24,12 +25,23 @@ fn claims(terms: &Terms) -> Option<&TableTerms> {
     terms.tables.iter().find(is_harbors)
 }
 
-/// There are none without Harbor's tables.
-pub fn hospital_seats(terms: &Terms) -> impl Iterator<Item = HospitalSeat> {
+/// Those that the newest terms of `charter` give.
+pub fn hospital_seats(charter: &Charter) -> impl Iterator<Item = HospitalSeat> {
+    seats_in(charter.terms(), Some(charter))
+}
+
+/// There are none without Harbor's tables. The `earlier` charter shows who has been a hospital under them.
+fn seats_in<'a>(
+    terms: &'a Terms,
+    earlier: Option<&'a Charter>,
+) -> impl Iterator<Item = HospitalSeat> {
     let shards = (0..=u16::MAX).map(ShardId).zip(&terms.shards).filter(|_| claims(terms).is_some());
     let seats = shards.flat_map(|(id, shard)| id.replicas().zip(&shard.replicas));
-    let is_hospital =
-        |name: &str| terms.members.iter().any(|it| it.name == name && it.role == HOSPITAL);
+    let is_hospital = move |name: &str| {
+        let versions = earlier.into_iter().flat_map(Charter::chain).map(Charter::terms);
+        let versions = versions.chain([terms]).filter(|it| claims(it).is_some());
+        versions.flat_map(|it| &it.members).any(|it| it.name == name && it.role == HOSPITAL)
+    };
     seats
         .filter(move |(_, it)| is_hospital(&it.operator))
         .map(|(seat, it)| HospitalSeat { seat, hospital: it.operator.clone() })
@@ -37,7 +49,7 @@ pub fn hospital_seats(terms: &Terms) -> impl Iterator<Item = HospitalSeat> {
 
 /// Refuses `terms` that show a hospital a shard's records, unless the `current` ones have: it may keep its seat under
 /// a new key, and in both halves of a split. A consortium that is founded for loading keeps the seats of the one before.
-pub fn check_seats(current: Option<&Terms>, terms: &Terms) -> Result<(), HospitalSeat> {
+pub fn check_seats(current: Option<&Charter>, terms: &Terms) -> Result<(), HospitalSeat> {
     if current.is_none() && claims(terms).is_some_and(|it| it.write == [LOADER]) {
         return Ok(());
     }
@@ -49,5 +61,5 @@ pub fn check_seats(current: Option<&Terms>, terms: &Terms) -> Result<(), Hospita
         ];
         !held.iter().any(|it| it.hospital == new.hospital && shards.contains(&Some(it.seat.shard)))
     };
-    hospital_seats(terms).find(is_new).map_or(Ok(()), Err)
+    seats_in(terms, current).find(is_new).map_or(Ok(()), Err)
 }

@@ -81,7 +81,7 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
 
 /// Those that a charter has given before Harbor refused to.
 fn seats_of_hospitals(charter: &Charter) -> Option<String> {
-    let seats = hospital_seats(charter.terms()).filter(|_| !is_trial(charter.terms()));
+    let seats = hospital_seats(charter).filter(|_| !is_trial(charter.terms()));
     let seats =
         Vec::from_iter(seats.map(|it| format!("{} ({})", it.seat, printable(&it.hospital))));
     let advice = "and can name other hospitals' patients there. Give those seats to other members.";

@@ -60,17 +60,27 @@ fn a_hospital_gets_no_new_seat_and_keeps_the_one_that_it_has() {
             .unwrap();
     };
     let amend = |shards: &[_]| propose(dir, harbor, shards, "--in 1h --charter charter");
-    assert_fails_with(&found(harbor, seated), "h is a hospital, and with the disk of s0-5");
+    assert_fails_with(&found(harbor, seated), "h is or was a hospital, and with the disk of s0-5");
     printed_by(&found(harbor, ("", "a b c d e f")));
+    adopt();
+    // To be called something else takes no key from it.
+    assert_fails_with(&amend(&[seated]), "h is or was a hospital");
+    let outline = fs::read_to_string(dir.join("outline")).unwrap();
+    let renamed = outline.replace("'h'\nrole = 'hospital'", "'h'\nrole = 'insurer'");
+    assert_ne!(renamed, outline);
+    fs::write(dir.join("outline"), renamed).unwrap();
+    let refused = run(dir, "charter propose outline --out proposal --in 1h --charter charter");
+    assert_fails_with(&refused, "h is or was a hospital");
+
     printed_by(&found("", seated));
     adopt();
-    assert_fails_with(&amend(&[seated]), "h is a hospital");
+    assert_fails_with(&amend(&[seated]), "h is or was a hospital");
 
     printed_by(&found("harbor = true\nloading = true\npseudonyms = true", seated));
     adopt();
     printed_by(&amend(&[seated]));
     printed_by(&amend(&[("", "a b c d e h2")]));
-    assert_fails_with(&amend(&[("", "a b c d e i")]), "i is a hospital");
+    assert_fails_with(&amend(&[("", "a b c d e i")]), "i is or was a hospital");
     let status = run(dir, "status --charter charter --key a.key --patience 10ms");
     let said = String::from_utf8_lossy(&status.stdout);
     assert!(said.contains("Hospitals run s0-5 (h)"), "{status:?}");
