@@ -34,7 +34,10 @@ impl FromStr for TimeSpan {
             _ if clock.matches(':').count() == 1 => ("", 1.minute()),
             _ => ("", 1.second()),
         };
-        let start: Timestamp = format!("{text}{rest}").parse().map_err(|_| TIME)?;
+        // The last day is a common way to say "no end", and lies beyond the last `Timestamp`.
+        let day = ["9999-12-31", "99991231"].iter().find_map(|it| text.strip_prefix(it));
+        let text = day.map_or(format!("{text}{rest}"), |time| format!("9999-12-29{time}{rest}"));
+        let start: Timestamp = text.parse().map_err(|_| TIME)?;
         let whole = Timestamp::from_second(start.as_second()).map_err(|_| TIME)?;
         let end = Offset::UTC.to_timestamp(Offset::UTC.to_datetime(whole).saturating_add(length));
         Ok(TimeSpan { start, end: end.unwrap_or(Timestamp::MAX) })
