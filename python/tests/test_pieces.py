@@ -97,17 +97,18 @@ def test_a_plain_write_beside_a_joined_function_is_not_lost(cluster: Cluster, na
     client, key = cluster.aio_client("m50"), f"rec/r0/{name}/chart"
 
     @transactional
-    async def append(transaction: aio.Transaction) -> None:
+    async def append(transaction: aio.Transaction, has_appended: asyncio.Event) -> None:
         transaction.put(key, (await transaction.get(key) or b"") + b"+")
+        has_appended.set()
         await asyncio.sleep(0.4)
 
-    async def replace(transaction: aio.Transaction) -> None:
-        await asyncio.sleep(0.2)
+    async def replace(transaction: aio.Transaction, has_appended: asyncio.Event) -> None:
+        await has_appended.wait()
         transaction.put(key, "new")
 
     async def both(transaction: aio.Transaction) -> None:
-        await transactional(aio.Transaction.get)(transaction, key)
-        await asyncio.gather(append(transaction), replace(transaction))
+        has_appended = asyncio.Event()
+        await asyncio.gather(append(transaction, has_appended), replace(transaction, has_appended))
 
     async def main() -> None:
         await client.transact(both, timeout=PATIENCE)

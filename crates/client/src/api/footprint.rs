@@ -36,6 +36,10 @@ impl Footprint {
         self.added.extend(other.added);
     }
 
+    pub fn forget_read(&mut self, key: &Key) {
+        self.read.remove(key);
+    }
+
     pub fn written(&self) -> impl Iterator<Item = &Key> {
         self.set.iter().chain(&self.added)
     }

@@ -42,7 +42,7 @@ struct Layer {
     /// Its handle is gone, though pieces that it has started may be open.
     has_ended: bool,
     footprint: Footprint,
-    /// What it has read itself, outside the pieces within it.
+    /// What it has read itself, and what its pieces have read for it without writing it.
     own_reads: Footprint,
     /// The keys among those that a piece has written since. A later read excuses none, since other code may have made it.
     outdated: BTreeSet<Key>,
@@ -105,8 +105,11 @@ impl Layers {
     /// Makes a piece's writes those of the layer around it, unless it is too late.
     pub fn keep(&mut self, id: LayerId, attempt: &mut ReadWriteSet) -> bool {
         self.all[id].is_kept = true;
-        let steps = take(&mut self.all[id].steps);
+        let (steps, mut reads) = (take(&mut self.all[id].steps), take(&mut self.all[id].own_reads));
+        steps.keys().for_each(|key| reads.forget_read(key));
         self.apply_all(id, steps, attempt);
+        let around = self.live(id);
+        self.all[around].own_reads.absorb(reads);
         self.compare(id, attempt);
         // These are still to come, so whatever else uses their keys must follow them.
         let Layer { deferred, footprint, .. } = &mut self.all[id];

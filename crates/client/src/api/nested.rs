@@ -52,8 +52,9 @@ impl Transaction {
     /// Opens a piece of this transaction. Those that are started together take effect one after another. Within a
     /// piece, use only [its own](Nested::transaction) handle.
     ///
-    /// Once a piece has written a key that this handle had read, only another piece may write that key. A write through
-    /// this handle could rest on the old value, and ends the transaction in [`Error::Interleaved`].
+    /// Once a piece has written a key that this handle had read, itself or through a piece that only read it, only
+    /// another piece may write that key. A write through this handle could rest on the old value, and ends the
+    /// transaction in [`Error::Interleaved`].
     pub async fn nest(&self) -> Result<Nested, Error> {
         let (outer, turn, _around) = {
             let mut layers = self.layers.lock();

@@ -392,6 +392,12 @@ async fn code_around_a_piece_cannot_write_what_it_read_before_the_piece_wrote_it
         match how {
             "scans" => drop(it.scan(KeyRange::prefix("rec/r0/g/"), 9).await?),
             "never reads" => {}
+            "reads in a piece" => {
+                let piece = it.nest().await?;
+                piece.transaction().get(key).await?;
+                piece.keep();
+            }
+            "counts before" => _ = count(it).await?.keep(),
             _ => drop(it.get(key).await?),
         }
         let piece = count(it).await?;
@@ -421,12 +427,24 @@ async fn code_around_a_piece_cannot_write_what_it_read_before_the_piece_wrote_it
     };
     for is_nested in [false, true] {
         let before = read(&client, key).await;
-        for how in ["reads", "scans", "reads again", "deletes", "writes while it is open"] {
+        for how in [
+            "reads",
+            "reads in a piece",
+            "scans",
+            "reads again",
+            "deletes",
+            "writes while it is open",
+        ] {
             let refused = run(&client, |it| work(it, how, is_nested)).await;
             assert_eq!(refused.err(), Some(Error::Interleaved), "{how}");
         }
         assert_eq!(read(&client, key).await, before);
-        for (how, held) in [("never reads", "7"), ("writes in a piece", "9"), ("drops it", "7")] {
+        for (how, held) in [
+            ("never reads", "7"),
+            ("writes in a piece", "9"),
+            ("drops it", "7"),
+            ("counts before", "7"),
+        ] {
             run(&client, |it| work(it, how, is_nested)).await.unwrap();
             assert_eq!(read(&client, key).await.unwrap(), held, "{how}");
         }
