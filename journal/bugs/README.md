@@ -453,3 +453,8 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [419. Each `x12 remit` reported all payments again, under a new trace number](419-remittance-repeats.md)
 - [420. A listing's bound was compared as text, and a FHIR search refused ordinary times](420-bounds-as-text.md)
 - [459. A voided ruling with no note kept its deductible at another hospital](459-unnoted-void-at-another-hospital.md)
+- [465. Small pages of `/v1/scan` still showed a state that never was](465-small-pages-of-several-moments.md)
+- [466. `backup export` checked nothing if the inventory was damaged too](466-export-without-an-inventory.md)
+- [467. A hospital could be seated by giving it another role](467-former-hospital-seated.md)
+- [468. Code that read through a joined function could still undo another's update](468-read-through-a-joined-function.md)
+- [469. The bound `9999-12-31` was refused](469-last-day-refused.md)
