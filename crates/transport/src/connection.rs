@@ -76,9 +76,11 @@ impl Connection {
         charge: &mut usize,
     ) -> Result<usize, Fault> {
         let before = frames.len();
-        let read = self
-            .stream
-            .read(scratch, |data| self.inbox.feed(data, frames).map_err(Fault::Rejecting));
+        let take = |data: &[u8]| self.inbox.feed(data, frames).map_err(Fault::Rejecting);
+        let read = match self.stage {
+            Stage::Courier | Stage::Delivered => self.stream.read_as_handshake(scratch, take),
+            _ => self.stream.read(scratch, take),
+        };
         *charge += (frames.len() - before + self.stream.take_record_count()) * MESSAGE_CHARGE_BYTES;
         // The kernel reports an error only once, so after a write has had it a read finds a plain end.
         let is_over = matches!(read, Ok(None) | Err(Fault::Closed));

@@ -66,6 +66,18 @@ impl Stream {
         Ok(Some(count))
     }
 
+    /// The same, within the bytes that the handshake has left, for someone whom that did not identify.
+    pub fn read_as_handshake(
+        &mut self,
+        scratch: &mut [u8],
+        take: impl FnMut(&[u8]) -> Result<(), Fault>,
+    ) -> Result<Option<usize>, Fault> {
+        let most = scratch.len().min(self.handshake_bytes_left);
+        let count = self.read(&mut scratch[..most], take)?;
+        self.handshake_bytes_left -= count.unwrap_or(0);
+        if self.handshake_bytes_left == 0 { Err(Fault::LongHandshake) } else { Ok(count) }
+    }
+
     /// Has rustls process the beginning of `bytes`, and cuts that off.
     fn feed(&mut self, bytes: &mut &[u8]) -> Result<(), Fault> {
         let limit = if self.is_handshaking() { self.handshake_bytes_left } else { bytes.len() };

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Address, Charter, Freezes, Level, MemberId, Message, Reply, Request, Revocation, SecretKey,
-    Terms, Viewpoint,
+    Address, Charter, Digest, Freezes, Level, MemberId, Message, Reply, Request, Revocation,
+    SecretKey, Terms, Viewpoint,
 };
-use ledgerline_transport::bounds::MEMBER_CONNECTIONS;
+use ledgerline_transport::bounds::{HANDSHAKE_BYTES, MEMBER_CONNECTIONS};
 use ledgerline_transport::courier::{Undelivered, deliver};
 use ledgerline_transport::{Frame, Rejection};
 
@@ -88,4 +88,22 @@ fn a_courier_can_say_nothing_else_and_no_member_can_say_this() {
         assert!(answer.ends_with(&prefixed(&Frame::Goodbye(why))), "{said:?}");
         assert_eq!(server.messages().count(), heard);
     }
+}
+
+/// These frames leave nothing to hold and nothing to deliver, but reading them uses the share of all handshakes.
+#[test]
+fn a_courier_may_send_no_more_than_a_handshake() {
+    let (mut server, freeze) = (server_at(Level::THIRD), request(Revocation::of(&member_key(1))));
+    let idle = prefixed(&Frame::NoHead { name: Digest::default() });
+    let mut stream =
+        server.raw(&SecretKey::from_seed(*b"ledgerline courier of revocation"), replica(0));
+    server.serve(|| {
+        drop(
+            stream.write_all(
+                &[idle.repeat(HANDSHAKE_BYTES / idle.len() + 1), framed(&freeze)].concat(),
+            ),
+        );
+        drop(stream.read_to_end(&mut Vec::new()));
+    });
+    assert_eq!(server.messages().count(), 0);
 }
