@@ -48,9 +48,7 @@ a frozen member, since it asks each alone and believes no single refusal. It now
 
 ## What is left open
 
-- A key is frozen for good, and its signature counts on no amendment. If the unfrozen members are fewer than the
-  threshold, the charter is stuck. `propose` refuses a threshold of all members, and `freeze` refuses that case too.
-  Neither knows how many other keys are frozen.
-- A consortium that is founded again after a lost shard inherits no freeze. Its outline must give the member a new key.
+- Two things were left open at first, and an independent check found both to be bugs: [a charter that freezes left
+  stuck](bugs/476-freezes-leave-the-charter-stuck.md), and [a freeze that a reload forgot](bugs/475-reload-thaws-a-key.md).
 - A courier cannot fetch the chain, so it reports only on the shards of its file. The others learn by gossip.
 - A revocation names no consortium, because `keygen` runs before there is one. It freezes the key wherever it is shown.

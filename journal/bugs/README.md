@@ -458,3 +458,6 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [467. A hospital could be seated by giving it another role](467-former-hospital-seated.md)
 - [468. Code that read through a joined function could still undo another's update](468-read-through-a-joined-function.md)
 - [469. The bound `9999-12-31` was refused](469-last-day-refused.md)
+- [475. A frozen key came back to life in a consortium that was founded again](475-reload-thaws-a-key.md)
+- [476. Two freezes could keep the charter from ever changing again](476-freezes-leave-the-charter-stuck.md)
+- [477. A courier could send without limit until its deadline](477-courier-without-end.md)

@@ -87,7 +87,6 @@ def freeze(
     key: str | os.PathLike[str] | None = None,
     revocation: str | os.PathLike[str] | None = None,
     timeout: float = 10.0,
-    force: bool = False,
 ) -> None:
     """Stops a member's key for good, by its key file or its revocation file. It blocks.
 

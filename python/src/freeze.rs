@@ -12,14 +12,13 @@ use crate::error::{Failure, invalid};
 use crate::proof::Charter;
 
 #[pyfunction]
-#[pyo3(signature = (charter, *, key = None, revocation = None, timeout = 10.0, force = false))]
+#[pyo3(signature = (charter, *, key = None, revocation = None, timeout = 10.0))]
 pub fn freeze(
     py: Python<'_>,
     charter: &Charter,
     key: Option<PathBuf>,
     revocation: Option<PathBuf>,
     timeout: f64,
-    force: bool,
 ) -> PyResult<()> {
     let read = match (key, revocation) {
         (Some(key), None) => rust::read_key(key).map(|key| Revocation::of(&key)),
@@ -27,8 +26,7 @@ pub fn freeze(
         _ => return Err(invalid("give either `key` or `revocation`")),
     };
     let revocation = read.map_err(Failure::from)?;
-    let options =
-        FreezeOptions { timeout: Duration::try_from_secs_f64(timeout).map_err(invalid)?, force };
+    let options = FreezeOptions { timeout: Duration::try_from_secs_f64(timeout).map_err(invalid)? };
     let freezing = py.detach(|| rust::freeze(&charter.0, revocation, options)).map_err(
         |error| match error {
             FreezeError::Setup(_) => PyOSError::new_err(error.to_string()),

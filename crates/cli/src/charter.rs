@@ -335,7 +335,7 @@ fn explain(error: Error, obstacle: Option<Outage>) -> anyhow::Error {
                 format!("not saved: {obstacle}. Mend that, and propose it again for a later time");
             Failure::new(Exit::Denied, detail).into()
         }
-        (error @ Error::Denied(_), _) => error.into(),
+        (error @ Error::Denied(_), _) => Failure::of(&error.into()).into(),
         (error, obstacle) => {
             let cause = obstacle.map_or(error, Error::from);
             let detail = format!("it may have been saved, so submit it again: {cause}");

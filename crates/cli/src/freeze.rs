@@ -3,11 +3,11 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use ledgerline_client::{
-    Charter, FreezeError, FreezeOptions, Freezing, FrozenKey, Revocation, ShardFreezing, ShardId,
-    freeze, read_charter, read_key, read_revocation,
+    Charter, Client, FreezeError, FreezeOptions, Freezing, FrozenKey, Revocation, ShardFreezing,
+    ShardId, freeze, read_charter, read_key, read_revocation,
 };
 use ledgerline_protocol::Party;
 use ledgerline_protocol::quorum::REPLICAS;
@@ -33,10 +33,6 @@ pub struct Arguments {
     #[arg(long, value_name = "TIME", env = "LEDGERLINE_TIMEOUT")]
     #[arg(default_value = "10s", value_parser = humantime::parse_duration)]
     timeout: Duration,
-
-    /// Freeze it even if no amendment can pass without its signature.
-    #[arg(long)]
-    force: bool,
 
     /// Print one JSON object a line, errors included.
     #[arg(long)]
@@ -71,7 +67,7 @@ fn stop_key(arguments: &Arguments) -> anyhow::Result<()> {
         }
     };
     let charter = Arc::new(read_charter(&arguments.charter)?);
-    let options = FreezeOptions { timeout: arguments.timeout, force: arguments.force };
+    let options = FreezeOptions { timeout: arguments.timeout };
     let freezing = freeze(&charter, revocation, options).map_err(refused)?;
     let member = match charter.holder(&revocation.key) {
         Some(Party::Member(member)) => Some(&charter.member(member).name),
@@ -105,6 +101,18 @@ fn stop_key(arguments: &Arguments) -> anyhow::Result<()> {
     if lacking.is_empty() { Ok(()) } else { Err(unconfirmed(&freezing, &lacking).into()) }
 }
 
+/// Freezes a key that an export says was frozen, unless this consortium has given its member another.
+pub async fn carry_over(client: &Client, revocation: Revocation) -> anyhow::Result<()> {
+    let charter = client.charter().clone();
+    if charter.member_from(SystemTime::now().into(), &revocation.key).is_none() {
+        return Ok(());
+    }
+    let deliver = move || freeze(&charter, revocation, FreezeOptions::default());
+    let freezing = tokio::task::spawn_blocking(deliver).await?.map_err(refused)?;
+    let lacking = Vec::from_iter(freezing.lacking());
+    if lacking.is_empty() { Ok(()) } else { Err(unconfirmed(&freezing, &lacking).into()) }
+}
+
 fn line(ShardFreezing { shard, has_begun, holders, is_frozen }: &ShardFreezing) -> String {
     let state = match (is_frozen, has_begun) {
         (true, _) => "frozen",
@@ -121,10 +129,6 @@ fn refused(error: FreezeError) -> Failure {
         FreezeError::Retired => {
             (Exit::Denied, "Nothing was done. A new key has its own revocation file.")
         }
-        FreezeError::Indispensable => (
-            Exit::Denied,
-            "Nothing was done. Replace it by an amendment now, and freeze it once that has committed.",
-        ),
         FreezeError::Forged | FreezeError::Setup(_) => (Exit::Other, ""),
     };
     Failure::new(exit, error.to_string()).advise(advice)

@@ -62,5 +62,5 @@ pub use read::Disclosure;
 pub use safety::rounds::{Claim, FIRST_LED_ROUND, Rounds};
 pub use state::DiskUse;
 pub use state::schema::{LOOKED_UP, is_looked_up};
-pub use sync::{Checked, Commits, Compared, Flaw, Salvage, SealedCopy, Tail, Tails};
+pub use sync::{Checked, Commits, Compared, Flaw, Revocations, Salvage, SealedCopy, Tail, Tails};
 pub use upgrade::{Logged, NewLog, OldFolder, READY_FOLDERS, Unfit, Upgrade};

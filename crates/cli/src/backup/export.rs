@@ -91,6 +91,7 @@ pub fn export(
         requests = list.finish()?;
     }
     let mut rows = Rows::new(look_up, charter.as_ref(), shard, requests);
+    rows.write_revocations(copy.revocations()?, copy.as_of())?;
     copy.visit_entries(|key, entry| match owned.as_ref().is_none_or(|has| has(&key)) {
         true => rows.write(&key, entry),
         false => Ok(()),

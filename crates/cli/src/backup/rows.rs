@@ -8,9 +8,9 @@ use ledgerline_client::{past_records, twinned_record};
 use ledgerline_gateway::json::Contents;
 use ledgerline_harbor::{Dated, origin};
 use ledgerline_protocol::{
-    Charter, Entry, Key, Proposal, ShardId, Terms, Timestamp, Value, limits,
+    Charter, Entry, Key, Proposal, Revocation, ShardId, Terms, Timestamp, Value, limits,
 };
-use ledgerline_replica::Flaw;
+use ledgerline_replica::{Flaw, Revocations};
 use serde_json::json;
 
 use super::lost_requests::LostRequests;
@@ -66,6 +66,19 @@ impl<'a, L: LookUp> Rows<'a, L> {
             charter.into_iter().flat_map(past_records).filter(|(key, _)| is_here(key)).collect();
         let (out, with_old_text) = (BufWriter::new(io::stdout().lock()), BTreeSet::new());
         Rows { out, look_up, charter, added, requests, with_old_text }
+    }
+
+    /// These come first, so that a key is frozen again before any row is there for it to read. Replicas need not
+    /// hold the same of those whose keys were retired before `as_of`.
+    pub fn write_revocations(&mut self, held: Revocations, as_of: Timestamp) -> anyhow::Result<()> {
+        for revocation @ Revocation { key, .. } in held.0.into_values() {
+            let is_retired =
+                |it: &Charter| it.holder(&key).is_some() && it.member_from(as_of, &key).is_none();
+            if !self.charter.is_some_and(is_retired) {
+                write_line(&mut self.out, json!({ "revocation": revocation.to_text() }))?;
+            }
+        }
+        Ok(())
     }
 
     /// A total is text, since it has 128 bits.

@@ -62,7 +62,10 @@ pub fn salvage(
         salvage.undecided().try_for_each(|(header, part)| list.note_undecided(header, part))?;
         requests = list.finish()?;
     }
+    let mut revocations = copy.revocations()?;
+    folder.replay_log(|record| revocations.replay(record))?;
     let mut rows = Rows::new(look_up, Some(salvage.placing()), shard, requests);
+    rows.write_revocations(revocations, copy.as_of())?;
     salvage.visit_entries(|key, entry| rows.write(&key, entry))?;
     rows.finish()?;
     eprintln!(

@@ -199,6 +199,9 @@ impl Import<'_> {
             Err(error) => return Err(self.wrong_line(error, &key).await),
         };
 
+        for revocation in lines.iter().filter_map(Line::revocation) {
+            crate::freeze::carry_over(&member.client, revocation).await?;
+        }
         if let Some(counter) = lines[0].counter().filter(|it| it.instalments() > 0) {
             if !self.is_loading {
                 return Err(self.wrong_line(anyhow!("its total is not an amount"), &key).await);

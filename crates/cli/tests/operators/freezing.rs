@@ -4,12 +4,13 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Command, Output};
+use std::time::SystemTime;
 
 use ledgerline_client::{
     Error, FreezeOptions, Revocation, SecretKey, Start, Verdict, Violation, freeze,
 };
 use ledgerline_cluster::Plan;
-use ledgerline_protocol::{Level, MemberId, ShardId};
+use ledgerline_protocol::{Level, MemberId, Proposal, ShardId};
 
 use crate::common::changes::{amend, commit_ahead};
 use crate::common::*;
@@ -90,7 +91,7 @@ async fn a_freeze_reaches_a_shard_that_was_down_and_outlasts_restarts_a_lost_dis
     assert_eq!(status["frozen"], serde_json::json!([{ "member": "m7", "shards": [0, 1] }]));
     let revocation = Revocation::of(cluster.member_key(MemberId(7)));
     assert_eq!(
-        freeze(&charter, revocation, FreezeOptions { timeout: PATIENCE, force: false })
+        freeze(&charter, revocation, FreezeOptions { timeout: PATIENCE })
             .unwrap()
             .lacking()
             .count(),
@@ -118,7 +119,24 @@ async fn only_a_members_key_in_force_is_frozen_and_only_from_level_3() {
 }
 
 #[test]
-fn a_wrong_file_or_a_key_that_could_never_be_replaced_freezes_nothing() {
+fn a_change_that_needs_a_frozen_signature_is_denied_with_advice() {
+    let cluster = TestCluster::start(&Plan::default());
+    let run = |words: &str| run(cluster.dir(), &format!("{words} --timeout 2m"));
+    printed_by(&run("freeze --key keys/m1.key"));
+    let charter = cluster.charter();
+    let mut proposal =
+        Proposal::new(charter.successor(charter.epoch_of(SystemTime::now().into()) + 3_600));
+    (0..charter.terms().threshold).for_each(|it| proposal.sign(cluster.member_key(MemberId(it))));
+    fs::write(cluster.dir().join("change"), proposal.to_toml()).unwrap();
+    assert_ends(
+        run("charter submit change --charter charter.toml --key keys/m0.key"),
+        5,
+        "Have other members sign it too",
+    );
+}
+
+#[test]
+fn a_wrong_file_freezes_nothing() {
     let cluster = TestCluster::create(&Plan::default());
     let (run, file) = (|words: &str| run(cluster.dir(), words), |name| cluster.dir().join(name));
     printed_by(&run("keygen new.key"));
@@ -138,10 +156,4 @@ fn a_wrong_file_or_a_key_that_could_never_be_replaced_freezes_nothing() {
     assert_ends(run("freeze --key new.revocation"), 1, "is not a key file");
     assert_eq!(run("freeze").status.code(), Some(2));
     assert_ends(run("freeze --key keys/m1.key --timeout 100ms"), 6, "The key may still work");
-
-    let mut terms = cluster.charter().terms().clone();
-    terms.threshold = terms.members.len() as u16;
-    fs::write(file("charter.toml"), ledgerline_protocol::Charter::new(terms).unwrap().to_toml())
-        .unwrap();
-    assert_ends(run("freeze --key keys/m1.key"), 5, "could never be replaced");
 }

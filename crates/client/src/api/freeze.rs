@@ -30,13 +30,11 @@ const STRAGGLERS_AWAITED_FOR: Duration = Duration::from_millis(500);
 pub struct FreezeOptions {
     /// How long to wait for shards that have not confirmed it.
     pub timeout: Duration,
-    /// Whether to freeze a key that is [indispensable](FreezeError::Indispensable).
-    pub force: bool,
 }
 
 impl Default for FreezeOptions {
     fn default() -> FreezeOptions {
-        FreezeOptions { timeout: Duration::from_secs(10), force: false }
+        FreezeOptions { timeout: Duration::from_secs(10) }
     }
 }
 
@@ -81,10 +79,6 @@ pub enum FreezeError {
         "this key counts for nothing already: an amendment has replaced it, or expelled its member"
     )]
     Retired,
-    #[error(
-        "every amendment needs this key's signature, so once frozen it could never be replaced"
-    )]
-    Indispensable,
     #[error("the revocation was not signed by the key that it names")]
     Forged,
     #[error("cannot start a thread: {0}")]
@@ -99,7 +93,7 @@ type Answers = Tally<Result<Freezes, Undelivered>>;
 pub fn freeze(
     charter: &Arc<Charter>,
     revocation: Revocation,
-    FreezeOptions { timeout, force }: FreezeOptions,
+    FreezeOptions { timeout }: FreezeOptions,
 ) -> Result<Freezing, FreezeError> {
     // A key that this chain lacks may be in a longer one.
     let holder = charter.holder(&revocation.key);
@@ -108,9 +102,6 @@ pub fn freeze(
     }
     if !revocation.is_genuine() {
         return Err(FreezeError::Forged);
-    }
-    if is_indispensable(charter, &revocation.key) && !force {
-        return Err(FreezeError::Indispensable);
     }
     let (sender, heard) = mpsc::channel();
     let confirmed: Arc<[AtomicBool]> = charter.shards().map(|_| AtomicBool::default()).collect();
@@ -155,13 +146,6 @@ pub fn freeze(
         }
     }
     Ok(freezing)
-}
-
-fn is_indispensable(charter: &Charter, key: &PublicKey) -> bool {
-    let members = (0..).map(MemberId).take_while(|it| charter.has_member(*it));
-    let signers = members.filter(|it| charter.in_good_standing(*it).is_some()).count();
-    matches!(charter.party(key), Some(Party::Member(_)))
-        && signers <= charter.terms().threshold.into()
 }
 
 fn summarize(charter: &Charter, revocation: &Revocation, answers: &[Answers]) -> Freezing {

@@ -1,5 +1,6 @@
 //! **Invariant: a replica that holds a key's revocation casts no new yes vote for that key, or for a change that
-//! needs its signature, and answers none of its reads. It never gives a revocation up.**
+//! needs its signature, and answers none of its reads. It never gives a revocation up.** The one exception
+//! is a change that replaces the key, and that every member who is not frozen has signed.
 //!
 //! This is the set that it holds, and all that voting and reading ask of it. `lifecycle/freezing.rs` fills it.
 
@@ -67,10 +68,19 @@ impl<S: Store + ?Sized> Context<S> {
         }
         let Some(change) = change else { return Ok(()) };
         let charter = self.charter.at(header.ts());
-        let counts = |key| matches!(charter.party(key), Some(Party::Member(it)) if !self.revocations.has(it, key));
-        match change.signatures.iter().filter(|it| counts(&it.key)).count() {
-            signed if signed < charter.terms().threshold.into() => Err(Violation::FrozenSigner),
-            _ => Ok(()),
+        let counts = |key: &PublicKey| matches!(charter.party(key), Some(Party::Member(it)) if !self.revocations.has(it, key));
+        let (threshold, members) = (charter.terms().threshold.into(), &charter.terms().members);
+        let (sound, frozen): (Vec<_>, Vec<_>) =
+            change.signatures.iter().map(|it| it.key).partition(counts);
+        if sound.len() >= threshold {
+            return Ok(());
+        }
+        // Without this, freezes that leave fewer members than the threshold could never be ended.
+        let is_unanimous = sound.len() == members.iter().filter(|it| counts(&it.key)).count();
+        let is_replaced = |key: &&PublicKey| change.terms.members.iter().all(|it| it.key != **key);
+        match is_unanimous && sound.len() + frozen.iter().filter(is_replaced).count() >= threshold {
+            true => Ok(()),
+            false => Err(Violation::FrozenSigner),
         }
     }
 

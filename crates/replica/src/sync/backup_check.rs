@@ -3,15 +3,15 @@
 //! This holds the history and the versions against the seals. But most values are older than the history that
 //! is kept, so only a second member's copy can vouch for the data.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use ledgerline_protocol::{
-    Charter, Digest, Entry, Epoch, Header, Key, Kind, Owned, Report, Seal, SealedIds, Timestamp,
-    Verifier, decode_stored,
+    Charter, Digest, Entry, Epoch, Header, Key, Kind, MemberId, Owned, Report, Revocation, Seal,
+    SealedIds, Timestamp, Verifier, decode_stored,
 };
 
-use crate::io::{Store, StoreError};
+use crate::io::{Store, StoreError, WalRecord};
 use crate::state::schema::{self, History, Metadata, Stored, Written};
 
 /// A store that holds the state at one seal, and perhaps part of the next epoch. A backup holds none of that,
@@ -89,6 +89,20 @@ pub struct Commits {
     pub is_sealed: bool,
 }
 
+/// The revocations that a stopped replica held, by their keys.
+#[derive(Default)]
+pub struct Revocations(pub BTreeMap<[u8; 32], Revocation>);
+
+impl Revocations {
+    /// Takes the log's next record. Once the seals have stopped, only the log has a new revocation.
+    pub fn replay(&mut self, record: &[u8]) -> Result<(), Flaw> {
+        if let WalRecord::Frozen(_, it) = decode_stored(record).map_err(|_| Flaw::Undecodable)? {
+            self.0.insert(it.key.0, it);
+        }
+        Ok(())
+    }
+}
+
 impl<S: Store> SealedCopy<S> {
     pub fn open(store: S) -> Result<SealedCopy<S>, Flaw> {
         let metadata: Metadata = get(&store, &schema::start(schema::METADATA))?.unwrap_or_default();
@@ -121,6 +135,18 @@ impl<S: Store> SealedCopy<S> {
     /// The first epoch of its history.
     pub fn oldest(&self) -> Epoch {
         self.oldest
+    }
+
+    /// Those that its store has. Its replica's log [may have more](Revocations::replay).
+    pub fn revocations(&self) -> Result<Revocations, Flaw> {
+        let (space, mut found) = (schema::REVOCATIONS, Revocations::default());
+        self.visit(&schema::start(space), &schema::end(space), |_, row| {
+            let (_, revocation): (MemberId, Revocation) =
+                decode_stored(row).map_err(|_| Flaw::Undecodable)?;
+            found.0.insert(revocation.key.0, revocation);
+            Ok::<_, Flaw>(())
+        })?;
+        Ok(found)
     }
 
     /// Reads every row, for the store to hold against its checksums.

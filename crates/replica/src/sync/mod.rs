@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 use ledgerline_protocol::{Digest, MemberId, Page, ReplicaId, Tag};
 
 use crate::context::Context;
-pub use backup_check::{Checked, Commits, Compared, Flaw, SealedCopy};
+pub use backup_check::{Checked, Commits, Compared, Flaw, Revocations, SealedCopy};
 pub use salvage::Salvage;
 pub use tails::{Tail, Tails};
 

@@ -147,6 +147,25 @@ fn a_frozen_signature_passes_no_new_amendment_and_a_link_that_has_one_stands() {
 }
 
 #[test]
+fn freezes_that_leave_fewer_than_the_threshold_are_ended_by_all_the_rest_and_the_owners() {
+    let mut world = World::new(setup(1));
+    (4..8).for_each(|member| _ = freeze(&mut world, MemberId(member), FIRST));
+    let denied = Err(Some(Reason::Denied(Violation::FrozenSigner)));
+    let rekey_all = |terms: &mut Terms| {
+        for member in 4..8 {
+            let key = later_key(Party::Member(MemberId(member)), terms.version);
+            terms.members[usize::from(member)].key = key.public();
+        }
+    };
+    assert_eq!(amend(&mut world, &[0, 1, 2, 4, 5, 6, 7], rekey_all), denied, "m3 has not signed");
+    assert_eq!(amend(&mut world, WITHOUT_VICTIM, rekey), denied, "it does not replace m5's key");
+    amend(&mut world, WITH_VICTIM, rekey).unwrap();
+    until_in_force(&mut world);
+    write(&mut world, VICTIM, FIRST).unwrap();
+    assert_eq!(write(&mut world, MemberId(5), FIRST), FROZEN);
+}
+
+#[test]
 fn a_new_key_ends_the_freeze_and_the_old_revocation_does_nothing_to_it() {
     let mut world = World::new(setup(1));
     let old = freeze(&mut world, VICTIM, FIRST);

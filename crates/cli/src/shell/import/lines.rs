@@ -3,8 +3,8 @@
 use std::io::{BufRead, BufReader, Read};
 use std::thread::JoinHandle;
 
-use anyhow::{anyhow, ensure};
-use ledgerline_client::{Key, Kind, Transaction, is_loaded_mark, limits, loaded_mark};
+use anyhow::{Context, anyhow, ensure};
+use ledgerline_client::{Key, Kind, Revocation, Transaction, is_loaded_mark, limits, loaded_mark};
 use ledgerline_gateway::json::{Contents, Write};
 use ledgerline_input::{json, without_mark};
 use ledgerline_protocol::{Digest, Hasher, IDEMPOTENCY_TABLE};
@@ -35,6 +35,8 @@ enum Content {
     Blank,
     /// Such a mark from an earlier loading. Its key's own line makes it anew.
     OldMark,
+    /// Of a key that was frozen where the export was made.
+    Revocation(Revocation),
     Total(Counter),
     Writes(Vec<Write>),
 }
@@ -105,6 +107,12 @@ struct Group {
     writes: Vec<Write>,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Frozen {
+    revocation: String,
+}
+
 impl Line {
     fn parse(text: &[u8], against: &[String]) -> anyhow::Result<Line> {
         ensure!(text.len() <= LINE_BYTES, "it is longer than {LINE_BYTES} bytes");
@@ -121,7 +129,7 @@ impl Line {
         };
         match &self.content {
             Content::Record(record) => vec![(&record.key, None)],
-            Content::Blank | Content::OldMark => Vec::new(),
+            Content::Blank | Content::OldMark | Content::Revocation(_) => Vec::new(),
             Content::Request(record, mark) => vec![(&record.key, None), (mark.as_str(), None)],
             Content::Total(counter) => {
                 counter.rest().map(|(key, amount)| (key, Some(amount))).collect()
@@ -146,6 +154,10 @@ impl Line {
         }
     }
 
+    pub fn revocation(&self) -> Option<Revocation> {
+        if let Content::Revocation(revocation) = self.content { Some(revocation) } else { None }
+    }
+
     /// Whether it leaves `key` deleted.
     pub fn deletes(&self, key: &str) -> bool {
         let Content::Writes(writes) = &self.content else { return false };
@@ -168,7 +180,7 @@ impl Line {
                     _ => transaction.put(&key, value),
                 }
             }
-            Content::Blank | Content::OldMark => {}
+            Content::Blank | Content::OldMark | Content::Revocation(_) => {}
             Content::Request(Record { key, value, .. }, mark) => {
                 transaction.create(key.as_str(), value);
                 transaction.create(mark, "loaded");
@@ -193,6 +205,9 @@ fn parse(text: &[u8], against: &[String]) -> anyhow::Result<Content> {
         Content::Writes(vec![Write::deserialize(json)?])
     } else if json.get("total").is_some() {
         Content::Total(Counter::new(Total::deserialize(json)?, against)?)
+    } else if json.get("revocation").is_some() {
+        let revocation = Revocation::from_text(&Frozen::deserialize(json)?.revocation);
+        Content::Revocation(revocation.context("its revocation has been damaged")?)
     } else {
         let record = Record::deserialize(json)?;
         match loaded_mark(&record.key) {

@@ -7,11 +7,16 @@ use std::process::{Command, Output};
 
 use ledgerline_client::{Doubt, Error, Options, Transaction};
 use ledgerline_cluster::{Plan, trace_tables};
-use ledgerline_protocol::{Hasher, Kind, Level, MemberId, SecretKey, TableTerms, Terms, encode};
+use ledgerline_protocol::{
+    Hasher, Kind, Level, MemberId, Revocation, SecretKey, TableTerms, Terms, encode,
+};
+use ledgerline_transport::courier::deliver;
 
 use super::take;
 use crate::common::changes::{add_findings, amend};
-use crate::common::{BINARY, TestCluster, assert_fails_with, patiently, printed_by, replica};
+use crate::common::{
+    BINARY, PATIENCE, TestCluster, assert_fails_with, patiently, printed_by, replica,
+};
 use crate::exchange::write;
 
 /// m0 is the loader. The tables are not Harbor's, though one has the name of one of those.
@@ -108,6 +113,42 @@ fn a_member_that_has_no_part_in_the_loading_does_not_pay_twice() {
     assert_eq!(printed_by(&run("get acct/m3/a")), "7\n");
     assert_eq!(printed_by(&run(pay)), "Already saved.\n");
     assert!(printed_by(&run("get acct/m3/a")) == "7\n", "it has been paid twice");
+}
+
+/// m1's freeze is in the backup, and m3's only in the log, since the seals have stopped. m5 gets a new key.
+#[test]
+fn a_frozen_key_stays_frozen_in_the_consortium_that_is_loaded() {
+    let mut old = TestCluster::start(&open_for_loading());
+    let folder = old.dir().to_owned();
+    for words in ["put rec/r0/g/1 secret", "freeze --key keys/m1.key", "freeze --key keys/m5.key"] {
+        printed_by(&run_in(&folder, &old, words));
+    }
+    let exported = export(&old);
+    assert_eq!(exported.lines().take_while(|it| it.contains("revocation")).count(), 2);
+    old.kill_together(&[3, 4, 5].map(|seat| replica(0, seat))).unwrap();
+    let (charter, revocation) =
+        (old.charter().clone(), Revocation::of(old.member_key(MemberId(3))));
+    assert!(deliver(&charter, replica(0, 0), revocation, PATIENCE).unwrap().has(&revocation.key));
+    old.kill_all().unwrap();
+    let mut salvage = Command::new(BINARY);
+    salvage.args(
+        "backup salvage data/s0-0 --charter charter.toml --reconcile list --lost 0 --as-of 0"
+            .split(' '),
+    );
+    fs::write(folder.join("rows"), printed_by(&salvage.current_dir(&folder).output().unwrap()))
+        .unwrap();
+
+    let plan = Plan { loading: true, ..open_for_loading() };
+    let mut keys = Vec::from_iter((0..plan.members).map(|it| old.member_key(MemberId(it)).clone()));
+    keys[5] = SecretKey::generate(rand::fill);
+    let new = TestCluster::founded_by(keys, &plan);
+    let run = |words: &str| run_in(&folder, &new, words);
+    printed_by(&run("import rows"));
+    for thief in ["m1", "m3"] {
+        let read = run(&format!("get rec/r0/g/1 --as {thief}"));
+        assert!(String::from_utf8_lossy(&read.stderr).contains("key is frozen"), "{read:?}");
+    }
+    assert_eq!(printed_by(&run("get rec/r0/g/1 --as m5")), "secret\n");
 }
 
 /// Its tables let the loader go on writing once the charter is no longer open for loading.
