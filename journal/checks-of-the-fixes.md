@@ -25,3 +25,26 @@ and were replaced. The benchmark's enrolments have lost their `details`, so thos
 
 **Limits.** It agrees to all but the one that became 465. Claims that are made between a key's replacement and the next
 rotation are a limit too, though not one of stored data, and now have their own row.
+
+## Freezing a key
+
+The check began from the manual alone, on real processes. The thief was an ordinary Python client with the key, whose
+threads wrote, read, scanned, followed a feed and read an open snapshot. Each call's start, end and result were recorded.
+
+| beside the freeze | what the thief got from calls begun after `freeze` returned |
+|---|---|
+| A pending amendment, one paused replica and one stopped | No write or read. An open `watch`, a mirror and a gateway were denied |
+| Then all replicas killed, two disks wiped and one restored | None, of over 20,000 writes and 4,000 reads |
+| Each of the 11 kinds of liar | None |
+| A whole shard stopped, or paused | None. On waking, the paused shard answered snapshot reads that had waited there since about when `freeze` began. `freeze` had named it as not confirmed |
+| A split, and a new region, with keys frozen before and during each | None |
+| Level 2 | `freeze` refused clearly, and worked once level 3 was in force |
+
+A frozen key can still learn the newest seal, which has no key or value. After its replacement, the member had the
+payment that it had been sent meanwhile, opened its old claim with its keyring, and made a refund. The old revocation
+then did nothing. A revocation file worked in each form that editors save text in, and wrong files were named as wrong.
+
+It found three bugs, all outside one running consortium's ordinary path:
+[475](bugs/475-reload-thaws-a-key.md), [476](bugs/476-freezes-leave-the-charter-stuck.md) and
+[477](bugs/477-courier-without-end.md). The first two had been written down as limits. The check made those fixes
+itself, so no one independent has tried them. It did not try a network cut, a replaced seat, or a crowd of couriers.

@@ -335,7 +335,14 @@ fn explain(error: Error, obstacle: Option<Outage>) -> anyhow::Error {
                 format!("not saved: {obstacle}. Mend that, and propose it again for a later time");
             Failure::new(Exit::Denied, detail).into()
         }
-        (error @ Error::Denied(_), _) => Failure::of(&error.into()).into(),
+        (error @ Error::Denied(Violation::FrozenSigner), _) => {
+            let detail = format!(
+                "{error}. Have other members sign it too. If too few are left, all of them must sign, and it must \
+                 replace the frozen keys that make up the threshold"
+            );
+            Failure::new(Exit::Denied, detail).into()
+        }
+        (error @ Error::Denied(_), _) => Failure::new(Exit::Denied, error.to_string()).into(),
         (error, obstacle) => {
             let cause = obstacle.map_or(error, Error::from);
             let detail = format!("it may have been saved, so submit it again: {cause}");

@@ -111,11 +111,6 @@ impl Failure {
                 advised(Exit::Conflict, "Nothing was written. Give each request a key of its own.")
             }
             Error::Denied(Violation::Frozen) => advised(Exit::Denied, crate::freeze::REPLACING),
-            Error::Denied(Violation::FrozenSigner) => advised(
-                Exit::Denied,
-                "`ledgerline status` shows whose keys are frozen. Have other members sign it too. If too few are left, \
-                 all of them must sign, and it must replace the frozen keys that make up the threshold.",
-            ),
             Error::Denied(_)
             | Error::BrokenRule { .. }
             | Error::MayBeRepeat { .. }
