@@ -1,8 +1,5 @@
 //! `ledgerline demo`: a guided tour on a real cluster. It checks everything that it says.
 
-mod cheats;
-mod proofs;
-
 use std::io::{self, IsTerminal};
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
@@ -12,13 +9,14 @@ use anyhow::{Context, bail, ensure};
 use ledgerline_cluster::{Cluster, Plan};
 use ledgerline_gateway::Token;
 use ledgerline_harbor::Stage;
+use ledgerline_harbor_commands::demo::{cheats, proofs};
+use ledgerline_harbor_commands::exchange::Exchange;
+use ledgerline_harbor_commands::money::dollars;
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{ReplicaId, Seat};
 use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::exchange::Exchange;
-use crate::money::dollars;
 use crate::playground::{self, Playground};
 
 /// A tenth of the real exchange.

@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use ledgerline_adversary::LiarKind;
 use ledgerline_cluster::{Cluster, ClusterError, Plan, Topology};
+use ledgerline_commands::charter::with_line;
 use ledgerline_gateway::Token;
+use ledgerline_harbor_commands::exchange::Exchange;
 use ledgerline_protocol::{MemberId, TableTerms};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::charter::with_line;
-use crate::exchange::Exchange;
 use crate::playground::{self, Playground};
 
 /// One for each region.

@@ -4,8 +4,7 @@ use std::io::{self, Write};
 
 use clap::Command;
 use clap_complete::Shell;
-
-use crate::failure::EXIT_CODES;
+use ledgerline_commands::failure::EXIT_CODES;
 
 /// Any command that is not named here is listed last.
 const GROUPS: [(&str, &[&str]); 4] = [

@@ -16,7 +16,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let config = arguments.replica.speaking(crate::levels::spoken()).config()?;
+    let config = arguments.replica.speaking(ledgerline_commands::levels::spoken()).config()?;
     let Some(Party::Replica(me)) = config.charter.holder(&config.key.public()) else {
         bail!("the key is not that of any replica in the charter");
     };

@@ -1,33 +1,20 @@
-//! The `ledgerline` command. Each subcommand has a file, with its `Arguments` and its `run`.
+//! The `ledgerline` program, which joins the database's commands, Harbor's, and those for trials and measurements.
 
-mod backup;
 mod bench;
-mod charter;
 mod demo;
 mod dev;
-mod exchange;
-mod failure;
-mod files;
-mod freeze;
-mod gateway;
 mod help;
-mod keygen;
-mod keyring;
-mod levels;
 mod liar;
-mod loading;
-mod money;
-mod output;
-mod patience;
 mod playground;
-mod receipts;
-mod shell;
-mod telling;
-mod verify;
 
 use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use ledgerline_commands::{
+    backup, charter, failure, freeze, gateway, keygen, levels, shell, verify,
+};
+use ledgerline_harbor_commands::gateway::Billing;
+use ledgerline_harbor_commands::{self as harbor, Harbor, receipts};
 use ledgerline_protocol::Levels;
 use ledgerline_server::process::{self, LogFormat, VERSION};
 
@@ -67,12 +54,14 @@ enum Command {
     Dev(dev::Arguments),
     #[command(flatten)]
     Shell(shell::Command),
+    #[command(flatten)]
+    Billing(harbor::shell::Command),
     /// Take a claim's receipts out of your mirror, offline.
     Receipts(receipts::Arguments),
     /// Check a commit proof offline, and show who signed it and what was written.
     Verify(verify::Arguments),
     /// Serve a member's own HTTP API, and the console.
-    Gateway(gateway::Arguments),
+    Gateway(gateway::Arguments<harbor::gateway::Options>),
     /// Run one replica. On a server, use `ledgerline-replica`.
     Replica(ledgerline_server::Arguments),
     /// Make a secret key, the public half to share, and a revocation file for the safe.
@@ -114,8 +103,10 @@ fn main() -> ExitCode {
 
 fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     // These explain a refused connection in their own words, and need not report each retry.
-    let is_brief =
-        matches!(arguments.command, Command::Shell(_) | Command::Charter(_) | Command::Demo(_));
+    let is_brief = matches!(
+        arguments.command,
+        Command::Shell(_) | Command::Billing(_) | Command::Charter(_) | Command::Demo(_)
+    );
     let level = if is_brief { "info,ledgerline_transport::endpoint=error" } else { "info" };
     process::prepare(arguments.log_format, level);
     if let Some(parent) = arguments.die_with {
@@ -127,18 +118,19 @@ fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         levels::play(Levels::ONLY_FIRST);
     }
     let result = match arguments.command {
-        Command::Shell(command) => return Ok(shell::run(command)),
+        Command::Shell(command) => return Ok(shell::run(command, &Harbor)),
+        Command::Billing(command) => return Ok(harbor::shell::run(command, &Harbor)),
         Command::Freeze(arguments) => return Ok(freeze::run(arguments)),
         Command::Completions(arguments) => help::completions(arguments, Arguments::command()),
         Command::Demo(arguments) => demo::run(arguments),
         Command::Dev(arguments) => dev::run(arguments),
         Command::Receipts(arguments) => receipts::run(arguments),
-        Command::Verify(arguments) => verify::run(arguments),
-        Command::Gateway(arguments) => gateway::run(arguments),
+        Command::Verify(arguments) => verify::run(arguments, &Harbor),
+        Command::Gateway(arguments) => gateway::run(arguments, Billing::new),
         Command::Replica(arguments) => arguments.speaking(levels::spoken()).run(),
         Command::Keygen(arguments) => keygen::run(arguments),
-        Command::Charter(arguments) => charter::run(arguments),
-        Command::Backup(arguments) => backup::run(arguments),
+        Command::Charter(arguments) => charter::run(arguments, &Harbor),
+        Command::Backup(arguments) => backup::run(arguments, &Harbor),
         Command::Upgrade(arguments) => arguments.run(),
         Command::Bench(arguments) => bench::run(arguments),
         Command::BenchMerge(arguments) => bench::merge(arguments),

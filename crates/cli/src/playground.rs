@@ -14,7 +14,10 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use ledgerline_adversary::LiarKind;
 use ledgerline_cluster::Cluster;
+use ledgerline_commands::gateway::{bind, gateway};
 use ledgerline_gateway::{Body, Panel, Problem, ProblemType, Routes, Scope, Token};
+use ledgerline_harbor_commands::exchange::Exchange;
+use ledgerline_harbor_commands::gateway::Billing;
 use ledgerline_protocol::{Charter, ReplicaId};
 use serde::Deserialize;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -22,8 +25,6 @@ use tokio::task::JoinSet;
 use tracing::subscriber::{NoSubscriber, with_default};
 
 use self::settings::Settings;
-use crate::exchange::Exchange;
-use crate::gateway::{bind, gateway};
 
 const WAITING_ORDERS: usize = 16;
 
@@ -89,7 +90,7 @@ impl Playground {
         let charter = cluster.charter().clone();
         let controls = Controls { charter, orders: sender, settings: settings.clone() };
         let key = cluster.member_key(exchange.insurer.member());
-        let gateway = gateway(exchange.insurer.clone(), key, token.into(), Default::default())
+        let gateway = gateway(exchange.insurer.clone(), key, token.into(), Billing::default())
             .with_panel(panel(controls));
 
         let mut tasks = JoinSet::new();

@@ -60,6 +60,7 @@ pub use api::listing::{Listed, Listing};
 pub use api::nested::Nested;
 pub use api::outcome::Outcome;
 pub use api::pace::{Pace, Turn, in_parallel, worker_threads};
+pub use api::seals::snapshot_after;
 pub use api::snapshot::Snapshot;
 pub use api::status::{ClusterStatus, ReplicaStatus, ShardStatus};
 pub use api::transaction::Transaction;

@@ -1,16 +1,12 @@
 //! Reports that must show what was saved a moment ago, or that outlast a snapshot.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_client::{
-    Client, Entry, Error, Expiry, Key, Listed, Listing, Snapshot, in_parallel,
-};
+pub use ledgerline_client::snapshot_after;
+use ledgerline_client::{Entry, Error, Expiry, Key, Listed, Listing, Snapshot, in_parallel};
 use parking_lot::Mutex;
-
-const POLL: Duration = Duration::from_millis(200);
 
 /// How many newer snapshots one read is tried in.
 const RENEWALS: usize = 4;
@@ -18,18 +14,6 @@ const RENEWALS: usize = 4;
 /// How many records one task reads at once, and how many such tasks there are.
 const READS: usize = 128;
 const CHUNKS_AT_ONCE: usize = 8;
-
-/// Waits the few seconds that it takes for all that was saved before `time` to be sealed. It fails if
-/// sealing has stopped.
-pub async fn snapshot_after(client: &Client, time: SystemTime) -> Result<Snapshot, Error> {
-    loop {
-        let snapshot = client.snapshot().await?;
-        if snapshot.as_of().date() >= time {
-            return Ok(snapshot);
-        }
-        tokio::time::sleep(POLL).await;
-    }
-}
 
 /// A snapshot that gives way to a newer one when it is no longer kept. It suits records that never change.
 pub(crate) struct Renewed(Mutex<Snapshot>);

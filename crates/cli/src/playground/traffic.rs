@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_harbor_commands::exchange::Exchange;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
 use super::settings::Settings;
-use crate::exchange::Exchange;
 
 /// Each claim is four transactions: enrolling, submitting, adjudicating and paying.
 pub const CLAIMS_PER_SECOND: u32 = 20;

@@ -59,7 +59,7 @@ fn uses(src: &Path) -> BTreeMap<PathBuf, BTreeSet<PathBuf>> {
 
 #[test]
 fn no_files_use_each_other_in_a_circle() {
-    for name in ["cli", "gateway"] {
+    for name in ["commands", "gateway", "../harbor/commands"] {
         let mut left =
             uses(&Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name(name).join("src"));
         assert!(

@@ -16,7 +16,7 @@ pub mod nested;
 pub mod outcome;
 pub mod pace;
 mod receipts;
-mod seals;
+pub mod seals;
 pub mod snapshot;
 pub mod status;
 mod transact;

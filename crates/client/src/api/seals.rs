@@ -1,7 +1,7 @@
 //! How far each shard has sealed, and what that explains: a wait that will not end soon, or history
 //! that is gone.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::future::{join_all, try_join_all};
 use ledgerline_commit::Goal;
@@ -15,6 +15,20 @@ use crate::time::{TIMEOUT, now};
 /// Seals count as stopped once the next is this much later than it could have been. With the default
 /// timing, the newest is then 10 s old.
 const STOPPED_AFTER: Duration = Duration::from_secs(7);
+
+const POLL: Duration = Duration::from_millis(200);
+
+/// Waits the few seconds that it takes for all that was saved before `time` to be sealed. It fails if
+/// sealing has stopped.
+pub async fn snapshot_after(client: &Client, time: SystemTime) -> Result<Snapshot, Error> {
+    loop {
+        let snapshot = client.snapshot().await?;
+        if snapshot.as_of().date() >= time {
+            return Ok(snapshot);
+        }
+        tokio::time::sleep(POLL).await;
+    }
+}
 
 impl Client {
     /// The whole database as it was a few seconds ago. It needs every shard to answer, and fails

@@ -4,6 +4,7 @@ use std::fs;
 
 use ledgerline_client::{Transaction, read_charter, read_key};
 use ledgerline_cluster::Plan;
+use ledgerline_commands::loading::open_for_loading;
 use ledgerline_harbor::{ClaimId, Line, Submit, tables};
 use ledgerline_protocol::SecretKey;
 
@@ -13,7 +14,6 @@ use super::{
     without_keyrings,
 };
 use crate::billing::desk::{Desk, file, scan};
-use crate::billing::truth::reload::loading::open_for_loading;
 use crate::common::TestCluster;
 use crate::common::changes::amend;
 use crate::exchange::{harbor_plan, typed};

@@ -1,13 +1,10 @@
 //! Takes histories, half played, into a new consortium, as after the loss of a shard.
 
-#[path = "../../../../src/loading.rs"]
-#[expect(dead_code, reason = "only the command asks whether a charter is for loading")]
-pub mod loading;
-
 use std::fs;
 use std::path::PathBuf;
 
 use ledgerline_cluster::Plan;
+use ledgerline_commands::loading::open_for_loading;
 use ledgerline_harbor::origin::LOADER;
 use ledgerline_harbor::{HOSPITAL, INSURER};
 use ledgerline_protocol::MemberId;
@@ -48,7 +45,7 @@ impl Remains {
     pub async fn load(self) -> (Office, Vec<Clerk>) {
         let roles = [INSURER, INSURER, LOADER, HOSPITAL, HOSPITAL, HOSPITAL, HOSPITAL, HOSPITAL];
         let (roles, mut tables) = (roles.map(String::from).to_vec(), ledgerline_harbor::tables());
-        tables.iter_mut().for_each(|table| loading::open_for_loading(table, &roles, &["m2"]));
+        tables.iter_mut().for_each(|table| open_for_loading(table, &roles, &["m2"]));
         let office = Office::found(&Plan { tables, roles, ..harbor_plan(1, 8) });
         for (member, text) in (0..).zip(self.insurers_keyrings).chain([(7, self.keyring)]) {
             fs::write(keyring(&office, member), text).unwrap();

@@ -1,0 +1,4 @@
+//! The steps of `ledgerline demo` that are about claims.
+
+pub mod cheats;
+pub mod proofs;
