@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 pub use ledgerline_bench::Options as Arguments;
-use ledgerline_bench::{Distances, Distant, Report, Severable};
+use ledgerline_bench::{Distances, Distant, Report, Severable, Taping};
 use ledgerline_transport::read_charter;
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -77,6 +77,9 @@ pub struct ReplicaArguments {
     region_round_trip_ms: u64,
 
     #[command(flatten)]
+    taping: Taping,
+
+    #[command(flatten)]
     replica: ledgerline_server::Arguments,
 }
 
@@ -89,5 +92,5 @@ pub fn run_replica(arguments: ReplicaArguments) -> Result<()> {
     };
     let severable = Severable::new(me, arguments.switch);
     let distant = Distant::new(me, &config.charter, severable, distances);
-    Ok(ledgerline_server::run(config, distant)?)
+    arguments.taping.run(config, distant)
 }

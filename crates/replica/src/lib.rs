@@ -57,7 +57,7 @@ pub use io::{
     RowChange, Rows, Scanned, Snapshot, Space, Store, StoreError, Visit, founding_record,
     is_hard_state,
 };
-pub use node::{Recovery, Replica};
+pub use node::{Laps, Recovery, Replica};
 pub use read::Disclosure;
 pub use safety::rounds::{Claim, FIRST_LED_ROUND, Rounds};
 pub use state::DiskUse;

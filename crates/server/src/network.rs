@@ -1,22 +1,20 @@
-//! The replica's view of the network: the endpoint, the intercept, and the way back to itself.
+//! The replica's view of the network: the wire, the intercept, and the way back to itself.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use ledgerline_protocol::quorum::RELEASING;
 use ledgerline_protocol::{Address, Charter, Message, ReplicaId, Timestamp};
-use ledgerline_transport::{Endpoint, Event, Rejection, TransportError};
+use ledgerline_transport::{Event, Rejection, TransportError};
 
-use crate::listening::Listening;
-use crate::{Config, Intercept};
+use crate::{Intercept, Wire};
 
 pub(crate) type Messages = Vec<(Address, Message)>;
 
 pub(crate) struct Network<I> {
     me: ReplicaId,
-    endpoint: Endpoint,
-    listening: Option<Listening>,
+    wire: Box<dyn Wire>,
     intercept: I,
     /// One poll's worth, after what the replica sent itself in the tick before.
     arrived: Vec<Event>,
@@ -25,11 +23,9 @@ pub(crate) struct Network<I> {
 }
 
 impl<I: Intercept> Network<I> {
-    pub fn listen(config: &Config, me: ReplicaId, intercept: I) -> Result<Self, TransportError> {
-        let mut endpoint = Endpoint::new(config.charter.clone(), &config.key)?;
-        let listening = Listening::begin(&mut endpoint, config, me, SystemTime::now().into())?;
+    pub fn new(me: ReplicaId, wire: Box<dyn Wire>, intercept: I) -> Self {
         let (arrived, strangers) = Default::default();
-        Ok(Network { me, endpoint, listening, intercept, arrived, strangers })
+        Network { me, wire, intercept, arrived, strangers }
     }
 
     /// Waits until something arrives, or until `wake` at the latest.
@@ -38,12 +34,12 @@ impl<I: Intercept> Network<I> {
             true => wake.min(self.intercept.next_wake()).since(now),
             false => Duration::ZERO,
         };
-        Ok(self.endpoint.poll(Some(timeout), &mut self.arrived)?)
+        self.wire.poll(timeout, &mut self.arrived)
     }
 
     /// Adds what has arrived since, as far as the last wait left anyone a share.
     pub fn read_on(&mut self) -> Result<(), TransportError> {
-        Ok(self.endpoint.read_on(&mut self.arrived)?)
+        self.wire.read_on(&mut self.arrived)
     }
 
     /// Takes back `messages` that were delivered and not acted on, ahead of any others.
@@ -59,13 +55,11 @@ impl<I: Intercept> Network<I> {
         now: Timestamp,
         seats: &Arc<Charter>,
     ) -> Result<(), TransportError> {
-        self.listening.iter_mut().for_each(|it| it.follow(&mut self.endpoint, chain, now));
-        self.endpoint.govern(chain, now, seats, &mut self.arrived)
+        self.wire.govern(chain, now, seats, &mut self.arrived)
     }
 
-    /// Whether we listen where others dial us, as far as we can tell.
     pub fn is_reachable(&self) -> bool {
-        self.listening.as_ref().is_none_or(Listening::is_reachable)
+        self.wire.is_reachable()
     }
 
     /// Whether enough peers turn our key away to show that they are done with it.
@@ -103,8 +97,7 @@ impl<I: Intercept> Network<I> {
         let mut messages = self.intercept.outbound(now, messages);
         let own = messages.extract_if(.., |(to, _)| *to == Address::Replica(self.me));
         self.arrived.extend(own.map(|(me, message)| Event::Message(me, message)));
-        messages.iter().for_each(|(to, message)| self.endpoint.send(*to, message));
-        self.endpoint.flush();
+        self.wire.send(&messages);
     }
 }
 
@@ -114,14 +107,15 @@ impl Network<()> {
         me: ReplicaId,
         key: &ledgerline_protocol::SecretKey,
     ) -> (Self, std::net::SocketAddr) {
-        let mut endpoint = Endpoint::new(ledgerline_samples::charter().clone(), key).unwrap();
+        let mut endpoint =
+            ledgerline_transport::Endpoint::new(ledgerline_samples::charter().clone(), key)
+                .unwrap();
         let address = endpoint.listen("127.0.0.1:0").unwrap();
-        let (listening, arrived, strangers) = Default::default();
-        (Network { me, endpoint, listening, intercept: (), arrived, strangers }, address)
+        let sockets = crate::wire::Sockets { endpoint, listening: None };
+        (Network::new(me, Box::new(sockets), ()), address)
     }
 
-    pub fn intercepted_by<I>(self, intercept: I) -> Network<I> {
-        let Network { me, endpoint, listening, arrived, strangers, .. } = self;
-        Network { me, endpoint, listening, intercept, arrived, strangers }
+    pub fn intercepted_by<I: Intercept>(self, intercept: I) -> Network<I> {
+        Network::new(self.me, self.wire, intercept)
     }
 }

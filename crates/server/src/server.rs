@@ -25,16 +25,14 @@ use crate::read_log::ReadLog;
 use crate::remains::Remains;
 use crate::seeding::SeedWatch;
 use crate::stop::StopSignal;
-use crate::{Config, Intercept, ServerError};
+use crate::wire::Sockets;
+use crate::{Config, Intercept, Pace, ServerError, Tick, Wire};
 
 /// Timeouts run on the monotonic clock, so this is also how soon a step of the wall clock shows.
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
 
 /// How far apart ticks get when the machine is short of processors.
 const LONGEST_TICK: Duration = Duration::from_millis(20);
-
-/// A shorter one would cost a wake-up, and gather nothing.
-const NEGLIGIBLE_REST: Duration = Duration::from_micros(500);
 
 /// When the stages part, and when they join again.
 const PARTING: Threshold = Threshold { messages_per_s: 8_000.0, load: 0.75 };
@@ -58,7 +56,17 @@ const LEAST_TIME_BETWEEN_STARTS: Duration = Duration::from_secs(1);
 const SAID_AGAIN_AFTER: Duration = Duration::from_secs(10);
 
 /// Runs a replica on this thread. It returns when it has been told to stop, or with the reason that it had to stop.
-pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerError> {
+pub fn run(config: Config, intercept: impl Intercept) -> Result<(), ServerError> {
+    run_with(config, intercept, Box::new(()), None)
+}
+
+/// The same for a measurement, at its `pace`, and on its `wire` if it has one in place of sockets.
+pub fn run_with(
+    mut config: Config,
+    intercept: impl Intercept,
+    pace: Box<dyn Pace>,
+    wire: Option<Box<dyn Wire>>,
+) -> Result<(), ServerError> {
     let consortium = config.charter.consortium();
     if let Some(replica) = config.replica() {
         // Or the complaint would be about the charter in the folder, or about a port.
@@ -74,7 +82,11 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
         return Err(ServerError::OtherExchangeKey(me));
     }
     // The port comes first, so that a clash is reported now and not after a long replay.
-    let mut network = Network::listen(&config, me, intercept)?;
+    let wire = match wire {
+        Some(wire) => wire,
+        None => Box::new(Sockets::listen(&config, me)?),
+    };
+    let mut network = Network::new(me, wire, intercept);
     let owner = Owner { consortium, replica: me };
     let (mut disk, mark) = (Disk::lock(&config.data_dir, owner)?, owner.mark(&config.key));
     disk.claim(&config, owner)?;
@@ -109,6 +121,7 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
         metrics,
         read_log,
         stop,
+        pace,
         cadence,
         load,
         clock,
@@ -148,6 +161,7 @@ struct Server {
     metrics: Option<Metrics>,
     read_log: Option<ReadLog>,
     stop: StopSignal,
+    pace: Box<dyn Pace>,
     cadence: Cadence,
     load: Load,
     /// As the last life left it.
@@ -169,13 +183,6 @@ impl Life {
     fn versions(&self, now: Timestamp) -> [u32; 3] {
         let chain = self.replica.charter();
         [chain.at(now).version(), self.replica.seats().version(), chain.version()]
-    }
-}
-
-fn rest_until(then: Instant) {
-    let rest = then.saturating_duration_since(Instant::now());
-    if rest > NEGLIGIBLE_REST {
-        std::thread::sleep(rest);
     }
 }
 
@@ -240,10 +247,10 @@ impl Server {
         ending
     }
 
-    fn recover(&self) -> Result<(Life, LogStage), ServerError> {
+    fn recover(&mut self) -> Result<(Life, LogStage), ServerError> {
         let verifier = Verifier::new(self.config.charter.clone(), rand::random());
         let store = self.disk.open_store(&self.config, self.mark)?;
-        let mut recovery = Recovery::new(self.mac_keys.clone(), verifier, store, rand::random());
+        let mut recovery = Recovery::new(self.mac_keys.clone(), verifier, store, self.pace.seed());
         recovery.speak(self.config.levels);
         let started = Instant::now();
         recovery.time_with(Box::new(move || started.elapsed()));
@@ -254,7 +261,7 @@ impl Server {
         let (syncs, mut clock) =
             (self.metrics.as_ref().map(|it| it.syncs.clone()), self.clock.restarted());
         let life = Life {
-            replica: recovery.start(clock.now()),
+            replica: self.pace.start(recovery, clock.now()),
             clock,
             phase: None,
             disk_watch: DiskWatch::new(Instant::now()),
@@ -274,7 +281,7 @@ impl Server {
         let Life { replica, clock, .. } = life;
         let before = clock.now();
         network.wait(before, replica.next_wake().min(before + LONGEST_WAIT))?;
-        let (began, now) = (Instant::now(), clock.now());
+        let (began, now) = (Instant::now(), self.pace.time(clock.now()));
         if let Some(by) = clock.stepped_back() {
             return Ok(Some(Ending::ClockSteppedBack(by)));
         }
@@ -290,11 +297,16 @@ impl Server {
         self.metrics.iter_mut().for_each(|it| it.is_reachable = network.is_reachable());
         let governed = life.versions(now);
         let next_round = self.cadence.next_round(began, network.arrived());
-        network.deliver(now, |from, message| life.replica.receive(from, message));
+        let mut messages = 0;
+        network.deliver(now, |from, message| {
+            messages += 1;
+            life.replica.receive(from, message);
+        });
+        self.pace.tick_began(Tick { now, messages, has_threads: false }, &life.replica);
         network.send(now, log.commit(self.step(life, now)?)?);
         self.tick_ended(began, life);
 
-        if self.stop.has_come() {
+        if self.is_stopping() {
             tracing::info!("stopping, as it was told to");
             return Ok(Some(Ending::Stopped));
         }
@@ -305,7 +317,7 @@ impl Server {
             let left = side_by_side(network, log, screen, |it| self.vote(it, life, governed))?;
             network.put_back(left);
         } else {
-            rest_until(next_round);
+            self.pace.rest_until(next_round, false);
         }
         Ok(None)
     }
@@ -319,19 +331,22 @@ impl Server {
         life: &mut Life,
         governed: [u32; 3],
     ) -> Result<Messages, ServerError> {
-        let mut batch = Batch::default();
+        let (mut batch, mut next_tick) = (Batch::default(), Instant::now());
         loop {
+            self.pace.rest_until(next_tick, true);
             // Before the clock is read, so that no message is judged by a time before it came.
             stages.collect(&mut batch);
-            let (began, now) = (Instant::now(), life.clock.now());
+            let (began, now) = (Instant::now(), self.pace.time(life.clock.now()));
             if !self.wants_threads(JOINING, began)
-                || self.stop.has_come()
+                || self.is_stopping()
                 || life.clock.stepped_back().is_some()
                 || life.versions(now) != governed
             {
                 return Ok(batch.messages);
             }
-            self.cadence.next_round(began, batch.messages.len());
+            let messages = batch.messages.len();
+            self.cadence.next_round(began, messages);
+            self.pace.tick_began(Tick { now, messages, has_threads: true }, &life.replica);
             for (from, message) in batch.messages.drain(..) {
                 life.replica.receive(from, message);
             }
@@ -341,7 +356,7 @@ impl Server {
             }
             self.tick_ended(began, life);
             let fullness = (self.cadence.messages_per_s() / LONGEST_BEAT_FROM).min(1.0);
-            rest_until(began + LONGEST_BEAT.mul_f64(fullness));
+            next_tick = began + LONGEST_BEAT.mul_f64(fullness);
         }
     }
 
@@ -350,7 +365,12 @@ impl Server {
         Threshold { messages_per_s, load }: Threshold,
         now: Instant,
     ) -> bool {
-        self.cadence.messages_per_s() > messages_per_s && self.load.share(now) < load
+        let advice = self.cadence.messages_per_s() > messages_per_s && self.load.share(now) < load;
+        self.pace.wants_threads(advice)
+    }
+
+    fn is_stopping(&self) -> bool {
+        self.stop.has_come() || self.pace.is_over()
     }
 
     fn step(&mut self, life: &mut Life, now: Timestamp) -> Result<Effects, ServerError> {

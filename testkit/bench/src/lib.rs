@@ -37,6 +37,7 @@ mod trial;
 pub use distant::{Distances, Distant};
 pub use faults::Severable;
 pub use generator::generate;
+pub use ledgerline_tape::Taping;
 pub use options::Options;
 pub use report::Report;
 pub use run::{merge, run, run_slice};

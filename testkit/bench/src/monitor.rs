@@ -34,6 +34,12 @@ pub(crate) enum Count {
     /// Transactions that an honest replica named as waiting for a verdict. It names only a few at a time.
     Stranded,
     Event(String),
+    /// The rest are of honest replicas alone. Unlike events, they stop counting when the load ends.
+    VoterCpuUs,
+    HonestCpuUs,
+    Parts,
+    Reads,
+    Scans,
 }
 
 /// What was used and counted since the last [`Monitor::take`].
@@ -165,9 +171,13 @@ impl<'a> Monitor<'a> {
     pub fn sample(&self, generators: &[u32]) -> u64 {
         let (cluster, mut meter) = (self.rig.cluster.borrow(), self.meter.borrow_mut());
         let usage = |process| Some((process, Usage::of(process)?));
-        let local = |replica| usage(cluster.pid(replica).filter(|_| !self.rig.remote)?);
+        let local = |it| Some((it, usage(cluster.pid(it).filter(|_| !self.rig.remote)?)?));
         let mut largest = None;
-        for (process, usage) in self.rig.charter.replicas().filter_map(local) {
+        for (replica, (process, usage)) in self.rig.charter.replicas().filter_map(local) {
+            if !self.rig.is_liar(replica) {
+                meter.observe(process, Count::VoterCpuUs, usage.main_thread_cpu.as_micros() as u64);
+                meter.observe(process, Count::HonestCpuUs, usage.cpu.as_micros() as u64);
+            }
             meter.observe(process, Count::ReplicaCpuUs, usage.cpu.as_micros() as u64);
             meter.observe(process, Count::WrittenBytes, usage.written_bytes);
             largest = largest.max(Some(usage.rss_bytes));
@@ -198,7 +208,12 @@ impl<'a> Monitor<'a> {
             return None;
         }
         for (name, count) in health.events {
-            meter.observe(process, Count::Event(name), count);
+            match name.as_str() {
+                "part_arrived" => meter.observe(process, Count::Parts, count),
+                "read_asked" => meter.observe(process, Count::Reads, count),
+                "scan_asked" => meter.observe(process, Count::Scans, count),
+                _ => meter.observe(process, Count::Event(name), count),
+            }
         }
         let stranded = health.stranded.iter().filter(|it| !it.awaited.is_empty());
         meter.stranded.extend(stranded.map(|it| it.header.id()));

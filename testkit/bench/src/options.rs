@@ -160,6 +160,21 @@ pub struct Options {
     #[arg(long, value_delimiter = ',', value_name = "LIST", requires = "slice")]
     pub lying: Vec<String>,
 
+    /// Record the input of one honest replica of the first shard in this new folder, for `ledgerline-replay`.
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["find_rate", "slice"])]
+    pub tape: Option<PathBuf>,
+
+    /// Make epochs and ticks this many times as long, so that they hold as much as at so many times the rate.
+    #[arg(
+        long,
+        default_value_t = 1,
+        value_name = "X",
+        requires = "tape",
+        conflicts_with = "cluster"
+    )]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=16))]
+    pub stretch: u32,
+
     /// End the output with the results as one line of JSON.
     #[arg(long)]
     pub json: bool,

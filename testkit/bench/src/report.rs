@@ -55,6 +55,12 @@ pub struct Report {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub replica_cpu_us_per_tx: Option<f64>,
     pub client_cpu_us_per_tx: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub voter_us_per_part: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub replica_us_per_part: Option<f64>,
+    pub reads_per_tx: f64,
+    pub scans_per_tx: f64,
     pub verifications_per_tx: f64,
     pub client_verifications_per_tx: f64,
     pub reference_verify_us: f64,
@@ -151,6 +157,8 @@ impl Report {
         let (sent, held) = attacks.fold((0, 0), |all, it| (all.0 + it.sent, all.1 + it.held));
         let backlog = Backlog::new(&totals.gauges, setting.duration_us);
         let per_tx = |total: f64| ratio(total, service.saved as f64);
+        let timed = |count| totals.of(&count).unwrap_or(0.0);
+        let per_part = |total: f64| ratio(total, timed(Count::Parts));
         let replica_cpu_us = totals.of(&Count::ReplicaCpuUs);
         let client_cpu_us = totals.of(&Count::GeneratorCpuUs).unwrap_or(0.0);
         let by_replicas = totals.of(&Count::Verifications).unwrap_or(0.0);
@@ -182,6 +190,10 @@ impl Report {
             cpu_us_per_tx: replica_cpu_us.map(|replicas| per_tx(replicas + client_cpu_us)),
             replica_cpu_us_per_tx: replica_cpu_us.map(per_tx),
             client_cpu_us_per_tx: per_tx(client_cpu_us),
+            voter_us_per_part: totals.of(&Count::VoterCpuUs).map(per_part),
+            replica_us_per_part: totals.of(&Count::HonestCpuUs).map(per_part),
+            reads_per_tx: per_tx(timed(Count::Reads)),
+            scans_per_tx: per_tx(timed(Count::Scans)),
             verifications_per_tx: per_tx(by_replicas + by_clients),
             client_verifications_per_tx: per_tx(by_clients),
             reference_verify_us: findings.reference_verify_us,

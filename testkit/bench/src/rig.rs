@@ -13,7 +13,7 @@ use ledgerline_cluster::{Cluster, Plan};
 use ledgerline_harbor::{INSURER, keep_contracts_everywhere};
 use ledgerline_history::Trace;
 use ledgerline_protocol::quorum::REPLICAS;
-use ledgerline_protocol::{Charter, ReplicaId, Seat};
+use ledgerline_protocol::{Charter, ReplicaId, Seat, Timing};
 use tempfile::TempDir;
 
 use crate::Options;
@@ -22,6 +22,9 @@ use crate::options::Contracts;
 use crate::slice::Slice;
 
 pub(crate) const MEMBERS: u16 = 340;
+
+/// How far apart a busy replica's ticks are.
+const BUSY_BEAT_MS: u32 = 8;
 
 pub(crate) struct Rig {
     /// Before the folder, so that the processes have gone by the time that it is removed.
@@ -72,6 +75,12 @@ fn plan(options: &Options, trace: Option<&Trace>) -> Result<Plan> {
     })
 }
 
+fn stretched(mut plan: Plan, by: u32) -> Plan {
+    let Timing { epoch_ms, close_after_ms, grace_ms, .. } = &mut plan.timing;
+    [epoch_ms, close_after_ms, grace_ms].into_iter().for_each(|ms| *ms *= by);
+    plan
+}
+
 impl Rig {
     /// Each member's key for pseudonyms, if the consortium has them.
     pub fn pseudonyms(&self) -> Vec<Pseudonyms> {
@@ -97,11 +106,15 @@ impl Rig {
             !(is_reused && options.faults.contains(&FaultKind::Amend)),
             "--faults amend retires the cluster's keys, so not with --cluster or --find-rate"
         );
+        if let Some(tape) = &options.tape {
+            std::fs::create_dir(tape)
+                .with_context(|| format!("cannot create {}", tape.display()))?;
+        }
         let remote = options.slice.is_some();
         let reused = remote || Cluster::exists(&dir);
         let cluster = match reused {
             true => Cluster::open(dir)?,
-            false => Cluster::create(dir, &plan(options, trace)?)?,
+            false => Cluster::create(dir, &stretched(plan(options, trace)?, options.stretch))?,
         };
         let _turn = take_turn(cluster.dir(), options.slice.unwrap_or(Slice::WHOLE))?;
         let charter = cluster.charter().clone();
@@ -113,11 +126,11 @@ impl Rig {
             liars.extend(options.liars.0.map(|kind| (seat, kind.to_string())).or(present));
         }
         let unchanged = liars.iter().all(|(replica, kind)| cluster.liar(*replica) == Some(kind));
+        let unchanged = unchanged && options.faults.is_empty() && options.tape.is_none();
         ensure!(
-            !cluster.is_running()
-                || (unchanged && options.faults.is_empty() && options.round_trips_ms() == [0; 2]),
-            "--liars, --faults and --round-trip-ms restart replicas: stop the cluster, and let the \
-             benchmark start it"
+            !cluster.is_running() || (unchanged && options.round_trips_ms() == [0; 2]),
+            "--liars, --faults, --tape and --round-trip-ms restart replicas: stop the cluster, and \
+             let the benchmark start it"
         );
         let named = |name: &String| {
             let replica = charter.replicas().find(|replica| replica.to_string() == *name);
@@ -152,14 +165,24 @@ impl Rig {
         }
         let is_wrapped = options.faults.iter().any(|it| it.needs_a_switch())
             || options.round_trips_ms() != [0; 2];
-        for replica in self.honest().filter(|_| is_wrapped) {
+        for (place, replica) in self.honest().enumerate() {
+            let mut taping = Vec::new();
+            if let Some(tape) = options.tape.as_ref().filter(|_| place == 0) {
+                taping.push(format!("--tape={}", tape.display()));
+            }
+            // All keep one beat. A replica that lagged would mostly learn its verdicts before it had voted.
+            if options.tape.is_some() {
+                taping.push(format!("--beat-ms={}", BUSY_BEAT_MS * options.stretch));
+            } else if !is_wrapped {
+                continue;
+            }
             let switch = switch(&cluster, replica);
             std::fs::write(&switch, "")?;
             let [within, between] = options.round_trips_ms();
             let within = format!("--round-trip-ms={within}");
             let between = format!("--region-round-trip-ms={between}");
             let words = ["bench-replica", "--switch", &switch.to_string_lossy(), &within, &between];
-            cluster.set_subcommand(replica, words.map(String::from).into());
+            cluster.set_subcommand(replica, [words.map(String::from).into(), taping].concat());
         }
         Ok(cluster.start(&self.binary)?)
     }

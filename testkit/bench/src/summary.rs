@@ -91,11 +91,17 @@ impl Report {
         let used = rss.zip(*disk).map(used).unwrap_or_default();
         let oldest = self.backlog.seal_age_max_s;
         let growing = if self.backlog.memory_growing { "; memory is growing" } else { "" };
-        let mut rows = vec![
-            ("CPU", format!("{cpu}{clients:.0} in clients")),
+        let Report { voter_us_per_part: voter, reads_per_tx: reads, scans_per_tx: scans, .. } =
+            self;
+        let mut rows = vec![("CPU", format!("{cpu}{clients:.0} in clients"))];
+        rows.extend(voter.zip(self.replica_us_per_part).map(|(voter, all)| {
+            ("a part", format!("{voter:.0} µs on the voting thread, and {all:.0} on all threads"))
+        }));
+        rows.extend([
+            ("asked", format!("{reads:.2} reads and {scans:.2} scans each, of honest replicas")),
             ("verified", format!("{all:.1} each, {theirs:.1} by clients; one takes {plain:.1} µs")),
             ("replicas", format!("{used}seals {lag:.1} s old, and at most {oldest:.1} s{growing}")),
-        ];
+        ]);
         rows.extend(
             (self.stranded_transactions > 0)
                 .then(|| ("stranded", self.stranded_transactions.to_string())),

@@ -58,6 +58,11 @@ impl Trial<'_> {
         let accused_before = self.monitor.accused();
         self.progress.counting("running", arrivals);
         let clock = self.clock()?;
+        if let Some(tape) = &self.options.tape {
+            let start = wall_clock() + clock.until(0);
+            let end = start + Duration::from_micros(self.duration_us);
+            ledgerline_tape::Folder(tape.clone()).keep_window(start..end)?;
+        }
         let ended = Cell::new(None);
         let under_load = async {
             let measured = self.measure(&mut pool, clock).await?;

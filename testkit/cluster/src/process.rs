@@ -43,6 +43,8 @@ pub fn die_with(parent: u32) -> io::Result<()> {
 pub struct Usage {
     /// User and system time, of all its threads.
     pub cpu: Duration,
+    /// The same of its first thread, which in a replica is the one that votes.
+    pub main_thread_cpu: Duration,
     pub rss_bytes: u64,
     pub peak_rss_bytes: u64,
     /// To disk. It stays 0 on a kernel that does not count them.
@@ -57,11 +59,16 @@ impl Usage {
             let line = status.lines().find_map(|line| line.strip_prefix(label))?;
             Some(line.strip_suffix("kB")?.trim().parse::<u64>().ok()? * 1_024)
         };
-        let cpu_us = Stat::of(pid)?.cpu_ticks * 1_000_000 / rustix::param::clock_ticks_per_second();
+        let cpu = |stat: Stat| {
+            Duration::from_micros(
+                stat.cpu_ticks * 1_000_000 / rustix::param::clock_ticks_per_second(),
+            )
+        };
         let io = fs::read_to_string(format!("/proc/{pid}/io")).unwrap_or_default();
         let written = io.lines().find_map(|line| line.strip_prefix("write_bytes: ")?.parse().ok());
         Some(Usage {
-            cpu: Duration::from_micros(cpu_us),
+            cpu: cpu(Stat::of(pid)?),
+            main_thread_cpu: cpu(Stat::at(&format!("/proc/{pid}/task/{pid}/stat"))?),
             rss_bytes: bytes("VmRSS:")?,
             peak_rss_bytes: bytes("VmHWM:")?,
             written_bytes: written.unwrap_or(0),
@@ -79,7 +86,11 @@ struct Stat {
 
 impl Stat {
     fn of(pid: u32) -> Option<Stat> {
-        let text = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+        Stat::at(&format!("/proc/{pid}/stat"))
+    }
+
+    fn at(path: &str) -> Option<Stat> {
+        let text = fs::read_to_string(path).ok()?;
         // The second field is the command's name in brackets, and may hold anything.
         let fields: Vec<&str> = text.rsplit_once(')')?.1.split_whitespace().collect();
         // Numbered as in proc_pid_stat(5).

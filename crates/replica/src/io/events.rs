@@ -20,6 +20,7 @@ macro_rules! events {
 }
 
 events! {
+    PartArrived "part_arrived",
     VotedCommit "voted_commit",
     VotedAbort "voted_abort",
     /// Gave up round 0 after voting yes.
@@ -61,6 +62,10 @@ events! {
     ScanCutShort "scan_cut_short",
     /// Left messages, votes or checks for the next tick, because this one had run long.
     PutOff "put_off",
+    /// A member asked for a key, or for a page of a feed.
+    ReadAsked "read_asked",
+    /// A member asked for a range.
+    ScanAsked "scan_asked",
     ReadParked "read_parked",
     /// Answered the first in line of those who want to update a record.
     TurnGiven "turn_given",

@@ -5,11 +5,11 @@ use ledgerline_protocol::{
     Subject, Tag, Verified,
 };
 
-use super::Replica;
+use super::{Replica, lap};
 use crate::admit::{SHIFTS_WAITED, Work};
 use crate::agree::equivocation;
 use crate::context::Context;
-use crate::io::Store;
+use crate::io::{Event, Store};
 use crate::lifecycle::Freezer;
 use crate::read::CheckRequest;
 use crate::table::Table;
@@ -26,8 +26,10 @@ impl<S: Store> Replica<S> {
         }
         self.freezer.take_from_couriers(&mut self.cx, &mut inbox);
         let batches = self.take_batches(&mut inbox);
+        lap(&mut self.laps, "verifying batches");
         self.table.warm_for(&self.cx, inbox.iter().map(|(_, message)| message));
         self.prefetcher.exchange(&mut self.cx, &mut inbox);
+        lap(&mut self.laps, "fetching ahead");
         self.cx.effects.expect(inbox.len());
         if !self.messages.is_empty() {
             self.take_latest_beacons(&mut inbox);
@@ -39,12 +41,14 @@ impl<S: Store> Replica<S> {
         }
         drop(arrived);
         self.inbox = inbox;
+        lap(&mut self.laps, "requests");
         // After the parts, so that a peer seldom has to pay for naming one.
         let said = batches.iter().flat_map(|(_, batch)| &batch.batch().said);
         self.table.warm_entries(said.map(|said| said.stamp));
         for (peer, batch) in batches {
             self.agreement.hear(&mut self.cx, &mut self.table, peer, batch);
         }
+        lap(&mut self.laps, "hearing peers");
     }
 
     /// Keeps our lease by all that peers have sent, and verifies their batches. Those have budgets of their own, and are never
@@ -153,6 +157,7 @@ impl<S: Store> Replica<S> {
                 return reads.on_check(CheckRequest { from, tag, round, check });
             }
             Request::Prepare { header, part } => {
+                cx.events.note(Event::PartArrived);
                 reads.note_part(from, header.ts(), &part);
                 self.guarded(from, &header, |cx, table| {
                     resolve::on_prepare(cx, table, from, &header, part)

@@ -24,6 +24,9 @@ use crate::table::Table;
 use crate::vote::{self, Voter};
 pub use replay::Recovery;
 
+/// Is told the name of each stage of a step as that ends. A name may come more than once.
+pub type Laps = Box<dyn FnMut(&'static str) + Send>;
+
 /// One replica of one shard. See the [crate] for how to drive it.
 pub struct Replica<S> {
     inbox: Vec<(Address, Message)>,
@@ -33,6 +36,7 @@ pub struct Replica<S> {
     admitted_by: [u32; 2],
     /// By the stopwatch.
     last_tick_ended: Duration,
+    laps: Option<Laps>,
     next_beat: Timestamp,
     freezer: Freezer,
     lifecycle: Lifecycle,
@@ -51,6 +55,12 @@ fn has_work(cx: &Context, table: &Table) -> bool {
     table.has_woken() || table.to_vote.first().is_some_and(|first| first.ts <= cx.clock)
 }
 
+fn lap(laps: &mut Option<Laps>, stage: &'static str) {
+    if let Some(laps) = laps {
+        laps(stage);
+    }
+}
+
 impl<S: Store> Replica<S> {
     fn new(cx: Context<S>, seed: u64) -> Replica<S> {
         Replica {
@@ -59,6 +69,7 @@ impl<S: Store> Replica<S> {
             messages: Scheduler::default(),
             admitted_by: [0; 2],
             last_tick_ended: Duration::ZERO,
+            laps: None,
             next_beat: Timestamp::default(),
             freezer: Freezer::default(),
             lifecycle: Lifecycle::default(),
@@ -90,6 +101,7 @@ impl<S: Store> Replica<S> {
 
     /// Does all that is due. After an error the replica must not be used again.
     pub fn step(&mut self, now: Timestamp) -> Result<Effects, StoreError> {
+        lap(&mut self.laps, "driver");
         let seats = self.seats().version();
         self.cx.begin_tick(now);
         self.cx.ledger.measure_room(&self.cx.charter);
@@ -100,17 +112,22 @@ impl<S: Store> Replica<S> {
         self.cx.screened = Screened::default();
         self.freezer.spread(&mut self.cx);
         self.beat();
+        lap(&mut self.laps, "upkeep");
         self.work(messages)?;
         self.collect_findings();
+        lap(&mut self.laps, "upkeep");
         // Last, when the writes that these reads waited for are fully applied, and those that came
         // with these checks have their votes.
         self.reads.answer_checks(&mut self.cx, &mut self.table);
+        lap(&mut self.laps, "late reads");
         if vote::resume_adds(&mut self.cx, &mut self.table) || self.table.has_woken() {
             self.settle();
         }
         self.reads.answer_released(&mut self.cx, &mut self.table);
+        lap(&mut self.laps, "late reads");
         self.agreement.flush(&mut self.cx, &mut self.table);
         self.guard_statements();
+        lap(&mut self.laps, "agreeing");
         // An old key leaves for good once it is turned away, so the seal of its time must outlast a power cut.
         if self.seats().version() != seats {
             self.cx.effects.sync_log();
@@ -123,9 +140,11 @@ impl<S: Store> Replica<S> {
     fn work(&mut self, messages: usize) -> Result<(), StoreError> {
         // Verdicts and outcomes, which release locks.
         self.agreement.step(&mut self.cx, &mut self.table);
+        lap(&mut self.laps, "agreeing");
         self.resolver.step(&mut self.cx, &mut self.table);
         self.fire_timers();
         self.step_finishers();
+        lap(&mut self.laps, "resolving");
         // Links arrive just above. Nothing that is signed under a longer chain than ours has counted so far.
         self.cx.levels.require(self.cx.charter.level())?;
 
@@ -141,6 +160,7 @@ impl<S: Store> Replica<S> {
         }
         lifecycle.step(cx, table, resolver, epochs);
         lifecycle.prove_change(cx, table, resolver);
+        lap(&mut self.laps, "applying epochs");
 
         self.settle();
 
@@ -148,6 +168,7 @@ impl<S: Store> Replica<S> {
         let Replica { cx, table, epochs, syncer, .. } = self;
         epochs.announce_changes(cx);
         epochs.report(cx, table);
+        lap(&mut self.laps, "reporting epochs");
         table.spill(cx);
         if !cx.is_starting() {
             syncer.scrub(cx);
@@ -159,11 +180,14 @@ impl<S: Store> Replica<S> {
     /// Votes, agrees and resolves. An outcome lets the next part in its keys' queues have its vote, so this
     /// goes round once more. A vote may raise a doubt, and the next tick begins by taking requests.
     fn settle(&mut self) {
-        let Replica { cx, table, voter, agreement, resolver, .. } = self;
+        let Replica { cx, table, voter, agreement, resolver, laps, .. } = self;
         for _ in 0..2 {
             voter.step(cx, table);
+            lap(laps, "voting");
             agreement.step(cx, table);
+            lap(laps, "agreeing");
             resolver.step(cx, table);
+            lap(laps, "resolving");
             if !has_work(cx, table) {
                 break;
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_protocol::{Levels, MacKeys, Timestamp, Verifier, decode_stored};
 
-use super::Replica;
+use super::{Laps, Replica};
 use crate::admit::Stopwatch;
 use crate::context::Context;
 use crate::io::{Effects, Store, WalRecord};
@@ -28,6 +28,11 @@ impl<S: Store> Recovery<S> {
     /// Has it measure what each party's work takes, and end a tick that runs long.
     pub fn time_with(&mut self, stopwatch: Stopwatch) {
         self.0.cx.meter.time_with(stopwatch);
+    }
+
+    /// Has it say when each stage of a step has ended, for a profile.
+    pub fn profile_with(&mut self, laps: Laps) {
+        self.0.laps = Some(laps);
     }
 
     /// Has it play a build that speaks these levels. The driver must not start one that lacks its chain's.

@@ -142,6 +142,8 @@ impl Reads {
         full: bool,
     ) -> Result<(), Refusal> {
         let Address::Member { member, .. } = from else { return Err(Refusal::Invalid) };
+        let is_scan = matches!(query.target, Target::Range { .. });
+        cx.events.note(if is_scan { Event::ScanAsked } else { Event::ReadAsked });
         check_right(cx, member, &query)?;
         let read = Read { from, tag, query, full };
         let waits = self.lines.join(cx, table, member, &read);

@@ -1,0 +1,60 @@
+//! What the tick loop takes from its machine: chance, the time, rests and threads.
+
+use std::time::{Duration, Instant};
+
+use ledgerline_protocol::Timestamp;
+use ledgerline_replica::{Recovery, Replica};
+use ledgerline_storage::RocksStore;
+
+/// A shorter one would cost a wake-up, and gather nothing.
+const NEGLIGIBLE_REST: Duration = Duration::from_micros(500);
+
+/// A tick that has been given its messages, and has yet to act on them.
+#[derive(Clone, Copy)]
+pub struct Tick {
+    pub now: Timestamp,
+    /// They are the oldest that have passed the [`Intercept`](crate::Intercept) and that no tick has had.
+    pub messages: usize,
+    /// Whether the stages run side by side.
+    pub has_threads: bool,
+}
+
+/// Says when a replica ticks, and at what time. It is how a measurement records a replica's ticks, and plays them
+/// again, from outside. `()` goes by the machine. Only the voting thread calls it, and never for a single message.
+pub trait Pace {
+    /// For one start of the replica.
+    fn seed(&mut self) -> u64 {
+        rand::random()
+    }
+
+    fn start(&mut self, recovery: Recovery<RocksStore>, now: Timestamp) -> Replica<RocksStore> {
+        recovery.start(now)
+    }
+
+    /// The time of the next tick, when the machine's `clock` shows this.
+    fn time(&mut self, clock: Timestamp) -> Timestamp {
+        clock
+    }
+
+    /// Whether the stages run side by side, when the traffic and the machine's load give this `advice`.
+    fn wants_threads(&mut self, advice: bool) -> bool {
+        advice
+    }
+
+    /// Lets messages gather. With threads, the next tick takes what has been read when this returns.
+    fn rest_until(&mut self, then: Instant, _has_threads: bool) {
+        let rest = then.saturating_duration_since(Instant::now());
+        if rest > NEGLIGIBLE_REST {
+            std::thread::sleep(rest);
+        }
+    }
+
+    fn tick_began(&mut self, _tick: Tick, _replica: &Replica<RocksStore>) {}
+
+    /// Whether the replica is to stop after its tick.
+    fn is_over(&self) -> bool {
+        false
+    }
+}
+
+impl Pace for () {}

@@ -1,0 +1,195 @@
+//! Recording a replica. A thread of its own encodes and writes, so that the replica is hardly slowed.
+
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::{Duration, Instant};
+use std::{io, mem, thread};
+
+use anyhow::{Context, Result};
+use ledgerline_protocol::{Address, Message, Phase, ReplicaId, Timestamp, encode};
+use ledgerline_replica::{Recovery, Replica};
+use ledgerline_server::{Config, Intercept, Pace, Tick, run_with};
+use ledgerline_storage::RocksStore;
+
+use crate::Folder;
+use crate::meter::{self, Meter, RIG, Usage};
+use crate::said::{Word, words};
+use crate::tape::{self, Start, Writer};
+
+const SAMPLES_IN_AN_EPOCH: u32 = 4;
+
+/// The flags of a replica in a run that is recorded.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Taping {
+    /// Record the replica's first start in this folder.
+    #[arg(long, value_name = "DIR", requires = "beat_ms")]
+    pub tape: Option<PathBuf>,
+
+    /// Once it serves, keep its ticks this far apart, and give it its threads however busy the machine is.
+    #[arg(long, value_name = "MS")]
+    pub beat_ms: Option<u64>,
+}
+
+impl Taping {
+    /// Runs a replica as [`ledgerline_server::run`] does.
+    pub fn run(self, config: Config, intercept: impl Intercept + 'static) -> Result<()> {
+        match self.beat_ms {
+            Some(ms) => run_on_beat(self.tape, Beat::new(ms), config, Box::new(intercept)),
+            None => Ok(ledgerline_server::run(config, intercept)?),
+        }
+    }
+}
+
+fn run_on_beat(
+    tape: Option<PathBuf>,
+    beat: Beat,
+    config: Config,
+    inner: Box<dyn Intercept>,
+) -> Result<()> {
+    let me = config.replica().context("the key is not a replica's")?;
+    // A replica that has been killed is started again with the same flags.
+    let Some(folder) = tape.map(Folder).filter(|folder| !folder.tape().exists()) else {
+        return Ok(run_with(config, Tap { me, inner, notes: None }, Box::new(beat), None)?);
+    };
+    fs::create_dir_all(&folder.0)?;
+    folder.keep_start(&config)?;
+    let (writer, (notes, noted)) = (Writer::new(File::create(folder.tape())?)?, mpsc::channel());
+    thread::Builder::new().name(RIG.into()).spawn(move || {
+        if let Err(error) = write(me, writer, noted) {
+            eprintln!("the tape ends here: {error}");
+        }
+    })?;
+    let tap = Tap { me, inner, notes: Some(notes.clone()) };
+    let (seed, next_sample) = Default::default();
+    let recorder = Recorder { beat, meter: Meter::new(), notes, seed, next_sample };
+    Ok(run_with(config, tap, Box::new(recorder), None)?)
+}
+
+/// Sending one fails once the tape has ended, and the replica then goes on without it.
+enum Note {
+    Started(Start),
+    Received(Address, Message),
+    Said(Vec<Word>),
+    Ticked(Tick, Option<Usage>),
+}
+
+fn write(me: ReplicaId, mut writer: Writer, notes: Receiver<Note>) -> io::Result<()> {
+    let (mut waiting, mut said, mut has_started) = (VecDeque::new(), Vec::new(), false);
+    for note in notes {
+        match note {
+            Note::Started(_) if mem::replace(&mut has_started, true) => {
+                return Err(io::Error::other("the replica has started again"));
+            }
+            Note::Started(start) => writer.append(&start)?,
+            Note::Received(from, message) => waiting.push_back((from, message)),
+            Note::Said(words) => said.extend(words),
+            Note::Ticked(Tick { now, messages, has_threads }, usage) => {
+                if !has_threads {
+                    // What the threads left behind has passed the intercept a second time.
+                    waiting.drain(..waiting.len() - messages);
+                }
+                let from_others = waiting.drain(..messages).filter(|(from, _)| *from != me.into());
+                let frames = from_others.map(|(from, message)| (from, encode(&message))).collect();
+                writer.append(&tape::Tick { now, frames, said: mem::take(&mut said), usage })?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Notes what the replica itself receives and sends, on the near side of another intercept.
+struct Tap {
+    me: ReplicaId,
+    inner: Box<dyn Intercept>,
+    notes: Option<Sender<Note>>,
+}
+
+impl Intercept for Tap {
+    fn inbound(&mut self, now: Timestamp, from: Address, message: Message) -> Option<Message> {
+        let message = self.inner.inbound(now, from, message)?;
+        self.notes.iter().for_each(|it| _ = it.send(Note::Received(from, message.clone())));
+        Some(message)
+    }
+
+    fn outbound(
+        &mut self,
+        now: Timestamp,
+        messages: Vec<(Address, Message)>,
+    ) -> Vec<(Address, Message)> {
+        if let Some(notes) = self.notes.as_ref().filter(|_| !messages.is_empty()) {
+            _ = notes.send(Note::Said(words(self.me, &messages)));
+        }
+        self.inner.outbound(now, messages)
+    }
+
+    fn next_wake(&self) -> Timestamp {
+        self.inner.next_wake()
+    }
+}
+
+/// From when a replica first serves, it runs as a busy one does on a machine of its own.
+struct Beat {
+    period: Duration,
+    next_tick: Option<Instant>,
+}
+
+impl Beat {
+    fn new(ms: u64) -> Beat {
+        Beat { period: Duration::from_millis(ms), next_tick: None }
+    }
+}
+
+impl Pace for Beat {
+    fn wants_threads(&mut self, _: bool) -> bool {
+        self.next_tick.is_some()
+    }
+
+    fn rest_until(&mut self, then: Instant, has_threads: bool) {
+        ().rest_until(self.next_tick.map_or(then, |beat| beat.max(then)), has_threads);
+    }
+
+    fn tick_began(&mut self, _: Tick, replica: &Replica<RocksStore>) {
+        if self.next_tick.is_some() || replica.phase() == Phase::Serving {
+            self.next_tick = Some(Instant::now() + self.period);
+        }
+    }
+}
+
+struct Recorder {
+    beat: Beat,
+    meter: Meter,
+    notes: Sender<Note>,
+    seed: u64,
+    next_sample: Timestamp,
+}
+
+impl Pace for Recorder {
+    fn seed(&mut self) -> u64 {
+        self.seed = rand::random();
+        self.seed
+    }
+
+    fn start(&mut self, recovery: Recovery<RocksStore>, now: Timestamp) -> Replica<RocksStore> {
+        _ = self.notes.send(Note::Started(Start { seed: self.seed, now }));
+        meter::start(recovery, now)
+    }
+
+    fn wants_threads(&mut self, advice: bool) -> bool {
+        self.beat.wants_threads(advice)
+    }
+
+    fn rest_until(&mut self, then: Instant, has_threads: bool) {
+        self.beat.rest_until(then, has_threads);
+    }
+
+    fn tick_began(&mut self, tick: Tick, replica: &Replica<RocksStore>) {
+        self.beat.tick_began(tick, replica);
+        let usage = self.meter.tick(replica, tick.now >= self.next_sample);
+        if usage.is_some() {
+            self.next_sample = tick.now + replica.charter().timing().epoch() / SAMPLES_IN_AN_EPOCH;
+        }
+        _ = self.notes.send(Note::Ticked(tick, usage));
+    }
+}
