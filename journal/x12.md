@@ -39,7 +39,7 @@ key, and `+` passed for $0.00. Those of names, reasons, directories, lines and F
 
 **Speed.** 5,000 claims for 200 patients took 1.4 s on a busy machine with two shards, and 0.8 s when sent again. One patient's claims go in order, and others side by side.
 
-Later, a file's originals to one insurer came to share a transaction (`harbor/src/filing.rs`). Any other bill has its own, and waits for
+Later, a file's originals to one insurer came to share a transaction (`harbor/src/bulk/filing.rs`). Any other bill has its own, and waits for
 those before it that have its patient or one of its names. Measured with 12 replicas and the client on 4 cores of a machine at a load of
 25 to 35, before the commit protocol of verdicts, and with no liar:
 

@@ -8,7 +8,7 @@ faults too.
 
 **Fix.** An entry is known by what was sent, and by nothing else. Each that is saved leaves a mark on its claim, and one that is
 still missing is refused if a later one has left a mark: made later, or later in the file, or later to arrive
-(`harbor/src/delivery.rs`). A file's arrival is noted before any of it is saved. It is all in `Bill`, so the shell, the gateway
+(`harbor/src/accounts/delivery.rs`). A file's arrival is noted before any of it is saved. It is all in `Bill`, so the shell, the gateway
 and Python share it.
 
 **Test.** The three `resent_` tests and their neighbours in `billing/resending.rs`. `billing/drawn.rs` draws random files in both

@@ -52,7 +52,7 @@ bundled into, $50 for $200, and nothing of a deductible that had come off a FHIR
 unexplained and its share, and one function carries the line's limit from plan to plan, for both formats:
 `a_line_is_paid_what_the_plans_have_left_of_it_whether_or_not_they_show_a_write_off`. Where no plan says which line an amount is of, it still goes to the first that has room.
 
-**Found by a model.** After five checks had each found new amounts, a sixth wrote down what the documents promise (`crates/harbor/src/pricing/drawn.rs`). It draws
+**Found by a model.** After five checks had each found new amounts, a sixth wrote down what the documents promise (`crates/harbor/src/documents/pricing/drawn.rs`). It draws
 a claim with up to three lines and three earlier plans, leaves figures out at random, and tries every history that has the rest. Whichever lines are denied, what is
 paid must have been left in one of those histories, must be no less than one of them leaves, and must not take the plans together over the bill or over what any has left.
 Of 10,000 claims in each format, about 5% were wrong:

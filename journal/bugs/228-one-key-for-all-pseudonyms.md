@@ -30,7 +30,7 @@ those: it needs the insurer online, or a threshold key among the replicas, or ne
 **Fix.** That argument overlooks that the key is of little use alone. As a client, a hospital learns only whether an id that
 it guesses is covered, and when. The harm took a replica's disk or backup as well, with which an independent check named a
 rival's patients. So the charter commands refuse terms that give a hospital a new seat, by its operator or by its role. The
-rule is in `crates/harbor/src/seats.rs`, and not in the replicas, so charters in force stay valid. A hospital keeps a seat
+rule is in `crates/harbor/src/model/seats.rs`, and not in the replicas, so charters in force stay valid. A hospital keeps a seat
 under a new key, in a split's child, and in a consortium that is founded for loading, whose earlier seats the command cannot
 see. `status` names such seats. Trial clusters are exempt.
 

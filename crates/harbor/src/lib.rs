@@ -5,90 +5,68 @@
 //! patient's other plan; the hospital may [`Refund`], [`Correct`] or [`Void`] it, and the insurer then
 //! [`Reverse`]s it. Either can read its [`Story`]. This code is a convenience: what members
 //! cannot do to each other is in `tables.toml`.
+//!
+//! The folders form a stack, which this crate's `README.md` describes.
 
-mod account;
-mod adjudicating;
-mod amending;
-mod bill;
-mod bodies;
-mod contracts;
-mod dating;
-mod days;
-mod delivery;
-mod directory;
-mod document;
-mod doubting;
-mod duplicates;
-mod enrolment;
+mod accounts;
+mod bulk;
+mod documents;
 mod erasure;
-mod error;
 pub mod fhir;
-mod filing;
-mod inbox;
-mod keys;
-mod lines;
-mod listing;
-mod notes;
-mod obstacles;
+mod history;
+mod model;
 mod operations;
-pub mod origin;
-mod plan;
-mod pricing;
-mod pseudonyms;
-mod records;
-mod refunded;
-mod renumbering;
-pub mod run;
-mod sealed;
-mod seats;
-mod story;
-mod subjects;
-mod submitting;
-mod survey;
-mod tables;
-pub mod traces;
-mod unknown;
-pub mod upgrade;
+mod plans;
+mod store;
+#[cfg(test)]
+mod tests;
 pub mod x12;
 
-pub use account::later::After;
-pub use adjudicating::{Adjudicate, price};
-pub use amending::{Amendment, Correct, Corrected, Reverse, Void};
-pub use bill::{Bill, Billed, Bills, Effect};
-pub use bodies::{Split, encrypted, opened};
-pub use contracts::{Accept, Offer};
-pub use days::{Calendar, Day, Days};
-pub use delivery::{Delivery, Zone};
-pub use directory::{Directory, Organization, Patient};
-pub use doubting::{WithDoubts, WithLaterClaims};
-pub use enrolment::Enrol;
+pub use accounts::delivery::Delivery;
+pub use accounts::later::After;
+pub use bulk::filing::Filing;
+pub use bulk::inbox::{Arrival, Inbox};
+pub use bulk::obstacles::Obstacles;
+pub use bulk::{run, upgrade};
+pub use documents::pricing::{CROSSOVER_FEE, Owed};
+pub use erasure::Enrollee;
 pub use erasure::{
-    Checked, Consent, Enrollee, Erase, Erasure, Hold, NotErased, Survivors, check_recovery,
-    give_back,
+    Checked, Consent, Erase, Erasure, Hold, NotErased, Survivors, check_recovery, give_back,
 };
-pub use error::Error;
-pub use filing::Filing;
-pub use inbox::{Arrival, Inbox};
-pub use keys::{ClaimId, ContractId, CoverageId, account_key};
-pub use lines::{
-    Denial, Group, LINES, Line, LineRuling, Procedure, Reason, Units, is_code, is_date,
+pub use history::form::StoryForm;
+pub use history::story::{Story, Version};
+pub use model::days::{Calendar, Day, Days};
+pub use model::directory::{Directory, Organization, Patient};
+pub use model::error::Error;
+pub use model::keys::{ClaimId, ContractId, CoverageId, account_key};
+pub use model::lines::{
+    Cents, Denial, Group, LINES, Line, LineRuling, Procedure, Reason, Units, is_code, is_date,
 };
-pub use listing::{claims_at, links, refunds};
-pub use obstacles::Obstacles;
-pub use operations::{Coordinate, Operation, Pay, Refund};
-pub use pricing::{CROSSOVER_FEE, Owed};
-pub use pseudonyms::{lacks_gift, queue_key, reference, stored_key};
-pub use records::{
-    Basis, Cents, Claim, Contract, Coverage, Deductible, FeeSchedule, Link, OfferNumber, Payment,
+pub use model::made::Zone;
+pub use model::records::{
+    Basis, Claim, Contract, Coverage, Deductible, FeeSchedule, Link, OfferNumber, Payment,
     REVISIONS, Record, Referral, Response, Ruling, Stage, Status, Voided,
 };
-pub use refunded::Refunded;
-pub use renumbering::WithChosenNumber;
-pub use sealed::snapshot_after;
-pub use seats::{HospitalSeat, check_seats, hospital_seats};
-pub use story::{Dated, Inquire, Source, Story, StoryForm, Version};
-pub use subjects::Subject;
-pub use submitting::Submit;
-pub use tables::{
+pub use model::refunded::Refunded;
+pub use model::seats::{HospitalSeat, check_seats, hospital_seats};
+pub use model::tables::{
     AUDITOR, HOSPITAL, INSURER, admit_auditors, claims_tables, keep_contracts_everywhere, tables,
 };
+pub use operations::adjudicating::{Adjudicate, price};
+pub use operations::amending::{Amendment, Correct, Corrected, Reverse, Void};
+pub use operations::bill::{Bill, Billed, Bills, Effect};
+pub use operations::contracts::{Accept, Offer};
+pub use operations::doubting::{WithDoubts, WithLaterClaims};
+pub use operations::enrolment::Enrol;
+pub use operations::inquiring::Inquire;
+pub use operations::operation::Operation;
+pub use operations::paying::{Coordinate, Pay, Refund};
+pub use operations::renumbering::WithChosenNumber;
+pub use operations::subjects::Subject;
+pub use operations::submitting::Submit;
+pub use store::bodies::{Split, encrypted, opened};
+pub use store::listing::{claims_at, links, refunds};
+pub use store::pseudonyms::{lacks_gift, queue_key, reference, stored_key};
+pub use store::sealed::snapshot_after;
+pub use store::source::{Dated, Source};
+pub use store::{origin, traces};

@@ -8,7 +8,7 @@ use ledgerline_client::secrecy::{CipherKey, Level, Pair, PrivateKey, Reach, Revi
 use ledgerline_client::{Draft, Timestamp, Vault};
 use serde::{Deserialize, Serialize};
 
-use super::Enrollee;
+use super::enrollee::Enrollee;
 use super::rows::{Kind, Row, Rows};
 use crate::{CoverageId, Error, reference, snapshot_after};
 

@@ -6,9 +6,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_client::secrecy::{CipherKey, Kept, Keyring, Keys, Level, Reach};
 use ledgerline_client::{Key, Value, Vault};
 
-use super::Figures;
 use super::memory::{Memory, Scope, Target};
 use super::rows::{Kind, Records, Row, Rows};
+use crate::history::figures::Figures;
 use crate::{ClaimId, Error, Split};
 
 const READS_AT_ONCE: usize = 32;

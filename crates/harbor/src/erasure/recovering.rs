@@ -5,13 +5,14 @@ use std::collections::BTreeSet;
 use ledgerline_client::secrecy::Pair;
 use ledgerline_client::{Draft, Vault};
 
-use super::Figures;
 use super::memory::{Change, Memory, Scope};
 use super::narrowing::{Narrowed, Narrowing};
 use super::rows::{Kind, Records, Row, Rows};
-use crate::listing::is_insurer;
-use crate::notes::has_regional_notes;
-use crate::{Error, Split, origin, snapshot_after};
+use crate::history::figures::Figures;
+use crate::store::listing::is_insurer;
+use crate::store::notes::has_regional_notes;
+use crate::store::origin;
+use crate::{Error, Split, snapshot_after};
 
 /// What [`check_recovery`] has done to a draft.
 #[derive(Clone, Copy, Debug, Default)]

@@ -8,11 +8,12 @@ use futures::future::try_join_all;
 use ledgerline_client::secrecy::Keys;
 use ledgerline_client::{Client, Key, Listed, Listing, Snapshot, Timestamp, Value};
 
-use crate::notes::Name;
-use crate::sealed::Renewed;
+use crate::store::notes::Name;
+use crate::store::origin;
+use crate::store::sealed::Renewed;
 use crate::{
     Claim, ClaimId, CoverageId, Error, Record, Referral, Source, Split, Stage, claims_at, links,
-    origin, refunds,
+    refunds,
 };
 
 /// So many claims are read at once, from one snapshot.

@@ -3,7 +3,8 @@
 use borsh::BorshSerialize;
 use ledgerline_client::{Key, Transaction};
 
-use super::ClaimResponse;
+use crate::history::response::ClaimResponse;
+use crate::operations::subjects::about_one_claim;
 use crate::{Adjudicate, ClaimId, Error, Operation, Pay, Stage, Version};
 
 /// Does one thing to a claim, and says where it then stands.
@@ -51,3 +52,5 @@ impl Operation for Settle {
         Ok(ClaimResponse::new(&Version::read(transaction, version.id).await?))
     }
 }
+
+about_one_claim!(Settle);

@@ -1,23 +1,27 @@
 //! The Claims in a file or a request, and what each is known by when it comes again.
 
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use borsh::BorshSerialize;
 use ledgerline_client::{Options, Transaction, limits};
 use ledgerline_input::spelling::Spelling;
-use ledgerline_x12::{Effect, Remark};
 use serde::de::IgnoredAny;
 use serde_json::Value;
 
-use super::Flaw;
-use super::bill::{ENTRIES, map, plain_reference};
-use super::bundle::{Bundle, Entries};
-use super::resource::{REPLACING, Reference, Resource, name_of};
-use super::{request, size};
-use crate::delivery::{Arrival, Entry, Known, Made, Tally};
-use crate::notes::{Name, Note};
-use crate::{Bill, Bills, Delivery, Directory, Error, Operation};
+use super::bill::map;
+use super::request;
+use crate::accounts::delivery::{Arrival, Entry, Known, Tally};
+use crate::documents::fhir::bundle::{Bundle, Entries};
+use crate::documents::fhir::content::content_of;
+use crate::documents::fhir::elements::Reference;
+use crate::documents::fhir::flaw::{ENTRIES, Flaw};
+use crate::documents::fhir::names::plain_reference;
+use crate::documents::fhir::purpose::replaces_another;
+use crate::documents::fhir::resource::{Resource, name_of};
+use crate::documents::fhir::size;
+use crate::documents::fhir::times::made;
+use crate::store::notes::{Name, Note};
+use crate::{Bill, Bills, Delivery, Directory, Error, Operation, Subject};
 
 /// The most keys that a Claim takes with its lists and the gateway's answer, besides two for each other name.
 const KEYS: usize = 20;
@@ -135,6 +139,8 @@ pub struct Receive {
     pub text: String,
 }
 
+impl Subject for Receive {}
+
 impl Operation for Receive {
     const NAME: &str = "receive";
 
@@ -234,71 +240,4 @@ fn enter(
         delivery.add_part(known.name);
     }
     (known, Arrival::Alone { content, identifier })
-}
-
-pub(super) fn replaces_another(claim: &Value) -> bool {
-    let related = claim["related"].as_array().into_iter().flatten();
-    let mut codings = related.flat_map(|it| it["relationship"]["coding"].as_array()).flatten();
-    codings.any(|coding| REPLACING.iter().any(|code| coding["code"] == *code))
-}
-
-/// Leaves out what changes when a Claim is exported again: its layout, and a server's `id` and `meta`.
-pub(super) fn content_of(mut said: Value) -> Name {
-    if let Some(fields) = said.as_object_mut() {
-        fields.retain(|field, _| field != "id" && field != "meta");
-    }
-    said.sort_all_objects();
-    respell_numbers(&mut said);
-    Name::of(&said.to_string())
-}
-
-/// One program writes `5` where another has `5.0`.
-fn respell_numbers(value: &mut Value) {
-    match value {
-        Value::Number(number) => *value = number.as_f64().into(),
-        Value::Array(values) => values.iter_mut().for_each(respell_numbers),
-        Value::Object(fields) => fields.values_mut().for_each(respell_numbers),
-        _ => {}
-    }
-}
-
-/// A cancelled Claim keeps the `created` of whichever version it was made from.
-fn made(claim: &Value) -> Made {
-    let created = claim["created"].as_str().filter(|_| claim["status"] != "cancelled");
-    let day = created.and_then(|it| it.get(..10)).filter(|it| crate::is_date(it));
-    Made {
-        set: None,
-        created: created.and_then(milliseconds),
-        day: day.and_then(|day| day.replace('-', "").parse().ok()),
-        updated: claim["meta"]["lastUpdated"].as_str().and_then(milliseconds),
-    }
-}
-
-/// A time that cannot be read would let an old correction undo a newer one.
-pub(super) fn of_times(claim: &Value) -> Option<Remark> {
-    let is_sound = |time: &Value, may_be_a_day: bool| {
-        let is_read = |it: &str| milliseconds(it).is_some() || (may_be_a_day && crate::is_date(it));
-        time.is_null() || time.as_str().is_some_and(is_read)
-    };
-    let times = [
-        ("Claim.created", is_sound(&claim["created"], true)),
-        ("Claim.meta.lastUpdated", is_sound(&claim["meta"]["lastUpdated"], false)),
-    ];
-    let (name, _) = times.into_iter().find(|(_, is_sound)| !is_sound)?;
-    let why = "orders a claim's versions, so it must be such as 2030-01-31T09:30:00-05:00";
-    Some(Remark::new(name, Effect::Refused(why)))
-}
-
-/// Since 1970, of a time such as `2030-01-31T09:30:00-05:00`.
-fn milliseconds(time: &str) -> Option<u64> {
-    let (local, zone) = time.split_at(time.rfind(['Z', '+', '-'])?);
-    let local = humantime::parse_rfc3339(&format!("{local}Z")).ok()?;
-    let local =
-        u64::try_from(local.duration_since(SystemTime::UNIX_EPOCH).ok()?.as_millis()).ok()?;
-    let Some((hours, minutes)) = zone[1..].split_once(':') else {
-        return (zone == "Z").then_some(local);
-    };
-    let [hours, minutes] = [hours, minutes].map(|it| it.parse::<u8>().ok().map(u64::from));
-    let offset = (hours? * 60 + minutes?) * 60_000;
-    if zone.starts_with('-') { Some(local + offset) } else { local.checked_sub(offset) }
 }

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use super::Flaw;
-use super::resource::{Concept, Item};
+use crate::documents::fhir::elements::Concept;
+use crate::documents::fhir::flaw::Flaw;
+use crate::documents::fhir::resource::Item;
 use crate::{Directory, Procedure};
 
 /// A code of one of these is a procedure as it stands.

@@ -3,8 +3,8 @@
 
 use serde_json::Value;
 
-use super::Flaw;
-use super::inventory::entries;
+use crate::documents::fhir::flaw::Flaw;
+use crate::documents::fhir::inventory::entries;
 
 /// A `message` names an operation, and a `history` has versions that no longer stand.
 const TYPES: &str =

@@ -6,7 +6,10 @@ use std::time::SystemTime;
 use serde_json::{Value, json};
 
 use super::*;
-use crate::bill::{Earlier, Purpose};
+use crate::accounts::delivery::{Earlier, Purpose};
+use crate::documents::fhir::elements::concept;
+use crate::documents::fhir::resource::Resource;
+use crate::history::response;
 use crate::{
     Bill, ClaimId, Dated, Directory, LINES, LineRuling, Payment, Response, Stage, Status, Version,
 };
@@ -342,7 +345,7 @@ fn a_resource_cannot_pass_its_payment_off_as_that_of_another_claim_or_party() {
 fn entries(amounts: &[(&str, u32)]) -> Value {
     let entry = |(code, value): &(&str, u32)| {
         let system = if code.len() == 2 { response::GROUPS } else { "urn:other" };
-        json!({ "category": response::concept(system, code), "amount": { "value": value } })
+        json!({ "category": concept(system, code), "amount": { "value": value } })
     };
     amounts.iter().map(entry).collect()
 }
@@ -482,8 +485,7 @@ fn a_share_is_only_what_a_response_names() {
 fn a_percentage_names_the_coinsurance_if_the_benefit_is_just_that() {
     let left = |(percent, benefit): (f64, u32)| {
         let mut total = entries(&[("eligible", 100), ("copay", 10), ("benefit", benefit)]);
-        let rate =
-            json!({ "category": response::concept("urn:other", "eligpercent"), "value": percent });
+        let rate = json!({ "category": concept("urn:other", "eligpercent"), "value": percent });
         total.as_array_mut().unwrap().push(rate);
         left_after(&json!({ "total": total })).unwrap()[0]
     };
@@ -493,12 +495,12 @@ fn a_percentage_names_the_coinsurance_if_the_benefit_is_just_that() {
 
 #[test]
 fn cost_sharing_that_the_group_repeats_counts_once() {
-    let rate = json!({ "category": response::concept("urn:other", "eligpercent"), "value": 80 });
+    let rate = json!({ "category": concept("urn:other", "eligpercent"), "value": 80 });
     let named = |category| entries(&[(category, 20)])[0].clone();
     for (reason, again) in [("3", rate), ("66", named("deductible")), ("248", named("coinsurance"))]
     {
         let mut total = entries(&[("PR", 20), ("eligible", 100), ("benefit", 80)]);
-        total[0]["reason"] = response::concept(response::REASONS, reason);
+        total[0]["reason"] = concept(response::REASONS, reason);
         total.as_array_mut().unwrap().push(again);
         assert_eq!(left_after(&json!({ "total": total })), Some([20, 0]), "{reason}");
         total[3] = named(if reason == "3" { "coinsurance" } else { "copay" });
@@ -510,7 +512,7 @@ fn cost_sharing_that_the_group_repeats_counts_once() {
 fn no_other_amount_brings_back_what_a_spending_account_has_paid() {
     let with_account = |amounts: &[_]| {
         let mut list = entries(&[&[("OA", 0)], amounts].concat());
-        list[0]["reason"] = response::concept(response::REASONS, "187");
+        list[0]["reason"] = concept(response::REASONS, "187");
         list[0]["amount"]["value"] = json!(-15);
         list
     };
@@ -541,7 +543,7 @@ fn nothing_paid_to_the_patient_does_not_hide_the_payment() {
 fn shares_with_different_reasons_add_up_across_lists_if_the_claim_then_balances() {
     let owed = |reason, amounts: &[_]| {
         let mut list = entries(amounts);
-        list[0]["reason"] = response::concept(response::REASONS, reason);
+        list[0]["reason"] = concept(response::REASONS, reason);
         list
     };
     let left = |(reason, dollars)| {
@@ -586,7 +588,7 @@ fn a_denial_in_words_alone_is_not_paid() {
 fn what_was_paid_to_the_patient_is_not_left_wherever_the_response_says_so() {
     let because = |reason, amounts: &[_]| {
         let mut total = entries(amounts);
-        total[0]["reason"] = response::concept(response::REASONS, reason);
+        total[0]["reason"] = concept(response::REASONS, reason);
         json!({ "total": total })
     };
     let (owed, sent) =
@@ -653,7 +655,7 @@ fn a_share_is_not_cut_down_for_a_rate_above_the_charges_or_for_want_of_a_contrac
     let (nothing, paid) = (ruling(json!(1), &[("benefit", 0)]), ("benefit", 60));
     let packaged = ruling(json!(4), &[("eligible", 130), paid, ("coinsurance", 70)]);
     let mut balance = entries(&[("PR", 70), ("eligible", 80), paid, ("coinsurance", 20)]);
-    balance[0]["reason"] = response::concept(response::REASONS, "45");
+    balance[0]["reason"] = concept(response::REASONS, "45");
     let cases = [
         (json!({ "item": [nothing, packaged] }), 70),
         (
@@ -680,7 +682,7 @@ fn a_share_is_not_cut_down_for_a_rate_above_the_charges_or_for_want_of_a_contrac
 fn no_share_is_inferred_from_a_denial_or_from_a_payment_that_is_not_the_benefit() {
     let unpaid = |more: &[_], reason: Option<&str>| {
         let mut all = entries(&[more, &[("benefit", 0), ("eligible", 100)]].concat());
-        reason.inspect(|code| all[0]["reason"] = response::concept(response::REASONS, code));
+        reason.inspect(|code| all[0]["reason"] = concept(response::REASONS, code));
         json!({ "total": all })
     };
     let paying = |payment| json!({ "total": entries(&[("eligible", 100)]), "payment": payment });
@@ -774,10 +776,10 @@ fn a_room_is_priced_by_its_revenue_code_and_units_may_be_arbitrary() {
     };
     let absent = "http://terminology.hl7.org/CodeSystem/data-absent-reason";
     let services = [
-        response::concept(absent, "not-applicable"),
+        concept(absent, "not-applicable"),
         json!({ "text": "Room" }),
-        response::concept("urn:codes", "exam"),
-        response::concept("urn:codes", "unlisted"),
+        concept("urn:codes", "exam"),
+        concept("urn:codes", "unlisted"),
     ];
     assert_eq!(
         services.map(procedure).each_ref().map(Option::as_deref),
@@ -1093,12 +1095,12 @@ fn a_field_that_is_not_listed_refuses_the_claim_by_its_path_and_an_extension_cha
 #[test]
 fn an_amount_or_a_code_that_is_not_applied_is_told() {
     let info = |list: &str, code, amount: u32| {
-        let code = response::concept(&format!("https://www.nubc.org/CodeSystem/{list}"), code);
+        let code = concept(&format!("https://www.nubc.org/CodeSystem/{list}"), code);
         json!([{ "code": code, "valueQuantity": { "value": amount } }])
     };
     let category = "/contained/0/item/1/adjudication/1/category";
     for (pointer, value, start) in [
-        (category, response::concept("urn:other", "hra"), "an earlier plan's category `hra` may"),
+        (category, concept("urn:other", "hra"), "an earlier plan's category `hra` may"),
         ("/contained/0/payment/amount/value", json!(150), "an earlier plan's payment above"),
         ("/item/0/unitPrice", json!({ "value": 25 }), "item 1's unitPrice"),
         ("/supportingInfo", info("ConditionCodes", "77", 0), "refused: condition code 77"),
@@ -1128,8 +1130,8 @@ fn an_entry_has_one_meaning_however_it_is_coded() {
     assert_eq!(left("category", both), 25);
     let waived = json!({ "coding": [{ "code": "copay" }, { "code": "CO" }] });
     assert_eq!(left("category", waived), 5);
-    assert_eq!(left("reason", response::concept(response::REASONS, "PR-100")), 5);
-    assert_eq!(left("reason", response::concept("urn:X12ClaimAdjustmentReasonCodes", "100")), 5);
+    assert_eq!(left("reason", concept(response::REASONS, "PR-100")), 5);
+    assert_eq!(left("reason", concept("urn:X12ClaimAdjustmentReasonCodes", "100")), 5);
 }
 
 #[test]
@@ -1189,7 +1191,7 @@ fn a_correction_whose_time_cannot_be_read_is_refused() {
         claim[field] = value;
         claim["billablePeriod"] = json!({ "start": "2027-01-04" });
         if is_correction {
-            let relationship = response::concept("urn:any", "prior");
+            let relationship = concept("urn:any", "prior");
             claim["related"] =
                 json!([{ "claim": { "reference": "Claim/1" }, "relationship": relationship }]);
         }
@@ -1215,8 +1217,7 @@ fn a_file_in_utf_16_is_refused_for_its_encoding() {
 #[test]
 fn an_undated_item_is_of_its_admission_and_of_no_other_date() {
     let period = json!({ "start": "2026-12-01", "end": "2026-12-04" });
-    let info =
-        |code| json!([{ "category": response::concept("urn:any", code), "timingPeriod": period }]);
+    let info = |code| json!([{ "category": concept("urn:any", code), "timingPeriod": period }]);
     let admitted = changed("/supportingInfo", info("admissionperiod")).unwrap();
     assert_eq!(admitted.submit.lines[0].date.as_deref(), Some("2026-12-01"));
     assert_eq!((admitted.refusal, admitted.doubts), (None, vec![]));
@@ -1253,11 +1254,11 @@ fn a_code_of_the_ub_04_counts_however_its_list_and_the_room_are_named() {
     let said = |category, system: &str, code, [field, value]: [Value; 2]| {
         let mut claim = claim();
         claim["item"][1]["productOrService"] =
-            response::concept("https://www.nubc.org/CodeSystem/RevenueCodes", "0120");
+            concept("https://www.nubc.org/CodeSystem/RevenueCodes", "0120");
         claim["billablePeriod"] = json!({ "start": "2026-12-01", "end": "2026-12-07" });
         claim["supportingInfo"] = json!([{
-            "category": response::concept("urn:any", category),
-            "code": response::concept(system, code),
+            "category": concept("urn:any", category),
+            "code": concept(system, code),
             field.as_str().unwrap(): value,
         }]);
         let bill = bill(&claim).unwrap();

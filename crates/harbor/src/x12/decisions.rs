@@ -10,12 +10,13 @@ use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, stream, try_join};
 use ledgerline_client::secrecy::Locked;
-use ledgerline_client::{Charter, Level, Listing, Snapshot, Timestamp};
+use ledgerline_client::{Listing, Snapshot};
 use ledgerline_x12::Decision;
 
-use crate::listing::contracts;
-use crate::sealed::Renewed;
-use crate::story::{find, opened_lineage};
+use crate::history::refunds::second_level;
+use crate::store::listing::contracts;
+use crate::store::sealed::Renewed;
+use crate::store::source::{find_dated, opened_lineage};
 use crate::{
     Cents, Claim, ClaimId, ContractId, Dated, Error, Record, Refunded, Response, Ruling, Source,
     Version, refunds,
@@ -38,13 +39,6 @@ pub(super) struct Step {
 
 /// Makes what is to be kept of a step, from its claim and those that this has replaced, newest first.
 type Keep<'a, T> = &'a (dyn Fn(&Version, &[Dated<Claim>], Step) -> T + Sync);
-
-/// From when no 835 is written, and no refund made, by a build that leaves refunds out of 835s. Those that were made
-/// before count as of this moment.
-pub(crate) fn second_level(charter: &Charter) -> SystemTime {
-    let first = charter.chain().take_while(|it| it.level() >= Level::SECOND).last();
-    first.map_or(Timestamp(u64::MAX), Charter::begins).date()
-}
 
 pub(super) struct Period {
     times: Range<SystemTime>,
@@ -171,8 +165,10 @@ fn is_party(only: Option<&str>, between: &ContractId) -> bool {
 
 /// A hospital can void any number of claims, of any size. Only the insurer's records are read of those.
 async fn was_advised(snapshot: &Snapshot, id: &ClaimId) -> Result<bool, Error> {
-    let (payment, response) =
-        try_join!(snapshot.dated(id.payment_key()), find::<Response>(snapshot, id.response_key()))?;
+    let (payment, response) = try_join!(
+        snapshot.dated(id.payment_key()),
+        find_dated::<Response>(snapshot, id.response_key())
+    )?;
     Ok(payment.is_some() || response.is_some_and(|it| it.record.ruling() == Ruling::Denied))
 }
 

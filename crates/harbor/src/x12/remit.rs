@@ -13,8 +13,9 @@ use ledgerline_x12::Posted;
 
 use super::periods::{Period, Series, choose};
 use super::remitting::{Remitted, remittances, unposted};
-use crate::listing::contracts;
-use crate::{Directory, Error, origin, snapshot_after};
+use crate::store::listing::contracts;
+use crate::store::origin;
+use crate::{Directory, Error, snapshot_after};
 
 const SERIES_AT_ONCE: usize = 32;
 

@@ -11,10 +11,14 @@ use ledgerline_x12::{
 };
 use sha2::{Digest, Sha256};
 
-use super::accounts::account;
-use super::decisions::{Period, Step, second_level};
+use super::decisions::{Period, Step};
 use super::parties;
-use crate::{ClaimId, ContractId, Dated, Day, Directory, Error, Line, Reason, Version, origin};
+use super::unposted::{Due, subtract};
+use crate::accounts::numbers::account;
+use crate::documents::x12::shown_by;
+use crate::history::refunds::second_level;
+use crate::store::origin;
+use crate::{ClaimId, ContractId, Dated, Day, Directory, Error, Line, Reason, Version};
 
 /// An 835, and what it comes to.
 #[derive(Clone, Debug)]
@@ -47,14 +51,11 @@ pub(super) async fn unposted(
     posted: Vec<Posted>,
 ) -> Result<Vec<Remitted>, Error> {
     let due = due(snapshot, SystemTime::UNIX_EPOCH..end, only, directory).await?;
-    let mut left = super::unposted::subtract(due, posted, snapshot.client())?;
+    let mut left = subtract(due, posted, snapshot.client())?;
     left.retain(|[payer, provider, _], _| only.is_none_or(|it| it == payer || it == provider));
     // No other 835 is of an empty period, so none has its trace number.
     Ok(write_all(left, end..end))
 }
-
-/// By their insurer, hospital and payee's id.
-pub(super) type Due = BTreeMap<[String; 3], Remittance>;
 
 async fn due(
     snapshot: &Snapshot,
@@ -116,7 +117,7 @@ impl Entry {
         let (id, billed) =
             (version.id.clone(), (first >= origin::loaded_before(charter)).then(|| Day::of(first)));
         let sent = sent(version);
-        let before = || all[1..].iter().find_map(|it| super::shown_by(it).ok());
+        let before = || all[1..].iter().find_map(|it| shown_by(it).ok());
         let addressed = sent.clone().or_else(before);
         let payer = parties::payer(&id.payer, addressed.as_ref().map(|it| &it.payer), directory);
         let payee =
@@ -127,7 +128,7 @@ impl Entry {
     }
 }
 
-/// Two claims that [were not told apart](super::accounts) when they came may have one number. Each of those is given
+/// Two claims that [were not told apart](crate::accounts::numbers) when they came may have one number. Each of those is given
 /// its own instead.
 fn tell_apart(entries: &mut [Entry]) {
     let number = |Entry { id, payee, advice, .. }: &Entry| {
@@ -182,7 +183,7 @@ fn write_all(all: Due, period: Range<SystemTime>) -> Vec<Remitted> {
 /// patient's name, but their id is the ledger's.
 fn sent(version: &Version) -> Option<Claim> {
     let record = &version.claim.record;
-    let mut claim = super::shown_by(record).ok()?;
+    let mut claim = shown_by(record).ok()?;
     claim.subscriber.id.clone_from(&version.id.patient);
     claim.dependant.iter_mut().for_each(|dependant| dependant.id.clear());
     (record.reference.as_ref() == Some(&claim.account)).then_some(claim)

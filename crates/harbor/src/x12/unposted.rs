@@ -6,9 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledgerline_client::Client;
 use ledgerline_x12::{Advice, Decision, Posted, Remittance};
 
-use super::remitting::Due;
 use crate::Error;
-use crate::listing::contracts;
+use crate::store::listing::contracts;
+
+/// 835s, by their insurer, hospital and payee's id.
+pub(super) type Due = BTreeMap<[String; 3], Remittance>;
 
 /// Takes what has been `posted` out of what is `due` for all time, and reverses what is posted and not due.
 pub(super) fn subtract(due: Due, posted: Vec<Posted>, client: &Client) -> Result<Due, Error> {

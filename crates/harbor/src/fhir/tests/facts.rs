@@ -1,8 +1,7 @@
 //! A Claim has one purpose, one of each party, and one procedure and one set of days for each item.
 
-use super::response::concept;
 use super::*;
-use crate::document::Shown;
+use crate::documents::shown::Shown;
 
 const CPT: &str = "http://www.ama-assn.org/go/cpt";
 const REVENUE: &str = "https://www.nubc.org/CodeSystem/RevenueCodes";

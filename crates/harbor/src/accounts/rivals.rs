@@ -1,0 +1,140 @@
+//! Whether a hospital has billed another insurer for a claim's care, as the plan in the same place.
+//!
+//! No insurer can see another's claims, so the hospital looks, in its own [lists](super::lists). If the other claim is
+//! surely for the same service, it refuses the new one. Otherwise it marks that, and its ruling is in doubt.
+
+use std::collections::BTreeSet;
+
+use futures::future::try_join_all;
+use futures::try_join;
+use ledgerline_client::Transaction;
+
+use super::account::lists_under;
+use super::lists;
+use super::overlap::{ALWAYS, Days, is_one_service, meet};
+use crate::documents::fhir;
+use crate::documents::shown::Shown;
+use crate::store::notes::Name;
+use crate::{Claim, ClaimId, Dated, Error, Line, LineRuling, Version};
+
+/// The most claims that an account has in a month. Each new one reads the entries of those before it.
+const CLAIMS_A_MONTH: usize = 256;
+
+/// How many of a visit's Claims are listed. So many are read in two round trips.
+const CLAIMS_A_VISIT: usize = 4;
+
+/// The lists on which a claim belongs.
+#[derive(Default)]
+pub(crate) struct Rivals {
+    months: BTreeSet<Name>,
+    /// A FHIR Claim has another identifier for each insurer, so it is also listed by the hospital's own name for its
+    /// patient, and its first day.
+    visit: Option<Name>,
+    /// Whether its key is noted, which spares a rival a search. A typed claim is kept to one further key.
+    is_noted: bool,
+}
+
+impl Rivals {
+    /// A copy that reopens a claim bills nothing new, and must not stop what has reopened it.
+    pub fn of(claim: &Claim) -> Rivals {
+        if claim.is_reopened {
+            return Rivals::default();
+        }
+        let (is_resource, document) = (fhir::passes_for_claim(&claim.document), &claim.document);
+        let account = claim.reference.as_deref().map(|it| match is_resource {
+            true => fhir::without_system(it, document).unwrap_or(it),
+            false => it,
+        });
+        let day = claim.lines.iter().filter_map(|it| it.date.as_ref()).min();
+        let patient = is_resource.then(|| fhir::patient_of(document)).flatten();
+        Rivals {
+            months: account.map_or(BTreeSet::new(), |it| lists_under(it, claim)),
+            visit: patient.map(|it| Name::of_all(&("visit", it, day))),
+            is_noted: claim.mark.is_some(),
+        }
+    }
+
+    /// Reads what it takes to [enter](Self::enter) the claim whose `first` version has this id, which then waits for
+    /// no round trip.
+    pub async fn fetch(&self, transaction: &Transaction, first: &ClaimId) -> Result<(), Error> {
+        let each = self.months.iter().chain(&self.visit).map(|it| lists::count(transaction, *it));
+        try_join!(try_join_all(each), self.note_key(transaction, first)).map(drop)
+    }
+
+    /// Whether a `claim` to the plan of `id`, in this `place`, may have a rival. It fails if it surely has.
+    pub async fn find(
+        &self,
+        transaction: &Transaction,
+        id: &ClaimId,
+        claim: &Claim,
+        place: u8,
+    ) -> Result<bool, Error> {
+        let mut has_rival = false;
+        for list in self.months.iter().copied() {
+            if claim.replaces.is_none() && lists::count(transaction, list).await? >= CLAIMS_A_MONTH
+            {
+                let why = format!("an account can have at most {CLAIMS_A_MONTH} claims in a month");
+                return Err(Error::Refused(why));
+            }
+            for story in lists::rivals(transaction, list, id, place).await? {
+                let (other, own) = (story.latest(), payable(claim, &[]));
+                let is_sure = (&other.id.region, &other.id.patient) == (&id.region, &id.patient)
+                    && other.claim.record.unopened.is_none();
+                for (its, days) in standing(other) {
+                    let alike = own.iter().filter(|it| it.0.procedure == its.procedure);
+                    for (line, _) in alike.filter(|it| meet(it.1, days)) {
+                        if is_sure && is_one_service(line, its) {
+                            return Err(Error::PlaceTaken(other.id.payer.clone()));
+                        }
+                        has_rival = true;
+                    }
+                }
+            }
+        }
+        if let Some(list) = self.visit {
+            let others = lists::rivals(transaction, list, id, place).await?;
+            has_rival |= others.iter().any(|it| !standing(it.latest()).is_empty());
+        }
+        Ok(has_rival)
+    }
+
+    /// Lists the claim that has this `first` version.
+    pub async fn enter(
+        &self,
+        transaction: &Transaction,
+        first: &Dated<&ClaimId>,
+        place: u8,
+    ) -> Result<(), Error> {
+        for list in &self.months {
+            lists::enter(transaction, *list, first, place).await?;
+        }
+        if let Some(list) = self.visit
+            && lists::count(transaction, list).await? < CLAIMS_A_VISIT
+        {
+            lists::enter(transaction, list, first, place).await?;
+        }
+        self.note_key(transaction, first.record).await
+    }
+
+    async fn note_key(&self, transaction: &Transaction, first: &ClaimId) -> Result<(), Error> {
+        if self.is_noted { lists::note_key(transaction, first).await } else { Ok(()) }
+    }
+}
+
+/// The lines that ask for payment, and have not been `ruled` to be denied.
+fn payable<'a>(claim: &'a Claim, ruled: &[LineRuling]) -> Vec<(&'a Line, Days)> {
+    let shown = Shown::or_bare(claim);
+    let is_payable = |(at, line): &(usize, &Line)| {
+        line.billed > shown.not_covered[*at] && ruled.get(*at).is_none_or(|it| it.denial.is_none())
+    };
+    let lines = claim.lines.iter().enumerate().filter(is_payable);
+    lines.map(|(at, line)| (line, shown.days[at].unwrap_or(ALWAYS))).collect()
+}
+
+/// Those that have been paid, or still may be.
+fn standing(version: &Version) -> Vec<(&Line, Days)> {
+    match version.void {
+        Some(_) => Vec::new(),
+        None => payable(&version.claim.record, version.ruling().map_or(&[], |it| &it.lines)),
+    }
+}
