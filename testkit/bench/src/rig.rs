@@ -23,9 +23,6 @@ use crate::slice::Slice;
 
 pub(crate) const MEMBERS: u16 = 340;
 
-/// How far apart a busy replica's ticks are.
-const BUSY_BEAT_MS: u32 = 8;
-
 pub(crate) struct Rig {
     /// Before the folder, so that the processes have gone by the time that it is removed.
     pub cluster: RefCell<Cluster>,
@@ -164,17 +161,14 @@ impl Rig {
             cluster.set_subcommand(*replica, ["liar", "--kind", kind].map(String::from).into());
         }
         let is_wrapped = options.faults.iter().any(|it| it.needs_a_switch())
+            || options.tape.is_some()
             || options.round_trips_ms() != [0; 2];
-        for (place, replica) in self.honest().enumerate() {
+        let stretch = format!("--stretch={}", options.stretch);
+        for (place, replica) in self.honest().enumerate().filter(|_| is_wrapped) {
             let mut taping = Vec::new();
-            if let Some(tape) = options.tape.as_ref().filter(|_| place == 0) {
-                taping.push(format!("--tape={}", tape.display()));
-            }
-            // All keep one beat. A replica that lagged would mostly learn its verdicts before it had voted.
-            if options.tape.is_some() {
-                taping.push(format!("--beat-ms={}", BUSY_BEAT_MS * options.stretch));
-            } else if !is_wrapped {
-                continue;
+            if let Some(tape) = &options.tape {
+                taping.extend([format!("--tape={}", tape.display()), stretch.clone()]);
+                taping.extend((place == 0).then(|| "--recorded".into()));
             }
             let switch = switch(&cluster, replica);
             std::fs::write(&switch, "")?;

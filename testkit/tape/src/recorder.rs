@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
@@ -20,39 +21,50 @@ use crate::tape::{self, Start, Writer};
 
 const SAMPLES_IN_AN_EPOCH: u32 = 4;
 
+/// How far apart a busy replica's ticks are.
+const BUSY_BEAT: Duration = Duration::from_millis(8);
+
 /// The flags of a replica in a run that is recorded.
-#[derive(Clone, Debug, Default, clap::Args)]
+#[derive(Clone, Debug, clap::Args)]
 pub struct Taping {
-    /// Record the replica's first start in this folder.
-    #[arg(long, value_name = "DIR", requires = "beat_ms")]
+    /// The run's tape. All its honest replicas keep one beat, since one that lagged would learn most verdicts before
+    /// it had voted.
+    #[arg(long, value_name = "DIR")]
     pub tape: Option<PathBuf>,
 
-    /// Once it serves, keep its ticks this far apart, and give it its threads however busy the machine is.
-    #[arg(long, value_name = "MS")]
-    pub beat_ms: Option<u64>,
+    /// This is the replica that is recorded, in its first start.
+    #[arg(long, requires = "tape")]
+    pub recorded: bool,
+
+    /// Under the load, ticks are this many times as far apart.
+    #[arg(long, default_value_t = 1, value_name = "X")]
+    pub stretch: u32,
 }
 
 impl Taping {
     /// Runs a replica as [`ledgerline_server::run`] does.
     pub fn run(self, config: Config, intercept: impl Intercept + 'static) -> Result<()> {
-        match self.beat_ms {
-            Some(ms) => run_on_beat(self.tape, Beat::new(ms), config, Box::new(intercept)),
-            None => Ok(ledgerline_server::run(config, intercept)?),
-        }
+        let Taping { tape, recorded, stretch } = self;
+        let Some(folder) = tape.map(Folder) else {
+            return Ok(ledgerline_server::run(config, intercept)?);
+        };
+        // A replica that has been killed is started again with the same flags.
+        let is_recorded = recorded && !folder.tape().exists();
+        let beat = Beat { folder, stretch, load: None, next_tick: None };
+        run_on_beat(beat, is_recorded, config, Box::new(intercept))
     }
 }
 
 fn run_on_beat(
-    tape: Option<PathBuf>,
     beat: Beat,
+    is_recorded: bool,
     config: Config,
     inner: Box<dyn Intercept>,
 ) -> Result<()> {
-    let me = config.replica().context("the key is not a replica's")?;
-    // A replica that has been killed is started again with the same flags.
-    let Some(folder) = tape.map(Folder).filter(|folder| !folder.tape().exists()) else {
+    let (me, folder) = (config.replica().context("the key is not a replica's")?, &beat.folder);
+    if !is_recorded {
         return Ok(run_with(config, Tap { me, inner, notes: None }, Box::new(beat), None)?);
-    };
+    }
     fs::create_dir_all(&folder.0)?;
     folder.keep_start(&config)?;
     let (writer, (notes, noted)) = (Writer::new(File::create(folder.tape())?)?, mpsc::channel());
@@ -131,14 +143,11 @@ impl Intercept for Tap {
 
 /// From when a replica first serves, it runs as a busy one does on a machine of its own.
 struct Beat {
-    period: Duration,
+    folder: Folder,
+    stretch: u32,
+    /// Once the benchmark has said when that is.
+    load: Option<Range<Timestamp>>,
     next_tick: Option<Instant>,
-}
-
-impl Beat {
-    fn new(ms: u64) -> Beat {
-        Beat { period: Duration::from_millis(ms), next_tick: None }
-    }
 }
 
 impl Pace for Beat {
@@ -150,9 +159,13 @@ impl Pace for Beat {
         ().rest_until(self.next_tick.map_or(then, |beat| beat.max(then)), has_threads);
     }
 
-    fn tick_began(&mut self, _: Tick, replica: &Replica<RocksStore>) {
+    fn tick_began(&mut self, Tick { now, .. }: Tick, replica: &Replica<RocksStore>) {
+        self.load = self.load.take().or_else(|| self.folder.window().ok());
+        // Loading has long chains of reads, which would run out of time.
+        let is_stretched = self.load.as_ref().is_some_and(|load| load.contains(&now));
+        let period = BUSY_BEAT * if is_stretched { self.stretch } else { 1 };
         if self.next_tick.is_some() || replica.phase() == Phase::Serving {
-            self.next_tick = Some(Instant::now() + self.period);
+            self.next_tick = Some(Instant::now() + period);
         }
     }
 }

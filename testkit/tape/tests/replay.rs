@@ -15,7 +15,6 @@ use ledgerline_storage::{DEFAULT_CACHE_BYTES, DataFolder, Owner};
 use ledgerline_tape::{Folder, Taping};
 use serde_json::Value;
 
-const BEAT_MS: u64 = 8;
 const WRITES: usize = 60;
 
 fn now() -> Timestamp {
@@ -46,8 +45,8 @@ fn start_shard(dir: &Path, tape: &Path) -> Arc<Charter> {
             cache_bytes: DEFAULT_CACHE_BYTES,
             levels: Levels::BUILT,
         };
-        let tape = (me == replica(0, 0)).then(|| tape.to_owned());
-        thread::spawn(move || Taping { tape, beat_ms: Some(BEAT_MS) }.run(config, ()));
+        let taping = Taping { tape: Some(tape.into()), recorded: me == replica(0, 0), stretch: 1 };
+        thread::spawn(move || taping.run(config, ()));
     }
     charter
 }
