@@ -6,15 +6,15 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use futures::FutureExt;
 use futures::channel::oneshot;
 use ledgerline_client::{self as rust, Key, Nested, Value};
-use ledgerline_harbor::{Error, stored_key};
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 
+use crate::application::stored_key;
 use crate::call::Call;
 use crate::client::{bytes, rows, values};
-use crate::error::Failure;
-use crate::harbor::Operation;
+use crate::error::{Cause, Failure};
 use crate::naming::{stored_keys, stored_range};
+use crate::operation::Operation;
 use crate::runtime::Runtime;
 
 type Write = Box<dyn FnOnce(&rust::Transaction, Key) + Send>;
@@ -36,7 +36,7 @@ impl Handle {
         Handle { transaction, put_off: Arc::default() }
     }
 
-    fn write(&self, key: &str, write: Write) -> Result<(), Error> {
+    fn write(&self, key: &str, write: Write) -> Result<(), Cause> {
         let mut put_off = lock(&self.put_off);
         let at_once = || stored_key(self.transaction.vault(), key).now_or_never();
         match put_off.is_empty().then(at_once).flatten() {
@@ -47,7 +47,7 @@ impl Handle {
     }
 
     /// Makes the writes that were put off. One that fails stays, so that nothing is saved without it.
-    pub async fn settle(&self) -> Result<(), Error> {
+    pub async fn settle(&self) -> Result<(), Cause> {
         let first = || lock(&self.put_off).front().map(|(key, _)| key.clone());
         while let Some(key) = first() {
             let stored = stored_key(self.transaction.vault(), &key).await?;
@@ -89,7 +89,7 @@ impl Transaction {
     }
 
     /// Gives the transaction once it has all the writes so far.
-    fn settled(&self) -> PyResult<impl Future<Output = Result<rust::Transaction, Error>> + use<>> {
+    fn settled(&self) -> PyResult<impl Future<Output = Result<rust::Transaction, Cause>> + use<>> {
         let handle = self.handle()?;
         Ok(async move { handle.settle().await.map(|()| handle.transaction) })
     }
@@ -151,7 +151,7 @@ impl Transaction {
     }
 
     fn run(&self, operation: &Operation) -> PyResult<Call> {
-        let (settled, running) = (self.settled()?, operation.run(self.handle()?.transaction));
+        let (settled, running) = (self.settled()?, (operation.run)(self.handle()?.transaction));
         let work = async move {
             settled.await?;
             running.await

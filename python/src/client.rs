@@ -4,13 +4,12 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use ledgerline_client::{self as rust, Admission, Key, Options, Outcome, Value};
-use ledgerline_harbor::run::Run;
-use ledgerline_harbor::{Error, stored_key};
 use ledgerline_protocol::{Header, decode};
 use pyo3::prelude::*;
 
+use crate::application::{queue_key, stored_key};
 use crate::call::Call;
-use crate::error::{Failure, invalid};
+use crate::error::{Cause, Failure, invalid};
 use crate::feed::{Feed, Start};
 use crate::naming::{stored_keys, stored_range};
 use crate::proof::{Charter, Proof, time_of};
@@ -46,13 +45,13 @@ impl Client {
     ) -> Call
     where
         T: for<'py> IntoPyObject<'py> + Send + 'static,
-        Read: Future<Output = Result<T, Error>> + Send,
+        Read: Future<Output = Result<T, Cause>> + Send,
     {
         let (admission, client) = (self.admission(depth), self.client.clone());
         Call::new(self.runtime, async move {
             let found = admission.run(
                 move || read(client.clone()),
-                |found| if let Err(Error::Ledger(error)) = found { Some(error) } else { None },
+                |found| if let Err(Cause::Ledger(error)) = found { Some(error) } else { None },
             );
             Ok(found.await??)
         })
@@ -130,7 +129,7 @@ impl Client {
         depth: usize,
     ) -> PyResult<Call> {
         let idempotency_key = idempotency_key.map(IdempotencyKey::into_bytes).transpose()?;
-        let batch_on = batch_on.map(|key| ledgerline_harbor::queue_key(&self.client, key.into()));
+        let batch_on = batch_on.map(|key| queue_key(&self.client, key.into()));
         let mut options =
             Options { idempotency_key, request, batch_on, prove, ..Options::default() };
         if let Some(seconds) = timeout {
@@ -139,11 +138,6 @@ impl Client {
         }
         let admission = timeout.is_none().then(|| self.admission(depth));
         Ok(transaction::transact(self.runtime, self.client.clone(), options, admission))
-    }
-
-    fn run(&self, task: String, since: Option<SystemTime>) -> PyResult<Call> {
-        let run = Run { since, ..Run::new(task.try_into().map_err(invalid)?) };
-        Ok(crate::run::run(self.runtime, self.client.clone(), run))
     }
 
     fn snapshot(&self) -> Call {
@@ -172,11 +166,7 @@ impl Client {
     }
 
     fn feed(&self, prefix: String, start: Start) -> Result<Feed, Failure> {
-        Feed::new(self, Some(prefix), start.parse()?)
-    }
-
-    fn inbox(&self, start: Start) -> Result<Feed, Failure> {
-        Feed::new(self, None, start.parse()?)
+        Feed::of_changes(self.runtime, self.client.clone(), prefix, start.parse()?)
     }
 
     fn flush(&self, py: Python<'_>) {

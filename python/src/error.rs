@@ -14,7 +14,6 @@ pub mod exceptions {
     pyo3::import_exception!(ledgerline.errors, CursorExpired);
     pyo3::import_exception!(ledgerline.errors, Denied);
     pyo3::import_exception!(ledgerline.errors, Expired);
-    pyo3::import_exception!(ledgerline.errors, HarborError);
     pyo3::import_exception!(ledgerline.errors, InvalidProof);
     pyo3::import_exception!(ledgerline.errors, KeyReused);
     pyo3::import_exception!(ledgerline.errors, Unavailable);
@@ -68,11 +67,23 @@ impl From<Error> for Failure {
     }
 }
 
-impl From<ledgerline_harbor::Error> for Failure {
-    fn from(error: ledgerline_harbor::Error) -> Failure {
-        match error {
-            ledgerline_harbor::Error::Ledger(error) => error.into(),
-            error => Failure(exceptions::HarborError::new_err(error.to_string())),
+/// A failure that the Rust client has yet to see, and may try again after.
+pub enum Cause {
+    Ledger(Error),
+    Application(PyErr),
+}
+
+impl From<Error> for Cause {
+    fn from(error: Error) -> Cause {
+        Cause::Ledger(error)
+    }
+}
+
+impl From<Cause> for Failure {
+    fn from(cause: Cause) -> Failure {
+        match cause {
+            Cause::Ledger(error) => error.into(),
+            Cause::Application(error) => error.into(),
         }
     }
 }

@@ -1,19 +1,19 @@
-//! The change feed, and Harbor's inbox.
+//! The change feed, and any feed that an application makes of it.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use ledgerline_client as rust;
-use ledgerline_harbor::{Inbox, stored_key};
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
+use crate::application::stored_key;
 use crate::call::{Call, Reply};
-use crate::client::{Client, bytes};
+use crate::client::bytes;
 use crate::error::{Failure, invalid};
-use crate::harbor::Arrival;
 use crate::runtime::Runtime;
 
 #[derive(FromPyObject)]
@@ -54,49 +54,38 @@ impl From<rust::Change> for Change {
     }
 }
 
-enum Source {
-    Changes(Box<rust::Feed>),
-    Claims(Box<Inbox>),
+pub trait Source: Send {
+    fn cursor(&self) -> rust::Cursor;
+
+    fn next(&mut self) -> BoxFuture<'_, Result<Reply, Failure>>;
 }
 
-impl Source {
+impl Source for rust::Feed {
     fn cursor(&self) -> rust::Cursor {
-        match self {
-            Source::Changes(feed) => feed.cursor(),
-            Source::Claims(inbox) => inbox.cursor(),
-        }
+        rust::Feed::cursor(self)
     }
 
-    async fn next(&mut self) -> Result<Reply, Failure> {
-        Ok(match self {
-            Source::Changes(feed) => Reply::of(Change::from(feed.next().await?)),
-            Source::Claims(inbox) => Reply::of(Arrival::from(inbox.next().await?)),
-        })
+    fn next(&mut self) -> BoxFuture<'_, Result<Reply, Failure>> {
+        async { Ok(Reply::of(Change::from(rust::Feed::next(self).await?))) }.boxed()
     }
 }
+
+type Opening = BoxFuture<'static, Result<Box<dyn Source>, Failure>>;
 
 struct State {
-    client: rust::Client,
-    /// The inbox has none.
-    prefix: Option<String>,
-    start: rust::Start,
+    opener: Box<dyn Fn() -> Opening + Send>,
     /// Opening it may need the replicas, and then waits for a call that can wait.
-    source: Option<Source>,
+    source: Option<Box<dyn Source>>,
     /// An item that Python has yet to take, and the cursor from before it. A signal's handler may
     /// raise an exception between its arrival and its taking.
     arrived: Option<(Reply, rust::Cursor)>,
 }
 
 impl State {
-    async fn open(&mut self) -> Result<&mut Source, Failure> {
-        let (client, start) = (&self.client, self.start.clone());
-        let source = match (self.source.take(), &self.prefix) {
-            (Some(source), _) => source,
-            (None, Some(prefix)) => {
-                let prefix = stored_key(client.vault(), prefix).await?;
-                Source::Changes(client.feed(prefix.as_str(), start).await?.into())
-            }
-            (None, None) => Source::Claims(Inbox::open(client, start).await?.into()),
+    async fn open(&mut self) -> Result<&mut Box<dyn Source>, Failure> {
+        let source = match self.source.take() {
+            Some(source) => source,
+            None => (self.opener)().await?,
         };
         Ok(self.source.insert(source))
     }
@@ -127,16 +116,33 @@ impl Drop for Feed {
 
 impl Feed {
     /// It waits for no one, and fails only for what is known at once.
-    pub fn new(
-        client: &Client,
-        prefix: Option<String>,
-        start: rust::Start,
-    ) -> Result<Feed, Failure> {
-        let (runtime, client) = (client.runtime, client.client.clone());
-        let mut state = State { client, prefix, start, source: None, arrived: None };
+    pub fn new<S: Source + 'static, Open>(
+        runtime: Runtime,
+        open: impl Fn() -> Open + Send + 'static,
+    ) -> Result<Feed, Failure>
+    where
+        Open: Future<Output = Result<S, Failure>> + Send + 'static,
+    {
+        let opener = Box::new(move || open().map(|opened| Ok(Box::new(opened?) as _)).boxed());
+        let mut state = State { opener, source: None, arrived: None };
         let _inside = runtime.tokio()?.enter();
         state.open().now_or_never().transpose()?;
         Ok(Feed { runtime, state: Arc::new(state.into()) })
+    }
+
+    pub fn of_changes(
+        runtime: Runtime,
+        client: rust::Client,
+        prefix: String,
+        start: rust::Start,
+    ) -> Result<Feed, Failure> {
+        Feed::new(runtime, move || {
+            let (client, prefix, start) = (client.clone(), prefix.clone(), start.clone());
+            async move {
+                let prefix = stored_key(client.vault(), &prefix).await?;
+                Ok(client.feed(prefix.as_str(), start).await?)
+            }
+        })
     }
 
     fn state(&self) -> PyResult<OwnedMutexGuard<State>> {

@@ -9,12 +9,15 @@ mod client;
 mod error;
 mod feed;
 mod freeze;
+#[path = "../../harbor/python/src/mod.rs"]
 mod harbor;
 mod naming;
+mod operation;
 mod proof;
-mod run;
 mod runtime;
 mod transaction;
+
+use harbor::application;
 
 #[pyo3::pymodule]
 mod _native {
@@ -25,12 +28,15 @@ mod _native {
         client::{Client, Snapshot},
         feed::{Change, Feed},
         freeze::freeze,
-        harbor::{
-            Arrival, Bill, ClaimId, Line, Operation, Ruling, accept, account_key, adjudicate,
-            coordinate, correct, deny, enrol, offer, pay, read_bills, receive, refund, reverse,
-            settle, story, submit, void,
+        harbor::inbox::inbox,
+        harbor::naming::{reference, revealed},
+        harbor::operations::{
+            Arrival, Bill, ClaimId, Line, Ruling, accept, account_key, adjudicate, coordinate,
+            correct, deny, enrol, offer, pay, read_bills, receive, refund, reverse, settle, story,
+            submit, void,
         },
-        naming::{reference, revealed},
+        harbor::run::run,
+        operation::Operation,
         proof::{Charter, Proof, verify},
     };
 }

@@ -8,34 +8,30 @@ use ledgerline_client::{self as rust, Admission, Options};
 
 use crate::attempt::{Ending, Handle, Transaction};
 use crate::call::{Call, Reply};
-use crate::error::Failure;
+use crate::error::{Cause, Failure};
 use crate::proof::Proof;
 use crate::runtime::Runtime;
 
 enum Stop {
     /// Python's function raised, and Python has kept the exception.
     Raised,
-    Ledger(rust::Error),
-    Harbor(ledgerline_harbor::Error),
+    Failed(Cause),
 }
 
-impl From<ledgerline_harbor::Error> for Stop {
-    fn from(error: ledgerline_harbor::Error) -> Stop {
-        match error {
-            ledgerline_harbor::Error::Ledger(error) => Stop::Ledger(error),
-            error => Stop::Harbor(error),
-        }
+impl From<Cause> for Stop {
+    fn from(cause: Cause) -> Stop {
+        Stop::Failed(cause)
     }
 }
 
 impl From<rust::Error> for Stop {
     fn from(error: rust::Error) -> Stop {
-        Stop::Ledger(error)
+        Stop::Failed(error.into())
     }
 }
 
 fn ledger_error<T>(result: &Result<T, Stop>) -> Option<&rust::Error> {
-    if let Err(Stop::Ledger(error)) = result { Some(error) } else { None }
+    if let Err(Stop::Failed(Cause::Ledger(error))) = result { Some(error) } else { None }
 }
 
 /// Yields a [`Transaction`] for each attempt, and then the [`Proof`] with the number of calls that
@@ -70,8 +66,7 @@ pub fn transact(
                 Ok(Reply::of((proof, calls)))
             }
             Err(Stop::Raised) => Ok(Reply::of(None::<Proof>)),
-            Err(Stop::Ledger(error)) => Err(Failure::from(error)),
-            Err(Stop::Harbor(error)) => Err(Failure::from(error)),
+            Err(Stop::Failed(cause)) => Err(Failure::from(cause)),
         }
     };
     let mut end = run.boxed().into_stream();

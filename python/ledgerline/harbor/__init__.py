@@ -77,7 +77,7 @@ def inbox(client: aio.Client, start: Start = "now") -> aio.Feed[Arrival]: ...
 
 def inbox(client: Client | aio.Client, start: Start = "now") -> Feed[Arrival] | aio.Feed[Arrival]:
     """Each claim addressed to the client's member, once, a few seconds after it was submitted."""
-    native = client._native.inbox(start)
+    native = _native.inbox(client._native, start)
     if isinstance(client, aio.Client):
         return aio.Feed(native)
     native._open()

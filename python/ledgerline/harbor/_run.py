@@ -5,7 +5,7 @@ from contextlib import closing
 from datetime import datetime
 from typing import Any, Literal, NotRequired, TypedDict, cast, overload
 
-from ledgerline import Client, aio
+from ledgerline import Client, _native, aio
 from ledgerline._bell import result_of
 from ledgerline._native import Call
 
@@ -93,7 +93,7 @@ def run(
 
     The ledger's side of the total counts from the start of the run, or from an earlier `since`.
     """
-    call, listener = client._native.run(task, since), _Listener(on_step)
+    call, listener = _native.run(client._native, task, since), _Listener(on_step)
     if not isinstance(client, Client):
         return _awaited(call, listener)
     with closing(call):

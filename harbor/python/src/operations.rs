@@ -4,52 +4,27 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
-use ledgerline_client::Transaction;
 use ledgerline_harbor::{self as rust, Cents, CoverageId, Procedure, fhir};
 use pyo3::prelude::*;
 
 use crate::call::Reply;
-use crate::error::{Failure, invalid};
+use crate::error::invalid;
+use crate::operation::Operation;
 
-type Running = BoxFuture<'static, Result<Reply, Failure>>;
-
-#[pyclass(module = "ledgerline.harbor", frozen, generic)]
-pub struct Operation {
-    run: Box<dyn Fn(Transaction) -> Running + Send + Sync>,
-    request: Vec<u8>,
-    #[pyo3(get)]
-    batch_on: Option<String>,
-}
-
-#[pymethods]
-impl Operation {
-    #[getter]
-    fn request(&self) -> &[u8] {
-        &self.request
-    }
-}
-
-impl Operation {
-    fn new<O>(
-        operation: O,
-        reply: impl Fn(O::Output) -> Reply + Copy + Send + Sync + 'static,
-    ) -> Operation
-    where
-        O: rust::Operation + Clone + Send + 'static,
-    {
-        let batch_on = operation.batch_on().map(|key| key.to_string());
-        let request = operation.request();
-        let run = Box::new(move |transaction| {
-            let operation = operation.clone();
-            async move { Ok(reply(operation.run(&transaction).await?)) }.boxed()
-        });
-        Operation { run, request, batch_on }
-    }
-
-    pub fn run(&self, transaction: Transaction) -> Running {
-        (self.run)(transaction)
-    }
+fn for_python<O>(
+    operation: O,
+    reply: impl Fn(O::Output) -> Reply + Copy + Send + Sync + 'static,
+) -> Operation
+where
+    O: rust::Operation + Clone + Send + 'static,
+{
+    let batch_on = operation.batch_on().map(|key| key.to_string());
+    let request = operation.request();
+    let run = Box::new(move |transaction| {
+        let operation = operation.clone();
+        async move { Ok(reply(operation.run(&transaction).await?)) }.boxed()
+    });
+    Operation { run, request, batch_on }
 }
 
 #[pyclass(module = "ledgerline.harbor", frozen, eq, hash)]
@@ -256,7 +231,7 @@ pub fn enrol(
     let deductible =
         rust::Deductible { remaining: deductible, coinsurance_percent, details: Vec::new() };
     let enrol = rust::Enrol { plan, coverage, deductible, days: days(from_, until)?, place };
-    Ok(Operation::new(enrol, |()| Reply::of(None::<bool>)))
+    Ok(for_python(enrol, |()| Reply::of(None::<bool>)))
 }
 
 #[pyfunction]
@@ -269,20 +244,20 @@ pub fn offer(
     until: Option<&str>,
 ) -> PyResult<Operation> {
     let (contract, schedule) = (rust::ContractId { payer, provider }, rust::FeeSchedule { fees });
-    Ok(Operation::new(rust::Offer { contract, schedule, days: days(from_, until)? }, Reply::of))
+    Ok(for_python(rust::Offer { contract, schedule, days: days(from_, until)? }, Reply::of))
 }
 
 #[pyfunction]
 #[pyo3(signature = (*, payer, provider, offer = None))]
 pub fn accept(payer: String, provider: String, offer: Option<rust::OfferNumber>) -> Operation {
     let accept = rust::Accept { contract: rust::ContractId { payer, provider }, offer };
-    Operation::new(accept, |contract| Reply::of(contract.schedule.fees))
+    for_python(accept, |contract| Reply::of(contract.schedule.fees))
 }
 
 #[pyfunction]
 #[pyo3(signature = (claim, *, amount))]
 pub fn refund(claim: &ClaimId, amount: Cents) -> Operation {
-    Operation::new(rust::Refund { claim: claim.0.clone(), amount, note: Vec::new() }, Reply::of)
+    for_python(rust::Refund { claim: claim.0.clone(), amount, note: Vec::new() }, Reply::of)
 }
 
 /// A `ClaimId`, its key, or "outside".
@@ -327,7 +302,7 @@ pub fn submit(
         after: after.map(|it| it.0),
         ..bill(claim.0.clone(), lines, Some(reference), document)
     };
-    Operation::new(submit, Reply::of)
+    for_python(submit, Reply::of)
 }
 
 #[pyfunction]
@@ -350,23 +325,23 @@ pub fn correct(
         ..bill(claim.0.numbered(id), lines, reference, document)
     };
     let correct = rust::WithChosenNumber(rust::Correct { replaces: claim.0.id, with });
-    Operation::new(correct, |it| Reply::of(it.returned))
+    for_python(correct, |it| Reply::of(it.returned))
 }
 
 #[pyfunction]
 pub fn void(claim: &ClaimId) -> Operation {
-    Operation::new(rust::Void { claim: claim.0.clone(), note: Vec::new() }, Reply::of)
+    for_python(rust::Void { claim: claim.0.clone(), note: Vec::new() }, Reply::of)
 }
 
 #[pyfunction]
 pub fn reverse(claim: &ClaimId) -> Operation {
-    Operation::new(rust::Reverse { claim: claim.0.clone() }, Reply::of)
+    for_python(rust::Reverse { claim: claim.0.clone() }, Reply::of)
 }
 
 #[pyfunction]
 pub fn story(claim: &ClaimId) -> Operation {
     let reply = |story| Reply::json(serde_json::json!(rust::StoryForm::from(&story)).to_string());
-    Operation::new(rust::Inquire { claim: claim.0.clone() }, reply)
+    for_python(rust::Inquire { claim: claim.0.clone() }, reply)
 }
 
 fn rule(
@@ -379,7 +354,7 @@ fn rule(
     let denials = denials.map(denial).collect::<Result<_, &str>>().map_err(invalid)?;
     let (claim, document) = (claim.0.clone(), document.unwrap_or_default());
     let operation = rust::Adjudicate { claim, denials, document, note: Vec::new(), accept_doubts };
-    Ok(Operation::new(rust::WithDoubts(operation), |ruling| Reply::of(Ruling::from(ruling))))
+    Ok(for_python(rust::WithDoubts(operation), |ruling| Reply::of(Ruling::from(ruling))))
 }
 
 #[pyfunction]
@@ -406,7 +381,7 @@ pub fn deny(claim: &ClaimId, reason: String, document: Option<Vec<u8>>) -> PyRes
 
 #[pyfunction]
 pub fn pay(claim: &ClaimId) -> Operation {
-    Operation::new(rust::Pay { claim: claim.0.clone(), note: Vec::new() }, Reply::of)
+    for_python(rust::Pay { claim: claim.0.clone(), note: Vec::new() }, Reply::of)
 }
 
 #[pyfunction]
@@ -414,7 +389,7 @@ pub fn pay(claim: &ClaimId) -> Operation {
 pub fn coordinate(claim: &ClaimId, region: String, patient: String, payer: String) -> Operation {
     let secondary = CoverageId { region, patient, payer };
     let operation = rust::Coordinate { claim: claim.0.clone(), secondary, note: Vec::new() };
-    Operation::new(operation, |link| Reply::of(link.patient_owes()))
+    for_python(operation, |link| Reply::of(link.patient_owes()))
 }
 
 /// One of the bills that are saved together: those of a `transaction` Bundle, or else only itself.
@@ -438,7 +413,7 @@ impl Bill {
 
     fn submit(&self) -> Operation {
         let place = self.place;
-        Operation::new(rust::Bills::clone(&self.together), move |mut all| {
+        for_python(rust::Bills::clone(&self.together), move |mut all| {
             let rust::Billed { claim, effect, .. } = all.swap_remove(place);
             Reply::of((ClaimId(claim), effect.word()))
         })
@@ -468,7 +443,7 @@ pub fn read_bills(
 
 #[pyfunction]
 pub fn receive(text: String) -> Operation {
-    Operation::new(fhir::Receive { text }, |()| Reply::of(None::<bool>))
+    for_python(fhir::Receive { text }, |()| Reply::of(None::<bool>))
 }
 
 #[pyfunction]
@@ -481,5 +456,5 @@ pub fn settle(claim: &ClaimId, action: &str) -> PyResult<Operation> {
         _ => return Err(invalid("there is no such action")),
     };
     let operation = fhir::Settle { claim: claim.0.clone(), action };
-    Ok(Operation::new(operation, |response| Reply::json(response.to_string())))
+    Ok(for_python(operation, |response| Reply::json(response.to_string())))
 }

@@ -1,19 +1,24 @@
 //! A run of rulings or payments.
 
 use std::task::Poll;
+use std::time::SystemTime;
 
 use futures::channel::mpsc;
 use futures::{FutureExt, StreamExt, stream};
-use ledgerline_client::{Client, Options};
+use ledgerline_client::Options;
 use ledgerline_harbor::run::Run;
+use pyo3::prelude::*;
 use serde_json::json;
 
 use crate::call::{Call, Reply};
-use crate::error::Failure;
-use crate::runtime::Runtime;
+use crate::client::Client;
+use crate::error::{Failure, invalid};
 
 /// Yields each step, and then the total.
-pub fn run(runtime: Runtime, client: Client, run: Run) -> Call {
+#[pyfunction]
+pub fn run(client: &Client, task: String, since: Option<SystemTime>) -> PyResult<Call> {
+    let run = Run { since, ..Run::new(task.try_into().map_err(invalid)?) };
+    let (runtime, client) = (client.runtime, client.client.clone());
     let (sender, mut told) = mpsc::unbounded();
     let work = async move {
         let send = |it: Result<serde_json::Value, _>| {
@@ -32,5 +37,5 @@ pub fn run(runtime: Runtime, client: Client, run: Run) -> Call {
         }
         ready => ready,
     });
-    Call::many(runtime, results)
+    Ok(Call::many(runtime, results))
 }
