@@ -21,6 +21,8 @@ pub const SEALS_STOPPED: &str = "\
 Snapshots, receipts and feeds wait for seals, and lose nothing meanwhile. If this lasts, tell the
 shard's operators: see \"Seals that have stopped\" in docs/operate/runbooks.md.";
 
+pub const REPLACING: &str = "See \"A leaked key\" in docs/operate/runbooks.md.";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Exit {
@@ -110,7 +112,7 @@ impl Failure {
             Error::KeyReused { .. } => {
                 advised(Exit::Conflict, "Nothing was written. Give each request a key of its own.")
             }
-            Error::Denied(Violation::Frozen) => advised(Exit::Denied, crate::freeze::REPLACING),
+            Error::Denied(Violation::Frozen) => advised(Exit::Denied, REPLACING),
             Error::Denied(_)
             | Error::BrokenRule { .. }
             | Error::MayBeRepeat { .. }

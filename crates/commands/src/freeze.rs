@@ -13,11 +13,9 @@ use ledgerline_protocol::Party;
 use ledgerline_protocol::quorum::REPLICAS;
 use serde_json::json;
 
-use crate::failure::{self, Exit, Failure};
+use crate::failure::{self, Exit, Failure, REPLACING};
 use crate::files::DEVELOPMENT_CHARTER;
 use crate::output::{printable, say, say_json};
-
-pub const REPLACING: &str = "See \"A leaked key\" in docs/operate/runbooks.md.";
 
 #[derive(clap::Args)]
 pub struct Arguments {
