@@ -131,7 +131,8 @@ impl Head {
         recorded.note(tick.now, tick.said);
         // The same tag may now stand for another page, or another epoch. Given the recorded answers, the replica would
         // find that its peers agree against it, and condemn its store.
-        let asked = self.pages.extract_if(.., |(topic, ..)| replayed.on(*topic).is_some());
+        let is_known = |topic| replayed.on(topic).zip(recorded.on(topic)).is_some();
+        let asked = self.pages.extract_if(.., |(topic, ..)| is_known(*topic));
         let fitting = asked.filter(|(topic, ..)| replayed.on(*topic) == recorded.on(*topic));
         events.extend(fitting.map(|(_, from, message)| Event::Message(from, message)));
         let cue = Cue { live: tick.usage, census: self.census, is_handed_on: false };
