@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use std::{io, mem, thread};
 
 use anyhow::{Context, Result, bail};
-use ledgerline_protocol::{Address, Message, Peer, Phase, ReplicaId, Timestamp, decode};
+use ledgerline_protocol::{Address, Message, Phase, ReplicaId, Timestamp, decode};
 use ledgerline_replica::{Recovery, Replica};
 use ledgerline_server::{Pace, Tick, Wire, run_with};
 use ledgerline_storage::RocksStore;
@@ -21,8 +21,9 @@ use parking_lot::{Condvar, Mutex};
 
 use crate::census::Census;
 use crate::meter::{self, DRIVER, Meter, RIG, Usage, lap};
+use crate::peers::Peers;
 use crate::report::Sample;
-use crate::said::{Said, Topic, words};
+use crate::said::{Said, words};
 use crate::tape::{self, Reader, Start};
 use crate::{Folder, Replay};
 
@@ -75,8 +76,8 @@ pub fn play(folder: &Folder, scratch: &Path, has_threads: bool) -> Result<Replay
     let ticks = read_ahead(reader, load.end + close_after + 2 * epoch)?;
 
     let shared = Arc::<Shared>::default();
-    let (census, pages, encoded) = Default::default();
-    let head = Head { me, ticks, shared: shared.clone(), census, pages, encoded };
+    let ((census, encoded), peers) = (Default::default(), Peers::new(me, config.charter.timing()));
+    let head = Head { me, ticks, shared: shared.clone(), census, peers, encoded };
     let (has_started, has_served) = Default::default();
     let (shared_too, meter) = (shared.clone(), Meter::new());
     let player = Player { start, shared: shared_too, meter, has_threads, has_started, has_served };
@@ -108,44 +109,29 @@ struct Head {
     ticks: Receiver<io::Result<tape::Tick>>,
     shared: Arc<Shared>,
     census: Census,
-    /// Peers' answers to a request for a page that the replay has yet to make.
-    pages: Vec<(Topic, Address, Message)>,
+    peers: Peers,
     encoded: Vec<u8>,
 }
 
 impl Head {
     fn give_out(&mut self, tick: tape::Tick, events: &mut Vec<Event>) -> Result<()> {
         lap(RIG);
-        events.reserve(tick.frames.len());
-        for (from, frame) in &tick.frames {
-            let message = decode(frame).context("this build cannot decode a message")?;
-            self.census.note_received(&message, frame.len());
-            match page_in(&message) {
-                Some(topic) => self.pages.push((topic, *from, message)),
-                None => events.push(Event::Message(*from, message)),
-            }
-        }
+        let messages: Result<Vec<_>, _> =
+            tick.frames.iter().map(|(_, frame)| decode(frame)).collect();
         lap("decoding");
         self.census.note_tick();
-        let [recorded, replayed] = &mut *self.shared.said.lock();
-        recorded.note(tick.now, tick.said);
-        // The same tag may now stand for another page, or another epoch. Given the recorded answers, the replica would
-        // find that its peers agree against it, and condemn its store.
-        let is_known = |topic| replayed.on(topic).zip(recorded.on(topic)).is_some();
-        let asked = self.pages.extract_if(.., |(topic, ..)| is_known(*topic));
-        let fitting = asked.filter(|(topic, ..)| replayed.on(*topic) == recorded.on(*topic));
-        events.extend(fitting.map(|(_, from, message)| Event::Message(from, message)));
+        for ((from, frame), message) in tick.frames.into_iter().zip(messages?) {
+            self.census.note_received(&message, frame.len());
+            events.extend(self.peers.pass(from, frame, message));
+        }
+        let mut said = self.shared.said.lock();
+        said[0].note(tick.now, tick.said);
+        self.peers.answer(tick.now, &said, events);
         let cue = Cue { live: tick.usage, census: self.census, is_handed_on: false };
         let mut state = self.shared.state.lock();
         (state.now, state.cue) = (tick.now, Some(cue));
         Ok(())
     }
-}
-
-fn page_in(message: &Message) -> Option<Topic> {
-    let Message::Peer(message) = message else { return None };
-    let (Peer::Page { tag, .. } | Peer::NoPage { tag }) = **message else { return None };
-    Some(Topic::Page(tag))
 }
 
 impl Wire for Head {
@@ -184,6 +170,7 @@ impl Wire for Head {
         }
         lap("encoding");
         self.census.note_sent(messages.len(), self.encoded.len());
+        self.peers.hear(now, messages);
         let [_, replayed] = &mut *self.shared.said.lock();
         replayed.note(now, words(self.me, messages));
         lap(RIG);
