@@ -124,7 +124,8 @@ impl From<Error> for Problem {
                 Problem::new(ProblemType::NotKept, Refusal::NotKept.to_string())
             }
             Error::CursorExpired | Error::Expired(_) => of_type(ProblemType::NotKept),
-            Error::BadBound(_) => of_type(ProblemType::Malformed),
+            // Like a key that fits no table, it fits the document and not the charter.
+            Error::BadBound(_) => of_type(ProblemType::Denied),
             Error::BadCursor => of_type(ProblemType::NotFound),
             Error::Unavailable(_) | Error::Setup(_) => of_type(ProblemType::Unavailable),
             Error::Unknown { header, .. } => {

@@ -15,7 +15,7 @@ use ledgerline_protocol::{
 use crate::attempt::Member;
 use crate::attempt::holding::Holding;
 use crate::error::{Error, Outage};
-use crate::link::Link;
+use crate::link::{Link, Meter};
 use crate::time::{TIMEOUT, now};
 
 /// One member's client. Clones share its connections and caches, and may be used concurrently.
@@ -149,7 +149,7 @@ impl Client {
 
     /// Counts this client's reads from now on, which slows them.
     #[doc(hidden)]
-    pub fn meter(&self) -> &crate::Meter {
+    pub fn meter(&self) -> &Meter {
         self.link().meter.get_or_init(Default::default)
     }
 

@@ -1,6 +1,6 @@
 //! What all of one client's ways to the replicas share.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use ledgerline_protocol::{Charter, Levels, MemberId, Party, SecretKey, Timestamp};
 
@@ -8,6 +8,7 @@ use super::chain::{Currency, SharedChain};
 use super::clock::Clock;
 use super::handle::Handle;
 use super::lanes::Lanes;
+use super::meter::Meter;
 use crate::error::Error;
 use crate::time::now;
 
@@ -17,7 +18,7 @@ pub(crate) struct Link {
     pub currency: Currency,
     pub clock: Arc<Clock>,
     pub lanes: Lanes,
-    pub meter: std::sync::OnceLock<super::Meter>,
+    pub meter: OnceLock<Meter>,
 }
 
 impl Link {

@@ -15,8 +15,8 @@ use crate::harbor::{Record, Task};
 use crate::job::{Load, Member, Work};
 use crate::orders::Notice;
 
-/// A load has up to four keys, and a batch may fall all in one shard.
-const BATCH_LOADS: usize = ledgerline_protocol::limits::PART_KEYS / 4;
+/// A load has up to eight keys, and a batch may fall all in one shard.
+const BATCH_LOADS: usize = ledgerline_protocol::limits::PART_KEYS / 8;
 
 /// How long a load waits for what it builds on, which a generator on another host may have to write.
 const OTHER_HOSTS_LOAD_WITHIN: Duration = Duration::from_secs(600);

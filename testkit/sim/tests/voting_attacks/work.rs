@@ -338,7 +338,16 @@ fn a_scan_that_is_cut_short_is_refused_and_does_not_pass_for_one_that_found_noth
     world.run_until_sealed(world.now());
     world.run(ATTACKER, writing((0..30).map(key), &Write::Delete));
     let replies = scans_of_each_kind(&mut world, 1);
-    assert_eq!(Vec::from_iter(replies.iter().map(is_throttled)), [true; 3], "{replies:?}");
+    assert_eq!(Vec::from_iter(replies.iter().map(is_throttled)), [false, true, true]);
+    // The read is told how far it came, which is short of the one record that there is.
+    assert!(
+        matches!(
+            &replies[0],
+            Told(Reply::Answer { answer: Some(Answer::Unfinished { through }), .. })
+                if *through < key(30)
+        ),
+        "{replies:?}"
+    );
 
     world.run_until_sealed(world.now());
     let replies = scans_of_each_kind(&mut world, 1);

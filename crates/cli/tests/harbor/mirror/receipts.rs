@@ -104,6 +104,7 @@ async fn receipts_from_before_and_after_keys_rotate_verify_once_the_consortium_i
             );
         }
     }
+    cluster.set_charter_file_back();
     let founding = cluster.charter_path().display().to_string();
     assert_fails_with(&verify(&writers[2][0][1], &founding), "not valid");
 }
