@@ -13,4 +13,4 @@ last release opens such a body.
 **Cost.** Like any claim from before a first rotation, these can be erased only by replacing the key file.
 
 **Test.** `its_own_outline_turns_encryption_on_and_claims_in_the_clear_are_still_settled`, in
-`crates/cli/tests/operators/upgrades/format6.rs`.
+`crates/cli/tests/harbor/operators/format6.rs`.

@@ -47,7 +47,8 @@ struct Scene {
 
 pub fn run(Arguments { shards, out, stay }: Arguments) -> anyhow::Result<()> {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let plan = Plan::new(shards.unwrap_or((cores / 2).clamp(2, 16) as u16), MEMBERS);
+    let plan = Plan::new(shards.unwrap_or((cores / 2).clamp(2, 16) as u16), MEMBERS)
+        .with_application(ledgerline_harbor::tables());
     std::fs::create_dir_all(&out).with_context(|| format!("cannot create {}", out.display()))?;
     let stay = stay || (io::stdin().is_terminal() && io::stdout().is_terminal());
     playground::runtime()?.block_on(async {

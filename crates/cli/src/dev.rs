@@ -59,7 +59,11 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     if let Some(path) = &arguments.topology {
-        return prepare_hosts(&arguments.dir, &Topology::read(path)?);
+        let mut topology = Topology::read(path)?;
+        if topology.tables.is_empty() {
+            topology.tables = Plan::default().with_application(ledgerline_harbor::tables()).tables;
+        }
+        return prepare_hosts(&arguments.dir, &topology);
     }
     let began = Instant::now();
     let mut cluster = create_or_open(&arguments)?;
@@ -105,7 +109,8 @@ fn create_or_open(arguments: &Arguments) -> anyhow::Result<Cluster> {
     let file = tables.as_deref().map(read_tables).transpose()?;
     if !Cluster::exists(dir) {
         let mut plan =
-            Plan::new(shards.unwrap_or(DEFAULT_SHARDS), members.unwrap_or(DEFAULT_MEMBERS));
+            Plan::new(shards.unwrap_or(DEFAULT_SHARDS), members.unwrap_or(DEFAULT_MEMBERS))
+                .with_application(ledgerline_harbor::tables());
         if let Some(kind) = liars {
             plan = plan.with_liars(|_| kind.to_string());
         }

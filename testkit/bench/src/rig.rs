@@ -54,7 +54,8 @@ fn take_turn(dir: &Path, slice: Slice) -> Result<File> {
 
 fn plan(options: &Options, trace: Option<&Trace>) -> Result<Plan> {
     let Some(trace) = trace else {
-        let mut plan = Plan::new(options.shards, options.members.unwrap_or(MEMBERS));
+        let mut plan = Plan::new(options.shards, options.members.unwrap_or(MEMBERS))
+            .with_application(ledgerline_harbor::tables());
         if options.contracts == Contracts::Everywhere {
             keep_contracts_everywhere(&mut plan.tables);
         }
@@ -68,7 +69,7 @@ fn plan(options: &Options, trace: Option<&Trace>) -> Result<Plan> {
     let members = options.members.unwrap_or((trace.members as u16).max(REPLICAS as u16));
     Ok(Plan {
         regions: trace.regions.clamp(1, options.shards.into()) as u16,
-        ..Plan::new(options.shards, members)
+        ..Plan::new(options.shards, members).with_application(ledgerline_harbor::tables())
     })
 }
 

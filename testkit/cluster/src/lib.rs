@@ -23,7 +23,7 @@ mod topology;
 
 pub use cluster::Cluster;
 pub use error::ClusterError;
-pub use plan::{LiarSeat, Plan, development_tables, is_trial, trace_tables};
+pub use plan::{LiarSeat, Plan, is_trial, trace_tables};
 pub use ports::Ports;
 pub use process::{Usage, die_with};
 pub use topology::{Placement, Topology};

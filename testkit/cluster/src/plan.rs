@@ -2,7 +2,6 @@
 
 use std::time::SystemTime;
 
-use ledgerline_harbor::{HOSPITAL, INSURER};
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
     ConsortiumId, Kind, Level, Levels, MemberTerms, ReplicaId, ReplicaTerms, Seat, SecretKey,
@@ -11,9 +10,11 @@ use ledgerline_protocol::{
 
 use crate::Topology;
 
-/// The exchange that a cluster is a scale model of.
-const HARBOR_INSURERS: usize = 40;
-const HARBOR_MEMBERS: usize = 340;
+/// The default roles, and the size of the consortium that a cluster is a scale model of.
+const INSURER: &str = "insurer";
+const HOSPITAL: &str = "hospital";
+const MODEL_INSURERS: usize = 40;
+const MODEL_MEMBERS: usize = 340;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Plan {
@@ -28,7 +29,7 @@ pub struct Plan {
     pub level: Option<Level>,
     pub loading: bool,
     pub liars: Vec<LiarSeat>,
-    /// At first, [`development_tables`].
+    /// At first, [`trace_tables`].
     pub tables: Vec<TableTerms>,
     /// If there are any, the members have these in turn, and none is an insurer.
     pub roles: Vec<String>,
@@ -58,7 +59,7 @@ impl Plan {
             level: None,
             loading: false,
             liars: Vec::new(),
-            tables: development_tables(),
+            tables: trace_tables(),
             roles: Vec::new(),
         }
     }
@@ -72,6 +73,11 @@ impl Plan {
         Plan { liars: (0..self.shards).map(ShardId).map(liar).collect(), ..self }
     }
 
+    /// Puts an application's tables before those that it has.
+    pub fn with_application(self, tables: Vec<TableTerms>) -> Plan {
+        Plan { tables: [tables, self.tables].concat(), ..self }
+    }
+
     pub fn insurers(&self) -> usize {
         insurers_among(self.members.into())
     }
@@ -82,7 +88,7 @@ impl Plan {
 }
 
 fn insurers_among(members: usize) -> usize {
-    (members * HARBOR_INSURERS / HARBOR_MEMBERS).max(2)
+    (members * MODEL_INSURERS / MODEL_MEMBERS).max(2)
 }
 
 impl Topology {
@@ -120,18 +126,13 @@ impl Topology {
     }
 }
 
-/// Harbor's tables, and those of traces.
-pub fn development_tables() -> Vec<TableTerms> {
-    [ledgerline_harbor::tables(), trace_tables()].concat()
-}
-
 /// Whether these are a development cluster's. One folder then holds every key, so it keeps nothing from any member.
 pub fn is_trial(terms: &Terms) -> bool {
     terms.members.first().is_some_and(|it| it.name == "m0")
         && trace_tables().iter().all(|table| terms.tables.contains(table))
 }
 
-/// The tables that replayed traces use, which every development cluster has beside Harbor's.
+/// The tables that replayed traces use, which every development cluster has.
 pub fn trace_tables() -> Vec<TableTerms> {
     let open = |pattern, kind| {
         let table = TableTerms::new(pattern, kind, &["group"]).in_region("region");

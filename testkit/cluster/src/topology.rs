@@ -23,7 +23,8 @@ pub struct Topology {
     #[serde(skip)]
     pub loading: bool,
     pub shards: Vec<Placement>,
-    #[serde(default = "crate::development_tables")]
+    /// If a file has none, whoever reads it chooses them.
+    #[serde(default)]
     pub tables: Vec<TableTerms>,
     #[serde(default)]
     pub roles: Vec<String>,

@@ -2,17 +2,28 @@
 
 #![allow(dead_code, reason = "each test binary uses only some of this")]
 
+pub mod callers;
+pub mod calls;
+pub mod cents;
 pub mod changes;
 pub mod direct;
 pub mod examples;
+pub mod feeds;
 pub mod gateway;
+pub mod guide;
+pub mod hostile;
 pub mod issuer;
 pub mod links;
 pub mod load;
 pub mod lying;
+pub mod older_charter;
+pub mod schemas;
 pub mod shell;
+pub mod splits;
 pub mod tampering;
 pub mod tools;
+pub mod unchecked;
+pub mod watched;
 pub mod wire;
 
 use std::ffi::OsStr;
@@ -24,7 +35,7 @@ use std::time::{Duration, Instant, SystemTime};
 use ledgerline_client::{Client, Error};
 use ledgerline_cluster::{Cluster, Plan};
 use ledgerline_protocol::{
-    Charter, Level, Levels, MemberId, Phase, ReplicaId, Seat, ShardId, Terms,
+    Charter, Key, Level, Levels, MemberId, Phase, ReplicaId, Seat, ShardId, TableTerms, Terms,
 };
 use tempfile::TempDir;
 
@@ -173,6 +184,26 @@ impl Drop for TestCluster {
             }
         }
     }
+}
+
+const ACCOUNTS: &str = r#"
+[[tables]]
+pattern = "account/{member}"
+kind = "zero-sum"
+group = ["member"]
+read = ["{member}"]
+write = ["{member}"]
+rules = { "only members have accounts" = "{member} is member" }
+credit = { insurer = 100_000_000_000, hospital = 0 }
+"#;
+
+/// Gives each member an account that only it may read. Members of the first role have credit.
+pub fn with_accounts(plan: Plan) -> Plan {
+    plan.with_application(TableTerms::from_toml(ACCOUNTS).unwrap())
+}
+
+pub fn account_of(member: &str) -> Key {
+    format!("account/{member}").into()
 }
 
 pub fn replica(shard: u16, seat: u64) -> ReplicaId {

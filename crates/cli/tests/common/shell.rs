@@ -8,6 +8,7 @@ use ledgerline_cluster::Plan;
 use serde_json::Value;
 use tempfile::TempDir;
 
+use super::tools::succeed;
 use super::{BINARY, PATIENCE, TestCluster};
 
 type Run<'a> = &'a dyn Fn(&str) -> Output;
@@ -94,4 +95,12 @@ impl Drop for Running {
     fn drop(&mut self) {
         let _ = self.0.kill().and_then(|()| self.0.wait());
     }
+}
+
+pub const GATEWAY: &str = "gateway --charter cluster/charter.toml --key cluster/keys/m0.key --listen 127.0.0.1:0 --access-log";
+
+pub fn compile_disk(desk: &Desk, source: &str) {
+    desk.write("unsynced.c", source);
+    let flags = ["-shared", "-fPIC", "-o", "unsynced.so", "unsynced.c"];
+    succeed(Command::new("cc").args(flags).current_dir(&desk.folder));
 }

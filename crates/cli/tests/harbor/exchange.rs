@@ -2,21 +2,23 @@
 
 use std::process::Output;
 
-use ledgerline_client::{Client, Error, Options, Saved, Transaction};
+use ledgerline_client::{Client, Saved};
 use ledgerline_cluster::Plan;
 use ledgerline_harbor::{
     Accept, Adjudicate, Cents, ClaimId, ContractId, Coverage, CoverageId, Deductible, Enrol,
     FeeSchedule, Line, Offer, Operation, Pay, Ruling, Submit, account_key, queue_key,
 };
 
-use crate::common::{PATIENCE, TestCluster, patiently};
+use crate::common::unchecked::unchecked;
+pub use crate::common::unchecked::write;
+use crate::common::{TestCluster, patiently};
 
 /// The one procedure in the contract, which allows 10,000 for it.
 pub const PROCEDURE: &str = "7";
 
 /// A cluster that has Harbor's tables.
 pub fn harbor_plan(shards: u16, members: u16) -> Plan {
-    Plan::new(shards, members)
+    Plan::new(shards, members).with_application(ledgerline_harbor::tables())
 }
 
 pub struct Exchange {
@@ -153,11 +155,6 @@ pub fn pay(claim: &ClaimId) -> Pay {
     Pay { claim: claim.clone(), note: Vec::new() }
 }
 
-/// The client checks nothing, so whatever is denied was denied by the replicas.
-fn unchecked() -> Options {
-    Options { skip_local_checks: true, timeout: PATIENCE, ..Options::default() }
-}
-
 pub async fn save<O: Operation>(
     client: &Client,
     operation: O,
@@ -166,14 +163,6 @@ pub async fn save<O: Operation>(
     client
         .transact_with(unchecked(), |transaction| async move { operation.run(&transaction).await })
         .await
-}
-
-pub async fn write(client: &Client, writes: impl Fn(&Transaction)) -> Result<(), Error> {
-    let work = |transaction| {
-        writes(&transaction);
-        std::future::ready(Ok(()))
-    };
-    client.transact_with(unchecked(), work).await.map(drop)
 }
 
 /// With the tables of a charter from before a refund had to come with its row in `refunded`.

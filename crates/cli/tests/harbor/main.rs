@@ -2,11 +2,15 @@
 
 mod billing;
 mod cheating;
+mod client;
 #[path = "../common/mod.rs"]
 mod common;
 mod demo;
+mod documents;
 mod exchange;
 mod http;
+mod inbox;
 mod mirror;
+mod operators;
 mod settling;
 mod shell;

@@ -7,9 +7,6 @@ mod common;
 mod dev;
 mod documents;
 mod example;
-#[allow(dead_code, reason = "each test binary uses only some of this")]
-#[path = "../harbor/exchange.rs"]
-mod exchange;
 mod feed;
 mod http;
 mod references;

@@ -6,7 +6,6 @@
 mod mixed;
 
 use std::io::Write as _;
-use std::net::TcpStream;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
@@ -14,86 +13,37 @@ use std::time::{Duration, Instant, SystemTime};
 use ledgerline_client::{Client, Error, Transaction};
 use ledgerline_cluster::Plan;
 use ledgerline_protocol::{
-    Check, Digest, Draft, Entry, Header, Key, KeyRange, MemberId, Message, Query, ReplicaId,
-    Request, Scan, SecretKey, ShardId, Stamp, Submission, TableTerms, Target, Timestamp, Version,
-    Violation, Write, encode, limits, scan_version,
+    Check, Digest, Draft, Entry, Header, Key, KeyRange, Kind, MemberId, Query, ReplicaId, Request,
+    Scan, ShardId, Stamp, Submission, TableTerms, Target, Timestamp, Version, Violation, Write,
+    limits, scan_version,
 };
-use ledgerline_transport::{Credentials, Frame};
-use rustls::{ClientConnection, StreamOwned};
 
 use crate::common::direct::Direct;
-use crate::common::{PATIENCE, TestCluster, replica};
-use crate::exchange::{self, Exchange};
+use crate::common::hostile::{
+    A_FEW_SECONDS, HONEST, Stream, dial, framed, honest_calls, honest_work, scan_everywhere,
+};
+use crate::common::unchecked::write;
+use crate::common::{TestCluster, replica};
 
-/// An insurer, and a hospital that has nothing to do with it.
+/// An insurer that has nothing to do with the honest member.
 const HOSTILE: u16 = 1;
-const HONEST: u16 = 5;
 
-/// Promise 4 says "a few seconds", and a client's default timeout is 5.
-const A_FEW_SECONDS: Duration = Duration::from_secs(5);
-
-type Stream = StreamOwned<ClientConnection, TcpStream>;
-
-fn dial(cluster: &TestCluster, key: &SecretKey, to: ReplicaId) -> Stream {
-    let socket = TcpStream::connect(&cluster.charter().replica(to).address).unwrap();
-    socket.set_write_timeout(Some(PATIENCE)).unwrap();
-    socket.set_read_timeout(Some(PATIENCE)).unwrap();
-    socket.set_nodelay(true).unwrap();
-    let credentials = Credentials::new(cluster.charter().clone(), key).unwrap();
-    StreamOwned::new(credentials.dial(to).unwrap(), socket)
+fn with_offers() -> Plan {
+    let offers = TableTerms::new(
+        "offer/{payer}/{provider}/{number}",
+        Kind::WriteOnce,
+        &["payer", "provider"],
+    );
+    let offers = offers.read_by(&["hospital {provider}", "insurer {payer}"]);
+    Plan::default().with_application(vec![offers.written_by(&["insurer {payer}"])])
 }
-
-fn framed(message: impl Into<Message>) -> Vec<u8> {
-    let body = encode(&Frame::Message(message.into()));
-    [&(body.len() as u32).to_le_bytes()[..], &body].concat()
-}
-
-/// Has an honest member write keys of its own for so long. Returns how many it saved, and the longest
-/// time for which it saved none.
-async fn honest_work(client: &Client, span: Duration) -> (usize, Duration) {
-    let (saved, pause, _) = honest_calls(client, span).await;
-    (saved, pause)
-}
-
-/// The same, and how many calls were refused or left unknown.
-async fn honest_calls(client: &Client, span: Duration) -> (usize, Duration, usize) {
-    let mut failed = 0;
-    let (began, mut last, mut longest, mut saved) =
-        (Instant::now(), Instant::now(), Duration::ZERO, 0);
-    while began.elapsed() < span {
-        let key = format!("rec/r0/honest/{}", rand::random::<u64>());
-        let put = |transaction: Transaction| {
-            transaction.put(key.as_str(), "x");
-            async { Ok::<_, Error>(()) }
-        };
-        if client.transact(put).await.is_ok() {
-            (longest, last, saved) = (longest.max(last.elapsed()), Instant::now(), saved + 1);
-        } else {
-            failed += 1;
-        }
-        tokio::time::sleep(Duration::from_millis(20)).await;
-    }
-    (saved, longest.max(last.elapsed()), failed)
-}
-
-/// Sends every replica so many scans for the first row under `prefix`, once. Each is 50 bytes.
-fn scan_everywhere(cluster: &TestCluster, member: u16, prefix: &str, times: usize) -> Vec<Stream> {
-    let target = Target::Range { range: KeyRange::prefix(prefix).into(), limit: 1 };
-    let scan = Request::Read { tag: 1, query: Query { target, at: None }, full: false };
-    let (key, scans) = (cluster.member_key(MemberId(member)), framed(scan).repeat(times));
-    let mut streams = Vec::from_iter(ShardId(0).replicas().map(|to| dial(cluster, key, to)));
-    streams.iter_mut().for_each(|stream| stream.flush().unwrap());
-    streams.iter_mut().for_each(|stream| stream.write_all(&scans).unwrap());
-    streams
-}
-
 /// A scan looks ahead, and the store loads the document of each row that it passes for that.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "it is timed, and takes a minute"]
 async fn a_member_cannot_stop_a_shard_by_scanning_in_front_of_large_records() {
-    let cluster = TestCluster::start(&Plan::default());
+    let cluster = TestCluster::start(&with_offers());
     let (hostile, honest) = (cluster.client(HOSTILE).await, cluster.client(HONEST).await);
-    // Harbor's own table. An insurer may write its offers to any name, and the name picks the shard.
+    // An insurer may write its offers to any name, and the name picks the shard.
     let large = [&b"fees=\n"[..], &vec![7; limits::VALUE_BYTES - 6]].concat();
     for number in 0..128 {
         let value = if number < 2 { &large[..6] } else { &large[..] };
@@ -101,7 +51,7 @@ async fn a_member_cannot_stop_a_shard_by_scanning_in_front_of_large_records() {
             transaction.create(format!("offer/m1/small/{number:03}"), &large[..6]);
             transaction.create(format!("offer/m1/large/{number:03}"), value);
         };
-        exchange::write(&hostile, offers).await.unwrap();
+        write(&hostile, offers).await.unwrap();
     }
     cluster.wait_until_sealed();
     // The store must have flushed them to its files, which more writes or a few seconds bring about.
@@ -113,53 +63,6 @@ async fn a_member_cannot_stop_a_shard_by_scanning_in_front_of_large_records() {
     assert!(pause < A_FEW_SECONDS, "the machine is too busy for this test");
 
     let _connections = scan_everywhere(&cluster, HOSTILE, "offer/m1/large/", 1_500);
-    let (saved, pause) = honest_work(&honest, Duration::from_secs(30)).await;
-    println!("attack: {saved} saved in 30 s, and none for {pause:?}");
-    assert!(pause < A_FEW_SECONDS, "nothing was saved for {pause:?}");
-}
-
-/// Every claim that leaves a stage leaves a deleted row in that stage's part of the index. RocksDB
-/// passes them one by one.
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "it is timed, and takes a minute"]
-async fn a_member_cannot_stop_a_shard_by_listing_a_stage_that_many_claims_have_left() {
-    let cluster = TestCluster::start(&Plan::default());
-    let (Exchange { hospital, .. }, honest) =
-        (Exchange::open(&cluster).await, cluster.client(HONEST).await);
-    let bill = "procedures=7 units=1000 charges=1 offer=1 replaces=none revision=0";
-    for patient in 0..400 {
-        for (table, record, stage) in [
-            ("claim", bill, "stage=submitted"),
-            ("void", "returned=0 replaced_by=none", "stage=voided"),
-        ] {
-            let writes = |transaction: &Transaction| {
-                for id in 0..250 {
-                    transaction.create(format!("{table}/r0/~{patient:022}/m2/m0/{id}"), record);
-                    transaction.put(format!("status/r0/~{patient:022}/m2/m0/{id}"), stage);
-                }
-            };
-            exchange::write(&hospital, writes).await.unwrap();
-        }
-    }
-    cluster.wait_until_sealed();
-    tokio::time::sleep(Duration::from_secs(5)).await;
-
-    // Both listings are empty.
-    let (never_used, left) =
-        ("status.by_provider/0/m2/denied/", "status.by_provider/0/m2/submitted/");
-    let mut direct = Direct::connect(&cluster, 2);
-    for prefix in [never_used, left] {
-        let began = Instant::now();
-        (0..20).for_each(|_| assert_eq!(direct.scan(replica(0, 0), prefix), []));
-        println!("one listing of {prefix} takes {:?}", began.elapsed() / 20);
-    }
-
-    let _connections = scan_everywhere(&cluster, 2, never_used, 1_500);
-    let (saved, pause) = honest_work(&honest, Duration::from_secs(10)).await;
-    println!("control: {saved} saved in 10 s, and none for {pause:?}");
-    assert!(pause < A_FEW_SECONDS, "the machine is too busy for this test");
-
-    let _connections = scan_everywhere(&cluster, 2, left, 1_500);
     let (saved, pause) = honest_work(&honest, Duration::from_secs(30)).await;
     println!("attack: {saved} saved in 30 s, and none for {pause:?}");
     assert!(pause < A_FEW_SECONDS, "nothing was saved for {pause:?}");
@@ -185,7 +88,7 @@ async fn fill_an_earned_quota(
             tokio::spawn(async move {
                 loop {
                     let key = format!("request/m1/{}", rand::random::<u64>());
-                    let done = exchange::write(&client, |it| it.create(key.as_str(), "")).await;
+                    let done = write(&client, |it| it.create(key.as_str(), "")).await;
                     saved.fetch_add(done.is_ok().into(), Relaxed);
                 }
             })
@@ -327,7 +230,7 @@ async fn a_member_cannot_stop_a_shard_by_scanning_the_keys_that_it_keeps_deletin
 }
 
 async fn scan_what_is_locked(under: &'static str, lock: fn(Vec<Key>) -> Draft) {
-    let cluster = TestCluster::start(&Plan::default());
+    let cluster = TestCluster::start(&with_offers());
     let (hostile, honest) = (cluster.client(HOSTILE).await, cluster.client(HONEST).await);
     let lockers = [(); 8].map(|()| {
         let client = hostile.clone();
@@ -384,7 +287,7 @@ async fn lay_out_a_dear_page(cluster: &TestCluster) -> KeyRange {
                 }
             }
         };
-        exchange::write(&client, writes).await.unwrap();
+        write(&client, writes).await.unwrap();
     }
     cluster.wait_until_sealed();
     KeyRange::prefix("rec/r0/dear/")
@@ -469,9 +372,9 @@ async fn an_honest_scan_gets_past_any_number_of_deleted_rows() {
     for first in (0..400_000).step_by(1_000) {
         let delete =
             |it: &Transaction| (first..first + 1_000).for_each(|number| it.delete(key(number)));
-        exchange::write(&client, delete).await.unwrap();
+        write(&client, delete).await.unwrap();
     }
-    exchange::write(&client, |it| it.put(key(400_000), "waiting")).await.unwrap();
+    write(&client, |it| it.put(key(400_000), "waiting")).await.unwrap();
     cluster.wait_until_sealed();
     let (queue, front) =
         (KeyRange::prefix("rec/r0/queue/"), [(key(400_000).into(), "waiting".into())]);

@@ -3,17 +3,11 @@
 mod amending;
 mod audit;
 mod backup;
-mod bench;
 #[path = "../common/mod.rs"]
 mod common;
 mod crashes;
-#[allow(dead_code, reason = "each test binary uses only some of this")]
-#[path = "../harbor/exchange.rs"]
-mod exchange;
-mod fleet;
 mod freezing;
 mod full_disk;
-mod growing;
 mod hostile_wire;
 mod hostile_work;
 mod liars;
@@ -21,10 +15,8 @@ mod operating;
 mod operations;
 mod packages;
 mod referees;
-mod regions;
 mod repair;
 mod replica_process;
-mod seats;
 mod splitting;
 mod steady_state;
 mod upgrades;

@@ -8,45 +8,8 @@ use std::process::Command;
 use ledgerline_cluster::Plan;
 use ledgerline_protocol::{Charter, Epoch, Kind, MemberId, Proposal, TableTerms, Terms};
 
-use crate::common::examples::{check_text, read_document};
+use crate::common::guide::follow;
 use crate::common::{BINARY, TestCluster, assert_fails_with, files_in, ledgerline, printed_by};
-
-/// Follows the pages in one shell. The first founds a consortium, so they need only ports, which an
-/// idle cluster reserves. Returns all that their commands printed.
-fn follow(pages: &[&str], folder: &Path) -> String {
-    let idle = TestCluster::create(&Plan::new(2, 8));
-    let lean = Path::new(BINARY).with_file_name("ledgerline-replica");
-    assert!(
-        lean.exists(),
-        "the guide runs {lean:?}, which is in another package: run `make build`"
-    );
-    let mut guide = String::from_iter(pages.iter().copied().map(read_document));
-    for (port, replica) in (7001..).zip(idle.replicas()) {
-        let free = &idle.charter().replica(replica).address;
-        guide = guide.replace(&format!("127.0.0.1:{port}"), free);
-    }
-    check_text(&pages.join(" + "), &guide, folder, &[])
-}
-
-#[test]
-fn harbor_is_founded_anew_and_loaded_after_the_loss_of_one_shard_of_two() {
-    follow(
-        &[
-            "crates/cli/tests/operators/pages/before-a-lost-shard.md",
-            "docs/operate/lost-shard.md",
-            "crates/cli/tests/operators/pages/after-a-lost-shard.md",
-        ],
-        tempfile::tempdir().unwrap().path(),
-    );
-}
-
-#[test]
-fn a_member_runs_off_and_a_frozen_balance_is_released() {
-    follow(
-        &["crates/cli/tests/operators/pages/before-leaving.md", "docs/operate/leaving.md"],
-        tempfile::tempdir().unwrap().path(),
-    );
-}
 
 #[test]
 fn a_consortium_grows() {

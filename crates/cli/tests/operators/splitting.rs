@@ -1,70 +1,16 @@
 //! What a shard held before it was split, and what becomes of the halves afterwards.
 
-use std::collections::BTreeSet;
 use std::fs;
-use std::sync::Arc;
 
-use ledgerline_client::{Client, Error, Listing, Transaction, Verdict};
+use ledgerline_client::{Client, Listing, Transaction, Verdict};
 use ledgerline_cluster::Plan;
-use ledgerline_protocol::{Charter, Entry, Health, Key, SecretKey, ShardId, TableTerms};
+use ledgerline_protocol::{Health, Key, SecretKey};
 use ledgerline_storage::DataFolder;
 
-use crate::common::changes::{amend, commit, commit_ahead, until_in_force};
+use crate::common::changes::{amend, commit, commit_ahead};
 use crate::common::load::Load;
-use crate::common::{TestCluster, assert_fails_with, ledgerline, patiently, printed_by, replica};
-use crate::exchange::{Exchange, save, submit, write};
-
-const PARENT: ShardId = ShardId(0);
-const CHILD: ShardId = ShardId(1);
-
-const TABLES: &str = r#"
-[[tables]]
-pattern = "stay/{ward}/{patient}"
-kind = "record"
-group = ["patient"]
-read = ["anyone"]
-write = ["anyone"]
-indexes = { by_ward = "{ward}" }
-
-[[tables]]
-pattern = "purse/{member}"
-kind = "zero-sum"
-group = ["member"]
-read = ["anyone"]
-write = ["{member}"]
-credit = { insurer = 100, hospital = 100 }
-
-[[tables]]
-pattern = "rate/{name}"
-kind = "record"
-group = ["name"]
-everywhere = true
-read = ["anyone"]
-write = ["anyone"]
-"#;
-
-fn start(members: u16) -> TestCluster {
-    let mut plan = Plan::new(1, members);
-    plan.tables.extend(TableTerms::from_toml(TABLES).unwrap());
-    TestCluster::start(&plan)
-}
-
-async fn split(cluster: &mut TestCluster) -> Arc<Charter> {
-    let child = cluster.next_shard(PARENT).unwrap();
-    let chain = commit(cluster, |terms| terms.add_child(PARENT, child.clone())).await;
-    cluster.grow(chain.clone(), None).unwrap();
-    until_in_force(&chain).await;
-    cluster.wait_until_sealed();
-    chain
-}
-
-async fn fill(client: &Client, prefix: &str, count: usize) -> Vec<Key> {
-    let keys = Vec::from_iter((0..count).map(|it| Key::from(format!("{prefix}{it:04}"))));
-    for keys in keys.chunks(200) {
-        write(client, |it| keys.iter().for_each(|key| it.create(key, "old"))).await.unwrap();
-    }
-    keys
-}
+use crate::common::splits::{CHILD, PARENT, fill, split, start};
+use crate::common::{assert_fails_with, ledgerline, patiently, printed_by, replica};
 
 async fn assert_sound(client: &Client) {
     for shard in [PARENT, CHILD] {
@@ -74,57 +20,8 @@ async fn assert_sound(client: &Client) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn credit_limits_receipts_and_a_table_that_is_kept_everywhere_outlive_a_split() {
-    let mut cluster = start(8);
-    let (exchange, client) = (Exchange::open(&cluster).await, cluster.client(7).await);
-    let payers = futures::future::join_all((0..7).map(|it| cluster.client(it))).await;
-    let purse = |of: &Client| Key::from(format!("purse/{}", of.name()));
-    let pay = async |payer: &Client, amount: i64| {
-        let moves = [(purse(payer), -amount), (purse(&client), amount)];
-        write(payer, |it| moves.iter().for_each(|(key, amount)| it.add(key, *amount))).await
-    };
-    for (number, payer) in (0..).zip(&payers) {
-        pay(payer, 70).await.unwrap();
-        let claim = exchange.claim("r0", &format!("p{number}"), number);
-        exchange.cover(&claim.coverage(), true, 0).await;
-        save(&exchange.hospital, submit(&claim)).await.unwrap();
-    }
-    let (rates, stays) = (fill(&client, "rate/r", 8).await, fill(&client, "stay/a/p", 8).await);
-
-    let chain = split(&mut cluster).await;
-    for keys in [&Vec::from_iter(payers.iter().map(purse)), &rates, &stays] {
-        let halves = BTreeSet::from_iter(keys.iter().map(|it| chain.locate(it).unwrap().shard));
-        assert_eq!(halves, [PARENT, CHILD].into());
-    }
-    for payer in &payers {
-        assert!(matches!(pay(payer, 31).await, Err(Error::Denied(_))));
-        pay(payer, 30).await.unwrap();
-        assert!(matches!(pay(payer, 1).await, Err(Error::Denied(_))));
-    }
-    assert_eq!(patiently(|| client.counter(purse(&client))).await, Ok(700));
-
-    let snapshot = patiently(|| client.snapshot()).await.unwrap();
-    for key in rates.iter().chain(&stays) {
-        let Ok(Entry::Record { stamp, .. }) = snapshot.entry(key).await else { panic!("{key}") };
-        let proof = patiently(|| client.provenance(key, stamp)).await.unwrap();
-        assert!(proof.header.shards().eq([PARENT]));
-    }
-    write(&client, |it| rates.iter().for_each(|key| it.put(key, "new"))).await.unwrap();
-    for key in &rates {
-        assert_eq!(patiently(|| client.get(key)).await, Ok(Some("new".into())));
-    }
-
-    let [database, charter] =
-        [cluster.dir().join("m2.db"), cluster.charter_path()].map(|it| it.display().to_string());
-    let line =
-        ["mirror", &database, "--charter", &charter, "--as=m2", "--once", "--json", "--timeout=2m"];
-    let told: serde_json::Value = serde_json::from_str(&printed_by(&ledgerline(line))).unwrap();
-    assert_eq!([&told["records"], &told["missed_receipts"]], [7, 0]);
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn a_listing_of_several_pages_in_each_half_is_whole_before_the_sweep_and_after() {
-    let mut cluster = start(8);
+    let mut cluster = start(Plan::new(1, 8));
     let client = cluster.client(7).await;
     let (stays, ward) =
         (fill(&client, "stay/a/p", 2_400).await, Listing::new("stay.by_ward", ["a"]));
@@ -153,7 +50,7 @@ async fn a_listing_of_several_pages_in_each_half_is_whole_before_the_sweep_and_a
 
 #[tokio::test(flavor = "multi_thread")]
 async fn either_half_can_be_exported_from_a_backup_that_is_older_than_the_split() {
-    let mut cluster = start(8);
+    let mut cluster = start(Plan::new(1, 8));
     let stays = fill(&cluster.client(7).await, "stay/a/p", 40).await;
     cluster.wait_until_sealed();
     let paths =
@@ -184,7 +81,7 @@ async fn either_half_can_be_exported_from_a_backup_that_is_older_than_the_split(
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "it takes six changes to the charter, one after another"]
 async fn a_child_moves_to_other_operators_and_empty_disks_under_load() {
-    let mut cluster = start(12);
+    let mut cluster = start(Plan::new(1, 12));
     let load = Load::start(&cluster, 200).await;
     let stays = fill(&cluster.client(7).await, "stay/a/p", 400).await;
     split(&mut cluster).await;
@@ -220,7 +117,7 @@ async fn a_child_moves_to_other_operators_and_empty_disks_under_load() {
 /// Each seat that cannot is one fewer of the three sources that the rest of the child needs.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_childs_replica_that_loses_its_disk_during_the_notice_can_still_take_its_seed() {
-    let (mut cluster, victim) = (start(8), replica(1, 0));
+    let (mut cluster, victim) = (start(Plan::new(1, 8)), replica(1, 0));
     let child = cluster.next_shard(PARENT).unwrap();
     let chain = commit_ahead(&cluster, 3_600, |it| it.add_child(PARENT, child.clone())).await;
     cluster.grow(chain.clone(), None).unwrap();
@@ -252,7 +149,7 @@ async fn a_childs_replica_that_loses_its_disk_during_the_notice_can_still_take_i
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_seed_can_be_taken_again_until_every_seat_of_the_child_has_the_data() {
-    let (mut cluster, victim, absent) = (start(8), replica(1, 0), replica(1, 5));
+    let (mut cluster, victim, absent) = (start(Plan::new(1, 8)), replica(1, 0), replica(1, 5));
     let child = cluster.next_shard(PARENT).unwrap();
     let chain = commit(&cluster, |terms| terms.add_child(PARENT, child.clone())).await;
     // That seat leaves no seed, so its heir can have the data only from peers that have started.

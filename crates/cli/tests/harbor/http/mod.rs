@@ -2,7 +2,10 @@
 
 mod access;
 mod billing;
+mod console;
+mod contract;
 mod discretion;
+mod hostile;
 
 use crate::common::TestCluster;
 use crate::common::gateway::{Gateway, patiently};

@@ -1,11 +1,12 @@
 //! A mirror beside its member's own tables, its twin, and changes to its member's role.
 
-use ledgerline_protocol::Terms;
+use ledgerline_protocol::{Level, Levels, MemberId, Terms};
 
 use super::databases::query;
 use super::{Setting, catch_up_all, plan};
 use crate::common::changes::amend;
-use crate::common::{ledgerline, printed_by};
+use crate::common::{TestCluster, ledgerline, printed_by};
+use crate::exchange::harbor_plan;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn what_was_written_while_its_member_could_read_only_some_of_it_is_loaded_afterwards() {
@@ -58,4 +59,29 @@ async fn once_ends_when_a_twin_has_done_its_work() {
     query(&mirror.database, "UPDATE mirror SET place = json_set(place, '$.epoch', 1000000)")
         .unwrap();
     assert_eq!(mirror.catch_up(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_build_that_is_too_old_for_the_charter_says_to_upgrade() {
+    let mut cluster = TestCluster::create(&harbor_plan(1, 8));
+    for replica in cluster.replicas() {
+        cluster.set_subcommand(replica, vec!["replica".into(), "--test-as-next-build".into()]);
+    }
+    cluster.client_levels = Levels::WITH_TRIAL;
+    let cluster = cluster.serving();
+    amend(&cluster, |terms| terms.level = Level::TRIAL).await;
+
+    let paths = [
+        cluster.dir().join("old.db"),
+        cluster.charter_path(),
+        cluster.member_key_path(MemberId(6)),
+    ];
+    let [database, charter, key] = paths.each_ref().map(|it| it.to_str().unwrap());
+    let output = ledgerline(["mirror", database, "--charter", charter, "--key", key]);
+    let said = String::from_utf8_lossy(&output.stderr);
+    let error = said.lines().find(|line| line.starts_with("error:"));
+    assert!(
+        error.is_some_and(|it| it.contains("so upgrade it to one that speaks level 9999")),
+        "{said}"
+    );
 }

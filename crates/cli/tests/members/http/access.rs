@@ -2,18 +2,17 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::Write;
-use std::net::TcpStream;
 use std::process::Command;
 
 use ledgerline_cluster::Plan;
 use ledgerline_protocol::MemberId;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use super::{Gateway, patiently, succeed};
+use crate::common::callers::{access_log, put};
 use crate::common::issuer::Issuer;
-use crate::common::{BINARY, TestCluster, eventually, examples, replica};
+use crate::common::{BINARY, TestCluster, eventually, replica};
 
 const INSURER: MemberId = MemberId(0);
 const HOSPITAL: MemberId = MemberId(7);
@@ -29,15 +28,6 @@ fn ask(gateway: &Gateway, token: &str) -> (u16, String) {
     let (status, body) = gateway.call("/v1/activity", &["--oauth2-bearer", token]);
     let body: Value = serde_json::from_str(&body).unwrap();
     (status, body["detail"].as_str().unwrap_or_default().into())
-}
-
-pub fn access_log(gateway: &Gateway) -> Vec<Value> {
-    let text = fs::read_to_string(gateway.file("access.log")).unwrap();
-    text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
-}
-
-pub fn put(key: &str) -> Value {
-    json!({"writes": [{"op": "put", "key": format!("rec/r0/g/{key}"), "value": {"text": "x"}}]})
 }
 
 #[test]
@@ -91,23 +81,6 @@ fn a_feed_ends_with_its_token() {
         let (status, events) = gateway.call("/v1/feed?prefix=rec/r0/", &flags);
         status == 200 && events.contains("event: problem") && events.contains("has expired")
     });
-}
-
-#[test]
-fn it_speaks_only_tls_and_says_so_in_its_links() {
-    let (_cluster, _issuer, gateway) = start();
-    for version in [&["--tlsv1.2", "--tls-max", "1.2"][..], &["--tlsv1.3"]] {
-        assert_eq!(gateway.call("/healthz", version).0, 200);
-    }
-    let address = gateway.url.strip_prefix("https://").unwrap();
-    let mut plain = Command::new("curl");
-    plain.args(["--silent", "--noproxy", "*", &format!("http://{address}/healthz")]);
-    assert!(!plain.output().unwrap().status.success());
-
-    let mut stalled = TcpStream::connect(address).unwrap();
-    stalled.write_all(&[0x16, 3, 1]).unwrap();
-    let found = patiently(|| gateway.get("/fhir/Claim"));
-    assert!(found["link"][0]["url"].as_str().unwrap().starts_with(&gateway.url), "{found}");
 }
 
 #[test]
@@ -213,35 +186,4 @@ fn every_saved_transaction_is_in_the_log_while_strangers_knock_and_replicas_fail
     assert!(!saved.is_empty());
     assert_eq!(saved, logged.map(Value::to_string).collect());
     assert!((1..=1 + began.elapsed().as_secs()).contains(&(lines("rejected").count() as u64)));
-}
-
-#[test]
-fn the_guide_prints_what_it_shows_and_no_log_names_a_patient() {
-    let (cluster, issuer, insurer) = start();
-    let offer = json!({"hospital": "m7", "fees_cents": {"73721": 120_000}});
-    patiently(|| insurer.post("/harbor/offer", &offer));
-    patiently(|| insurer.post("/harbor/enrol", &json!({"region": "r0", "patient": "lovelace"})));
-    let hospital = issuer.gateway(&cluster, HOSPITAL);
-    patiently(|| hospital.post("/harbor/accept", &json!({"insurer": "m0"})));
-
-    let (url, authority) = (issuer.url(), issuer.file("ca.crt"));
-    let variables = [
-        ("URL", &*hospital.url),
-        ("ISSUER", &url),
-        ("CURL_CA_BUNDLE", &authority),
-        ("no_proxy", "*"),
-    ];
-    examples::check("docs/build/access.md", hospital.dir.path(), &variables);
-
-    hospital.get("/fhir/Claim/r0.lovelace.m7.m0.1");
-    hospital.post("/harbor/submit", &json!({"lovelace": 1}));
-    hospital.call("/v1/get?key=lovelace", &["--oauth2-bearer", "lovelace"]);
-    hospital.call("/v1/get", &["-X", "lovelace"]);
-    for name in ["access.log", "log"] {
-        let log = fs::read_to_string(hospital.file(name)).unwrap();
-        assert!(log.contains("/fhir/Claim/{id}"), "{log}");
-        for secret in ["lovelace", "claim/r0", "billed", "eyJ"] {
-            assert!(!log.contains(secret), "{secret} is in:\n{log}");
-        }
-    }
 }

@@ -1,36 +1,14 @@
 //! The console, in a real browser.
 
-use std::fs;
-use std::io::Write;
-use std::process::Command;
-
 use ledgerline_cluster::Plan;
 use ledgerline_protocol::{MemberId, ShardId};
 use serde_json::json;
 
-use super::access::put;
-use super::{Gateway, Running, patiently, succeed};
+use super::{Gateway, patiently, succeed};
+use crate::common::callers::put;
 use crate::common::issuer::Issuer;
 use crate::common::tools::browser;
-use crate::common::{BINARY, TestCluster, eventually};
-
-#[test]
-fn in_the_demo_claims_go_on_settling_when_a_replica_is_killed_and_another_lies() {
-    let mut python = browser("members/http/console.py");
-    let (temporary, out) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    let mut command = Command::new(BINARY);
-    command.args(["demo", "--shards", "2", "--stay", "--out"]).arg(out.path());
-    let mut demo = Running::start(command.env("TMPDIR", temporary.path()));
-    let address = demo.wait_to_hear("The console is at");
-    demo.wait_to_hear("Press Enter");
-
-    succeed(python.arg(address));
-
-    demo.0.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
-    demo.wait_to_hear("The cluster is stopped");
-    assert!(demo.0.wait().unwrap().success());
-    assert_eq!(fs::read_dir(&temporary).unwrap().count(), 0);
-}
+use crate::common::{TestCluster, eventually};
 
 fn play(scene: &str, gateway: &Gateway, arguments: &[&str]) {
     let address = format!("{}/#token={}", gateway.url, gateway.token);

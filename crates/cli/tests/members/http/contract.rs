@@ -2,49 +2,14 @@
 
 use std::fs;
 
-use super::{Gateway, cluster_with_liars, succeed, tool};
+use super::{Gateway, cluster_with_liars};
 use crate::common::examples;
-
-const SETTINGS: &str = r#"
-# A feed that is not told to end never does.
-parameters."query.once" = "true"
-
-# It sends one Idempotency-Key with many bodies.
-[[operations]]
-include-path = "/v1/commit"
-checks.positive_data_acceptance.expected-statuses = ["2xx", "401", "403", "404", "409", "422", "5xx"]
-
-# Each run waits for a seal.
-[[operations]]
-include-path = "/harbor/run"
-generation.max-examples = 10
-"#;
-
-/// Returns its report.
-fn schemathesis(document: &str, flags: &[&str]) -> String {
-    let mut schemathesis = tool("schemathesis");
-    let cluster = cluster_with_liars();
-    let gateway = Gateway::start(&cluster);
-    fs::write(gateway.file("schemathesis.toml"), SETTINGS).unwrap();
-    schemathesis.current_dir(&gateway.dir).arg("run").arg(format!("{}{document}", gateway.url));
-    schemathesis.arg("--header").arg(format!("Authorization: Bearer {}", gateway.token));
-    schemathesis.args(["--checks", "all", "--max-examples", "100", "--seed", "1"]).args(flags);
-    schemathesis.args(["--request-timeout", "60", "--suppress-health-check", "too_slow"]);
-    succeed(schemathesis.env("NO_PROXY", "*"))
-}
+use crate::common::schemas::schemathesis;
 
 #[test]
 fn it_passes_every_check_of_schemathesis() {
-    let report = schemathesis("/openapi.json", &[]);
+    let report = schemathesis(&cluster_with_liars(), "/openapi.json", "", &[]);
     assert!(report.contains("Tested: 16"), "{report}");
-}
-
-/// Their schemas cannot say all that makes a request well formed, such as what a procedure is.
-#[test]
-fn the_routes_for_claims_take_nothing_and_give_nothing_that_their_document_rules_out() {
-    let report =
-        schemathesis("/harbor/openapi.json", &["--exclude-checks", "positive_data_acceptance"]);
-    assert!(report.contains("Tested: 15"), "{report}");
 }
 
 #[test]

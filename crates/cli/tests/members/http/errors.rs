@@ -1,52 +1,14 @@
 //! Who is let in, and what callers are told when things go wrong.
 
-use std::fs;
 use std::time::SystemTime;
 
 use ledgerline_cluster::Plan;
 use ledgerline_gateway::json::Base64;
 use ledgerline_protocol::{ConsortiumId, Digest, Header, MemberId, ShardId};
-use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 use super::{Gateway, patiently};
 use crate::common::{TestCluster, eventually, replica};
-
-#[test]
-fn nothing_about_the_data_is_served_without_the_token_and_replicas_cannot_be_controlled() {
-    let cluster = TestCluster::start(&Plan::default());
-    let mut gateway = Gateway::start(&cluster);
-    let document = gateway.get("/openapi.json");
-    let mut routes = vec![("/harbor/history".to_owned(), "GET".to_owned())];
-    for (path, methods) in document["paths"].as_object().unwrap() {
-        let methods = methods.as_object().unwrap().keys();
-        routes.extend(methods.map(|method| (path.clone(), method.to_uppercase())));
-    }
-    routes.retain(|(path, _)| path != "/healthz" && path != "/readyz");
-    assert_eq!(routes.len(), 15);
-
-    let token = &gateway.token;
-    let wrong = ["".into(), "Bearer ".into(), format!("Bearer {token}0"), format!("Basic {token}")];
-    for ((path, method), wrong) in routes.iter().flat_map(|it| wrong.iter().map(move |w| (it, w))) {
-        let header = format!("Authorization: {wrong}");
-        assert_eq!(gateway.call(path, &["-X", method, "-H", &header]).0, 401, "{path} {header}");
-    }
-
-    let order = json!({"replica": "s0-0", "action": "kill"});
-    assert_eq!(gateway.post("/playground/replica", &order)["status"], 404);
-
-    let huge = gateway.file("huge");
-    fs::write(&huge, vec![b' '; 17 << 20]).unwrap();
-    let answer = gateway.json("/v1/commit", &["--json", &format!("@{}", huge.display())]);
-    assert_eq!(answer["type"], "urn:ledgerline:too-large");
-    // It has 4 MB, and would take a hundred times that once it was parsed.
-    fs::write(&huge, format!(r#"{{"writes":[{}0]}}"#, r#"{"a":0},"#.repeat(500_000))).unwrap();
-    let answer = gateway.json("/v1/commit", &["--json", &format!("@{}", huge.display())]);
-    assert_eq!(answer["type"], "urn:ledgerline:too-large");
-
-    kill_process(Pid::from_child(&gateway.process.0), Signal::TERM).unwrap();
-    assert!(gateway.process.0.wait().unwrap().success());
-}
 
 #[test]
 fn an_unknown_outcome_can_be_asked_for_later_and_an_unavailable_commit_has_no_effect() {

@@ -13,7 +13,7 @@ use ledgerline_cluster::Plan;
 
 use crate::common::TestCluster;
 use crate::common::gateway::{Gateway, Running, patiently};
-use crate::common::tools::{repository, succeed, tool};
+use crate::common::tools::{repository, succeed};
 
 fn cluster_with_liars() -> TestCluster {
     let kinds = ["forge", "equivocate"];

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use ledgerline_client::{Client, Error, KeyRange, ShardId, Transaction};
 use ledgerline_cluster::Plan;
-use ledgerline_protocol::{Hasher, encode};
+use ledgerline_protocol::{Hasher, Kind, TableTerms, encode};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use super::{Desk, Running};
+use crate::common::unchecked::write;
 use crate::common::{eventually, patiently};
-use crate::exchange::write;
 
 /// A line that is saved twice shows in the account, and one that is lost in both.
 fn payment(number: usize) -> String {
@@ -63,18 +63,17 @@ async fn an_import_that_is_killed_again_and_again_saves_each_line_once() {
 
 #[test]
 fn an_import_stops_at_the_line_that_is_wrong_and_goes_on_once_it_is_mended() {
-    let desk = Desk::with_liars();
+    let own =
+        TableTerms::new("own/{region}/{member}", Kind::Record, &["member"]).in_region("region");
+    let plan =
+        Plan::new(2, 8).with_application(vec![own.read_by(&["anyone"]).written_by(&["{member}"])]);
+    let desk = Desk::new(&plan.with_liars(|_| "forge".into()));
     desk.said("put once/r0/g/taken first --create");
     let mut lines: Vec<String> = (0..1_500).map(payment).collect();
     let wrong = [
         (1, "{\"key\": \n".into(), 1, "it is not JSON"),
         (300, "{\"key\": \"rec/r0/g/x\", \"valu\": 1}\n".into(), 1, "unknown field `valu`"),
-        (
-            501,
-            record("coverage/r0/~AAAAAAAAAAAAAAAAAAAAAA/m1", "mine"),
-            5,
-            "denied: this member may not write",
-        ),
+        (501, record("own/r0/m1", "mine"), 5, "denied: this member may not write"),
         (777, record("once/r0/g/taken", "second"), 4, "not saved: a record that it creates"),
         (1_000, record("rec/r0/g/x", &"x".repeat(2 << 20)), 5, "denied: a key, a value or the"),
         (1_500, "x".repeat(9 << 20), 1, "it is longer than"),

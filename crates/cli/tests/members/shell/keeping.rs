@@ -7,10 +7,9 @@ use std::process::{Command, Output};
 use ledgerline_cluster::Plan;
 
 use super::Desk;
+use crate::common::shell::{GATEWAY, compile_disk};
 use crate::common::tools::succeed;
 use crate::common::{BINARY, assert_fails_with};
-
-const GATEWAY: &str = "gateway --charter cluster/charter.toml --key cluster/keys/m0.key --listen 127.0.0.1:0 --access-log";
 
 #[test]
 fn a_receipt_is_not_replaced_by_a_weaker_proof() {
@@ -55,25 +54,6 @@ fn a_kept_file_is_replaced_only_by_one_that_is_on_disk() {
     let mut gateway = desk.command(&format!("{GATEWAY} access.log"));
     let output = gateway.env("LD_PRELOAD", desk.file("unsynced.so")).output();
     assert_fails_with(&output.unwrap(), "cannot write the access log");
-}
-
-#[test]
-fn no_file_is_said_to_be_written_until_its_name_is_on_disk() {
-    let desk = Desk::new(&Plan::default());
-    compile_disk(&desk, include_str!("unsynced_names.c"));
-    desk.said("put rec/r0/g/1 x");
-    for (words, failure) in [
-        ("export rec/r0/g --out copy", "cannot write copy"),
-        ("x12 remit paid.835", "cannot write paid.835"),
-        (&format!("{GATEWAY} new.log"), "cannot write the access log"),
-        ("keygen new.key", "cannot make new.key"),
-        ("watch rec --once --cursor place", "cannot write place"),
-    ] {
-        let output = desk.command(words).env("LD_PRELOAD", desk.file("unsynced.so")).output();
-        assert_fails_with(&output.unwrap(), failure);
-    }
-    desk.said("x12 remit /dev/null");
-    desk.said("x12 remit /dev/stdout");
 }
 
 /// A service reads the charter as a user of its own, and root may have any umask.
@@ -133,10 +113,4 @@ fn commands_that_replace_one_file_at_once_leave_each_others_drafts_alone() {
     let fetch = || desk.said("charter fetch --charter charter.toml --key cluster/keys/m0.key");
     std::thread::scope(|scope| (0..8).for_each(|_| drop(scope.spawn(fetch))));
     assert_eq!(fs::read_to_string(desk.file("charter.toml.new")).unwrap(), "another's");
-}
-
-fn compile_disk(desk: &Desk, source: &str) {
-    desk.write("unsynced.c", source);
-    let flags = ["-shared", "-fPIC", "-o", "unsynced.so", "unsynced.c"];
-    succeed(Command::new("cc").args(flags).current_dir(&desk.folder));
 }

@@ -2,38 +2,16 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
-use std::process::{Command, Output};
-use std::sync::Arc;
 
 use ledgerline_client::{Client, Transaction, read_charter};
 use ledgerline_cluster::Plan;
-use ledgerline_protocol::{
-    Charter, Kind, MemberId, MemberTerms, SecretKey, ShardId, TableTerms, Terms,
-};
+use ledgerline_protocol::{Kind, MemberId, MemberTerms, SecretKey, ShardId, TableTerms};
 
 use crate::common::changes::{self, now};
 use crate::common::direct::Direct;
 use crate::common::lying::contradiction;
-use crate::common::{BINARY, TestCluster, eventually, patiently, replica};
-
-/// Returns once it governs, with a file that holds it.
-async fn amend(cluster: &TestCluster, edit: impl Fn(&mut Terms)) -> (Arc<Charter>, PathBuf) {
-    let (chain, path) = (changes::amend(cluster, edit).await, cluster.dir().join("newest.toml"));
-    fs::write(&path, chain.to_toml()).unwrap();
-    (chain, path)
-}
-
-fn run(cluster: &TestCluster, charter: &Path, words: &str) -> Output {
-    cluster.set_charter_file_back();
-    let mut command = Command::new(BINARY);
-    command.args(words.split(' ')).arg("--charter").arg(charter);
-    command.arg("--key").arg(cluster.member_key_path(MemberId(0))).output().unwrap()
-}
-
-fn said(output: &Output) -> String {
-    String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into()
-}
+use crate::common::older_charter::{amend, run, said};
+use crate::common::{TestCluster, eventually, patiently, replica};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn status_names_a_newcomers_stranded_transaction_and_does_not_crash() {
@@ -85,24 +63,6 @@ async fn status_does_not_blame_a_seats_former_operator() {
 
     let with_older = said(&run(&cluster, &cluster.charter_path(), "status"));
     assert!(with_older.contains("run by m7, signed both"), "{with_older}");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_write_that_the_charter_in_force_allows_is_not_denied() {
-    let cluster = TestCluster::start(&Plan::default());
-    let (_, newest) = amend(&cluster, |terms| {
-        let table = TableTerms::new("finding/{id}", Kind::Record, &["id"]);
-        terms.tables.push(table.read_by(&["anyone"]).written_by(&["anyone"]));
-        let (name, role) = ("ginkgo".into(), "hospital".into());
-        terms.members.push(MemberTerms { name, role, key: SecretKey::from_seed([1; 32]).public() });
-    })
-    .await;
-    let commands = ["put finding/1 x", "get finding/1", "claim contract ginkgo 73721=1200"];
-    assert!(commands.iter().all(|words| run(&cluster, &newest, words).status.success()));
-
-    let outputs = commands.map(|words| run(&cluster, &cluster.charter_path(), words));
-    let firsts = outputs.each_ref().map(|it| said(it).lines().next().map(String::from));
-    assert!(outputs.iter().all(|it| it.status.success()), "{firsts:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

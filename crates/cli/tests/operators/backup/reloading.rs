@@ -14,10 +14,10 @@ use ledgerline_transport::courier::deliver;
 
 use super::take;
 use crate::common::changes::{add_findings, amend};
+use crate::common::unchecked::write;
 use crate::common::{
     BINARY, PATIENCE, TestCluster, assert_fails_with, patiently, printed_by, replica,
 };
-use crate::exchange::write;
 
 /// m0 is the loader. The tables are not Harbor's, though one has the name of one of those.
 fn open_for_loading() -> Plan {

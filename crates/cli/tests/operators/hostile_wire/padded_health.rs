@@ -17,8 +17,8 @@ use ledgerline_protocol::{
 use ledgerline_server::{Config, Intercept};
 use ledgerline_transport::{Endpoint, Event, read_key};
 
+use crate::common::unchecked::write;
 use crate::common::{BINARY, TestCluster, eventually, replica};
-use crate::exchange::write;
 
 /// Each takes two fields, and a message may have 524,288.
 const NAMED: usize = 260_000;

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_harbor::account_key;
 use ledgerline_protocol::lists::{CHARTER_ENTRIES, PATH_SIBLINGS};
 use ledgerline_protocol::{
     Batch, Decision, Endorsement, Finding, Party, Peer, Position, Proposal, Reply, Show, Signature,
@@ -11,6 +10,7 @@ use ledgerline_protocol::{
 
 use super::*;
 use crate::common::lying::{ack_of_no, viewpoint};
+use crate::common::{account_of, with_accounts};
 
 /// As many as the exchange has. The honest member is the first after the crowd.
 const MEMBERS: u16 = 340;
@@ -75,7 +75,7 @@ fn reading(keys: impl Iterator<Item = String>) -> Draft {
 
 /// Cents for the honest member, which only four replicas hear of.
 fn hide_a_credit(wires: &mut Wires, turn: usize) {
-    let name = |member| account_key(&wires.cluster.charter().member(member).name);
+    let name = |member| account_of(&wires.cluster.charter().member(member).name);
     let adds = [(name(in_turn(turn)), Write::Add(-1)), (name(MemberId(CROWD)), Write::Add(1))];
     let draft = Draft { writes: adds.into(), ..Draft::default() };
     wires.prepare(&draft, in_turn(turn), now(), &some(4, turn));
@@ -212,8 +212,9 @@ fn assert_harmless(
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "it is timed, and takes two minutes"]
 async fn a_crowd_and_a_liar_that_mix_their_attacks_pause_no_one_and_fill_no_memory() {
-    let cluster =
-        &TestCluster::start(&with_tariffs(Plan::new(1, MEMBERS).with_liars(|_| "mixed".into())));
+    let cluster = &TestCluster::start(&with_tariffs(
+        with_accounts(Plan::new(1, MEMBERS)).with_liars(|_| "mixed".into()),
+    ));
     let (honest, range) = (cluster.client(CROWD).await, lay_out_a_dear_page(cluster).await);
     let witness = honest_replicas(cluster).next().unwrap();
     let rows = Direct::connect(cluster, HOSTILE).scan(witness, range.prefix.as_str());
@@ -250,7 +251,8 @@ async fn a_crowd_and_a_liar_that_mix_their_attacks_pause_no_one_and_fill_no_memo
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "it is timed, and takes a minute"]
 async fn a_crowd_that_deserts_the_largest_parts_as_fast_as_it_may_pauses_no_one() {
-    let cluster = &TestCluster::start(&Plan::new(1, MEMBERS).with_liars(|_| "mixed".into()));
+    let cluster =
+        &TestCluster::start(&with_accounts(Plan::new(1, MEMBERS)).with_liars(|_| "mixed".into()));
     let honest = cluster.client(CROWD).await;
     let attacks =
         [0, 1, 2, 3].map(|it| every(1, move |wires, turn| fill_the_room(wires, 4 * turn + it)));
@@ -262,7 +264,8 @@ async fn a_crowd_that_deserts_the_largest_parts_as_fast_as_it_may_pauses_no_one(
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "it is timed"]
 async fn a_crowd_that_deserts_the_largest_parts_leaves_no_outcome_of_a_bulk_load_unknown() {
-    let cluster = &TestCluster::start(&Plan::new(1, MEMBERS).with_liars(|_| "mixed".into()));
+    let cluster =
+        &TestCluster::start(&with_accounts(Plan::new(1, MEMBERS)).with_liars(|_| "mixed".into()));
     let (honest, loader) = (cluster.client(CROWD).await, cluster.client(CROWD + 1).await);
     let load = |group: usize| {
         let loader = loader.clone();

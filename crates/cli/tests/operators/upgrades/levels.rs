@@ -99,14 +99,9 @@ async fn replicas_upgrade_in_turn_and_the_level_rises_with_no_failed_call() {
 }
 
 fn the_old_build_touches_nothing(cluster: &mut TestCluster, replica: ReplicaId) {
-    for command in [
-        "get rec/r0/level/x",
-        "put rec/r0/level/x y",
-        "status",
-        "charter fetch",
-        "watch rec",
-        "mirror old.db",
-    ] {
+    for command in
+        ["get rec/r0/level/x", "put rec/r0/level/x y", "status", "charter fetch", "watch rec"]
+    {
         let output =
             run(cluster, &format!("ledgerline {command} --charter charter.toml --key keys/m6.key"));
         let said = String::from_utf8_lossy(&output.stderr);

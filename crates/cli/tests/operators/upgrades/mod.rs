@@ -1,6 +1,5 @@
 //! Changing the build: restarting replicas in turn, and meeting a disk or a peer of another format.
 
-mod format6;
 mod levels;
 
 use std::fs;

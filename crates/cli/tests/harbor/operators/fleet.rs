@@ -5,11 +5,12 @@ use std::path::Path;
 use std::process::{Command, Output, Stdio};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use ledgerline_cluster::{Cluster, Plan};
+use ledgerline_cluster::Cluster;
 use serde_json::Value;
 use tempfile::tempdir;
 
 use crate::common::{BINARY, TestCluster, assert_fails_with};
+use crate::exchange::harbor_plan;
 
 /// It has no raids, whose number of transactions depends on how they are answered.
 const WORKLOAD: &str = "--rate 40 --seconds 3 --hostile-percent 10 --patients 1000 --backlog 200 \
@@ -63,7 +64,7 @@ fn slices_that_never_talk_add_up_to_one_audited_run() {
     let dir = tempdir().unwrap();
     let dir = dir.path();
     // It is never started, and only keeps some ports free.
-    let ports = TestCluster::create(&Plan::default());
+    let ports = TestCluster::create(&harbor_plan(1, 8));
     let address = |replica| ports.charter().replica(replica).address.clone();
     write_topology(dir, &ports.replicas().into_iter().map(address).collect::<Vec<_>>());
     last_line(run(dir, "dev --topology topology.toml --dir fleet"));

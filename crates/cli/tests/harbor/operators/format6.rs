@@ -19,8 +19,7 @@ use crate::common::{
     BINARY, assert_fails_with, contents_of, eventually, files_in, printed_by, replica,
 };
 
-const ARCHIVE: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operators/upgrades/format6.tar.xz");
+const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/harbor/operators/format6.tar.xz");
 
 /// The charter's ports are fixed, so whoever starts its replicas first binds this one.
 const TURNS: &str = "127.0.0.1:9599";

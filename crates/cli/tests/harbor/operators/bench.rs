@@ -5,13 +5,14 @@ use std::io::BufReader;
 use std::path::Path;
 use std::process::{Command, Output, Stdio};
 
-use ledgerline_cluster::{Cluster, Plan};
+use ledgerline_cluster::Cluster;
 use ledgerline_history::{History, Outcome, Trace, Workload, generate};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::{TempDir, tempdir};
 
 use crate::common::{BINARY, TestCluster, assert_fails_with, eventually, files_in};
+use crate::exchange::harbor_plan;
 
 /// Keys that outside tools depend on.
 const KEYS: [&str; 15] = [
@@ -243,7 +244,7 @@ fn a_bad_trace_is_refused_with_its_reason() {
 /// An outsider changes a key after the benchmark has loaded it, and before it is read back.
 #[tokio::test]
 async fn a_write_that_the_audit_cannot_account_for_fails_the_run() {
-    let (dir, cluster) = (tempdir().unwrap(), TestCluster::start(&Plan::default()));
+    let (dir, cluster) = (tempdir().unwrap(), TestCluster::start(&harbor_plan(1, 8)));
     let trace = r#"{"trace": 1, "name": "tampered", "members": 6, "regions": 1}
 {"load": "rec/r0/a/b", "size": 50}
 {"id": 1, "at_us": 600000000, "member": 0, "steps": [[["update", "rec/r0/a/b", 50]]]}"#;

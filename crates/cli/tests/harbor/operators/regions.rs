@@ -19,7 +19,7 @@ use ledgerline_storage::VoteLog;
 
 use crate::common::direct::Direct;
 use crate::common::{TestCluster, eventually, files_in, patiently};
-use crate::exchange::{Exchange, adjudicate, pay, save, submit, write};
+use crate::exchange::{Exchange, adjudicate, harbor_plan, pay, save, submit, write};
 
 /// Shard `n` is alone in region `n`. All of its keys hold the first marker, its values the second.
 const MARKERS: [[&str; 2]; 2] = [
@@ -214,7 +214,7 @@ async fn a_regions_keys_and_values_are_in_its_own_traffic_and_disks_and_no_other
     // Without encryption or pseudonyms, which would hide a marker that had left its region.
     let tables =
         [ledgerline_harbor::claims_tables(false), ledgerline_cluster::trace_tables()].concat();
-    let cluster = TestCluster::create(&Plan { tables, ..Plan::new(2, 8) });
+    let cluster = TestCluster::create(&Plan { tables, ..harbor_plan(2, 8) });
     let replicas = cluster.replicas();
     let tapped: Vec<_> = replicas.iter().map(|replica| Tapped::start(&cluster, *replica)).collect();
     cluster.wait_until_sealed_by(&replicas);

@@ -8,14 +8,14 @@ use std::time::Duration;
 use ledgerline_client::{
     Client, Error, Feed, Listing, Options, Outcome, Start, Transaction, Verdict,
 };
-use ledgerline_cluster::{LiarSeat, Plan};
+use ledgerline_cluster::LiarSeat;
 use ledgerline_protocol::{Key, ShardId, ShardTerms, TableTerms, Verifier};
 use tokio::task::JoinHandle;
 
 use crate::common::changes::{commit, until_in_force};
 use crate::common::load::{Failure, Load};
 use crate::common::{PATIENCE, TestCluster, ledgerline, patiently, printed_by, replica};
-use crate::exchange::{Exchange, save, submit};
+use crate::exchange::{Exchange, harbor_plan, save, submit};
 
 const STAYS: &str = r#"
 [[tables]]
@@ -29,7 +29,7 @@ indexes = { by_ward = "{ward}" }
 "#;
 
 fn start() -> TestCluster {
-    let mut plan = Plan::default().with_liars(|_| "mixed".into());
+    let mut plan = harbor_plan(1, 8).with_liars(|_| "mixed".into());
     plan.tables.extend(TableTerms::from_toml(STAYS).unwrap());
     TestCluster::start(&plan)
 }
