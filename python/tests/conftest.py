@@ -1,6 +1,7 @@
 import shutil
 import uuid
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 from clusters import Cluster, running
@@ -14,6 +15,13 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     with running(folder, shards=2) as cluster:
         yield cluster
     shutil.rmtree(folder / "data")
+
+
+@pytest.fixture
+def own_cluster(tmp_path: Path) -> Iterator[Cluster]:
+    with running(tmp_path / "cluster", shards=1) as cluster:
+        yield cluster
+    shutil.rmtree(cluster.folder / "data")
 
 
 @pytest.fixture(scope="session")

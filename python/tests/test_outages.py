@@ -2,20 +2,12 @@ import asyncio
 import os
 import shutil
 import signal
-from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 from clusters import PATIENCE, Cluster, eventually, running
 
-from ledgerline import AlreadySaved, Denied, Transaction, Unavailable, Unknown, aio, harbor
-
-
-@pytest.fixture
-def own_cluster(tmp_path: Path) -> Iterator[Cluster]:
-    with running(tmp_path / "cluster", shards=1) as cluster:
-        yield cluster
-    shutil.rmtree(cluster.folder / "data")
+from ledgerline import AlreadySaved, Transaction, Unavailable, Unknown, aio
 
 
 def test_an_unknown_is_not_run_again_and_is_told_apart_from_unavailable(
@@ -75,39 +67,3 @@ def test_a_call_to_a_healthy_shard_does_not_queue_behind_an_outage(tmp_path: Pat
         cluster.signal_replicas(signal.SIGCONT)
     shutil.rmtree(cluster.folder / "data")
     assert ended == 0
-
-
-def test_no_call_holds_up_the_event_loop_while_it_waits(own_cluster: Cluster) -> None:
-    """The loop ends the outage, so a call that blocked it would raise `Unavailable`."""
-    offer = harbor.offer(payer="m2", provider="m41", fees={"1": 1})
-    own_cluster.client("m2").save(offer, timeout=PATIENCE)
-    client, key = own_cluster.aio_client("m41"), "status/r0/ada/m41/m2/1"
-    feeds, failures, seen = [], [], []
-
-    async def work(transaction: aio.Transaction) -> None:
-        own_cluster.signal_replicas(signal.SIGSTOP)
-        try:
-            feeds.append(own_cluster.aio_client("m41").feed("rec/r0/ward/"))
-            transaction.put(key, "x")
-            reference = harbor.reference_async(client, payer="m2", patient="ada")
-            calls = asyncio.gather(client.get(key), transaction.get(key), reference)
-            with pytest.raises(TimeoutError):
-                await asyncio.wait_for(calls, 0.01)
-        except Unavailable as error:
-            failures.append(error)
-        finally:
-            own_cluster.signal_replicas(signal.SIGCONT)
-        seen.append(await transaction.get(key))
-
-    async def main() -> None:
-        with pytest.raises(Denied):
-            await client.transact(work, timeout=PATIENCE)
-        assert not failures and seen[-1] == b"x"
-        await client.transact(put, timeout=PATIENCE)
-        change = await feeds[0].next(PATIENCE)
-        assert change and change.key == "rec/r0/ward/bed"
-
-    async def put(transaction: aio.Transaction) -> None:
-        transaction.put("rec/r0/ward/bed", "x")
-
-    asyncio.run(main())

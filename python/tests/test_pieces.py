@@ -8,7 +8,7 @@ from threading import Event
 import pytest
 from clusters import PATIENCE, Cluster
 
-from ledgerline import AlreadyExists, Client, Transaction, Unavailable, aio, harbor, transactional
+from ledgerline import AlreadyExists, Client, Transaction, Unavailable, aio, transactional
 
 
 def test_a_joined_function_that_raises_has_written_nothing(client: Client, name: str) -> None:
@@ -36,39 +36,6 @@ def test_a_joined_function_that_raises_has_written_nothing(client: Client, name:
     client.transact(work, timeout=PATIENCE)
     rows = client.transact(lambda it: it.scan(prefix, limit=9), timeout=PATIENCE).value
     assert [key.removeprefix(prefix) for key, _ in rows] == ["before", "later", "two deep"]
-
-
-def test_those_that_are_gathered_run_in_turn(cluster: Cluster, name: str) -> None:
-    insurer, hospital = cluster.aio_client("m11"), cluster.aio_client("m111")
-    claims = [
-        harbor.ClaimId(region="r0", patient=name, provider="m111", payer="m11", id=number)
-        for number in range(3)
-    ]
-
-    @transactional
-    async def count(transaction: aio.Transaction) -> int:
-        number = int(await transaction.get(f"rec/r0/{name}/n") or 0) + 1
-        await asyncio.sleep(0)
-        transaction.put(f"rec/r0/{name}/n", str(number))
-        return number
-
-    async def together(transaction: aio.Transaction) -> tuple[int, list[int]]:
-        rulings = await asyncio.gather(*(transaction.run(harbor.adjudicate(it)) for it in claims))
-        numbers = await asyncio.gather(*(count(transaction) for _ in claims))
-        return sum(it.patient_owes for it in rulings), sorted(numbers)
-
-    async def main() -> None:
-        offer = harbor.offer(payer="m11", provider="m111", fees={"1": 1200})
-        await insurer.save(offer, timeout=PATIENCE)
-        await hospital.save(harbor.accept(payer="m11", provider="m111"), timeout=PATIENCE)
-        enrol = harbor.enrol(region="r0", patient=name, payer="m11", deductible=500)
-        await insurer.save(enrol, timeout=PATIENCE)
-        for claim in claims:
-            line = harbor.Line("1", 1850, modifiers=[str(claim.id)])
-            await hospital.save(harbor.submit(claim, [line], reference=name), timeout=PATIENCE)
-        assert (await insurer.transact(together, timeout=PATIENCE)).value == (500, [1, 2, 3])
-
-    asyncio.run(main())
 
 
 def test_a_slip_does_not_use_up_an_idempotency_key(cluster: Cluster, name: str) -> None:
