@@ -2,6 +2,7 @@
 
 use std::time::SystemTime;
 
+use ledgerline_client::secrecy_tables;
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
     ConsortiumId, Kind, Level, Levels, MemberTerms, ReplicaId, ReplicaTerms, Seat, SecretKey,
@@ -29,7 +30,7 @@ pub struct Plan {
     pub level: Option<Level>,
     pub loading: bool,
     pub liars: Vec<LiarSeat>,
-    /// At first, [`trace_tables`].
+    /// At first, those for encryption and [`trace_tables`].
     pub tables: Vec<TableTerms>,
     /// If there are any, the members have these in turn, and none is an insurer.
     pub roles: Vec<String>,
@@ -59,7 +60,7 @@ impl Plan {
             level: None,
             loading: false,
             liars: Vec::new(),
-            tables: trace_tables(),
+            tables: [secrecy_tables(true), trace_tables()].concat(),
             roles: Vec::new(),
         }
     }
@@ -73,8 +74,9 @@ impl Plan {
         Plan { liars: (0..self.shards).map(ShardId).map(liar).collect(), ..self }
     }
 
-    /// Puts an application's tables before those that it has.
-    pub fn with_application(self, tables: Vec<TableTerms>) -> Plan {
+    /// Puts an application's tables before the others that it has.
+    pub fn with_application(mut self, tables: Vec<TableTerms>) -> Plan {
+        self.tables.retain(|own| tables.iter().all(|table| table.name() != own.name()));
         Plan { tables: [tables, self.tables].concat(), ..self }
     }
 
