@@ -86,6 +86,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [The results with five votes](five-vote-results.md)
 - [How fast shard verdicts are](verdicts-speed.md), beside the protocol that they replaced
 - [How fast the whole is, after the work on costs](speed-of-the-whole.md)
+- [The scan in each ruling](the-scan-in-each-ruling.md)
 
 ## Liars, overload and faults
 
