@@ -32,8 +32,11 @@ pub struct Hardware {
     /// How long the store takes over a background read. Unless that is no time, it also says that it is cold,
     /// and that it is behind with its writes for five times as long in every second.
     pub background_read: Duration,
-    /// What the stopwatch says that each message, vote and check takes. No simulated time passes for it.
+    /// What the stopwatch says that each message, vote and check takes.
     pub job: Duration,
+    /// Whether simulated time passes for that, and for each vote and ack that is heard. A tick then sends nothing
+    /// until its work is done, and what arrives meanwhile waits, so replicas have a capacity.
+    pub charges_for_work: bool,
 }
 
 impl Default for Hardware {
@@ -45,6 +48,7 @@ impl Default for Hardware {
             segment_records: 1,
             background_read: Duration::ZERO,
             job: Duration::ZERO,
+            charges_for_work: false,
         }
     }
 }

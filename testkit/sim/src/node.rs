@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use ledgerline_adversary::Liar;
 use ledgerline_protocol::{
-    Address, Charter, Levels, MacKeys, Message, Party, ReplicaId, Signer, Timestamp, Verifier,
+    Address, Charter, Levels, MacKeys, Message, Party, Peer, ReplicaId, Signer, Timestamp, Verifier,
 };
 use ledgerline_replica::{Effects, Event, Log, Recovery, Replica, StoreError, founding_record};
 
@@ -28,7 +29,16 @@ const SPINNING_FAILURES: u32 = 20;
 /// The least that a tick takes. What arrives meanwhile is handled together in the next.
 pub const TICK: Duration = Duration::from_micros(200);
 
+/// So many of a peer's votes and acks take as long to hear as one job takes.
+const SAID_PER_JOB: u32 = 16;
+
 pub type Outgoing = Vec<(Address, Message)>;
+
+/// The votes and acks in a message.
+fn said_in(message: &Message) -> usize {
+    let Message::Peer(peer) = message else { return 0 };
+    if let Peer::Batch(batch) = &**peer { batch.said.len() } else { 0 }
+}
 
 /// A wall clock, by how far it is ahead of the true time.
 #[derive(Clone, Copy, Default)]
@@ -63,6 +73,8 @@ pub struct Process {
     /// The tick that is waiting for its log to be synced.
     syncing: Option<Effects>,
     idle_ticks: u32,
+    /// How often its stopwatch has been read, which is once for each job and a few times for each tick.
+    readings: Arc<AtomicU32>,
 }
 
 pub struct Node {
@@ -147,8 +159,9 @@ impl Node {
         recovery.keeps_damaged_files();
         // No simulation is large enough to spill for want of memory.
         recovery.spill_beyond(0);
-        let (job, mut readings) = (self.job, 0..);
-        recovery.time_with(Box::new(move || job * readings.next().unwrap_or(u32::MAX)));
+        let readings = Arc::new(AtomicU32::new(0));
+        let (job, counter) = (self.job, readings.clone());
+        recovery.time_with(Box::new(move || job * counter.fetch_add(1, Relaxed)));
         self.log.readable().for_each(|record| recovery.replay(record));
         if self.log.is_damaged() {
             recovery.log_is_damaged();
@@ -157,8 +170,17 @@ impl Node {
         let (paused, inbox, syncing, idle_ticks) = Default::default();
         let replica = recovery.start(told);
         let seats = replica.seats().clone();
-        self.process =
-            Some(Process { replica, seed, seats, paused, told, inbox, syncing, idle_ticks });
+        self.process = Some(Process {
+            replica,
+            seed,
+            seats,
+            paused,
+            told,
+            inbox,
+            syncing,
+            idle_ticks,
+            readings,
+        });
         self.wake = now;
     }
 
@@ -230,6 +252,8 @@ impl Node {
             let batch = process.inbox.iter().map(|(from, message)| (*from, message));
             process.replica.receive_screened(process.replica.screen().check(batch));
         }
+        let said: usize = process.inbox.iter().map(|(_, message)| said_in(message)).sum();
+        let readings = process.readings.load(Relaxed);
         for (from, message) in process.inbox.drain(..) {
             let message = match &mut self.liar {
                 Some(liar) => liar.inbound(process.told, from, message),
@@ -245,10 +269,15 @@ impl Node {
         if process.replica.charter().version() > self.charter.version() {
             self.charter = process.replica.charter().clone();
         }
-        let immediate = effects.take_immediate();
+        let (work, immediate) = if hardware.charges_for_work {
+            let jobs = process.readings.load(Relaxed) - readings;
+            (self.job * jobs + self.job * said as u32 / SAID_PER_JOB, Vec::new())
+        } else {
+            (Duration::ZERO, effects.take_immediate())
+        };
         process.syncing = Some(effects);
         let sync = if dice.chance(0.5) { dice.up_to(hardware.sync) } else { ms(0) };
-        self.wake = now + if self.syncs_slowly { sync.max(TICK) } else { sync };
+        self.wake = now + work + if self.syncs_slowly { sync.max(TICK) } else { sync };
         Ok(immediate)
     }
 

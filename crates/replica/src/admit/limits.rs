@@ -22,6 +22,13 @@ pub(super) const SHARED_QUOTA_BYTES: usize = 39 << 20;
 /// Of the last, a member may hold so many times what it leaves free.
 pub(super) const HELD_PER_FREE: usize = 4;
 
+/// What a member's waiting parts may weigh. Each of its commits in memory adds [`TRANSACTION_BYTES`], which comes to
+/// over a second of its usual work. So junk that waits takes little of the shared room.
+pub(super) const BACKLOG_BYTES: usize = 1 << 20;
+
+/// How long after its `ts` a part may wait for a permit.
+pub(super) const BACKLOG_GRACES: u32 = 5;
+
 // Lock time.
 
 /// For how long a member's stalls may keep others waiting before it is overdrawn.

@@ -6,6 +6,7 @@
 //! | | limits, for each party |
 //! |---|---|
 //! | `quota` | the weight of its parts that are undecided |
+//! | `backlog` | its parts that wait for that quota |
 //! | `allowance` | its waiting reads, paused and reserved keys, and the locks that its waiting parts have met |
 //! | `lock_time` | the time for which its stalls keep others waiting |
 //! | `reservations` | its readers, while a write that they turned away tries again |
@@ -15,6 +16,7 @@
 //! | `scheduler`, `meter` | its share of a tick's time, and the cost of any one of its jobs |
 
 mod allowance;
+mod backlog;
 mod by_member;
 mod limits;
 mod lock_time;
@@ -36,8 +38,10 @@ use ledgerline_protocol::{
 
 use crate::safety::vote_rules::Validity;
 pub(crate) use allowance::{Allowance, Taken};
+pub(crate) use backlog::Waiting;
 use limits::{
-    CHANGE_WORK_BYTES, FEW_LOCKS, KEY_QUOTA_BYTES, LATE_ADD_GRACES, LOCKS_MET, NEW_TERMS_BYTES,
+    BACKLOG_BYTES, CHANGE_WORK_BYTES, FEW_LOCKS, KEY_QUOTA_BYTES, LATE_ADD_GRACES, LOCKS_MET,
+    NEW_TERMS_BYTES,
 };
 pub(crate) use limits::{
     PARKED_READS, PASSING_WORK_BYTES, READING_BYTES_PER_S, SHIFTS_WAITED, SHOWN_WRITERS,
@@ -45,6 +49,7 @@ pub(crate) use limits::{
 };
 pub(crate) use meter::Meter;
 pub use meter::Stopwatch;
+use quota::Prospect;
 pub(crate) use rates::{Bucket, Rate, Work};
 pub(crate) use room::weight;
 pub(crate) use scheduler::Scheduler;
@@ -61,6 +66,11 @@ pub(crate) fn validity_work_bytes(validity: &Validity, part: &Part) -> usize {
 pub(crate) fn is_usual_change(record: &Value, terms: &Terms) -> bool {
     let signatures = terms.members.len() * size_of::<Endorsement>();
     record.len() <= encode(terms).len() + signatures + NEW_TERMS_BYTES
+}
+
+/// What a part of this `weight` asks of its author's quota.
+fn quota_bytes(weight: usize, part: &Part) -> usize {
+    weight.max(part.items.len() * KEY_QUOTA_BYTES)
 }
 
 /// All that the policy can do to a vote. There is no way to ask for a yes.
@@ -139,6 +149,7 @@ impl Usage {
 pub(crate) struct Policy {
     pub timeouts: timeouts::Timeouts,
     quota: quota::Quota,
+    pub backlogs: backlog::Backlogs,
     locks_met: Allowance<LOCKS_MET>,
     lock_time: lock_time::LockTime,
     reservations: reservations::Reservations,
@@ -154,6 +165,7 @@ impl Policy {
         Policy {
             timeouts: timeouts::Timeouts::new(charter.timing().grace()),
             quota: quota::Quota::new(home, shards),
+            backlogs: backlog::Backlogs::default(),
             locks_met: Allowance::default(),
             lock_time,
             reservations,
@@ -169,12 +181,65 @@ impl Policy {
         self.rates.grow_to(charter.shards().len());
     }
 
+    // Waiting for a permit.
+
+    /// Whether a part that comes from its author must let the author's backlog go first.
+    pub fn is_behind_backlog(&self, header: &Header) -> bool {
+        !self.backlogs.is_empty() && self.backlogs.is_behind(header)
+    }
+
+    /// Has a part wait in its author's backlog, in place of any copy of it, and says whether there was room.
+    pub fn enqueue(&mut self, waiting: Waiting) -> bool {
+        self.dequeue(&waiting.header);
+        let (author, weight) = (waiting.header.author(), waiting.weight());
+        let most = BACKLOG_BYTES + self.quota.commits(author) * TRANSACTION_BYTES;
+        let fits = self.backlogs.bytes(author) + weight <= most && self.has_room(author, weight);
+        if fits {
+            self.room.reweigh(author, 0, weight);
+            self.backlogs.insert(waiting);
+        }
+        fits
+    }
+
+    pub fn dequeue(&mut self, header: &Header) -> Option<Waiting> {
+        let waiting = self.backlogs.remove(header.author(), header.stamp())?;
+        self.room.reweigh(header.author(), waiting.weight(), 0);
+        Some(waiting)
+    }
+
+    /// The next part to stop waiting: it can have its permit, has waited in vain, or `is_moot`. One that needs a
+    /// dead shard's pool would only keep its author from the others. Call it until there is none.
+    pub fn next_waiting(
+        &mut self,
+        now: Timestamp,
+        clock: Timestamp,
+        is_moot: impl Fn(&Header) -> bool,
+    ) -> Option<Waiting> {
+        let Policy { backlogs, quota, timeouts, room, .. } = self;
+        let next = backlogs.next(|it| {
+            quota.prospect(&it.header, quota_bytes(it.weight(), &it.part), now) != Prospect::Soon
+                || clock >= timeouts.backlog_ends(it.header.ts())
+                || is_moot(&it.header)
+        });
+        quota.has_grown = false;
+        next.inspect(|it| room.reweigh(it.header.author(), it.weight(), 0))
+    }
+
+    /// When a part may next stop waiting, if nothing arrives.
+    pub fn backlogs_wake(&self, now: Timestamp, clock: Timestamp) -> Timestamp {
+        let Some(oldest) = self.backlogs.firsts().map(|it| it.header.ts()).min() else {
+            return Timestamp::NEVER;
+        };
+        let ends = now + self.timeouts.backlog_ends(oldest).since(clock);
+        if self.quota.has_grown { now } else { ends.min(self.quota.next_release()) }
+    }
+
     // A transaction, from its arrival to its outcome.
 
-    /// Admits a part from its author, unless it is to be refused.
+    /// Admits a part, if its author has the quota and the room.
     pub fn take_in(&mut self, header: &Header, part: &Part, now: Timestamp) -> Option<Usage> {
         let weight = weight(Some(part));
-        let bytes = weight.max(part.items.len() * KEY_QUOTA_BYTES);
+        let bytes = quota_bytes(weight, part);
         let has_room = self.has_room(header.author(), weight);
         let permit = has_room.then(|| self.quota.acquire(header, bytes, now))??;
         Some(Usage { permit, ..Usage::default() })
@@ -265,7 +330,7 @@ impl Policy {
     pub fn give_up(&mut self, header: &Header, usage: &mut Usage, short: &[ShardId]) {
         usage.is_stuck = true;
         if !short.is_empty() {
-            self.quota.release(header.author(), &mut usage.permit, |it| !short.contains(&it));
+            self.quota.strand(header.author(), &mut usage.permit, short);
         }
     }
 

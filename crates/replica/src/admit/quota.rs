@@ -4,7 +4,7 @@
 //! shard fill only that shard's pool, and what all shards together can leave for one to answer is bounded too.
 
 use std::collections::VecDeque;
-use std::mem::take;
+use std::mem::{replace, take};
 
 use ledgerline_protocol::{Header, MemberId, ShardId, Timestamp};
 use smallvec::SmallVec;
@@ -40,6 +40,8 @@ impl Sizes {
 pub(super) struct Permit {
     bytes: usize,
     grants: SmallVec<[(ShardId, Tier); 4]>,
+    /// Whether all that it has left is in the pools of shards that are short of replicas.
+    is_stranded: bool,
 }
 
 impl Permit {
@@ -58,11 +60,23 @@ enum Tier {
     Extra,
 }
 
+/// When a part could have its permit, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Prospect {
+    Now,
+    /// Once some of its author's other parts are decided.
+    Soon,
+    /// It names a shard in whose pool its author has nothing that is about to come back.
+    Remote,
+}
+
 /// One member's, or all members' together.
 #[derive(Clone, Copy, Default)]
 struct Account {
     /// By [`Tier`].
     held_bytes: [usize; 4],
+    /// How much of that will not come back until the shard does.
+    stranded_bytes: usize,
     /// Those in memory that needed no finisher.
     commits: usize,
 }
@@ -98,10 +112,23 @@ impl Pool {
         })
     }
 
+    fn prospect(&self, member: MemberId, bytes: usize) -> Prospect {
+        let Account { held_bytes, stranded_bytes, .. } = self.members.get(member);
+        match self.tier_for(member, bytes) {
+            Some(_) => Prospect::Now,
+            None if held_bytes.iter().sum::<usize>() > stranded_bytes => Prospect::Soon,
+            None => Prospect::Remote,
+        }
+    }
+
     fn change(&mut self, member: MemberId, change: impl Fn(&mut Account)) {
         change(&mut self.all);
         change(self.members.get_mut(member));
     }
+}
+
+fn counted(weight: usize) -> usize {
+    weight.max(SMALL_PART_BYTES)
 }
 
 pub(super) struct Quota {
@@ -110,11 +137,14 @@ pub(super) struct Quota {
     pools: Vec<Pool>,
     /// The permits of abandoned parts, and when each comes back.
     retained: VecDeque<(Timestamp, MemberId, Permit)>,
+    /// Whether any permit has come back, or been earned, since this was last cleared.
+    pub has_grown: bool,
 }
 
 impl Quota {
     pub fn new(home: ShardId, shards: usize) -> Quota {
-        let mut quota = Quota { home, pools: Vec::new(), retained: VecDeque::new() };
+        let mut quota =
+            Quota { home, pools: Vec::new(), retained: VecDeque::new(), has_grown: false };
         quota.grow_to(shards);
         quota
     }
@@ -137,14 +167,37 @@ impl Quota {
         &mut self.pools[usize::from(shard.0)]
     }
 
-    /// A permit for a part of this `weight`, unless one of its author's quotas is full.
-    pub fn acquire(&mut self, header: &Header, weight: usize, now: Timestamp) -> Option<Permit> {
+    fn release_retained(&mut self, now: Timestamp) {
         while let Some((_, author, mut permit)) = self.retained.pop_front_if(|it| it.0 <= now) {
             self.release(author, &mut permit, |_| true);
         }
-        let (author, bytes) = (header.author(), weight.max(SMALL_PART_BYTES));
+    }
+
+    /// When the next retained permit comes back.
+    pub fn next_release(&self) -> Timestamp {
+        self.retained.front().map_or(Timestamp::NEVER, |it| it.0)
+    }
+
+    /// For a part of this `weight`.
+    pub fn prospect(&mut self, header: &Header, weight: usize, now: Timestamp) -> Prospect {
+        self.release_retained(now);
+        let (author, bytes) = (header.author(), counted(weight));
+        let prospects = header.shards().map(|shard| self.pool(shard).prospect(author, bytes));
+        prospects.max().unwrap_or(Prospect::Now)
+    }
+
+    /// Those of a member's that are in memory, and needed no finisher.
+    pub fn commits(&mut self, member: MemberId) -> usize {
+        self.pool(self.home).members.get(member).commits
+    }
+
+    /// A permit for a part of this `weight`, unless one of its author's quotas is full.
+    pub fn acquire(&mut self, header: &Header, weight: usize, now: Timestamp) -> Option<Permit> {
+        self.release_retained(now);
+        let (author, bytes) = (header.author(), counted(weight));
         let grant = |shard| Some((shard, self.pool(shard).tier_for(author, bytes)?));
-        let permit = Permit { bytes, grants: header.shards().map(grant).collect::<Option<_>>()? };
+        let grants = header.shards().map(grant).collect::<Option<_>>()?;
+        let permit = Permit { bytes, grants, is_stranded: false };
         for (shard, tier) in &permit.grants {
             self.pool(*shard).change(author, |it| it.held_bytes[*tier as usize] += bytes);
         }
@@ -161,11 +214,24 @@ impl Quota {
         permit.grants.retain(|(shard, tier)| {
             let goes_back = these(*shard);
             if goes_back {
-                self.pool(*shard)
-                    .change(author, |it| it.held_bytes[*tier as usize] -= permit.bytes);
+                self.has_grown = true;
+                self.pool(*shard).change(author, |it| {
+                    it.held_bytes[*tier as usize] -= permit.bytes;
+                    it.stranded_bytes -= if permit.is_stranded { permit.bytes } else { 0 };
+                });
             }
             !goes_back
         });
+    }
+
+    /// Leaves a permit only what it has in the pools of the shards that are `short` of replicas.
+    pub fn strand(&mut self, author: MemberId, permit: &mut Permit, short: &[ShardId]) {
+        self.release(author, permit, |it| !short.contains(&it));
+        if !replace(&mut permit.is_stranded, true) {
+            for (shard, _) in &permit.grants {
+                self.pool(*shard).change(author, |it| it.stranded_bytes += permit.bytes);
+            }
+        }
     }
 
     /// Gives a permit back, but only at that time.
@@ -177,6 +243,7 @@ impl Quota {
 
     /// A commit earns quota for as long as it `is_in_memory`.
     pub fn note_commit(&mut self, header: &Header, is_in_memory: bool) {
+        self.has_grown = true;
         for shard in header.shards() {
             self.pool(shard).change(header.author(), |it| match is_in_memory {
                 true => it.commits += 1,

@@ -6,8 +6,8 @@ use std::time::Duration;
 use ledgerline_protocol::{Stamp, Timestamp};
 
 use super::limits::{
-    FINISHER_GRACES, FINISHING_ROUND_TRIPS, IDLE_GRACES, KEY_ROUND_TRIPS, KEY_WAIT_GRACES,
-    READERS_WAIT_GRACES, UNDER_WAY_ROUND_TRIPS, URGENT_GRACES, URGENT_ROUND_TRIPS,
+    BACKLOG_GRACES, FINISHER_GRACES, FINISHING_ROUND_TRIPS, IDLE_GRACES, KEY_ROUND_TRIPS,
+    KEY_WAIT_GRACES, READERS_WAIT_GRACES, UNDER_WAY_ROUND_TRIPS, URGENT_GRACES, URGENT_ROUND_TRIPS,
     WAIT_ROUND_TRIPS, WRITE_GRACES,
 };
 use crate::safety::lease::LEASE;
@@ -31,6 +31,11 @@ impl Timeouts {
     /// A `wait` for other replicas, stretched if they are slow. To give up before they could have answered would only add load.
     pub fn paced(&self, wait: Duration) -> Duration {
         wait.max(self.round_trip * WAIT_ROUND_TRIPS)
+    }
+
+    /// When a part stops waiting for a permit, by the shard's clock.
+    pub(super) fn backlog_ends(&self, ts: Timestamp) -> Timestamp {
+        ts + self.grace * BACKLOG_GRACES
     }
 
     // Waiting for a key.

@@ -50,7 +50,9 @@ events! {
     HeldBack "held_back",
     /// Voted abort on a part that cost too much to check.
     Throttled "throttled",
-    /// Refused a part, because its author's quota or room was full.
+    /// Had a part wait in its author's backlog, because that member's quota was full.
+    PartQueued "part_queued",
+    /// Refused a part, because its author's backlog or room was full, or it had waited there in vain.
     PartRefused "part_refused",
     /// Charged a member for the time that its transaction kept others waiting.
     Stalled "stalled",

@@ -142,6 +142,8 @@ impl<S: Store> Replica<S> {
         self.agreement.step(&mut self.cx, &mut self.table);
         lap(&mut self.laps, "agreeing");
         self.resolver.step(&mut self.cx, &mut self.table);
+        // Before the chain can grow, so under the charter that admitted their connections.
+        self.serve_backlogs();
         self.fire_timers();
         self.step_finishers();
         lap(&mut self.laps, "resolving");
@@ -250,6 +252,7 @@ impl<S: Store> Replica<S> {
     /// When to [`step`](Self::step) again if nothing arrives. It may be in the past.
     pub fn next_wake(&self) -> Timestamp {
         let wake = self.cx.wake().min(self.resolver.finishers_wake()).min(self.cx.timers.next());
+        let wake = wake.min(self.cx.policy.backlogs_wake(self.cx.now, self.cx.clock));
         let is_busy = !self.inbox.is_empty() || self.prefetcher.is_holding();
         if is_busy || has_work(&self.cx, &self.table) { self.cx.now } else { wake }
     }

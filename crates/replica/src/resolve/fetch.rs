@@ -15,7 +15,7 @@ use crate::io::{Event, Timer};
 use crate::safety::finality::Decided;
 use crate::safety::vote_rules::Lock;
 use crate::table::{Entry, Table, Talk};
-use crate::vote;
+use crate::vote::{self, OverQuota};
 
 /// Attempts are this far apart at first, and further each time. None is made before the last could have been
 /// answered, or a replica that is behind would be sent everything several times.
@@ -189,7 +189,7 @@ impl Resolver {
         cx.events.note(Event::PartFetched);
         if table.load(cx, stamp).is_some_and(|handle| needs_part(&table[handle])) {
             // If its author's limits refuse it, the shard's verdict will bring it all the same.
-            if vote::take_part(cx, table, header, part).is_err() {
+            if vote::take_part(cx, table, header, part, OverQuota::Refuse).is_err() {
                 let handle = table.load_or_add(cx, header);
                 table[handle].wants_part = false;
             }

@@ -17,14 +17,14 @@ use ledgerline_protocol::{
     Address, Charter, Decision, Header, Part, Reason, Refusal, Reply, Stamp,
 };
 
-use crate::admit::Ending;
+use crate::admit::{Ending, Waiting};
 use crate::context::Context;
 use crate::io::{Event, Timer};
 use crate::safety::finality::Decided;
 use crate::safety::txn_state::Fact;
 use crate::safety::vote_rules::Lock;
 use crate::table::{Entry, Handle, Pending, Stage, Table};
-use crate::vote;
+use crate::vote::{self, OverQuota};
 pub(crate) use decide::wants_outcome;
 pub(crate) use fetch::on_fetch;
 pub(crate) use finisher::stranded;
@@ -41,8 +41,23 @@ pub(crate) fn on_prepare(
     header: &Header,
     part: Arc<Part>,
 ) -> Result<(), Refusal> {
-    let handle = vote::on_prepare(cx, table, from, header, part)?;
-    answer(cx, table, handle, from);
+    if let Some(handle) = vote::on_prepare(cx, table, from, header, part, OverQuota::Queue(from))? {
+        answer(cx, table, handle, from);
+    }
+    Ok(())
+}
+
+/// The same for a part that has stopped waiting for its permit.
+pub(crate) fn on_dequeued(
+    cx: &mut Context,
+    table: &mut Table,
+    Waiting { from, header, part, validity }: Waiting,
+) -> Result<(), Refusal> {
+    if let Some(handle) = vote::on_prepare(cx, table, from, &header, part, OverQuota::Refuse)? {
+        let pending = &mut table[handle].pending;
+        pending.validity = pending.validity.or(validity);
+        answer(cx, table, handle, from);
+    }
     Ok(())
 }
 
@@ -52,6 +67,12 @@ pub(crate) fn on_inquire(
     from: Address,
     header: &Header,
 ) -> Result<(), Refusal> {
+    // It is answered with its part. To say that we lack that would bring a copy, and start the timer that gives it up.
+    if cx.policy.backlogs.get(header).is_some_and(|it| it.from == from)
+        && !vote::is_moot(table, header)
+    {
+        return Ok(());
+    }
     let handle = vote::named_by(cx, table, from.party(), header)?;
     if lacks_part(&table[handle]) {
         cx.effects.reply(from, Reply::Lacks { id: header.id() });

@@ -1,13 +1,44 @@
 //! What a part must pass before the voting rules look at its keys: its author's limits, and the pauses.
 
-use ledgerline_protocol::{Header, Part, Proposal, Reason};
+use std::sync::Arc;
 
-use super::{Case, waiting};
-use crate::admit::{Objection, STEP_WORK_BYTES, is_usual_change, validity_work_bytes};
+use ledgerline_protocol::{Header, Part, Proposal, Reason, Refusal};
+
+use super::{Case, OverQuota, waiting};
+use crate::admit::{
+    Objection, STEP_WORK_BYTES, Usage, Waiting, is_usual_change, validity_work_bytes,
+};
 use crate::context::Context;
 use crate::io::Event;
 use crate::safety::vote_rules::Validity;
 use crate::table::{Pending, Table};
+
+/// Takes a permit for a part, or else has it wait for one.
+pub(super) fn take_in(
+    cx: &mut Context,
+    header: &Header,
+    part: &Arc<Part>,
+    over_quota: OverQuota,
+) -> Result<Option<Usage>, Refusal> {
+    let is_behind =
+        matches!(over_quota, OverQuota::Queue(_)) && cx.policy.is_behind_backlog(header);
+    if !is_behind && let Some(usage) = cx.policy.take_in(header, part, cx.now) {
+        return Ok(Some(usage));
+    }
+    if let OverQuota::Queue(from) = over_quota
+        && let validity = cx.screened.validity(header)
+        && cx.policy.enqueue(Waiting { from, header: header.clone(), part: part.clone(), validity })
+    {
+        cx.events.note(Event::PartQueued);
+        return Ok(None);
+    }
+    Err(refuse(cx))
+}
+
+pub(super) fn refuse(cx: &mut Context) -> Refusal {
+    cx.events.note(Event::PartRefused);
+    Refusal::Throttled
+}
 
 /// What rule 1 says of a part. It is applied once under each chain of charters, however often the
 /// part is judged. Its cost shows only afterwards, so a job that is capped does only what is cheap.

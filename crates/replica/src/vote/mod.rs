@@ -12,7 +12,7 @@ use std::iter;
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Address, Decision, Header, Part, Party, Reason, Refusal, Stamp, Timestamp,
+    Address, Decision, Header, Part, Party, Reason, Refusal, Reply, Stamp, Subject, Timestamp,
 };
 
 use crate::admit::{Objection, SMALL_PART_BYTES, Scheduler, TRANSACTION_BYTES, Work, weight};
@@ -39,13 +39,23 @@ pub(crate) struct Voter {
     abstained: BTreeSet<Stamp>,
 }
 
+/// What becomes of a part for which its author has no permit.
+#[derive(Clone, Copy)]
+pub(crate) enum OverQuota {
+    /// It has just come on this connection of its author's.
+    Queue(Address),
+    Refuse,
+}
+
+/// Returns its entry, unless it has to wait.
 pub(crate) fn on_prepare(
     cx: &mut Context,
     table: &mut Table,
     from: Address,
     header: &Header,
     part: Arc<Part>,
-) -> Result<Handle, Refusal> {
+    over_quota: OverQuota,
+) -> Result<Option<Handle>, Refusal> {
     // The author's connection stands in for its signature.
     if from.party() != Party::Member(header.author()) || !header.names(cx.me.shard, &part) {
         return Err(Refusal::Invalid);
@@ -56,7 +66,7 @@ pub(crate) fn on_prepare(
     {
         return Err(Refusal::Invalid);
     }
-    take_part(cx, table, header, part)
+    take_part(cx, table, header, part, over_quota)
 }
 
 /// Takes the part that `header` names for our shard. Its author sent it, to us or to an honest peer.
@@ -65,7 +75,8 @@ pub(crate) fn take_part(
     table: &mut Table,
     header: &Header,
     part: Arc<Part>,
-) -> Result<Handle, Refusal> {
+    over_quota: OverQuota,
+) -> Result<Option<Handle>, Refusal> {
     let is_new = |table: &Table| table.get(header.stamp()).is_none_or(|it| it.part.is_none());
     if cx.is_too_large_for_disk(header, &part) && is_new(table) {
         return Err(Refusal::NotReady);
@@ -85,19 +96,21 @@ pub(crate) fn take_part(
             true => table.keep_part(cx, handle, part),
             false => table.keep_committed_part(cx, handle, part),
         }
-        return Ok(handle);
+        return Ok(Some(handle));
     }
-    let Some(usage) = cx.policy.take_in(header, &part, cx.now) else {
-        cx.events.note(Event::PartRefused);
-        return Err(Refusal::Throttled);
-    };
+    let Some(usage) = admission::take_in(cx, header, &part, over_quota)? else { return Ok(None) };
     let handle = table.load_or_add(cx, header);
     table.keep_part(cx, handle, part);
     let pending = &mut table[handle].pending;
     (pending.usage, pending.validity) = (usage, cx.screened.validity(header));
     (pending.was_taken_in, pending.is_unvoted) = (true, true);
     table.to_vote.insert(header.stamp());
-    Ok(handle)
+    Ok(Some(handle))
+}
+
+/// Whether a part would need no permit any more: it has come from a peer, or round 0 has ended without it.
+pub(crate) fn is_moot(table: &Table, header: &Header) -> bool {
+    table.get(header.stamp()).is_some_and(|it| it.part.is_some() || !it.may_vote())
 }
 
 /// The entry of a transaction that `party` has named. Headers are unsigned, so the party pays for one
@@ -131,6 +144,10 @@ pub(crate) fn on_withdraw(
 ) -> Result<(), Refusal> {
     if from.party() != Party::Member(header.author()) {
         return Err(Refusal::Invalid);
+    }
+    if let Some(waiting) = cx.policy.dequeue(header).filter(|_| !is_moot(table, header)) {
+        let (subject, refusal) = (Subject::Transaction(header.id()), admission::refuse(cx));
+        cx.effects.reply(waiting.from, Reply::Refused { subject, refusal });
     }
     let handle = named_by(cx, table, from.party(), header)?;
     if table[handle].may_vote() {

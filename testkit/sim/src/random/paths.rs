@@ -163,8 +163,8 @@ impl Coverage {
             [Path::ShardSplit, Path::ListedAfterASplit].map(|path| Path::NAMES[path as usize]);
         let of_splits = [split, listed, Event::Swept.name()];
         let is_drawn = |name: &&str| match first_seed {
-            // No run's load fills a member's room. The scripts of `exhaustion.rs` do.
-            _ if *name == Event::PartRefused.name() => false,
+            // No run's load fills a member's room or quota. The scripts of `exhaustion.rs` and `backlogs.rs` do.
+            _ if [Event::PartRefused, Event::PartQueued].map(Event::name).contains(name) => false,
             _ if of_splits.contains(name) => first_seed >= FIRST_SPLITTING_SEED,
             FIRST_GROWING_SEED.. => of_growth.contains(name),
             OUTAGES_FROM.. => !undrawn.contains(name) && !of_growth.contains(name),

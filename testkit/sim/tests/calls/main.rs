@@ -5,6 +5,7 @@ mod delays;
 mod narrow_links;
 mod rivals;
 mod surges;
+mod tight_quotas;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;

@@ -1,0 +1,82 @@
+use crate::calling::Calls;
+use ledgerline_adversary::LiarKind;
+use ledgerline_replica::Event;
+use ledgerline_sim::{Hardware, Setup, Weather, World, ms, replica};
+use rand::{RngExt, SeedableRng};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+fn env(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |it| it.parse().unwrap())
+}
+
+#[test]
+fn lab() {
+    let (seed, members, keys, rate) =
+        (env("SEED", 0), env("MEMBERS", 12) as u16, env("KEYS", 200), env("RATE", 300) as u32);
+    let hardware = Hardware {
+        job: Duration::from_micros(env("JOB", 400)),
+        sync: ms(env("SYNC", 10)),
+        charges_for_work: true,
+        ..Hardware::default()
+    };
+    let mut world = World::new(Setup { seed, shards: 16, members, hardware, ..Setup::default() });
+    world.set_weather(Weather { latency: ms(1), jitter: ms(1), ..Weather::default() });
+    (0..2).for_each(|shard| world.lie(replica(shard, 5), LiarKind::Silent));
+    for shard in 2..16 {
+        (0..6).for_each(|seat| world.crash(replica(shard, seat)));
+    }
+    let mut calls = Calls::new(world);
+    calls.random = SeedableRng::seed_from_u64(seed);
+    let began = calls.world.now();
+    for time in 0..14_000 {
+        let per_s = if (2_000..10_000).contains(&time) { 3 * rate } else { rate };
+        for n in 0..4 {
+            if calls.random.random_ratio(per_s, 4_000) {
+                let member = calls.random.random_range(0..members);
+                calls.start(
+                    member,
+                    (0..=keys).map(|it| format!("rec/r{}/{time}-{n}/{it}", u8::from(it == 0))),
+                );
+            }
+        }
+        calls.tick();
+    }
+    let events = [
+        Event::PartQueued,
+        Event::PartRefused,
+        Event::PartFetched,
+        Event::Abandoned,
+        Event::FinisherStarted,
+        Event::Withdrawn,
+    ]
+    .map(|it| (it.name(), calls.world.count(replica(0, 0), it)));
+    let ended = calls.finish();
+    let mut by = [0; 20];
+    let mut errors = BTreeMap::<String, usize>::new();
+    for it in &ended {
+        match &it.result {
+            Ok(()) => by[(it.called_at + it.took).since(began).as_secs() as usize] += 1,
+            Err(e) => {
+                *errors
+                    .entry(
+                        format!("{e:?}")
+                            .chars()
+                            .take(24)
+                            .collect::<String>()
+                            .split('{')
+                            .next()
+                            .unwrap()
+                            .into(),
+                    )
+                    .or_default() += 1
+            }
+        }
+    }
+    let last = ended.iter().filter(|it| it.called_at > began + ms(12_000));
+    println!(
+        "OUT {by:?} {errors:?} {events:?} after: failed {} slowest {:?}",
+        last.clone().filter(|it| it.result.is_err()).count(),
+        last.map(|it| it.took).max()
+    );
+}
