@@ -176,6 +176,24 @@ fn a_key_that_is_about_to_be_rotated_cannot_write_into_its_successors_time() {
 }
 
 #[test]
+fn a_part_that_waits_for_a_permit_does_not_outlive_the_key_that_sent_it() {
+    let mut world = World::new(Setup::default());
+    let change = expulsion(&world);
+    let begins = enact(&mut world, &change).begins();
+    // Its permits come back only once these have been decided, which is after the change.
+    world.run_for(begins.since(world.now()) - ms(100));
+    let votes = world.hold_if(|packet| packet.batch().is_some());
+    world.fill_quota(LODGER, world.now());
+    let waiting = world.put(LODGER, KEY, "too late");
+    world.prepare(&waiting, cast());
+    run_until_it_begins(&mut world, &change);
+    world.lift(votes);
+    world.run_for(ms(1_000));
+    assert!(cast().iter().all(|replica| world.vote(*replica, &waiting.header).is_none()));
+    world.settle();
+}
+
+#[test]
 fn a_request_that_waits_for_its_rows_does_not_outlive_the_key_that_sent_it() {
     let hardware = Hardware { background_read: ms(1), ..Hardware::default() };
     let mut world = World::new(Setup { hardware, ..Setup::default() });

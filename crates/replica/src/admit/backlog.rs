@@ -4,13 +4,14 @@
 //! A part that is over its author's quota waits here. If it were refused, each replica would refuse other parts, by
 //! when its permits came back, and their votes would split. Each member's parts leave in the order of their stamps.
 //! For one client that is the order of sending, and for several it is still the same at every replica.
+//! A backlog has a line for each pool, so that parts which wait for a dead shard hold up no others.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use ledgerline_protocol::{Address, Header, MemberId, Part, Stamp};
+use ledgerline_protocol::{Address, Header, MemberId, Part, ShardId, Stamp};
 
-use super::weight;
+use super::{quota_bytes, weight};
 use crate::safety::vote_rules::Validity;
 
 pub(crate) struct Waiting {
@@ -26,12 +27,23 @@ impl Waiting {
     pub(super) fn weight(&self) -> usize {
         weight(Some(&self.part))
     }
+
+    pub(super) fn quota_bytes(&self) -> usize {
+        quota_bytes(self.weight(), &self.part)
+    }
 }
 
 #[derive(Default)]
 struct Backlog {
-    parts: BTreeMap<Stamp, Waiting>,
+    /// By the pool that they found full, or a line at. None is empty.
+    lines: BTreeMap<ShardId, BTreeMap<Stamp, Waiting>>,
     bytes: usize,
+}
+
+impl Backlog {
+    fn firsts(&self) -> impl Iterator<Item = &Waiting> {
+        self.lines.values().filter_map(|line| line.values().next())
+    }
 }
 
 /// It is nearly always empty.
@@ -45,59 +57,63 @@ pub(crate) struct Backlogs {
 }
 
 impl Backlogs {
-    pub fn is_empty(&self) -> bool {
+    pub(super) fn is_empty(&self) -> bool {
         self.members.is_empty()
     }
 
     pub fn get(&self, header: &Header) -> Option<&Waiting> {
-        self.members.get(&header.author())?.parts.get(&header.stamp())
+        let lines = &self.members.get(&header.author())?.lines;
+        header.shards().find_map(|pool| lines.get(&pool)?.get(&header.stamp()))
     }
 
-    /// The part that each member has had waiting for longest.
+    /// The oldest part of each line.
     pub(super) fn firsts(&self) -> impl Iterator<Item = &Waiting> {
-        self.members.values().filter_map(|it| it.parts.values().next())
+        self.members.values().flat_map(Backlog::firsts)
     }
 
-    /// Whether its author has an earlier part waiting, or this one.
-    pub(super) fn is_behind(&self, header: &Header) -> bool {
-        let first = self.members.get(&header.author()).and_then(|it| it.parts.keys().next());
-        first.is_some_and(|first| *first <= header.stamp())
+    /// A pool that the part needs, and at which it or an earlier part of its author's is waiting.
+    pub(super) fn line_ahead_of(&self, header: &Header) -> Option<ShardId> {
+        let lines = &self.members.get(&header.author())?.lines;
+        let first_at = |pool: &ShardId| lines.get(pool)?.keys().next();
+        header.shards().find(|pool| first_at(pool).is_some_and(|first| *first <= header.stamp()))
     }
 
     pub(super) fn bytes(&self, member: MemberId) -> usize {
         self.members.get(&member).map_or(0, |it| it.bytes)
     }
 
-    pub(super) fn insert(&mut self, waiting: Waiting) {
+    /// The part names that `pool`, and is not waiting already.
+    pub(super) fn insert(&mut self, pool: ShardId, waiting: Waiting) {
         let author = waiting.header.author();
         let backlog = self.members.entry(author).or_insert_with(|| {
             self.turns.push_back(author);
             Backlog::default()
         });
         backlog.bytes += waiting.weight();
-        assert!(backlog.parts.insert(waiting.header.stamp(), waiting).is_none(), "it waits twice");
+        backlog.lines.entry(pool).or_default().insert(waiting.header.stamp(), waiting);
     }
 
-    pub(super) fn remove(&mut self, author: MemberId, stamp: Stamp) -> Option<Waiting> {
-        let backlog = self.members.get_mut(&author)?;
-        let waiting = backlog.parts.remove(&stamp)?;
-        backlog.bytes -= waiting.weight();
-        if backlog.parts.is_empty() {
-            self.members.remove(&author);
-            self.turns.retain(|it| *it != author);
+    pub(super) fn remove(&mut self, header: &Header) -> Option<Waiting> {
+        let Backlog { lines, bytes } = self.members.get_mut(&header.author())?;
+        let waiting = header.shards().find_map(|it| lines.get_mut(&it)?.remove(&header.stamp()))?;
+        *bytes -= waiting.weight();
+        lines.retain(|_, line| !line.is_empty());
+        if lines.is_empty() {
+            self.members.remove(&header.author());
+            self.turns.retain(|it| *it != header.author());
         }
         Some(waiting)
     }
 
-    /// The first part of the next member whose first part `may_leave`. Call it until there is none, which ends the
-    /// round. Admitting a part frees no permit, so a member that has been passed over is not asked again until then.
-    pub(super) fn next(&mut self, mut may_leave: impl FnMut(&Waiting) -> bool) -> Option<Waiting> {
+    /// The oldest part that `may_leave` the front of a line, of the next member that has one. Remove it, and call this
+    /// again until there is none. Admitting a part frees no permit, so one round passes a member over at most once.
+    pub(super) fn next(&mut self, mut may_leave: impl FnMut(&Waiting) -> bool) -> Option<Header> {
         while let Some(&member) = self.turns.get(self.passed) {
-            let (&stamp, first) = self.members[&member].parts.first_key_value()?;
-            if may_leave(first) {
+            let leaving = self.members[&member].firsts().filter(|it| may_leave(it));
+            if let Some(first) = leaving.min_by_key(|it| it.header.stamp()) {
                 self.turns.remove(self.passed);
                 self.turns.push_back(member);
-                return self.remove(member, stamp);
+                return Some(first.header.clone());
             }
             self.passed += 1;
         }
@@ -111,7 +127,7 @@ mod tests {
     use std::iter;
     use std::time::Duration;
 
-    use ledgerline_protocol::{Contents, Digest, ShardId};
+    use ledgerline_protocol::{Contents, Digest};
     use ledgerline_samples::{TS, charter};
 
     use super::*;
@@ -121,12 +137,21 @@ mod tests {
         for &(member, ms) in parts {
             let (member, ts) = (MemberId(member), TS + Duration::from_millis(ms));
             let shards = [(ShardId(0), Digest::default())].into();
-            backlogs.insert(Waiting {
-                from: Address::Member { member, connection: 0 },
-                header: Header::new(charter().name_at(TS), member, ts, shards, Digest::default()),
-                part: Arc::new(Part::new(Contents::default())),
-                validity: None,
-            });
+            backlogs.insert(
+                ShardId(0),
+                Waiting {
+                    from: Address::Member { member, connection: 0 },
+                    header: Header::new(
+                        charter().name_at(TS),
+                        member,
+                        ts,
+                        shards,
+                        Digest::default(),
+                    ),
+                    part: Arc::new(Part::new(Contents::default())),
+                    validity: None,
+                },
+            );
         }
         backlogs
     }
@@ -134,7 +159,9 @@ mod tests {
     /// Who gets so many permits, and for which parts.
     fn round(backlogs: &mut Backlogs, permits: usize) -> Vec<(u16, u64)> {
         let mut free = 0..permits;
-        let left = iter::from_fn(|| backlogs.next(|_| free.next().is_some()));
+        let left = iter::from_fn(|| {
+            backlogs.next(|_| free.next().is_some()).and_then(|it| backlogs.remove(&it))
+        });
         left.map(|it| (it.header.author().0, it.header.ts().since(TS).as_millis() as u64)).collect()
     }
 

@@ -49,7 +49,6 @@ pub(crate) use limits::{
 };
 pub(crate) use meter::Meter;
 pub use meter::Stopwatch;
-use quota::Prospect;
 pub(crate) use rates::{Bucket, Rate, Work};
 pub(crate) use room::weight;
 pub(crate) use scheduler::Scheduler;
@@ -183,46 +182,50 @@ impl Policy {
 
     // Waiting for a permit.
 
-    /// Whether a part that comes from its author must let the author's backlog go first.
+    /// Whether a part that comes from its author must let others of that author's go first.
     pub fn is_behind_backlog(&self, header: &Header) -> bool {
-        !self.backlogs.is_empty() && self.backlogs.is_behind(header)
+        !self.backlogs.is_empty() && self.backlogs.line_ahead_of(header).is_some()
     }
 
     /// Has a part wait in its author's backlog, in place of any copy of it, and says whether there was room.
-    pub fn enqueue(&mut self, waiting: Waiting) -> bool {
-        self.dequeue(&waiting.header);
-        let (author, weight) = (waiting.header.author(), waiting.weight());
+    pub fn enqueue(&mut self, waiting: Waiting, now: Timestamp) -> bool {
+        let (header, author, weight) = (&waiting.header, waiting.header.author(), waiting.weight());
+        let full_pool = self.quota.full_pool(header, waiting.quota_bytes(), now);
+        let Some(line) = full_pool.or_else(|| self.backlogs.line_ahead_of(header)) else {
+            return false;
+        };
+        self.dequeue(header);
         let most = BACKLOG_BYTES + self.quota.commits(author) * TRANSACTION_BYTES;
         let fits = self.backlogs.bytes(author) + weight <= most && self.has_room(author, weight);
         if fits {
             self.room.reweigh(author, 0, weight);
-            self.backlogs.insert(waiting);
+            self.backlogs.insert(line, waiting);
         }
         fits
     }
 
     pub fn dequeue(&mut self, header: &Header) -> Option<Waiting> {
-        let waiting = self.backlogs.remove(header.author(), header.stamp())?;
+        let waiting = self.backlogs.remove(header)?;
         self.room.reweigh(header.author(), waiting.weight(), 0);
         Some(waiting)
     }
 
-    /// The next part to stop waiting: it can have its permit, has waited in vain, or `is_moot`. One that needs a
-    /// dead shard's pool would only keep its author from the others. Call it until there is none.
+    /// The next part to stop waiting: it can have its permit, has waited in vain, or `is_moot`. Call it until there
+    /// is none.
     pub fn next_waiting(
         &mut self,
         now: Timestamp,
         clock: Timestamp,
         is_moot: impl Fn(&Header) -> bool,
     ) -> Option<Waiting> {
-        let Policy { backlogs, quota, timeouts, room, .. } = self;
+        let Policy { backlogs, quota, timeouts, .. } = self;
         let next = backlogs.next(|it| {
-            quota.prospect(&it.header, quota_bytes(it.weight(), &it.part), now) != Prospect::Soon
+            quota.full_pool(&it.header, it.quota_bytes(), now).is_none()
                 || clock >= timeouts.backlog_ends(it.header.ts())
                 || is_moot(&it.header)
         });
         quota.has_grown = false;
-        next.inspect(|it| room.reweigh(it.header.author(), it.weight(), 0))
+        self.dequeue(&next?)
     }
 
     /// When a part may next stop waiting, if nothing arrives.
@@ -330,7 +333,7 @@ impl Policy {
     pub fn give_up(&mut self, header: &Header, usage: &mut Usage, short: &[ShardId]) {
         usage.is_stuck = true;
         if !short.is_empty() {
-            self.quota.strand(header.author(), &mut usage.permit, short);
+            self.quota.release(header.author(), &mut usage.permit, |it| !short.contains(&it));
         }
     }
 

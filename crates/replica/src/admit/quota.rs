@@ -4,7 +4,7 @@
 //! shard fill only that shard's pool, and what all shards together can leave for one to answer is bounded too.
 
 use std::collections::VecDeque;
-use std::mem::{replace, take};
+use std::mem::take;
 
 use ledgerline_protocol::{Header, MemberId, ShardId, Timestamp};
 use smallvec::SmallVec;
@@ -40,8 +40,6 @@ impl Sizes {
 pub(super) struct Permit {
     bytes: usize,
     grants: SmallVec<[(ShardId, Tier); 4]>,
-    /// Whether all that it has left is in the pools of shards that are short of replicas.
-    is_stranded: bool,
 }
 
 impl Permit {
@@ -60,23 +58,11 @@ enum Tier {
     Extra,
 }
 
-/// When a part could have its permit, from best to worst.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Prospect {
-    Now,
-    /// Once some of its author's other parts are decided.
-    Soon,
-    /// It names a shard in whose pool its author has nothing that is about to come back.
-    Remote,
-}
-
 /// One member's, or all members' together.
 #[derive(Clone, Copy, Default)]
 struct Account {
     /// By [`Tier`].
     held_bytes: [usize; 4],
-    /// How much of that will not come back until the shard does.
-    stranded_bytes: usize,
     /// Those in memory that needed no finisher.
     commits: usize,
 }
@@ -110,15 +96,6 @@ impl Pool {
                 }
             }
         })
-    }
-
-    fn prospect(&self, member: MemberId, bytes: usize) -> Prospect {
-        let Account { held_bytes, stranded_bytes, .. } = self.members.get(member);
-        match self.tier_for(member, bytes) {
-            Some(_) => Prospect::Now,
-            None if held_bytes.iter().sum::<usize>() > stranded_bytes => Prospect::Soon,
-            None => Prospect::Remote,
-        }
     }
 
     fn change(&mut self, member: MemberId, change: impl Fn(&mut Account)) {
@@ -178,12 +155,12 @@ impl Quota {
         self.retained.front().map_or(Timestamp::NEVER, |it| it.0)
     }
 
-    /// For a part of this `weight`.
-    pub fn prospect(&mut self, header: &Header, weight: usize, now: Timestamp) -> Prospect {
+    /// A pool that has no permit for a part of this `weight`. It is our own only if no other is full.
+    pub fn full_pool(&mut self, header: &Header, weight: usize, now: Timestamp) -> Option<ShardId> {
         self.release_retained(now);
-        let (author, bytes) = (header.author(), counted(weight));
-        let prospects = header.shards().map(|shard| self.pool(shard).prospect(author, bytes));
-        prospects.max().unwrap_or(Prospect::Now)
+        let (author, bytes, home) = (header.author(), counted(weight), self.home);
+        let full = header.shards().filter(|it| self.pool(*it).tier_for(author, bytes).is_none());
+        full.min_by_key(|it| *it == home)
     }
 
     /// Those of a member's that are in memory, and needed no finisher.
@@ -196,8 +173,7 @@ impl Quota {
         self.release_retained(now);
         let (author, bytes) = (header.author(), counted(weight));
         let grant = |shard| Some((shard, self.pool(shard).tier_for(author, bytes)?));
-        let grants = header.shards().map(grant).collect::<Option<_>>()?;
-        let permit = Permit { bytes, grants, is_stranded: false };
+        let permit = Permit { bytes, grants: header.shards().map(grant).collect::<Option<_>>()? };
         for (shard, tier) in &permit.grants {
             self.pool(*shard).change(author, |it| it.held_bytes[*tier as usize] += bytes);
         }
@@ -215,23 +191,11 @@ impl Quota {
             let goes_back = these(*shard);
             if goes_back {
                 self.has_grown = true;
-                self.pool(*shard).change(author, |it| {
-                    it.held_bytes[*tier as usize] -= permit.bytes;
-                    it.stranded_bytes -= if permit.is_stranded { permit.bytes } else { 0 };
-                });
+                self.pool(*shard)
+                    .change(author, |it| it.held_bytes[*tier as usize] -= permit.bytes);
             }
             !goes_back
         });
-    }
-
-    /// Leaves a permit only what it has in the pools of the shards that are `short` of replicas.
-    pub fn strand(&mut self, author: MemberId, permit: &mut Permit, short: &[ShardId]) {
-        self.release(author, permit, |it| !short.contains(&it));
-        if !replace(&mut permit.is_stranded, true) {
-            for (shard, _) in &permit.grants {
-                self.pool(*shard).change(author, |it| it.stranded_bytes += permit.bytes);
-            }
-        }
     }
 
     /// Gives a permit back, but only at that time.

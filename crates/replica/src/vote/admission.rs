@@ -27,7 +27,9 @@ pub(super) fn take_in(
     }
     if let OverQuota::Queue(from) = over_quota
         && let validity = cx.screened.validity(header)
-        && cx.policy.enqueue(Waiting { from, header: header.clone(), part: part.clone(), validity })
+        && cx
+            .policy
+            .enqueue(Waiting { from, header: header.clone(), part: part.clone(), validity }, cx.now)
     {
         cx.events.note(Event::PartQueued);
         return Ok(None);

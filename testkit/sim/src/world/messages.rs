@@ -1,8 +1,8 @@
 //! Scripting the network, and speaking in a member's or a faulty replica's name.
 
 use ledgerline_protocol::{
-    Address, Message, Party, Peer, ReplicaId, Reply, Request, SecretKey, Signed, Signer,
-    StartNumber, Statement, Submission, Timestamp, Viewpoint,
+    Address, Draft, MemberId, Message, Party, Peer, ReplicaId, Reply, Request, SecretKey, ShardId,
+    Signed, Signer, StartNumber, Statement, Submission, Timestamp, Version, Viewpoint,
 };
 
 use crate::setup::key_in;
@@ -69,6 +69,18 @@ impl World {
         self.run_for(ms(20));
         let fresh = self.inbox(from)[seen..].iter().filter(|packet| packet.is_from(to));
         fresh.filter_map(Packet::reply).cloned().collect()
+    }
+
+    /// Takes all of a new member's quota in the first shard, with parts that keep it `until` their time comes.
+    pub fn fill_quota(&mut self, member: MemberId, until: Timestamp) {
+        for (number, keys) in [1_000; 19].into_iter().chain([1; 150]).enumerate() {
+            let read = |it| (format!("rec/r0/filling-{number}/{it}").into(), Version::Absent);
+            let draft = Draft { reads: (0..keys).map(read).collect(), ..Draft::default() };
+            let Submission { header, parts } = self.build_at(member, &draft, until);
+            let prepare = Request::Prepare { header, part: parts[0].1.clone() };
+            ShardId(0).replicas().for_each(|to| self.send(raw(member), to, prepare.clone()));
+        }
+        self.run_for(ms(5));
     }
 
     /// Sends each of `replicas` its part from the author's bare connection, and runs until 20 ms

@@ -20,7 +20,8 @@ fn lab() {
         charges_for_work: true,
         ..Hardware::default()
     };
-    let mut world = World::new(Setup { seed, shards: 16, members, hardware, ..Setup::default() });
+    let mut world =
+        World::new(Setup { seed, shards: 16, members: members + 3, hardware, ..Setup::default() });
     world.set_weather(Weather { latency: ms(1), jitter: ms(1), ..Weather::default() });
     (0..2).for_each(|shard| world.lie(replica(shard, 5), LiarKind::Silent));
     for shard in 2..16 {
@@ -29,8 +30,8 @@ fn lab() {
     let mut calls = Calls::new(world);
     calls.random = SeedableRng::seed_from_u64(seed);
     let began = calls.world.now();
-    for time in 0..14_000 {
-        let per_s = if (2_000..10_000).contains(&time) { 3 * rate } else { rate };
+    for time in 0..9_000 {
+        let per_s = if (1_000..5_000).contains(&time) { 3 * rate } else { rate };
         for n in 0..4 {
             if calls.random.random_ratio(per_s, 4_000) {
                 let member = calls.random.random_range(0..members);
@@ -38,6 +39,23 @@ fn lab() {
                     member,
                     (0..=keys).map(|it| format!("rec/r{}/{time}-{n}/{it}", u8::from(it == 0))),
                 );
+            }
+        }
+        if env("FLOOD", 0) > 0 && time % env("FLOOD", 0) == 0 && time > 1000 {
+            for member in (members..members + 3).map(ledgerline_protocol::MemberId) {
+                use ledgerline_protocol::*;
+                let read =
+                    |it| (format!("rec/r{}/junk/{it}", u8::from(it == 0)).into(), Version::Absent);
+                let Submission { header, parts } = calls.world.build(
+                    member,
+                    &Draft { reads: (0..=keys).map(read).collect(), ..Draft::default() },
+                );
+                for (shard, part) in parts {
+                    let prepare = Request::Prepare { header: header.clone(), part };
+                    shard.replicas().for_each(|to| {
+                        calls.world.send(ledgerline_sim::raw(member), to, prepare.clone())
+                    });
+                }
             }
         }
         calls.tick();
@@ -52,7 +70,7 @@ fn lab() {
     ]
     .map(|it| (it.name(), calls.world.count(replica(0, 0), it)));
     let ended = calls.finish();
-    let mut by = [0; 20];
+    let mut by = [0; 13];
     let mut errors = BTreeMap::<String, usize>::new();
     for it in &ended {
         match &it.result {
@@ -73,7 +91,7 @@ fn lab() {
             }
         }
     }
-    let last = ended.iter().filter(|it| it.called_at > began + ms(12_000));
+    let last = ended.iter().filter(|it| it.called_at > began + ms(7_000));
     println!(
         "OUT {by:?} {errors:?} {events:?} after: failed {} slowest {:?}",
         last.clone().filter(|it| it.result.is_err()).count(),

@@ -327,3 +327,16 @@ fn below_level_3_no_key_is_frozen_and_nothing_is_said_of_it() {
     freeze(&mut world, VICTIM, FIRST);
     assert_eq!(write(&mut world, VICTIM, SECOND), FROZEN);
 }
+
+#[test]
+fn a_part_that_was_waiting_for_a_permit_gets_no_yes_after_the_freeze() {
+    let mut world = World::new(setup(1));
+    world.fill_quota(VICTIM, world.now() + ms(300));
+    let waiting = world.put(VICTIM, "rec/r0/g/x", "stolen");
+    let ticket = world.start_commit(&waiting);
+    world.run_for(ms(20));
+    assert!(FIRST.replicas().all(|replica| world.vote(replica, &waiting.header).is_none()));
+    freeze(&mut world, VICTIM, FIRST);
+    assert_eq!(outcome(world.wait(ticket), waiting.header), FROZEN);
+    world.settle();
+}

@@ -52,7 +52,13 @@ fn a_member_earns_no_quota_by_the_commits_that_it_leaves_to_finishers() {
     let mut world = World::new(Setup { shards: 2, members: 20, ..Setup::default() });
     let ([witness, ..], mut number) = (seats(0), 0);
     let mut desert = |world: &mut World, member, count| {
-        let before = world.count(witness, Event::PartRefused);
+        let kept_out = |world: &World| {
+            [Event::PartQueued, Event::PartRefused]
+                .map(|it| world.count(witness, it))
+                .iter()
+                .sum::<u64>()
+        };
+        let before = kept_out(world);
         for _ in 0..count {
             number += 1;
             let Submission { header, parts } = fresh_in_two_shards(world, member, number);
@@ -62,7 +68,7 @@ fn a_member_earns_no_quota_by_the_commits_that_it_leaves_to_finishers() {
             }
         }
         world.run_for(ms(5));
-        count - (world.count(witness, Event::PartRefused) - before)
+        count - (kept_out(world) - before)
     };
     let admitted = [(); 3].map(|()| {
         // Accomplices take what is shared.
@@ -91,9 +97,15 @@ fn a_member_that_keeps_abandoning_is_refused_without_state_and_comes_back() {
     // That is its quota, once in every half second.
     let admitted = world.count(only, Event::VotedCommit);
     assert!(admitted <= 2 * 2_049, "{admitted}");
-    assert_eq!(world.count(only, Event::PartRefused), 20_000 - admitted);
     assert_eq!(world.health(only).transactions, admitted);
+    // No more are waiting than fit in 1 MiB, and in the end each of those is admitted or refused too.
+    let waiting = 20_000 - admitted - world.count(only, Event::PartRefused);
+    assert!(waiting <= 512, "{waiting}");
     world.run_for(ms(2_000));
+    assert_eq!(
+        world.count(only, Event::PartRefused),
+        20_000 - world.count(only, Event::VotedCommit)
+    );
     world.run(ATTACKER, draft([], [(X, put("reformed"))]));
     world.settle();
 }
@@ -134,7 +146,8 @@ fn an_author_can_end_all_that_was_refused_it() {
         some.iter().for_each(|it| world.send(raw(HONEST), only, prepare(it)));
         world.run_for(ms(2));
     }
-    world.run_for(ms(600));
+    // By then none is waiting any more.
+    world.run_for(ms(1_000));
     assert!(world.count(only, Event::PartRefused) > 2_000);
     for some in burst.chunks(1_000) {
         some.iter().for_each(|it| world.send(raw(HONEST), only, inquire(&it.header)));

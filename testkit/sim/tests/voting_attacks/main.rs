@@ -1,6 +1,7 @@
 //! Attacks on reading and voting, numbered as in `testkit/sim/attacks.md`, each run against the state
 //! machines that ship. A row of `planted/` removes each defence, and names the test that notices.
 
+mod backlogs;
 mod budgets;
 mod busy_counters;
 mod cheating;
