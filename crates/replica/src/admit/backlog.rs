@@ -2,14 +2,14 @@
 //! leaves it passes every guard anew. So a backlog does nothing that its author could not do by sending later.**
 //!
 //! A part that is over its author's quota waits here. If it were refused, each replica would refuse other parts, by
-//! when its permits came back, and their votes would split. Each member's parts leave in the order of their stamps.
-//! For one client that is the order of sending, and for several it is still the same at every replica.
+//! when its permits came back, and their votes would split. Waiting parts leave first in, first out, so every
+//! replica admits a connection's parts in the order in which they were sent.
 //! A backlog has a line for each pool, so that parts which wait for a dead shard hold up no others.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use ledgerline_protocol::{Address, Header, MemberId, Part, ShardId, Stamp};
+use ledgerline_protocol::{Address, Header, MemberId, Part, ShardId, Stamp, Timestamp};
 
 use super::{quota_bytes, weight};
 use crate::safety::vote_rules::Validity;
@@ -21,9 +21,16 @@ pub(crate) struct Waiting {
     pub part: Arc<Part>,
     /// If the driver had checked it.
     pub validity: Option<Validity>,
+    /// By the shard's clock.
+    pub came: Timestamp,
 }
 
 impl Waiting {
+    /// When its wait counts from. That is its `ts` at every replica, unless it is dated ahead.
+    pub(super) fn since(&self) -> Timestamp {
+        self.came.min(self.header.ts())
+    }
+
     pub(super) fn weight(&self) -> usize {
         weight(Some(&self.part))
     }
@@ -35,14 +42,17 @@ impl Waiting {
 
 #[derive(Default)]
 struct Backlog {
-    /// By the pool that they found full, or a line at. None is empty.
-    lines: BTreeMap<ShardId, BTreeMap<Stamp, Waiting>>,
+    /// By the pool at which they found no permit, or a line, and then by their numbers. None is empty.
+    lines: BTreeMap<ShardId, BTreeMap<u64, Waiting>>,
+    places: BTreeMap<Stamp, (ShardId, u64)>,
+    /// How many have come, which numbers them.
+    arrivals: u64,
     bytes: usize,
 }
 
 impl Backlog {
-    fn firsts(&self) -> impl Iterator<Item = &Waiting> {
-        self.lines.values().filter_map(|line| line.values().next())
+    fn firsts(&self) -> impl Iterator<Item = (&u64, &Waiting)> {
+        self.lines.values().filter_map(BTreeMap::first_key_value)
     }
 }
 
@@ -61,21 +71,21 @@ impl Backlogs {
         self.members.is_empty()
     }
 
-    pub fn get(&self, header: &Header) -> Option<&Waiting> {
-        let lines = &self.members.get(&header.author())?.lines;
-        header.shards().find_map(|pool| lines.get(&pool)?.get(&header.stamp()))
+    pub fn get_mut(&mut self, header: &Header) -> Option<&mut Waiting> {
+        let Backlog { lines, places, .. } = self.members.get_mut(&header.author())?;
+        let (pool, number) = places.get(&header.stamp())?;
+        lines.get_mut(pool)?.get_mut(number)
     }
 
-    /// The oldest part of each line.
+    /// The part that has waited for longest in each line.
     pub(super) fn firsts(&self) -> impl Iterator<Item = &Waiting> {
-        self.members.values().flat_map(Backlog::firsts)
+        self.members.values().flat_map(Backlog::firsts).map(|(_, first)| first)
     }
 
-    /// A pool that the part needs, and at which it or an earlier part of its author's is waiting.
+    /// A pool that the part needs, and at which its author has a line.
     pub(super) fn line_ahead_of(&self, header: &Header) -> Option<ShardId> {
         let lines = &self.members.get(&header.author())?.lines;
-        let first_at = |pool: &ShardId| lines.get(pool)?.keys().next();
-        header.shards().find(|pool| first_at(pool).is_some_and(|first| *first <= header.stamp()))
+        header.shards().find(|pool| lines.contains_key(pool))
     }
 
     pub(super) fn bytes(&self, member: MemberId) -> usize {
@@ -90,12 +100,15 @@ impl Backlogs {
             Backlog::default()
         });
         backlog.bytes += waiting.weight();
-        backlog.lines.entry(pool).or_default().insert(waiting.header.stamp(), waiting);
+        backlog.arrivals += 1;
+        backlog.places.insert(waiting.header.stamp(), (pool, backlog.arrivals));
+        backlog.lines.entry(pool).or_default().insert(backlog.arrivals, waiting);
     }
 
     pub(super) fn remove(&mut self, header: &Header) -> Option<Waiting> {
-        let Backlog { lines, bytes } = self.members.get_mut(&header.author())?;
-        let waiting = header.shards().find_map(|it| lines.get_mut(&it)?.remove(&header.stamp()))?;
+        let Backlog { lines, places, bytes, .. } = self.members.get_mut(&header.author())?;
+        let (pool, number) = places.remove(&header.stamp())?;
+        let waiting = lines.get_mut(&pool)?.remove(&number)?;
         *bytes -= waiting.weight();
         lines.retain(|_, line| !line.is_empty());
         if lines.is_empty() {
@@ -109,8 +122,8 @@ impl Backlogs {
     /// again until there is none. Admitting a part frees no permit, so one round passes a member over at most once.
     pub(super) fn next(&mut self, mut may_leave: impl FnMut(&Waiting) -> bool) -> Option<Header> {
         while let Some(&member) = self.turns.get(self.passed) {
-            let leaving = self.members[&member].firsts().filter(|it| may_leave(it));
-            if let Some(first) = leaving.min_by_key(|it| it.header.stamp()) {
+            let leaving = self.members[&member].firsts().filter(|(_, it)| may_leave(it));
+            if let Some((_, first)) = leaving.min_by_key(|(number, _)| **number) {
                 self.turns.remove(self.passed);
                 self.turns.push_back(member);
                 return Some(first.header.clone());
@@ -150,6 +163,7 @@ mod tests {
                     ),
                     part: Arc::new(Part::new(Contents::default())),
                     validity: None,
+                    came: TS,
                 },
             );
         }
@@ -166,10 +180,10 @@ mod tests {
     }
 
     #[test]
-    fn a_members_parts_leave_in_one_order_however_they_came() {
+    fn a_members_parts_leave_as_they_came_whatever_their_times() {
         for came in [[(0, 1), (0, 2), (0, 3)], [(0, 3), (0, 1), (0, 2)]] {
             let mut backlogs = holding(&came);
-            assert_eq!(round(&mut backlogs, 9), [(0, 1), (0, 2), (0, 3)]);
+            assert_eq!(round(&mut backlogs, 9), came);
             assert!(backlogs.is_empty() && backlogs.turns.is_empty());
         }
     }

@@ -26,7 +26,7 @@ pub(super) const HELD_PER_FREE: usize = 4;
 /// over a second of its usual work. So junk that waits takes little of the shared room.
 pub(super) const BACKLOG_BYTES: usize = 1 << 20;
 
-/// How long after its `ts` a part may wait for a permit.
+/// How long a part may wait for a permit. That leaves it half of the time before its epoch can close.
 pub(super) const BACKLOG_GRACES: u32 = 5;
 
 // Lock time.

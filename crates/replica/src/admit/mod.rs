@@ -187,14 +187,17 @@ impl Policy {
         !self.backlogs.is_empty() && self.backlogs.line_ahead_of(header).is_some()
     }
 
-    /// Has a part wait in its author's backlog, in place of any copy of it, and says whether there was room.
+    /// Has a part wait in its author's backlog, and says whether there was room. A copy keeps the first one's place.
     pub fn enqueue(&mut self, waiting: Waiting, now: Timestamp) -> bool {
         let (header, author, weight) = (&waiting.header, waiting.header.author(), waiting.weight());
+        if let Some(first) = self.backlogs.get_mut(header) {
+            first.from = waiting.from;
+            return true;
+        }
         let full_pool = self.quota.full_pool(header, waiting.quota_bytes(), now);
         let Some(line) = full_pool.or_else(|| self.backlogs.line_ahead_of(header)) else {
             return false;
         };
-        self.dequeue(header);
         let most = BACKLOG_BYTES + self.quota.commits(author) * TRANSACTION_BYTES;
         let fits = self.backlogs.bytes(author) + weight <= most && self.has_room(author, weight);
         if fits {
@@ -221,7 +224,7 @@ impl Policy {
         let Policy { backlogs, quota, timeouts, .. } = self;
         let next = backlogs.next(|it| {
             quota.full_pool(&it.header, it.quota_bytes(), now).is_none()
-                || clock >= timeouts.backlog_ends(it.header.ts())
+                || clock >= timeouts.backlog_ends(it.since())
                 || is_moot(&it.header)
         });
         quota.has_grown = false;
@@ -230,7 +233,7 @@ impl Policy {
 
     /// When a part may next stop waiting, if nothing arrives.
     pub fn backlogs_wake(&self, now: Timestamp, clock: Timestamp) -> Timestamp {
-        let Some(oldest) = self.backlogs.firsts().map(|it| it.header.ts()).min() else {
+        let Some(oldest) = self.backlogs.firsts().map(Waiting::since).min() else {
             return Timestamp::NEVER;
         };
         let ends = now + self.timeouts.backlog_ends(oldest).since(clock);

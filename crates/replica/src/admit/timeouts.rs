@@ -34,8 +34,8 @@ impl Timeouts {
     }
 
     /// When a part stops waiting for a permit, by the shard's clock.
-    pub(super) fn backlog_ends(&self, ts: Timestamp) -> Timestamp {
-        ts + self.grace * BACKLOG_GRACES
+    pub(super) fn backlog_ends(&self, since: Timestamp) -> Timestamp {
+        since + self.grace * BACKLOG_GRACES
     }
 
     // Waiting for a key.

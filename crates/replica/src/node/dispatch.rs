@@ -181,9 +181,8 @@ impl<S: Store> Replica<S> {
             }
             Request::Inquire { header } => self
                 .guarded(from, &header, |cx, table| resolve::on_inquire(cx, table, from, &header)),
-            Request::Withdraw { header } => {
-                self.guarded(from, &header, |cx, table| vote::on_withdraw(cx, table, from, &header))
-            }
+            Request::Withdraw { header } => self
+                .guarded(from, &header, |cx, table| resolve::on_withdraw(cx, table, from, &header)),
             Request::FindHeader { tag, key, stamp } => {
                 (Subject::Tag(tag), epoch::on_find_header(cx, table, from, tag, key, stamp))
             }

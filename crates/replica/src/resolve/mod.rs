@@ -51,12 +51,30 @@ pub(crate) fn on_prepare(
 pub(crate) fn on_dequeued(
     cx: &mut Context,
     table: &mut Table,
-    Waiting { from, header, part, validity }: Waiting,
+    Waiting { from, header, part, validity, .. }: Waiting,
 ) -> Result<(), Refusal> {
     if let Some(handle) = vote::on_prepare(cx, table, from, &header, part, OverQuota::Refuse)? {
         let pending = &mut table[handle].pending;
         pending.validity = pending.validity.or(validity);
         answer(cx, table, handle, from);
+    }
+    Ok(())
+}
+
+/// A part that was still waiting for its permit is refused, so that its author can tell why it aborts.
+pub(crate) fn on_withdraw(
+    cx: &mut Context,
+    table: &mut Table,
+    from: Address,
+    header: &Header,
+) -> Result<(), Refusal> {
+    let handle = vote::on_withdraw(cx, table, from, header)?;
+    if let Some(waiting) = cx.policy.dequeue(header) {
+        answer(cx, table, handle, waiting.from);
+        if !vote::is_moot(table, header) {
+            cx.events.note(Event::PartRefused);
+            return Err(Refusal::Throttled);
+        }
     }
     Ok(())
 }
@@ -68,7 +86,7 @@ pub(crate) fn on_inquire(
     header: &Header,
 ) -> Result<(), Refusal> {
     // It is answered with its part. To say that we lack that would bring a copy, and start the timer that gives it up.
-    if cx.policy.backlogs.get(header).is_some_and(|it| it.from == from)
+    if cx.policy.backlogs.get_mut(header).is_some_and(|it| it.from == from)
         && !vote::is_moot(table, header)
     {
         return Ok(());

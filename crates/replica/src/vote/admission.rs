@@ -25,21 +25,16 @@ pub(super) fn take_in(
     if !is_behind && let Some(usage) = cx.policy.take_in(header, part, cx.now) {
         return Ok(Some(usage));
     }
-    if let OverQuota::Queue(from) = over_quota
-        && let validity = cx.screened.validity(header)
-        && cx
-            .policy
-            .enqueue(Waiting { from, header: header.clone(), part: part.clone(), validity }, cx.now)
-    {
-        cx.events.note(Event::PartQueued);
-        return Ok(None);
+    if let OverQuota::Queue(from) = over_quota {
+        let (validity, came) = (cx.screened.validity(header), cx.clock);
+        let waiting = Waiting { from, header: header.clone(), part: part.clone(), validity, came };
+        if cx.policy.enqueue(waiting, cx.now) {
+            cx.events.note(Event::PartQueued);
+            return Ok(None);
+        }
     }
-    Err(refuse(cx))
-}
-
-pub(super) fn refuse(cx: &mut Context) -> Refusal {
     cx.events.note(Event::PartRefused);
-    Refusal::Throttled
+    Err(Refusal::Throttled)
 }
 
 /// What rule 1 says of a part. It is applied once under each chain of charters, however often the

@@ -12,7 +12,7 @@ use std::iter;
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Address, Decision, Header, Part, Party, Reason, Refusal, Reply, Stamp, Subject, Timestamp,
+    Address, Decision, Header, Part, Party, Reason, Refusal, Stamp, Timestamp,
 };
 
 use crate::admit::{Objection, SMALL_PART_BYTES, Scheduler, TRANSACTION_BYTES, Work, weight};
@@ -141,13 +141,9 @@ pub(crate) fn on_withdraw(
     table: &mut Table,
     from: Address,
     header: &Header,
-) -> Result<(), Refusal> {
+) -> Result<Handle, Refusal> {
     if from.party() != Party::Member(header.author()) {
         return Err(Refusal::Invalid);
-    }
-    if let Some(waiting) = cx.policy.dequeue(header).filter(|_| !is_moot(table, header)) {
-        let (subject, refusal) = (Subject::Transaction(header.id()), admission::refuse(cx));
-        cx.effects.reply(waiting.from, Reply::Refused { subject, refusal });
     }
     let handle = named_by(cx, table, from.party(), header)?;
     if table[handle].may_vote() {
@@ -155,7 +151,7 @@ pub(crate) fn on_withdraw(
         table[handle].pending.is_withdrawn = true;
         table.to_vote.insert(header.stamp());
     }
-    Ok(())
+    Ok(handle)
 }
 
 /// Queues the adds whose pause has ended, and says whether there are any.

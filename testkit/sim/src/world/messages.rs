@@ -73,7 +73,7 @@ impl World {
 
     /// Takes all of a new member's quota in the first shard, with parts that keep it `until` their time comes.
     pub fn fill_quota(&mut self, member: MemberId, until: Timestamp) {
-        for (number, keys) in [1_000; 19].into_iter().chain([1; 150]).enumerate() {
+        for (number, keys) in [1_000; 19].into_iter().chain([1; 120]).enumerate() {
             let read = |it| (format!("rec/r0/filling-{number}/{it}").into(), Version::Absent);
             let draft = Draft { reads: (0..keys).map(read).collect(), ..Draft::default() };
             let Submission { header, parts } = self.build_at(member, &draft, until);

@@ -22,7 +22,11 @@ fn lab() {
     };
     let mut world =
         World::new(Setup { seed, shards: 16, members: members + 3, hardware, ..Setup::default() });
-    world.set_weather(Weather { latency: ms(1), jitter: ms(1), ..Weather::default() });
+    world.set_weather(Weather {
+        latency: ms(1),
+        jitter: ms(env("JITTER", 1)),
+        ..Weather::default()
+    });
     (0..2).for_each(|shard| world.lie(replica(shard, 5), LiarKind::Silent));
     for shard in 2..16 {
         (0..6).for_each(|seat| world.crash(replica(shard, seat)));
