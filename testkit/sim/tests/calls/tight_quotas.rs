@@ -1,104 +1,84 @@
-use crate::calling::Calls;
-use ledgerline_adversary::LiarKind;
-use ledgerline_replica::Event;
-use ledgerline_sim::{Hardware, Setup, Weather, World, ms, replica};
-use rand::{RngExt, SeedableRng};
-use std::collections::BTreeMap;
+//! An overload of replicas that are quick beside their quotas, so that members run out of permits before their
+//! clients see a queue.
+//!
+//! Among 16 shards, the pool for another has 558 permits and 4 for each member. A part here takes 20 of them.
+
 use std::time::Duration;
 
-fn env(name: &str, default: u64) -> u64 {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
+use ledgerline_adversary::LiarKind;
+use ledgerline_client::Error;
+use ledgerline_protocol::{Draft, MemberId, Request, ShardId, Submission, Version};
+use ledgerline_replica::Event;
+use ledgerline_sim::{Hardware, Setup, Weather, World, ms, raw, replica};
+use rand::RngExt;
+
+use crate::calling::Calls;
+use crate::errors;
+
+const HONEST: u16 = 12;
+const KEYS: usize = 200;
+
+/// Two shards have all the work, and a silent liar each. They could save about 360 calls a second.
+fn busy_shards(hostile: u16) -> Calls {
+    let job = Duration::from_micros(600);
+    let hardware = Hardware { job, sync: ms(10), charges_for_work: true, ..Hardware::default() };
+    let members = HONEST + hostile;
+    let mut world = World::new(Setup { shards: 16, members, hardware, ..Setup::default() });
+    world.set_weather(Weather { latency: ms(1), jitter: ms(1), ..Weather::default() });
+    (0..2).for_each(|shard| world.lie(replica(shard, 5), LiarKind::Silent));
+    (2..16).map(ShardId).flat_map(ShardId::replicas).for_each(|idle| world.crash(idle));
+    Calls::new(world)
 }
 
-#[test]
-fn lab() {
-    let (seed, members, keys, rate) =
-        (env("SEED", 0), env("MEMBERS", 12) as u16, env("KEYS", 200), env("RATE", 300) as u32);
-    let hardware = Hardware {
-        job: Duration::from_micros(env("JOB", 400)),
-        sync: ms(env("SYNC", 10)),
-        charges_for_work: true,
-        ..Hardware::default()
-    };
-    let mut world =
-        World::new(Setup { seed, shards: 16, members: members + 3, hardware, ..Setup::default() });
-    world.set_weather(Weather {
-        latency: ms(1),
-        jitter: ms(env("JITTER", 1)),
-        ..Weather::default()
-    });
-    (0..2).for_each(|shard| world.lie(replica(shard, 5), LiarKind::Silent));
-    for shard in 2..16 {
-        (0..6).for_each(|seat| world.crash(replica(shard, seat)));
+fn desert(world: &mut World, member: MemberId) {
+    let read = |it| (format!("rec/r{}/junk/{it}", it % 2).into(), Version::Absent);
+    let junk = Draft { reads: (0..2 * KEYS).map(read).collect(), ..Draft::default() };
+    let Submission { header, parts } = world.build(member, &junk);
+    for (shard, part) in parts {
+        let prepare = Request::Prepare { header: header.clone(), part };
+        shard.replicas().for_each(|to| world.send(raw(member), to, prepare.clone()));
     }
-    let mut calls = Calls::new(world);
-    calls.random = SeedableRng::seed_from_u64(seed);
+}
+
+/// Offers 600 calls a second from 1 s to 4 s, and otherwise 150. Returns how many a second were saved in the surge.
+fn surge(hostile: u16) -> usize {
+    let mut calls = busy_shards(hostile);
     let began = calls.world.now();
-    for time in 0..9_000 {
-        let per_s = if (1_000..5_000).contains(&time) { 3 * rate } else { rate };
-        for n in 0..4 {
-            if calls.random.random_ratio(per_s, 4_000) {
-                let member = calls.random.random_range(0..members);
-                calls.start(
-                    member,
-                    (0..=keys).map(|it| format!("rec/r{}/{time}-{n}/{it}", u8::from(it == 0))),
-                );
-            }
+    for time in 0..7_000 {
+        if calls.random.random_ratio(if (1_000..4_000).contains(&time) { 600 } else { 150 }, 1_000)
+        {
+            let member = calls.random.random_range(0..HONEST);
+            let key = |it| format!("rec/r{}/{time}/{it}", u8::from(it == 0));
+            calls.start(member, (0..=KEYS).map(key));
         }
-        if env("FLOOD", 0) > 0 && time % env("FLOOD", 0) == 0 && time > 1000 {
-            for member in (members..members + 3).map(ledgerline_protocol::MemberId) {
-                use ledgerline_protocol::*;
-                let read =
-                    |it| (format!("rec/r{}/junk/{it}", u8::from(it == 0)).into(), Version::Absent);
-                let Submission { header, parts } = calls.world.build(
-                    member,
-                    &Draft { reads: (0..=keys).map(read).collect(), ..Draft::default() },
-                );
-                for (shard, part) in parts {
-                    let prepare = Request::Prepare { header: header.clone(), part };
-                    shard.replicas().for_each(|to| {
-                        calls.world.send(ledgerline_sim::raw(member), to, prepare.clone())
-                    });
-                }
-            }
+        for member in (HONEST..HONEST + hostile).filter(|_| time >= 1_000 && time % 30 == 0) {
+            desert(&mut calls.world, MemberId(member));
         }
         calls.tick();
     }
-    let events = [
-        Event::PartQueued,
-        Event::PartRefused,
-        Event::PartFetched,
-        Event::Abandoned,
-        Event::FinisherStarted,
-        Event::Withdrawn,
-    ]
-    .map(|it| (it.name(), calls.world.count(replica(0, 0), it)));
+    let [queued, refused] =
+        [Event::PartQueued, Event::PartRefused].map(|it| calls.world.count(replica(0, 0), it));
     let ended = calls.finish();
-    let mut by = [0; 13];
-    let mut errors = BTreeMap::<String, usize>::new();
-    for it in &ended {
-        match &it.result {
-            Ok(()) => by[(it.called_at + it.took).since(began).as_secs() as usize] += 1,
-            Err(e) => {
-                *errors
-                    .entry(
-                        format!("{e:?}")
-                            .chars()
-                            .take(24)
-                            .collect::<String>()
-                            .split('{')
-                            .next()
-                            .unwrap()
-                            .into(),
-                    )
-                    .or_default() += 1
-            }
-        }
-    }
-    let last = ended.iter().filter(|it| it.called_at > began + ms(7_000));
+    let saved = ended.iter().filter(|it| it.result.is_ok());
+    let saved_at = saved.map(|it| (it.called_at + it.took).since(began));
+    let saved_per_s = saved_at.filter(|it| (ms(1_000)..ms(4_000)).contains(it)).count() / 3;
+    let afterwards = ended.iter().filter(|it| it.called_at >= began + ms(6_000));
+    let failed = afterwards.filter(|it| it.result.is_err()).count();
+    let unknown = errors(&ended).iter().filter(|it| matches!(it, Error::Unknown { .. })).count();
     println!(
-        "OUT {by:?} {errors:?} {events:?} after: failed {} slowest {:?}",
-        last.clone().filter(|it| it.result.is_err()).count(),
-        last.map(|it| it.took).max()
+        "{saved_per_s} saved a second, {failed} failed later; {queued} parts queued, {refused} refused"
     );
+    assert_eq!((unknown, failed), (0, 0), "it has not recovered");
+    assert!(queued > 500, "the quota was not tight");
+    saved_per_s
+}
+
+#[test]
+fn a_shard_whose_members_are_over_their_quotas_does_not_collapse() {
+    assert!(surge(0) >= 270);
+}
+
+#[test]
+fn nor_does_it_while_hostile_members_keep_their_backlogs_full() {
+    assert!(surge(3) >= 170);
 }
