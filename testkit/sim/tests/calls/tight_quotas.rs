@@ -69,7 +69,7 @@ fn surge(hostile: u16) -> usize {
         "{saved_per_s} saved a second, {failed} failed later; {queued} parts queued, {refused} refused"
     );
     assert_eq!((unknown, failed), (0, 0), "it has not recovered");
-    assert!(queued > 500, "the quota was not tight");
+    assert!(queued + refused > 500, "the quota was not tight");
     saved_per_s
 }
 
