@@ -91,14 +91,13 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    /// Of the messages that were put off, and the parts that wait. Whoever loses its key loses all that it has delivered, and the
+    /// Of the messages that were put off. Whoever loses its key loses all that it has delivered, and the
     /// transport cannot reach these.
     fn drop_outdated(&mut self) {
         let Replica { cx, lifecycle, messages, admitted_by, .. } = self;
         let versions = [cx.charter.at(cx.now).version(), lifecycle.seats(cx).version()];
         let are_admitted = std::mem::replace(admitted_by, versions) == versions;
         messages.retain(SHIFTS_WAITED, |_| are_admitted);
-        while !are_admitted && cx.policy.next_waiting(cx.now, cx.clock, |_| true).is_some() {}
     }
 
     /// Hands out the permits that have come back, and refuses the parts that have waited in vain.

@@ -142,7 +142,6 @@ impl<S: Store> Replica<S> {
         self.agreement.step(&mut self.cx, &mut self.table);
         lap(&mut self.laps, "agreeing");
         self.resolver.step(&mut self.cx, &mut self.table);
-        // Before the chain can grow, so under the charter that admitted their connections.
         self.serve_backlogs();
         self.fire_timers();
         self.step_finishers();
