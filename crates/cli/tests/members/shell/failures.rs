@@ -68,7 +68,7 @@ fn a_change_is_not_denied_as_too_late_while_an_earlier_attempt_may_yet_commit() 
     let flags = "--charter charter --key cluster/keys/m0.key";
     for from in [2, 1_000_000] {
         write_proposal(&desk, "untimely", charter.epoch_of(now()) + from);
-        desk.fails(&format!("charter submit untimely {flags}"), 1, "too near, or too far off");
+        desk.fails(&format!("charter submit untimely {flags}"), 5, "too near, or too far off");
     }
 
     let mut author = Direct::connect(&desk.cluster, 0);
@@ -85,7 +85,7 @@ fn a_change_is_not_denied_as_too_late_while_an_earlier_attempt_may_yet_commit() 
     // On a busy machine its votes may have come too late.
     let settled = desk.run(&submit);
     let is_saved = desk.said(&format!("charter fetch {flags}")).starts_with("Version 2");
-    assert_eq!(settled.status.code(), Some((!is_saved).into()), "{settled:?}");
+    assert_eq!(settled.status.code(), Some(if is_saved { 0 } else { 5 }), "{settled:?}");
     assert!(!is_saved || matches!(in_doubt.status.code(), Some(0 | 7)), "{in_doubt:?}");
 }
 
@@ -111,7 +111,7 @@ fn nor_does_a_seats_change_that_is_held_back_for_its_quorum_pass_for_one_that_fa
 /// With short epochs, the lead of its timestamp alone can make it too late.
 #[test]
 fn that_denial_waits_however_short_the_epochs_and_not_past_the_timeout() {
-    for (epoch_ms, spare_epochs, timeout, code) in [(3_600_000, -1, "10s", 7), (100, 5, "120s", 1)]
+    for (epoch_ms, spare_epochs, timeout, code) in [(3_600_000, -1, "10s", 7), (100, 5, "120s", 5)]
     {
         let timing = Timing { epoch_ms, skew_ms: 2_000, ..Timing::default() };
         let desk = Desk::new(&Plan { timing, ..Plan::default() });
