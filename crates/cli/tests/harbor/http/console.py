@@ -71,7 +71,9 @@ def break_things(page: Page) -> None:
     expect(page.locator("#s1-4")).to_have_attribute("data-marked", "")
     expect(page.locator("#s1-4")).to_have_attribute("data-look", "liar")
     expect(page.locator("#liars .notice")).to_have_count(1)
-    expect(page.locator("#liars")).to_contain_text(re.compile("s1-4.*signed both.*(commit|abort)"))
+    # Which of its lies is caught first is a matter of chance.
+    lies = "commit|abort|An ack of round.*gives up round|gives up round.*An ack of round"
+    expect(page.locator("#liars")).to_contain_text(re.compile(f"s1-4.*signed both.*({lies})"))
 
 
 def check_a_receipt(page: Page) -> None:

@@ -141,10 +141,11 @@ async fn data_at_level_1_is_read_exported_and_restored_and_its_level_can_be_rais
 
     let said =
         |cluster: &TestCluster, words| printed_by(&run(cluster, &format!("ledgerline {words}")));
-    said(&cluster, "backup take --data data/s0-0 --to backups");
-    assert!(
+    // A backup has what the store has flushed, which follows the seal.
+    eventually("a backup has the record", || {
+        said(&cluster, "backup take --data data/s0-0 --to backups");
         said(&cluster, "backup export backups --charter charter.toml").contains("rec/r0/level/x")
-    );
+    });
     cluster.kill(replica(0, 0)).unwrap();
     fs::remove_dir_all(cluster.data_dir(replica(0, 0))).unwrap();
     said(&cluster, "backup restore backups --data data/s0-0");
