@@ -48,3 +48,36 @@ It found three bugs, all outside one running consortium's ordinary path:
 [475](bugs/475-reload-thaws-a-key.md), [476](bugs/476-freezes-leave-the-charter-stuck.md) and
 [477](bugs/477-courier-without-end.md). The first two had been written down as limits. The check made those fixes
 itself, so no one independent has tried them. It did not try a network cut, a replaced seat, or a crowd of couriers.
+
+## Billing
+
+The check billed as a hospital and three insurers would, in the shell, with typed claims, 837s and FHIR Claims. It also
+upgraded a real consortium from release a272ed92, with stored claims and a shifted clock. It did not use Python or HTTP,
+beyond their tests. It found eleven faults, most where two fixes met or where a fix met the upgrade. Two are open.
+
+| bug | what it was |
+|---|---|
+| [489](bugs/489-later-claim-passes-over-a-member.md) | A later claim could pass over a member's claim on its own account |
+| [490](bugs/490-overlapping-nights.md) | Nights were paid twice if the second stay began on another day |
+| [491](bugs/491-remittance-overwritten.md) | A second `x12 remit` emptied the file of the first |
+| [492](bugs/492-two-kinds-of-claim.md) | A hospital's and a physician's claims were held in FHIR, and never in 837s |
+| [493](bugs/493-padded-account-number.md) | A space after an account number hid a second primary |
+| [494](bugs/494-billing-before-the-upgrade-step.md) | Until a hospital ran the upgrade step, its stored typed claims and Claims had no protection |
+| [495](bugs/495-older-rulings-left-no-key.md) | A copy of a claim that an older program had approved after the amendment was paid |
+| [496](bugs/496-stored-approval-of-future-care.md) | An earlier release's approval of future care was still paid |
+| [497](bugs/497-a-line-of-several-days.md) | A service inside another claim's line of several days is paid twice (open) |
+| [498](bugs/498-first-remittance-after-the-upgrade.md) | The first `x12 remit` after the upgrade repeated all history |
+| [499](bugs/499-claims-with-two-first-days.md) | Two insurers both pay as the primary for Claims that begin on different days (open) |
+
+These held, with the right amounts: three plans whose primary was corrected, a FHIR secondary that was corrected, a swap
+of two plans, a void and a new bill, both knees, interim bills with a late charge, a run over a recurring account, and
+835s with and without `--with`. After the step, stored secondaries in all three forms were reopened with their primaries.
+
+**Changed tests.** The fixtures had come to consent to any ruling that was held as a duplicate, so no other test could
+have seen a wrong hold. They now consent only if the other claim stands and has that line, and the test of chains of
+plans consents to nothing. The rest are as strict as before, or say what they have lost.
+
+**Limits.** Five were faults, and became 490, 492, 495, 496 and 498. Two more are the open bugs. It agrees to the rest.
+
+**The check across insurers** is rightly the hospital's. The hospital would have chosen the name of an insurers' key too,
+so that would stop no more liars. The cost is that a hospital's older or own software makes no check at all.

@@ -32,8 +32,9 @@ table for the keys.
 
 **Stored claims.** We first planned a pass that would write their keys. But care is not billed before its day, so only a
 line whose day precedes the table can repeat a ruling that left no key. Such a line searches, and the searches die out
-by themselves. The same rule covers a reload, and a digest key that was given up. What it misses is a ruling by an older
-client after the amendment, and care that an older release paid before its day, if that day is after the amendment.
+by themselves. The same rule covers a reload, and a digest key that was given up. It missed a ruling by an older
+client after the amendment, and care that an older release paid before its day. So those [do have a
+pass](bugs/495-older-rulings-left-no-key.md).
 
 **The secret.** The key of pseudonyms is never lost for good, but hospitals have it, so the digest is under the
 insurer's private key. We first refused to rule whenever that could not be confirmed, which stopped members whose

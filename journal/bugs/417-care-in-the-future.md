@@ -23,7 +23,8 @@ tests. But no interface would show the day, and new claims would keep needing th
 stored undated document a doubt was simpler, but would hold claims whose day cannot change their price.
 
 **What follows from it.** A plan that is ended today covers today, so a typed claim with no day is now paid until
-midnight, as one with today's date always was. A ruling that an earlier release made on future care stands.
+midnight, as one with today's date always was. A ruling that an earlier release made on future care stands, but [is not
+paid](496-stored-approval-of-future-care.md).
 
 **Tests.** In `billing/days.rs`: `care_in_the_future_is_refused_in_every_form_and_denied_if_it_is_written_anyway`,
 `a_typed_line_with_no_day_is_dated_today_and_any_other_is_refused` and

@@ -461,3 +461,14 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [475. A frozen key came back to life in a consortium that was founded again](475-reload-thaws-a-key.md)
 - [476. Two freezes could keep the charter from ever changing again](476-freezes-leave-the-charter-stuck.md)
 - [477. A courier could send without limit until its deadline](477-courier-without-end.md)
+- [489. A later claim could pass over a member's claim on its own account](489-later-claim-passes-over-a-member.md)
+- [490. Nights were paid twice if the second stay began on another day](490-overlapping-nights.md)
+- [491. A second `x12 remit` emptied the file of the first](491-remittance-overwritten.md)
+- [492. A hospital's and a physician's claims were held in FHIR, and never in 837s](492-two-kinds-of-claim.md)
+- [493. A space after an account number hid a second primary](493-padded-account-number.md)
+- [494. Until a hospital ran the upgrade step, its stored typed claims and Claims had no protection](494-billing-before-the-upgrade-step.md)
+- [495. A copy of a claim that an older program had approved after the amendment was paid](495-older-rulings-left-no-key.md)
+- [496. An earlier release's approval of future care was still paid](496-stored-approval-of-future-care.md)
+- [497. A service inside another claim's line of several days is paid twice (open)](497-a-line-of-several-days.md)
+- [498. The first `x12 remit` after the upgrade repeated all history](498-first-remittance-after-the-upgrade.md)
+- [499. Two insurers both pay as the primary for Claims that begin on different days (open)](499-claims-with-two-first-days.md)

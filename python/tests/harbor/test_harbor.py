@@ -276,7 +276,7 @@ def test_a_transaction_bundle_is_saved_whole_or_not_at_all(parties: Parties, res
         parties.hospital.save(transaction({**other, "status": "cancelled"})[0].submit())
 
     with pytest.raises(HarborError, match="this identifier"):
-        parties.hospital.save(transaction({**other, "id": resource["id"]})[0].submit())
+        parties.hospital.save(transaction({**resource, "language": "fr"})[0].submit())
 
     bills = transaction(other)
     results = [parties.hospital.save(bill.submit()).value for bill in bills]

@@ -6,8 +6,10 @@ use ledgerline_client::{Client, Saved};
 use ledgerline_cluster::Plan;
 use ledgerline_harbor::{
     Accept, Adjudicate, Cents, ClaimId, ContractId, Coverage, CoverageId, Deductible, Enrol,
-    FeeSchedule, Line, Offer, Operation, Pay, Ruling, Submit, account_key, queue_key,
+    FeeSchedule, Inquire, Line, Offer, Operation, Pay, Ruling, StoryForm, Submit, account_key,
+    queue_key,
 };
+use serde_json::Value;
 
 use crate::common::unchecked::unchecked;
 pub use crate::common::unchecked::write;
@@ -118,33 +120,76 @@ pub fn with_account(words: &str) -> Vec<String> {
     all
 }
 
-const DUPLICATE: &str = "may be a duplicate";
+/// The line and the other claim's number in each of a ruling's doubts, if all are of duplicates.
+fn duplicates<'a>(doubts: impl Iterator<Item = &'a str>) -> Option<Vec<(usize, u64)>> {
+    let parse = |doubt: &str| {
+        let words = doubt.strip_prefix("line ")?;
+        let (line, number) = words.split_once(" may be a duplicate of one in claim ")?;
+        Some((line.parse().ok()?, number.parse().ok()?))
+    };
+    doubts.map(parse).collect()
+}
 
-/// Runs a command. Many tests price one scan again and again, so if a ruling is held only for repeating a service, a
-/// person consents to it.
+/// Checks a hold as a person would, by the histories of the two claims, so that consent hides no wrong one.
+fn check_hold(held: &Value, line: usize, other: &Value) {
+    let [held, other] = [held, other].map(|it| it["versions"].as_array().unwrap().last().unwrap());
+    let own = &held["lines"][line - 1];
+    let is_alike = |its: &Value| {
+        let is_a_room = own["procedure"].as_str().is_some_and(|it| it.starts_with("01"));
+        let has_its_day = is_a_room
+            || own["date"] == its["date"]
+            || own["date"].is_null()
+            || its["date"].is_null();
+        its["denial"].is_null()
+            && own["procedure"] == its["procedure"]
+            && (other["unopened"].is_string()
+                || (has_its_day && own["modifiers"] == its["modifiers"]))
+    };
+    assert!(
+        held["claim"] != other["claim"]
+            && other["void"].is_null()
+            && other["ruling"]["approved"] == true
+            && other["lines"].as_array().unwrap().iter().any(is_alike),
+        "line {line} of {held} is wrongly held as a duplicate of {other}"
+    );
+}
+
+/// Runs a command. Many tests price one scan again and again, so if a ruling is held only for truly repeating a service,
+/// a person consents to it.
 pub fn consenting(words: &str, run: impl Fn(&str) -> Output) -> Output {
     let output = run(words);
     let said = String::from_utf8_lossy(&output.stderr);
     let doubts = said.split_once("in doubt: ").and_then(|it| it.1.split(". If that").next());
-    match doubts.is_some_and(|it| it.split("; ").all(|it| it.contains(DUPLICATE))) {
-        true => run(&format!("{words} --accept-doubts")),
-        false => output,
-    }
+    let Some(all) = doubts.and_then(|it| duplicates(it.split("; "))) else { return output };
+    let claim = words.split(' ').find_map(|it| ClaimId::from_key(&it.into())).unwrap();
+    let history = |id| {
+        let (key, payer) = (ClaimId { id, ..claim.clone() }.claim_key(), &claim.payer);
+        let output = run(&format!("claim history {key} --json --as {payer}"));
+        serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"))
+    };
+    let held = history(claim.id);
+    all.into_iter().for_each(|(line, other)| check_hold(&held, line, &history(other)));
+    run(&format!("{words} --accept-doubts"))
 }
 
-/// Saves a ruling, with a person's consent if it is held only for repeating a service.
+/// Saves a ruling, with a person's consent if it is held only for truly repeating a service.
 pub async fn rule(
     insurer: &Client,
     ruling: Adjudicate,
 ) -> Result<Saved<Ruling>, ledgerline_harbor::Error> {
-    match save(insurer, ruling.clone()).await {
-        Err(ledgerline_harbor::Error::InDoubt { doubts, .. })
-            if doubts.iter().all(|it| it.contains(DUPLICATE)) =>
-        {
-            save(insurer, Adjudicate { accept_doubts: true, ..ruling }).await
-        }
-        saved => saved,
+    let saved = save(insurer, ruling.clone()).await;
+    let Err(ledgerline_harbor::Error::InDoubt { doubts, .. }) = &saved else { return saved };
+    let Some(all) = duplicates(doubts.iter().map(|it| &**it)) else { return saved };
+    let history = async |id| {
+        let claim = ClaimId { id, ..ruling.claim.clone() };
+        let story = save(insurer, Inquire { claim }).await.unwrap().value;
+        serde_json::to_value(StoryForm::from(&story)).unwrap()
+    };
+    let held = history(ruling.claim.id).await;
+    for (line, other) in all {
+        check_hold(&held, line, &history(other).await);
     }
+    save(insurer, Adjudicate { accept_doubts: true, ..ruling }).await
 }
 
 pub fn adjudicate(claim: &ClaimId) -> Adjudicate {

@@ -78,7 +78,7 @@ pub(super) fn lists_under(number: &str, claim: &Claim) -> BTreeSet<Name> {
 }
 
 /// Those of a line's days, as `2030-01`. An undated line has one with no name.
-pub(super) fn months(days: Option<(Day, Day)>) -> Vec<Option<String>> {
+pub(crate) fn months(days: Option<(Day, Day)>) -> Vec<Option<String>> {
     let Some((first, last)) = days else { return vec![None] };
     let count = |Day(day): Day| day / 10_000 * 12 + (day / 100 % 100).saturating_sub(1);
     let name = |month| Some(format!("{:04}-{:02}", month / 12, month % 12 + 1));

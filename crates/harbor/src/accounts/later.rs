@@ -15,9 +15,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::try_join_all;
 use ledgerline_client::{Key, KeyRange, Transaction};
 
-use super::account::{Account, months};
+use super::account::months;
 use super::ground::{Item, denials_passed_on, items, ruled};
-use crate::model::error::unnamed;
 use crate::store::notes::Name;
 use crate::store::source::find;
 use crate::{
@@ -107,13 +106,13 @@ pub(crate) async fn resting_on(
     Ok(try_join_all(all).await?.into_iter().flatten().collect())
 }
 
-/// Links a `later` claim, whose stored id this is, to the version that it has `named`.
+/// Links a `later` claim, whose stored id this is, to the version that it has `named`, and gives that one's place.
 pub(crate) async fn link(
     transaction: &Transaction,
     id: &ClaimId,
     later: &Claim,
     named: &ClaimId,
-) -> Result<(), Error> {
+) -> Result<u8, Error> {
     if !are_kept(transaction) {
         return Err(Error::OldCharter("a claim that follows one to another member"));
     }
@@ -149,7 +148,8 @@ pub(crate) async fn link(
         let services = denied.iter().flat_map(services).map(|it| (it, named.id));
         add(transaction, denials_key(named), services.collect()).await?;
     }
-    add(transaction, links_key(named), vec![id.claim_key().to_string()]).await
+    add(transaction, links_key(named), vec![id.claim_key().to_string()]).await?;
+    Ok(version.claim.record.place_in_order())
 }
 
 /// The patient's other claims to the plan of the stored `id`, that have had one of its `denied` services.
@@ -206,7 +206,7 @@ pub(crate) async fn require_no_denial_passed_on(
 }
 
 /// Fails if a claim has gained a service that a version has denied, and a later claim rests on that version.
-async fn require_ungained(
+pub(super) async fn require_ungained(
     transaction: &Transaction,
     denying: &Version,
     before: &[Item<'_>],
@@ -223,36 +223,15 @@ async fn require_ungained(
     }
 }
 
-impl Account {
-    /// Refuses an `entry` that passes over one of its claims for the same care: to an earlier plan, whose insurer it does
-    /// not say that it comes `after`, or to another insurer in its own place, whose denial has been passed on.
-    pub async fn require_none_passed_over(
-        &self,
-        transaction: &Transaction,
-        entry: &Claim,
-        after: &[ClaimId],
-    ) -> Result<(), Error> {
-        let is_turned_away =
-            |it: &LineRuling| it.denial.as_ref().is_some_and(|it| it.group() != Group::Patient);
-        for version in self.plans.iter().map(Story::latest).filter(|it| it.void.is_none()) {
-            let (payer, own) = (&version.id.payer, items(entry));
-            let (its_place, place) =
-                (version.claim.record.place_in_order(), entry.place_in_order());
-            let is_stray = version.stage() == Stage::Denied
-                && version.ruling().is_some_and(|it| it.lines.iter().all(is_turned_away));
-            let is_billed = |it: &Item| {
-                own.iter().any(|own| own.line.billed == it.line.billed && own.bills(it))
-            };
-            if its_place == place && *payer != self.id.payer {
-                require_ungained(transaction, version, &[], &own).await?;
-            } else if its_place < place
-                && !is_stray
-                && after.iter().all(|it| it.payer != *payer)
-                && ruled(version).iter().any(is_billed)
-            {
-                return Err(Error::Refused(unnamed(payer)));
-            }
-        }
-        Ok(())
-    }
+/// Whether a `version` stands, and has some of a `claim`'s care at the same charge. One that its plan has turned away
+/// as not its own to pay has none.
+pub(super) fn has_the_care_of(version: &Version, claim: &Claim) -> bool {
+    let is_turned_away =
+        |it: &LineRuling| it.denial.as_ref().is_some_and(|it| it.group() != Group::Patient);
+    let is_stray = version.stage() == Stage::Denied
+        && version.ruling().is_some_and(|it| it.lines.iter().all(is_turned_away));
+    let own = items(claim);
+    let is_billed =
+        |it: &Item| own.iter().any(|own| own.line.billed == it.line.billed && own.bills(it));
+    version.void.is_none() && !is_stray && ruled(version).iter().any(is_billed)
 }

@@ -3,6 +3,7 @@
 //! Each plan may have its own id for the patient, and a list is in no region, so it cannot have a claim's key.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -95,16 +96,48 @@ pub(super) async fn read(
     Ok(all.into_iter().flatten().collect())
 }
 
-/// Those that are to another insurer, in this `place`. They are rare, and one whose key has not been noted takes a search.
+/// Those that are to another insurer, in this `place`.
 pub(super) async fn rivals(
     transaction: &Transaction,
     list: Name,
     like: &ClaimId,
     place: u8,
 ) -> Result<Vec<Story>, Error> {
+    stories(transaction, list, like, |it| it.place == place && it.payer != like.payer).await
+}
+
+/// Those that are in any of these `places`.
+pub(super) async fn in_places(
+    transaction: &Transaction,
+    list: Name,
+    like: &ClaimId,
+    places: Range<u8>,
+) -> Result<Vec<Story>, Error> {
+    stories(transaction, list, like, |it| places.contains(&it.place)).await
+}
+
+/// Those in a later place than this, if the claim with this `id` is the list's first in its own.
+pub(super) async fn ahead_of(
+    transaction: &Transaction,
+    list: Name,
+    id: &ClaimId,
+    place: u8,
+) -> Result<Vec<Story>, Error> {
+    let all = entries(transaction, list).await?;
+    let is_first = all.iter().all(|it| it.place != place || it.claim.is_to(id));
+    stories(transaction, list, id, |it| is_first && it.place > place).await
+}
+
+/// Those that are wanted must be rare, since one whose key has not been noted takes a search.
+async fn stories(
+    transaction: &Transaction,
+    list: Name,
+    like: &ClaimId,
+    is_wanted: impl Fn(&Listed) -> bool,
+) -> Result<Vec<Story>, Error> {
     let mut all = Vec::new();
-    let listed = entries(transaction, list).await?.into_iter();
-    for listed in listed.filter(|it| it.place == place && it.payer != like.payer) {
+    let wanted = Vec::from_iter(entries(transaction, list).await?.into_iter().filter(is_wanted));
+    for listed in wanted {
         let id = match listed.look_up(transaction, like).await? {
             None => Box::pin(listed.search(transaction.client())).await?,
             id => id,

@@ -14,7 +14,7 @@ use crate::documents::x12;
 use crate::documents::x12::Sender;
 use crate::{Claim, Day, Error, Line, Response, Story, Version};
 
-pub(super) type Days = (Day, Day);
+pub(crate) type Days = (Day, Day);
 
 /// A line that asks for payment.
 #[derive(Clone)]
@@ -93,7 +93,7 @@ pub(super) fn meet(one: Days, other: Days) -> bool {
 }
 
 /// Whether they have more in common than the day on which one ends and the other begins.
-pub(super) fn coincide(one: Days, other: Days) -> bool {
+pub(crate) fn coincide(one: Days, other: Days) -> bool {
     let common = (one.0.max(other.0), one.1.min(other.1));
     common.0 < common.1 || [one, other].contains(&common)
 }
@@ -187,6 +187,11 @@ fn bill_one_period(one: &[Service], other: &[Service]) -> bool {
     let statements = one[0].statement.zip(other[0].statement);
     let overlap = |(a, b): (Days, Days)| a.0.max(b.0) < a.1.min(b.1);
     (coincide(a, b) || statements.is_some_and(overlap)) && one.iter().any(is_repeated)
+}
+
+fn both_have_rooms(one: &[Service], other: &[Service]) -> bool {
+    let is_a_room = |it: &Service| it.room.or(Room::named(&it.line.procedure)).is_some();
+    one.iter().any(is_a_room) && other.iter().any(is_a_room)
 }
 
 /// Whether the rooms of two bills fit their days apart, and not together. A discharge that one gives ends the other's too.
@@ -387,6 +392,19 @@ impl Account {
                 && it.first().place_in_order() == versions[0].place_in_order()
                 && change.newly(bill_one_night, &standing(it))
         };
+        // Of a bill that has been erased, only the codes are known.
+        for story in self.plans.iter().filter(|it| it.latest().id.coverage() == self.id.coverage())
+        {
+            let Version { id, claim, .. } = story.latest();
+            if claim.record.unopened.is_some() && change.newly(both_have_rooms, &standing(story)) {
+                claim.record.require_not_lost()?;
+                return Err(Error::Refused(format!(
+                    "this account's claim {} may bill the same nights, and its days have been erased, so void that \
+                     one first, or use a new CLM01",
+                    id.id
+                )));
+            }
+        }
         let repeated = late
             .iter()
             .chain(bills.iter().filter(|_| !is_typed))

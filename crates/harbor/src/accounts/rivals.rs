@@ -1,19 +1,24 @@
-//! Whether a hospital has billed another insurer for a claim's care, as the plan in the same place.
+//! Whether a hospital has billed another insurer for a claim's care, as the plan in the same place, or in one that
+//! the claim passes over.
 //!
 //! No insurer can see another's claims, so the hospital looks, in its own [lists](super::lists). If the other claim is
 //! surely for the same service, it refuses the new one. Otherwise it marks that, and its ruling is in doubt.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use futures::future::try_join_all;
 use futures::try_join;
 use ledgerline_client::Transaction;
 
 use super::account::lists_under;
+use super::ground::items;
+use super::later::{has_the_care_of, require_ungained};
 use super::lists;
 use super::overlap::{ALWAYS, Days, is_one_service, meet};
 use crate::documents::fhir;
 use crate::documents::shown::Shown;
+use crate::model::error::unnamed;
 use crate::store::notes::Name;
 use crate::{Claim, ClaimId, Dated, Error, Line, LineRuling, Version};
 
@@ -48,7 +53,7 @@ impl Rivals {
         let day = claim.lines.iter().filter_map(|it| it.date.as_ref()).min();
         let patient = is_resource.then(|| fhir::patient_of(document)).flatten();
         Rivals {
-            months: account.map_or(BTreeSet::new(), |it| lists_under(it, claim)),
+            months: account.map_or(BTreeSet::new(), |it| lists_under(it.trim(), claim)),
             visit: patient.map(|it| Name::of_all(&("visit", it, day))),
             is_noted: claim.mark.is_some(),
         }
@@ -59,6 +64,24 @@ impl Rivals {
     pub async fn fetch(&self, transaction: &Transaction, first: &ClaimId) -> Result<(), Error> {
         let each = self.months.iter().chain(&self.visit).map(|it| lists::count(transaction, *it));
         try_join!(try_join_all(each), self.note_key(transaction, first)).map(drop)
+    }
+
+    /// Refuses a `claim` to the plan of `id` if a member has its care in any of these earlier `places`, of which it has
+    /// named none.
+    pub async fn require_none_between(
+        &self,
+        transaction: &Transaction,
+        id: &ClaimId,
+        claim: &Claim,
+        places: Range<u8>,
+    ) -> Result<(), Error> {
+        for list in self.months.iter().chain(&self.visit) {
+            let all = lists::in_places(transaction, *list, id, places.clone()).await?;
+            if let Some(it) = all.iter().find(|it| has_the_care_of(it.latest(), claim)) {
+                return Err(Error::Refused(unnamed(&it.latest().id.payer)));
+            }
+        }
+        Ok(())
     }
 
     /// Whether a `claim` to the plan of `id`, in this `place`, may have a rival. It fails if it surely has.
@@ -78,6 +101,7 @@ impl Rivals {
             }
             for story in lists::rivals(transaction, list, id, place).await? {
                 let (other, own) = (story.latest(), payable(claim, &[]));
+                require_ungained(transaction, other, &[], &items(claim)).await?;
                 let is_sure = (&other.id.region, &other.id.patient) == (&id.region, &id.patient)
                     && other.claim.record.unopened.is_none();
                 for (its, days) in standing(other) {
@@ -94,6 +118,11 @@ impl Rivals {
         if let Some(list) = self.visit {
             let others = lists::rivals(transaction, list, id, place).await?;
             has_rival |= others.iter().any(|it| !standing(it.latest()).is_empty());
+        }
+        // A later plan has then been told of another ruling in this place.
+        for list in self.months.iter().chain(&self.visit).filter(|_| claim.replaces.is_none()) {
+            let later = lists::ahead_of(transaction, *list, id, place).await?;
+            has_rival |= later.iter().any(|it| has_the_care_of(it.latest(), claim));
         }
         Ok(has_rival)
     }

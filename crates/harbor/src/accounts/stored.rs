@@ -9,7 +9,7 @@ use super::later::{link, resting_on};
 use crate::documents::fhir;
 use crate::store::pass::{Pass, Visit};
 use crate::store::source::opened_claim;
-use crate::{Claim, ClaimId, Dated, Error, HOSPITAL, INSURER, Record, Story, Version};
+use crate::{Claim, ClaimId, Error, HOSPITAL, INSURER, Record, Story, Version};
 
 pub(crate) const LINKS: Pass = Pass {
     name: "links",
@@ -17,28 +17,6 @@ pub(crate) const LINKS: Pass = Pass {
     needless_from: Level::THIRD,
     visit: |visit| Box::pin(link_or_list(visit)),
 };
-
-/// Until that pass has run, it refuses to withdraw the stored version `id` if its account has a claim to a later plan.
-pub(crate) async fn require_linked(transaction: &Transaction, id: &ClaimId) -> Result<(), Error> {
-    let unlinked = match LINKS.require(transaction).await {
-        Err(unlinked @ Error::NotUpgraded) => unlinked,
-        done => return done,
-    };
-    let is_followed = async {
-        let Version { id, claim: Dated { record: claim, .. }, .. } =
-            Version::read(transaction, id.clone()).await?;
-        let is_later = |it: &Story| {
-            it.latest().void.is_none() && it.first().place_in_order() > claim.place_in_order()
-        };
-        Ok(Account::read(transaction, &id, &claim, &[&claim]).await?.plans.iter().any(is_later))
-    };
-    match is_followed.await {
-        Ok(true) => Err(unlinked),
-        // A void needs no keyring.
-        Ok(false) | Err(Error::Locked(_)) => Ok(()),
-        Err(error) => Err(error),
-    }
-}
 
 async fn link_or_list(visit: &Visit<'_>) -> Result<Option<String>, Error> {
     let id = &visit.id;
@@ -64,7 +42,7 @@ async fn link_to_each(transaction: &Transaction, id: &ClaimId) -> Result<Option<
             let stored = earlier.stored(transaction.vault()).await?;
             let linked = match resting_on(transaction, &stored).await?.contains(id) {
                 true => Ok(()),
-                false => link(transaction, id, claim, earlier).await,
+                false => link(transaction, id, claim, earlier).await.map(drop),
             };
             match linked {
                 Err(Error::Unfounded { why, .. }) => unlike = Some((earlier.claim_key(), why)),

@@ -1,7 +1,7 @@
 //! A hospital's passes of the [upgrade](crate::upgrade). They write the notes that its stored claims lack, so that the
 //! checks of a new claim find them.
 //!
-//! A build from before level 2 wrote fewer kinds of note, and the loss of a shard can take any.
+//! An earlier release wrote fewer kinds of note, and the loss of a shard can take any.
 
 use ledgerline_client::{Level, Transaction};
 
@@ -17,7 +17,7 @@ use crate::{ClaimId, Error, HOSPITAL};
 pub(crate) const NOTES: Pass = Pass {
     name: "notes",
     role: HOSPITAL,
-    needless_from: Level::SECOND,
+    needless_from: Level::THIRD,
     visit: |visit| Box::pin(write_notes(visit)),
 };
 

@@ -9,6 +9,7 @@ use ledgerline_client::{Client, Level, Listing, Options, Outage, Transaction};
 use serde::Serialize;
 
 use crate::accounts::{stored, survey};
+use crate::operations::duplicates;
 use crate::plans::counting;
 use crate::store::notes::last_of;
 use crate::store::pass::{Pass, Visit};
@@ -16,8 +17,13 @@ use crate::store::sealed::Renewed;
 use crate::{ClaimId, Error, Stage, claims_at, snapshot_after};
 
 /// In the order in which they run.
-const PASSES: &[Pass] =
-    &[survey::NOTES, survey::SHARED_NUMBERS, counting::DEDUCTIBLES, stored::LINKS];
+const PASSES: &[Pass] = &[
+    survey::NOTES,
+    survey::SHARED_NUMBERS,
+    counting::DEDUCTIBLES,
+    duplicates::SERVICES,
+    stored::LINKS,
+];
 
 const PAGE: usize = 1_000;
 const AT_ONCE: usize = 32;

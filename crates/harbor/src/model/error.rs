@@ -186,10 +186,11 @@ impl From<VaultError> for Error {
     }
 }
 
-/// Why an 837 or a Claim is refused that does not name its claim to this `payer`.
+/// Why a claim is refused that does not name its claim to this `payer`.
 pub(crate) fn unnamed(payer: &str) -> String {
     format!(
         "it follows a claim to the member {payer}, so it must name that claim: in an 837 by REF*F8 in loop 2330B, with \
-         a payer id that the directory lists, and in a Claim by the `identifier` of that plan's ClaimResponse"
+         a payer id that the directory lists, in a Claim by the `identifier` of that plan's ClaimResponse, and \
+         otherwise by `after`"
     )
 }

@@ -19,7 +19,7 @@ use crate::accounts::account::Account;
 use crate::accounts::later::resting_on;
 use crate::accounts::numbers;
 use crate::accounts::overlap::Change;
-use crate::accounts::stored::require_linked;
+use crate::accounts::stored::LINKS;
 use crate::documents::shown::Shown;
 use crate::model::days::{DAY, micros};
 use crate::plans::Plan;
@@ -232,7 +232,8 @@ fn reopen_after<'a>(
     id: &'a ClaimId,
 ) -> BoxFuture<'a, Result<Vec<String>, Error>> {
     Box::pin(async move {
-        require_linked(transaction, id).await?;
+        // Nothing leads from a claim to one that an earlier release stored after it.
+        LINKS.require(transaction).await?;
         let mut told = Vec::new();
         for later in resting_on(transaction, id).await? {
             let version = Version::read(transaction, later).await?;

@@ -259,7 +259,6 @@ impl Bill {
         )?;
         Account::join(transaction, first, &[&entry]).await?;
         submit.file(transaction, Claim { is_namesake, ..entry.clone() }, &[]).await?;
-        Box::pin(account.require_none_passed_over(transaction, &entry, submit.after())).await?;
         Ok(Billed::new(self.id().clone(), Effect::Submitted))
     }
 
@@ -314,7 +313,6 @@ impl Bill {
         let change = Change::new(&entry, &versions, latest.ruling());
         let restated = account.take_restated(&change);
         account.admit(&change)?;
-        Box::pin(account.require_none_passed_over(transaction, &entry, with.after())).await?;
         let mut doubts = Vec::new();
         for Version { id, .. } in &restated {
             doubts.push(format!("it restates the late charge {}, which is now void", id.id));

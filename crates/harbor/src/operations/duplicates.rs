@@ -11,26 +11,38 @@ use borsh::BorshSerialize;
 use futures::future::try_join_all;
 use futures::try_join;
 use ledgerline_client::secrecy::PrivateKey;
-use ledgerline_client::{Key, Transaction, Value, Vault, VaultError, limits};
+use ledgerline_client::{Key, Level, Transaction, Value, Vault, VaultError, limits};
+use ledgerline_x12::{Room, share_a_night};
 use sha2::{Digest, Sha256};
 
+use crate::accounts::account::months;
+use crate::accounts::overlap::{Days, coincide};
+use crate::documents::fhir;
 use crate::documents::shown::Shown;
 use crate::documents::x12::Sender;
 use crate::model::days::DAY;
-use crate::model::tables::kept_since;
-use crate::store::origin;
-use crate::store::source::{find, lineage};
+use crate::store::origin::{self, ruled_anew_since};
+use crate::store::pass::{Pass, Visit};
+use crate::store::source::{find, lineage, opened_claim, opened_lineage};
 use crate::{
-    Cents, Claim, ClaimId, Dated, Day, Error, LineRuling, Record, Response, Source, Voided, opened,
+    Cents, Claim, ClaimId, Dated, Day, Error, INSURER, LineRuling, Record, Response, Source, Stage,
+    Voided, opened,
 };
 
 /// How much of a service's digest is in its key.
 const NAME_BYTES: usize = 4;
 
-/// What two lines must have in common to be duplicates, besides their patient and their hospital.
-#[derive(PartialEq, BorshSerialize)]
+/// A line, as far as it tells whether another of its patient and hospital is a duplicate.
 struct Service<'a> {
-    day: Day,
+    care: Care<'a>,
+    days: Days,
+    /// The thousandths of a night that it bills, if it is a room.
+    nights: Option<u32>,
+}
+
+/// What duplicates have in common, besides a day.
+#[derive(PartialEq, BorshSerialize)]
+struct Care<'a> {
     procedure: &'a str,
     modifiers: BTreeSet<String>,
     /// That of a late charge under a bare revenue code, which adds to whatever its day has there already.
@@ -41,22 +53,43 @@ impl<'a> Service<'a> {
     /// That of the line `at` this place, which is of the `undated` day unless it has one.
     fn of(claim: &'a Claim, shown: &Shown, at: usize, undated: Day) -> Service<'a> {
         let line = &claim.lines[at];
-        let is_a_sum = shown.place.is_some() && shown.sums[at] && shown.rooms[at].is_none();
-        Service {
-            day: shown.days[at].map_or(undated, |(first, _)| first),
+        let is_room = shown.rooms[at].is_some() || Room::named(&line.procedure).is_some();
+        let is_a_sum = shown.place.is_some() && shown.sums[at] && !is_room;
+        let care = Care {
             procedure: &line.procedure,
             modifiers: line.modifiers.iter().map(|it| it.to_ascii_uppercase()).collect(),
             charge: (is_a_sum && claim.is_late_charge()).then_some(line.billed),
-        }
+        };
+        let nights = is_room.then(|| line.units.thousandths());
+        Service { care, days: shown.days[at].unwrap_or((undated, undated)), nights }
     }
 
+    /// Two stays may share the day on which one ends and the other begins, unless both bill its night.
+    fn repeats(&self, other: &Service) -> bool {
+        let stay =
+            |it: &Service| Some(([it.days.0, it.days.1].map(|day| day.to_string()), it.nights?));
+        let overlap =
+            |(own, its)| coincide(self.days, other.days) || share_a_night([own, its].into_iter());
+        self.care == other.care
+            && (self.days.0 == other.days.0 || stay(self).zip(stay(other)).is_some_and(overlap))
+    }
+
+    /// A room goes by its months, so that stays which overlap share a key. Any other line goes by its first day, as
+    /// does a room under a name of the contract's own, which a typed claim does not show to be one.
+    ///
     /// The `secret` keeps an operator from testing guesses at its day and its modifiers.
-    fn key(&self, id: &ClaimId, secret: Option<&PrivateKey>) -> Key {
+    fn keys(&self, id: &ClaimId, secret: Option<&PrivateKey>) -> Vec<Key> {
         let ClaimId { region, patient, provider, payer, .. } = id;
-        let text = borsh::to_vec(&("service", patient, provider, self));
-        let text = text.expect("encoding into memory cannot fail");
-        let digest = secret.map_or_else(|| Sha256::digest(&text).into(), |it| it.digest(&text));
-        format!("service/{region}/{patient}/{payer}/{}", hex::encode(&digest[..NAME_BYTES])).into()
+        let day = Room::named(self.care.procedure).is_none().then(|| self.days.0.to_string());
+        let months = self.nights.into_iter().flat_map(|_| months(Some(self.days))).flatten();
+        let key = |when: String| {
+            let text = borsh::to_vec(&("service", patient, provider, when, &self.care));
+            let text = text.expect("encoding into memory cannot fail");
+            let digest = secret.map_or_else(|| Sha256::digest(&text).into(), |it| it.digest(&text));
+            let name = hex::encode(&digest[..NAME_BYTES]);
+            format!("service/{region}/{patient}/{payer}/{name}").into()
+        };
+        day.into_iter().chain(months).map(key).collect()
     }
 }
 
@@ -110,9 +143,10 @@ impl Other {
     /// Whether its line `at` this place may be for a `service`. Of one that has been erased, only the code is known.
     fn bills(&self, at: usize, service: &Service) -> bool {
         let Other { claim, shown, undated: (first, last) } = self;
-        claim.lines[at].procedure == service.procedure
-            && (shown.days[at].is_some() || (*first..=*last).contains(&service.day))
-            && (claim.unopened.is_some() || Service::of(claim, shown, at, service.day) == *service)
+        claim.lines[at].procedure == service.care.procedure
+            && (shown.days[at].is_some() || (*first..=*last).contains(&service.days.0))
+            && (claim.unopened.is_some()
+                || Service::of(claim, shown, at, service.days.0).repeats(service))
     }
 }
 
@@ -122,10 +156,33 @@ fn approved<'a>(claim: &'a Claim, ruled: &'a [LineRuling]) -> impl Iterator<Item
     lines.filter(|(_, (line, it))| line.billed > 0 && it.denial.is_none()).map(|(at, _)| at)
 }
 
-/// A hospital and its physicians each bill their own part of a visit, under one code.
+/// Whether one is the hospital's bill and the other its physicians'.
 fn are_of_two_kinds(claims: [&Claim; 2]) -> bool {
-    let [one, other] = claims.map(|it| Sender::of([it]).map(|it| it.is_institutional));
+    let is_institutional = |it: &Claim| match Sender::of([it]) {
+        Some(sender) => Some(sender.is_institutional),
+        None => fhir::is_institutional(&it.document),
+    };
+    let [one, other] = claims.map(is_institutional);
     one.zip(other).is_some_and(|(one, other)| one != other)
+}
+
+/// Whether a hospital and its physicians each bill their own part under this one code, as of a visit or an operation.
+/// A physician's part of an image or a test (CPT's 70000 to 89999) has the modifier 26, and a drug has no such part.
+fn has_two_parts(procedure: &str) -> bool {
+    !(procedure.len() == 5 && procedure.starts_with(['7', '8', 'J']))
+}
+
+/// Since when every ruling of this release has left its keys. Those of any before then were never written, or go by a
+/// secret that has been given up.
+fn keyed_since(transaction: &Transaction) -> Option<SystemTime> {
+    let client = transaction.client();
+    let since = ruled_anew_since(client)?;
+    Some(since.max(transaction.vault().remembers_since()))
+}
+
+/// The first day whose care cannot have been billed by this time.
+fn unbilled_at(time: SystemTime) -> Day {
+    Day::of(time + DAY).next()
 }
 
 /// What a ruling repeats of other claims, and the keys that it is to leave.
@@ -148,7 +205,7 @@ impl Duplicates {
         let (claim, billed) = (&lineage[0].record, Day::of(lineage[lineage.len() - 1].at));
         let service = |at| (at, Service::of(claim, shown, at, billed));
         let mut own = Vec::from_iter(approved(claim, ruled).map(service));
-        let Some(earliest) = own.iter().map(|(_, it)| it.day).min() else {
+        let Some(earliest) = own.iter().map(|(_, it)| it.days.0).min() else {
             return Ok(Duplicates::default());
         };
         let (mut found, listed_from) = Duplicates::read(transaction, id, claim, &own).await?;
@@ -166,12 +223,11 @@ impl Duplicates {
                 gone.extend((its_id.patient == id.patient).then_some(its_id.id));
                 continue;
             };
-            if are_of_two_kinds([claim, &other.claim]) {
-                continue;
-            }
+            let are_parts = are_of_two_kinds([claim, &other.claim]);
             let number = its_id.revealed(transaction.vault()).await?.id;
             let is_repeated = |(_, own): &mut (usize, Service)| {
-                approved(&other.claim, &response.lines).any(|at| other.bills(at, own))
+                !(are_parts && has_two_parts(own.care.procedure))
+                    && approved(&other.claim, &response.lines).any(|at| other.bills(at, own))
             };
             found.doubts.extend(own.extract_if(.., is_repeated).map(|(at, _)| {
                 format!("line {} may be a duplicate of one in claim {number}", at + 1)
@@ -196,7 +252,7 @@ impl Duplicates {
     ) -> Result<(Duplicates, Day), Error> {
         let (vault, client) = (transaction.vault(), transaction.client());
         let charter = client.charter().at(client.now());
-        let Some(since) = kept_since(charter, "service", "/{payer}/{service_digest}") else {
+        let Some(since) = keyed_since(transaction) else {
             return Ok((Duplicates::default(), Day::LAST));
         };
         let has_one_secret = match vault.digest_keys().await {
@@ -204,7 +260,7 @@ impl Duplicates {
             secrets => secrets?.len() <= 1,
         };
         let secret = vault.private_key().map_err(Error::Locked)?;
-        let keys = BTreeSet::from_iter(own.iter().map(|(_, it)| it.key(id, secret.as_ref())));
+        let keys = BTreeSet::from_iter(own.iter().flat_map(|(_, it)| it.keys(id, secret.as_ref())));
         if keys.iter().any(|it| it.as_str().len() > limits::KEY_BYTES) {
             return Ok((Duplicates::default(), Day::LAST));
         }
@@ -217,14 +273,12 @@ impl Duplicates {
             Ok::<_, Error>((key, Vec::from_iter(numbers.copied().map(u64::from_be_bytes))))
         };
         let lists = try_join_all(keys.into_iter().map(read)).await?.into_iter().collect();
-        // The keys of a ruling from before then were never written, or go by a secret that has been given up.
-        let since = since.max(origin::loaded_before(charter)).max(vault.remembers_since());
         let founded =
             charter.chain().last().map_or(SystemTime::UNIX_EPOCH, |it| it.begins().date());
         let listed_from = if !has_one_secret || id.coverage().aliases(vault).len() > 1 {
             Day::LAST
         } else if since > founded {
-            Day::of(since + DAY).next()
+            unbilled_at(since)
         } else {
             Day::FIRST
         };
@@ -252,7 +306,10 @@ async fn search(
             let Some(its_id) = ClaimId::from_key(&key).filter(|it| it != id) else { continue };
             // Procedures are among its fields, so most bodies need not be opened.
             let lines = Claim::from_value(&value).map_or(Vec::new(), |it| it.lines);
-            if lines.iter().any(|line| own.iter().any(|(_, it)| it.procedure == line.procedure)) {
+            if lines
+                .iter()
+                .any(|line| own.iter().any(|(_, it)| it.care.procedure == line.procedure))
+            {
                 let stored = Dated { at: stamp.ts.date(), record: value };
                 let other = Other::open(vault, &key, stored).await?;
                 let is_alike = |at| own.iter().any(|(_, it)| other.bills(at, it));
@@ -261,4 +318,39 @@ async fn search(
         }
     }
     Ok(found)
+}
+
+/// An earlier release leaves no keys. Most of its rulings are of days that a ruling searches for, but not those on care
+/// in the future, nor those that an older program has made since the amendment.
+pub(crate) const SERVICES: Pass = Pass {
+    name: "services",
+    role: INSURER,
+    needless_from: Level::THIRD,
+    visit: |visit| Box::pin(write_keys(visit)),
+};
+
+async fn write_keys(visit: &Visit<'_>) -> Result<Option<String>, Error> {
+    let id = &visit.id;
+    if !matches!(visit.stage, Stage::Approved | Stage::Paid) {
+        return Ok(None);
+    }
+    let claim = visit.sealed.read(|it| async move { opened_claim(&it, id).await }).await?;
+    let (shown, since) = (&Shown::or_bare(&claim.record), ruled_anew_since(visit.client));
+    let last = shown.days.iter().map(|it| it.map_or(Day::of(claim.at), |(_, last)| last)).max();
+    if last < Some(unbilled_at(since.unwrap_or(visit.client.now().date()))) {
+        return Ok(None);
+    }
+    claim.record.require_not_lost()?;
+    since.ok_or(Error::OldCharter("the keys of the check for duplicates"))?;
+    let work = |transaction: Transaction| async move {
+        let Some((_, Response { lines, .. })) = Other::standing(&transaction, id).await? else {
+            return Ok(None);
+        };
+        let lineage = opened_lineage(&transaction, id).await?;
+        let mut found = Duplicates::find(&transaction, id, &lineage, shown, &lines).await?;
+        let finding = found.doubts.drain(..).next();
+        found.save(&transaction);
+        Ok(finding)
+    };
+    visit.transact(work).await
 }

@@ -8,8 +8,10 @@ use ledgerline_client::secrecy::is_pseudonym;
 use super::operation::expect;
 use super::subjects::about_one_claim;
 use super::submitting::require_member;
+use crate::documents::shown::Shown;
 use crate::model::records::Cover;
-use crate::store::source::{find, find_dated, find_opened, first_version, require};
+use crate::store::origin::ruled_anew_since;
+use crate::store::source::{find, find_dated, find_opened, first_version, opened_claim, require};
 use crate::store::{bodies, traces};
 use crate::{
     CROSSOVER_FEE, Cents, ClaimId, CoverageId, Dated, Day, Error, Group, Link, Operation, Payment,
@@ -31,13 +33,17 @@ impl Operation for Pay {
     async fn perform(&self, transaction: &Transaction) -> Result<Cents, Error> {
         let (id, note) = (self.claim.stored(transaction.vault()).await?, &self.note);
         let (response, status) = try_join!(
-            require::<Response>(transaction, id.response_key()),
+            async {
+                let found = find_dated::<Response>(transaction, id.response_key()).await?;
+                found.ok_or(Error::Missing(Response::NAME))
+            },
             require::<Status>(transaction, id.status_key()),
         )?;
-        let Ruling::Approved { insurer_owes: amount, .. } = response.ruling() else {
+        let Ruling::Approved { insurer_owes: amount, .. } = response.record.ruling() else {
             return Err(Error::ClaimDenied);
         };
         expect(&status, Stage::Approved)?;
+        Box::pin(require_care_given(transaction, &id, &response)).await?;
 
         let paid = Status { stage: Stage::Paid, note: note.clone() };
         bodies::create(
@@ -50,6 +56,25 @@ impl Operation for Pay {
         transfer(transaction, &id.payer, &id.provider, amount);
         Ok(amount)
     }
+}
+
+/// Refuses to pay the stored claim `id` while a line that its `ruling` approves is still to come. Only an earlier
+/// release approved such a line, so for any other ruling this reads nothing.
+async fn require_care_given(
+    transaction: &Transaction,
+    id: &ClaimId,
+    ruling: &Dated<Response>,
+) -> Result<(), Error> {
+    let client = transaction.client();
+    if ruled_anew_since(client).is_some_and(|since| ruling.at >= since) {
+        return Ok(());
+    }
+    let shown = Shown::or_bare(&opened_claim(transaction, id).await?.record);
+    let mut approved = ruling.record.lines.iter().enumerate().filter(|it| it.1.denial.is_none());
+    approved.try_for_each(|(at, _)| match shown.day_to_come(at, client.now().date()) {
+        Some(day) => Err(Error::InTheFuture { line: at + 1, day }),
+        None => Ok(()),
+    })
 }
 
 /// The hospital gives back some or all of a payment, and learns how much it has given back in all.

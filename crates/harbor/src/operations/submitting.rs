@@ -86,10 +86,11 @@ impl Submit {
         let oldest = earlier.iter().rev().find_map(|it| it.record.replaces).or(claim.replaces);
         let first = oldest.map_or_else(|| self.claim.clone(), |it| id.numbered(it));
         let (first, rivals) = (&first.revealed(transaction.vault()).await?, Rivals::of(&claim));
-        let (cover, contract, ()) = try_join!(
+        let (cover, contract, (), ()) = try_join!(
             find_dated::<Cover>(transaction, id.coverage().coverage_key()),
             require::<Contract>(transaction, id.contract().key()),
             Box::pin(rivals.fetch(transaction, first)),
+            survey::NOTES.require(transaction),
         )?;
         let (shown, is_sound) = Shown::read(&claim)
             .map_or_else(|_| (Shown::bare(&claim.lines), false), |it| (it, true));
@@ -147,9 +148,11 @@ impl Submit {
         if place > 1 && self.after.is_none() && self.mark.is_none() {
             return Err(Error::NoEarlierClaim);
         }
-        for named in self.after() {
-            Box::pin(later::link(transaction, id, &claim, named)).await?;
+        let mut named = 0;
+        for earlier in self.after() {
+            named = named.max(Box::pin(later::link(transaction, id, &claim, earlier)).await?);
         }
+        Box::pin(rivals.require_none_between(transaction, first, &claim, named + 1..place)).await?;
         claim.has_rival = Box::pin(rivals.find(transaction, first, &claim, place)).await?;
         let first =
             earlier.last().map_or_else(|| Dated::now(transaction, first), |it| it.with(first));
@@ -231,13 +234,9 @@ impl Operation for Submit {
         self.reference.as_ref().filter(|it| !it.trim().is_empty()).ok_or(Error::NoAccount)?;
         let dated = self.dated(Day::of(transaction.client().now().date()));
         let draft = dated.draft();
-        if numbers::posted_number(&draft).is_some() {
-            survey::NOTES.require(transaction).await?;
-        }
         let is_namesake = numbers::is_namesake(transaction, &draft, &[], &self.claim.payer).await?;
         let allowed = self.file(transaction, Claim { is_namesake, ..draft }, &[]).await?;
         if self.mark.is_none() && self.reference.is_some() && has_nights(&dated.lines) {
-            survey::NOTES.require(transaction).await?;
             let place = self.place.or(self.left.as_ref().map(|_| 2));
             let entry = Claim { place, ..dated.draft() };
             let id = &self.claim.clone().revealed(transaction.vault()).await?;

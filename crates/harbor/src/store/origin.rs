@@ -5,8 +5,9 @@
 
 use std::time::SystemTime;
 
-use ledgerline_client::{Charter, Key, Timestamp, Value, limits};
+use ledgerline_client::{Charter, Client, Key, Timestamp, Value, limits};
 
+use crate::model::tables::kept_since;
 use crate::{Claim, ClaimId, Coverage, Dated, Error, Record, Source};
 
 pub use ledgerline_client::LOADER;
@@ -123,6 +124,13 @@ pub(crate) fn earliest(at: SystemTime, origin: Option<Dated<Value>>) -> SystemTi
 fn first_time(at: SystemTime, origin: Option<Dated<Value>>) -> Option<SystemTime> {
     let parse = |text: &[u8]| humantime::parse_rfc3339(str::from_utf8(text).ok()?).ok();
     origin.filter(|origin| origin.at >= at).and_then(|origin| parse(&origin.record))
+}
+
+/// Since when no ruling has been an earlier release's or a reload's, as far as the charter shows that.
+pub(crate) fn ruled_anew_since(client: &Client) -> Option<SystemTime> {
+    let charter = client.charter().at(client.now());
+    let since = kept_since(charter, "service", "/{payer}/{service_digest}")?;
+    Some(since.max(loaded_before(charter)))
 }
 
 #[cfg(test)]

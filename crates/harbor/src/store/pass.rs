@@ -80,7 +80,9 @@ impl Pass {
         let (start, me) = (begins_anew(charter), client.name());
         let is_older =
             |it: &&Charter| it.level() < self.needless_from || micros(it.begins().date()) < start;
+        // At level 1 every write is refused, with what is to be done first.
         client.role() == Some(self.role)
+            && !charter.level().is_first()
             && charter.chain().filter(is_older).any(|it| {
                 it.member_named(me).is_some()
                     && it.terms().tables.iter().any(|table| table.name() == Claim::NAME)

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_client::{Client, Options, Transaction};
+use ledgerline_client::{Charter, Client, Level, Options, Transaction};
 use ledgerline_x12::Posted;
 
 use super::periods::{Period, Series, choose};
@@ -145,6 +145,12 @@ impl Remit {
         if self.since.is_none() && latest.map_or(is_loaded && known.is_empty(), |it| !it.is_written)
         {
             let why = "could repeat payments from before a lost shard, so give the 835s that have been posted, or else its start";
+            return Err(Error::Period(why.into()));
+        }
+        let is_older =
+            |it: &Charter| it.level() < Level::THIRD && it.member_named(client.name()).is_some();
+        if self.since.is_none() && known.is_empty() && client.charter().chain().any(is_older) {
+            let why = "could repeat payments that an earlier release has reported, so give its start this once";
             return Err(Error::Period(why.into()));
         }
         choose(known, self.since, end).map_err(|Period { times, .. }| {

@@ -248,6 +248,13 @@ fn conclude(
 
 async fn remit(member: &Member, arguments: Remitting) -> anyhow::Result<()> {
     let Remitting { file, since, before, with, directory, posted: paths } = arguments;
+    // The last period is in no later file.
+    let is_next = since.is_none() && before.is_none() && paths.is_empty();
+    ensure!(
+        !(is_next && fs::metadata(&file).is_ok_and(|it| it.is_file() && it.len() > 0)),
+        "{} may hold an 835 that has not been posted, so give the next one another name",
+        file.display()
+    );
     let mut posted = Vec::new();
     for path in &paths {
         ensure!(!is_same_file(path, &file), "the 835 would overwrite {}", path.display());

@@ -200,6 +200,27 @@ fn a_claim_that_was_corrected_by_hand_can_still_be_edited_and_cancelled() {
 }
 
 #[test]
+fn a_night_is_paid_once_under_whichever_accounts_its_stays_come() {
+    let desk = Desk::open();
+    let first = stay(1, "A", "1", [1, 6], &[room(8)]).replace("20260301", "20260226");
+    let first = paid(&desk, &first);
+    let typed = |id, nights, day| {
+        let claim = format!("claim/r0/W1001/m7/m0/{id}");
+        desk.said(&format!("claim submit {claim} --line 0120=9000.00,{nights},2026-{day} --as m7"));
+        claim
+    };
+    let later = desk.bill("x12", stay(1, "B", "1", [2, 6], &[room(4)]));
+    for copy in [later, typed(1, 1, "02-27"), typed(2, 3, "03-05")] {
+        assert_eq!(hold_on(&desk, &copy), repeats(1, &first));
+    }
+    // Nor is the night before it, or that of its discharge, one of its own.
+    let again = desk.bill("x12", stay(1, "C", "1", [6, 8], &[room(2)]));
+    for other in [again, typed(3, 2, "02-24"), typed(4, 1, "03-08")] {
+        assert_eq!(hold_on(&desk, &other), None, "{other}");
+    }
+}
+
+#[test]
 fn a_place_is_taken_in_each_month_of_a_claim() {
     let desk = with_second_insurer();
     let first = |account, frequency| file("B1", &[&scan(account, frequency, "", 1850)]);

@@ -16,8 +16,8 @@ use serde_json::{Value, json};
 
 use super::desk::file;
 use crate::common::{TestCluster, patiently};
+use crate::exchange::harbor_plan;
 use crate::exchange::save;
-use crate::exchange::{harbor_plan, rule};
 
 const SEEDS: u64 = 8;
 const STEPS: usize = 10;
@@ -285,7 +285,7 @@ impl Office<'_> {
             }
             let insurer = &self.insurers[place];
             let ruling =
-                rule(insurer, Adjudicate { denials, ..Adjudicate::new(claim.clone()) }).await;
+                save(insurer, Adjudicate { denials, ..Adjudicate::new(claim.clone()) }).await;
             if ruling.unwrap().value.amounts()[0] > 0 {
                 save(insurer, Pay { claim: claim.clone(), note: Vec::new() }).await.unwrap();
             }

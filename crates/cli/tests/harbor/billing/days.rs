@@ -393,6 +393,33 @@ fn care_in_the_future_is_refused_in_every_form_and_denied_if_it_is_written_anywa
     assert_eq!([3, 4].map(|id| ruled(&desk, &claim("W1001", id))), [["CO-110"]; 2]);
 }
 
+#[tokio::test]
+async fn an_earlier_releases_approval_of_future_care_is_not_paid_and_gets_its_key() {
+    let mut plan = crate::exchange::harbor_plan(1, 8);
+    let tables = plan.tables.clone();
+    plan.tables.truncate(tables.iter().position(|it| it.name() == "service").unwrap());
+    let desk = Desk::open_under(&plan);
+    let [future, past] = [(1, 9), (2, -9)].map(|(id, days)| {
+        let claim = claim("W1001", id);
+        write_scan(&desk, &claim, "offer=1", Some(day(days)), "");
+        let [response, status] = ["response", "status"].map(|it| claim.replacen("claim", it, 1));
+        let ruling = "ruling=approved insurer_owes=120000 patient_owes=0 benefits=120000 deductibles=0 \
+                      coinsurances=0 adjustments=0 groups=ok reasons=-";
+        let writes = ["create", &response, ruling, "put", &status, "stage=approved"];
+        crate::common::tools::succeed(desk.command("txn").args(writes));
+        claim
+    });
+    crate::common::changes::amend(&desk.cluster, |terms| terms.tables = tables.clone()).await;
+    desk.refuses(&format!("claim pay {future}"), "which is in the future");
+    desk.said(&format!("claim pay {past}"));
+
+    // When its day has come, a copy is found by that key. One of the other is found by a search.
+    let keys = || desk.said("scan service/r0/W1001/m0/ --json").lines().count();
+    assert_eq!(keys(), 0);
+    desk.said("claim upgrade");
+    assert_eq!(keys(), 1);
+}
+
 #[test]
 fn a_typed_line_with_no_day_is_dated_today_and_any_other_is_refused() {
     let (desk, first, before) = (Desk::open(), claim("W1001", 1), day(0));

@@ -101,6 +101,7 @@ async fn an_older_charter_has_the_check_and_its_rulings_count_after_the_amendmen
     only_a_line_that_stands_is_repeated(&desk);
     let tables = [claims_tables(false), ledgerline_harbor::traces::tables(false)].concat();
     amend(&desk.cluster, |terms| terms.tables = tables.clone()).await;
+    desk.upgrade();
     assert_eq!(hold_on(&desk, &typed(&desk, 6, &["73721"])), repeats(1, &key(4)));
 }
 
@@ -134,4 +135,45 @@ async fn a_ruling_leaves_one_key_for_each_service() {
     };
     let writes = desk.cluster.client(0).await.transact(work).await.unwrap().value;
     assert_eq!(writes.iter().filter(|it| it.0.as_str().starts_with("service/")).count(), 2);
+}
+
+#[test]
+fn a_hospital_and_its_physicians_each_bill_a_visit_in_either_form_but_not_a_whole_scan() {
+    let desk = Desk::open();
+    for code in ["99213", "73721"] {
+        let claim = |kind: &str| {
+            let mut claim = resource(&format!("{kind}-{code}"), 150);
+            claim["type"]["coding"][0]["code"] = kind.into();
+            claim["item"][0]["productOrService"]["coding"][0]["code"] = code.into();
+            claim["item"][0]["servicedDate"] = DAY.into();
+            desk.bill("fhir", claim)
+        };
+        let (hospitals, physicians) = (claim("institutional"), claim("professional"));
+        assert_eq!(hold_on(&desk, &hospitals), None);
+        let held = repeats(1, &hospitals).filter(|_| code == "73721");
+        assert_eq!(hold_on(&desk, &physicians), held);
+        let sent = desk.bill("x12", file(code, &[&scan(code, 1, "", 150).replace("73721", code)]));
+        assert_eq!(hold_on(&desk, &sent), held.or(repeats(1, &physicians)));
+    }
+}
+
+#[test]
+fn a_whole_scan_in_an_837p_repeats_that_in_an_837i() {
+    let desk = Desk::open();
+    let first = desk.bill("x12", file("B1", &[&scan("A", 1, "", 1850)]));
+    let line = "SV2*0610*HC:73721*1850*UN*1~DTP*472*D8*20270104";
+    let claim = format!("CLM*B*1850***13:A:1**A*Y*Y~DTP*434*RD8*20270104-20270104~LX*1~{line}");
+    let copy = desk.bill("x12", file("B2", &[&claim]).replace("005010X222A1", "005010X223A2"));
+    assert_eq!([hold_on(&desk, &first), hold_on(&desk, &copy)], [None, repeats(1, &first)]);
+}
+
+#[test]
+#[should_panic(expected = "bug 497:")]
+fn a_visit_repeats_one_on_a_line_of_several_days() {
+    let desk = Desk::open();
+    let visits = scan("A", 1, "", 450).replace("73721*450*UN*1", "99213*450*UN*3");
+    let visits = visits.replace("D8*20270104", "RD8*20270103-20270105");
+    assert_eq!(hold_on(&desk, &desk.bill("x12", file("B1", &[&visits]))), None);
+    let copy = typed(&desk, 1, &["99213"]);
+    assert!(hold_on(&desk, &copy).is_some(), "bug 497: the second day's visit is paid twice");
 }

@@ -140,6 +140,9 @@ async fn loaded_claims_keep_their_offer_their_cover_and_their_order() {
 async fn account_before_and_after_a_reload(level: Level) -> [String; 2] {
     let plan = Plan { tables: claims_tables(false), ..harbor_plan(1, 8) };
     let old = Desk::open_on(TestCluster::at_level(&plan, level));
+    if !level.is_first() {
+        old.said("claim upgrade --as m7");
+    }
     old.said(&format!("claim submit {CLAIM} --line 73721=150 --reference A7 --as m7"));
     let key = |table: &str, id: u8| format!("{table}/r0/W1001/m7/m0/{id}");
     let record = "procedures=73721 units=1000 charges=90000 offer=1 replaces=1 revision=1 place=1";

@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 use std::fs;
 
+use ledgerline_client::Level;
+use ledgerline_cluster::Plan;
 use serde_json::Value;
 
 use super::desk::Desk;
+use crate::exchange::harbor_plan;
 
 /// The dollars of each trace number in these files, as a billing system would post them.
 fn posted(desk: &Desk, files: &[&str]) -> Vec<u32> {
@@ -91,4 +94,27 @@ fn no_payment_is_lost_with_a_file_or_numbered_twice_by_two_programs_at_once() {
         }
     });
     assert_eq!(posted(&desk, &["a", "b", "c"]), [4]);
+}
+
+#[test]
+fn the_next_835_does_not_take_the_place_of_the_last() {
+    let desk = Desk::open();
+    pay(&desk, "m7", 1);
+    remit(&desk, "day");
+    pay(&desk, "m7", 2);
+    desk.refuses("x12 remit day", "another name");
+    remit(&desk, "next");
+    assert_eq!(posted(&desk, &["day", "next"]), [1, 2]);
+}
+
+#[test]
+fn a_member_that_an_earlier_release_may_have_remitted_for_gives_its_first_start() {
+    let desk = Desk::open_under(&Plan { level: Some(Level::SECOND), ..harbor_plan(1, 8) });
+    desk.upgrade();
+    pay(&desk, "m7", 1);
+    desk.refuses("x12 remit first", "give its start");
+    remit(&desk, "first --since 2020-01-01");
+    pay(&desk, "m7", 2);
+    remit(&desk, "next");
+    assert_eq!(posted(&desk, &["first", "next"]), [1, 2]);
 }

@@ -129,6 +129,7 @@ async fn refunds_from_before_the_second_level_are_reported_when_it_begins() {
     desk.said(&format!("claim void {CLAIM}2 --as m7"));
     desk.cluster.leave_first_level().await;
     assert_eq!((next(&desk), desk.balance()), (vec![-1000, -1000, 500], 50_000));
+    desk.upgrade();
     desk.said(&format!("claim void {CLAIM}1 --as m7"));
     assert_eq!(next(&desk), [-500]);
 }
@@ -319,6 +320,7 @@ fn an_835_names_its_parties_from_the_claim_or_the_directory_and_is_valid_without
     let desk = Desk::open();
     desk.settle(&desk.bill("fhir", resource("F", 100)));
     let parties = |flags: &str| {
+        std::fs::write(desk.folder.path().join("out"), "").unwrap();
         desk.said(&format!("x12 remit out{flags}"));
         assert!(checked_total(&desk) > 0);
         let all = std::fs::read_to_string(desk.folder.path().join("out")).unwrap();

@@ -56,6 +56,9 @@ fn under_one_member_id_it_is_refused_until_the_other_is_void() {
     let [first, second] = ["m0", "m1"].map(|it| format!("claim/r0/W1001/m7/{it}/1"));
     desk.said(&bill(&first, "A", "73721", 4));
     desk.refuses(&bill(&second, "A", "73721", 4), "m0 is billed");
+    let padded = ["submit", &second, "--reference", "A ", "--line", "73721=1850,1,2027-01-04"];
+    let output = desk.command("claim --as m7").args(padded).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("m0 is billed"), "{output:?}");
     desk.said(&format!("claim void {first} --as m7"));
     desk.said(&bill(&second, "A", "73721", 4));
     assert_eq!(hold_on(&desk, &second), None);
@@ -86,4 +89,17 @@ fn a_typed_claim_needs_an_account() {
         let said = String::from_utf8_lossy(&output.stderr);
         assert!(!output.status.success() && said.contains("account number"), "{said}");
     }
+}
+
+#[test]
+#[should_panic(expected = "bug 499:")]
+fn they_are_linked_even_if_one_also_has_an_earlier_day() {
+    let desk = with_two_insurers();
+    let (mut first, mut second) = (resource("A", 1850), resource("B", 1850));
+    let mut earlier = first["item"][0].clone();
+    (earlier["sequence"], earlier["servicedDate"]) = (2.into(), "2027-01-02".into());
+    first["item"].as_array_mut().unwrap().push(earlier);
+    second["insurer"]["reference"] = "Organization/3".into();
+    desk.bill("fhir", first);
+    assert!(is_held(&desk, &desk.bill("fhir", second)), "bug 499: both pay as the primary");
 }

@@ -181,6 +181,7 @@ fn a_write_off_is_not_paid_however_the_earlier_responses_put_it() {
     ];
     for (responses, count) in cases.into_iter().zip(1..) {
         let mut claim = resource(&format!("A{count}"), 1850);
+        claim["item"][0]["servicedDate"] = format!("2027-01-0{count}").into();
         let plan = |it: &Value| json!({ "claimResponse": { "reference": format!("#{}", it["id"].as_str().unwrap()) } });
         claim["insurance"] = responses.iter().map(plan).chain([json!({ "focal": true })]).collect();
         claim["contained"] = responses.into();

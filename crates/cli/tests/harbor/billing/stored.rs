@@ -133,6 +133,7 @@ async fn a_stored_claim_that_is_voided_and_billed_anew_meets_the_deductible() {
     let (desk, claim) = (stored().await, "claim/r0/W1001/m7/m0/9");
     let tables = [ledgerline_harbor::claims_tables(false), ledgerline_client::secrecy_tables(true)];
     adopt(&desk, tables.concat()).await;
+    desk.said("claim upgrade --as m7");
     desk.said("claim void claim/r0/W1001/m7/m0/1 --as m7");
     desk.said(&format!("claim submit {claim} --line 73721=1850,1,2027-01-04 --as m7"));
     desk.refuses(&format!("claim adjudicate {claim}"), "must first run `ledgerline claim upgrade`");

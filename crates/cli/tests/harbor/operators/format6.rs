@@ -312,6 +312,7 @@ fn its_own_outline_turns_encryption_on_and_claims_in_the_clear_are_still_settled
     consortium.start(&drained);
     consortium.wait_until_serving([5, 5]);
     consortium.raise();
+    consortium.upgrade_claims();
     let claim = |id: u32| format!("claim/r0/ada/m2/m0/{id}");
     let is_clear = |id| consortium.says(&format!("get {}", claim(id))).contains("knee");
     consortium.says(&format!(

@@ -30,6 +30,13 @@ pub(crate) fn patient_of(document: &[u8]) -> Option<String> {
     Resource::read(document).ok()?.0.patient.names().next()
 }
 
+/// Whether a document is a hospital's Claim or a physician's, if it is either.
+pub(crate) fn is_institutional(document: &[u8]) -> Option<bool> {
+    let kind = Resource::parse(document).ok()?.kind;
+    let is_it = kind.has("institutional");
+    (is_it != kind.has("professional")).then_some(is_it)
+}
+
 /// Whether a document is a Claim that says that it replaces another.
 pub(crate) fn is_correction(document: &[u8]) -> bool {
     size::tree(document).is_some_and(|claim| !Resource::prior_of(&claim).is_empty())

@@ -41,7 +41,7 @@ pub(crate) struct Resource {
     #[serde(rename = "use")]
     purpose: String,
     #[serde(rename = "type")]
-    kind: Concept,
+    pub(super) kind: Concept,
     #[serde(default)]
     related: Vec<Related>,
     pub patient: Reference,

@@ -285,10 +285,10 @@ fn no_claim_follows_a_members_until_the_charter_has_the_table_for_the_link() {
 }
 
 /// A claim that says `outside` has no link, like one that an earlier release has stored.
-#[test]
-fn the_upgrade_links_stored_secondary_claims_and_lists_those_that_are_outdated() {
-    let plan = Plan { level: Some(Level::SECOND), ..harbor_plan(1, 8) };
-    let desk = add_second_insurer(Desk::open_under(&plan));
+#[tokio::test(flavor = "multi_thread")]
+async fn the_upgrade_links_stored_secondary_claims_and_lists_those_that_are_outdated() {
+    let cluster = crate::common::TestCluster::at_level(&harbor_plan(1, 8), Level::FIRST);
+    let mut desk = add_second_insurer(Desk::open_on(cluster));
     desk.said("claim enrol r0 W1001 --as m1");
     let [sound, outdated] = [1, 2].map(|day| {
         let bill = format!("--line 73721=1850,1,2027-01-0{day} --as m7 --reference");
@@ -305,7 +305,12 @@ fn the_upgrade_links_stored_secondary_claims_and_lists_those_that_are_outdated()
     desk.said(&format!("claim deny {turned_away} CO-27"));
     let unlinked = to_second_plan("20270106*0900", 1, "X").replace("60054", "99999");
     pay_as_second_plan(&desk, &desk.bill("x12", unlinked));
-    desk.refuses(&format!("claim void {turned_away} --as m7"), "claim upgrade");
+    desk.cluster.leave_first_level().await;
+    for primary in [&sound[0], &turned_away] {
+        desk.refuses(&format!("claim void {primary} --as m7"), "claim upgrade");
+    }
+    // Nor could a new claim yet be compared with the stored ones.
+    desk.refuses(&format!("claim submit {SECOND}9 {SCAN} --as m7"), "claim upgrade");
 
     let said = desk.said("claim upgrade --as m7");
     assert!(said.contains(&outdated[1]) && said.contains("with 1 finding"), "{said}");
@@ -313,4 +318,53 @@ fn the_upgrade_links_stored_secondary_claims_and_lists_those_that_are_outdated()
         desk.said(&format!("claim void {primary} --as m7"));
         assert_eq!(desk.balance(), balance);
     }
+}
+
+#[test]
+fn no_claim_passes_over_a_members_claim_for_the_care_of_its_account() {
+    let desk = with_second_insurer();
+    let unnamed = |payer| format!("a claim to the member {payer}, so it must name that claim");
+    desk.said(&format!("claim submit {CLAIM} {SCAN} --as m7"));
+    denied(&desk, CLAIM.into());
+    let second = format!("claim submit {SECOND} {SCAN} --left 1850 --as m7 --after");
+    desk.refuses(&format!("{second} outside"), &unnamed("m0"));
+    let unlisted = to_second_plan("20270106*0900", 1, "X").replace("60054", "99999");
+    rejects(&desk, &unlisted, &unnamed("m0"));
+    desk.said(&format!("{second} {CLAIM}"));
+    pay_as_second_plan(&desk, SECOND);
+    let corrected = format!("claim correct {SECOND} 2 {SCAN} --left 1850 --after outside --as m7");
+    desk.refuses(&corrected, &unnamed("m0"));
+
+    desk.said("claim enrol r0 T3");
+    let third = format!("claim submit claim/r0/T3/m7/m0/3 {SCAN} --place 3 --as m7");
+    desk.refuses(&format!("{third} --left 1850 --after {CLAIM}"), &unnamed("m1"));
+    desk.said(&format!("{third} --left 0 --after {SECOND}"));
+}
+
+#[test]
+fn nor_does_a_claim_whose_response_has_lost_all_that_names_the_first_plan() {
+    let desk = with_second_insurer();
+    desk.said("claim enrol r0 W1001 --as m1");
+    desk.list(json!({}));
+    let primary = denied(&desk, desk.bill("fhir", dated("F", "2027-01-04")));
+    let mut response: Value = desk.said(&format!("fhir show {primary} --as m7")).parse().unwrap();
+    let unnamed = ["identifier", "insurer", "request", "requestor"];
+    response.as_object_mut().unwrap().retain(|field, _| !unnamed.contains(&&**field));
+    response["id"] = "first".into();
+    let mut second = dated("S", "2027-01-04");
+    second["insurer"] = json!({ "reference": "Organization/3" });
+    second["contained"] = json!([response]);
+    second["insurance"] =
+        json!([{ "claimResponse": { "reference": "#first" } }, { "focal": true }]);
+    assert!(desk.submit("fhir", second).is_empty());
+    desk.refuses("fhir submit in --directory directory --as m7", "must name that claim");
+}
+
+#[test]
+fn a_primary_claim_is_held_if_it_comes_after_a_secondary_that_followed_an_outsider() {
+    let desk = with_second_insurer();
+    desk.said(&format!("claim submit {SECOND} {SCAN} --left 1850 --after outside --as m7"));
+    pay_as_second_plan(&desk, SECOND);
+    desk.said(&format!("claim submit {CLAIM} {SCAN} --as m7"));
+    assert!(is_held(&desk, CLAIM));
 }

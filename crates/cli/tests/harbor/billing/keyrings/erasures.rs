@@ -410,8 +410,10 @@ fn the_nights_of_an_erased_bill_are_not_paid_again() {
     desk.settle(&desk.bill("x12", stay(2)));
     desk.said("keys rotate --as m7");
     desk.said(&(forget("W1001") + " --as m7"));
-    let results = desk.submit("x12", stay(1));
-    assert!(results[0]["reason"].to_string().contains("have been erased"), "{results:?}");
+    for room in ["0120", "0121"] {
+        let results = desk.submit("x12", stay(1).replace("SV2*0120", &format!("SV2*{room}")));
+        assert!(results[0]["reason"].to_string().contains("have been erased"), "{results:?}");
+    }
     desk.bill("x12", stay(1).replace("W1001", "bob"));
 }
 

@@ -99,6 +99,7 @@ async fn a_plan_that_ended_under_only_one_key_of_pseudonyms_pays_nothing() {
     old.said("claim enrol r0 W1001 --lapsed");
     old.said("keys rotate --old-key cluster/keys/m0.old");
     let new = load(&old, export(&old)).await;
+    new.said("claim upgrade --as m7 --skip-locked");
     bill(&new, "W1001/m7/m0/1", &[]);
     new.refuses("claim adjudicate claim/r0/W1001/m7/m0/1", "enrol the patient again");
     new.said("claim enrol r0 W1001");
@@ -114,6 +115,8 @@ async fn a_list_that_a_reload_has_set_back_has_no_claim_sent_under_an_erased_key
     old.said("keys rotate");
     old.said("keys forget --before 2999-01-01 --without-waiting");
     let new = load_unpublished(&old, rows).await;
+    new.said("claim upgrade --as m5 --skip-locked");
+    new.said("claim upgrade --as m7 --skip-locked");
     let submit = format!("claim submit claim/r0/{} --line 73721=1 --document x --as m7", names[0]);
     new.refuses(&submit, "keys publish");
     // This rewrites the list, but not its keys.
@@ -130,7 +133,6 @@ async fn a_list_that_a_reload_has_set_back_has_no_claim_sent_under_an_erased_key
         .replace("~LX", "~SBR*P*18*******CI~CAS*CO*45*850~CAS*PR*2*200~AMT*D*800~LX")
         + "~LX*2~SV1*HC:73721*150*UN*1***1~DTP*472*D8*20270105";
     let claim = claim.replace("CLM*A*1850", "CLM*A*2000").replace("*45*850", "*45*1000");
-    new.said("claim upgrade --as m7 --skip-locked");
     new.bill("x12", file("B1", &[&claim]).replace("SBR*P*18*G", "SBR*S*18*G"));
     new.refuses("claim run adjudicate", "1 claim skipped");
     assert!(new.said("claim history claim/r0/ada/m5/m0/1").contains("adjudicated"));
@@ -200,6 +202,7 @@ async fn a_recovery_asks_about_every_key_from_before_a_reload_and_about_no_later
     let (new, keyring) = (load(&old, export(&old)).await, "m0.keyring");
     let backup = fs::read(key_path(&new, keyring)).unwrap();
     new.said("keys rotate");
+    new.said("claim upgrade --as m7 --skip-locked");
     bill(&new, names[1], SETTLE);
     fs::write(key_path(&new, keyring), backup).unwrap();
     new.said("keys rotate --lost --own-erasures --may-reopen");
@@ -230,11 +233,13 @@ async fn a_claim_under_a_lost_key_that_no_list_has_is_given_back() {
     new.said("keys recover m7 given --may-reopen");
     // The key that came to light must not pass for the newest.
     new.said("keys publish");
+    new.said("claim upgrade --as m7 --skip-locked");
     bill(&new, names[1], &[]);
     assert_eq!(opened(&new, "m0", &names), names);
 
     // Another hospital has given nothing back, but what it sends now can be under no such key.
     new.said("keys rotate --lost --as m6");
+    new.said("claim upgrade --as m6 --skip-locked");
     bill(&new, "ada/m6/m0/1", &[]);
     let patient = new.said("claim reference m0 ada");
     let key = |table: &str, id: u8| format!("{table}/r0/{}/m6/m0/{id}", patient.trim());

@@ -1,0 +1,10 @@
+# 496. An earlier release's approval of future care was still paid
+
+**How it showed.** Release a272ed92 approved a visit in 2072, and this release paid it.
+
+**Fix.** A payment opens the claim if its ruling is older than the table `service` or than a reload, and is refused
+until each approved day has begun. Any other payment reads nothing more.
+
+**What is left.** A ruling that an older program makes after the amendment is not checked. That program could pay it too.
+
+**Test.** `an_earlier_releases_approval_of_future_care_is_not_paid_and_gets_its_key`.
