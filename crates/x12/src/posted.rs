@@ -1,5 +1,6 @@
 //! Reads back the 835s that [`Remittance::write`] has made, so that what they reported can be reversed.
 
+use crate::claim::find;
 use crate::segment::split;
 use crate::values::{date, scaled};
 use crate::writer::clean;
@@ -58,10 +59,6 @@ fn interchange(segments: &[Segment]) -> Result<Posted, NotPosted> {
 fn loops<'a>(all: &'a [Segment], id: &str) -> (&'a [Segment], impl Iterator<Item = &'a [Segment]>) {
     let (before, rest) = all.split_at(all.iter().take_while(|it| it.id() != id).count());
     (before, rest.chunk_by(move |_, next| next.id() != id))
-}
-
-fn find<'a>(all: &'a [Segment], id: &str, qualifier: &str) -> Option<&'a Segment> {
-    all.iter().find(|it| it.is(id, qualifier))
 }
 
 fn reference(all: &[Segment], qualifier: &str) -> Option<String> {

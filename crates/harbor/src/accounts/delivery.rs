@@ -14,8 +14,8 @@ use ledgerline_client::{Client, Commit, Options, Transaction};
 
 use crate::model::days::{Micros, micros};
 use crate::model::made::Made;
-use crate::store::notes::{Name, Note};
-use crate::{Claim, ClaimId, Error, Story, Version, Zone};
+use crate::store::notes::{Name, Note, last_of};
+use crate::{Claim, Error, Story, Version, Zone};
 
 /// How many arrivals are noted in one transaction.
 const AT_ONCE: usize = 128;
@@ -240,15 +240,6 @@ impl Mark {
             [one, other].map(|it| Mark::with_edition(it).map(|(_, edition)| edition));
         one.is_some() && one == other
     }
-
-    pub async fn leave(
-        self,
-        transaction: &Transaction,
-        on: &ClaimId,
-        number: u32,
-    ) -> Result<(), Error> {
-        Note::Mark(on, number).keep(transaction, self).await
-    }
 }
 
 /// The marks on a claim.
@@ -270,7 +261,7 @@ impl Trail {
         let (makers, latest) =
             (Vec::from_iter(story.versions.iter().map(Mark::of)), story.latest());
         // Each new export of a correction adds one.
-        let (noted, count) = Note::last(transaction, |it| Note::Mark(&latest.id, it)).await?;
+        let (noted, count) = last_of(|it| Note::Mark(&latest.id, it).read(transaction)).await?;
         let last = noted.or(Mark::of(latest));
         let is_original = story.claims().skip(1).all(|it| it.is_reopened);
         // A record that does not say is no newer than its timestamp, which can refuse an entry and lets none in.

@@ -45,28 +45,22 @@ impl Account {
     }
 
     /// Reads its parts, for an `entry` that is an interim bill or a late charge, and may be the first such.
-    pub async fn split(
-        &mut self,
-        transaction: &Transaction,
-        id: &ClaimId,
-        entry: &Claim,
-    ) -> Result<(), Error> {
+    pub async fn split(&mut self, transaction: &Transaction, entry: &Claim) -> Result<(), Error> {
         if !std::mem::replace(&mut self.is_split, true) {
             let numbers = entry.reference.iter().cloned().collect();
-            self.parts = parts(transaction, id, entry, &numbers).await?;
+            self.parts = parts(transaction, &self.id, entry, &numbers).await?;
         }
         Ok(())
     }
 
-    /// Adds the one claim that an `entry`'s reference names, which may have no note yet. No survey precedes a typed claim.
+    /// Adds the one claim that an `entry`'s reference names, whatever its months.
     pub async fn add_named(
         &mut self,
         transaction: &Transaction,
-        id: &ClaimId,
         entry: &Claim,
     ) -> Result<(), Error> {
         let Some(number) = &entry.reference else { return Ok(()) };
-        let named = id.numbered(x12::name(&id.payer, &[number]).id());
+        let named = self.id.numbered(x12::name(&self.id.payer, &[number]).id());
         self.plans.extend(Story::find(transaction, named).await?);
         Ok(())
     }
@@ -82,7 +76,12 @@ impl Account {
         if lists.is_empty() {
             return Ok(());
         }
-        lists::add(transaction, lists, first, versions[0].place_in_order()).await
+        lists::note_key(transaction, id).await?;
+        let place = versions[0].place_in_order();
+        for list in lists {
+            lists::enter(transaction, list, &first, place).await?;
+        }
+        Ok(())
     }
 }
 

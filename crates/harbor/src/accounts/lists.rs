@@ -2,7 +2,6 @@
 //!
 //! Each plan may have its own id for the patient, and a list is in no region, so it cannot have a claim's key.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
@@ -69,20 +68,6 @@ pub(super) async fn enter(
     let (payer, region) = (id.payer.clone(), id.region.clone());
     let listed = Listed { payer, claim: Pointer::to(id), region, place, since: micros(*at) };
     Note::Plan(list, all.len() as u32).write(transaction, &listed)
-}
-
-/// Does that for each of the `lists`, and notes its key.
-pub(super) async fn add(
-    transaction: &Transaction,
-    lists: BTreeSet<Name>,
-    first: Dated<&ClaimId>,
-    place: u8,
-) -> Result<(), Error> {
-    note_key(transaction, first.record).await?;
-    for list in lists {
-        enter(transaction, list, &first, place).await?;
-    }
-    Ok(())
 }
 
 /// The claims on a `list` that have the patient of a claim `like` them, or whose keys have been noted.

@@ -2,7 +2,7 @@
 
 use super::account::Account;
 use super::delivery::Mark;
-use super::overlap::meet;
+use super::overlap::{is_a_reading, meet};
 use crate::documents::fhir;
 use crate::documents::shown::Shown;
 use crate::documents::x12::Sender;
@@ -50,7 +50,7 @@ pub(crate) fn may_be_a_copy(entry: &Claim, of: &Story) -> bool {
     let senders = Sender::of([entry]).zip(Sender::of(of.claims()));
     let is_other_kind =
         senders.is_some_and(|(own, its)| own.is_institutional != its.is_institutional);
-    let is_a_reading = |line: &Line| line.modifiers.iter().any(|it| it == "26");
+
     let are_alike = |one: &Line, other: &Line, day: bool| {
         let code = one.procedure == other.procedure;
         let charge = one.billed == other.billed && one.billed > 0;

@@ -12,7 +12,7 @@ use super::delivery::Mark;
 use crate::documents::shown::Shown;
 use crate::documents::x12;
 use crate::documents::x12::Sender;
-use crate::{Claim, Day, Error, Line, Response, Story, Version};
+use crate::{Claim, Day, Error, Line, LineRuling, Story, Version};
 
 pub(crate) type Days = (Day, Day);
 
@@ -31,18 +31,17 @@ struct Service<'a> {
     discharge: Option<Day>,
 }
 
-pub(super) const ALWAYS: Days = (Day::FIRST, Day::LAST);
+const ALWAYS: Days = (Day::FIRST, Day::LAST);
 
-/// Those of the last of a claim's `versions`, but for the lines that its `ruling` denies.
-fn services<'a>(versions: &[&'a Claim], ruling: Option<&Response>) -> Vec<Service<'a>> {
+/// Those of the last of a claim's `versions`, but for the lines that have been `ruled` to be denied.
+fn services<'a>(versions: &[&'a Claim], ruled: &[LineRuling]) -> Vec<Service<'a>> {
     let Some((claim, earlier)) = versions.split_last() else { return Vec::new() };
     let shown = Shown::or_bare(claim);
-    let is_denied =
-        |at| ruling.and_then(|it| it.lines.as_slice().get::<usize>(at)?.denial.as_ref()).is_some();
+    let is_denied = |at: usize| ruled.get(at).is_some_and(|it| it.denial.is_some());
     let lines = claim.lines.iter().enumerate();
     let payable =
         lines.filter(|(at, line)| line.billed > shown.not_covered[*at] && !is_denied(*at));
-    let undated = LazyCell::new(|| period(&services(earlier, None)).unwrap_or(ALWAYS));
+    let undated = LazyCell::new(|| period(&services(earlier, &[])).unwrap_or(ALWAYS));
     // Rooms that have gained nights run past those days.
     let lasting = |room: Option<Room>| {
         let rooms =
@@ -69,14 +68,19 @@ fn services<'a>(versions: &[&'a Claim], ruling: Option<&Response>) -> Vec<Servic
 }
 
 fn billed(claim: &Claim) -> Vec<Service<'_>> {
-    services(&[claim], None)
+    services(&[claim], &[])
+}
+
+/// The same lines of one version alone, each with its days.
+pub(super) fn payable<'a>(claim: &'a Claim, ruled: &[LineRuling]) -> Vec<(&'a Line, Days)> {
+    services(&[claim], ruled).iter().map(|it| (it.line, it.days)).collect()
 }
 
 /// Those that have been paid, or still may be.
 fn standing(story: &Story) -> Vec<Service<'_>> {
     match story.latest() {
         latest if latest.void.is_some() => Vec::new(),
-        latest => services(&Vec::from_iter(story.claims()), latest.ruling()),
+        latest => services(&Vec::from_iter(story.claims()), latest.ruled()),
     }
 }
 
@@ -109,15 +113,19 @@ pub(super) fn is_near(one: &Claim, other: &Claim) -> bool {
     meet(one, other)
 }
 
+/// A physician's part of a service has the hospital's code, with the modifier 26.
+pub(super) fn is_a_reading(line: &Line) -> bool {
+    line.modifiers.iter().any(|it| it == "26")
+}
+
 /// A modifier may have been added since, but a left knee is no right one.
 fn are_alike(one: &Line, other: &Line) -> bool {
     let is_within = |one: &Line, it: &Line| one.modifiers.iter().all(|m| it.modifiers.contains(m));
     one.procedure == other.procedure && (is_within(one, other) || is_within(other, one))
 }
 
-/// The same, whoever has billed them. A physician's part of a service has the hospital's code, with the modifier 26.
+/// The same, whoever has billed them.
 pub(super) fn is_one_service(one: &Line, other: &Line) -> bool {
-    let is_a_reading = |it: &Line| it.modifiers.iter().any(|it| it == "26");
     are_alike(one, other) && is_a_reading(one) == is_a_reading(other)
 }
 
@@ -232,14 +240,14 @@ pub(crate) struct Change<'a> {
 }
 
 impl<'a> Change<'a> {
-    /// The `earlier` versions are oldest first, and the `ruling` is on the last of them.
-    pub fn new(entry: &'a Claim, earlier: &[&'a Claim], ruling: Option<&Response>) -> Change<'a> {
+    /// The `earlier` versions are oldest first, and the last of them has been `ruled` on so.
+    pub fn new(entry: &'a Claim, earlier: &[&'a Claim], ruled: &[LineRuling]) -> Change<'a> {
         let versions = [earlier, &[entry]].concat();
         Change {
             senders: Sender::of_each(versions.iter().copied()),
-            own: services(&versions, None),
-            before: services(earlier, None),
-            stood: services(earlier, ruling),
+            own: services(&versions, &[]),
+            before: services(earlier, &[]),
+            stood: services(earlier, ruled),
             versions,
         }
     }

@@ -15,12 +15,11 @@ use super::account::lists_under;
 use super::ground::items;
 use super::later::{has_the_care_of, require_ungained};
 use super::lists;
-use super::overlap::{ALWAYS, Days, is_one_service, meet};
+use super::overlap::{Days, is_one_service, meet, payable};
 use crate::documents::fhir;
-use crate::documents::shown::Shown;
 use crate::model::error::unnamed;
 use crate::store::notes::Name;
-use crate::{Claim, ClaimId, Dated, Error, Line, LineRuling, Version};
+use crate::{Claim, ClaimId, Dated, Error, Line, Version};
 
 /// The most claims that an account has in a month. Each new one reads the entries of those before it.
 const CLAIMS_A_MONTH: usize = 256;
@@ -150,20 +149,10 @@ impl Rivals {
     }
 }
 
-/// The lines that ask for payment, and have not been `ruled` to be denied.
-fn payable<'a>(claim: &'a Claim, ruled: &[LineRuling]) -> Vec<(&'a Line, Days)> {
-    let shown = Shown::or_bare(claim);
-    let is_payable = |(at, line): &(usize, &Line)| {
-        line.billed > shown.not_covered[*at] && ruled.get(*at).is_none_or(|it| it.denial.is_none())
-    };
-    let lines = claim.lines.iter().enumerate().filter(is_payable);
-    lines.map(|(at, line)| (line, shown.days[at].unwrap_or(ALWAYS))).collect()
-}
-
 /// Those that have been paid, or still may be.
 fn standing(version: &Version) -> Vec<(&Line, Days)> {
     match version.void {
         Some(_) => Vec::new(),
-        None => payable(&version.claim.record, version.ruling().map_or(&[], |it| &it.lines)),
+        None => payable(&version.claim.record, version.ruled()),
     }
 }

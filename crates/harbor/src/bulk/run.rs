@@ -19,6 +19,7 @@ use ledgerline_client::{Client, Listing, Options, Outage, Violation};
 use self::budget::Budget;
 use self::settling::{OVER_LIMIT, Settler};
 use super::filing::TOGETHER;
+use crate::model::days::to_the_second;
 use crate::store::listing::is_insurer;
 use crate::store::pseudonyms::is_stored;
 use crate::store::sealed::Renewed;
@@ -47,10 +48,6 @@ pub struct Run {
 fn second(time: SystemTime, later: u64) -> SystemTime {
     let seconds = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
     SystemTime::UNIX_EPOCH + Duration::from_secs(seconds + later)
-}
-
-fn bound(time: SystemTime) -> String {
-    humantime::format_rfc3339_seconds(time).to_string()
 }
 
 impl Run {
@@ -102,7 +99,7 @@ impl Run {
             let snapshot = snapshot_after(client, sealed_by).await?;
             let through = second(snapshot.as_of().date(), 0).min(cutoff);
             let sealed = Arc::new(Renewed::new(snapshot));
-            let mut rest = Listing { through: Some(bound(through)), ..listing.clone() };
+            let mut rest = Listing { through: Some(to_the_second(through)), ..listing.clone() };
             let wanted = SWEEP.min(limit - listed);
             let is_past = rest.after >= rest.through;
             let rows = if is_past { Vec::new() } else { sealed.take(&mut rest, wanted).await? };

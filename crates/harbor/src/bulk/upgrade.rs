@@ -11,7 +11,7 @@ use serde::Serialize;
 use crate::accounts::{stored, survey};
 use crate::operations::duplicates;
 use crate::plans::counting;
-use crate::store::notes::last_of;
+use crate::store::notes::{create_missing, last_of};
 use crate::store::pass::{Pass, Visit};
 use crate::store::sealed::Renewed;
 use crate::{ClaimId, Error, Stage, claims_at, snapshot_after};
@@ -140,15 +140,8 @@ impl Walk<'_> {
         Ok((last.and_then(|it| borsh::from_slice(&it).ok()), count))
     }
 
-    /// The table is write-once, and another run may have been first.
     async fn keep(&self, record: impl std::fmt::Display, value: Vec<u8>) -> Result<(), Error> {
-        let (key, value) = (&self.pass.key(self.client, record), &value);
-        let work = |transaction: Transaction| async move {
-            if transaction.get(key).await?.is_none() {
-                transaction.create(key, value.clone());
-            }
-            Ok::<_, Error>(())
-        };
-        self.client.transact_with(self.options.clone(), work).await.map(drop)
+        let record = (self.pass.key(self.client, record), value.into());
+        create_missing(self.client, self.options.clone(), &[record]).await
     }
 }

@@ -5,11 +5,12 @@
 use std::collections::BTreeSet;
 
 use ledgerline_client::secrecy::{CipherKey, Level, Pair, PrivateKey, Reach, Revision};
-use ledgerline_client::{Draft, Timestamp, Vault};
+use ledgerline_client::{Client, Draft, Timestamp, Vault};
 use serde::{Deserialize, Serialize};
 
 use super::enrollee::Enrollee;
 use super::rows::{Kind, Row, Rows};
+use crate::store::listing::is_insurer;
 use crate::{CoverageId, Error, reference, snapshot_after};
 
 /// What no erasure may reach.
@@ -65,6 +66,12 @@ impl Change {
 }
 
 impl Scope {
+    /// With no keys and no peers yet.
+    pub fn new(client: &Client, target: Target, as_of: Timestamp) -> Scope {
+        let (keys, peers, later, spared) = Default::default();
+        Scope { keys, peers, target, as_insurer: is_insurer(client), as_of, later, spared }
+    }
+
     pub fn covers(&self, pair: &Pair) -> bool {
         self.keys.contains(&pair.ours) && self.peers.contains(&pair.peer)
     }

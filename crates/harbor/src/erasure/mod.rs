@@ -23,6 +23,7 @@ use self::memory::{Change, Memory, Scope, Target};
 use self::narrowing::{Narrowed, Narrowing};
 use self::rows::{Kind, Records, Row, Rows};
 use crate::history::figures::Figures;
+use crate::model::days::to_the_second;
 use crate::store::listing::is_insurer;
 use crate::{
     Coverage, Day, Error, HOSPITAL, INSURER, Record, Split, reference, snapshot_after, tables,
@@ -114,23 +115,15 @@ impl Erase {
                 // An index has whole seconds, and no claim may become due while the records are gone through.
                 let began = snapshot.as_of().date() + Duration::from_secs(1);
                 rows = Rows::since(snapshot_after(client, began).await?);
-                let before =
-                    day.to_string().min(humantime::format_rfc3339_seconds(began).to_string());
+                let before = day.to_string().min(to_the_second(began));
                 let due = retired.iter().filter(|(_, at)| at.date() < day.start());
                 let members = client.charter().terms().members.iter().map(|it| it.name.clone());
                 let members =
                     members.filter(|it| !memory.is_held(it) && !memory.is_held(client.name()));
-                Scope {
-                    keys: due.map(|(key, _)| *key).collect(),
-                    peers: members
-                        .filter(|it| it != client.name() || consent.has_enrolments())
-                        .collect(),
-                    target: Target::Period { before, held: memory.holds.clone() },
-                    as_insurer: is_insurer(client),
-                    as_of: rows.as_of(),
-                    later: BTreeSet::new(),
-                    spared: None,
-                }
+                let peers = members.filter(|it| it != client.name() || consent.has_enrolments());
+                let (keys, peers) = (due.map(|(key, _)| *key).collect(), peers.collect());
+                let target = Target::Period { before, held: memory.holds.clone() };
+                Scope { keys, peers, ..Scope::new(client, target, rows.as_of()) }
             }
             Erase::Patient(enrollee @ Enrollee { payer, patient }) => {
                 enrollee.require_insurer(client)?;
@@ -192,16 +185,7 @@ async fn scope_of_patient(
     target: Target,
     mut found: Vec<(Key, Value)>,
 ) -> Result<Scope, NotErased> {
-    let (keys, peers) = Default::default();
-    let mut scope = Scope {
-        keys,
-        peers,
-        target,
-        as_insurer: is_insurer(client),
-        as_of: rows.as_of(),
-        later: BTreeSet::new(),
-        spared: None,
-    };
+    let mut scope = Scope::new(client, target, rows.as_of());
     let take = |row: &Row, records: Records| {
         found.extend(records.own);
         match row.kind {

@@ -4,9 +4,9 @@
 //! its own table in the patient's region. Like those fields, they are in the clear, and so need no key.
 
 use ledgerline_client::secrecy::{Keys, Locked};
-use ledgerline_client::{Client, Fields, Key, Transaction, Value};
+use ledgerline_client::{Client, Fields, Key, Options, Value};
 
-use crate::store::notes::{filed_key, has_regional_notes};
+use crate::store::notes::{create_missing, filed_key, has_regional_notes};
 use crate::{Basis, Claim, ClaimId, Error, Record, Response, Split};
 
 const WRITES_AT_ONCE: usize = 128;
@@ -53,17 +53,11 @@ impl Figures {
             return Err(Error::OldCharter("the figures of older rulings, which their 835s need"));
         }
         for some in all.chunks(WRITES_AT_ONCE) {
-            let keys = &Vec::from_iter(some.iter().map(|it| key_of(client, &it.0)));
-            let work = |transaction: Transaction| async move {
-                let found = transaction.get_many(keys).await?;
-                for ((key, Figures(_, lines)), found) in keys.iter().zip(some).zip(found) {
-                    if found.is_none() {
-                        transaction.create(key, Basis::fields(lines).trim_start());
-                    }
-                }
-                Ok::<_, Error>(())
+            let record = |Figures(id, lines): &Figures| {
+                (key_of(client, id), Basis::fields(lines).trim_start().into())
             };
-            client.transact(work).await?;
+            create_missing(client, Options::default(), &Vec::from_iter(some.iter().map(record)))
+                .await?;
         }
         Ok(())
     }

@@ -35,10 +35,10 @@ impl Dated<Refunded> {
 
     /// What the next refund has as its `earlier`.
     pub(crate) fn history(self) -> Vec<(u64, Cents)> {
-        let at = self.at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let at = micros(self.at);
         let all = self.record.earlier.into_iter().chain([(u64::MAX, self.record.total)]);
         // One that shared its transaction with the last could not know its time.
-        all.map(|(micros, total)| (micros.min(at.as_micros() as u64), total)).collect()
+        all.map(|(micros, total)| (micros.min(at), total)).collect()
     }
 }
 

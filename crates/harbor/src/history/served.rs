@@ -5,6 +5,7 @@ use serde_json::{Value, json};
 use crate::documents::fhir::content::content_of;
 use crate::documents::fhir::elements::{as_code, concept, is_text, money};
 use crate::documents::fhir::names::{KEYS, MEMBERS, PATIENTS, resource_id, value_in};
+use crate::documents::fhir::parties::name_of_patient;
 use crate::documents::fhir::resource::{Resource, shown_by};
 use crate::documents::fhir::size;
 use crate::model::lines::MODIFIERS;
@@ -23,7 +24,7 @@ pub(super) fn sent(version: &Version) -> Option<Resource> {
 /// Whether it calls a party by the ledger's name for someone else.
 fn names_others(resource: &Resource, id: &ClaimId) -> bool {
     let parties = [
-        (&resource.patient, PATIENTS, &format!("{}/{}", id.region, id.patient)),
+        (&resource.patient, PATIENTS, &name_of_patient(id)),
         (&resource.provider, MEMBERS, &id.provider),
         (&resource.insurer, MEMBERS, &id.payer),
     ];
@@ -75,7 +76,7 @@ pub(super) fn status(version: &Version) -> &'static str {
 /// The ledger's identifiers for a claim's parties, by the fields of a Claim that name them.
 pub(super) fn parties(id: &ClaimId) -> Value {
     json!({
-        "patient": { "system": PATIENTS, "value": format!("{}/{}", id.region, id.patient) },
+        "patient": { "system": PATIENTS, "value": name_of_patient(id) },
         "provider": { "system": MEMBERS, "value": id.provider },
         "insurer": { "system": MEMBERS, "value": id.payer },
     })

@@ -83,6 +83,11 @@ impl Version {
         self.response.as_ref().map(|it| &it.record)
     }
 
+    /// The ruling on each line. It is empty until there is one.
+    pub(crate) fn ruled(&self) -> &[LineRuling] {
+        self.ruling().map_or(&[], |it| &it.lines)
+    }
+
     /// When its refund last grew, if that was after its stage last changed.
     pub fn refunded_last(&self) -> Option<&Dated<Refunded>> {
         self.refund.as_ref().filter(|refund| refund.at > self.status.at)
@@ -122,7 +127,7 @@ impl Version {
 
     /// Each line, with its ruling once there is one.
     pub fn lines(&self) -> impl Iterator<Item = (&Line, Option<&LineRuling>)> {
-        let rulings = self.response.iter().flat_map(|it| &it.record.lines).map(Some);
+        let rulings = self.ruled().iter().map(Some);
         self.claim.record.lines.iter().zip(rulings.chain(std::iter::repeat(None)))
     }
 

@@ -29,6 +29,11 @@ pub(crate) fn micros(time: SystemTime) -> Micros {
     time.duration_since(SystemTime::UNIX_EPOCH).map_or(0, |since| since.as_micros() as u64)
 }
 
+/// As `2030-01-31T09:30:00Z`, which is how an index has it.
+pub(crate) fn to_the_second(time: SystemTime) -> String {
+    humantime::format_rfc3339_seconds(time).to_string()
+}
+
 /// A day from 1970 on. It is written `2030-01-31`, and in a record's fields `20300131`.
 #[derive(
     Clone,
@@ -55,7 +60,7 @@ impl Day {
 
     pub fn of(time: SystemTime) -> Day {
         let time = time.clamp(SystemTime::UNIX_EPOCH, SystemTime::UNIX_EPOCH + DAY * DAYS_TO_LAST);
-        let text = humantime::format_rfc3339_seconds(time).to_string();
+        let text = to_the_second(time);
         Day(text[..10].replace('-', "").parse().expect("a date is digits and dashes"))
     }
 

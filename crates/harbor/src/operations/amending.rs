@@ -126,7 +126,7 @@ impl Amendment for Correct {
         let id = stored.clone().revealed(vault).await?;
         let account = Account::read(transaction, &id, &entry, &versions).await?.without(&id);
         if !account.is_empty() {
-            account.admit(&Change::new(&entry, &versions, story.latest().ruling()))?;
+            account.admit(&Change::new(&entry, &versions, story.latest().ruled()))?;
         }
         let first = first_id(&stored, &earlier).revealed(vault).await?;
         let first = earlier[earlier.len() - 1].with(&first);

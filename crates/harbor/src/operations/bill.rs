@@ -247,10 +247,10 @@ impl Bill {
             note_id(transaction, self.id(), &entry.document),
         )?;
         if self.shares.is_some() {
-            account.split(transaction, self.id(), &entry).await?;
+            account.split(transaction, &entry).await?;
         }
         if !account.is_empty() {
-            account.admit(&Change::new(&entry, &[], None))?;
+            account.admit(&Change::new(&entry, &[], &[]))?;
         }
         let first = Dated::now(transaction, self.id());
         let (is_namesake, ()) = try_join!(
@@ -282,7 +282,7 @@ impl Bill {
         // A billing system may export a correction again, which then seems to be a new one.
         if latest.void.is_none() && !confirms && self.says_the_same_as(latest) {
             if !is_superseded && !self.entry.is_reissue {
-                mark.leave(transaction, &latest.id, trail.count).await?;
+                Note::Mark(&latest.id, trail.count).keep(transaction, mark).await?;
             }
             return Ok(repeat_of(latest.id.clone()));
         }
@@ -310,7 +310,7 @@ impl Bill {
         };
         let entry = with.draft();
         let versions = Vec::from_iter(story.claims());
-        let change = Change::new(&entry, &versions, latest.ruling());
+        let change = Change::new(&entry, &versions, latest.ruled());
         let restated = account.take_restated(&change);
         account.admit(&change)?;
         let mut doubts = Vec::new();

@@ -11,7 +11,9 @@ use super::submitting::require_member;
 use crate::documents::shown::Shown;
 use crate::model::records::Cover;
 use crate::store::origin::ruled_anew_since;
-use crate::store::source::{find, find_dated, find_opened, first_version, opened_claim, require};
+use crate::store::source::{
+    find, find_dated, find_opened, first_id, lineage, opened_claim, require,
+};
 use crate::store::{bodies, traces};
 use crate::{
     CROSSOVER_FEE, Cents, ClaimId, CoverageId, Dated, Day, Error, Group, Link, Operation, Payment,
@@ -152,11 +154,11 @@ impl Operation for Coordinate {
         }
         let id = &id.stored(transaction.vault()).await?;
         // Not the status, which a payment would change under it.
-        let (response, void, coverage, (first, _)) = try_join!(
+        let (response, void, coverage, versions) = try_join!(
             require::<Response>(transaction, id.response_key()),
             find::<Voided>(transaction, id.void_key()),
             require::<Cover>(transaction, secondary.coverage_key()),
-            first_version(transaction, id),
+            lineage(transaction, id),
         )?;
         if void.is_some() {
             return Err(Error::Voided);
@@ -171,7 +173,7 @@ impl Operation for Coordinate {
         let plan =
             if hides_names { secondary.coverage_key().to_string() } else { secondary.digest() };
         let denied_cents = denied_to_patient(transaction, id, &response).await?;
-        let referral = Some(Referral { plan, first, denied_cents });
+        let referral = Some(Referral { plan, first: first_id(id, &versions).id, denied_cents });
         let link = Link { balance, fee: CROSSOVER_FEE, referral, note: note.clone() };
         bodies::create(transaction, id.link_key(&secondary.payer), link.to_value()).await?;
         transfer(transaction, &id.payer, &secondary.payer, link.fee);

@@ -241,8 +241,8 @@ impl Operation for Submit {
             let entry = Claim { place, ..dated.draft() };
             let id = &self.claim.clone().revealed(transaction.vault()).await?;
             let mut account = Account::read(transaction, id, &entry, &[]).await?;
-            account.add_named(transaction, id, &entry).await?;
-            account.without(id).admit(&Change::new(&entry, &[], None))?;
+            account.add_named(transaction, &entry).await?;
+            account.without(id).admit(&Change::new(&entry, &[], &[]))?;
             Account::join(transaction, Dated::now(transaction, id), &[&entry]).await?;
         }
         Ok(allowed)

@@ -10,7 +10,7 @@ use std::time::SystemTime;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_client::secrecy::PrivateKey;
-use ledgerline_client::{Charter, Client, IDEMPOTENCY_TABLE, Key, Transaction};
+use ledgerline_client::{Charter, Client, IDEMPOTENCY_TABLE, Key, Options, Transaction, Value};
 use sha2::{Digest, Sha256};
 
 use crate::model::tables::kept_since;
@@ -116,7 +116,7 @@ pub(crate) enum Note<'a> {
     Head(Name),
 }
 
-impl<'a> Note<'a> {
+impl Note<'_> {
     fn key(self, transaction: &Transaction, private: Option<&PrivateKey>) -> Key {
         let Name(name) = Name::of_all(&self);
         let name = hex::encode(private.map_or(name, |key| key.digest(&name)));
@@ -150,14 +150,6 @@ impl<'a> Note<'a> {
         borsh::from_slice(&bytes).map(Some).map_err(|_| Error::Malformed("note"))
     }
 
-    /// See [`last_of`].
-    pub async fn last<T: BorshDeserialize>(
-        transaction: &Transaction,
-        numbered: impl Fn(u32) -> Note<'a>,
-    ) -> Result<(Option<T>, u32), Error> {
-        last_of(|number| numbered(number).read(transaction)).await
-    }
-
     pub fn write(
         self,
         transaction: &Transaction,
@@ -183,6 +175,24 @@ impl<'a> Note<'a> {
             None => self.write(transaction, &value),
         }
     }
+}
+
+/// Writes those of these `records` that are not there, in one transaction. Their tables are write-once, and another
+/// program may have been first.
+pub(crate) async fn create_missing(
+    client: &Client,
+    options: Options,
+    records: &[(Key, Value)],
+) -> Result<(), Error> {
+    let work = |transaction: Transaction| async move {
+        let found =
+            transaction.get_many(Vec::from_iter(records.iter().map(|it| it.0.clone()))).await?;
+        for ((key, value), _) in records.iter().zip(found).filter(|it| it.1.is_none()) {
+            transaction.create(key, value.clone());
+        }
+        Ok(())
+    };
+    client.transact_with(options, work).await.map(drop)
 }
 
 /// The last of a series that is numbered from 0, which is found by doubling strides, and how many there are.

@@ -3,8 +3,9 @@
 use std::time::SystemTime;
 
 use ledgerline_client::secrecy::Locked;
-use ledgerline_client::{Charter, Entry, Key, Snapshot, Transaction, Vault};
+use ledgerline_client::{Charter, Entry, Key, Snapshot, Transaction, Value, Vault};
 
+use crate::model::days::to_the_second;
 use crate::{Claim, ClaimId, Error, Record, opened};
 
 /// A record, and the timestamp of the transaction that wrote it.
@@ -27,11 +28,11 @@ impl<R> Dated<R> {
 
     /// As `2030-01-31T09:30:00Z`.
     pub fn time(&self) -> String {
-        humantime::format_rfc3339_seconds(self.at).to_string()
+        to_the_second(self.at)
     }
 }
 
-impl Dated<ledgerline_client::Value> {
+impl Dated<Value> {
     pub(crate) fn of(entry: Entry) -> Option<Self> {
         let Entry::Record { stamp, value } = entry else { return None };
         Some(Dated { at: stamp.ts.date(), record: value })
@@ -44,10 +45,7 @@ pub trait Source: Sync {
 
     fn vault(&self) -> Vault<'_>;
 
-    fn dated(
-        &self,
-        key: Key,
-    ) -> impl Future<Output = Result<Option<Dated<ledgerline_client::Value>>, Error>> + Send;
+    fn dated(&self, key: Key) -> impl Future<Output = Result<Option<Dated<Value>>, Error>> + Send;
 }
 
 impl Source for Snapshot {
@@ -59,7 +57,7 @@ impl Source for Snapshot {
         self.client().charter()
     }
 
-    async fn dated(&self, key: Key) -> Result<Option<Dated<ledgerline_client::Value>>, Error> {
+    async fn dated(&self, key: Key) -> Result<Option<Dated<Value>>, Error> {
         Ok(Dated::of(self.entry(key).await?))
     }
 }
@@ -74,7 +72,7 @@ impl Source for Transaction {
     }
 
     /// What the transaction or its batch has written has no timestamp yet, and is dated now.
-    async fn dated(&self, key: Key) -> Result<Option<Dated<ledgerline_client::Value>>, Error> {
+    async fn dated(&self, key: Key) -> Result<Option<Dated<Value>>, Error> {
         let Some(record) = self.get(key.clone()).await? else { return Ok(None) };
         let at = match self.entry(key.clone()).await? {
             Entry::Record { stamp, .. } if !self.has_written(&key) && stamp.ts.0 > 0 => stamp.ts,
@@ -140,15 +138,6 @@ pub(crate) async fn opened_lineage(
 /// That of the first version in the `lineage` of the stored claim `id`.
 pub(crate) fn first_id(id: &ClaimId, lineage: &[Dated<Claim>]) -> ClaimId {
     id.numbered(lineage.iter().rev().find_map(|it| it.record.replaces).unwrap_or(id.id))
-}
-
-/// The claim that `id` was before any correction, with its number.
-pub(crate) async fn first_version(
-    source: &impl Source,
-    id: &ClaimId,
-) -> Result<(u64, Dated<Claim>), Error> {
-    let mut claims = lineage(source, id).await?;
-    Ok((first_id(id, &claims).id, claims.pop().expect("a claim is in its own lineage")))
 }
 
 /// The claim `id`, and then each one before it that has been corrected.

@@ -14,6 +14,7 @@ use ledgerline_client::{Listing, Snapshot};
 use ledgerline_x12::Decision;
 
 use crate::history::refunds::second_level;
+use crate::model::days::to_the_second;
 use crate::store::listing::contracts;
 use crate::store::sealed::Renewed;
 use crate::store::source::{find_dated, opened_lineage};
@@ -64,7 +65,7 @@ impl Period {
             .iter()
             .flat_map(|between| DECISIONS.map(|it| (self.listing(between, it), it)));
         let since = second_level(client.charter());
-        let after = bound(self.times.start).filter(|_| since < self.times.start);
+        let after = Some(to_the_second(self.times.start)).filter(|_| since < self.times.start);
         let refunds = (Listing { after, ..refunds(&client) }, Decision::Corrected);
         let all = all.chain((since < self.times.end).then_some(refunds));
         let found =
@@ -150,13 +151,9 @@ impl Period {
             Decision::Denied => Listing::new("response.between", [payer, provider, "denied"]),
             Decision::Reversal => Listing::new("void.between", [payer, provider]),
         };
-        let through = bound(self.times.end + Duration::from_secs(1));
-        Listing { after: bound(self.times.start), through, ..listing }
+        let through = Some(to_the_second(self.times.end + Duration::from_secs(1)));
+        Listing { after: Some(to_the_second(self.times.start)), through, ..listing }
     }
-}
-
-fn bound(time: SystemTime) -> Option<String> {
-    Some(humantime::format_rfc3339_seconds(time).to_string())
 }
 
 fn is_party(only: Option<&str>, between: &ContractId) -> bool {

@@ -14,6 +14,7 @@ use ledgerline_x12::Posted;
 use super::periods::{Period, Series, choose};
 use super::remitting::{Remitted, remittances, unposted};
 use crate::store::listing::contracts;
+use crate::store::notes::create_missing;
 use crate::store::origin;
 use crate::{Directory, Error, snapshot_after};
 
@@ -221,19 +222,10 @@ async fn mark(
     all: &[Series],
     parts: &[Part],
 ) -> Result<(), Error> {
-    let marks =
-        &Vec::from_iter(all.iter().zip(parts).flat_map(|(it, part)| it.marks(client, &part.times)));
-    let work = |transaction: Transaction| async move {
-        let found = transaction.get_many(marks).await?;
-        marks
-            .iter()
-            .zip(found)
-            .filter(|it| it.1.is_none())
-            .for_each(|it| transaction.create(it.0, ""));
-        Ok::<_, Error>(())
-    };
+    let marks = all.iter().zip(parts).flat_map(|(it, part)| it.marks(client, &part.times));
+    let marks = Vec::from_iter(marks.map(|key| (key, "".into())));
     if !marks.is_empty() {
-        client.transact_with(options.clone(), work).await?;
+        create_missing(client, options.clone(), &marks).await?;
     }
     Ok(())
 }

@@ -9,6 +9,7 @@ use futures::future::try_join_all;
 use ledgerline_client::{Client, Entry, Listing, Stamp};
 
 use super::forms::{Sum, Task, Total};
+use crate::model::days::to_the_second;
 use crate::store::listing::contracts;
 use crate::store::sealed::Renewed;
 use crate::{Cents, ContractId, Error, Payment, Record, Response, snapshot_after};
@@ -35,8 +36,7 @@ pub(super) async fn complete(
     stamps: &BTreeSet<Stamp>,
     mut total: Total,
 ) -> Result<Total, Error> {
-    [total.since, total.before] =
-        [period.start, period.end].map(|it| humantime::format_rfc3339_seconds(it).to_string());
+    [total.since, total.before] = [period.start, period.end].map(to_the_second);
     let mut listings = Vec::new();
     for ContractId { payer, provider } in &contracts(client) {
         let rulings = ["approved", "denied"]

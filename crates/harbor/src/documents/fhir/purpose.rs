@@ -103,7 +103,7 @@ pub(super) fn remarks(claim: &Value, is_correction: bool) -> Vec<Remark> {
 }
 
 pub(crate) fn replaces_another(claim: &Value) -> bool {
-    let related = claim["related"].as_array().into_iter().flatten();
-    let mut codings = related.flat_map(|it| it["relationship"]["coding"].as_array()).flatten();
+    let mut codings =
+        entries(&claim["related"]).flat_map(|it| entries(&it["relationship"]["coding"]));
     codings.any(|coding| REPLACING.iter().any(|code| coding["code"] == *code))
 }

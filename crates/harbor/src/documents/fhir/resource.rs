@@ -63,9 +63,6 @@ pub(crate) struct Resource {
     pub place: u8,
     #[serde(skip)]
     pub remainder: Option<Remainder>,
-    /// The kind of facility and the frequency code in its type of bill, as an 837 gives them.
-    #[serde(skip)]
-    pub facility: Option<(String, String)>,
     /// When the patient was admitted and discharged, as far as it says.
     #[serde(skip)]
     admission: [Option<String>; 2],
@@ -136,7 +133,7 @@ pub(crate) fn passes_for_claim(document: &[u8]) -> bool {
     if !text.starts_with(b"{") {
         return false;
     }
-    let has = |word: &[u8]| text.windows(word.len()).any(|it| it == word);
+    let has = |word: &[u8]| memchr::memmem::find(text, word).is_some();
     (has(b"\"resourceType\"") && has(b"\"Claim\""))
         || match size::tree(text) {
             Some(tree) => tree["resourceType"] == "Claim",
@@ -223,11 +220,12 @@ impl Resource {
         for (response, report) in self.responses.iter().zip(&reports) {
             remarks.extend(response.remarks(report, wide.iter().sum()));
         }
-        (self.remarks, self.facility) = (remarks, purpose::facility(&whole));
+        self.remarks = remarks;
         self.admission = stay(&whole, Entries::default()).map(|it| it.map(str::to_owned));
         // The patient of an interim bill is still there at its end.
-        self.admission[1]
-            .take_if(|_| matches!(&self.facility, Some((_, it)) if it == "2" || it == "3"));
+        self.admission[1].take_if(
+            |_| matches!(purpose::facility(&whole), Some((_, it)) if it == "2" || it == "3"),
+        );
         Ok(())
     }
 
