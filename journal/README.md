@@ -140,6 +140,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Python over the one client](python.md)
 - [Lines, denials, corrections and voids](a-claims-life.md)
 - [Reading and writing X12](x12.md)
+- [Laying Harbor out as a stack](harbor-stack.md)
 - [A mirror that is of one moment](sql-mirror.md)
 - [FHIR Claims on Harbor's records, and over HTTP](fhir.md). *Gone:* a claim for each item, for [one with lines](a-claims-life.md)
 - [What an operator can get wrong, and what a leaked key can do](what-an-operator-can-get-wrong.md). *Gone:* restoring a peer's backup ([bug 1](bugs/01-lent-backup.md))
