@@ -56,15 +56,15 @@ clean, and **no outcome was unknown.**
 | Share of the run's calls saved, % | 75.3, 80.7, 80.0 | 78.4, 78.4, 79.0 | 41.1, 41.1, 40.9 | 53.5, 57.7, 54.8 |
 | Saved a second in the surge | 10,574, 12,981, 12,792 | 11,979, 11,944, 12,245 | 4,399, 4,557, 4,517 | 5,540, 5,627, 5,315 |
 | Its worst second | 8,400, 11,200, 11,100 | 10,700, 10,500, 9,700 | 3,200, 2,000, 2,400 | **1,700, 1,300, 1,300** |
-| Saved a second in the last 8 s | all | all | 3,200 in each | 4,600, 5,700, 5,400 |
+| Saved a second in the last 8 s | all | all | about 3,300 in each | 4,600, 5,700, 5,400 |
 | Seconds after the surge until p99 is under 250 ms | 4, 3, 2 | 3, 3, 2 | never | **never** |
 | Oldest seal, s | 4.0, 3.9, 3.8 | 3.9, 3.9, 3.8 | 4.2, 3.9, 4.1 | **4.7,** 4.5, 4.5 |
 | Parts queued, thousands, at all honest replicas | | 0 | | 1,696, 1,731, 1,926 |
 | Parts refused, thousands | 0 | 0 | 1,728, 1,676, 1,798 | 388, 484, 634 |
 | No votes for a part that never came, thousands | 9, 18, 9 | 7, 11, 20 | 17, 19, 14 | **225, 129, 200** |
 
-At the whole quota no part waited, so the builds did the same work. The first run after it had three more seconds with a
-p99 of 223 to 335 ms.
+At the whole quota no part waited, so the builds did the same work. The new build's first run had two later seconds with a
+p99 over 250 ms, of 274 and 335.
 
 **Our wrong guess** was that the simulator's cure would carry over. Real shards save 9,600 to 10,600 in the surge's first
 second, fall to under 2,000, and never quite recover. The last row suggests why. Once a part has waited past its grace
