@@ -68,6 +68,16 @@ p99 over 250 ms, of 274 and 335.
 
 **Our wrong guess** was that the simulator's cure would carry over. Real shards save 9,600 to 10,600 in the surge's first
 second, fall to under 2,000, and never quite recover. The last row suggests why. Once a part has waited past its grace
-at some replicas while others have admitted it, the first give it up as never sent. Two such votes make it abandoned, so
-its permits are kept for 500 ms more, and the waits grow. The invariant that makes the backlog safe thus also blames an
-honest author. Clients add to that, since the time in a backlog does not reach their limits as a report.
+at some replicas while others have admitted it, the first give it up as never sent. We tried two changes, each alone,
+at a sixteenth and with the same command. Neither is kept.
+
+| change | saved, % | a second in the surge | in the last 8 s | unknown | p99 under 250 ms again |
+|---|---|---|---|---|---|
+| An abandoned part gives its permits back at once | 58.8, 60.5, 53.6 | 6,350, 7,554, 5,830 | 4,815, 5,349, 4,714 | 6, 0, 22 | never |
+| In `first_round.rs`, a waiting part is not `is_lacked`, so only the last timer gives it up, as `Throttled` | 63.7, 64.1, 54.9 | 6,824, 6,004, 5,688 | 8,000, 8,026, 5,214 | 0, 0, 1 | nearly; after 6 s; never |
+
+So the permits that abandoned parts keep are not the cause, which was our second wrong guess. The second change brought
+the rate back in two runs of three, and is the one to pursue. It breaks the invariant, though: an author could hold keys
+for longer by filling its backlog, and no attack has been run against it. Both still fall to between 900 and 4,900 a
+second early in the surge, probably because clients send far more than the quota before they see a queue. Replicas'
+reports of each member's delay are meant to end that.

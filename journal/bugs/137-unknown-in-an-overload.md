@@ -57,7 +57,7 @@ Without the damage all were saved. We take that for this bug, but have not trace
 
 **The collapse is reproduced, and eased.** With a sixteenth of the earned and shared quota, real processes on one machine collapse in every run, and stay so after the surge.
 A part that is over its quota now [waits in a backlog](../queueing.md), so that all replicas admit the same parts. In the simulator that ends the collapse: `calls/tight_quotas.rs` saves 301 calls a second
-where it saved 66. **On real processes it does not.** They save 54 to 58% of the run's calls where they saved 41%, and are not back to normal 16 s after the surge. None of those twelve runs left an outcome unknown.
+where it saved 66. **On real processes it does not.** They save 54 to 58% of the run's calls where they saved 41%, and are not back to normal 16 s after the surge. None of the twelve runs, before or after, left an outcome unknown.
 No test shows the collapse that is left.
 
 `nor_does_it_with_other_seeds` is still expected to fail. Its figures are the same with the backlog and without, so the quota is not its cause.
