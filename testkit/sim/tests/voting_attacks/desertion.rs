@@ -135,6 +135,7 @@ fn a_burst_from_a_member_with_no_past_is_saved_at_once() {
         assert!(matches!(done, Done::Committed { .. }), "{done:?}");
     }
     assert!(total(&world, Event::PartRefused) == 0 && total(&world, Event::FinisherStarted) == 0);
+    assert_eq!(total(&world, Event::PartQueued), 0);
     world.settle();
 }
 

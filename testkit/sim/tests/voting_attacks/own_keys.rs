@@ -111,6 +111,7 @@ fn assert_none_is_refused(shards: u16, round_trip: Duration, per_s: usize, secon
     for replica in (0..shards).flat_map(seats) {
         let limits = [Event::PartRefused, Event::Throttled, Event::HeldBack, Event::PeerThrottled];
         assert_eq!(limits.map(|it| world.count(replica, it)), [0; 4]);
+        assert_eq!(world.count(replica, Event::PartQueued), 0);
     }
 }
 

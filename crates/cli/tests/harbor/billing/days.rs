@@ -182,7 +182,7 @@ fn a_service_is_priced_by_the_offer_of_its_day() {
 
 #[test]
 fn no_day_before_the_first_offer_is_billed() {
-    let desk = Desk::beside(crate::common::TestCluster::start(&Default::default()));
+    let desk = Desk::beside(crate::common::TestCluster::start(&crate::exchange::harbor_plan(1, 8)));
     agree(&desk, "73721=900 --from 2021-01-01");
     desk.said("claim enrol r0 W1001");
     let early = format!("claim submit {} {} --as m7", claim("W1001", 1), scans(&["2020-12-31"]));

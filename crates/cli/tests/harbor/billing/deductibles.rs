@@ -168,7 +168,7 @@ async fn a_renewal_is_not_backdated_by_a_ruling_in_its_transaction() {
 /// No vote checks that read, so two replicas that are behind must not be the only ones asked.
 #[test]
 fn a_ruling_asks_more_than_two_replicas_for_another_hospitals_void() {
-    let mut cluster = TestCluster::create(&Default::default());
+    let mut cluster = TestCluster::create(&crate::exchange::harbor_plan(1, 8));
     let mut logs = Vec::new();
     for it in cluster.replicas() {
         let path = cluster.dir().join(format!("logs/{it}.reads")).display().to_string();
