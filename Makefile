@@ -115,7 +115,7 @@ install-python: build wheel
 # Checks the package's types against its native half, and tries it on real clusters.
 test-python: install-python
 	cd target && $(TOOLS)/stubtest ledgerline._native
-	$(TOOLS)/pytest python --durations 5
+	$(TOOLS)/pytest --durations 5
 
 # Checks the promises from outside, while replicas fail under load. testkit/promises/README.md has the flags.
 PROMISES ?= --shards 4 --seconds 120 --rate 200 --timed --restart-in-rotation

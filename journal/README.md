@@ -34,6 +34,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Splitting a shard](splitting-shards.md), and [an independent check of it](splitting-check.md)
 - [Replicas keep outcomes, not evidence](outcomes-not-evidence.md)
 - [The store holds only what is sealed](sealed-store.md)
+- [Harbor in a folder of its own](harbor-apart.md)
 - [What Harbor's tables must enforce](harbor-rules.md)
 - [Rules that replicas enforce between members](declared-rules.md)
 - [Credit limits on an account that is never locked](credit-limits.md)

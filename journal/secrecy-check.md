@@ -1,6 +1,6 @@
 # An independent check of encryption, pseudonyms and erasure
 
-Someone who wrote none of [it](secrecy.md) read the construction, and each sentence of [the page on privacy](../docs/harbor/privacy.md). They then tried it on local clusters,
+Someone who wrote none of [it](secrecy.md) read the construction, and each sentence of [the page on privacy](../harbor/docs/privacy.md). They then tried it on local clusters,
 as an operator, a rival insurer, a hospital without a contract, and a member with several copies of its keyring. It took half an hour, and is no outside review.
 
 **The cryptography held. What broke was the handling of keyrings, and one way in.**

@@ -2,7 +2,7 @@
 
 **The problem.** In a trial, one operator exported 10,005 of its rivals' claims in half a second, with names, birth dates and diagnoses. Any member
 listed 5,000 of a rival's enrollees in 4 s, by trying ids. Nothing could be erased. [The construction](../docs/internals/cryptography.md) and
-[what it leaves in view](../docs/harbor/privacy.md) have pages of their own. Replicas, the wire and Harbor's rules did not change.
+[what it leaves in view](../harbor/docs/privacy.md) have pages of their own. Replicas, the wire and Harbor's rules did not change.
 
 ## Whose keys
 

@@ -28,11 +28,11 @@ lay_out() {
     # The symbols stay, so that a backtrace can be read.
     strip --strip-debug "$tree"/bin/*
     install -D -m 644 -t "$tree/lib/systemd/system" deploy/*.service
-    install -D -m 644 -t "$shared/samples" crates/x12/samples/*
-    install -D -m 644 -t "$shared/examples" python/examples/*.*
+    install -D -m 644 -t "$shared/samples" harbor/x12/samples/*
+    install -D -m 644 -t "$shared/examples" harbor/python/examples/*.*
     # The manual, the files that its commands read, and whatever its links lead to.
     scripts/linked-files.py README.md ARCHITECTURE.md CHANGELOG.md SECURITY.md LICENSE docs deploy \
-        crates/mirror/*.sql crates/harbor/tables.toml >"$work/manual"
+        harbor/README.md harbor/docs harbor/mirror/*.sql harbor/claims/tables.toml >"$work/manual"
     xargs -d '\n' cp --parents -t "$shared" <"$work/manual"
     notices >"$shared/THIRD-PARTY-LICENSES"
     mkdir -p "$tree/share/bash-completion/completions"

@@ -65,7 +65,7 @@ Of 10,000 claims in each format, about 5% were wrong:
 
 What each plan leaves is now a budget, and every later payment comes out of every earlier budget (`crates/x12/src/remainder.rs`). That replaces the rules for merging
 one plan's lines with the next. Two kinds of claim that do not say what was paid on each line are rejected, which is the cost: see
-[the guide](../../docs/harbor/x12.md#secondary-claims). The test keeps 10,000 claims in each format, and 400,000 were run once.
+[the guide](../../harbor/docs/x12.md#secondary-claims). The test keeps 10,000 claims in each format, and 400,000 were run once.
 
 The model has no `addItem`, no bundled line, no negative amount and no figures that contradict each other. Those have only the tests above. Where the figures fit several
 histories, as when a plan gives only totals and a line is then denied, what is left still goes to the first line that can have it.
@@ -81,7 +81,7 @@ be paid no more. With cases by hand, it showed:
 
 Each check had added a rule for making an amount of whatever it was given. Now a response is first laid against the Claim's items, with those that are bundled as one,
 and is checked. Figures may be missing, but if they conflict, or one that counts is not understood, the Claim is refused with that reason. The share of no one
-item that an `addItem` had is gone. The cost is those refusals, which [the guide](../../docs/harbor/fhir.md#secondary-claims) lists. The cases are
+item that an `addItem` had is gone. The cost is those refusals, which [the guide](../../harbor/docs/fhir.md#secondary-claims) lists. The cases are
 `what_is_left_goes_to_the_items_that_a_response_says_it_is_of` and the three after it, in `crates/harbor/src/fhir/tests.rs`.
 
 A wrong figure that conflicts with no other cannot be found, and too little may then be paid as well as too much. Where a bundle's lines are denied in part, its share

@@ -27,7 +27,7 @@ had only turned the claim away, as for `CO-22`, left nothing for the plan before
 another line, if the plan had not ruled on that.
 
 Every amount is now read once, into one set of figures for each line or bundle, and those are checked against each other before anything is made of them. The cost is
-the rejections that [the guide](../../docs/harbor/x12.md#secondary-claims) lists. The cases are the last five tests of `x12`, and
+the rejections that [the guide](../../harbor/docs/x12.md#secondary-claims) lists. The cases are the last five tests of `x12`, and
 `a_bundle_is_paid_what_is_left_of_it_and_one_in_doubt_stops_no_other`.
 
 **Found by working claims out by hand,** about 50 of them, from bundling, splitting, Medicare's adjustments and third plans to the largest amounts. Those modelled on the

@@ -15,7 +15,7 @@ use ledgerline_harbor::{Directory, claims_tables};
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// What the references in your FHIR Claims mean on the exchange. See docs/harbor/fhir.md.
+    /// What the references in your FHIR Claims mean on the exchange. See harbor/docs/fhir.md.
     #[arg(long, value_name = "FILE")]
     directory: Option<PathBuf>,
 }

@@ -7,7 +7,7 @@ use ledgerline_harbor::{
     Claim, ClaimId, Dated, Directory, Line, LineRuling, Record, Response, Stage, Status, Version,
 };
 
-const CLAIMS: &str = include_str!("../../../python/examples/claims.ndjson");
+const CLAIMS: &str = include_str!("../../../harbor/python/examples/claims.ndjson");
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let first = CLAIMS.lines().next().expect("there is an example");
@@ -23,7 +23,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
 }
 
 pub fn run(input: &[u8]) -> bool {
-    let directory = Directory::from_json(include_str!("../../../python/examples/directory.json"));
+    let directory =
+        Directory::from_json(include_str!("../../../harbor/python/examples/directory.json"));
     let directory = directory.expect("the example is valid");
     let is_fhir = str::from_utf8(input).is_ok_and(|text| fhir::read_all(text, &directory).is_ok());
     let _ = Response::from_value(input);

@@ -4,7 +4,7 @@ use ledgerline_harbor::fhir::{claim_named, number_in, patient_named, resource_id
 use ledgerline_harbor::{ClaimId, Directory, Reason};
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    let directory = include_str!("../../../crates/x12/samples/directory.json");
+    let directory = include_str!("../../../harbor/x12/samples/directory.json");
     let names = ["CO-B13", "claim/r0/W1002-03/m40/m0/7", "r0.a-2e.m1.m0.7", directory];
     names.map(Vec::from).into()
 }

@@ -9,9 +9,9 @@ use ledgerline_x12::{
 };
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    let professional = include_str!("../../../crates/x12/samples/professional.837");
-    let institutional = include_str!("../../../crates/x12/samples/institutional.837");
-    let corrections = include_str!("../../../crates/x12/samples/corrections.837");
+    let professional = include_str!("../../../harbor/x12/samples/professional.837");
+    let institutional = include_str!("../../../harbor/x12/samples/institutional.837");
+    let corrections = include_str!("../../../harbor/x12/samples/corrections.837");
     vec![
         professional.into(),
         institutional.replace('*', "|").replace('~', "").into(),
@@ -23,7 +23,7 @@ pub fn run(input: &[u8]) -> bool {
     let Ok(interchanges) = read(input) else { return false };
     check_envelopes(&acknowledge(&interchanges, SystemTime::UNIX_EPOCH));
     let directory =
-        Directory::from_json(include_str!("../../../crates/x12/samples/directory.json"));
+        Directory::from_json(include_str!("../../../harbor/x12/samples/directory.json"));
     let directory = directory.expect("the sample is valid");
     let (file, mut accepted) = (ledgerline_harbor::x12::File::new(&interchanges), false);
     for (found, bill) in file.bills(&directory) {

@@ -1,5 +1,5 @@
 //! Converting one folder of disk format 6. Its log is written here byte by byte, as that release wrote it.
-//! `crates/cli/tests/harbor/operators/format6.rs` converts a whole consortium that the release made.
+//! `harbor/tests/operators/format6.rs` converts a whole consortium that the release made.
 
 #[path = "upgrading/steps.rs"]
 mod steps;

@@ -18,10 +18,10 @@ pub fn tool(name: &str) -> Command {
     Command::new(install("test-tools").join("bin").join(name))
 }
 
-/// A script under `tests/`, which drives the console with `browser.py`.
+/// A script in the repository, which drives the console with `browser.py`.
 pub fn browser(script: &str) -> Command {
-    let (mut python, tests) = (tool("python"), repository().join("crates/cli/tests"));
-    python.arg(tests.join(script)).env("PYTHONPATH", tests.join("common"));
+    let (mut python, common) = (tool("python"), repository().join("crates/cli/tests/common"));
+    python.arg(repository().join(script)).env("PYTHONPATH", common);
     python
 }
 

@@ -27,8 +27,9 @@ fn quoted(document: &str) -> Vec<String> {
 #[test]
 fn every_link_leads_to_a_file_and_a_heading() {
     let top = ["README.md", "ARCHITECTURE.md", "CONTRIBUTING.md", "SECURITY.md", "CHANGELOG.md"];
-    let below =
-        ["docs", "journal", "testkit"].into_iter().flat_map(|it| files(&root().join(it), "md"));
+    let below = ["docs", "harbor", "journal", "testkit"]
+        .into_iter()
+        .flat_map(|it| files(&root().join(it), "md"));
     let broken = broken_links(below.chain(top.map(|name| root().join(name))));
     assert!(broken.is_empty(), "{broken:#?}");
 }
@@ -37,13 +38,15 @@ fn every_link_leads_to_a_file_and_a_heading() {
 fn the_architecture_names_only_files_that_exist() {
     for path in quoted("ARCHITECTURE.md").iter().filter(|it| it.ends_with(".rs")) {
         let (name, within) = path.split_once('/').expect("a path begins with its crate");
-        assert!(root().join("crates").join(name).join("src").join(within).exists(), "{path}");
+        let short = root().join("crates").join(name).join("src").join(within);
+        assert!(short.exists() || root().join(path).exists(), "{path}");
     }
 }
 
 #[test]
 fn the_pages_on_safety_and_evidence_name_only_tests_that_exist() {
-    let sources = ["crates", "testkit"].into_iter().flat_map(|it| files(&root().join(it), "rs"));
+    let sources =
+        ["crates", "harbor", "testkit"].into_iter().flat_map(|it| files(&root().join(it), "rs"));
     let source = String::from_iter(sources.map(|path| fs::read_to_string(path).unwrap()));
     let is_test = |name: &&String| name.contains('_') && !name.contains(['.', ' ']);
     for name in ["docs/internals/safety.md", "testkit/promises/evidence.md"]

@@ -1,4 +1,4 @@
-//! `ledgerline keys`: a member's keyring. `docs/harbor/keyrings.md` and `docs/harbor/privacy.md` are the guides.
+//! `ledgerline keys`: a member's keyring. `harbor/docs/keyrings.md` and `harbor/docs/privacy.md` are the guides.
 
 pub mod steps;
 

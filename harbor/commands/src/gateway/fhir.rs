@@ -1,4 +1,4 @@
-//! FHIR R4's RESTful API, for Claim and ClaimResponse. `docs/harbor/fhir.md` is its guide.
+//! FHIR R4's RESTful API, for Claim and ClaimResponse. `harbor/docs/fhir.md` is its guide.
 
 mod answer;
 mod options;

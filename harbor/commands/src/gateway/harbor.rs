@@ -1,4 +1,4 @@
-//! Harbor's operations as typed routes. `docs/harbor/billing.md` is their guide.
+//! Harbor's operations as typed routes. `harbor/docs/billing.md` is their guide.
 
 use std::collections::BTreeMap;
 

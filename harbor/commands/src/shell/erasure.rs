@@ -1,4 +1,4 @@
-//! What Harbor adds to `ledgerline keys`: holds, and erasure. `docs/harbor/privacy.md` is the guide.
+//! What Harbor adds to `ledgerline keys`: holds, and erasure. `harbor/docs/privacy.md` is the guide.
 
 use anyhow::ensure;
 use ledgerline_commands::shell::keys::steps::{require_member, save};

@@ -27,7 +27,7 @@ enum Command {
     Submit {
         /// Claims or Bundles, as JSON or NDJSON. Nothing of a Bundle is submitted unless all of it can be mapped.
         file: PathBuf,
-        /// What your references and codes mean on the exchange. See docs/harbor/fhir.md.
+        /// What your references and codes mean on the exchange. See harbor/docs/fhir.md.
         #[arg(long, value_name = "FILE")]
         directory: PathBuf,
     },

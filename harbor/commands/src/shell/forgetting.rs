@@ -98,7 +98,7 @@ fn report(member: &Member, erasure: Erasure, is_of_period: bool) -> anyhow::Resu
     let failure = Failure::other(format!("some of it still opens: {left}"));
     ensure!(
         left.is_empty(),
-        failure.advise("See \"What can be erased\" in docs/harbor/privacy.md.")
+        failure.advise("See \"What can be erased\" in harbor/docs/privacy.md.")
     );
     Ok(())
 }

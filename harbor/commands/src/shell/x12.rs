@@ -41,7 +41,7 @@ enum Command {
 struct Submitting {
     /// Professional or institutional claims, of version 5010.
     file: PathBuf,
-    /// What your identifiers mean on the exchange. See docs/harbor/x12.md.
+    /// What your identifiers mean on the exchange. See harbor/docs/x12.md.
     #[arg(long, value_name = "FILE")]
     directory: PathBuf,
     /// Where to write the 999. By default it is beside the file, with `.999` added to its name.

@@ -12,7 +12,11 @@ use crate::common::{TestCluster, eventually};
 
 fn play(scene: &str, gateway: &Gateway, arguments: &[&str]) {
     let address = format!("{}/#token={}", gateway.url, gateway.token);
-    succeed(browser("members/http/console_faults.py").args([scene, &address]).args(arguments));
+    succeed(
+        browser("crates/cli/tests/members/http/console_faults.py")
+            .args([scene, &address])
+            .args(arguments),
+    );
 }
 
 #[test]
