@@ -53,7 +53,7 @@ itself, so no one independent has tried them. It did not try a network cut, a re
 
 The check billed as a hospital and three insurers would, in the shell, with typed claims, 837s and FHIR Claims. It also
 upgraded a real consortium from release a272ed92, with stored claims and a shifted clock. It did not use Python or HTTP,
-beyond their tests. It found eleven faults, most where two fixes met or where a fix met the upgrade. Two are open.
+beyond their tests. It found eleven faults, most where two fixes met or where a fix met the upgrade. All have been mended.
 
 | bug | what it was |
 |---|---|
@@ -65,9 +65,9 @@ beyond their tests. It found eleven faults, most where two fixes met or where a 
 | [494](bugs/494-billing-before-the-upgrade-step.md) | Until a hospital ran the upgrade step, its stored typed claims and Claims had no protection |
 | [495](bugs/495-older-rulings-left-no-key.md) | A copy of a claim that an older program had approved after the amendment was paid |
 | [496](bugs/496-stored-approval-of-future-care.md) | An earlier release's approval of future care was still paid |
-| [497](bugs/497-a-line-of-several-days.md) | A service inside another claim's line of several days is paid twice (open) |
+| [497](bugs/497-a-line-of-several-days.md) | A service inside another claim's line of several days was paid twice |
 | [498](bugs/498-first-remittance-after-the-upgrade.md) | The first `x12 remit` after the upgrade repeated all history |
-| [499](bugs/499-claims-with-two-first-days.md) | Two insurers both pay as the primary for Claims that begin on different days (open) |
+| [499](bugs/499-claims-with-two-first-days.md) | Two insurers both paid as the primary for Claims that began on different days |
 
 These held, with the right amounts: three plans whose primary was corrected, a FHIR secondary that was corrected, a swap
 of two plans, a void and a new bill, both knees, interim bills with a late charge, a run over a recurring account, and
@@ -77,7 +77,7 @@ of two plans, a void and a new bill, both knees, interim bills with a late charg
 have seen a wrong hold. They now consent only if the other claim stands and has that line, and the test of chains of
 plans consents to nothing. The rest are as strict as before, or say what they have lost.
 
-**Limits.** Five were faults, and became 490, 492, 495, 496 and 498. Two more are the open bugs. It agrees to the rest.
+**Limits.** Five were faults, and became 490, 492, 495, 496 and 498. Two more became 497 and 499. It agrees to the rest.
 
 **The check across insurers** is rightly the hospital's. The hospital would have chosen the name of an insurers' key too,
 so that would stop no more liars. The cost is that a hospital's older or own software makes no check at all.

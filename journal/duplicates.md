@@ -61,7 +61,7 @@ mark is a doubt.
 A typed claim does not note its key, which would be a second key in a third shard. So a rival under another member id
 takes the search of [bug 347](bugs/347-two-primaries-before-the-amendment.md). A FHIR Claim must have another identifier
 for each insurer, so its account number alone would never match. Requiring a second identifier would have refused every
-Claim that is written today, so it is also listed by its `patient` and its first day.
+Claim that is written today, so it is also listed by its `patient` on [each of its days](bugs/499-claims-with-two-first-days.md).
 
 ## What went, and what stayed
 

@@ -8,7 +8,7 @@ check for overlaps sees only one account.
 
 **Fix.** A room's key goes by its month, and its nights are compared. A key for each night would have grown with the stay.
 So a stay has one key for each of its months, and a patient's second stay in a month costs one more attempt. Other lines
-of several days are [still open](497-a-line-of-several-days.md).
+of several days have [a key for each day](497-a-line-of-several-days.md).
 
 The hospital's refusal of a room beside an erased stay of its account had been deleted too, in favour of the insurer's
 check, which sees only equal codes. It is back.

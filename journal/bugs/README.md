@@ -469,6 +469,6 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [494. Until a hospital ran the upgrade step, its stored typed claims and Claims had no protection](494-billing-before-the-upgrade-step.md)
 - [495. A copy of a claim that an older program had approved after the amendment was paid](495-older-rulings-left-no-key.md)
 - [496. An earlier release's approval of future care was still paid](496-stored-approval-of-future-care.md)
-- [497. A service inside another claim's line of several days is paid twice (open)](497-a-line-of-several-days.md)
+- [497. A service inside another claim's line of several days was paid twice](497-a-line-of-several-days.md)
 - [498. The first `x12 remit` after the upgrade repeated all history](498-first-remittance-after-the-upgrade.md)
-- [499. Two insurers both pay as the primary for Claims that begin on different days (open)](499-claims-with-two-first-days.md)
+- [499. Two insurers both paid as the primary for Claims that began on different days](499-claims-with-two-first-days.md)

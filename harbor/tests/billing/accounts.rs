@@ -1018,13 +1018,15 @@ async fn an_account_of_many_bills_takes_few_round_trips() {
 fn a_large_transaction_voids_long_claims_and_bills_another_insurer_in_their_place() {
     let desk = with_second_insurer();
     desk.said("claim enrol r0 W1001 --as m1");
-    let saved = |claims: Vec<Value>| {
+    let saved_as = |kind: &str, claims: Vec<Value>| {
         let entries = claims
             .into_iter()
             .map(|it| json!({ "resource": it, "request": { "method": "POST", "url": "Claim" } }));
-        let bundle = json!({ "resourceType": "Bundle", "type": "transaction", "entry": Value::from_iter(entries) });
+        let bundle =
+            json!({ "resourceType": "Bundle", "type": kind, "entry": Value::from_iter(entries) });
         desk.submit("fhir", bundle).len()
     };
+    let saved = |claims| saved_as("transaction", claims);
     let mut claims = Vec::from_iter((0..49).map(|number: u32| {
         let mut claim = resource(&format!("C{number}"), 100);
         let item = |day: u32| {
@@ -1036,7 +1038,10 @@ fn a_large_transaction_voids_long_claims_and_bills_another_insurer_in_their_plac
         claim["item"] = (1..=20).map(item).collect();
         claim
     }));
-    assert_eq!(saved(claims.clone()), 49);
+    // Each day takes a key, so these do not fit in one transaction.
+    assert_eq!(saved(claims.clone()), 0);
+    desk.refuses("fhir submit in --directory directory --as m7", "transaction");
+    assert_eq!(saved_as("batch", claims.clone()), 49);
     let mut again = claims[0].clone();
     again["identifier"][0]["system"] = "urn:others".into();
     again["insurer"] = json!({ "reference": "Organization/3" });

@@ -146,6 +146,7 @@ fn days_outside_an_enrolment_are_denied() {
     let mut stay = resource("E", 1200);
     stay["billablePeriod"] = json!({ "start": "2020-12-28", "end": "2020-12-31" });
     stay["item"][0]["servicedDate"] = "2020-12-31".into();
+    stay["item"][0]["modifier"] = json!([{ "coding": [{ "code": "76" }] }]);
     stay["item"][0]["quantity"] = json!({ "value": 3, "unit": "days" });
     assert_eq!(ruled(&desk, &desk.bill("fhir", stay)), ["1200"]);
 }

@@ -167,13 +167,65 @@ fn a_whole_scan_in_an_837p_repeats_that_in_an_837i() {
     assert_eq!([hold_on(&desk, &first), hold_on(&desk, &copy)], [None, repeats(1, &first)]);
 }
 
+/// Bills so many `units` of a visit, over these `days` of January, on one line of an 837P.
+fn visits(desk: &Desk, account: &str, units: u8, [first, last]: [u8; 2]) -> String {
+    let line = format!("99213*450*UN*{units}");
+    let claim = scan(account, 1, "", 450).replace("73721*450*UN*1", &line);
+    let days = format!("RD8*2027010{first}-2027010{last}");
+    desk.bill("x12", file(account, &[&claim.replace("D8*20270104", &days)]))
+}
+
 #[test]
-#[should_panic(expected = "bug 497:")]
 fn a_visit_repeats_one_on_a_line_of_several_days() {
     let desk = Desk::open();
-    let visits = scan("A", 1, "", 450).replace("73721*450*UN*1", "99213*450*UN*3");
-    let visits = visits.replace("D8*20270104", "RD8*20270103-20270105");
-    assert_eq!(hold_on(&desk, &desk.bill("x12", file("B1", &[&visits]))), None);
+    let long = visits(&desk, "A", 3, [3, 5]);
+    assert_eq!(hold_on(&desk, &long), None);
     let copy = typed(&desk, 1, &["99213"]);
-    assert!(hold_on(&desk, &copy).is_some(), "bug 497: the second day's visit is paid twice");
+    assert_eq!(hold_on(&desk, &copy), repeats(1, &long));
+    assert_eq!(hold_on(&desk, &typed(&desk, 2, &["73721", "99213:25"])), None);
+
+    desk.said(&format!("claim void {long} --as m7"));
+    assert_eq!(hold_on(&desk, &copy), None);
+    assert_eq!(hold_on(&desk, &visits(&desk, "B", 3, [2, 5])), repeats(1, &copy));
+}
+
+#[test]
+fn a_correction_moves_the_days_of_a_long_line() {
+    let desk = Desk::open();
+    assert_eq!(hold_on(&desk, &visits(&desk, "A", 3, [3, 5])), None);
+    let claim = scan("A", 7, "", 450).replace("73721*450*UN*1", "99213*450*UN*3");
+    let claim = claim.replace("D8*20270104", "RD8*20270101-20270103");
+    let moved = desk.bill("x12", file("B", &[&claim]));
+    assert_eq!(hold_on(&desk, &moved), None);
+    assert_eq!(hold_on(&desk, &typed(&desk, 1, &["99213"])), None);
+    desk.said(&format!("claim submit {} --line 99213=150,1,2027-01-02 --as m7", key(2)));
+    assert_eq!(hold_on(&desk, &key(2)), repeats(1, &moved));
+}
+
+#[test]
+fn two_periods_share_their_boundary_unless_both_count_it() {
+    let desk = Desk::open();
+    let first = visits(&desk, "A", 3, [3, 5]);
+    assert_eq!(hold_on(&desk, &first), None);
+    assert_eq!(hold_on(&desk, &visits(&desk, "B", 1, [2, 4])), repeats(1, &first));
+    assert_eq!(hold_on(&desk, &visits(&desk, "C", 2, [5, 6])), repeats(1, &first));
+    assert_eq!(hold_on(&desk, &visits(&desk, "D", 1, [5, 7])), None);
+}
+
+#[test]
+fn lines_with_more_days_than_a_ruling_has_keys_are_held() {
+    let desk = Desk::open();
+    let bill = |account: &str, code: &str, lines: u8| {
+        let line =
+            |at| format!("~LX*{at}~SV1*HC:{code}:{at:02}*1*UN*1***1~DTP*472*RD8*20260927-20270104");
+        let all = String::from_iter((1..=lines).map(line));
+        let claim = format!("CLM*{account}*{lines}***11:B:1*Y*A*Y*Y{all}");
+        desk.bill("x12", file(account, &[&claim]))
+    };
+    bill("A", "99213", 8);
+    bill("B", "73721", 8);
+    desk.said("claim run adjudicate");
+    let held = hold_on(&desk, &bill("C", "99213", 9)).unwrap();
+    assert!(held.contains("more than 800 days") && held.contains("line 8 may be a dup"), "{held}");
+    assert!(hold_on(&desk, &typed(&desk, 1, &["73721:08"])).is_some());
 }

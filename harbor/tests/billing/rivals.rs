@@ -1,8 +1,8 @@
 //! Two insurers do not both pay for one service as the plan in the same place.
 
-use serde_json::json;
+use serde_json::{Value, json};
 
-use super::desk::{Desk, file, resource, scan};
+use super::desk::{Desk, file, replacing, resource, scan};
 use super::duplicates::hold_on;
 
 /// The insurer `m1` calls the patient `Z9`.
@@ -91,15 +91,55 @@ fn a_typed_claim_needs_an_account() {
     }
 }
 
+/// A Claim to one of two insurers, with an item for each code, from its first day to its last.
+fn claim_to(insurer: usize, identifier: &str, items: &[(&str, &str, &str)]) -> Value {
+    let mut claim = resource(identifier, 1850);
+    claim["insurer"]["reference"] = ["Organization/2", "Organization/3"][insurer].into();
+    let item = |(at, (code, start, end)): (u8, &(&str, &str, &str))| {
+        let mut item = claim["item"][0].clone();
+        item.as_object_mut().unwrap().remove("servicedDate");
+        item["productOrService"]["coding"][0]["code"] = json!(code);
+        item["servicedPeriod"] = json!({ "start": start, "end": end });
+        item["sequence"] = at.into();
+        item
+    };
+    claim["item"] = (1..).zip(items).map(item).collect();
+    claim
+}
+
+const VISIT: (&str, &str, &str) = ("99213", "2027-01-02", "2027-01-02");
+const SCAN: (&str, &str, &str) = ("73721", "2027-01-03", "2027-01-03");
+
 #[test]
-#[should_panic(expected = "bug 499:")]
 fn they_are_linked_even_if_one_also_has_an_earlier_day() {
     let desk = with_two_insurers();
-    let (mut first, mut second) = (resource("A", 1850), resource("B", 1850));
-    let mut earlier = first["item"][0].clone();
-    (earlier["sequence"], earlier["servicedDate"]) = (2.into(), "2027-01-02".into());
-    first["item"].as_array_mut().unwrap().push(earlier);
-    second["insurer"]["reference"] = "Organization/3".into();
-    desk.bill("fhir", first);
-    assert!(is_held(&desk, &desk.bill("fhir", second)), "bug 499: both pay as the primary");
+    let long = desk.bill("fhir", claim_to(0, "A", &[VISIT, SCAN]));
+    let other_care = desk.bill("fhir", claim_to(1, "B", &[("99213", SCAN.1, SCAN.2)]));
+    assert_eq!(hold_on(&desk, &other_care), None);
+    assert!(is_held(&desk, &desk.bill("fhir", claim_to(1, "C", &[SCAN]))));
+    desk.said(&format!("claim void {long} --as m7"));
+    assert_eq!(hold_on(&desk, &desk.bill("fhir", claim_to(1, "D", &[SCAN]))), None);
+    assert!(is_held(&desk, &desk.bill("fhir", claim_to(0, "E", &[VISIT, SCAN]))));
+}
+
+#[test]
+fn they_are_linked_by_each_day_of_a_period_as_it_has_been_corrected() {
+    let desk = with_two_insurers();
+    let scan_on =
+        |identifier, day| desk.bill("fhir", claim_to(1, identifier, &[("73721", day, day)]));
+    desk.bill("fhir", claim_to(0, "A", &[("73721", "2027-01-01", "2027-01-03")]));
+    assert!(is_held(&desk, &scan_on("B", "2027-01-02")));
+    desk.bill("fhir", replacing("A", claim_to(0, "C", &[("73721", "2027-01-04", "2027-01-06")])));
+    assert_eq!(hold_on(&desk, &scan_on("D", "2027-01-03")), None);
+    assert!(is_held(&desk, &scan_on("E", "2027-01-05")));
+}
+
+#[test]
+fn a_claim_has_at_most_150_days() {
+    let desk = with_two_insurers();
+    let since = |insurer, identifier, day| claim_to(insurer, identifier, &[("73721", day, SCAN.2)]);
+    desk.bill("fhir", since(0, "A", "2026-08-07"));
+    assert!(is_held(&desk, &desk.bill("fhir", since(1, "B", "2026-08-08"))));
+    assert!(desk.submit("fhir", since(0, "C", "2026-08-06")).is_empty());
+    desk.refuses("fhir submit in --directory directory --as m7", "at most 150 days");
 }

@@ -4,6 +4,7 @@
 //! nights and periods that overlap, and charges that have gone into a sum.
 
 use std::cell::LazyCell;
+use std::iter::successors;
 
 use ledgerline_x12::{Room, share_a_night};
 
@@ -92,7 +93,11 @@ fn span(one: Days, other: Days) -> Days {
     (one.0.min(other.0), one.1.max(other.1))
 }
 
-pub(super) fn meet(one: Days, other: Days) -> bool {
+pub(crate) fn each_day((first, last): Days) -> impl Iterator<Item = Day> {
+    successors(Some(first), move |day| (*day < last).then(|| day.next()))
+}
+
+pub(crate) fn meet(one: Days, other: Days) -> bool {
     one.0 <= other.1 && other.0 <= one.1
 }
 

@@ -15,11 +15,12 @@ use super::account::lists_under;
 use super::ground::items;
 use super::later::{has_the_care_of, require_ungained};
 use super::lists;
-use super::overlap::{Days, is_one_service, meet, payable};
+use super::overlap::{Days, each_day, is_one_service, meet, payable};
 use crate::documents::fhir;
+use crate::documents::shown::Shown;
 use crate::model::error::unnamed;
 use crate::store::notes::Name;
-use crate::{Claim, ClaimId, Dated, Error, Line, Version};
+use crate::{Claim, ClaimId, Dated, Day, Error, Line, Version};
 
 /// The most claims that an account has in a month. Each new one reads the entries of those before it.
 const CLAIMS_A_MONTH: usize = 256;
@@ -27,13 +28,16 @@ const CLAIMS_A_MONTH: usize = 256;
 /// How many of a visit's Claims are listed. So many are read in two round trips.
 const CLAIMS_A_VISIT: usize = 4;
 
+/// The most days that a FHIR Claim has. Each has a list, which takes up to five keys to read.
+const DAYS_A_CLAIM: usize = 150;
+
 /// The lists on which a claim belongs.
 #[derive(Default)]
 pub(crate) struct Rivals {
     months: BTreeSet<Name>,
     /// A FHIR Claim has another identifier for each insurer, so it is also listed by the hospital's own name for its
-    /// patient, and its first day.
-    visit: Option<Name>,
+    /// patient, on each of its days.
+    visits: BTreeSet<Name>,
     /// Whether its key is noted, which spares a rival a search. A typed claim is kept to one further key.
     is_noted: bool,
 }
@@ -49,11 +53,18 @@ impl Rivals {
             true => fhir::without_system(it, document).unwrap_or(it),
             false => it,
         });
-        let day = claim.lines.iter().filter_map(|it| it.date.as_ref()).min();
+        let visits = |patient| {
+            let days = Shown::or_bare(claim).days.into_iter().flatten();
+            let days = BTreeSet::from_iter(days.flat_map(|it| each_day(it).take(DAYS_A_CLAIM + 1)));
+            let days =
+                days.is_empty().then_some(None).into_iter().chain(days.into_iter().map(Some));
+            let name = |day: Option<Day>| Name::of_all(&("visit", &patient, day.map(String::from)));
+            days.take(DAYS_A_CLAIM + 1).map(name).collect()
+        };
         let patient = is_resource.then(|| fhir::patient_of(document)).flatten();
         Rivals {
             months: account.map_or(BTreeSet::new(), |it| lists_under(it.trim(), claim)),
-            visit: patient.map(|it| Name::of_all(&("visit", it, day))),
+            visits: patient.map(visits).unwrap_or_default(),
             is_noted: claim.mark.is_some(),
         }
     }
@@ -61,7 +72,7 @@ impl Rivals {
     /// Reads what it takes to [enter](Self::enter) the claim whose `first` version has this id, which then waits for
     /// no round trip.
     pub async fn fetch(&self, transaction: &Transaction, first: &ClaimId) -> Result<(), Error> {
-        let each = self.months.iter().chain(&self.visit).map(|it| lists::count(transaction, *it));
+        let each = self.months.iter().chain(&self.visits).map(|it| lists::count(transaction, *it));
         try_join!(try_join_all(each), self.note_key(transaction, first)).map(drop)
     }
 
@@ -74,7 +85,7 @@ impl Rivals {
         claim: &Claim,
         places: Range<u8>,
     ) -> Result<(), Error> {
-        for list in self.months.iter().chain(&self.visit) {
+        for list in self.months.iter().chain(&self.visits) {
             let all = lists::in_places(transaction, *list, id, places.clone()).await?;
             if let Some(it) = all.iter().find(|it| has_the_care_of(it.latest(), claim)) {
                 return Err(Error::Refused(unnamed(&it.latest().id.payer)));
@@ -91,6 +102,11 @@ impl Rivals {
         claim: &Claim,
         place: u8,
     ) -> Result<bool, Error> {
+        if self.visits.len() > DAYS_A_CLAIM {
+            let why =
+                format!("a Claim can have at most {DAYS_A_CLAIM} days, so bill its care in parts");
+            return Err(Error::Refused(why));
+        }
         let mut has_rival = false;
         for list in self.months.iter().copied() {
             if claim.replaces.is_none() && lists::count(transaction, list).await? >= CLAIMS_A_MONTH
@@ -114,12 +130,27 @@ impl Rivals {
                 }
             }
         }
-        if let Some(list) = self.visit {
-            let others = lists::rivals(transaction, list, id, place).await?;
-            has_rival |= others.iter().any(|it| !standing(it.latest()).is_empty());
+        let mut seen = BTreeSet::new();
+        for list in self.visits.iter().copied() {
+            // A Claim that shares a service may then be one of those that it leaves out.
+            let is_full = lists::count(transaction, list).await? >= CLAIMS_A_VISIT;
+            for story in lists::rivals(transaction, list, id, place).await? {
+                let other = story.latest();
+                if seen.insert((other.id.claim_key(), is_full)) {
+                    let is_one_visit =
+                        is_full || first_day(&other.claim.record) == first_day(claim);
+                    let own = payable(claim, &[]);
+                    has_rival |= standing(other).iter().any(|(its, days)| {
+                        is_one_visit
+                            || own
+                                .iter()
+                                .any(|it| it.0.procedure == its.procedure && meet(it.1, *days))
+                    });
+                }
+            }
         }
         // A later plan has then been told of another ruling in this place.
-        for list in self.months.iter().chain(&self.visit).filter(|_| claim.replaces.is_none()) {
+        for list in self.months.iter().chain(&self.visits).filter(|_| claim.replaces.is_none()) {
             let later = lists::ahead_of(transaction, *list, id, place).await?;
             has_rival |= later.iter().any(|it| has_the_care_of(it.latest(), claim));
         }
@@ -136,10 +167,10 @@ impl Rivals {
         for list in &self.months {
             lists::enter(transaction, *list, first, place).await?;
         }
-        if let Some(list) = self.visit
-            && lists::count(transaction, list).await? < CLAIMS_A_VISIT
-        {
-            lists::enter(transaction, list, first, place).await?;
+        for list in &self.visits {
+            if lists::count(transaction, *list).await? < CLAIMS_A_VISIT {
+                lists::enter(transaction, *list, first, place).await?;
+            }
         }
         self.note_key(transaction, first.record).await
     }
@@ -147,6 +178,10 @@ impl Rivals {
     async fn note_key(&self, transaction: &Transaction, first: &ClaimId) -> Result<(), Error> {
         if self.is_noted { lists::note_key(transaction, first).await } else { Ok(()) }
     }
+}
+
+fn first_day(claim: &Claim) -> Option<&String> {
+    claim.lines.iter().filter_map(|it| it.date.as_ref()).min()
 }
 
 /// Those that have been paid, or still may be.

@@ -1,13 +1,13 @@
 //! The insurer's check that no service is paid for under two claims.
 //!
-//! Each line that a ruling approves leaves a key in the table `service`, which lists the claims that were approved for
-//! that service. A key only leads to those claims, and their own records decide. So a void need not touch it, and two
-//! services may share one. Every ruling also writes its patient's deductible, so no two can pass each other.
+//! Each line that a ruling approves leaves a key for each of its days in the table `service`, which lists the claims
+//! that were approved for that service. A key only leads to those claims, and their own records decide. So a void need
+//! not touch it, and two services may share one. Every ruling also writes its patient's deductible, so no two can pass
+//! each other.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::SystemTime;
 
-use borsh::BorshSerialize;
 use futures::future::try_join_all;
 use futures::try_join;
 use ledgerline_client::secrecy::PrivateKey;
@@ -16,7 +16,7 @@ use ledgerline_x12::{Room, share_a_night};
 use sha2::{Digest, Sha256};
 
 use crate::accounts::account::months;
-use crate::accounts::overlap::{Days, coincide};
+use crate::accounts::overlap::{Days, coincide, each_day, meet};
 use crate::documents::fhir;
 use crate::documents::shown::Shown;
 use crate::documents::x12::Sender;
@@ -32,16 +32,20 @@ use crate::{
 /// How much of a service's digest is in its key.
 const NAME_BYTES: usize = 4;
 
+/// The most keys that a ruling leaves. They are all in the patient's shard, with its other records.
+const KEYS: usize = limits::PART_KEYS - 200;
+
 /// A line, as far as it tells whether another of its patient and hospital is a duplicate.
 struct Service<'a> {
     care: Care<'a>,
     days: Days,
-    /// The thousandths of a night that it bills, if it is a room.
-    nights: Option<u32>,
+    is_room: bool,
+    /// The thousandths of a day that it bills, if it is a room or has just one unit for each of its days.
+    counted: Option<u32>,
 }
 
 /// What duplicates have in common, besides a day.
-#[derive(PartialEq, BorshSerialize)]
+#[derive(PartialEq)]
 struct Care<'a> {
     procedure: &'a str,
     modifiers: BTreeSet<String>,
@@ -60,36 +64,42 @@ impl<'a> Service<'a> {
             modifiers: line.modifiers.iter().map(|it| it.to_ascii_uppercase()).collect(),
             charge: (is_a_sum && claim.is_late_charge()).then_some(line.billed),
         };
-        let nights = is_room.then(|| line.units.thousandths());
-        Service { care, days: shown.days[at].unwrap_or((undated, undated)), nights }
+        let (days, units) =
+            (shown.days[at].unwrap_or((undated, undated)), line.units.thousandths());
+        let is_daily = !is_a_sum && days.0.start() + DAY * units / 1_000 == days.1.start() + DAY;
+        Service { care, days, is_room, counted: (is_room || is_daily).then_some(units) }
     }
 
-    /// Two stays may share the day on which one ends and the other begins, unless both bill its night.
+    /// Two periods may share the day on which one ends and the other begins, unless both count it.
     fn repeats(&self, other: &Service) -> bool {
-        let stay =
-            |it: &Service| Some(([it.days.0, it.days.1].map(|day| day.to_string()), it.nights?));
-        let overlap =
-            |(own, its)| coincide(self.days, other.days) || share_a_night([own, its].into_iter());
+        let count = |it: &Service| Some(([it.days.0, it.days.1].map(String::from), it.counted?));
+        let both_count_a_day = |(own, its)| share_a_night([own, its].into_iter());
         self.care == other.care
-            && (self.days.0 == other.days.0 || stay(self).zip(stay(other)).is_some_and(overlap))
+            && (coincide(self.days, other.days)
+                || count(self).zip(count(other)).is_some_and(both_count_a_day))
     }
 
-    /// A room goes by its months, so that stays which overlap share a key. Any other line goes by its first day, as
-    /// does a room under a name of the contract's own, which a typed claim does not show to be one.
+    /// A room goes by its months, so that stays which overlap share a key. Any other line goes by each of its first
+    /// `days`, as does a room under a name of the contract's own, which a typed claim does not show to be one. A day's
+    /// bare revenue codes share a key, since a stay has many on each of its days.
     ///
     /// The `secret` keeps an operator from testing guesses at its day and its modifiers.
-    fn keys(&self, id: &ClaimId, secret: Option<&PrivateKey>) -> Vec<Key> {
+    fn keys(&self, id: &ClaimId, secret: Option<&PrivateKey>, days: usize) -> Vec<Key> {
         let ClaimId { region, patient, provider, payer, .. } = id;
-        let day = Room::named(self.care.procedure).is_none().then(|| self.days.0.to_string());
-        let months = self.nights.into_iter().flat_map(|_| months(Some(self.days))).flatten();
+        let Care { procedure, modifiers, charge } = &self.care;
+        let is_by_day = Room::named(procedure).is_none();
+        let days = each_day(self.days).take(if is_by_day { days } else { 0 });
+        let months = months(self.is_room.then_some(self.days)).into_iter().flatten();
+        let code = if is_by_day && procedure.len() <= 4 { "" } else { procedure };
         let key = |when: String| {
-            let text = borsh::to_vec(&("service", patient, provider, when, &self.care));
+            let text =
+                borsh::to_vec(&("service", patient, provider, when, code, modifiers, charge));
             let text = text.expect("encoding into memory cannot fail");
             let digest = secret.map_or_else(|| Sha256::digest(&text).into(), |it| it.digest(&text));
             let name = hex::encode(&digest[..NAME_BYTES]);
             format!("service/{region}/{patient}/{payer}/{name}").into()
         };
-        day.into_iter().chain(months).map(key).collect()
+        days.map(String::from).chain(months).map(key).collect()
     }
 }
 
@@ -144,9 +154,9 @@ impl Other {
     fn bills(&self, at: usize, service: &Service) -> bool {
         let Other { claim, shown, undated: (first, last) } = self;
         claim.lines[at].procedure == service.care.procedure
-            && (shown.days[at].is_some() || (*first..=*last).contains(&service.days.0))
+            && (shown.days[at].is_some() || meet((*first, *last), service.days))
             && (claim.unopened.is_some()
-                || Service::of(claim, shown, at, service.days.0).repeats(service))
+                || Service::of(claim, shown, at, service.days.0.max(*first)).repeats(service))
     }
 }
 
@@ -260,7 +270,16 @@ impl Duplicates {
             secrets => secrets?.len() <= 1,
         };
         let secret = vault.private_key().map_err(Error::Locked)?;
-        let keys = BTreeSet::from_iter(own.iter().flat_map(|(_, it)| it.keys(id, secret.as_ref())));
+        let keys_of = |days| {
+            BTreeSet::from_iter(own.iter().flat_map(|(_, it)| it.keys(id, secret.as_ref(), days)))
+        };
+        let (mut keys, mut doubts) = (keys_of(KEYS + 1), Vec::new());
+        if keys.len() > KEYS {
+            keys = keys_of(1);
+            doubts.push(format!(
+                "its lines have more than {KEYS} days in all, so later claims will be compared only with their first days"
+            ));
+        }
         if keys.iter().any(|it| it.as_str().len() > limits::KEY_BYTES) {
             return Ok((Duplicates::default(), Day::LAST));
         }
@@ -275,14 +294,15 @@ impl Duplicates {
         let lists = try_join_all(keys.into_iter().map(read)).await?.into_iter().collect();
         let founded =
             charter.chain().last().map_or(SystemTime::UNIX_EPOCH, |it| it.begins().date());
-        let listed_from = if !has_one_secret || id.coverage().aliases(vault).len() > 1 {
-            Day::LAST
-        } else if since > founded {
-            unbilled_at(since)
-        } else {
-            Day::FIRST
-        };
-        Ok((Duplicates { doubts: Vec::new(), lists }, listed_from))
+        let listed_from =
+            if !doubts.is_empty() || !has_one_secret || id.coverage().aliases(vault).len() > 1 {
+                Day::LAST
+            } else if since > founded {
+                unbilled_at(since)
+            } else {
+                Day::FIRST
+            };
+        Ok((Duplicates { doubts, lists }, listed_from))
     }
 
     pub fn save(self, transaction: &Transaction) {
