@@ -81,3 +81,19 @@ plans consents to nothing. The rest are as strict as before, or say what they ha
 
 **The check across insurers** is rightly the hospital's. The hospital would have chosen the name of an insurers' key too,
 so that would stop no more liars. The cost is that a hospital's older or own software makes no check at all.
+
+## The tests that changed after those checks
+
+Another independent check read the later changes to tests, and ran nothing.
+
+| change | verdict |
+|---|---|
+| `own_keys.rs` and `a_burst_from_a_member_with_no_past_is_saved_at_once` | **Eased without an edit.** Once parts queue, "none was refused" no longer shows that no limit was met. Both now also assert that none was queued |
+| `a_large_transaction_voids_long_claims_...` | **Eased on purpose.** Since the fix of 499 each day of a Claim takes a key, so its 49 long Claims are saved as a `batch`. The transaction that voids them is unchanged |
+| The three tests of `desertion.rs` that queueing changed | As strict |
+| `a_scan_that_is_cut_short_...`, which had pinned level 1's refusal; the console's test, which now accepts each true contradiction; the backup at level 1, which now waits for a flush | As strict |
+| The checkers' own changes, and the tests that moved with Harbor | As strict, or stricter |
+
+It found no check dropped from `make test`, and agreed to the limits of freezing and of long claims. It found that the
+exception of bug 476 gives nothing to a thief with fewer keys than the threshold. No one has tried to break the fixes
+that the checkers made, or those of 497 and 499.

@@ -1,3 +1,4 @@
+import contextlib
 import json
 import os
 from dataclasses import dataclass
@@ -123,7 +124,11 @@ def test_no_replica_has_a_patients_id_or_document(
     [(stored, value)] = parties.hospital.transact(lambda it: it.scan(prefix, limit=9)).value
     assert parties.insurer.get(claim.key) == value
     assert harbor.revealed(parties.insurer, ClaimId.from_key(stored)) == claim
-    logs = (path.read_bytes() for path in cluster.folder.glob("data/s0-*/log/*.segment"))
+    logs = []
+    for path in cluster.folder.glob("data/s0-*/log/*.segment"):
+        # A running replica prunes its old segments.
+        with contextlib.suppress(FileNotFoundError):
+            logs.append(path.read_bytes())
     found = {it for log in logs for it in (name.encode(), document, control) if it in log}
     assert found == {control}
 
