@@ -56,6 +56,12 @@ clusters that have real timeouts. Now they get what the clusters leave.
 clusters and its sweeps, and no Rust test failed. On 4 shared cores the promises were all kept, although the replicas waited for
 a core 1.4 times as long as they ran, and again beside pytest, at 2.9 times.
 
+## The result
+
+From a fresh clone of 8a017cfc on 32 cores, `make test` took **614 s**: 281 s to build, and then 328 s for the Rust tests, 329 s for
+Python and the packages, and 315 s for the promises and lint, side by side. That machine already had Debian's packages, the
+crates' sources, nextest and cargo-deny. The 1,578 s began with none of them.
+
 ## Not chosen
 
 - **`threads-required` for the sweeps.** It would leave the machine to them for 100 s, in which no cluster does its waiting.

@@ -20,10 +20,16 @@ smaller change, but a program that goes on writing takes what a start frees, and
 disk filled during another test, that store never resumed. RocksDB resumes only when its threads are idle, and one sleeps for a
 second after each flush that it refuses. The store now asks with an empty write, and is reopened if it has had room for a minute.
 
+**A young log ran out in seconds.** The test of six replicas then failed in the whole suite, and in 8 of 14 runs side by side. An idle
+replica logs 120 KB a second, and a young log's segments have only 256 KiB to 2 MiB. Rewriting one could not go on either, since each
+next file had to be twice as large. Now each file gets the blocks of a full segment while the disk has ample room, and gives none
+back, so two files can be rewritten in turn. The unchanged test then passed in 20 of 20 runs side by side.
+
 **Open in part.** If the log has used up its segment and the other program has taken the ballast too, the replica answers
 nothing until there is room. It cannot answer without logging the epochs that it closes. The slow test
 `replicas_whose_logs_run_out_of_room_wait_for_it` is expected to fail for that, and also checks that none exits and all resume.
-A log that always held a second file of full size could rewrite itself for ever, but that was not built.
+It happens about a minute after the log has moved on to its last file, or if it had not yet made a second. A log that always
+held a third file could rewrite itself for ever, but that was not built.
 
 **Tests.** `running_replicas_go_on_reading_while_another_program_fills_their_volumes` and
 `a_store_whose_disk_is_filled_is_still_read_and_resumes_once_there_is_room`.

@@ -226,6 +226,10 @@ async fn replicas_whose_logs_run_out_of_room_wait_for_it() {
     let cluster = start_on_volumes(|_| true);
     let hospital = cluster.client(7).await;
     patiently(|| save(&hospital, |it| it.put(key(0), "x"))).await.unwrap();
+    // A segment with so much in it is kept, and so the log has to go on in its last file.
+    for _ in 0..10 {
+        patiently(|| put(&hospital, 2)).await.unwrap();
+    }
     let logged =
         |words| cluster.replicas().iter().filter(|it| cluster.log(**it).contains(words)).count();
     let mut read = Ok(None);

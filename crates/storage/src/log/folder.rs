@@ -36,7 +36,11 @@ const SPARE_LIFE: Duration = Duration::from_hours(24);
 
 pub const LARGEST_SEGMENT_BYTES: u64 = 8 << 20;
 
-/// Segments double from 256 KiB to 8 MiB, so that a log that is hardly used costs hardly anything.
+/// While this much is unused, even a small segment gets the blocks of the largest. If another program then fills the
+/// disk, the log's two files can be rewritten in turn, and neither needs to grow.
+const AMPLE_BYTES: u64 = 8 * LARGEST_SEGMENT_BYTES;
+
+/// Segments double from 256 KiB to 8 MiB, so that a log that is hardly used is quick to read.
 pub fn segment_bytes(number: u64) -> u64 {
     LARGEST_SEGMENT_BYTES >> 5_u64.saturating_sub(number)
 }
@@ -194,15 +198,24 @@ impl Folder {
 fn begin_segment(path: &Path, number: u64) -> io::Result<(File, Segment)> {
     let file = File::options().write(true).create(true).truncate(false).open(path)?;
     resize(&file, segment_bytes(number))?;
+    if path.parent().is_some_and(|folder| directory::unused_bytes(folder) >= AMPLE_BYTES) {
+        // It is only a precaution, so the log does without it if it is refused.
+        let _ = fallocate(&file, FallocateFlags::KEEP_SIZE, 0, LARGEST_SEGMENT_BYTES);
+    }
     let header = SegmentHeader { magic: MAGIC, version: VERSION, number, salt: rand::random() };
     file.write_all_at(&encode_checked(&header), 0)?;
     Ok((file, Segment { number, salt: header.salt }))
 }
 
-/// Unlike `set_len` alone, sets the blocks aside, if the file system can.
+/// Sets the blocks for `bytes` aside, if the file system can. It gives up none that a later segment could use.
 fn resize(file: &File, bytes: u64) -> io::Result<()> {
     match fallocate(file, FallocateFlags::empty(), 0, bytes) {
-        Ok(()) | Err(Errno::OPNOTSUPP) => file.set_len(bytes),
-        Err(error) => Err(error.into()),
+        Ok(()) | Err(Errno::OPNOTSUPP) => {}
+        Err(error) => return Err(error.into()),
+    }
+    let length = file.metadata()?.len();
+    match length.clamp(bytes, LARGEST_SEGMENT_BYTES) {
+        fitting if fitting == length => Ok(()),
+        fitting => file.set_len(fitting),
     }
 }
