@@ -42,3 +42,22 @@ second shard. A ruling gained one key for each approved line. A typed correction
 
 An enrolment no longer takes `details`, so the benchmark's coverage and deductible records lost 190 bytes of filler each.
 That flatters any comparison with a272ed92 a little. It does not bear on the table above.
+
+## The whole against a272ed92
+
+2bbbb76a has all of those fixes, freezing and the backlog. The builds ran by turns on 32 idle cores, for 20 s under attack, as above. Every
+audit was clean, and the cores waited for their host for 2 to 9 s in each set of three runs.
+
+| shards, and offered | build | p99, ms | CPU for a transaction, µs | held | voter, µs for a part | reads for a transaction |
+|---|---|---|---|---|---|---|
+| 16 at 7,000 | a272ed92 | 185, 202, 180 | 3,783; 3,756; 3,770 | 3 of 3 | | |
+| | 2bbbb76a | 174, 182, 183 | 3,785; 3,827; 3,798 | 3 of 3 | 137 to 139 | 4.1 to 4.2 |
+| 16 at 9,000 | a272ed92 | 348, 260, 314 | 3,297; 3,121; 3,283 | 0 of 3 | | |
+| | 2bbbb76a | 286, 313, 324 | 3,305; 3,305; 3,351 | 0 of 3 | 119 to 121 | 4.3 |
+| 1 at 9,000 | a272ed92 | 568, 300, 356 | 1,984; 1,987; 2,025 | 0 of 3 | | |
+| | 2bbbb76a | 108, 115, 106 | 1,995; 2,029; 1,960 | 3 of 3 | 64 to 66 | 4.2 |
+
+One shard gains, since its voting thread was the limit. **Sixteen shards gain nothing,** and take about 1% more CPU: the new keys, and the
+second shard in each submit, seem to cost as much as the scan did. They were not measured one by one. At 9,000, the new build also saved a
+little less, 99.91 to 99.92% against 99.95 to 99.97. With 16 shards on one machine each replica runs on one thread, so the voter's figure there includes
+the network and the log.

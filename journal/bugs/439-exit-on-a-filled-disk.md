@@ -23,7 +23,10 @@ second after each flush that it refuses. The store now asks with an empty write,
 **A young log ran out in seconds.** The test of six replicas then failed in the whole suite, and in 8 of 14 runs side by side. An idle
 replica logs 120 KB a second, and a young log's segments have only 256 KiB to 2 MiB. Rewriting one could not go on either, since each
 next file had to be twice as large. Now each file gets the blocks of a full segment while the disk has ample room, and gives none
-back, so two files can be rewritten in turn. The unchanged test then passed in 20 of 20 runs side by side.
+back, so two files can be rewritten in turn. The unchanged test then passed in 20 of 20 runs side by side. The cost is up to
+32 MiB more for a log's first segments, until they are pruned. The slow test below no longer ran out in six minutes, since the log
+got a file from the ballast that the test deleted. It now fills a segment first, and keeps the ballast's blocks. Two of three runs
+then showed the bug within two minutes, so that staging still depends on timing.
 
 **Open in part.** If the log has used up its segment and the other program has taken the ballast too, the replica answers
 nothing until there is room. It cannot answer without logging the epochs that it closes. The slow test

@@ -238,14 +238,17 @@ async fn replicas_whose_logs_run_out_of_room_wait_for_it() {
         while logged("as soon as there is room") < 6 {
             assert!(began.elapsed() < 3 * PATIENCE, "their logs never ran out");
             // As if the other program had been quicker than each start that frees it.
-            for replica in cluster.replicas() {
-                let _ = fs::remove_file(cluster.data_dir(replica).join("store/ballast"));
+            for folder in cluster.replicas().into_iter().map(|it| cluster.data_dir(it)) {
+                let _ = fs::rename(folder.join("store/ballast"), folder.join("taken"));
             }
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
         read = hospital.get(key(0)).await;
     })
     .await;
+    for replica in cluster.replicas() {
+        let _ = fs::remove_file(cluster.data_dir(replica).join("taken"));
+    }
 
     assert_eq!(cluster.dead(), []);
     patiently(|| put(&hospital, 1)).await.unwrap();
