@@ -97,3 +97,13 @@ Another independent check read the later changes to tests, and ran nothing.
 It found no check dropped from `make test`, and agreed to the limits of freezing and of long claims. It found that the
 exception of bug 476 gives nothing to a thief with fewer keys than the threshold. No one has tried to break the fixes
 that the checkers made, or those of 497 and 499.
+
+## What the whole suite then found
+
+Two tests failed in one of three whole runs. No one independent has read either change.
+
+- `ledgerline freeze` printed its refusal and then died of SIGABRT. We have no backtrace. Its couriers were detached threads, so the
+  likely cause is that one was in a handshake while the process exited. `freeze` now waits about a second for them to end.
+- `a_days_second_late_charge_is_paid_and_only_once` billed a visit over three days, two of which had that visit on another account. Since
+  497 that is rightly held, for either of the two. The fixture that checks a hold compares only first days, so it failed when the
+  hold named the second. The line now has a modifier, and repeats neither.

@@ -177,9 +177,9 @@ fn a_days_second_late_charge_is_paid_and_only_once() {
     rejects(&desk, &bill(4, "5", &[service("00142", 9, 1), service("73721", 1100, 2)]), TWICE);
     paid(&desk, &bill(5, "5", &[service("00142", 9, 1), service("73721", 1200, 3)]));
     rejects(&desk, &bill(6, "5", &[service("73721", 1200, 3)]), TWICE);
-    // Periods that only meet have charges of their own.
+    // Periods that only meet have charges of their own. The modifier keeps them from repeating the visits above.
     for days in [[1, 3], [3, 5]] {
-        paid(&desk, &stay(1, "B", "5", days, &[("SV2*0510*HC:99213*50*UN*1".into(), 50)]));
+        paid(&desk, &stay(1, "B", "5", days, &[("SV2*0510*HC:99213:25*50*UN*1".into(), 50)]));
     }
 }
 

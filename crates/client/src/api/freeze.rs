@@ -103,6 +103,8 @@ pub fn freeze(
     if !revocation.is_genuine() {
         return Err(FreezeError::Forged);
     }
+    // It is dropped after `heard`, whose end is what stops the couriers.
+    let mut couriers = Couriers::default();
     let (sender, heard) = mpsc::channel();
     let confirmed: Arc<[AtomicBool]> = charter.shards().map(|_| AtomicBool::default()).collect();
     for replica in charter.replicas() {
@@ -114,7 +116,8 @@ pub fn freeze(
                 thread::sleep(REPEATED_AFTER);
             }
         };
-        thread::Builder::new().spawn(courier).map_err(|it| FreezeError::Setup(it.to_string()))?;
+        let spawned = thread::Builder::new().spawn(courier);
+        couriers.0.push(spawned.map_err(|it| FreezeError::Setup(it.to_string()))?);
     }
 
     let mut answers = vec![Answers::default(); charter.shards().len()];
@@ -146,6 +149,21 @@ pub fn freeze(
         }
     }
     Ok(freezing)
+}
+
+/// A process can abort if it exits while another thread is in a handshake, so dropping this waits for the couriers.
+#[derive(Default)]
+struct Couriers(Vec<thread::JoinHandle<()>>);
+
+impl Drop for Couriers {
+    fn drop(&mut self) {
+        // One that takes longer is waiting for a silent replica, which must not hold up the answer.
+        let until = Instant::now() + REPEATED_AFTER + Duration::from_secs(1);
+        while !self.0.is_empty() && Instant::now() < until {
+            self.0.extract_if(.., |it| it.is_finished()).for_each(|it| _ = it.join());
+            thread::sleep(Duration::from_millis(2));
+        }
+    }
 }
 
 fn summarize(charter: &Charter, revocation: &Revocation, answers: &[Answers]) -> Freezing {
