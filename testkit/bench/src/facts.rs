@@ -171,13 +171,37 @@ pub(crate) struct Ending {
     pub member: Member,
     pub due_us: u64,
     pub start_us: u64,
+    /// When the closure last began, and when it returned.
+    pub last_attempt_us: [u64; 2],
     pub end_us: u64,
     pub outcome: Outcome,
+    /// Those that voted on it, if it was saved.
+    pub shards: Vec<u16>,
     pub attempts: u32,
     /// Whether it is Harbor's, and uses a key that a split moves.
     pub is_moved: bool,
     /// What the last attempt saw. Only a trace's history needs it.
     pub reads: Vec<Reading>,
+}
+
+#[cfg(test)]
+impl Ending {
+    /// Saved across two shards, in no time.
+    pub fn sample() -> Ending {
+        Ending {
+            id: 0,
+            member: 0,
+            due_us: 0,
+            start_us: 0,
+            last_attempt_us: [0; 2],
+            end_us: 0,
+            outcome: Outcome::Saved { fast_path: true, batched: false },
+            shards: vec![0, 1],
+            attempts: 1,
+            is_moved: false,
+            reads: Vec::new(),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -186,7 +210,6 @@ pub(crate) enum Outcome {
         fast_path: bool,
         /// Whether it shared its transaction with another call.
         batched: bool,
-        shards: u16,
     },
     /// It still conflicted when its time was up.
     Conflict,

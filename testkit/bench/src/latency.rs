@@ -48,21 +48,21 @@ fn ms_since_due(ending: &Ending, time_us: u64) -> f64 {
     time_us.saturating_sub(ending.due_us) as f64 / 1e3
 }
 
-fn latency_ms(ending: &Ending) -> f64 {
+pub(crate) fn latency_ms(ending: &Ending) -> f64 {
     if ending.outcome.is_saved() { ms_since_due(ending, ending.end_us) } else { NEVER_MS }
 }
 
-struct Sorted(Vec<f64>);
+pub(crate) struct Sorted(Vec<f64>);
 
 impl Sorted {
-    fn of(endings: &[&Ending], measure: impl Fn(&Ending) -> f64) -> Sorted {
+    pub fn of(endings: &[&Ending], measure: impl Fn(&Ending) -> f64) -> Sorted {
         let mut values: Vec<f64> = endings.iter().map(|ending| measure(ending)).collect();
         values.sort_unstable_by(f64::total_cmp);
         Sorted(values)
     }
 
     /// By nearest rank, in thousandths.
-    fn quantile(&self, thousandths: usize) -> f64 {
+    pub fn quantile(&self, thousandths: usize) -> f64 {
         let rank = (self.0.len() * thousandths).div_ceil(1_000);
         self.0.get(rank.saturating_sub(1)).copied().unwrap_or(0.0)
     }
@@ -77,7 +77,7 @@ impl Service {
         let (offered, saved) = (endings.len() as f64, count(Outcome::is_saved));
         let fast = count(|outcome| matches!(outcome, Outcome::Saved { fast_path: true, .. }));
         let batched = count(|outcome| matches!(outcome, Outcome::Saved { batched: true, .. }));
-        let crossing = count(|outcome| matches!(outcome, Outcome::Saved { shards: 2.., .. }));
+        let crossing = endings.iter().filter(|ending| ending.shards.len() > 1).count() as f64;
         let mut outcomes = BTreeMap::new();
         endings.iter().for_each(|ending| *outcomes.entry(ending.outcome.name()).or_default() += 1);
 
@@ -134,24 +134,14 @@ fn is_growing(endings: &[&Ending]) -> bool {
 mod tests {
     use super::*;
 
-    const SAVED: Outcome = Outcome::Saved { fast_path: true, batched: false, shards: 2 };
+    const SAVED: Outcome = Outcome::Saved { fast_path: true, batched: false };
 
     /// A thousand arrivals in two seconds, each with the time that it took and its outcome.
     fn service(ended: impl Fn(u64) -> (u64, Outcome)) -> Service {
         let ending = |id| {
             let (due_us, (took_ms, outcome)) = (id * 2_000, ended(id));
             let (start_us, end_us) = (due_us + 500, due_us + took_ms * 1_000);
-            Ending {
-                id,
-                member: 0,
-                due_us,
-                start_us,
-                end_us,
-                outcome,
-                attempts: 1,
-                is_moved: false,
-                reads: vec![],
-            }
+            Ending { id, due_us, start_us, end_us, outcome, ..Ending::sample() }
         };
         let endings: Vec<Ending> = (0..1_000).map(ending).collect();
         Service::new(endings.iter().collect(), 2 * SECOND_US)

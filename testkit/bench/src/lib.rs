@@ -21,6 +21,7 @@ mod machine;
 mod monitor;
 mod options;
 mod orders;
+mod phases;
 mod pool;
 mod progress;
 mod pulse;

@@ -8,12 +8,13 @@ use serde::Serialize;
 
 use crate::audit::audit;
 use crate::backlog::Backlog;
-use crate::facts::{Ending, Outcome};
+use crate::facts::{Ending, Facts, Outcome};
 use crate::faults::Injected;
 use crate::findings::Findings;
 use crate::job::Apart;
 use crate::latency::{Service, ratio};
 use crate::monitor::Count;
+use crate::phases::{Group, Phase, by_shard, phases};
 
 const P99_LIMIT_MS: f64 = 250.0;
 const DISTANT_P99_LIMIT_MS: f64 = 500.0;
@@ -46,6 +47,10 @@ pub struct Report {
     /// After a split: all honest transactions again, as `keys_moved` and `keys_unmoved`.
     #[serde(flatten)]
     pub halves: BTreeMap<&'static str, Service>,
+    pub phases: Vec<Phase>,
+    pub by_shard: BTreeMap<u16, Group>,
+    /// In the order of the slices, and of each one's generators.
+    pub by_generator: Vec<Group>,
     /// Honest transactions that ended as unknown, though every shard had four working replicas.
     pub unknown_with_quorum: usize,
     /// Whether this rate meets the benchmark's conditions.
@@ -151,6 +156,10 @@ impl Report {
             Service::new(endings.collect(), setting.duration_us)
         };
         let service = service_of(None);
+        let is_main =
+            |it: &&Ending| !hostile.contains(&it.member) && !setting.apart.contains_key(&it.id);
+        let of_generator =
+            |facts: &Facts| Group::new(&Vec::from_iter(facts.endings.iter().filter(is_main)));
         let apart = BTreeSet::from_iter(setting.apart.values());
         let apart = apart.into_iter().map(|apart| (*apart, service_of(Some(apart)))).collect();
         let attacks = facts.iter().map(|facts| facts.attacks);
@@ -214,6 +223,9 @@ impl Report {
             tried: Vec::new(),
             service,
             apart,
+            phases: phases(honest.clone().filter(is_main)),
+            by_shard: by_shard(honest.clone().filter(is_main)),
+            by_generator: facts.iter().map(of_generator).collect(),
             halves: halves(honest, setting.duration_us),
             unknown_with_quorum,
             backlog,

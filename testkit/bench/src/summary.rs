@@ -52,9 +52,13 @@ impl Report {
             [service.p50_ms, service.p99_ms, service.max_ms, service.longest_to_end_ms].map(time);
         let growing = if service.latency_growing { ", and growing" } else { "" };
         let (attempts, batched) = (service.attempts_per_tx, percent(service.batched_share));
+        let phases = Vec::from_iter(self.phases.iter().map(|it| {
+            format!("{} {:.0}, {:.0} ms", it.name.replace('_', " "), it.p50_ms, it.in_slowest_ms)
+        }));
         let mut rows = vec![
             ("saved", format!("{saved:.0}/s of {offered:.0}/s offered: {share}")),
             ("latency", format!("p50 {p50}, p99 {p99}, max {max}{growing}")),
+            ("phases", format!("p50, and mean in the slowest 1%: {}", phases.join("; "))),
             ("outcomes", format!("{}; all ended within {longest}", counts(&service.outcomes))),
             (
                 "paths",

@@ -33,10 +33,14 @@ const PROGRESS_EVERY: Duration = Duration::from_millis(250);
 /// How many paid claims each generator tries to pay again.
 const SECOND_PAYMENTS: usize = 16;
 
-/// What the attempts at one arrival have read.
+/// What the attempts at one arrival have done.
 #[derive(Default)]
 struct Attempts {
     count: Cell<u32>,
+    /// When the last one's closure began, and when it returned.
+    last_times_us: Cell<[u64; 2]>,
+    /// Those that voted on the one that was saved.
+    shards: RefCell<Vec<u16>>,
     last_reads: RefCell<Vec<Reading>>,
     /// What the last attempt did, if it may be batched.
     last_call: RefCell<Option<Call>>,
@@ -90,11 +94,10 @@ impl Generator {
         let arrival = &self.job.arrivals[place];
         let Arrival { id, member, due_us, .. } = *arrival;
         let (start_us, attempts) = (clock.now_us(), Attempts::default());
+        attempts.last_times_us.set([start_us; 2]);
         let outcome = match arrival.misbehave {
             Some(misbehaviour) => self.misbehave(arrival, misbehaviour, &attempts).await,
-            None => {
-                self.save(arrival, clock.until(due_us.saturating_add(RETRY_US)), &attempts).await
-            }
+            None => self.save(arrival, clock, &attempts).await,
         };
         let end_us = clock.now_us();
         let reads = match &arrival.work {
@@ -105,30 +108,48 @@ impl Generator {
             }
             Work::Harbor(_) | Work::Contend(_) => Vec::new(),
         };
+        let (last_attempt_us, shards) = (attempts.last_times_us.get(), attempts.shards.take());
         let attempts = attempts.count.get();
         let is_moved = matches!(&arrival.work, Work::Harbor(task)
             if task.is_moved(self.client(member).charter(), &self.job.names));
-        let ending =
-            Ending { id, member, due_us, start_us, end_us, outcome, attempts, is_moved, reads };
+        let ending = Ending {
+            id,
+            member,
+            due_us,
+            start_us,
+            last_attempt_us,
+            end_us,
+            outcome,
+            shards,
+            attempts,
+            is_moved,
+            reads,
+        };
         self.facts.borrow_mut().endings.push(ending);
     }
 
-    async fn save(&self, arrival: &Arrival, timeout: Duration, attempts: &Attempts) -> Outcome {
+    async fn save(&self, arrival: &Arrival, clock: Clock, attempts: &Attempts) -> Outcome {
         let steps = if let Work::Trace(steps) = &arrival.work { Some(steps) } else { None };
         if steps.is_some_and(|steps| steps.iter().all(Vec::is_empty)) {
             attempts.count.set(1);
-            return Outcome::Saved { fast_path: true, batched: false, shards: 0 };
+            return Outcome::Saved { fast_path: true, batched: false };
         }
         let batch_on = self.batch_on(arrival);
         let is_batched = batch_on.is_some();
+        let timeout = clock.until(arrival.due_us.saturating_add(RETRY_US));
         let options =
             Options { timeout, batch_on, skip_local_checks: steps.is_some(), ..Options::default() };
         let attempt = |transaction: Transaction| async move {
+            let began_us = clock.now_us();
             let result = self.attempt(arrival, transaction.clone(), attempts).await;
+            attempts.last_times_us.set([began_us, clock.now_us()]);
             attempts.last_call.replace(is_batched.then(|| self.account_of(&transaction, attempts)));
             result
         };
         let result = self.client(arrival.member).transact_with(options, attempt).await;
+        if let Ok(Saved { commit: Some(commit), .. }) = &result {
+            attempts.shards.replace(commit.submission.header.shards().map(|it| it.0).collect());
+        }
         let call = attempts.last_call.borrow().clone();
         self.note_result(arrival.member, result, attempts.last_reads.borrow().clone(), call)
     }
@@ -211,15 +232,15 @@ impl Generator {
         let outcome = match result {
             Ok(Saved { commit: None, at, .. }) => {
                 self.note_check(member, at, reads);
-                return Outcome::Saved { fast_path: true, batched: false, shards: 0 };
+                return Outcome::Saved { fast_path: true, batched: false };
             }
             Ok(Saved { commit: Some(Commit { mut submission, fast, calls, .. }), .. }) => {
-                let (batched, shards) = (calls > 1, submission.parts.len() as u16);
+                let batched = calls > 1;
                 if let Some(call) = call.filter(|_| batched) {
                     self.note_call(call, &mut submission);
                 }
                 self.note_commit(&submission, reads);
-                return Outcome::Saved { fast_path: fast, batched, shards };
+                return Outcome::Saved { fast_path: fast, batched };
             }
             Err(harbor::Error::Ledger(error)) => match error {
                 Error::Unknown { submission: Some(mut submission), .. } => {
