@@ -50,6 +50,7 @@ impl Arity {
     }
 }
 
+#[derive(Clone)]
 pub struct Tree {
     /// The leaves, then each level above them, up to the root.
     nodes: Vec<Digest>,

@@ -86,6 +86,7 @@ impl BorshDeserialize for Signature {
 }
 
 /// All the statements under one signed root, from which each one's signature can be cut.
+#[derive(Clone)]
 pub struct SignedTree {
     pub(crate) seat: Seat,
     pub(crate) root: SignedRoot,

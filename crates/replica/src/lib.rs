@@ -53,9 +53,9 @@ mod vote;
 pub use admit::{Stopwatch, most_undecided};
 pub use context::{DISK_FORMAT, PREVIOUS_DISK_FORMAT, Screen, Screened};
 pub use io::{
-    BackgroundRead, Change, Durable, Effects, Event, Events, Fetch, Lane, Log, ROW_WORK_BYTES,
-    RowChange, Rows, Scanned, Snapshot, Space, Store, StoreError, Visit, founding_record,
-    is_hard_state,
+    BackgroundRead, Change, Durable, Effects, Event, Events, Fetch, Lane, Log, Mail,
+    ROW_WORK_BYTES, RowChange, Rows, Scanned, Snapshot, Space, Store, StoreError, Visit,
+    founding_record, is_hard_state,
 };
 pub use node::{Laps, Recovery, Replica};
 pub use read::Disclosure;

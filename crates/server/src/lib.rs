@@ -11,6 +11,7 @@ mod disk;
 mod disk_watch;
 mod error;
 mod founding;
+mod intake;
 mod intercept;
 mod listening;
 mod load;

@@ -1,4 +1,6 @@
-//! The replica's view of the network: the wire, the intercept, and the way back to itself.
+//! The replica's view of the network: its lanes, the intercept, and the way back to itself.
+//!
+//! The first lane is the front. It has the connections of all replicas, and of members too if there is no other.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -6,78 +8,61 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::RELEASING;
 use ledgerline_protocol::{Address, Charter, Message, ReplicaId, Timestamp};
+use ledgerline_replica::Mail;
 use ledgerline_transport::{Event, Rejection, TransportError};
+use parking_lot::Mutex;
 
 use crate::{Intercept, Wire};
 
 pub(crate) type Messages = Vec<(Address, Message)>;
 
-pub(crate) struct Network<I> {
+/// Which of so many `lanes` has the connection with `address`.
+pub(crate) fn lane_of(address: Address, lanes: usize) -> usize {
+    ledgerline_transport::lane_of(address) % lanes
+}
+
+/// Sorts `mail` into a pile for each of so many `lanes`.
+pub(crate) fn sort(mail: Mail, lanes: usize) -> Vec<Mail> {
+    if lanes == 1 { vec![mail] } else { mail.sort(lanes, |to| lane_of(to, lanes)) }
+}
+
+/// Some of the connections, and what has come on them.
+pub(crate) struct Lane {
     me: ReplicaId,
     wire: Box<dyn Wire>,
-    intercept: I,
     /// One poll's worth, after what the replica sent itself in the tick before.
     arrived: Vec<Event>,
     /// The peers that did not know our key when we last met.
     strangers: BTreeSet<ReplicaId>,
 }
 
-impl<I: Intercept> Network<I> {
-    pub fn new(me: ReplicaId, wire: Box<dyn Wire>, intercept: I) -> Self {
-        let (arrived, strangers) = Default::default();
-        Network { me, wire, intercept, arrived, strangers }
-    }
-
-    /// Waits until something arrives, or until `wake` at the latest.
-    pub fn wait(&mut self, now: Timestamp, wake: Timestamp) -> Result<(), TransportError> {
-        let timeout = match self.arrived.is_empty() {
-            true => wake.min(self.intercept.next_wake()).since(now),
-            false => Duration::ZERO,
-        };
+impl Lane {
+    /// Begins a poll, which waits up to `timeout` if nothing has arrived.
+    pub fn poll(&mut self, timeout: Duration) -> Result<(), TransportError> {
         self.wire.poll(timeout, &mut self.arrived)
     }
 
-    /// Adds what has arrived since, as far as the last wait left anyone a share.
+    /// Adds what has arrived since, as far as the last poll left anyone a share.
     pub fn read_on(&mut self) -> Result<(), TransportError> {
         self.wire.read_on(&mut self.arrived)
     }
 
-    /// Takes back `messages` that were delivered and not acted on, ahead of any others.
-    pub fn put_back(&mut self, messages: Messages) {
-        let events = messages.into_iter().map(|(from, message)| Event::Message(from, message));
-        self.arrived.splice(..0, events);
-    }
-
-    /// Makes sure that all that is delivered next comes from keys that count `now`, and that we are where they look.
-    pub fn govern(
+    /// Moves what has arrived through the `intercept`, and onto the end of `messages`.
+    pub fn deliver(
         &mut self,
-        chain: &Arc<Charter>,
         now: Timestamp,
-        seats: &Arc<Charter>,
-    ) -> Result<(), TransportError> {
-        self.wire.govern(chain, now, seats, &mut self.arrived)
-    }
-
-    pub fn is_reachable(&self) -> bool {
-        self.wire.is_reachable()
-    }
-
-    /// Whether enough peers turn our key away to show that they are done with it.
-    pub fn is_turned_away(&self) -> bool {
-        self.strangers.len() >= RELEASING
-    }
-
-    pub fn arrived(&self) -> usize {
-        self.arrived.len()
-    }
-
-    pub fn deliver(&mut self, now: Timestamp, mut receive: impl FnMut(Address, Message)) {
+        intercept: &Mutex<impl Intercept>,
+        messages: &mut Messages,
+    ) {
+        if self.arrived.is_empty() {
+            return;
+        }
+        messages.reserve(self.arrived.len());
+        let mut intercept = intercept.lock();
         for event in self.arrived.drain(..) {
             match event {
                 Event::Message(from, message) => {
-                    if let Some(message) = self.intercept.inbound(now, from, message) {
-                        receive(from, message);
-                    }
+                    messages.extend(intercept.inbound(now, from, message).map(|it| (from, it)));
                 }
                 Event::Up(replica) => {
                     tracing::debug!(%replica, "connected");
@@ -93,29 +78,88 @@ impl<I: Intercept> Network<I> {
         }
     }
 
-    pub fn send(&mut self, now: Timestamp, messages: Messages) {
-        let mut messages = self.intercept.outbound(now, messages);
+    /// The `messages` are for this lane, and have passed the intercept.
+    pub fn write(&mut self, mut messages: Messages) {
         let own = messages.extract_if(.., |(to, _)| *to == Address::Replica(self.me));
         self.arrived.extend(own.map(|(me, message)| Event::Message(me, message)));
         self.wire.send(&messages);
     }
 }
 
+pub(crate) struct Network<I> {
+    pub lanes: Vec<Lane>,
+    /// There is one for all lanes, since a liar has one mind.
+    pub intercept: Mutex<I>,
+}
+
+impl<I: Intercept> Network<I> {
+    pub fn new(me: ReplicaId, wires: Vec<Box<dyn Wire>>, intercept: I) -> Self {
+        let lane = |wire| Lane { me, wire, arrived: Vec::new(), strangers: BTreeSet::new() };
+        Network { lanes: wires.into_iter().map(lane).collect(), intercept: Mutex::new(intercept) }
+    }
+
+    /// Waits until something arrives on any lane, or until `wake` at the latest.
+    pub fn wait(&mut self, now: Timestamp, wake: Timestamp) -> Result<(), TransportError> {
+        let (front, others) = self.lanes.split_first_mut().expect("there is a front");
+        let has_work = !front.arrived.is_empty() || others.iter().any(|it| it.wire.is_behind());
+        let wake = if has_work { now } else { wake.min(self.intercept.get_mut().next_wake()) };
+        front.poll(wake.since(now))?;
+        others.iter_mut().try_for_each(|lane| lane.poll(Duration::ZERO))
+    }
+
+    /// Takes back `messages` that were delivered and not acted on, ahead of any others.
+    pub fn put_back(&mut self, messages: Messages) {
+        let events = messages.into_iter().map(|(from, message)| Event::Message(from, message));
+        self.lanes[0].arrived.splice(..0, events);
+    }
+
+    /// Makes sure that all that is delivered next comes from keys that count `now`, and that we are where they look.
+    pub fn govern(
+        &mut self,
+        chain: &Arc<Charter>,
+        now: Timestamp,
+        seats: &Arc<Charter>,
+    ) -> Result<(), TransportError> {
+        self.lanes.iter_mut().try_for_each(|it| it.wire.govern(chain, now, seats, &mut it.arrived))
+    }
+
+    pub fn is_reachable(&self) -> bool {
+        self.lanes[0].wire.is_reachable()
+    }
+
+    /// Whether enough peers turn our key away to show that they are done with it.
+    pub fn is_turned_away(&self) -> bool {
+        self.lanes[0].strangers.len() >= RELEASING
+    }
+
+    pub fn deliver(&mut self, now: Timestamp, messages: &mut Messages) {
+        self.lanes.iter_mut().for_each(|lane| lane.deliver(now, &self.intercept, messages));
+    }
+
+    pub fn send(&mut self, now: Timestamp, mail: Mail) {
+        let messages = self.intercept.get_mut().outbound(now, mail.into_messages());
+        let piles = sort(messages.into(), self.lanes.len());
+        self.lanes.iter_mut().zip(piles).for_each(|(lane, pile)| lane.write(pile.into_messages()));
+    }
+}
+
 #[cfg(test)]
 impl Network<()> {
+    /// With a front, and so many `lanes` for members.
     pub fn on_any_port(
         me: ReplicaId,
         key: &ledgerline_protocol::SecretKey,
+        lanes: usize,
     ) -> (Self, std::net::SocketAddr) {
         let mut endpoint =
             ledgerline_transport::Endpoint::new(ledgerline_samples::charter().clone(), key)
                 .unwrap();
         let address = endpoint.listen("127.0.0.1:0").unwrap();
-        let sockets = crate::wire::Sockets { endpoint, listening: None };
-        (Network::new(me, Box::new(sockets), ()), address)
+        let front = crate::wire::Sockets { endpoint, listening: None };
+        (Network::new(me, front.divide(lanes).unwrap(), ()), address)
     }
 
     pub fn intercepted_by<I: Intercept>(self, intercept: I) -> Network<I> {
-        Network::new(self.me, self.wire, intercept)
+        Network { lanes: self.lanes, intercept: Mutex::new(intercept) }
     }
 }

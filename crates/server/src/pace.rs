@@ -2,21 +2,19 @@
 
 use std::time::{Duration, Instant};
 
-use ledgerline_protocol::Timestamp;
+use ledgerline_protocol::{Address, Message, Timestamp};
 use ledgerline_replica::{Recovery, Replica};
 use ledgerline_storage::RocksStore;
 
 /// A shorter one would cost a wake-up, and gather nothing.
 const NEGLIGIBLE_REST: Duration = Duration::from_micros(500);
 
-/// A tick that has been given its messages, and has yet to act on them.
+/// A tick that has yet to act on its messages.
 #[derive(Clone, Copy)]
-pub struct Tick {
+pub struct Tick<'a> {
     pub now: Timestamp,
-    /// They are the oldest that have passed the [`Intercept`](crate::Intercept) and that no tick has had.
-    pub messages: usize,
-    /// Whether the stages run side by side.
-    pub has_threads: bool,
+    /// They have passed the [`Intercept`](crate::Intercept).
+    pub messages: &'a [(Address, Message)],
 }
 
 /// Says when a replica ticks, and at what time. It is how a measurement records a replica's ticks, and plays them
@@ -36,7 +34,7 @@ pub trait Pace {
         clock
     }
 
-    /// Whether the stages run side by side, when the traffic and the machine's load give this `advice`.
+    /// Whether the stages run side by side, when the traffic and the replica's load give this `advice`.
     fn wants_threads(&mut self, advice: bool) -> bool {
         advice
     }

@@ -1,37 +1,34 @@
 //! The way of a batch, from the sockets to the log and back.
 //!
 //! ```text
-//!            mailbox           hand to hand        channel
-//! network ------------> voter --------------> log ---------> network
-//! TLS, frames, hashes,  the state machine     encoding, the sync,     frames, TLS
-//! rule 1                                      MACs, the signature
+//!             mailbox           hand to hand          trays
+//! intake × N ---------> voter ---------------> log ----------> intake × N
+//! TLS, frames, hashes,  the state machine      encoding, the   paths, MACs,
+//! the screen                                   sync, signing   frames, TLS
 //! ```
 //!
-//! One thread takes each batch through all the stages in turn. While the replica is busy and
-//! the machine has processors to spare, they run [side by side](side_by_side) instead, each at its own pace.
+//! While the replica has little to do, one thread takes each batch through all the stages in turn. While it is
+//! busy they run [side by side](side_by_side), each at its own pace.
 //!
-//! Nothing piles up between them. The mailbox holds one poll's shares of reading, however long it is
+//! Nothing piles up between them. The mailbox holds one poll's shares of each lane's reading, however long it is
 //! left. The voter hands over a batch only when the log has finished the last, so the state is never
-//! more than two batches ahead of the disk. The network reads only when it has written all that the log
-//! has given it. A slow stage thus makes batches larger, and not more.
+//! more than two batches ahead of the disk. A lane reads only when it has written all that the log has given
+//! it, and its tray holds only so much. A slow stage thus makes batches larger, and not more.
 
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread::{self, Scope, ScopedJoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use std::{mem, panic};
 
 use ledgerline_protocol::Signer;
-use ledgerline_replica::{Effects, Screen, Screened};
+use ledgerline_replica::{Effects, Mail, Screen};
 use ledgerline_storage::VoteLog;
+use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 
-use crate::clock::Clock;
-use crate::network::{Messages, Network};
+use crate::intake::{Batch, Closer, Intake, Mailbox, Trays};
+use crate::network::Network;
 use crate::{Intercept, ServerError};
-
-/// How often the network stage reads. It does not wait on the sockets, since it would be woken for each packet.
-const READ_EVERY: Duration = Duration::from_millis(1);
 
 pub(crate) struct LogStage {
     pub log: VoteLog,
@@ -41,24 +38,20 @@ pub(crate) struct LogStage {
 }
 
 impl LogStage {
-    pub fn commit(&mut self, effects: Effects) -> Result<Messages, ServerError> {
+    pub fn commit(&mut self, effects: Effects) -> Result<Mail, ServerError> {
         let began = effects.will_sync().then(Instant::now);
         let durable = effects.persist(&mut self.log).map_err(ServerError::Log)?;
         if let (Some(syncs), Some(began)) = (&self.syncs, began) {
             syncs.observe(began.elapsed().as_secs_f64());
         }
-        Ok(durable.sign(&self.signer))
+        Ok(durable.into_mail(&self.signer))
     }
 
-    fn run(
-        &mut self,
-        batches: Receiver<Effects>,
-        out: Sender<Messages>,
-    ) -> Result<(), ServerError> {
+    fn run(&mut self, batches: Receiver<Effects>, trays: &Trays) -> Result<(), ServerError> {
         for mut effects in batches {
             // These promise nothing of their own batch, but may rest on the last, which is durable by now.
             let immediate = effects.take_immediate();
-            if out.send(immediate).is_err() || out.send(self.commit(effects)?).is_err() {
+            if !trays.post(immediate.into()) || !trays.post(self.commit(effects)?) {
                 break;
             }
         }
@@ -66,32 +59,19 @@ impl LogStage {
     }
 }
 
-/// What has been read and screened since the voter last looked.
-#[derive(Default)]
-pub(crate) struct Batch {
-    pub messages: Messages,
-    pub screened: Screened,
-}
-
-#[derive(Default)]
-struct Mailbox(Mutex<Batch>);
-
-impl Mailbox {
-    fn lock(&self) -> MutexGuard<'_, Batch> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-/// The voter's hold on the other two stages.
+/// The voter's hold on the other stages.
 pub(crate) struct Stages<'a> {
-    mailbox: &'a Mailbox,
+    mailbox: &'a Mutex<Mailbox>,
     to_log: SyncSender<Effects>,
 }
 
 impl Stages<'_> {
-    /// Exchanges an empty `batch` for a full one, so that the room for messages is used again.
-    pub fn collect(&self, batch: &mut Batch) {
-        mem::swap(batch, &mut self.mailbox.lock());
+    /// Exchanges an empty `batch` for a full one, so that the room for messages is used again. The lanes are told
+    /// when to have the `next` one ready.
+    pub fn collect(&self, batch: &mut Batch, next: Instant) {
+        let mut mailbox = self.mailbox.lock();
+        mem::swap(batch, &mut mailbox.batch);
+        (mailbox.collections, mailbox.next_collection) = (mailbox.collections + 1, Some(next));
     }
 
     /// Waits until the log takes `effects`. If it never will, a stage has failed, and this says no.
@@ -101,54 +81,33 @@ impl Stages<'_> {
     }
 }
 
-/// Gives the network and the log a thread each for as long as `vote` runs. When this returns, all that
-/// it committed has been written, and all that it did not collect is the network's again.
+/// Gives the log and each lane a thread for as long as `vote` runs, and each lane one of the `screens`. When this
+/// returns, all that it committed has been written, and all that it did not collect is the network's again.
 pub(crate) fn side_by_side<T>(
     network: &mut Network<impl Intercept>,
     log: &mut LogStage,
-    screen: Screen,
+    screens: Vec<Screen>,
     vote: impl FnOnce(Stages) -> Result<T, ServerError>,
 ) -> Result<T, ServerError> {
-    let mailbox = Mailbox::default();
-    let ((to_log, batches), (out, outgoing)) = (mpsc::sync_channel(0), mpsc::channel());
+    assert_eq!(screens.len(), network.lanes.len());
+    let (mailbox, trays) = (Mutex::default(), Trays::new(screens.len()));
     let ended = thread::scope(|scope| {
-        let stages = Stages { mailbox: &mailbox, to_log };
-        let exchanging = spawn(scope, "network", || exchange(network, screen, &mailbox, outgoing))?;
-        let logging = spawn(scope, "log", || log.run(batches, out))?;
-        let voted = vote(stages);
-        join(logging).and(join(exchanging)).and(voted)
-    });
-    network.put_back(mem::take(&mut mailbox.lock().messages));
-    ended
-}
-
-fn exchange(
-    network: &mut Network<impl Intercept>,
-    screen: Screen,
-    mailbox: &Mailbox,
-    outgoing: Receiver<Messages>,
-) -> Result<(), ServerError> {
-    let (mut clock, mut read) = (Clock::default(), Messages::new());
-    loop {
-        let messages = match outgoing.recv_timeout(READ_EVERY) {
-            Err(RecvTimeoutError::Disconnected) => return Ok(()),
-            messages => messages.unwrap_or_default(),
-        };
-        let now = clock.now();
-        network.send(now, messages);
-        outgoing.try_iter().for_each(|messages| network.send(now, messages));
-        let was_collected = mailbox.lock().messages.is_empty();
-        if was_collected {
-            network.wait(now, now)?
-        } else {
-            network.read_on()?
+        let (mailbox, trays, intercept) = (&mailbox, &trays, &network.intercept);
+        let ((to_log, batches), closer) = (mpsc::sync_channel(0), Closer(trays));
+        let mut threads = vec![spawn(scope, "log", move || {
+            let _closer = closer;
+            log.run(batches, trays)
+        })?];
+        for (number, (lane, screen)) in network.lanes.iter_mut().zip(screens).enumerate() {
+            let intake = Intake { number, lane, screen, intercept, mailbox, trays };
+            threads.push(spawn(scope, &format!("intake-{number}"), || intake.run())?);
         }
-        network.deliver(now, |from, message| read.push((from, message)));
-        let screened = screen.check(read.iter().map(|(from, message)| (*from, message)));
-        let mut batch = mailbox.lock();
-        batch.messages.append(&mut read);
-        batch.screened.join(screened);
-    }
+        let voted = vote(Stages { mailbox, to_log });
+        threads.into_iter().map(join).fold(Ok(()), Result::and).and(voted)
+    });
+    trays.clear(&mut network.lanes);
+    network.put_back(mailbox.into_inner().batch.messages);
+    ended
 }
 
 fn spawn<'scope, T: Send + 'scope>(
@@ -166,6 +125,8 @@ fn join<T>(stage: ScopedJoinHandle<T>) -> T {
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
+    use std::sync::mpsc::Sender;
+    use std::time::Duration;
 
     use ledgerline_protocol::{Address, Charter, Message, Reply, Request, Timestamp};
     use ledgerline_replica::{Recovery, Replica};
@@ -175,10 +136,18 @@ mod tests {
     use ledgerline_transport::{Endpoint, Event};
 
     use super::*;
+    use crate::intake::READ_EVERY;
+    use crate::network::Messages;
+
+    const LANES: usize = 2;
+
+    fn screens(voter: &Replica<RocksStore>) -> Vec<Screen> {
+        (0..=LANES).map(|_| voter.screen()).collect()
+    }
 
     /// A replica's network, and the endpoint of a member that knows where to find it.
     fn both_ends() -> (Network<()>, Endpoint) {
-        let (network, address) = Network::on_any_port(replica(0, 0), &key("s0-0"));
+        let (network, address) = Network::on_any_port(replica(0, 0), &key("s0-0"), LANES);
         let mut terms = terms();
         terms.shards[0].replicas[0].address = address.to_string();
         (network, Endpoint::new(Arc::new(Charter::new(terms).unwrap()), &key("m0")).unwrap())
@@ -232,12 +201,17 @@ mod tests {
 
     #[test]
     fn an_answer_is_written_while_the_voter_is_at_work_on_something_else() {
-        let Rig { mut voter, mut log, mut network, mut member, _folder } = rig();
+        assert_is_answered(());
+    }
+
+    fn assert_is_answered(intercept: impl Intercept) {
+        let Rig { mut voter, mut log, network, mut member, _folder } = rig();
+        let mut network = network.intercepted_by(intercept);
         member.ask(1);
-        let voted = side_by_side(&mut network, &mut log, voter.screen(), |stages| {
+        let voted = side_by_side(&mut network, &mut log, screens(&voter), |stages| {
             let mut batch = Batch::default();
             member.until(|_| {
-                stages.collect(&mut batch);
+                stages.collect(&mut batch, Instant::now());
                 !batch.messages.is_empty()
             });
             batch.messages.into_iter().for_each(|(from, message)| voter.receive(from, message));
@@ -248,9 +222,10 @@ mod tests {
         voted.unwrap();
     }
 
-    /// Notes what the network stage does, and keeps it at its first write until it is let go.
+    /// Notes what the front does, and keeps it at its first write until it is let go.
     struct Watch {
         gate: Option<(Sender<()>, Receiver<()>)>,
+        /// Of answers.
         writes: usize,
         /// How many there had been at each message that was read.
         writes_by_read: Sender<usize>,
@@ -267,7 +242,8 @@ mod tests {
                 has_stopped.send(()).unwrap();
                 may_go.recv().unwrap();
             }
-            self.writes += 1;
+            let is_answer = |it: &Message| matches!(it, Message::Reply(Reply::Health { .. }));
+            self.writes += messages.iter().filter(|(_, it)| is_answer(it)).count();
             messages
         }
 
@@ -278,21 +254,76 @@ mod tests {
 
     #[test]
     fn nothing_more_is_read_until_all_answers_have_been_written() {
-        const BATCHES: usize = 20;
-        let Rig { voter, mut log, network, _folder, .. } = rig();
+        const BATCHES: usize = 12;
+        let peer = replica(0, 1).into();
+        let Rig { mut voter, mut log, network, _folder, .. } = rig();
         let ((has_stopped, stopped), (go, may_go)) = (mpsc::channel(), mpsc::channel());
         let (writes_by_read, reads) = mpsc::channel();
         let watch = Watch { gate: Some((has_stopped, may_go)), writes: 0, writes_by_read };
         let mut network = network.intercepted_by(watch);
-        network.put_back(vec![(replica(0, 1).into(), Request::Health { tag: 0 }.into())]);
-        let voted = side_by_side(&mut network, &mut log, voter.screen(), |stages| {
+        network.put_back(vec![(peer, Request::Health { tag: 0 }.into())]);
+        let voted = side_by_side(&mut network, &mut log, screens(&voter), |stages| {
             stopped.recv().unwrap();
-            assert!((0..=BATCHES).all(|_| stages.commit(Effects::default())));
+            for _ in 0..=BATCHES {
+                voter.receive(peer, Request::Health { tag: 0 }.into());
+                assert!(stages.commit(voter.step(TS).unwrap()));
+            }
             go.send(()).unwrap();
             Ok(reads.recv().unwrap())
         });
-        let writes = voted.unwrap();
-        assert!(writes > BATCHES, "{writes} writes");
+        let answers = voted.unwrap();
+        assert!(answers >= BATCHES, "{answers} answers");
+    }
+
+    /// Keeps all that is sent for a while, as a distance does. Only the front is then sure to ask for it.
+    struct Delay(Vec<(Timestamp, (Address, Message))>);
+
+    impl Intercept for Delay {
+        fn inbound(&mut self, _: Timestamp, _: Address, message: Message) -> Option<Message> {
+            Some(message)
+        }
+
+        fn outbound(&mut self, now: Timestamp, messages: Messages) -> Messages {
+            self.0.extend(messages.into_iter().map(|it| (now + 5 * READ_EVERY, it)));
+            self.0.extract_if(.., |(due, _)| *due <= now).map(|(_, it)| it).collect()
+        }
+
+        fn next_wake(&self) -> Timestamp {
+            self.0.first().map_or(Timestamp::NEVER, |(due, _)| *due)
+        }
+    }
+
+    #[test]
+    fn what_the_intercept_gives_one_lane_for_another_is_written() {
+        assert_is_answered(Delay(Vec::new()));
+    }
+
+    #[test]
+    fn the_voter_learns_that_a_lane_has_died() {
+        struct Fatal;
+        impl Intercept for Fatal {
+            fn inbound(&mut self, _: Timestamp, _: Address, _: Message) -> Option<Message> {
+                panic::resume_unwind(Box::new(Fatal))
+            }
+
+            fn outbound(&mut self, _: Timestamp, messages: Messages) -> Messages {
+                messages
+            }
+
+            fn next_wake(&self) -> Timestamp {
+                Timestamp::NEVER
+            }
+        }
+        let Rig { voter, mut log, network, mut member, _folder } = rig();
+        let mut network = network.intercepted_by(Fatal);
+        member.ask(1);
+        let ended = panic::catch_unwind(panic::AssertUnwindSafe(|| {
+            side_by_side(&mut network, &mut log, screens(&voter), |stages| {
+                member.until(|_| !stages.commit(Effects::default()));
+                Ok(())
+            })
+        }));
+        assert!(ended.unwrap_err().is::<Fatal>());
     }
 
     #[test]
@@ -300,8 +331,8 @@ mod tests {
         const ONE_SHARE: usize = SHARE_BYTES / MESSAGE_CHARGE_BYTES;
         let Rig { voter, mut log, mut network, mut member, _folder } = rig();
         member.ask(20 * ONE_SHARE as u64);
-        let voted = side_by_side(&mut network, &mut log, voter.screen(), |stages| {
-            let waiting = || stages.mailbox.lock().messages.len();
+        let voted = side_by_side(&mut network, &mut log, screens(&voter), |stages| {
+            let waiting = || stages.mailbox.lock().batch.messages.len();
             member.until(|_| waiting() > ONE_SHARE / 2);
             // Time for many more reads. If it is too little, the test only proves less.
             let then = Instant::now() + 200 * READ_EVERY;
@@ -310,6 +341,8 @@ mod tests {
         });
         let waiting = voted.unwrap();
         assert!(waiting < 2 * ONE_SHARE, "{waiting} messages");
-        assert_eq!(network.arrived(), waiting);
+        let mut put_back = Messages::new();
+        network.deliver(TS, &mut put_back);
+        assert_eq!(put_back.len(), waiting);
     }
 }

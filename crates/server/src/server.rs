@@ -16,11 +16,12 @@ use prometheus_client::metrics::counter::Counter;
 use crate::clock::Clock;
 use crate::disk::{Disk, links_of, longest_chain, unless_unwritable};
 use crate::disk_watch::DiskWatch;
+use crate::intake::Batch;
 use crate::load::Load;
 use crate::memory::warm_heap_aside;
 use crate::metrics::Metrics;
-use crate::network::{Messages, Network};
-use crate::pipeline::{Batch, LogStage, Stages, side_by_side};
+use crate::network::Network;
+use crate::pipeline::{LogStage, Stages, side_by_side};
 use crate::read_log::ReadLog;
 use crate::remains::Remains;
 use crate::seeding::SeedWatch;
@@ -35,14 +36,21 @@ const LONGEST_WAIT: Duration = Duration::from_millis(100);
 const LONGEST_TICK: Duration = Duration::from_millis(20);
 
 /// When the stages part, and when they join again.
-const PARTING: Threshold = Threshold { messages_per_s: 8_000.0, load: 0.75 };
-const JOINING: Threshold = Threshold { messages_per_s: 4_000.0, load: 0.9 };
+const PARTING: Threshold = Threshold { messages_per_s: 8_000.0, processors: 0.45 };
+const JOINING: Threshold = Threshold { messages_per_s: 4_000.0, processors: 0.35 };
 
-/// More messages than this are worth more threads, while the machine's [`Load`] is less than this.
+/// More messages than this are worth more threads, while the replica's own [`Load`] is more than this. What else the
+/// machine does is no reason to give them up, and where many replicas share one, few can use so much of it.
 struct Threshold {
     messages_per_s: f64,
-    load: f64,
+    processors: f64,
 }
+
+/// With fewer processors than stages, a replica keeps to one thread.
+const PROCESSORS_FOR_THREADS: usize = 3;
+
+/// So many lanes read members' messages faster than the voter can act on them.
+const MOST_LANES: usize = 4;
 
 /// While the stages run side by side, ticks are this far apart at so many messages a second, and closer
 /// in proportion at fewer. Each costs a sync, a signature, and a packet for each client that it answers.
@@ -81,12 +89,15 @@ pub fn run_with(
     if config.own_terms(me).exchange_key != config.key.exchange_key() {
         return Err(ServerError::OtherExchangeKey(me));
     }
+    let processors = std::thread::available_parallelism().map_or(1, usize::from);
+    let may_part = processors >= PROCESSORS_FOR_THREADS;
+    let lanes = if may_part { MOST_LANES.min(processors / 2) } else { 0 };
     // The port comes first, so that a clash is reported now and not after a long replay.
-    let wire = match wire {
-        Some(wire) => wire,
-        None => Box::new(Sockets::listen(&config, me)?),
+    let wires = match wire {
+        Some(wire) => vec![wire],
+        None => Sockets::listen(&config, me)?.divide(lanes)?,
     };
-    let mut network = Network::new(me, wire, intercept);
+    let mut network = Network::new(me, wires, intercept);
     let owner = Owner { consortium, replica: me };
     let (mut disk, mark) = (Disk::lock(&config.data_dir, owner)?, owner.mark(&config.key));
     disk.claim(&config, owner)?;
@@ -111,7 +122,7 @@ pub fn run_with(
     let mac_keys = Arc::new(MacKeys::new(config.charter.clone(), me, &config.key));
     let (stop, cadence) =
         (StopSignal::listen().map_err(ServerError::Signal)?, Cadence::new(LONGEST_TICK));
-    let (load, clock) = (Load::new(), Clock::default());
+    let (load, clock) = (may_part.then(Load::new), Clock::default());
     let mut server = Server {
         config,
         mac_keys,
@@ -163,7 +174,8 @@ struct Server {
     stop: StopSignal,
     pace: Box<dyn Pace>,
     cadence: Cadence,
-    load: Load,
+    /// `None` if it keeps to one thread.
+    load: Option<Load>,
     /// As the last life left it.
     clock: Clock,
 }
@@ -176,6 +188,8 @@ struct Life {
     phase: Option<Phase>,
     disk_watch: DiskWatch,
     remains: Remains,
+    /// The next tick's messages.
+    batch: Batch,
 }
 
 impl Life {
@@ -266,6 +280,7 @@ impl Server {
             phase: None,
             disk_watch: DiskWatch::new(Instant::now()),
             remains,
+            batch: Batch::default(),
         };
         Ok((life, LogStage { log, signer, syncs }))
     }
@@ -296,13 +311,8 @@ impl Server {
         network.govern(replica.charter(), now, replica.seats())?;
         self.metrics.iter_mut().for_each(|it| it.is_reachable = network.is_reachable());
         let governed = life.versions(now);
-        let next_round = self.cadence.next_round(began, network.arrived());
-        let mut messages = 0;
-        network.deliver(now, |from, message| {
-            messages += 1;
-            life.replica.receive(from, message);
-        });
-        self.pace.tick_began(Tick { now, messages, has_threads: false }, &life.replica);
+        network.deliver(now, &mut life.batch.messages);
+        let next_round = self.cadence.next_round(began, life.batch.messages.len());
         network.send(now, log.commit(self.step(life, now)?)?);
         self.tick_ended(began, life);
 
@@ -313,9 +323,9 @@ impl Server {
         let awaits_seed = self.seed_watch.iter().any(|it| it.is_waiting(life.replica.applied()));
         let is_ordinary = !life.replica.is_retired() && !awaits_seed && network.is_reachable();
         if self.wants_threads(PARTING, began) && is_ordinary {
-            let screen = life.replica.screen();
-            let left = side_by_side(network, log, screen, |it| self.vote(it, life, governed))?;
-            network.put_back(left);
+            let screens = network.lanes.iter().map(|_| life.replica.screen()).collect();
+            side_by_side(network, log, screens, |it| self.vote(it, life, governed))?;
+            network.put_back(mem::take(&mut life.batch).messages);
         } else {
             self.pace.rest_until(next_round, false);
         }
@@ -323,49 +333,40 @@ impl Server {
     }
 
     /// Ticks while other threads do the rest. It leaves to [`Self::round`] whatever is out of the
-    /// ordinary, such as a change from the versions of the charter that are `governed` by, and returns
-    /// the messages that it has not acted on.
+    /// ordinary, such as a change from the versions of the charter that are `governed` by, and with
+    /// it the batch that it has not acted on.
     fn vote(
         &mut self,
         stages: Stages,
         life: &mut Life,
         governed: [u32; 3],
-    ) -> Result<Messages, ServerError> {
-        let (mut batch, mut next_tick) = (Batch::default(), Instant::now());
+    ) -> Result<(), ServerError> {
+        let mut next_tick = Instant::now();
         loop {
             self.pace.rest_until(next_tick, true);
+            let fullness = (self.cadence.messages_per_s() / LONGEST_BEAT_FROM).min(1.0);
+            next_tick = Instant::now() + LONGEST_BEAT.mul_f64(fullness);
             // Before the clock is read, so that no message is judged by a time before it came.
-            stages.collect(&mut batch);
+            stages.collect(&mut life.batch, next_tick);
             let (began, now) = (Instant::now(), self.pace.time(life.clock.now()));
             if !self.wants_threads(JOINING, began)
                 || self.is_stopping()
                 || life.clock.stepped_back().is_some()
                 || life.versions(now) != governed
             {
-                return Ok(batch.messages);
+                return Ok(());
             }
-            let messages = batch.messages.len();
-            self.cadence.next_round(began, messages);
-            self.pace.tick_began(Tick { now, messages, has_threads: true }, &life.replica);
-            for (from, message) in batch.messages.drain(..) {
-                life.replica.receive(from, message);
-            }
-            life.replica.receive_screened(mem::take(&mut batch.screened));
+            self.cadence.next_round(began, life.batch.messages.len());
             if !stages.commit(self.step(life, now)?) {
-                return Ok(Messages::new());
+                return Ok(());
             }
             self.tick_ended(began, life);
-            let fullness = (self.cadence.messages_per_s() / LONGEST_BEAT_FROM).min(1.0);
-            next_tick = began + LONGEST_BEAT.mul_f64(fullness);
         }
     }
 
-    fn wants_threads(
-        &mut self,
-        Threshold { messages_per_s, load }: Threshold,
-        now: Instant,
-    ) -> bool {
-        let advice = self.cadence.messages_per_s() > messages_per_s && self.load.share(now) < load;
+    fn wants_threads(&mut self, least: Threshold, now: Instant) -> bool {
+        let advice = self.load.as_mut().is_some_and(|it| it.processors(now) > least.processors)
+            && self.cadence.messages_per_s() > least.messages_per_s;
         self.pace.wants_threads(advice)
     }
 
@@ -374,6 +375,10 @@ impl Server {
     }
 
     fn step(&mut self, life: &mut Life, now: Timestamp) -> Result<Effects, ServerError> {
+        let Batch { messages, screened } = &mut life.batch;
+        self.pace.tick_began(Tick { now, messages }, &life.replica);
+        messages.drain(..).for_each(|(from, message)| life.replica.receive(from, message));
+        life.replica.receive_screened(mem::take(screened));
         let effects = life.replica.step(now).map_err(ServerError::Store)?;
         life.clock.weigh_leap(life.replica.peers_time(), life.replica.closed_until());
         self.keep_charter(life.replica.charter())?;

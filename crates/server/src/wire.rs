@@ -1,7 +1,7 @@
 //! Where a replica's messages come from, and where they go.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use ledgerline_protocol::{Address, Charter, Message, ReplicaId, Timestamp};
 use ledgerline_transport::{Endpoint, Event, TransportError};
@@ -9,7 +9,7 @@ use ledgerline_transport::{Endpoint, Event, TransportError};
 use crate::Config;
 use crate::listening::Listening;
 
-/// A replica's sockets, or what a measurement puts in their place. [`Endpoint`] says what each method must do.
+/// One lane of a replica's sockets, or what a measurement puts in their place. [`Endpoint`] says what each method must do.
 pub trait Wire: Send {
     fn poll(&mut self, timeout: Duration, events: &mut Vec<Event>) -> Result<(), TransportError>;
 
@@ -28,6 +28,11 @@ pub trait Wire: Send {
         Ok(())
     }
 
+    /// Whether a poll has work that no socket will announce.
+    fn is_behind(&self) -> bool {
+        false
+    }
+
     /// Whether we listen where others dial us, as far as we can tell.
     fn is_reachable(&self) -> bool {
         true
@@ -44,6 +49,13 @@ impl Sockets {
         let mut endpoint = Endpoint::new(config.charter.clone(), &config.key)?;
         let listening = Listening::begin(&mut endpoint, config, me, SystemTime::now().into())?;
         Ok(Sockets { endpoint, listening })
+    }
+
+    /// The front, and then so many `lanes` for members.
+    pub fn divide(mut self, lanes: usize) -> Result<Vec<Box<dyn Wire>>, TransportError> {
+        let others = self.endpoint.divide(lanes)?;
+        let others = others.into_iter().map(|endpoint| Sockets { endpoint, listening: None });
+        Ok([self].into_iter().chain(others).map(|it| Box::new(it) as _).collect())
     }
 }
 
@@ -70,6 +82,10 @@ impl Wire for Sockets {
     ) -> Result<(), TransportError> {
         self.listening.iter_mut().for_each(|it| it.follow(&mut self.endpoint, chain, now));
         self.endpoint.govern(chain, now, seats, events)
+    }
+
+    fn is_behind(&self) -> bool {
+        self.endpoint.next_wake().is_some_and(|wake| wake <= Instant::now())
     }
 
     fn is_reachable(&self) -> bool {

@@ -1,4 +1,7 @@
 //! What others can make an endpoint hold or do, and for how long.
+//!
+//! A bound on all parties together holds for the sum of an endpoint's [lanes](crate::Endpoint::divide). Only a lane
+//! that is beyond its equal part gives way.
 
 use std::time::Duration;
 

@@ -2,6 +2,7 @@
 
 mod couriers;
 mod governing;
+mod lanes;
 mod lifecycle;
 mod reading;
 mod shedding;
@@ -34,8 +35,11 @@ use crate::staging::Staging;
 use crate::stream::READ_BYTES;
 use crate::tails::SentTails;
 use crate::{Credentials, Rejection, TransportError, socket};
+pub use lanes::lane_of;
+use lanes::{Gauge, Lanes};
 
 const LISTENER: Token = Token(0);
+const LANES: Token = Token(1);
 const SOCKETS_PER_POLL: usize = 1_024;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -66,6 +70,7 @@ pub struct Endpoint {
     poll: Poll,
     readiness: mio::Events,
     listener: Option<TcpListener>,
+    lanes: Lanes,
 
     connections: Slots<Connection>,
     handshakes: Handshakes,
@@ -102,24 +107,29 @@ pub struct Endpoint {
 
 impl Endpoint {
     pub fn new(charter: Arc<Charter>, key: &SecretKey) -> Result<Endpoint, TransportError> {
-        let notice = governing::notice_of(&charter);
         let seat = match charter.holder(&key.public()) {
             Some(Party::Replica(replica)) => Some(replica),
             _ => None,
         };
         let present = Roll::of(charter.shared_at(SystemTime::now().into()).clone());
+        let roll = Roll { chain: charter, ..present };
+        Endpoint::with(Credentials::claiming(key.public(), roll, key)?, seat, Lanes::new(1))
+    }
+
+    fn with(
+        credentials: Credentials,
+        seat: Option<ReplicaId>,
+        lanes: Lanes,
+    ) -> Result<Endpoint, TransportError> {
         Ok(Endpoint {
             seat,
-            notice,
-            credentials: Credentials::claiming(
-                key.public(),
-                Roll { chain: charter, ..present },
-                key,
-            )?,
+            notice: governing::notice_of(&credentials.roll.chain),
+            credentials,
             poll: Poll::new()?,
             readiness: mio::Events::with_capacity(SOCKETS_PER_POLL),
             listener: None,
-            connections: Slots::new(),
+            connections: Slots::new(lanes.own),
+            lanes,
             handshakes: Handshakes::default(),
             links: HashMap::default(),
             dials: Dials::new(Instant::now()),
@@ -163,7 +173,7 @@ impl Endpoint {
     /// A client shares its thread with its callers, and perhaps with many other clients. Handshakes
     /// are the dearest thing that it does, so one poll begins only one, and ends only one.
     fn is_client(&self) -> bool {
-        self.listener.is_none()
+        self.listener.is_none() && self.lanes.own == 0
     }
 
     /// Whether `party` is a replica of our own shard.
@@ -306,6 +316,7 @@ impl Endpoint {
         let own = self.next_wake().map(|wake| wake.saturating_duration_since(Instant::now()));
         self.offered += mem::take(&mut self.crowd_share);
         (self.round, self.spent) = (self.round + 1, 0);
+        self.lanes.show(Gauge::Spent, 0);
         self.arriving.clear();
         self.gather(timeout.into_iter().chain(own).min(), events)
     }
@@ -330,6 +341,7 @@ impl Endpoint {
         events.append(&mut self.events);
         mem::swap(events, &mut self.events);
         self.note_readiness();
+        self.take_arrivals();
         self.read_fairly();
         self.shed_excess();
         self.run_timers();
@@ -343,7 +355,7 @@ impl Endpoint {
     pub fn next_wake(&self) -> Option<Instant> {
         let saturated = self.readiness.iter().nth(SOCKETS_PER_POLL - 1).is_some();
         let is_behind = saturated || !self.readable.is_empty() || self.dials.has_wanted();
-        if is_behind || !self.events.is_empty() {
+        if is_behind || !self.events.is_empty() || self.lanes.has_arrivals() {
             return Some(Instant::now());
         }
         let timer = self.timers.first().map(|(due, _)| *due);

@@ -9,8 +9,13 @@ use slab::Slab;
 pub(crate) type ConnectionId = u64;
 
 /// The low bits of an id name its slot, and are far more than a process may open files for. The
-/// others count the connections that there have been.
+/// next name its lane, and the others count the connections that the lane has had.
 const SLOT_BITS: u32 = 22;
+pub(crate) const MOST_LANES: usize = 8;
+
+pub(crate) fn lane_of(id: ConnectionId) -> usize {
+    (id >> SLOT_BITS) as usize % MOST_LANES
+}
 
 fn slot_of(id: ConnectionId) -> usize {
     (id % (1 << SLOT_BITS)) as usize
@@ -18,17 +23,19 @@ fn slot_of(id: ConnectionId) -> usize {
 
 pub(crate) struct Slots<T> {
     slots: Slab<(ConnectionId, T)>,
+    lane: u64,
     inserted: u64,
 }
 
 impl<T> Slots<T> {
-    pub fn new() -> Slots<T> {
-        Slots { slots: Slab::new(), inserted: 0 }
+    pub fn new(lane: usize) -> Slots<T> {
+        Slots { slots: Slab::new(), lane: lane as u64, inserted: 0 }
     }
 
     /// The id that the next [`insert`](Self::insert) will give.
     pub fn next_id(&self) -> ConnectionId {
-        (self.inserted + 1) << SLOT_BITS | self.slots.vacant_key() as u64
+        ((self.inserted + 1) * MOST_LANES as u64 + self.lane) << SLOT_BITS
+            | self.slots.vacant_key() as u64
     }
 
     pub fn insert(&mut self, value: T) {
@@ -70,7 +77,7 @@ mod tests {
 
     #[test]
     fn an_old_id_does_not_reach_the_next_holder_of_its_slot() {
-        let mut slots = Slots::new();
+        let mut slots = Slots::new(3);
         let [first, second] = ["first", "second"].map(|name| {
             let id = slots.next_id();
             slots.insert(name);
@@ -81,6 +88,7 @@ mod tests {
         slots.insert("third");
 
         assert_eq!(slot_of(third), slot_of(first));
+        assert_eq!([first, second, third].map(lane_of), [3; 3]);
         assert!(0 < first && first < second && second < third);
         assert_eq!(slots.get(first), None);
         assert_eq!(slots.get_mut(first), None);

@@ -1,6 +1,5 @@
 //! Recording a replica. A thread of its own encodes and writes, so that the replica is hardly slowed.
 
-use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::ops::Range;
 use std::path::PathBuf;
@@ -82,27 +81,21 @@ fn run_on_beat(
 /// Sending one fails once the tape has ended, and the replica then goes on without it.
 enum Note {
     Started(Start),
-    Received(Address, Message),
     Said(Vec<Word>),
-    Ticked(Tick, Option<Usage>),
+    Ticked(Timestamp, Vec<(Address, Message)>, Option<Usage>),
 }
 
 fn write(me: ReplicaId, mut writer: Writer, notes: Receiver<Note>) -> io::Result<()> {
-    let (mut waiting, mut said, mut has_started) = (VecDeque::new(), Vec::new(), false);
+    let (mut said, mut has_started) = (Vec::new(), false);
     for note in notes {
         match note {
             Note::Started(_) if mem::replace(&mut has_started, true) => {
                 return Err(io::Error::other("the replica has started again"));
             }
             Note::Started(start) => writer.append(&start)?,
-            Note::Received(from, message) => waiting.push_back((from, message)),
             Note::Said(words) => said.extend(words),
-            Note::Ticked(Tick { now, messages, has_threads }, usage) => {
-                if !has_threads {
-                    // What the threads left behind has passed the intercept a second time.
-                    waiting.drain(..waiting.len() - messages);
-                }
-                let from_others = waiting.drain(..messages).filter(|(from, _)| *from != me.into());
+            Note::Ticked(now, messages, usage) => {
+                let from_others = messages.into_iter().filter(|(from, _)| *from != me.into());
                 let frames = from_others.map(|(from, message)| (from, encode(&message))).collect();
                 writer.append(&tape::Tick { now, frames, said: mem::take(&mut said), usage })?;
             }
@@ -111,7 +104,7 @@ fn write(me: ReplicaId, mut writer: Writer, notes: Receiver<Note>) -> io::Result
     Ok(())
 }
 
-/// Notes what the replica itself receives and sends, on the near side of another intercept.
+/// Notes what the replica itself sends, on the near side of another intercept.
 struct Tap {
     me: ReplicaId,
     inner: Box<dyn Intercept>,
@@ -120,9 +113,7 @@ struct Tap {
 
 impl Intercept for Tap {
     fn inbound(&mut self, now: Timestamp, from: Address, message: Message) -> Option<Message> {
-        let message = self.inner.inbound(now, from, message)?;
-        self.notes.iter().for_each(|it| _ = it.send(Note::Received(from, message.clone())));
-        Some(message)
+        self.inner.inbound(now, from, message)
     }
 
     fn outbound(
@@ -203,6 +194,7 @@ impl Pace for Recorder {
         if usage.is_some() {
             self.next_sample = tick.now + replica.charter().timing().epoch() / SAMPLES_IN_AN_EPOCH;
         }
-        _ = self.notes.send(Note::Ticked(tick, usage));
+        _ = self.notes.send(Note::Ticked(tick.now, tick.messages.to_vec(), usage));
+        meter::lap(RIG);
     }
 }

@@ -1,7 +1,7 @@
 //! What a tick asks its driver to do, in types that allow only one order: store, then send.
 //!
 //! A tick only says what is to be logged and signed. Encoding, MACs, Merkle paths and the signature
-//! come afterwards, for the whole batch, on whichever thread the driver likes.
+//! come afterwards, for the whole batch, on whichever threads the driver likes.
 
 use std::io;
 use std::sync::Arc;
@@ -9,7 +9,6 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 use foldhash::HashSet;
 use ledgerline_protocol::lists::BATCH_LEAVES;
-use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
     Ack, Address, Batch, Digest, Epoch, Header, MacKeys, Message, Peer, Reasons, ReplicaId, Reply,
     Round, Signed, SignedTree, Signer, Statement, Step, Viewpoint,
@@ -56,6 +55,26 @@ pub struct Durable {
     batch: Option<(Batch, OwnBatches)>,
     /// What we knew at the end of the tick, and the keys for the MACs of our acks.
     speaker: Option<(Viewpoint, Arc<MacKeys>)>,
+}
+
+/// What a tick sends, once it is durable and signed. Each statement has yet to get its path, and each ack its MACs.
+#[derive(Default)]
+#[must_use]
+pub struct Mail {
+    messages: Messages,
+    signed: Vec<Leaves>,
+}
+
+/// Some of the statements under one root.
+struct Leaves {
+    root: Arc<Root>,
+    statements: Vec<(Statement, Envelope)>,
+}
+
+struct Root {
+    tree: SignedTree,
+    viewpoint: Viewpoint,
+    mac_keys: Arc<MacKeys>,
 }
 
 fn from_peer(peer: Peer) -> Message {
@@ -206,28 +225,36 @@ impl Durable {
         self.count() == 0 && self.unsigned.is_empty()
     }
 
-    /// Signs all of the tick's statements under one root, or under two if a batch cannot hold them.
+    /// Signs, and makes all the messages.
     pub fn sign(self, signer: &Signer) -> Vec<(Address, Message)> {
-        let Durable { unsigned: mut messages, mut statements, batch, speaker } = self;
-        let Some((viewpoint, mac_keys)) = speaker else { return messages };
-        messages.reserve(statements.len() + REPLICAS);
+        self.into_mail(signer).into_messages()
+    }
+
+    /// Signs all of the tick's statements under one root, or under two if a batch cannot hold them.
+    pub fn into_mail(self, signer: &Signer) -> Mail {
+        let Durable { unsigned, mut statements, batch, speaker } = self;
+        let mut mail = Mail::from(unsigned);
+        let Some((viewpoint, mac_keys)) = speaker else { return mail };
+        let root = |tree| Arc::new(Root { tree, viewpoint, mac_keys: mac_keys.clone() });
         if let Some((batch, own)) = batch {
             let rest = statements.split_off(statements.len().min(BATCH_LEAVES));
             let other_leaves = leaves_beside(&batch, &statements);
             let signed = signer.sign_batch(Batch { viewpoint, other_leaves, ..batch });
             let message = from_peer(Peer::Batch(signed.batch().clone()));
-            messages
-                .extend(signer.replica().shard.replicas().map(|it| (it.into(), message.clone())));
-            deliver(statements, &signed, (&viewpoint, &mac_keys), &mut messages);
+            let shard = signer.replica().shard.replicas();
+            mail.messages.extend(shard.map(|it| (it.into(), message.clone())));
+            if !statements.is_empty() {
+                mail.signed.push(Leaves { root: root(SignedTree::clone(&signed)), statements });
+            }
             own.keep(signed);
             statements = rest;
         }
         if !statements.is_empty() {
             let digests = statements.iter().map(|(statement, _)| statement.digest()).collect();
-            let tree = signer.sign_digests(viewpoint, digests);
-            deliver(statements, &tree, (&viewpoint, &mac_keys), &mut messages);
+            let root = root(signer.sign_digests(viewpoint, digests));
+            mail.signed.push(Leaves { root, statements });
         }
-        messages
+        mail
     }
 }
 
@@ -247,26 +274,65 @@ fn leaves_beside(batch: &Batch, statements: &[(Statement, Envelope)]) -> Vec<Dig
         .collect()
 }
 
-fn deliver(
-    statements: Vec<(Statement, Envelope)>,
-    tree: &SignedTree,
-    (viewpoint, mac_keys): (&Viewpoint, &MacKeys),
-    messages: &mut Messages,
-) {
-    for (statement, envelope) in statements {
-        let signed = tree.signed(statement).expect("every statement is a leaf");
-        match envelope {
-            Envelope::Ack { to, header, round, reasons, is_held } => {
-                let macs = mac_keys.macs(&header, round, viewpoint);
-                messages.push((
-                    to,
-                    Reply::Ack(Box::new(Ack { signed, macs, reasons, is_held })).into(),
-                ));
+impl From<Messages> for Mail {
+    fn from(messages: Messages) -> Mail {
+        Mail { messages, signed: Vec::new() }
+    }
+}
+
+impl Mail {
+    pub fn is_empty(&self) -> bool {
+        self.messages.is_empty() && self.signed.is_empty()
+    }
+
+    /// Sorts it into so many piles, by the `pile_of` each recipient. What all peers are told goes on the first.
+    pub fn sort(self, piles: usize, pile_of: impl Fn(Address) -> usize) -> Vec<Mail> {
+        let messages = deal(self.messages, piles, |(to, _)| pile_of(*to));
+        let mut piles = Vec::from_iter(messages.into_iter().map(Mail::from));
+        for Leaves { root, statements } in self.signed {
+            let dealt = deal(statements, piles.len(), |(_, envelope)| match envelope {
+                Envelope::Ack { to, .. } | Envelope::Outcome { to } => pile_of(*to),
+                Envelope::Peers(_) => 0,
+            });
+            for (pile, statements) in piles.iter_mut().zip(dealt).filter(|(_, it)| !it.is_empty()) {
+                pile.signed.push(Leaves { root: root.clone(), statements });
             }
-            Envelope::Outcome { to } => {
-                messages.push((to, Reply::Outcome(Box::new(signed)).into()))
+        }
+        piles
+    }
+
+    pub fn into_messages(self) -> Vec<(Address, Message)> {
+        let Mail { mut messages, signed } = self;
+        signed.into_iter().for_each(|leaves| leaves.deliver(&mut messages));
+        messages
+    }
+}
+
+fn deal<T>(items: Vec<T>, piles: usize, pile_of: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
+    let mut sizes = vec![0; piles];
+    items.iter().for_each(|item| sizes[pile_of(item)] += 1);
+    let mut piles = Vec::from_iter(sizes.into_iter().map(Vec::with_capacity));
+    items.into_iter().for_each(|item| piles[pile_of(&item)].push(item));
+    piles
+}
+
+impl Leaves {
+    fn deliver(self, messages: &mut Messages) {
+        let Root { tree, viewpoint, mac_keys } = &*self.root;
+        messages.reserve(self.statements.len());
+        for (statement, envelope) in self.statements {
+            let signed = tree.signed(statement).expect("every statement is a leaf");
+            match envelope {
+                Envelope::Ack { to, header, round, reasons, is_held } => {
+                    let macs = mac_keys.macs(&header, round, viewpoint);
+                    let ack = Ack { signed, macs, reasons, is_held };
+                    messages.push((to, Reply::Ack(Box::new(ack)).into()));
+                }
+                Envelope::Outcome { to } => {
+                    messages.push((to, Reply::Outcome(Box::new(signed)).into()))
+                }
+                Envelope::Peers(telling) => telling(signed, messages),
             }
-            Envelope::Peers(telling) => telling(signed, messages),
         }
     }
 }

@@ -13,7 +13,7 @@ pub use disk::{
     BackgroundRead, Change, Fetch, Lane, Log, ROW_WORK_BYTES, Scanned, Snapshot, Space, Store,
     StoreError, Visit,
 };
-pub use effects::{Durable, Effects};
+pub use effects::{Durable, Effects, Mail};
 pub use events::{Event, Events};
 pub(crate) use own_batches::OwnBatches;
 pub(crate) use peers::{BySeat, Peers};

@@ -66,8 +66,8 @@ impl Endpoint {
 
     /// A replica tells whoever it has a connection with how long its chain is, once it is amended.
     pub(super) fn give_notice(&mut self, id: ConnectionId) {
-        if let (Some(version), Some(_), Some(connection)) =
-            (self.notice, &self.listener, self.connections.get_mut(id))
+        if let (Some(version), false, Some(connection)) =
+            (self.notice, self.is_client(), self.connections.get_mut(id))
         {
             let before = connection.outbox.waiting().len();
             connection.outbox.push(&Frame::Message(&Message::from(Reply::CharterVersion(version))));

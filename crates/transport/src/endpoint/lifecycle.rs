@@ -1,6 +1,6 @@
 //! How connections begin, open and end.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::mem;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -114,11 +114,16 @@ impl Endpoint {
             _ => self.credentials.answer()?.into(),
         };
         socket::tune(&socket)?;
-        let (id, interest) = (self.connections.next_id(), Interest::READABLE | Interest::WRITABLE);
-        self.poll.registry().register(&mut socket, Token(id as usize), interest)?;
+        let id = self.connections.next_id();
+        self.watch(id, &mut socket)?;
         self.connections.insert(Connection::new(Stream::new(socket, tls), remote, stage));
         self.handshakes.begin(id, (stage == Stage::Accepting).then(|| remote.ip()));
         Ok(())
+    }
+
+    pub(super) fn watch(&self, id: ConnectionId, socket: &mut TcpStream) -> io::Result<()> {
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        self.poll.registry().register(socket, Token(id as usize), interest)
     }
 
     /// Admits the party that has completed a handshake, and returns the connection's new stage.

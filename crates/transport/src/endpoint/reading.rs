@@ -4,6 +4,7 @@ use std::mem;
 
 use ledgerline_protocol::{Address, MemberId, Message, Party};
 
+use super::lanes::{Cost, Gauge};
 use super::{Endpoint, Event};
 use crate::Rejection;
 use crate::bounds::{
@@ -32,7 +33,10 @@ impl Endpoint {
     pub(super) fn read_fairly(&mut self) {
         let mut crowd_share = LEAST_SHARE_BYTES;
         self.take_turns(crowd_share);
-        while crowd_share < SHARE_BYTES && self.spent < POLL_BYTES && !self.readable.is_empty() {
+        while !self.lanes.exceeds(Gauge::Spent, self.spent, POLL_BYTES)
+            && crowd_share < SHARE_BYTES
+            && !self.readable.is_empty()
+        {
             crowd_share *= 2;
             self.take_turns(crowd_share);
         }
@@ -71,13 +75,16 @@ impl Endpoint {
                 _ => party,
             };
             let is_of_crowd = payer.is_some_and(|payer| !self.is_peer(payer));
-            if is_of_crowd && self.spent > LONG_POLL_BYTES && held_before > LEAST_SHARE_BYTES {
+            if is_of_crowd
+                && held_before > LEAST_SHARE_BYTES
+                && self.lanes.exceeds(Gauge::Spent, self.spent, LONG_POLL_BYTES)
+            {
                 return Ok(turn);
             }
             // A peer pays its debts from its own shares, or a crowd could hold up its votes behind the parts that it passes on.
             let (share, offered) = match is_of_crowd {
                 true => (crowd_share, self.offered),
-                false => (SHARE_BYTES, self.round as usize * SHARE_BYTES),
+                false => (SHARE_BYTES, self.offered_to_peers()),
             };
             let account = self.accounts.of(payer);
             if !account.may_read(self.round, share.saturating_sub(account.owed(offered))) {
@@ -106,17 +113,9 @@ impl Endpoint {
                 Some(_) => 0,
             };
             self.accounts.of(payer).charge(self.round, step + charge);
-            // The read that ends a handshake may hold far more, which its sender must pay for too.
-            if was_handshaking
-                && !connection.stream.is_handshaking()
-                && let Ok(sender) = self.credentials.identify(connection.stream.peer())
-            {
-                let offered = if self.is_peer(sender) { offered } else { self.offered };
-                let account = self.accounts.of(Some(sender));
-                account.charge(self.round, charge);
-                account.owe(offered, extra.of_the_crowd * FIELD_CHARGE_BYTES);
-            }
-            let connection = self.connections.get_mut(id).expect("it was there just now");
+            let greeter = (was_handshaking && !connection.stream.is_handshaking())
+                .then(|| self.credentials.identify(connection.stream.peer()).ok())
+                .flatten();
             let account = self.accounts.of(party);
             account.input_bytes = account.input_bytes + connection.inbox.held_bytes() - held_before;
             self.may_be_overfull |= account.is_heavy();
@@ -134,6 +133,15 @@ impl Endpoint {
                 };
             }
 
+            if let Some(sender) = greeter {
+                let cost = Cost { charge, debt: extra.of_the_crowd * FIELD_CHARGE_BYTES };
+                if let Some(lane) = self.lanes.elsewhere(sender) {
+                    read.inspect_err(|_| self.frames.clear())?;
+                    self.hand_over(id, lane, sender, cost);
+                    break;
+                }
+                self.charge_for_greeting(sender, cost);
+            }
             // What came before a fault still counts.
             self.take_frames(id).and(read)?;
             if overfull && !self.make_room(party) {
@@ -149,6 +157,18 @@ impl Endpoint {
         Ok(Turn::Finished)
     }
 
+    /// The read that ends a handshake may hold far more, which its `sender` must pay for too.
+    pub(super) fn charge_for_greeting(&mut self, sender: Party, Cost { charge, debt }: Cost) {
+        let offered = if self.is_peer(sender) { self.offered_to_peers() } else { self.offered };
+        let account = self.accounts.of(Some(sender));
+        account.charge(self.round, charge);
+        account.owe(offered, debt);
+    }
+
+    fn offered_to_peers(&self) -> usize {
+        self.round as usize * SHARE_BYTES
+    }
+
     /// Drops the tails that a `party` has sent, and says whether it is then within its bound.
     fn make_room(&mut self, party: Option<Party>) -> bool {
         let account = self.accounts.of(party);
@@ -159,7 +179,7 @@ impl Endpoint {
         account.input_bytes <= PARTY_INPUT_BYTES
     }
 
-    fn take_frames(&mut self, id: ConnectionId) -> Result<(), Fault> {
+    pub(super) fn take_frames(&mut self, id: ConnectionId) -> Result<(), Fault> {
         let mut frames = mem::take(&mut self.frames);
         let connection = &self.connections[id];
         let mut stage = connection.stage;

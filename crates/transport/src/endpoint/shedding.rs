@@ -3,6 +3,7 @@
 use std::mem;
 
 use super::Endpoint;
+use super::lanes::Gauge;
 use crate::Rejection;
 use crate::account::Account;
 use crate::bounds::{ENDPOINT_BYTES, FRAME_OVERDUE_AFTER, OWN_BYTES};
@@ -12,13 +13,23 @@ use crate::slots::ConnectionId;
 impl Endpoint {
     /// A client is exempt: what it holds is its own requests, and the answers to them.
     pub(super) fn shed_excess(&mut self) {
-        if !mem::take(&mut self.may_be_overfull) || self.is_client() {
+        // Other lanes go by what we have shown, and may have filled up since.
+        let was_heavy = self.lanes.shown(Gauge::Held) > 0;
+        if !(mem::take(&mut self.may_be_overfull) || was_heavy) || self.is_client() {
             return;
         }
-        while self.accounts.iter().map(Account::held_bytes).sum::<usize>() > ENDPOINT_BYTES
+        while self.lanes.exceeds(Gauge::Held, self.held_bytes(), ENDPOINT_BYTES)
             && let Some(id) = self.most_overdue().or_else(|| self.fullest_beyond_its_own())
         {
             self.close(id, Fault::Rejecting(Rejection::TooMuchUnderWay));
+        }
+    }
+
+    /// It counts as nothing while no account is heavy.
+    fn held_bytes(&self) -> usize {
+        match self.accounts.iter().any(Account::is_heavy) {
+            true => self.accounts.iter().map(Account::held_bytes).sum(),
+            false => 0,
         }
     }
 

@@ -71,6 +71,8 @@ pub fn prefixed(frame: &Frame<&Message>) -> Vec<u8> {
 /// An endpoint, and all that has happened to it.
 pub struct Node {
     pub endpoint: Endpoint,
+    /// Those that it has been divided into.
+    pub lanes: Vec<Endpoint>,
     pub events: Vec<Event>,
     /// With the address that replica 0 really has.
     pub terms: Terms,
@@ -79,7 +81,7 @@ pub struct Node {
 impl Node {
     pub fn new(terms: &Terms, key: &SecretKey) -> Node {
         let endpoint = Endpoint::new(Arc::new(Charter::new(terms.clone()).unwrap()), key).unwrap();
-        Node { endpoint, events: Vec::new(), terms: terms.clone() }
+        Node { endpoint, lanes: Vec::new(), events: Vec::new(), terms: terms.clone() }
     }
 
     /// Replica 0, listening. It cannot dial anyone.
@@ -107,6 +109,10 @@ impl Node {
     pub fn turn(&mut self) {
         self.endpoint.flush();
         self.endpoint.poll(Some(Duration::from_millis(1)), &mut self.events).unwrap();
+        for lane in &mut self.lanes {
+            lane.flush();
+            lane.poll(Some(Duration::ZERO), &mut self.events).unwrap();
+        }
     }
 
     pub fn saw(&self, event: Event) -> bool {

@@ -4,6 +4,7 @@ mod common;
 mod couriers;
 mod dialling;
 mod gathering;
+mod lanes;
 mod long_lists;
 mod loopback;
 mod records;

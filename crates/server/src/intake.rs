@@ -1,0 +1,198 @@
+//! The intake threads. Each has one [`Lane`], and does for it all that needs nothing of the replica's state.
+//!
+//! On the way in that is sockets, TLS, frames, decoding, hashing and the [`Screen`]. On the way out it is the paths and
+//! MACs of what the log has signed, encoding, TLS and sockets.
+
+use std::mem;
+use std::time::{Duration, Instant};
+
+use ledgerline_protocol::Timestamp;
+use ledgerline_replica::{Mail, Screen, Screened};
+use parking_lot::{Condvar, Mutex};
+
+use crate::clock::Clock;
+use crate::network::{self, Lane, Messages};
+use crate::{Intercept, ServerError};
+
+/// The least rest between two reads. A lane does not wait on its sockets, since it would be woken for each packet.
+pub(crate) const READ_EVERY: Duration = Duration::from_millis(1);
+
+/// The most piles of mail that wait for one lane. Beyond that the log waits, and so the voter does.
+pub(crate) const PILES: usize = 32;
+
+/// What has been read and screened since the voter last looked.
+#[derive(Default)]
+pub(crate) struct Batch {
+    pub messages: Messages,
+    pub screened: Screened,
+}
+
+/// From all the lanes to the voter.
+#[derive(Default)]
+pub(crate) struct Mailbox {
+    pub batch: Batch,
+    /// How often the voter has emptied it.
+    pub collections: u64,
+    /// When it means to do so next.
+    pub next_collection: Option<Instant>,
+}
+
+/// What a lane is to write.
+#[derive(Default)]
+struct Outgoing {
+    mail: Vec<Mail>,
+    /// What the intercept has given another lane for this one. Only a test's intercept does that.
+    intercepted: Messages,
+    is_closed: bool,
+}
+
+/// From the log to one lane.
+#[derive(Default)]
+struct Tray {
+    outgoing: Mutex<Outgoing>,
+    changed: Condvar,
+}
+
+impl Tray {
+    fn change(&self, change: impl FnOnce(&mut Outgoing)) {
+        change(&mut self.outgoing.lock());
+        self.changed.notify_all();
+    }
+
+    /// Waits until there is something to take, for the `rest` at most.
+    fn take(&self, rest: Duration) -> Outgoing {
+        let mut outgoing = self.outgoing.lock();
+        let is_idle =
+            |it: &mut Outgoing| it.mail.is_empty() && it.intercepted.is_empty() && !it.is_closed;
+        self.changed.wait_while_for(&mut outgoing, is_idle, rest);
+        self.changed.notify_all();
+        let empty = Outgoing { is_closed: outgoing.is_closed, ..Outgoing::default() };
+        mem::replace(&mut outgoing, empty)
+    }
+}
+
+/// One for each lane.
+pub(crate) struct Trays(Vec<Tray>);
+
+/// Closes all the trays when it is dropped, so that when one thread ends, in whatever way, the others do.
+pub(crate) struct Closer<'a>(pub &'a Trays);
+
+impl Drop for Closer<'_> {
+    fn drop(&mut self) {
+        self.0.0.iter().for_each(|tray| tray.change(|it| it.is_closed = true));
+    }
+}
+
+impl Trays {
+    pub fn new(lanes: usize) -> Trays {
+        Trays((0..lanes).map(|_| Tray::default()).collect())
+    }
+
+    /// Gives each lane its pile of `mail`, when it has room for one. Says no once the trays are closed.
+    #[must_use]
+    pub fn post(&self, mail: Mail) -> bool {
+        self.0.iter().zip(network::sort(mail, self.0.len())).all(|(tray, pile)| {
+            let mut outgoing = tray.outgoing.lock();
+            tray.changed.wait_while(&mut outgoing, |it| it.mail.len() >= PILES && !it.is_closed);
+            let is_open = !outgoing.is_closed;
+            if is_open && !pile.is_empty() {
+                outgoing.mail.push(pile);
+                drop(outgoing);
+                tray.changed.notify_all();
+            }
+            is_open
+        })
+    }
+
+    /// Writes what was passed to a lane after its thread had ended.
+    pub fn clear(self, lanes: &mut [Lane]) {
+        for (tray, lane) in self.0.into_iter().zip(lanes) {
+            lane.write(tray.outgoing.into_inner().intercepted);
+        }
+    }
+}
+
+/// One thread's work.
+pub(crate) struct Intake<'a, I> {
+    pub number: usize,
+    pub lane: &'a mut Lane,
+    pub screen: Screen,
+    pub intercept: &'a Mutex<I>,
+    pub mailbox: &'a Mutex<Mailbox>,
+    pub trays: &'a Trays,
+}
+
+impl<I: Intercept> Intake<'_, I> {
+    /// Until the trays are closed. It reads only when it has written all that it was given.
+    pub fn run(mut self) -> Result<(), ServerError> {
+        let (_closer, mut clock) = (Closer(self.trays), Clock::default());
+        let (mut read, mut rest, mut awaited_collection) = (Messages::new(), READ_EVERY, 0);
+        while self.write_all(rest, &mut clock) {
+            // A poll lasts until the voter has what it gave, so the mailbox holds no more than one poll's shares.
+            let was_collected = self.mailbox.lock().collections >= awaited_collection;
+            match was_collected {
+                true => self.lane.poll(Duration::ZERO)?,
+                false => self.lane.read_on()?,
+            }
+            self.lane.deliver(clock.now(), self.intercept, &mut read);
+            let screened = self.screen.check(read.iter().map(|(from, message)| (*from, message)));
+            let mut mailbox = self.mailbox.lock();
+            if !read.is_empty() {
+                awaited_collection = mailbox.collections + 1;
+                mailbox.batch.messages.append(&mut read);
+                mailbox.batch.screened.join(screened);
+            }
+            rest = self.rest_before(mailbox.next_collection);
+        }
+        Ok(())
+    }
+
+    /// Only the last read before a tick decides how fresh its batch is, and each read costs a call of the kernel for
+    /// each connection. So a lane rests for half of the time that is left. The front also keeps the intercept's time.
+    fn rest_before(&self, collection: Option<Instant>) -> Duration {
+        let left = collection.filter(|_| self.number > 0).map(|it| it - Instant::now());
+        READ_EVERY.max(left.unwrap_or_default() / 2)
+    }
+
+    /// Waits up to the `rest` for mail, and writes until there is no more. Says whether more may come.
+    fn write_all(&mut self, rest: Duration, clock: &mut Clock) -> bool {
+        let tray = &self.trays.0[self.number];
+        let mut outgoing = tray.take(rest);
+        loop {
+            let is_closed = outgoing.is_closed;
+            self.write(clock.now(), outgoing);
+            if is_closed || tray.outgoing.lock().mail.is_empty() {
+                return !is_closed;
+            }
+            outgoing = tray.take(Duration::ZERO);
+        }
+    }
+
+    /// All the piles share one write to each connection.
+    fn write(&mut self, now: Timestamp, Outgoing { mail, mut intercepted, .. }: Outgoing) {
+        let mut piles = mail.into_iter().map(Mail::into_messages);
+        let mut messages = piles.next().unwrap_or_default();
+        piles.for_each(|mut more| messages.append(&mut more));
+        if self.number == 0 || !messages.is_empty() {
+            messages = self.intercept.lock().outbound(now, messages);
+            self.pass_on_strays(&mut messages);
+        }
+        if !intercepted.is_empty() {
+            intercepted.append(&mut messages);
+            messages = intercepted;
+        }
+        self.lane.write(messages);
+    }
+
+    fn pass_on_strays(&self, messages: &mut Messages) {
+        let lanes = self.trays.0.len();
+        let strays = messages.extract_if(.., |(to, _)| network::lane_of(*to, lanes) != self.number);
+        let strays = Messages::from_iter(strays);
+        if !strays.is_empty() {
+            let piles = network::sort(strays.into(), lanes);
+            for (tray, pile) in self.trays.0.iter().zip(piles).filter(|(_, it)| !it.is_empty()) {
+                tray.change(|it| it.intercepted.extend(pile.into_messages()));
+            }
+        }
+    }
+}
