@@ -10,6 +10,9 @@
 //! Only step 2 needs the replica. A driver can run 3 and 4 on another thread, and there also have a
 //! [`Screen`] check the next batch of parts.
 //!
+//! After each step the driver must also [take](Replica::take_jobs) the [`Job`]s that it has begun, run them when and
+//! where it likes, and [give back](Replica::receive_done) each result before a later step.
+//!
 //! A driver may lend it a [`Stopwatch`]. A step that has run long then leaves the rest for the next.
 //!
 //! A [`Recovery`] makes a replica from what is on its disk.
@@ -53,9 +56,9 @@ mod vote;
 pub use admit::{Stopwatch, most_undecided};
 pub use context::{DISK_FORMAT, PREVIOUS_DISK_FORMAT, Screen, Screened};
 pub use io::{
-    BackgroundRead, Change, Durable, Effects, Event, Events, Fetch, Lane, Log, Mail,
-    ROW_WORK_BYTES, RowChange, Rows, Scanned, Snapshot, Space, Store, StoreError, Visit,
-    founding_record, is_hard_state,
+    Change, Done, Durable, Effects, Event, Events, Fetch, Job, Log, Mail, Plane, ROW_WORK_BYTES,
+    RowChange, Rows, Scanned, Snapshot, Space, Store, StoreError, Visit, founding_record,
+    is_hard_state,
 };
 pub use node::{Laps, Recovery, Replica};
 pub use read::Disclosure;

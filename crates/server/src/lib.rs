@@ -21,6 +21,7 @@ mod monitor;
 mod network;
 mod pace;
 mod pipeline;
+mod planes;
 pub mod process;
 mod read_log;
 mod remains;

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::task::Waker;
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::RELEASING;
@@ -105,6 +106,11 @@ impl<I: Intercept> Network<I> {
         let wake = if has_work { now } else { wake.min(self.intercept.get_mut().next_wake()) };
         front.poll(wake.since(now))?;
         others.iter_mut().try_for_each(|lane| lane.poll(Duration::ZERO))
+    }
+
+    /// Ends a [`wait`](Self::wait) from another thread.
+    pub fn waker(&self) -> Waker {
+        self.lanes[0].wire.waker()
     }
 
     /// Takes back `messages` that were delivered and not acted on, ahead of any others.

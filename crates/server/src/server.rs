@@ -3,6 +3,7 @@
 use std::mem;
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use ledgerline_protocol::{
@@ -22,6 +23,7 @@ use crate::memory::warm_heap_aside;
 use crate::metrics::Metrics;
 use crate::network::Network;
 use crate::pipeline::{LogStage, Stages, side_by_side};
+use crate::planes::Planes;
 use crate::read_log::ReadLog;
 use crate::remains::Remains;
 use crate::seeding::SeedWatch;
@@ -183,6 +185,7 @@ struct Server {
 /// What lasts from one start of the replica to the next.
 struct Life {
     replica: Replica<RocksStore>,
+    planes: Planes,
     clock: Clock,
     /// The phase that was last reported.
     phase: Option<Phase>,
@@ -233,7 +236,7 @@ impl Server {
     }
 
     fn serve(&mut self, network: &mut Network<impl Intercept>) -> Result<Ending, ServerError> {
-        let (mut life, mut log) = self.recover()?;
+        let (mut life, mut log) = self.recover(network.waker())?;
         self.log_reads(life.clock.now(), &mut life.replica);
         // So that its operator hears of a mistake before the split.
         self.seed_watch
@@ -261,7 +264,7 @@ impl Server {
         ending
     }
 
-    fn recover(&mut self) -> Result<(Life, LogStage), ServerError> {
+    fn recover(&mut self, waker: Waker) -> Result<(Life, LogStage), ServerError> {
         let verifier = Verifier::new(self.config.charter.clone(), rand::random());
         let store = self.disk.open_store(&self.config, self.mark)?;
         let mut recovery = Recovery::new(self.mac_keys.clone(), verifier, store, self.pace.seed());
@@ -276,6 +279,7 @@ impl Server {
             (self.metrics.as_ref().map(|it| it.syncs.clone()), self.clock.restarted());
         let life = Life {
             replica: self.pace.start(recovery, clock.now()),
+            planes: Planes::new(waker),
             clock,
             phase: None,
             disk_watch: DiskWatch::new(Instant::now()),
@@ -379,7 +383,9 @@ impl Server {
         self.pace.tick_began(Tick { now, messages }, &life.replica);
         messages.drain(..).for_each(|(from, message)| life.replica.receive(from, message));
         life.replica.receive_screened(mem::take(screened));
+        life.planes.deliver(|done| life.replica.receive_done(done));
         let effects = life.replica.step(now).map_err(ServerError::Store)?;
+        life.planes.start(life.replica.take_jobs());
         life.clock.weigh_leap(life.replica.peers_time(), life.replica.closed_until());
         self.keep_charter(life.replica.charter())?;
         self.log_reads(now, &mut life.replica);

@@ -1,6 +1,7 @@
 //! Where a replica's messages come from, and where they go.
 
 use std::sync::Arc;
+use std::task::Waker;
 use std::time::{Duration, Instant, SystemTime};
 
 use ledgerline_protocol::{Address, Charter, Message, ReplicaId, Timestamp};
@@ -14,6 +15,11 @@ pub trait Wire: Send {
     fn poll(&mut self, timeout: Duration, events: &mut Vec<Event>) -> Result<(), TransportError>;
 
     fn read_on(&mut self, events: &mut Vec<Event>) -> Result<(), TransportError>;
+
+    /// One whose polls never wait needs none.
+    fn waker(&self) -> Waker {
+        Waker::noop().clone()
+    }
 
     /// Sends and flushes. It is called between any two reads, once what the first gave has been handed on.
     fn send(&mut self, messages: &[(Address, Message)]);
@@ -66,6 +72,10 @@ impl Wire for Sockets {
 
     fn read_on(&mut self, events: &mut Vec<Event>) -> Result<(), TransportError> {
         Ok(self.endpoint.read_on(events)?)
+    }
+
+    fn waker(&self) -> Waker {
+        self.endpoint.waker()
     }
 
     fn send(&mut self, messages: &[(Address, Message)]) {

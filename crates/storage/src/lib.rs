@@ -9,6 +9,7 @@ mod directory;
 mod inventory;
 mod log;
 mod marks;
+mod pool;
 mod seeds;
 #[cfg(feature = "store")]
 mod store;
@@ -21,8 +22,9 @@ pub use backup::{Backup, BackupError, Transfer};
 pub use data_folder::{DataFolder, FolderError, Owner};
 pub use log::{Condition, VoteLog};
 pub use marks::Marking;
+pub use pool::Pool;
 pub use seeds::Seed;
 #[cfg(feature = "store")]
-pub use store::{DEFAULT_CACHE_BYTES, RocksStore};
+pub use store::{DEFAULT_CACHE_BYTES, MERGING_NICENESS, RocksStore};
 #[cfg(feature = "store")]
 pub use upgrade::{Progress, Upgrading};

@@ -16,7 +16,6 @@ mod key_filter;
 mod manifest;
 mod options;
 mod pause;
-mod readers;
 mod reclaiming;
 mod scanning;
 mod seeding;
@@ -36,21 +35,19 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use ledgerline_protocol::{Epoch, RowKey, ShardId};
-use ledgerline_replica::{
-    BackgroundRead, Change, Fetch, Lane, Scanned, Snapshot, Space, Store, StoreError, Visit,
-};
+use ledgerline_replica::{Change, Fetch, Scanned, Snapshot, Space, Store, StoreError, Visit};
 use rocksdb::{DB, ErrorKind, IteratorMode, ReadOptions};
 use rustix::io::Errno;
 
-use crate::{DataFolder, aside, directory};
+use crate::{DataFolder, Pool, aside, directory};
 use backlog::Backlog;
 use batch::{Batch, get_through, scan_through};
 use census::Census;
 use fetching::Fetching;
 use flusher::{Flusher, Occasion};
 use gaps::{Gaps, Survey};
+pub use options::MERGING_NICENESS;
 use pause::Pause;
-use readers::Readers;
 use space::Gauge;
 pub use upkeep::DEFAULT_CACHE_BYTES;
 use upkeep::Upkeep;
@@ -74,11 +71,6 @@ const SPACE_LIFE: Duration = Duration::from_millis(100);
 /// From a disk they mostly wait, so that is the depth of its queue. From memory they only compute.
 const COLD_READERS: (usize, usize) = (32, 4);
 const WARM_READERS: (usize, usize) = (3, 64);
-
-/// Threads for the background reads of each lane. A rebuilding peer keeps up to 16 pages waiting at a replica, and
-/// each waits for its documents one by one. From memory they would crowd out the vote, so they have a merge's priority.
-const READERS_FOR_PEERS: usize = 16;
-const READERS_FOR_OTHERS: usize = 6;
 
 /// RocksDB, what has yet to go into it, and the first thing that went wrong with it.
 struct Database {
@@ -253,11 +245,9 @@ pub struct RocksStore {
     /// With when it was measured.
     space: Cell<Option<(Instant, Space)>>,
     flusher: Flusher,
-    row_readers: Readers,
-    readers_for_peers: Readers,
-    readers_for_others: Readers,
+    row_readers: Pool,
     /// One thread, so that each survey knows the gaps that the last has found.
-    surveyor: Readers,
+    surveyor: Pool,
 }
 
 impl RocksStore {
@@ -362,11 +352,8 @@ impl RocksStore {
             reclaiming: Arc::default(),
             space: Cell::default(),
             flusher: Flusher::start(flush).map_err(failed)?,
-            row_readers: Readers::new("store-rows", COLD_READERS.0),
-            readers_for_peers: Readers::new("store-pages", READERS_FOR_PEERS)
-                .nicer_by(options::MERGING_NICENESS),
-            readers_for_others: Readers::new("store-reads", READERS_FOR_OTHERS),
-            surveyor: Readers::new("store-surveys", 1),
+            row_readers: Pool::new("store-rows", COLD_READERS.0),
+            surveyor: Pool::new("store-surveys", 1),
         };
         store.start_census()?;
         Ok(store)
@@ -441,14 +428,18 @@ impl RocksStore {
     }
 
     fn survey(&self, survey: Survey) {
-        let newest = || View::new(&self.database, self.database.backlog.batches());
-        let view = survey.at.map_or_else(newest, |epoch| self.pinned(epoch));
+        let view = self.view(survey.at);
         if self.database.gaps().begin(&survey, view.waiting.iter().map(|batch| &**batch)) {
             self.surveyor.run([move || {
                 let found = view.survey(&survey);
                 view.frozen.borrow_owner().gaps().finish(&survey, found);
             }]);
         }
+    }
+
+    fn view(&self, at: Option<Epoch>) -> Arc<View> {
+        let newest = || View::new(&self.database, self.database.backlog.batches());
+        at.map_or_else(newest, |epoch| self.pinned(epoch))
     }
 
     fn pinned(&self, at: Epoch) -> Arc<View> {
@@ -527,13 +518,8 @@ impl Store for RocksStore {
         })
     }
 
-    fn read_in_background(&self, at: Epoch, lane: Lane, read: BackgroundRead) {
-        let pinned = self.pinned(at);
-        let readers = match lane {
-            Lane::Peers => &self.readers_for_peers,
-            Lane::Others => &self.readers_for_others,
-        };
-        readers.run([move || read(&*pinned)]);
+    fn snapshot(&self, at: Option<Epoch>) -> Arc<dyn Snapshot> {
+        self.view(at)
     }
 
     fn write(&mut self, changes: Vec<Change>) {

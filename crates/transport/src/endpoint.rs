@@ -13,7 +13,8 @@ use std::io;
 use std::mem;
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, RawFd};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::task::{Wake, Waker};
 use std::time::{Duration, Instant, SystemTime};
 
 use foldhash::HashMap;
@@ -40,7 +41,17 @@ use lanes::{Gauge, Lanes};
 
 const LISTENER: Token = Token(0);
 const LANES: Token = Token(1);
+const BELL: Token = Token(usize::MAX);
 const SOCKETS_PER_POLL: usize = 1_024;
+
+struct Bell(mio::Waker);
+
+impl Wake for Bell {
+    /// If it fails, the poll still ends at its timeout.
+    fn wake(self: Arc<Self>) {
+        let _ = self.0.wake();
+    }
+}
 
 #[derive(Debug, PartialEq, Eq)]
 #[expect(clippy::large_enum_variant, reason = "nearly every event is a message")]
@@ -68,6 +79,8 @@ pub struct Endpoint {
     notice: Option<u32>,
     credentials: Credentials,
     poll: Poll,
+    /// Only an endpoint that is to be woken spends a descriptor on it.
+    bell: OnceLock<Waker>,
     readiness: mio::Events,
     listener: Option<TcpListener>,
     lanes: Lanes,
@@ -126,6 +139,7 @@ impl Endpoint {
             notice: governing::notice_of(&credentials.roll.chain),
             credentials,
             poll: Poll::new()?,
+            bell: OnceLock::new(),
             readiness: mio::Events::with_capacity(SOCKETS_PER_POLL),
             listener: None,
             connections: Slots::new(lanes.own),
@@ -321,6 +335,16 @@ impl Endpoint {
         self.gather(timeout.into_iter().chain(own).min(), events)
     }
 
+    /// Ends the present [`poll`](Self::poll), or else the next, from any thread. Without a descriptor to spare, it
+    /// does nothing, and polls end at their timeouts.
+    pub fn waker(&self) -> Waker {
+        let bell = || match mio::Waker::new(self.poll.registry(), BELL) {
+            Ok(bell) => Arc::new(Bell(bell)).into(),
+            Err(_) => Waker::noop().clone(),
+        };
+        self.bell.get_or_init(bell).clone()
+    }
+
     /// At a client, the replicas from which the last poll read some of a message, but not its end.
     pub fn arriving(&self) -> impl Iterator<Item = ReplicaId> {
         self.arriving.iter().copied()
@@ -370,7 +394,7 @@ impl Endpoint {
 
     fn note_readiness(&mut self) {
         let mut relieved = Vec::new();
-        for ready in &self.readiness {
+        for ready in self.readiness.iter().filter(|ready| ready.token() != BELL) {
             if ready.token() == LISTENER && !mem::replace(&mut self.accept_scheduled, true) {
                 self.timers.insert((Instant::now(), Timer::Accept));
             }

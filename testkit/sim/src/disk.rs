@@ -1,19 +1,19 @@
 //! A disk in memory that promises exactly what [`Log`] and [`Store`] promise, and no more.
 
-use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::{Bound, Range};
-use std::rc::Rc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::Duration;
 
 use ledgerline_protocol::{Epoch, ShardId, Timestamp};
 use ledgerline_replica::{
-    BackgroundRead, Change, Fetch, Lane, Log, ROW_WORK_BYTES, Scanned, Snapshot, Space, Store,
-    StoreError, Visit, is_hard_state,
+    Change, Fetch, Log, ROW_WORK_BYTES, Scanned, Snapshot, Space, Store, StoreError, Visit,
+    is_hard_state,
 };
 
-type Bytes = Rc<[u8]>;
+type Bytes = Arc<[u8]>;
 
 /// A log that ends with more hard states than this drops the oldest of them.
 const STATES_IN_A_ROW: usize = 16;
@@ -32,6 +32,9 @@ pub struct Hardware {
     /// How long the store takes over a background read. Unless that is no time, it also says that it is cold,
     /// and that it is behind with its writes for five times as long in every second.
     pub background_read: Duration,
+    /// The longest that the sealer takes over a job, and that a reader does.
+    pub sealing: Duration,
+    pub reading: Duration,
     /// What the stopwatch says that each message, vote and check takes.
     pub job: Duration,
     /// Whether simulated time passes for that, and for each vote and ack that is heard. A tick then sends nothing
@@ -47,6 +50,8 @@ impl Default for Hardware {
             flush_every: Duration::from_secs(2),
             segment_records: 1,
             background_read: Duration::ZERO,
+            sealing: Duration::ZERO,
+            reading: Duration::ZERO,
             job: Duration::ZERO,
             charges_for_work: false,
         }
@@ -165,10 +170,11 @@ struct Contents {
     newly_pinned: Vec<(Epoch, Moment)>,
     corrupt: Vec<Corruption>,
     error: Option<StoreError>,
-    background: BackgroundReads,
+    now: Timestamp,
+    background_read: Duration,
     /// The values that scans have loaded.
-    scanned_bytes: Cell<usize>,
-    passed_deletions: Cell<usize>,
+    scanned_bytes: Count,
+    passed_deletions: Count,
     /// What it says that its disk can still take, if there is a limit.
     space: Option<Space>,
     /// The seeds that this process has begun, and when each will be durable, unless it is.
@@ -176,17 +182,35 @@ struct Contents {
     seed_takes: Duration,
 }
 
-/// They belong to a process, so a copy of the disk has none.
+/// A number that a reader can add to.
 #[derive(Default)]
-struct BackgroundReads {
-    now: Timestamp,
-    each_takes: Duration,
-    waiting: VecDeque<(Timestamp, Moment, BackgroundRead)>,
+struct Count(AtomicUsize);
+
+impl Count {
+    fn add(&self, more: usize) {
+        self.0.fetch_add(more, Relaxed);
+    }
+
+    fn get(&self) -> usize {
+        self.0.load(Relaxed)
+    }
 }
 
-impl Clone for BackgroundReads {
-    fn clone(&self) -> BackgroundReads {
-        BackgroundReads::default()
+impl Clone for Count {
+    fn clone(&self) -> Count {
+        Count(self.get().into())
+    }
+}
+
+struct Kept(MemoryStore, Moment);
+
+impl Snapshot for Kept {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        Past(&self.0.contents(), self.1).get(key)
+    }
+
+    fn scan(&self, from: &[u8], before: &[u8], visit: &mut Visit<'_>) {
+        Past(&self.0.contents(), self.1).scan(from, before, visit);
     }
 }
 
@@ -205,11 +229,11 @@ impl Snapshot for Past<'_> {
             let rows = contents.rows.range::<[u8], _>(between(from, before));
             let mut rows = rows.filter_map(|(key, row)| {
                 let value = value_at(row, moment);
-                contents.passed_deletions.update(|count| count + usize::from(value.is_none()));
+                contents.passed_deletions.add(usize::from(value.is_none()));
                 Some((key, value?))
             });
             let _ = rows.try_for_each(|(key, value)| {
-                contents.scanned_bytes.update(|bytes| bytes + value.len());
+                contents.scanned_bytes.add(value.len());
                 visit(key, value)
             });
         }
@@ -232,13 +256,6 @@ impl Contents {
     fn moment(&self, at: Option<Epoch>) -> Moment {
         let Some(epoch) = at else { return self.written };
         *self.pins.get(&epoch).unwrap_or_else(|| panic!("epoch {epoch} is read but not pinned"))
-    }
-
-    fn run_due_reads(&mut self) {
-        let now = self.background.now;
-        while let Some((_, moment, read)) = self.background.waiting.pop_front_if(|it| it.0 <= now) {
-            read(&Past(self, moment));
-        }
     }
 
     fn is_corrupt_at(&self, moment: Moment, counts: impl Fn(&[u8]) -> bool) -> bool {
@@ -269,20 +286,27 @@ fn between<'a>(from: &'a [u8], before: &'a [u8]) -> (Bound<&'a [u8]>, Bound<&'a 
 
 /// A handle on a store. The replica holds one and the world another, to work the hardware.
 #[derive(Clone, Default)]
-pub struct MemoryStore(Rc<RefCell<Contents>>);
+pub struct MemoryStore(Arc<RwLock<Contents>>);
 
 impl MemoryStore {
-    /// A store of its own with the same contents.
-    pub(crate) fn duplicate(&self) -> MemoryStore {
-        MemoryStore(Rc::new(RefCell::new(self.0.borrow().clone())))
+    fn contents(&self) -> RwLockReadGuard<'_, Contents> {
+        self.0.try_read().expect("a world has one thread")
     }
 
-    /// Lets flushes begin and end, and background reads be done.
+    fn contents_mut(&self) -> RwLockWriteGuard<'_, Contents> {
+        self.0.try_write().expect("a world has one thread")
+    }
+
+    /// A store of its own with the same contents.
+    pub(crate) fn duplicate(&self) -> MemoryStore {
+        MemoryStore(Arc::new(RwLock::new(self.contents().clone())))
+    }
+
+    /// Lets flushes begin and end.
     pub(crate) fn pass_time(&self, now: Timestamp, hardware: &Hardware) {
-        let contents = &mut *self.0.borrow_mut();
-        (contents.background.now, contents.background.each_takes) = (now, hardware.background_read);
+        let contents = &mut *self.contents_mut();
+        (contents.now, contents.background_read) = (now, hardware.background_read);
         contents.seed_takes = hardware.flush;
-        contents.run_due_reads();
         if let Some((moment, _)) = contents.flushing.take_if(|(_, done)| *done <= now) {
             contents.flushed = moment;
         }
@@ -293,12 +317,12 @@ impl MemoryStore {
     }
 
     pub(crate) fn is_seeding(&self) -> bool {
-        self.0.borrow().seeding.values().any(Option::is_some)
+        self.contents().seeding.values().any(Option::is_some)
     }
 
     /// A seed that has just become durable. It holds as much as it may: all that was written until `now`.
     pub(crate) fn finish_seed(&self, now: Timestamp) -> Option<(ShardId, Epoch, MemoryStore)> {
-        let mut contents = self.0.borrow_mut();
+        let mut contents = self.contents_mut();
         let mut begun = contents.seeding.iter_mut();
         let (child, applied) =
             begun.find_map(|(seed, due)| due.take_if(|it| *it <= now).map(|_| *seed))?;
@@ -309,17 +333,17 @@ impl MemoryStore {
     }
 
     pub(crate) fn batches_written(&self) -> u64 {
-        self.0.borrow().written
+        self.contents().written
     }
 
     pub(crate) fn unflushed(&self) -> u64 {
-        let contents = self.0.borrow();
+        let contents = self.contents();
         contents.written - contents.flushed
     }
 
     /// Loses all but the first `kept` of the unflushed batches, and all that a process held.
     pub(crate) fn lose_power(&self, kept: u64) {
-        let contents = &mut *self.0.borrow_mut();
+        let contents = &mut *self.contents_mut();
         let Contents { mut rows, flushed, corrupt, error, .. } = std::mem::take(contents);
         let written = flushed + kept;
         rows.retain(|_, versions| {
@@ -331,7 +355,7 @@ impl MemoryStore {
     }
 
     pub(crate) fn leave_room(&self, free_bytes: u64, reserve_bytes: u64) {
-        let contents = &mut *self.0.borrow_mut();
+        let contents = &mut *self.contents_mut();
         let rows = contents.rows.iter();
         let sizes =
             rows.filter_map(|(key, row)| Some(key.len() + value_at(row, contents.written)?.len()));
@@ -340,16 +364,16 @@ impl MemoryStore {
     }
 
     pub(crate) fn make_room(&self) {
-        self.0.borrow_mut().space = None;
+        self.contents_mut().space = None;
     }
 
     pub(crate) fn spend(&self, left_bytes: u64) {
-        self.0.borrow_mut().space = Some(Space { free_bytes: 0, left_bytes, ..Space::ENDLESS });
+        self.contents_mut().space = Some(Space { free_bytes: 0, left_bytes, ..Space::ENDLESS });
     }
 
     /// Makes it fail its checksums.
     pub(crate) fn damage(&self) {
-        self.0.borrow_mut().error = Some(StoreError::Damaged("a block fails its checksum".into()));
+        self.contents_mut().error = Some(StoreError::Damaged("a block fails its checksum".into()));
     }
 
     /// Silently flips a bit at the end of the first row that is `eligible`, if there is one.
@@ -363,7 +387,7 @@ impl MemoryStore {
         eligible: impl Fn(&[u8]) -> bool,
         change: impl FnOnce(&mut Vec<u8>),
     ) -> bool {
-        let Contents { rows, corrupt, .. } = &mut *self.0.borrow_mut();
+        let Contents { rows, corrupt, .. } = &mut *self.contents_mut();
         let mut rows = rows.iter_mut().filter(|(key, _)| eligible(key));
         let row = rows.find_map(|(key, versions)| Some((key, versions.last_mut()?.1.as_mut()?)));
         let Some((key, value)) = row else { return false };
@@ -376,7 +400,7 @@ impl MemoryStore {
 
     /// Whether it holds a corrupt row that `counts`, or would after a crash.
     pub(crate) fn is_tainted(&self, counts: impl Fn(&[u8]) -> bool) -> bool {
-        let contents = self.0.borrow();
+        let contents = self.contents();
         (contents.flushed..=contents.written).any(|moment| contents.is_corrupt_at(moment, &counts))
     }
 
@@ -386,7 +410,7 @@ impl MemoryStore {
         &self,
         mut inspect: impl FnMut(Epoch, &mut dyn Iterator<Item = (&[u8], &[u8])>),
     ) {
-        let contents = &mut *self.0.borrow_mut();
+        let contents = &mut *self.contents_mut();
         for (epoch, moment) in std::mem::take(&mut contents.newly_pinned) {
             let rows = contents.rows.iter();
             let mut rows = rows.filter_map(|(key, row)| {
@@ -400,35 +424,35 @@ impl MemoryStore {
 
     /// The values that have been written over their like.
     pub(crate) fn repeated_bytes(&self) -> usize {
-        let contents = self.0.borrow();
+        let contents = self.contents();
         let pairs = contents.rows.values().flat_map(|versions| versions.windows(2));
         pairs.filter(|it| it[0].1 == it[1].1).filter_map(|it| Some(it[1].1.as_ref()?.len())).sum()
     }
 
     /// How much its scans have loaded, since the last loss of power.
     pub fn scanned_bytes(&self) -> usize {
-        self.0.borrow().scanned_bytes.get()
+        self.contents().scanned_bytes.get()
     }
 
     /// The deleted rows that have been passed by scans which count no work.
     pub fn passed_deletions(&self) -> usize {
-        self.0.borrow().passed_deletions.get()
+        self.contents().passed_deletions.get()
     }
 
     /// How many snapshots it is keeping.
     pub fn pins(&self) -> usize {
-        self.0.borrow().pins.len()
+        self.contents().pins.len()
     }
 }
 
 impl Store for MemoryStore {
     fn get(&self, at: Option<Epoch>, key: &[u8]) -> Option<Vec<u8>> {
-        let contents = self.0.borrow();
+        let contents = self.contents();
         Past(&contents, contents.moment(at)).get(key)
     }
 
     fn scan(&self, at: Option<Epoch>, from: &[u8], before: &[u8], visit: &mut Visit<'_>) {
-        let contents = self.0.borrow();
+        let contents = self.contents();
         Past(&contents, contents.moment(at)).scan(from, before, visit);
     }
 
@@ -440,12 +464,12 @@ impl Store for MemoryStore {
         most_bytes: usize,
         visit: &mut Visit<'_>,
     ) -> Scanned {
-        let (contents, mut scanned) = (self.0.borrow(), Scanned::default());
+        let (contents, mut scanned) = (self.contents(), Scanned::default());
         let rows = contents.rows.range::<[u8], _>(between(range.start, range.end));
         for (key, row) in rows.filter(|_| contents.error.is_none()) {
             let value = value_at(row, contents.moment(at));
             scanned.work_bytes += ROW_WORK_BYTES + value.map_or(0, <[u8]>::len);
-            contents.scanned_bytes.update(|bytes| bytes + value.map_or(0, <[u8]>::len));
+            contents.scanned_bytes.add(value.map_or(0, <[u8]>::len));
             scanned.is_cut_short = scanned.work_bytes > most_bytes;
             if scanned.is_cut_short || value.is_some_and(|value| visit(key, value).is_break()) {
                 break;
@@ -455,7 +479,7 @@ impl Store for MemoryStore {
     }
 
     fn is_cold(&self) -> bool {
-        !self.0.borrow().background.each_takes.is_zero()
+        !self.contents().background_read.is_zero()
     }
 
     /// The rows are as old as they may be.
@@ -468,15 +492,12 @@ impl Store for MemoryStore {
         Box::new(|| rows)
     }
 
-    fn read_in_background(&self, at: Epoch, _: Lane, read: BackgroundRead) {
-        let contents = &mut *self.0.borrow_mut();
-        let due = contents.background.now + contents.background.each_takes;
-        contents.background.waiting.push_back((due, contents.moment(Some(at)), read));
-        contents.run_due_reads();
+    fn snapshot(&self, at: Option<Epoch>) -> Arc<dyn Snapshot> {
+        Arc::new(Kept(self.clone(), self.contents().moment(at)))
     }
 
     fn write(&mut self, batch: Vec<Change>) {
-        let contents = &mut *self.0.borrow_mut();
+        let contents = &mut *self.contents_mut();
         if contents.error.is_none() {
             contents.written += 1;
             batch.into_iter().for_each(|change| contents.apply(change));
@@ -484,16 +505,16 @@ impl Store for MemoryStore {
     }
 
     fn is_behind(&self) -> bool {
-        let BackgroundReads { now, each_takes, .. } = self.0.borrow().background;
-        Duration::from_micros(now.0 % 1_000_000) < 5 * each_takes
+        let Contents { now, background_read, .. } = *self.contents();
+        Duration::from_micros(now.0 % 1_000_000) < 5 * background_read
     }
 
     fn space(&self) -> Space {
-        self.0.borrow().space.unwrap_or(Space::ENDLESS)
+        self.contents().space.unwrap_or(Space::ENDLESS)
     }
 
     fn pin(&mut self, epoch: Epoch) {
-        let contents = &mut *self.0.borrow_mut();
+        let contents = &mut *self.contents_mut();
         contents.pins.insert(epoch, contents.written);
         if contents.error.is_none() {
             contents.claims.retain(|(claimed, _)| *claimed < epoch);
@@ -503,27 +524,27 @@ impl Store for MemoryStore {
     }
 
     fn unpin(&mut self, epoch: Epoch) {
-        self.0.borrow_mut().pins.remove(&epoch);
+        self.contents_mut().pins.remove(&epoch);
     }
 
     fn flush(&mut self) {
-        self.0.borrow_mut().flush_due = Timestamp(0);
+        self.contents_mut().flush_due = Timestamp(0);
     }
 
     fn durable(&self) -> Option<Epoch> {
-        let contents = self.0.borrow();
+        let contents = self.contents();
         let mut claims = contents.claims.iter().rev();
         claims.find(|(_, moment)| *moment <= contents.flushed).map(|(epoch, _)| *epoch)
     }
 
     fn leave_seed(&mut self, child: ShardId, applied: Epoch) -> bool {
-        let contents = &mut *self.0.borrow_mut();
-        let due = contents.background.now + contents.seed_takes;
+        let contents = &mut *self.contents_mut();
+        let due = contents.now + contents.seed_takes;
         contents.seeding.entry((child, applied)).or_insert(Some(due)).is_none()
     }
 
     fn check(&self) -> Result<(), StoreError> {
-        self.0.borrow().error.clone().map_or(Ok(()), Err)
+        self.contents().error.clone().map_or(Ok(()), Err)
     }
 }
 

@@ -19,6 +19,7 @@
 mod auditor;
 mod dice;
 mod disk;
+mod jobs;
 mod network;
 mod node;
 pub mod planted;

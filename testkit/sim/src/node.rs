@@ -14,6 +14,7 @@ use ledgerline_replica::{Effects, Event, Log, Recovery, Replica, StoreError, fou
 use crate::auditor::Speaker;
 use crate::dice::Dice;
 use crate::disk::{MemoryLog, MemoryStore};
+use crate::jobs::Planes;
 use crate::setup::key_in;
 use crate::{Hardware, ms};
 
@@ -72,6 +73,7 @@ pub struct Process {
     pub seats: Arc<Charter>,
     /// The tick that is waiting for its log to be synced.
     syncing: Option<Effects>,
+    planes: Planes,
     idle_ticks: u32,
     /// How often its stopwatch has been read, which is once for each job and a few times for each tick.
     readings: Arc<AtomicU32>,
@@ -178,6 +180,7 @@ impl Node {
             told,
             inbox,
             syncing,
+            planes: Planes::new(seed),
             idle_ticks,
             readings,
         });
@@ -261,6 +264,7 @@ impl Node {
             };
             message.into_iter().for_each(|message| process.replica.receive(from, message));
         }
+        process.planes.take_due(now).for_each(|done| process.replica.receive_done(done));
         let mut effects = process.replica.step(process.told).inspect_err(|error| {
             self.failures += 1;
             assert!(self.failures < SPINNING_FAILURES, "{} fails at every start: {error}", self.id);
@@ -275,6 +279,7 @@ impl Node {
         } else {
             (Duration::ZERO, effects.take_immediate())
         };
+        process.planes.start(process.replica.take_jobs(), now, hardware);
         process.syncing = Some(effects);
         let sync = if dice.chance(0.5) { dice.up_to(hardware.sync) } else { ms(0) };
         self.wake = now + work + if self.syncs_slowly { sync.max(TICK) } else { sync };
@@ -306,7 +311,9 @@ impl Node {
         }
         self.wake = match (process.paused, process.inbox.is_empty() && process.syncing.is_none()) {
             (true, _) => Timestamp::NEVER,
-            (false, true) => self.clock.when(wanted.min(lying)).max(now + TICK),
+            (false, true) => {
+                self.clock.when(wanted.min(lying)).min(process.planes.next_due()).max(now + TICK)
+            }
             (false, false) => now + TICK,
         };
     }

@@ -1,18 +1,16 @@
 //! Reading that is too long for a tick: a page, or all of an old epoch's headers.
 //!
 //! Each party pays for its own, but hundreds of them within their quotas could still keep the
-//! replica from renewing its lease. So the store does it in the background, from a snapshot.
+//! replica from renewing its lease. So it is a job, which reads from a snapshot.
 
 use std::collections::BTreeMap;
-use std::sync::mpsc::{Receiver, Sender, channel};
-use std::time::Duration;
 
 use ledgerline_protocol::{
     Address, Epoch, Header, Key, Party, ReceiptsQuery, Refusal, SealedIds, Tag,
 };
 
 use super::Context;
-use crate::io::{Lane, Snapshot, Store};
+use crate::io::{Plane, Snapshot, Store, Ticket};
 use crate::state::Writers;
 use crate::state::page_format::Cut;
 
@@ -23,9 +21,6 @@ pub(crate) const PAGES_AT_ONCE: usize = 16;
 /// twice, and its scrub's.
 const READS_FOR_A_PEER: usize = 2 * PAGES_AT_ONCE + 1;
 const READS_FOR_ANYONE: usize = 4;
-
-/// How often to look for those that are done, if nothing else causes a tick.
-const POLL: Duration = Duration::from_millis(2);
 
 pub(crate) enum Finding {
     /// A page, with the number of the order for it.
@@ -57,22 +52,9 @@ pub(crate) struct Strays {
     pub next: Vec<u8>,
 }
 
-/// Who is to pay, and how many bytes of reading.
-type Bill = (Party, usize);
-
-pub(super) struct Background {
-    /// How many each party has yet to pay for. This bounds the channel.
-    unpaid: BTreeMap<Party, usize>,
-    sender: Sender<(Finding, Bill)>,
-    done: Receiver<(Finding, Bill)>,
-}
-
-impl Default for Background {
-    fn default() -> Background {
-        let (sender, done) = channel();
-        Background { unpaid: BTreeMap::new(), sender, done }
-    }
-}
+/// The reads that each party has yet to pay for. Each ends with its cost, in bytes of reading.
+#[derive(Default)]
+pub(super) struct Background(BTreeMap<Party, Vec<Ticket<(Finding, usize)>>>);
 
 impl<S: Store + ?Sized> Context<S> {
     /// `read` looks at the snapshot `at` an epoch, and says what that cost.
@@ -86,36 +68,32 @@ impl<S: Store + ?Sized> Context<S> {
             return Err(Refusal::NotReady);
         }
         let is_peer = matches!(payer, Party::Replica(it) if it.shard == self.me.shard);
-        let (lane, most) = if is_peer {
-            (Lane::Peers, READS_FOR_A_PEER)
+        let (plane, most) = if is_peer {
+            (Plane::PeerPages, READS_FOR_A_PEER)
         } else {
-            (Lane::Others, READS_FOR_ANYONE)
+            (Plane::Archive, READS_FOR_ANYONE)
         };
-        if self.background.unpaid.get(&payer) >= Some(&most) || !self.may_ask_for_work(payer) {
+        let unpaid = self.background.0.get(&payer).map_or(0, Vec::len);
+        if unpaid >= most || !self.may_ask_for_work(payer) {
             return Err(Refusal::Throttled);
         }
-        *self.background.unpaid.entry(payer).or_default() += 1;
-        let sender = self.background.sender.clone();
-        let run = move |snapshot: &dyn Snapshot| {
-            let (finding, work_bytes) = read(snapshot);
-            // If no one receives it, the replica has stopped.
-            let _ = sender.send((finding, (payer, work_bytes)));
-        };
-        self.ledger.store().read_in_background(at, lane, Box::new(run));
+        let snapshot = self.ledger.store().snapshot(Some(at));
+        let ticket = self.jobs.start(plane, move || read(&*snapshot));
+        self.background.0.entry(payer).or_default().push(ticket);
         Ok(())
     }
 
-    /// The next background read that is done, paid for. Every tick takes all that there are.
-    pub fn next_finding(&mut self) -> Option<Finding> {
-        if let Ok((finding, (payer, work_bytes))) = self.background.done.try_recv() {
-            *self.background.unpaid.entry(payer).or_default() -= 1;
+    /// The background reads that are done, paid for.
+    pub fn take_findings(&mut self) -> Vec<Finding> {
+        let mut done = Vec::new();
+        self.background.0.retain(|payer, reads| {
+            reads.retain_mut(|read| read.take().map(|it| done.push((*payer, it))).is_none());
+            !reads.is_empty()
+        });
+        let pay = |(payer, (finding, work_bytes))| {
             self.spend_work(payer, work_bytes);
-            return Some(finding);
-        }
-        self.background.unpaid.retain(|_, reads| *reads > 0);
-        if !self.background.unpaid.is_empty() {
-            self.wake_by(self.now + POLL);
-        }
-        None
+            finding
+        };
+        done.into_iter().map(pay).collect()
     }
 }

@@ -21,7 +21,7 @@ use ledgerline_protocol::{
 };
 
 use crate::admit::{Meter, Policy, Scheduler, Work};
-use crate::io::{Effects, Event, Events, Peers, Store, Timers};
+use crate::io::{Effects, Event, Events, Jobs, Peers, Store, Timers};
 use crate::safety::read_rules::Marks;
 use crate::safety::sign_gate::Gate;
 use crate::safety::watermark::{Standing, Timeline};
@@ -51,6 +51,7 @@ pub(crate) struct Context<S: ?Sized = dyn Store> {
     /// What the driver has already checked of the tick's messages.
     pub screened: Screened,
     pub effects: Effects,
+    pub jobs: Jobs,
     pub events: Events,
     pub timers: Timers,
     /// When some background task next wants a tick. Each sets it anew in every tick.
@@ -103,6 +104,7 @@ impl<S: Store> Context<S> {
             meter: Meter::default(),
             screened: Screened::default(),
             effects: Effects::default(),
+            jobs: Jobs::default(),
             events: Events::default(),
             timers: Timers::default(),
             wake: Timestamp::default(),

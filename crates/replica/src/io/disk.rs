@@ -2,6 +2,7 @@
 
 use std::io;
 use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
 
 use ledgerline_protocol::{Epoch, ShardId};
 
@@ -60,10 +61,8 @@ pub trait Store: 'static {
     /// row is the newest at some moment before the fetch ends. No more are begun once they fill the room.
     fn fetch(&self, keys: Vec<Vec<u8>>, room_bytes: usize) -> Fetch;
 
-    /// Runs a read soon, without holding up the caller, on the snapshot pinned `at` an epoch.
-    /// That must exist now, and may be unpinned meanwhile. The caller bounds how many wait.
-    /// None waits for one of the other lane.
-    fn read_in_background(&self, at: Epoch, lane: Lane, read: BackgroundRead);
+    /// The state pinned `at` an epoch, or else the present one, for a job. The pin must exist now, and may go meanwhile.
+    fn snapshot(&self, at: Option<Epoch>) -> Arc<dyn Snapshot>;
 
     /// Makes the changes atomically, and in order.
     fn write(&mut self, batch: Vec<Change>);
@@ -99,8 +98,8 @@ pub trait Store: 'static {
     fn check(&self) -> Result<(), StoreError>;
 }
 
-/// One pinned state of a [`Store`]. It reads, and fails, as the store does.
-pub trait Snapshot {
+/// One state of a [`Store`]. It reads, and fails, as the store does.
+pub trait Snapshot: Send + Sync {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>>;
 
     fn scan(&self, from: &[u8], before: &[u8], visit: &mut Visit<'_>);
@@ -138,16 +137,6 @@ pub const ROW_WORK_BYTES: usize = 128;
 
 /// Waits for a [`Store::fetch`] to end, and gives each row that it read with its key's place.
 pub type Fetch = Box<dyn FnOnce() -> Vec<(usize, Option<Vec<u8>>)> + Send>;
-
-/// Reading that is too long for a tick.
-pub type BackgroundRead = Box<dyn FnOnce(&dyn Snapshot) + Send>;
-
-/// Whose a background read is. A replica that is catching up must not wait for every member.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
-    Peers,
-    Others,
-}
 
 /// Takes a row's key and value, and says whether to go on.
 pub type Visit<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;

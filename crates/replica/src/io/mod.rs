@@ -3,6 +3,7 @@
 mod disk;
 mod effects;
 mod events;
+mod jobs;
 mod own_batches;
 mod peers;
 mod rows;
@@ -10,11 +11,12 @@ mod timers;
 mod wal_record;
 
 pub use disk::{
-    BackgroundRead, Change, Fetch, Lane, Log, ROW_WORK_BYTES, Scanned, Snapshot, Space, Store,
-    StoreError, Visit,
+    Change, Fetch, Log, ROW_WORK_BYTES, Scanned, Snapshot, Space, Store, StoreError, Visit,
 };
 pub use effects::{Durable, Effects, Mail};
 pub use events::{Event, Events};
+pub use jobs::{Done, Job, Plane};
+pub(crate) use jobs::{Jobs, Ticket};
 pub(crate) use own_batches::OwnBatches;
 pub(crate) use peers::{BySeat, Peers};
 pub use rows::{RowChange, Rows};

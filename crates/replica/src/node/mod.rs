@@ -14,7 +14,7 @@ use crate::admit::Scheduler;
 use crate::agree::{Agreement, equivocation};
 use crate::context::{Context, Finding, Screen, Screened};
 use crate::epoch::{self, Epochs};
-use crate::io::{Effects, Event, Events, Store, StoreError, WalRecord};
+use crate::io::{Done, Effects, Event, Events, Job, Store, StoreError, WalRecord};
 use crate::lifecycle::{Freezer, Lifecycle};
 use crate::read::{Disclosure, Prefetcher, Reads};
 use crate::resolve::{self, Resolver};
@@ -87,6 +87,17 @@ impl<S: Store> Replica<S> {
     /// Queues a message for the next [`step`](Self::step).
     pub fn receive(&mut self, from: Address, message: Message) {
         self.inbox.push((from, message));
+    }
+
+    /// Gives the next [`step`](Self::step) the result of a job. One from another start is ignored.
+    pub fn receive_done(&mut self, done: Done) {
+        done.deliver();
+        self.cx.wake_by(self.cx.now);
+    }
+
+    /// The jobs that have been begun since the last call.
+    pub fn take_jobs(&mut self) -> Vec<Job> {
+        self.cx.jobs.take()
     }
 
     /// Checks requests as this replica would, under the chain of charters that it has now.
@@ -211,7 +222,7 @@ impl<S: Store> Replica<S> {
 
     fn collect_findings(&mut self) {
         let Replica { cx, epochs, syncer, .. } = self;
-        while let Some(finding) = cx.next_finding() {
+        for finding in cx.take_findings() {
             match finding {
                 Finding::Page(order, cut) => syncer.deliver_page(cx, order, cut),
                 Finding::Receipts { from, tag, query, read } => {

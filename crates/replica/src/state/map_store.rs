@@ -2,14 +2,27 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use ledgerline_protocol::Epoch;
 
-use crate::io::{BackgroundRead, Change, Fetch, Lane, Scanned, Space, Store, StoreError, Visit};
+use crate::io::{Change, Fetch, Scanned, Snapshot, Space, Store, StoreError, Visit};
 
 /// It has only its newest state.
 #[derive(Default)]
 pub(crate) struct Map(pub BTreeMap<Vec<u8>, Vec<u8>>);
+
+struct Copied(Map);
+
+impl Snapshot for Copied {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.0.get(None, key)
+    }
+
+    fn scan(&self, from: &[u8], before: &[u8], visit: &mut Visit<'_>) {
+        self.0.scan(None, from, before, visit);
+    }
+}
 
 impl Store for Map {
     fn get(&self, _: Option<Epoch>, key: &[u8]) -> Option<Vec<u8>> {
@@ -72,7 +85,10 @@ impl Store for Map {
         Ok(())
     }
 
-    fn read_in_background(&self, _: Epoch, _: Lane, _: BackgroundRead) {}
+    fn snapshot(&self, _: Option<Epoch>) -> Arc<dyn Snapshot> {
+        Arc::new(Copied(Map(self.0.clone())))
+    }
+
     fn pin(&mut self, _: Epoch) {}
     fn unpin(&mut self, _: Epoch) {}
     fn flush(&mut self) {}

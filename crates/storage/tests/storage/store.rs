@@ -2,11 +2,10 @@
 
 use std::fs;
 use std::ops::{ControlFlow, Range};
-use std::sync::{Arc, RwLock, mpsc};
 use std::time::Duration;
 
 use ledgerline_protocol::Epoch;
-use ledgerline_replica::{Change, Lane, Snapshot, Store, StoreError};
+use ledgerline_replica::{Change, Store, StoreError};
 use ledgerline_storage::RocksStore;
 use proptest::prelude::*;
 use rand::rngs::StdRng;
@@ -387,41 +386,21 @@ fn rows_that_are_fetched_together_all_come_back_unless_they_outgrow_their_room()
 }
 
 #[test]
-fn a_background_read_holds_no_one_up_and_keeps_its_snapshot() {
+fn a_snapshot_outlasts_its_pin_and_later_writes() {
     let directory = TempDir::new().unwrap();
     let mut store = RocksStore::open(&directory, row_key()).unwrap();
     store.write(vec![put("a", "then")]);
     store.pin(Epoch(1));
-    let ((go, may_go), (found, finding)) = (mpsc::channel(), mpsc::channel());
-    let read = move |snapshot: &dyn Snapshot| {
-        may_go.recv_timeout(Duration::from_secs(60)).unwrap();
-        found.send(snapshot.get(b"a")).unwrap();
-    };
-    store.read_in_background(Epoch(1), Lane::Others, Box::new(read));
+    store.write(vec![put("a", "later")]);
+    let snapshots = [Some(Epoch(1)), None].map(|at| store.snapshot(at));
 
     store.unpin(Epoch(1));
     store.write(vec![put("a", "now")]);
     make_durable(&mut store, 2);
-    go.send(()).unwrap();
-    assert_eq!(finding.recv(), Ok(Some("then".into())));
+    let found = std::thread::spawn(|| snapshots.map(|it| it.get(b"a"))).join().unwrap();
+    assert_eq!(found, [Some("then".into()), Some("later".into())]);
     drop(store);
-    RocksStore::open(&directory, row_key()).expect("the read has let go of it");
-}
-
-#[test]
-fn a_peers_page_does_not_wait_for_what_members_have_asked() {
-    let directory = TempDir::new().unwrap();
-    let mut store = RocksStore::open(&directory, row_key()).unwrap();
-    store.pin(Epoch(1));
-    let (gate, (done, is_done)) = (Arc::new(RwLock::new(())), mpsc::channel());
-    let shut = gate.write().unwrap();
-    for gate in std::iter::repeat_n(gate.clone(), 4 * 340) {
-        store.read_in_background(Epoch(1), Lane::Others, Box::new(move |_| drop(gate.read())));
-    }
-    store.read_in_background(Epoch(1), Lane::Peers, Box::new(move |_| _ = done.send(())));
-    let waited = is_done.recv_timeout(Duration::from_secs(60));
-    drop(shut);
-    assert_eq!(waited, Ok(()));
+    RocksStore::open(&directory, row_key()).expect("the snapshots have let go of it");
 }
 
 fn change() -> impl Strategy<Value = Change> {

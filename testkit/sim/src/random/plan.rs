@@ -170,6 +170,8 @@ fn hardware(dice: &mut Dice, seed: u64) -> Hardware {
         flush_every: ms(dice.pick(&[100, 1_000, 10_000])),
         segment_records: dice.pick(&[1, 1, 16]),
         background_read: ms([0, 0, 3, 30][(seed % 4) as usize]),
+        sealing: ms([0, 1, 10, 60, 300][(seed % 5) as usize]),
+        reading: ms([0, 1, 10][(seed % 3) as usize]),
     }
 }
 

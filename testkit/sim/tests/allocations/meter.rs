@@ -3,12 +3,11 @@
 use std::alloc::System;
 use std::cell::RefCell;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ledgerline_protocol::Epoch;
-use ledgerline_replica::{
-    BackgroundRead, Change, Fetch, Lane, Scanned, Space, Store, StoreError, Visit,
-};
+use ledgerline_replica::{Change, Fetch, Scanned, Snapshot, Space, Store, StoreError, Visit};
 use ledgerline_sim::MemoryStore;
 // It takes the place of the system's allocator, as in a server.
 use mimalloc as _;
@@ -21,6 +20,8 @@ static ALLOCATOR: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
 pub enum Stage {
     Decode,
     Step,
+    /// Those that a step has begun: the scrub's pages, for one.
+    Jobs,
     Log,
     Sign,
     /// The simulator's, which says nothing of the real one.
@@ -88,7 +89,7 @@ impl Store for MeteredStore {
         scan_within(at: Option<Epoch>, range: Range<&[u8]>, most: usize, visit: &mut Visit<'_>) -> Scanned;
         is_cold() -> bool;
         fetch(keys: Vec<Vec<u8>>, room_bytes: usize) -> Fetch;
-        read_in_background(at: Epoch, lane: Lane, read: BackgroundRead);
+        snapshot(at: Option<Epoch>) -> Arc<dyn Snapshot>;
         is_behind() -> bool;
         space() -> Space;
         durable() -> Option<Epoch>;

@@ -64,6 +64,10 @@ impl Node {
         });
         self.inbox.clear();
         let effects = charge(Stage::Step, || self.replica.step(now).unwrap());
+        for job in self.replica.take_jobs() {
+            let done = charge(Stage::Jobs, || job.run());
+            done.into_iter().for_each(|done| self.replica.receive_done(done));
+        }
         let durable = charge(Stage::Log, || effects.persist(&mut NoLog).unwrap());
         charge(Stage::Sign, || durable.sign(&self.signer))
     }

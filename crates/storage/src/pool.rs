@@ -1,4 +1,4 @@
-//! Threads that wait for the disk so that the tick need not. None is started until it is needed.
+//! Threads that wait for the disk, or work, so that the tick need not. None is started until it is needed.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
@@ -39,20 +39,21 @@ impl Shared {
     }
 }
 
-pub struct Readers {
+/// So many threads at most, which begin jobs in the order that those came.
+pub struct Pool {
     name: &'static str,
     most: usize,
     niceness: i32,
     shared: Arc<Shared>,
 }
 
-impl Readers {
-    pub fn new(name: &'static str, most: usize) -> Readers {
-        Readers { name, most, niceness: 0, shared: Arc::default() }
+impl Pool {
+    pub fn new(name: &'static str, most: usize) -> Pool {
+        Pool { name, most, niceness: 0, shared: Arc::default() }
     }
 
     /// Has its threads give way to the others of the process, where the system allows that.
-    pub fn nicer_by(mut self, niceness: i32) -> Readers {
+    pub fn nicer_by(mut self, niceness: i32) -> Pool {
         self.niceness = niceness;
         self
     }
@@ -76,7 +77,7 @@ impl Readers {
     }
 }
 
-impl Drop for Readers {
+impl Drop for Pool {
     /// Waits for the jobs that have begun, so that the store is closed and can be opened again.
     fn drop(&mut self) {
         let State { threads, .. } = {
