@@ -37,17 +37,6 @@ const LONGEST_WAIT: Duration = Duration::from_millis(100);
 /// How far apart ticks get when the machine is short of processors.
 const LONGEST_TICK: Duration = Duration::from_millis(20);
 
-/// When the stages part, and when they join again.
-const PARTING: Threshold = Threshold { messages_per_s: 8_000.0, processors: 0.45 };
-const JOINING: Threshold = Threshold { messages_per_s: 4_000.0, processors: 0.35 };
-
-/// More messages than this are worth more threads, while the replica's own [`Load`] is more than this. What else the
-/// machine does is no reason to give them up, and where many replicas share one, few can use so much of it.
-struct Threshold {
-    messages_per_s: f64,
-    processors: f64,
-}
-
 /// With fewer processors than stages, a replica keeps to one thread.
 const PROCESSORS_FOR_THREADS: usize = 3;
 
@@ -326,7 +315,7 @@ impl Server {
         }
         let awaits_seed = self.seed_watch.iter().any(|it| it.is_waiting(life.replica.applied()));
         let is_ordinary = !life.replica.is_retired() && !awaits_seed && network.is_reachable();
-        if self.wants_threads(PARTING, began) && is_ordinary {
+        if self.wants_threads(began) && is_ordinary {
             let screens = network.lanes.iter().map(|_| life.replica.screen()).collect();
             side_by_side(network, log, screens, |it| self.vote(it, life, governed))?;
             network.put_back(mem::take(&mut life.batch).messages);
@@ -353,7 +342,7 @@ impl Server {
             // Before the clock is read, so that no message is judged by a time before it came.
             stages.collect(&mut life.batch, next_tick);
             let (began, now) = (Instant::now(), self.pace.time(life.clock.now()));
-            if !self.wants_threads(JOINING, began)
+            if !self.wants_threads(began)
                 || self.is_stopping()
                 || life.clock.stepped_back().is_some()
                 || life.versions(now) != governed
@@ -368,9 +357,9 @@ impl Server {
         }
     }
 
-    fn wants_threads(&mut self, least: Threshold, now: Instant) -> bool {
-        let advice = self.load.as_mut().is_some_and(|it| it.processors(now) > least.processors)
-            && self.cadence.messages_per_s() > least.messages_per_s;
+    fn wants_threads(&mut self, now: Instant) -> bool {
+        let messages_per_s = self.cadence.messages_per_s();
+        let advice = self.load.as_mut().is_some_and(|load| load.is_busy(now, messages_per_s));
         self.pace.wants_threads(advice)
     }
 
