@@ -99,3 +99,9 @@ pub const DEAD_AFTER: Duration = Duration::from_secs(5);
 /// How long a connection may be silent before it is probed. That leaves time for three probes, so an idle
 /// one is found dead after [`DEAD_AFTER`] too.
 pub const PROBE_AFTER: Duration = Duration::from_secs(2);
+
+/// The same for a replica's probes of a member. Its client probes for itself, so ours only free the places of dead ones.
+pub const MEMBER_PROBE_AFTER: Duration = Duration::from_secs(600);
+
+/// Once a member has more connections than this, its places are scarce, and all are probed after [`PROBE_AFTER`].
+pub const SELDOM_PROBED_CONNECTIONS: usize = MEMBER_CONNECTIONS / 2;

@@ -32,8 +32,13 @@ pub(crate) fn tune(socket: &TcpStream) -> io::Result<()> {
     // Messages are coalesced before they are written, so the kernel has nothing to wait for.
     socket.set_nodelay(true)?;
     sockopt::set_socket_keepalive(socket, true)?;
-    sockopt::set_tcp_keepidle(socket, PROBE_AFTER)?;
+    probe_after(socket, PROBE_AFTER)?;
     sockopt::set_tcp_keepintvl(socket, PROBE_EVERY)?;
     sockopt::set_tcp_user_timeout(socket, DEAD_AFTER.as_millis() as u32)?;
     Ok(())
+}
+
+/// One that has been silent for that long already is probed at once.
+pub(crate) fn probe_after(socket: &TcpStream, silence: Duration) -> io::Result<()> {
+    Ok(sockopt::set_tcp_keepidle(socket, silence)?)
 }

@@ -10,7 +10,10 @@ use mio::net::TcpStream;
 use mio::{Interest, Token};
 
 use super::{Endpoint, Event, Timer};
-use crate::bounds::{MEMBER_CONNECTIONS, REPLICA_CONNECTIONS};
+use crate::bounds::{
+    MEMBER_CONNECTIONS, MEMBER_PROBE_AFTER, PROBE_AFTER, REPLICA_CONNECTIONS,
+    SELDOM_PROBED_CONNECTIONS,
+};
 use crate::connection::{Connection, Stage};
 use crate::fault::Fault;
 use crate::frame::Frame;
@@ -157,12 +160,27 @@ impl Endpoint {
         self.accounts.of(None).input_bytes -= held_bytes;
         self.handshakes.end(id);
 
+        if let Party::Member(_) = party {
+            self.space_probes(party)?;
+        }
         self.give_notice(id);
         self.write(id);
         if let Some(oldest) = displaced {
             self.close(oldest, Fault::Displaced);
         }
         Ok(Stage::Open(party))
+    }
+
+    /// Follows the opening of a `member`'s connection.
+    fn space_probes(&mut self, member: Party) -> io::Result<()> {
+        let open = &self.accounts.of(Some(member)).connections;
+        let (changed, silence) = match open.len() > SELDOM_PROBED_CONNECTIONS {
+            true => (&open[..], PROBE_AFTER),
+            false => (&open[open.len() - 1..], MEMBER_PROBE_AFTER),
+        };
+        changed
+            .iter()
+            .try_for_each(|id| socket::probe_after(&self.connections[*id].stream.socket, silence))
     }
 
     pub(super) fn close(&mut self, id: ConnectionId, fault: Fault) {

@@ -2,12 +2,14 @@
 
 #![cfg(target_os = "linux")]
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::time::{Duration, Instant};
 
 use ledgerline_protocol::Address;
 use ledgerline_transport::Event;
-use ledgerline_transport::bounds::{DEAD_AFTER, REPLICA_CONNECTIONS};
+use ledgerline_transport::bounds::{
+    DEAD_AFTER, MEMBER_CONNECTIONS, REPLICA_CONNECTIONS, SELDOM_PROBED_CONNECTIONS,
+};
 use socket2::{SockFilter, SockRef};
 
 use crate::common::*;
@@ -87,4 +89,41 @@ fn the_death_of_an_old_connection_leaves_the_newest_in_use() {
     let streams = [0, 1].map(|tag| connect(&mut server, tag));
     forget(&streams[0]);
     assert!(!is_found_down(&mut server, DEAD_AFTER * 3 / 2, |_| ()));
+}
+
+/// So many connections of member 0, which are idle and have nothing unacknowledged.
+fn idle_connections(server: &mut Node, count: usize) -> Vec<Stream> {
+    let connect = |tag| {
+        let mut stream = server.raw_member(0);
+        // Its welcome has come before this is written, which acknowledges it.
+        server.serve(|| stream.read(&mut [0; 64]).unwrap());
+        stream.write_all(&framed(&health(tag))).unwrap();
+        run(&mut [server], |nodes| nodes[0].sender_of(&health(tag)).is_some());
+        stream
+    };
+    (0..count as u64).map(connect).collect()
+}
+
+#[test]
+fn a_members_idle_connection_is_not_probed_while_it_has_few() {
+    let mut server = Node::server();
+    let mut stream = idle_connections(&mut server, 1).remove(0);
+    forget(&stream);
+    server.serve(|| std::thread::sleep(DEAD_AFTER * 3 / 2));
+    SockRef::from(&stream.sock).detach_filter().unwrap();
+    stream.write_all(&framed(&health(1))).unwrap();
+    run(&mut [&mut server], |nodes| nodes[0].sender_of(&health(1)).is_some());
+}
+
+/// As when its host has lost power. The patience of this test is a tenth of the time until a rare probe.
+#[test]
+fn a_members_dead_connections_do_not_keep_out_its_new_ones() {
+    let mut server = Node::server();
+    let dead = idle_connections(&mut server, SELDOM_PROBED_CONNECTIONS);
+    dead.iter().for_each(forget);
+    let mut all = Vec::from_iter((0..MEMBER_CONNECTIONS).map(|_| server.member(0)));
+    let mut nodes = Vec::from_iter(all.iter_mut().chain([&mut server]));
+    run(&mut nodes, |nodes| {
+        nodes[..MEMBER_CONNECTIONS].iter().all(|it| it.saw(Event::Up(replica(0))))
+    });
 }
