@@ -18,6 +18,7 @@ mod feed;
 mod folder_mark;
 pub mod format6;
 mod freeze;
+mod good_roots;
 mod hash;
 mod identity;
 mod key;

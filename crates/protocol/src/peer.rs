@@ -8,7 +8,7 @@ use crate::encoding::at_most;
 use crate::lists::{HANDED_ENTRIES, LISTED_HEADERS, PAGE_KEYS, PAGE_ROWS};
 use crate::{
     Batch, Certificate, Digest, Entries, Epoch, HandOver, Hasher, Header, Key, Lack, Part, Seal,
-    Signed, Stamp, StartNumber, Tag, Timestamp, Verdict, Welcome,
+    Signatures, Signed, Stamp, StartNumber, Tag, Timestamp, Verdict, Welcome,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -99,6 +99,15 @@ pub enum Peer {
 pub enum Show {
     Certificate(Certificate),
     Verdict(Verdict),
+}
+
+impl Show {
+    pub fn signatures(&self) -> &Signatures {
+        match self {
+            Show::Certificate(certificate) => &certificate.votes,
+            Show::Verdict(verdict) => &verdict.acks,
+        }
+    }
 }
 
 /// Sent several times a second, in every phase.

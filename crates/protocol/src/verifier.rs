@@ -4,16 +4,14 @@ use std::collections::VecDeque;
 use std::ops::Deref;
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 
+use crate::good_roots::{GoodRoots, Root};
 use crate::merkle::{Arity, Path};
 use crate::{
     Charter, Digest, Ed25519, Party, PublicKey, ReplicaId, ShardId, Signature, Signed, SignedRoot,
     Timestamp,
 };
-
-/// Roots in each of the cache's two generations. A root is seldom seen again after a few ticks.
-const GENERATION_ROOTS: usize = 1_024;
 
 /// Paths that are remembered: those of one proof, which is checked just after its pieces.
 const RECENT_PATHS: usize = 24;
@@ -67,12 +65,10 @@ pub struct SignedMessage {
 pub trait Scheme: Send {
     /// Whether every signature is valid. The answer must not depend on how they are grouped.
     fn all_valid(&mut self, messages: &[SignedMessage]) -> bool;
-}
 
-/// The cache holds the signature's bytes too, or a good root could carry a bad signature into a
-/// proof that then fails elsewhere. And it holds when the signer's key was seated, or a root that
-/// was good under a retired key would pass for good under its successor.
-type Root = (ReplicaId, Timestamp, SignedRoot);
+    /// Another, for another thread.
+    fn fork(&self) -> Box<dyn Scheme>;
+}
 
 /// One party's view of which signatures are good.
 ///
@@ -81,8 +77,7 @@ type Root = (ReplicaId, Timestamp, SignedRoot);
 pub struct Verifier {
     charter: Arc<Charter>,
     scheme: Box<dyn Scheme>,
-    young: HashSet<Root>,
-    old: HashSet<Root>,
+    good: GoodRoots,
     expected: HashMap<Root, Party>,
     /// Statements, each with a root, its shape, and a path that was found to lead there.
     followed: VecDeque<(Digest, Digest, (Arity, u32), Path)>,
@@ -105,8 +100,7 @@ impl Verifier {
         Verifier {
             charter,
             scheme,
-            young: HashSet::default(),
-            old: HashSet::default(),
+            good: GoodRoots::default(),
             expected: HashMap::default(),
             followed: VecDeque::new(),
             quarantined: HashMap::default(),
@@ -114,6 +108,16 @@ impl Verifier {
             batches: 0,
             verifications: 0,
             failures: 0,
+        }
+    }
+
+    /// A verifier for another thread of the same party. Neither verifies a root that the other has found good, and
+    /// each judges by its own chain of charters whether that root counts.
+    pub fn fork(&self) -> Verifier {
+        Verifier {
+            good: self.good.clone(),
+            refuses_longer_chains: self.refuses_longer_chains,
+            ..Verifier::with_scheme(self.charter.clone(), self.scheme.fork())
         }
     }
 
@@ -151,11 +155,7 @@ impl Verifier {
     /// Whether checking this signature would cost no verification.
     pub fn knows(&self, shard: ShardId, about: Timestamp, signature: &Signature) -> bool {
         let root = self.root(shard.replica(signature.seat), about, &signature.batch);
-        root.is_ok_and(|root| self.is_cached(&root))
-    }
-
-    fn is_cached(&self, root: &Root) -> bool {
-        self.young.contains(root) || self.old.contains(root)
+        root.is_ok_and(|root| self.good.contains(&root))
     }
 
     /// Fails if no signature could make it count. A signer's own start number must bear the version
@@ -199,7 +199,7 @@ impl Verifier {
         root: &SignedRoot,
     ) {
         if let Ok(root) = self.root(signer, about, root)
-            && !self.is_cached(&root)
+            && !self.good.contains(&root)
             && !self.distrusts(sender)
         {
             self.expected.insert(root, sender);
@@ -244,7 +244,7 @@ impl Verifier {
         root: &SignedRoot,
     ) -> Result<(), Invalid> {
         let root = self.root(signer, about, root)?;
-        let valid = self.is_cached(&root) || self.verify_roots([root].into_iter());
+        let valid = self.good.contains(&root) || self.verify_roots([root].into_iter());
         valid.then_some(()).ok_or(Invalid::Signature)
     }
 
@@ -295,11 +295,7 @@ impl Verifier {
             self.failures += 1;
             return false;
         }
-        if self.young.len() >= GENERATION_ROOTS {
-            std::mem::swap(&mut self.young, &mut self.old);
-            self.young.clear();
-        }
-        self.young.extend(roots);
+        self.good.extend(roots);
         true
     }
 }

@@ -8,7 +8,7 @@
 //! 4. [`Durable::sign`], and send the messages. Those addressed to the replica go back to step 1.
 //!
 //! Only step 2 needs the replica. A driver can run 3 and 4 on another thread, and there also have a
-//! [`Screen`] check the next batch of parts.
+//! [`Screen`] check the next batch of messages.
 //!
 //! After each step the driver must also [take](Replica::take_jobs) the [`Job`]s that it has begun, run them when and
 //! where it likes, and [give back](Replica::receive_done) each result before a later step.

@@ -9,7 +9,9 @@ use ledgerline_adversary::Liar;
 use ledgerline_protocol::{
     Address, Charter, Levels, MacKeys, Message, Party, Peer, ReplicaId, Signer, Timestamp, Verifier,
 };
-use ledgerline_replica::{Effects, Event, Log, Recovery, Replica, StoreError, founding_record};
+use ledgerline_replica::{
+    Effects, Event, Log, Recovery, Replica, Screen, StoreError, founding_record,
+};
 
 use crate::auditor::Speaker;
 use crate::dice::Dice;
@@ -62,6 +64,7 @@ impl Clock {
 }
 
 pub struct Process {
+    screen: Screen,
     pub replica: Replica<MemoryStore>,
     /// Tells it from every other process.
     pub seed: u64,
@@ -173,6 +176,7 @@ impl Node {
         let replica = recovery.start(told);
         let seats = replica.seats().clone();
         self.process = Some(Process {
+            screen: replica.screen(),
             replica,
             seed,
             seats,
@@ -253,7 +257,11 @@ impl Node {
         // As a server does or does not, by how busy it is.
         if self.id.seat.index().is_multiple_of(2) {
             let batch = process.inbox.iter().map(|(from, message)| (*from, message));
-            process.replica.receive_screened(process.replica.screen().check(batch));
+            process.replica.receive_screened(process.screen.check(batch));
+            // Only now, so that one batch is screened under a charter that the replica has left behind.
+            if process.screen.charter().version() != process.replica.charter().version() {
+                process.screen = process.replica.screen();
+            }
         }
         let said: usize = process.inbox.iter().map(|(_, message)| said_in(message)).sum();
         let readings = process.readings.load(Relaxed);

@@ -32,4 +32,8 @@ impl Scheme for SharedVerdicts {
             *verdicts.entry(*signed).or_insert_with(|| Ed25519::new([0; 32]).all_valid(&[*signed]))
         })
     }
+
+    fn fork(&self) -> Box<dyn Scheme> {
+        Box::new(self.clone())
+    }
 }

@@ -1,20 +1,15 @@
-//! What one peer's batches can make a replica verify, hash and remember.
+//! What one peer's batches can make a replica remember.
 
-use ledgerline_protocol::{Batch, Seat, Timestamp};
+use ledgerline_protocol::{Seat, Timestamp};
 
 pub(super) use crate::admit::Bucket;
 use crate::admit::{Rate, UNDECIDED_AT_A_REPLICA};
 use crate::context::Context;
 use crate::io::BySeat;
-use crate::table::{Entry, batch_bytes};
+use crate::table::Entry;
 
 /// What a replica sends. Four at once let the steps of one transaction follow each other.
 pub(super) const SENT_BATCHES: Rate = Rate { per_s: 400, burst: 4 };
-
-/// What it takes from each peer, whose batches may pile up on the way. The bytes are those of 170,000
-/// statements a second, which is several times what one replica can judge.
-const BATCHES: Rate = Rate { per_s: 500, burst: 500 };
-const BYTES: Rate = Rate { per_s: 8 << 20, burst: 16 << 20 };
 
 /// The stamps that a peer is the first to name, and that no one else has vouched for since. Of parts that it
 /// holds, it may name in each second as many as a crowd can have undecided there.
@@ -24,8 +19,6 @@ const OTHER_STAMPS: Rate = Rate { per_s: 200, burst: 1_000 };
 
 #[derive(Default)]
 struct Budget {
-    batches: Bucket,
-    bytes: Bucket,
     held_stamps: Bucket,
     other_stamps: Bucket,
 }
@@ -44,13 +37,6 @@ impl Budget {
 pub(super) struct Budgets(BySeat<Budget>);
 
 impl Budgets {
-    pub fn pay_for_batch(&mut self, peer: Seat, batch: &Batch, now: Timestamp) -> bool {
-        let Budget { batches, bytes, .. } = &mut self.0[peer];
-        bytes.opens_at(BYTES) <= now
-            && batches.spend(BATCHES, 1, now)
-            && bytes.spend(BYTES, batch_bytes(batch) as u64, now)
-    }
-
     pub fn pay_for_stamp(&mut self, peer: Seat, is_held: bool, now: Timestamp) -> bool {
         let (bucket, rate) = self.0[peer].for_stamps(is_held);
         bucket.spend(rate, 1, now)

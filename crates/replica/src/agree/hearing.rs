@@ -1,18 +1,14 @@
 //! Taking in peers' batches, and the certificates and verdicts that they show.
 
-use std::sync::Arc;
-
 use ledgerline_protocol::quorum::VOUCH;
 use ledgerline_protocol::{
-    Batch, Party, ReplicaId, Said, Seat, Show, SignedBatch, Stamp, Step, Tally, Verified, Viewpoint,
+    Party, ReplicaId, Said, Seat, Show, SignedBatch, Stamp, Step, Tally, Verified, Viewpoint,
 };
 
 use super::{Agreement, equivocation, forget_if_rekeyed, telling};
-use crate::context::Context;
+use crate::context::{Context, batch_bytes};
 use crate::io::Event;
-use crate::table::{
-    Entry, Handle, Heard, KeptBatch, PATH_BYTES, Proof, Stage, Table, Talk, batch_bytes,
-};
+use crate::table::{Entry, Handle, Heard, KeptBatch, PATH_BYTES, Proof, Stage, Table, Talk};
 
 /// Whether a transaction's epoch can still do with news of it, and it is not too far ahead.
 fn is_current(cx: &Context, stamp: Stamp) -> bool {
@@ -75,30 +71,6 @@ fn note_flags(cx: &Context, entry: &mut Entry, peer: Seat, said: &Said) {
 }
 
 impl Agreement {
-    /// Verifies a tick's batches together. Those beyond their senders' budgets are dropped.
-    pub fn verify(
-        &mut self,
-        cx: &mut Context,
-        batches: Vec<(ReplicaId, Arc<Batch>)>,
-    ) -> Vec<(ReplicaId, Verified<SignedBatch>)> {
-        let mut hashed = Vec::with_capacity(batches.len());
-        for (peer, batch) in batches {
-            if self.budgets.pay_for_batch(peer.seat, &batch, cx.now) {
-                let batch =
-                    self.own.take(&batch).unwrap_or_else(|| SignedBatch::new(peer.seat, batch));
-                batch.expect(peer, &mut cx.verifier);
-                hashed.push((peer, batch));
-            } else {
-                cx.events.note(Event::PeerThrottled);
-            }
-        }
-        cx.verifier.verify_expected();
-        let verify = |(peer, batch): (ReplicaId, SignedBatch)| {
-            Some((peer, batch.verify(peer, &mut cx.verifier).ok()?))
-        };
-        hashed.into_iter().filter_map(verify).collect()
-    }
-
     /// Keeps the votes and acks of a batch that are news, and answers its repeats.
     pub fn hear(
         &mut self,

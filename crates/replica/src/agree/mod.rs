@@ -1,6 +1,6 @@
 //! Reaching the shard's verdict on each part, in rounds. The rules are in `safety/rounds.rs`.
 //!
-//! `hearing` takes in peers' batches, within the `budgets`. This file counts them, acks, and gives up a round
+//! `hearing` takes in peers' verified batches, within the `budgets`. This file counts them, acks, and gives up a round
 //! whose wait has ended. `first_round` says when to give up round 0. `telling` has all that we send.
 
 mod alarms;
@@ -17,7 +17,7 @@ use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{Reason, Round, Stamp, Tally, Timestamp};
 
 use crate::context::Context;
-use crate::io::{Event, OwnBatches};
+use crate::io::Event;
 use crate::safety::rounds::FIRST_LED_ROUND;
 use crate::table::{Entry, Handle, Stage, Table};
 pub(crate) use telling::SHOW_WORK_BYTES;
@@ -41,7 +41,6 @@ pub(crate) struct Agreement {
     /// Those without a verdict that we may not speak of yet.
     muted: BTreeSet<Stamp>,
     pace: budgets::Bucket,
-    own: OwnBatches,
 }
 
 fn leads(cx: &Context, stamp: Stamp, round: Round) -> bool {
@@ -147,7 +146,7 @@ impl Agreement {
 
     /// Ends a tick: sends what we have said, and asks for the next when it is needed.
     pub fn flush(&mut self, cx: &mut Context, table: &mut Table) {
-        telling::send_batch(cx, table, &mut self.pace, &self.own);
+        telling::send_batch(cx, table, &mut self.pace);
         self.alarms.sweep(table);
         cx.wake_by(self.alarms.next(table));
         if let Some(first) = self.muted.first() {

@@ -11,7 +11,7 @@ use ledgerline_protocol::{
 use super::FIRST_SHOWN_ROUND;
 use super::budgets::{Bucket, SENT_BATCHES};
 use crate::context::Context;
-use crate::io::{Event, OwnBatches};
+use crate::io::Event;
 use crate::safety::rounds::Claim;
 use crate::table::{Entry, Handle, Heard, PATH_BYTES, Table};
 
@@ -25,14 +25,14 @@ const SLOWEST_REPEAT: Duration = Duration::from_millis(300);
 const REPEAT_BACKOFF: u32 = 4;
 
 /// Puts what we have said in a batch, unless we have just sent several.
-pub(super) fn send_batch(cx: &mut Context, table: &mut Table, pace: &mut Bucket, own: &OwnBatches) {
+pub(super) fn send_batch(cx: &mut Context, table: &mut Table, pace: &mut Bucket) {
     if !cx.is_running() {
         return table.unsent.clear();
     }
     if (!table.unsent.is_empty() || cx.pulse_is_due()) && pace.spend(SENT_BATCHES, 1, cx.now) {
         let rest = table.unsent.split_off(table.unsent.len().min(BATCH_STATEMENTS));
         let batch = Batch { said: std::mem::replace(&mut table.unsent, rest), ..cx.begin_batch() };
-        cx.effects.send_batch(batch, own.clone());
+        cx.effects.send_batch(batch, cx.signature_checks.own.clone());
     }
     let wanted_at = if table.unsent.is_empty() { cx.next_pulse() } else { cx.now };
     cx.wake_by(wanted_at.max(pace.opens_at(SENT_BATCHES)));

@@ -6,6 +6,7 @@ mod freezes;
 mod guards;
 mod pulse;
 mod screen;
+mod signatures;
 mod splitting;
 mod watermark;
 
@@ -30,6 +31,8 @@ pub(crate) use background::{Finding, PAGES_AT_ONCE, Strays};
 pub use format::{DISK_FORMAT, PREVIOUS_DISK_FORMAT};
 pub(crate) use guards::EPOCHS_IN_MEMORY;
 pub use screen::{Screen, Screened};
+use signatures::SignatureChecks;
+pub(crate) use signatures::{batch_bytes, bytes_of};
 
 /// How often to ask the store whether a copy has become durable, or whether it has caught up.
 const STORE_POLL: Duration = Duration::from_millis(20);
@@ -41,6 +44,9 @@ pub(crate) struct Context<S: ?Sized = dyn Store> {
     /// Those that this build speaks.
     pub levels: Levels,
     pub verifier: Verifier,
+    pub signature_checks: SignatureChecks,
+    /// The signatures that screens have verified for us.
+    pub screened_verifications: u64,
     pub mac_keys: Arc<MacKeys>,
     /// Our own clock, for timers.
     pub now: Timestamp,
@@ -98,6 +104,8 @@ impl<S: Store> Context<S> {
             charter,
             levels: Levels::BUILT,
             verifier,
+            signature_checks: SignatureChecks::default(),
+            screened_verifications: 0,
             mac_keys,
             now: Timestamp::default(),
             clock: Timestamp::default(),
@@ -125,6 +133,7 @@ impl<S: Store + ?Sized> Context<S> {
     pub fn begin_tick(&mut self, now: Timestamp) {
         self.note_stall(now);
         (self.now, self.wake) = (self.now.max(now), Timestamp::NEVER);
+        self.signature_checks.begin_tick(self.now);
         self.read_clock();
     }
 

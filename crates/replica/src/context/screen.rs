@@ -1,25 +1,30 @@
-//! The checks on parts and verdicts that need nothing of a replica's state, made ahead of the tick.
+//! The checks that need nothing of a replica's state, made ahead of the tick: rule 1, MACs, and signatures.
 //!
-//! A driver with a thread to spare makes them there, for a whole batch. Whatever it has not checked,
-//! the tick checks when it gets that far. So screening changes where the work is done, and no answer.
+//! A driver with threads to spare makes them there, for a whole batch. Whatever it has not checked, the tick checks
+//! by the same functions when it gets that far. So screening changes where the work is done, and no answer.
 
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use ledgerline_protocol::{
-    Address, Charter, Header, MacKeys, Message, Part, Party, Relayed, Request, Shown, Stamp,
+    Address, Batch, Charter, Header, MacKeys, Message, Part, Party, Peer, Relayed, ReplicaId,
+    Request, ShardId, Shown, Signature, SignedBatch, Stamp, Timestamp, Verified, Verifier,
 };
 
+use super::Context;
+use super::signatures::{CheckedBatches, SignatureChecks};
+use crate::io::{Event, Store};
 use crate::safety::vote_rules::Validity;
 
 /// No quota has been asked yet, so a part with more items, or slow rules, is left until its author's has.
 const SCREENED_ITEMS: usize = 64;
 
-/// Checks requests for one replica, on any thread. It comes from [`Replica::screen`](crate::Replica::screen).
+/// Checks messages for one replica, on any thread. It comes from [`Replica::screen`](crate::Replica::screen).
 pub struct Screen {
-    pub(crate) charter: Arc<Charter>,
-    /// Under that same chain.
-    pub(crate) mac_keys: Arc<MacKeys>,
+    verifier: Verifier,
+    /// Under the verifier's chain of charters.
+    mac_keys: Arc<MacKeys>,
+    signature_checks: SignatureChecks,
 }
 
 /// What was found in one batch.
@@ -29,36 +34,119 @@ pub struct Screened {
     validities: HashMap<Stamp, Validity>,
     /// What relayed MACs have shown, and under which version of the charter.
     shown: HashMap<(Stamp, u32), Shown>,
+    batches: CheckedBatches,
+    pub(crate) verifications: u64,
+}
+
+impl<S: Store + ?Sized> Context<S> {
+    pub fn screen(&self) -> Screen {
+        Screen {
+            verifier: self.verifier.fork(),
+            mac_keys: self.mac_keys.clone(),
+            signature_checks: self.signature_checks.clone(),
+        }
+    }
+
+    /// Those of a tick's batches that are good, and within their senders' budgets.
+    pub fn verify_batches(
+        &mut self,
+        batches: &[(ReplicaId, Arc<Batch>)],
+    ) -> Vec<(ReplicaId, Verified<SignedBatch>)> {
+        let batches = batches.iter().map(|(peer, batch)| (*peer, batch));
+        let (checks, checked) = (&self.signature_checks, &mut self.screened.batches);
+        for _ in 0..checks.verify_batches(&mut self.verifier, batches.clone(), checked) {
+            self.events.note(Event::PeerThrottled);
+        }
+        let take = |(peer, batch)| Some((peer, checked.take(peer, batch, &self.charter)?));
+        batches.filter_map(take).collect()
+    }
 }
 
 impl Screen {
-    pub fn check<'a>(&self, batch: impl IntoIterator<Item = (Address, &'a Message)>) -> Screened {
-        let mut screened = Screened::default();
+    pub fn check<'a>(
+        &mut self,
+        batch: impl IntoIterator<Item = (Address, &'a Message)>,
+    ) -> Screened {
+        let (mut screened, mut batches) = (Screened::default(), Vec::new());
         for (from, message) in batch {
-            match message {
-                Message::Request(Request::Prepare { header, part }) => {
-                    let validity = self.validity(from, header, part);
-                    screened.validities.extend(validity.map(|it| (header.stamp(), it)));
-                }
-                Message::Request(Request::DecideRelayed { header, verdicts }) => {
-                    let about = (header.stamp(), self.charter.version());
-                    let shown = Relayed::verify(verdicts, header, &self.mac_keys);
-                    shown.into_iter().for_each(|shown| screened.keep(about, shown));
+            match (from, message) {
+                (_, Message::Request(request)) => self.check_request(from, request, &mut screened),
+                (Address::Replica(peer), Message::Peer(message)) if peer.shard == self.shard() => {
+                    match &**message {
+                        Peer::Batch(batch) => batches.push((peer, batch)),
+                        other => self.expect_shown(peer, other),
+                    }
                 }
                 _ => {}
             }
         }
+        let before = self.verifier.verifications();
+        self.signature_checks.verify_batches(&mut self.verifier, batches, &mut screened.batches);
+        screened.verifications = self.verifier.verifications() - before;
         screened
     }
 
+    /// The chain of charters that it goes by. Once the replica has a longer one, it spares the tick little.
+    pub fn charter(&self) -> &Arc<Charter> {
+        self.verifier.charter()
+    }
+
+    fn shard(&self) -> ShardId {
+        self.mac_keys.owner().shard
+    }
+
+    fn check_request(&mut self, from: Address, request: &Request, screened: &mut Screened) {
+        match request {
+            Request::Prepare { header, part } => {
+                let validity = self.validity(from, header, part);
+                screened.validities.extend(validity.map(|it| (header.stamp(), it)));
+            }
+            Request::DecideRelayed { header, verdicts } => {
+                let about = (header.stamp(), self.charter().version());
+                let shown = Relayed::verify(verdicts, header, &self.mac_keys);
+                shown.into_iter().for_each(|shown| screened.keep(about, shown));
+            }
+            Request::Decide { header, evidence } if header.touches(self.shard()) => {
+                for (shard, it) in evidence.signatures() {
+                    self.expect(from.party(), (shard, header.ts()), it.signatures());
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn expect_shown(&mut self, peer: ReplicaId, message: &Peer) {
+        let sender = Party::Replica(peer);
+        match message {
+            Peer::Show { stamp, quorum } => {
+                self.expect(sender, (peer.shard, stamp.ts), quorum.signatures().signatures());
+            }
+            Peer::Outcome { header, outcome } => {
+                self.expect(sender, (peer.shard, header.ts()), [&outcome.signature]);
+            }
+            _ => {}
+        }
+    }
+
+    /// Only the tick knows whether evidence is news, and under which charter. So we verify its roots, for the cache
+    /// that we share with the tick, and leave it the paths and the quorums.
+    fn expect<'a>(
+        &mut self,
+        sender: Party,
+        about: (ShardId, Timestamp),
+        signatures: impl IntoIterator<Item = &'a Signature>,
+    ) {
+        self.signature_checks.expect(&mut self.verifier, sender, about, signatures);
+    }
+
     fn validity(&self, from: Address, header: &Header, part: &Part) -> Option<Validity> {
-        let shard = self.mac_keys.owner().shard;
+        let (shard, charter) = (self.shard(), self.charter());
         let is_plain = from.party() == Party::Member(header.author())
             && part.items.len() <= SCREENED_ITEMS
             && part.charter_record().is_none()
-            && header.check(&self.charter).is_ok()
+            && header.check(charter).is_ok()
             && header.names(shard, part);
-        is_plain.then(|| Validity::if_cheap(&self.charter, shard, header, part))?
+        is_plain.then(|| Validity::if_cheap(charter, shard, header, part))?
     }
 }
 
@@ -69,6 +157,8 @@ impl Screened {
 
     pub fn join(&mut self, other: Screened) {
         self.validities.extend(other.validities);
+        self.batches.join(other.batches);
+        self.verifications += other.verifications;
         other.shown.into_iter().for_each(|(about, shown)| self.keep(about, shown));
     }
 
@@ -95,12 +185,79 @@ impl Screened {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::{MemberId, RelayedAck, ReplicaId, Seat};
+    use ledgerline_protocol::{Evidence, MemberId, Position, RelayedAck, Seat, Statement, Verdict};
     use ledgerline_samples::{
-        amendment, charter, mac_keys, next_terms, payment, proposal, viewpoint,
+        TS, amendment, charter, mac_keys, next_terms, payment, proposal, replica, signed, signer,
+        verifier, viewpoint,
     };
 
     use super::*;
+
+    fn screen_of(me: ReplicaId) -> Screen {
+        let (mut verifier, signature_checks) = (verifier(), SignatureChecks::default());
+        verifier.refuse_longer_chains();
+        signature_checks.begin_tick(TS);
+        Screen { verifier, mac_keys: keys_of(me), signature_checks }
+    }
+
+    /// Another thread's.
+    fn fork(Screen { verifier, mac_keys, signature_checks }: &Screen) -> Screen {
+        let (mac_keys, signature_checks) = (mac_keys.clone(), signature_checks.clone());
+        Screen { verifier: verifier.fork(), mac_keys, signature_checks }
+    }
+
+    /// As it comes off the wire.
+    fn batch_of(peer: ReplicaId, sequence: u64) -> Arc<Batch> {
+        let position = Position { start: viewpoint().start_of(peer.seat), sequence };
+        let signed = signer(peer).sign_batch(Batch::new(viewpoint(), position));
+        Arc::new(Batch::clone(signed.batch()))
+    }
+
+    #[test]
+    fn a_batch_counts_only_as_its_signers_and_under_the_charter_that_it_was_checked_by() {
+        let [me, peer, other] = [0, 1, 2].map(|seat| replica(0, seat));
+        let (batch, mut screen) = (batch_of(peer, 1), screen_of(me));
+        let message = Peer::Batch(batch.clone()).into();
+        let mut checked = |from: ReplicaId| screen.check([(from.into(), &message)]).batches;
+        let longer = charter().amended(amendment(proposal(next_terms()))).unwrap();
+        assert!(checked(peer).take(peer, &batch, charter()).is_some());
+        assert!(checked(peer).take(peer, &batch, &longer).is_none());
+        assert!(checked(peer).take(peer, &batch_of(peer, 2), charter()).is_none());
+        assert!(checked(peer).take(other, &batch, charter()).is_none());
+        assert!(checked(other).take(other, &batch, charter()).is_none());
+    }
+
+    #[test]
+    fn a_peer_has_one_budget_however_many_threads_it_reaches() {
+        let (first, peer) = (screen_of(replica(0, 0)), replica(0, 1));
+        let spent = [0, 1, 2].map(|thread: u64| {
+            let batch = |it| Peer::Batch(batch_of(peer, 300 * thread + it)).into();
+            let flood: Vec<Message> = (0..300).map(batch).collect();
+            fork(&first).check(flood.iter().map(|it| (peer.into(), it))).verifications
+        });
+        assert_eq!(spent, [300, 200, 0]);
+    }
+
+    #[test]
+    fn evidence_that_was_screened_costs_the_tick_no_verification_and_a_flood_is_left_alone() {
+        let header = payment().header;
+        let (shard, stamp) = (header.shards().next().unwrap(), header.stamp());
+        let evidence = |round| {
+            let ack = |by| signed(by, Statement::Ack { stamp, round }).signature;
+            let acks = shard.replicas().take(4).map(ack).collect();
+            Evidence::Verdicts(vec![(shard, Verdict { round, acks })])
+        };
+        let decide = |it| Request::Decide { header: header.clone(), evidence: evidence(it) }.into();
+        let flood: Vec<Message> = (0..50).map(decide).collect();
+        let mut tick = screen_of(shard.replica(Seat::wrapping(0)));
+        let from = Address::Member { member: header.author(), connection: 0 };
+        assert_eq!(fork(&tick).check(flood.iter().map(|it| (from, it))).verifications, 100);
+        let spent = [0, 49].map(|round| {
+            evidence(round).verify(&header, &mut tick.verifier).unwrap();
+            tick.verifier.verifications()
+        });
+        assert_eq!(spent, [0, 4]);
+    }
 
     fn keys_of(replica: ReplicaId) -> Arc<MacKeys> {
         Arc::new(mac_keys(replica).following(charter().clone()))
@@ -120,8 +277,7 @@ mod tests {
         let decide = Request::DecideRelayed { header: header.clone(), verdicts }.into();
         let screened = |seat| {
             let me = ours.replica(Seat::wrapping(seat));
-            let screen = Screen { charter: charter().clone(), mac_keys: keys_of(me) };
-            screen.check([(Address::Replica(me), &decide)])
+            screen_of(me).check([(Address::Replica(me), &decide)])
         };
         let longer = charter().amended(amendment(proposal(next_terms()))).unwrap();
         assert!(screened(0).shown(&header, charter()).is_some());
@@ -133,11 +289,8 @@ mod tests {
     fn there_is_a_validity_only_on_the_part_that_a_header_names_and_from_its_author() {
         let (header, parts) = (payment().header, payment().parts);
         let [(shard, named), (_, other), ..] = &parts[..] else { panic!("it crosses shards") };
-        let screen = Screen {
-            charter: charter().clone(),
-            mac_keys: keys_of(shard.replica(Seat::wrapping(0))),
-        };
-        let screened = |member, part: &Arc<Part>| {
+        let mut screen = screen_of(shard.replica(Seat::wrapping(0)));
+        let mut screened = |member, part: &Arc<Part>| {
             let prepare = Request::Prepare { header: header.clone(), part: part.clone() };
             screen.check([(Address::Member { member, connection: 0 }, &prepare.into())])
         };

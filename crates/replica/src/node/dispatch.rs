@@ -57,7 +57,7 @@ impl<S: Store> Replica<S> {
         &mut self,
         inbox: &mut Vec<(Address, Message)>,
     ) -> Vec<(ReplicaId, Verified<SignedBatch>)> {
-        let Replica { cx, agreement, .. } = self;
+        let cx = &mut self.cx;
         let mut batches = Vec::new();
         inbox.retain(|(from, message)| {
             let (Address::Replica(peer), Message::Peer(message)) = (from, message) else {
@@ -73,7 +73,7 @@ impl<S: Store> Replica<S> {
             }
             false
         });
-        let mut batches = agreement.verify(cx, batches);
+        let mut batches = cx.verify_batches(&batches);
         batches.retain(|(peer, batch)| lifecycle::on_batch(cx, *peer, batch));
         batches
     }

@@ -100,13 +100,14 @@ impl<S: Store> Replica<S> {
         self.cx.jobs.take()
     }
 
-    /// Checks requests as this replica would, under the chain of charters that it has now.
+    /// Checks messages as this replica would, under the chain of charters that it has now. Each thread needs one.
     pub fn screen(&self) -> Screen {
-        Screen { charter: self.cx.charter.clone(), mac_keys: self.cx.mac_keys.clone() }
+        self.cx.screen()
     }
 
     /// Spares the next [`step`](Self::step) the checks that our [`screen`](Self::screen) has made.
     pub fn receive_screened(&mut self, screened: Screened) {
+        self.cx.screened_verifications += screened.verifications;
         self.cx.screened = screened;
     }
 
@@ -282,7 +283,7 @@ impl<S: Store> Replica<S> {
             transactions: self.table.len() as u64,
             undecided: self.table.unsettled().len() as u64,
             stranded: resolve::stranded(cx, &self.table),
-            verifications: cx.verifier.verifications(),
+            verifications: cx.verifier.verifications() + cx.screened_verifications,
             peer_starts: self.lifecycle.peer_starts(),
             events: Event::ALL.iter().map(event).collect(),
             contradictions: equivocation::kept(cx),

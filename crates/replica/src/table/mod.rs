@@ -33,7 +33,7 @@ use crate::safety::vote_rules::Lock;
 pub(crate) use askers::Askers;
 pub(crate) use entry::Entry;
 pub(crate) use pending::Pending;
-pub(crate) use proofs::{KeptBatch, PATH_BYTES, Proof, Proofs, batch_bytes};
+pub(crate) use proofs::{KeptBatch, PATH_BYTES, Proof, Proofs};
 pub(crate) use talk::{Heard, Talk};
 pub(crate) use warming::{warm_headers, warm_parts};
 

@@ -16,7 +16,7 @@ use ledgerline_protocol::{
 };
 
 use super::Table;
-use crate::context::Context;
+use crate::context::{Context, batch_bytes, bytes_of};
 use crate::io::{Citation, Cited, WalRecord};
 
 /// About what a signature takes, with its path.
@@ -24,15 +24,6 @@ pub(crate) const PATH_BYTES: usize = 400;
 
 /// A record cites only batches within so many bytes of the last, which are all that replay has to keep.
 const CITED_BYTES: u64 = 16 << 20;
-
-/// About what a batch takes, on the wire or in the log.
-pub(crate) fn batch_bytes(batch: &Batch) -> usize {
-    bytes_of(batch.said.len(), batch.other_leaves.len())
-}
-
-const fn bytes_of(statements: usize, other_leaves: usize) -> usize {
-    320 + 48 * statements + 32 * other_leaves
-}
 
 /// A batch that has been verified, now or before it was logged.
 pub(crate) struct KeptBatch {

@@ -26,6 +26,10 @@ impl Scheme for Trusting {
     fn all_valid(&mut self, _: &[SignedMessage]) -> bool {
         true
     }
+
+    fn fork(&self) -> Box<dyn Scheme> {
+        Box::new(Trusting)
+    }
 }
 
 /// No replica here restarts.

@@ -1,0 +1,156 @@
+//! Verifying signatures ahead of their use, on any thread, within budgets that all threads share.
+//!
+//! Each budget is asked before anything is hashed or verified. They go by the time of the last tick, since a thread
+//! that reads has no clock of the replica's. What such a thread leaves for want of budget, the tick looks at again.
+
+use std::collections::hash_map::Entry;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use foldhash::HashMap;
+use ledgerline_protocol::{
+    Batch, Charter, Party, ReplicaId, Seat, ShardId, Signature, SignedBatch, Timestamp, Verified,
+    Verifier,
+};
+
+use crate::admit::{Bucket, Rate};
+use crate::io::{BySeat, OwnBatches};
+
+/// What a replica takes from each peer, whose batches may pile up on the way. The bytes are those of 170,000
+/// statements a second, which is several times what one replica can judge.
+const BATCHES: Rate = Rate { per_s: 500, burst: 500 };
+const BYTES: Rate = Rate { per_s: 8 << 20, burst: 16 << 20 };
+
+/// The signatures in evidence that are verified before the tick has said that it needs them: one party's, and
+/// everyone's. The last take about a tenth of a processor.
+const OWN_EVIDENCE: Rate = Rate { per_s: 500, burst: 100 };
+const ALL_EVIDENCE: Rate = Rate { per_s: 5_000, burst: 500 };
+
+/// About what a batch takes, on the wire or in the log.
+pub(crate) fn batch_bytes(batch: &Batch) -> usize {
+    bytes_of(batch.said.len(), batch.other_leaves.len())
+}
+
+pub(crate) const fn bytes_of(statements: usize, other_leaves: usize) -> usize {
+    320 + 48 * statements + 32 * other_leaves
+}
+
+#[derive(Default)]
+struct Buckets {
+    now: Timestamp,
+    batches: BySeat<Bucket>,
+    bytes: BySeat<Bucket>,
+    own_evidence: HashMap<Party, Bucket>,
+    all_evidence: Bucket,
+}
+
+/// What one replica's threads share. So a party gains nothing by reaching several.
+#[derive(Clone, Default)]
+pub(crate) struct SignatureChecks {
+    buckets: Arc<Mutex<Buckets>>,
+    pub own: OwnBatches,
+}
+
+/// The batches that have been paid for and verified, by their addresses.
+#[derive(Default)]
+pub(crate) struct CheckedBatches(HashMap<(Seat, usize), CheckedBatch>);
+
+struct CheckedBatch {
+    /// This keeps its address from being used again.
+    _batch: Arc<Batch>,
+    /// The version of the charter. A longer chain may have retired the key, or may be the one that it was signed under.
+    under: u32,
+    signed: Option<Verified<SignedBatch>>,
+}
+
+fn address(peer: ReplicaId, batch: &Arc<Batch>) -> (Seat, usize) {
+    (peer.seat, Arc::as_ptr(batch).addr())
+}
+
+impl SignatureChecks {
+    fn buckets(&self) -> MutexGuard<'_, Buckets> {
+        self.buckets.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn begin_tick(&self, now: Timestamp) {
+        self.buckets().now = now;
+    }
+
+    fn pay_for_batch(&self, peer: Seat, batch: &Batch) -> bool {
+        let Buckets { now, batches, bytes, .. } = &mut *self.buckets();
+        bytes[peer].opens_at(BYTES) <= *now
+            && batches[peer].spend(BATCHES, 1, *now)
+            && bytes[peer].spend(BYTES, batch_bytes(batch) as u64, *now)
+    }
+
+    /// Adds to `checked` the batches of our shard's replicas that it lacks, and says how many were beyond their
+    /// senders' budgets. They are verified together, and with all else that the `verifier` expects.
+    pub fn verify_batches<'a>(
+        &self,
+        verifier: &mut Verifier,
+        batches: impl IntoIterator<Item = (ReplicaId, &'a Arc<Batch>)>,
+        checked: &mut CheckedBatches,
+    ) -> usize {
+        let (under, mut hashed, mut unpaid) = (verifier.charter().version(), Vec::new(), 0);
+        for (peer, batch) in batches {
+            let place = checked.0.entry(address(peer, batch));
+            if matches!(&place, Entry::Occupied(it) if it.get().under == under) {
+                continue;
+            }
+            if !self.pay_for_batch(peer.seat, batch) {
+                unpaid += 1;
+                continue;
+            }
+            place.insert_entry(CheckedBatch { _batch: batch.clone(), under, signed: None });
+            let signed =
+                self.own.take(batch).unwrap_or_else(|| SignedBatch::new(peer.seat, batch.clone()));
+            signed.expect(peer, verifier);
+            hashed.push((peer, signed));
+        }
+        verifier.verify_expected();
+        for (peer, signed) in hashed {
+            let place = checked.0.get_mut(&address(peer, signed.batch()));
+            place.expect("it was put there above").signed = signed.verify(peer, verifier).ok();
+        }
+        unpaid
+    }
+
+    /// Has the `verifier` expect one shard's `signatures` on the time `about`, if their `sender` can pay for that.
+    pub fn expect<'a>(
+        &self,
+        verifier: &mut Verifier,
+        sender: Party,
+        (shard, about): (ShardId, Timestamp),
+        signatures: impl IntoIterator<Item = &'a Signature>,
+    ) {
+        if verifier.distrusts(sender) {
+            return;
+        }
+        for signature in signatures {
+            if !verifier.knows(shard, about, signature) && self.pay_for_evidence(sender) {
+                verifier.expect(sender, shard, about, signature);
+            }
+        }
+    }
+
+    fn pay_for_evidence(&self, sender: Party) -> bool {
+        let Buckets { now, own_evidence, all_evidence, .. } = &mut *self.buckets();
+        own_evidence.entry(sender).or_default().spend(OWN_EVIDENCE, 1, *now)
+            && all_evidence.spend(ALL_EVIDENCE, 1, *now)
+    }
+}
+
+impl CheckedBatches {
+    pub fn join(&mut self, other: CheckedBatches) {
+        self.0.extend(other.0);
+    }
+
+    /// The very `batch` that `peer` sent, if it was found good under this `charter`.
+    pub fn take(
+        &mut self,
+        peer: ReplicaId,
+        batch: &Arc<Batch>,
+        charter: &Charter,
+    ) -> Option<Verified<SignedBatch>> {
+        self.0.remove(&address(peer, batch)).filter(|it| it.under == charter.version())?.signed
+    }
+}
