@@ -8,6 +8,7 @@ mod audit;
 mod batch;
 mod charter;
 mod check;
+mod commits;
 mod contradiction;
 mod draft;
 mod ed25519;
@@ -57,6 +58,7 @@ pub use charter::{
     ShardTerms, Split, Succession, Terms, Timing, UnknownLevel,
 };
 pub use check::{Check, Finding, Pause};
+pub use commits::{CommitsPage, CommitsQuery, SharedCommit};
 pub use contradiction::Contradiction;
 pub use draft::{Built, Draft, Submission};
 pub use ed25519::Ed25519;

@@ -9,10 +9,10 @@ use crate::limits::{PART_KEYS, SHARDS};
 use crate::lists::{ALL_REPLICAS, EVENTS};
 use crate::quorum::REPLICAS;
 use crate::{
-    Amendment, Answer, AuditAnswer, AuditQuery, Check, Contradiction, Digest, Entry, Epoch,
-    Evidence, Finding, Freezes, Garbled, Header, Key, Levels, Macs, Part, Peer, Query, Receipt,
-    Receipts, ReceiptsQuery, Relayed, ReplicaId, Revocation, Seal, Seat, ShardId, Signed, Stamp,
-    Timestamp, TransactionId, Verdict, Viewpoint, Violation,
+    Amendment, Answer, AuditAnswer, AuditQuery, Check, CommitsPage, CommitsQuery, Contradiction,
+    Digest, Entry, Epoch, Evidence, Finding, Freezes, Garbled, Header, Key, Levels, Macs, Part,
+    Peer, Query, Receipt, Receipts, ReceiptsQuery, Relayed, ReplicaId, Revocation, Seal, Seat,
+    ShardId, Signed, Stamp, Timestamp, TransactionId, Verdict, Viewpoint, Violation,
 };
 
 /// Chosen by whoever asks, to recognize the reply.
@@ -121,6 +121,11 @@ pub enum Request {
     Freezes {
         tag: Tag,
     },
+    /// From a replica that is being revived, to one of another shard whose build speaks level 3.
+    Commits {
+        tag: Tag,
+        query: CommitsQuery,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -207,6 +212,10 @@ pub enum Reply {
         tag: Tag,
         freezes: Box<Freezes>,
     },
+    Commits {
+        tag: Tag,
+        page: Box<CommitsPage>,
+    },
 }
 
 /// Says that an answer is the key's newest state, and that the replica holds no undecided write of it.
@@ -263,6 +272,7 @@ impl Reply {
             | Reply::Audit { tag, .. }
             | Reply::Receipts { tag, .. }
             | Reply::Freezes { tag, .. }
+            | Reply::Commits { tag, .. }
             | Reply::Header { tag, .. }
             | Reply::NewestSeal { tag, .. }
             | Reply::Health { tag, .. } => Some(Subject::Tag(*tag)),

@@ -10,6 +10,9 @@ impl Message {
         match (self, from, to) {
             // No budget refuses it, so it is not for a connection that could send it again and again.
             (Message::Request(Request::Freeze(_)), ..) => false,
+            // A header shows who wrote when, which is not for every member.
+            (Message::Request(Request::Commits { .. }), Party::Member(_), _) => false,
+            (Message::Reply(Reply::Commits { .. }), _, Party::Member(_)) => false,
             (Message::Request(_), Party::Member(_), Party::Replica(_)) => true,
             (Message::Reply(_), Party::Replica(_), Party::Member(_)) => true,
             (_, Party::Member(_), _) | (_, _, Party::Member(_)) => false,
@@ -21,7 +24,7 @@ impl Message {
 }
 
 impl Request {
-    /// A replica finishes transactions and follows the charter. It neither reads nor writes.
+    /// A replica finishes transactions, follows the charter and checks a revival. It neither reads nor writes.
     fn is_between_replicas(&self) -> bool {
         match self {
             Request::Inquire { .. }
@@ -31,6 +34,7 @@ impl Request {
             | Request::NewestSeal { .. }
             | Request::Health { .. }
             | Request::Freezes { .. }
+            | Request::Commits { .. }
             | Request::Amendment { .. } => true,
             Request::Read { .. }
             | Request::Check { .. }
@@ -62,6 +66,7 @@ impl Request {
             | Request::Health { .. }
             | Request::Amendment { .. }
             | Request::Freeze(_)
+            | Request::Commits { .. }
             | Request::Freezes { .. } => None,
         }
     }
@@ -81,6 +86,7 @@ impl Reply {
             | Reply::NewestSeal { .. }
             | Reply::Health { .. }
             | Reply::Freezes { .. }
+            | Reply::Commits { .. }
             | Reply::CharterVersion(_)
             | Reply::Amendment(_) => true,
             Reply::Answer { .. }

@@ -60,8 +60,10 @@ pub use io::{
     RowChange, Rows, Scanned, Snapshot, Space, Store, StoreError, Visit, founding_record,
     is_hard_state,
 };
+pub use lifecycle::{Awaited, Concern, Revival};
 pub use node::{Laps, Recovery, Replica};
 pub use read::Disclosure;
+pub use safety::revival::{RevivalMark, Witnesses};
 pub use safety::rounds::{Claim, FIRST_LED_ROUND, Rounds};
 pub use state::DiskUse;
 pub use state::schema::{LOOKED_UP, is_looked_up};

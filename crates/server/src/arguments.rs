@@ -4,10 +4,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use ledgerline_protocol::Levels;
+use ledgerline_replica::Witnesses;
 use ledgerline_storage::DEFAULT_CACHE_BYTES;
 use ledgerline_transport::{read_charter, read_key, read_proposal};
 
-use crate::{Config, founding};
+use crate::{Config, founding, reviving};
 
 #[derive(clap::Args)]
 #[group(id = "replica")]
@@ -38,6 +39,17 @@ pub struct Arguments {
     /// again if the child's folder is lost before the split, unless the two are side by side.
     #[arg(long, value_name = "DIR")]
     parent: Option<PathBuf>,
+
+    /// After the loss of three disks in its shard: only mark this stopped replica for a revival from the
+    /// three sound seats, such as 0,1,2, and exit. The mark is good for one start, within a day. A witness
+    /// that lies can hide a commit that both others missed.
+    #[arg(long, value_name = "SEATS", conflicts_with = "found")]
+    revive_from: Option<Witnesses>,
+
+    /// With --revive-from: go on even if the witnesses lack saved transactions, or cannot be checked.
+    /// The replica lists what is missing, which is then lost for good.
+    #[arg(long, requires = "revive_from", conflicts_with = "found")]
+    force: bool,
 
     /// Where to listen [default: its address in the charter]
     #[arg(long, value_name = "HOST:PORT")]
@@ -83,10 +95,14 @@ impl Arguments {
     /// Runs an honest replica, until it has been told to stop or cannot go on.
     pub fn run(self) -> anyhow::Result<()> {
         let proposal = self.proposal.as_deref().map(read_proposal).transpose()?;
+        let (witnesses, force) = (self.revive_from, self.force);
         let (found, parent, mut config) = (self.found, self.parent.clone(), self.config()?);
         if !found {
             parent.map_or(Ok(()), |parent| founding::name_parent(&config, &parent))?;
-            return Ok(crate::run(config, ())?);
+            return match witnesses {
+                Some(witnesses) => reviving::mark(&config, witnesses, force),
+                None => Ok(crate::run(config, ())?),
+            };
         }
         if let Some(proposal) = proposal {
             config.charter = founding::await_birth(&config, &proposal.terms, parent.as_deref())?;

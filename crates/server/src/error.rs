@@ -30,6 +30,12 @@ pub enum ServerError {
          fetch the charter, and use --found without --proposal"
     )]
     NeverBorn,
+    #[error(
+        "{0} cannot be a witness, since {1} has no vote log. Name the three seats whose disks are sound"
+    )]
+    NoWitness(ReplicaId, PathBuf),
+    #[error("a replica is running in {0}. Stop it, run this again, and then start it")]
+    StillRunning(PathBuf),
     #[error("{0}. The shard may have been founded twice. This replica's data has been kept")]
     Forked(StoreError),
     #[error("the charter gives {0} another exchange key than the one in its key file")]

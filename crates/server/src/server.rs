@@ -26,6 +26,7 @@ use crate::pipeline::{LogStage, Stages, side_by_side};
 use crate::planes::Planes;
 use crate::read_log::ReadLog;
 use crate::remains::Remains;
+use crate::reviving::Reviving;
 use crate::seeding::SeedWatch;
 use crate::stop::StopSignal;
 use crate::wire::Sockets;
@@ -182,6 +183,7 @@ struct Life {
     remains: Remains,
     /// The next tick's messages.
     batch: Batch,
+    reviving: Reviving,
 }
 
 impl Life {
@@ -262,6 +264,7 @@ impl Server {
         recovery.time_with(Box::new(move || started.elapsed()));
         let log = self.disk.replay_log(&mut recovery, self.mark)?;
         let remains = Remains::of(self.disk.folder(), &mut recovery);
+        let reviving = Reviving::of(self.disk.folder(), self.mac_keys.owner(), &mut recovery);
         let signer =
             Signer::new(self.config.charter.consortium(), self.mac_keys.owner(), &self.config.key);
         let (syncs, mut clock) =
@@ -274,6 +277,7 @@ impl Server {
             disk_watch: DiskWatch::new(Instant::now()),
             remains,
             batch: Batch::default(),
+            reviving,
         };
         Ok((life, LogStage { log, signer, syncs }))
     }
@@ -379,6 +383,7 @@ impl Server {
         self.keep_charter(life.replica.charter())?;
         self.log_reads(now, &mut life.replica);
         life.remains.look(&life.replica)?;
+        life.reviving.look(self.disk.folder(), &life.replica)?;
         Ok(effects)
     }
 

@@ -9,6 +9,7 @@
 //! - `charter-link-<version>.toml`: each later link, so that a change writes only what it adds.
 //! - `backup-key`, `inventory`: see `inventory.rs`.
 //! - `parent`, `seeds`, `row-check`: see `seeds.rs`.
+//! - `revival`, `revival-findings.txt`: see `revival.rs`.
 //! - `damaged-<number>`: see `aside.rs`.
 
 use std::collections::BTreeMap;
@@ -243,7 +244,12 @@ impl DataFolder {
 
     /// A new volume in the place of the log or the store is none.
     pub fn holds_data(&self) -> bool {
-        !aside::is_empty(&self.log()) || !aside::is_empty(&self.store())
+        self.has_log() || !aside::is_empty(&self.store())
+    }
+
+    /// Whether there is anything in its log, which may still be old or damaged.
+    pub fn has_log(&self) -> bool {
+        !aside::is_empty(&self.log())
     }
 
     pub fn path(&self) -> &Path {

@@ -10,6 +10,7 @@ mod inventory;
 mod log;
 mod marks;
 mod pool;
+mod revival;
 mod seeds;
 #[cfg(feature = "store")]
 mod store;

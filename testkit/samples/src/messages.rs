@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Answer, AuditAnswer, AuditQuery, Batch, Beacon, Change, Check, Contents, Digest, Entries,
-    Entry, Epoch, Evidence, FeedPage, FeedQuery, Finding, Footing, Freezes, Garbled, HandOver,
-    Handed, Header, Heading, Health, Holding, Item, KeyRange, Lack, Level, Levels, Listed, Message,
-    Page, PageQuery, Part, Peer, Phase, Place, Position, Query, Quiet, Reached, Reason, Reasons,
-    ReceiptsQuery, Refusal, Reply, Request, Rest, Revocation, Row, Said, Scan, Seal, Seat,
-    Selection, ShardId, Show, Signed, Sought, Statement, Step, Stranded, Subject, Tallies, Target,
-    Version, Violation, Walk, Watermark, Welcome,
+    Answer, AuditAnswer, AuditQuery, Batch, Beacon, Change, Check, CommitsPage, CommitsQuery,
+    Contents, Digest, Entries, Entry, Epoch, Evidence, FeedPage, FeedQuery, Finding, Footing,
+    Freezes, Garbled, HandOver, Handed, Header, Heading, Health, Holding, Item, KeyRange, Lack,
+    Level, Levels, Listed, Message, Page, PageQuery, Part, Peer, Phase, Place, Position, Query,
+    Quiet, Reached, Reason, Reasons, ReceiptsQuery, Refusal, Reply, Request, Rest, Revocation, Row,
+    Said, Scan, Seal, Seat, Selection, ShardId, Show, Signed, Sought, Statement, Step, Stranded,
+    Subject, Tallies, Target, Version, Violation, Walk, Watermark, Welcome,
 };
 
 use crate::{
@@ -27,7 +27,18 @@ pub fn messages() -> Vec<(String, Message)> {
     }
     let peers = [on_transactions(), on_seals(), on_restarts()].concat();
     let first = [named("request", requests()), named("reply", replies()), named("peer", peers)];
-    first.into_iter().chain(on_freezes().map(|(family, it)| named(family, it))).flatten().collect()
+    let later = on_freezes().into_iter().chain(on_revivals());
+    first.into_iter().chain(later.map(|(family, it)| named(family, it))).flatten().collect()
+}
+
+fn on_revivals() -> [(&'static str, Named<Message>); 2] {
+    let (from, commits) = (header().stamp(), vec![(&header()).into()]);
+    let query = CommitsQuery { from, until: TS };
+    let page = Box::new(CommitsPage { from, commits, next: Some(from.next()), sealed: Epoch(7) });
+    [
+        ("request", vec![("commits", Request::Commits { tag: 9, query }.into())]),
+        ("reply", vec![("commits", Reply::Commits { tag: 9, page }.into())]),
+    ]
 }
 
 fn on_freezes() -> [(&'static str, Named<Message>); 3] {

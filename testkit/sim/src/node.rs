@@ -10,7 +10,8 @@ use ledgerline_protocol::{
     Address, Charter, Levels, MacKeys, Message, Party, Peer, ReplicaId, Signer, Timestamp, Verifier,
 };
 use ledgerline_replica::{
-    Effects, Event, Log, Recovery, Replica, Screen, StoreError, founding_record,
+    Effects, Event, Log, Recovery, Replica, Revival, RevivalMark, Screen, StoreError,
+    founding_record,
 };
 
 use crate::auditor::Speaker;
@@ -95,6 +96,8 @@ pub struct Node {
     pub disk: u64,
     /// Whether its log is known to be as it left it, so that nothing can show it to be stale.
     pub is_sound: bool,
+    /// As in the server, it goes once the replica has no more use for it.
+    pub revival_mark: Option<RevivalMark>,
     pub clock: Clock,
     pub process: Option<Process>,
     pub liar: Option<Liar>,
@@ -124,6 +127,7 @@ impl Node {
             store: MemoryStore::default(),
             disk: 0,
             is_sound: false,
+            revival_mark: None,
             clock: Clock::default(),
             process: None,
             liar: None,
@@ -171,6 +175,7 @@ impl Node {
         if self.log.is_damaged() {
             recovery.log_is_damaged();
         }
+        self.revival_mark.into_iter().for_each(|mark| recovery.revive(mark));
         let told = self.clock.read(now);
         let (paused, inbox, syncing, idle_ticks) = Default::default();
         let replica = recovery.start(told);
@@ -278,6 +283,7 @@ impl Node {
             assert!(self.failures < SPINNING_FAILURES, "{} fails at every start: {error}", self.id);
         })?;
         self.failures = 0;
+        self.revival_mark.take_if(|_| process.replica.revival().is_some_and(Revival::is_over));
         if process.replica.charter().version() > self.charter.version() {
             self.charter = process.replica.charter().clone();
         }

@@ -15,6 +15,7 @@ mod outage;
 mod paths;
 mod plan;
 mod restarts;
+mod revivals;
 mod sweep;
 mod trade;
 mod wedges;
@@ -336,6 +337,7 @@ impl Run {
         }
         self.lose_disks_awkwardly();
         self.storm_through_a_rotation();
+        self.lose_three_disks();
         self.world.auditor.replay();
     }
 

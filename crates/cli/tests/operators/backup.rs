@@ -3,6 +3,7 @@
 mod losing;
 mod reloading;
 mod restoring;
+mod reviving;
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;

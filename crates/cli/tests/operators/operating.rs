@@ -18,6 +18,12 @@ fn a_consortium_grows() {
 }
 
 #[test]
+fn a_shard_is_revived() {
+    let pages = ["docs/operate/founding.md", "docs/operate/reviving.md"];
+    follow(&pages, tempfile::tempdir().unwrap().path());
+}
+
+#[test]
 fn a_shard_is_split() {
     let pages = [
         "docs/operate/founding.md",

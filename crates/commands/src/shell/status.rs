@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Context;
 use ledgerline_client::{Charter, ClusterStatus, Outage, ReplicaStatus, ShardStatus, Stranded};
 use ledgerline_gateway::json::Status;
-use ledgerline_protocol::quorum::RESPONSIVE;
+use ledgerline_protocol::quorum::{BLOCKING, RESPONSIVE};
 use ledgerline_protocol::{Phase, ReplicaId};
 
 use super::member::Member;
@@ -108,6 +108,9 @@ fn verdict(status: &ClusterStatus) -> Result<(), Failure> {
         _ if status.replicas().all(|replica| replica.health.is_none()) => {
             "No replica answered. Is the cluster running, with this charter? `ledgerline dev` starts one."
         }
+        (Some(shard), _) if rejoining(shard) >= BLOCKING => {
+            "Three of its disks are lost, so it needs a revival: see docs/operate/reviving.md. If that has begun, each replica's log says what it waits for."
+        }
         (Some(shard), _) if clocks_differ(shard) => {
             "Its replicas' clocks are far apart, and it may be waiting until they are set. See docs/operate/runbooks.md."
         }
@@ -116,6 +119,11 @@ fn verdict(status: &ClusterStatus) -> Result<(), Failure> {
     let lost = lost.map(|shard| format!("shard {} has no quorum", shard.shard.0));
     let troubles: Vec<_> = lost.into_iter().chain(stopped.map(|it| it.to_string())).collect();
     Err(Failure::new(Exit::Unavailable, troubles.join(", and ")).advise(advice))
+}
+
+fn rejoining(shard: &ShardStatus) -> usize {
+    let phases = shard.replicas.iter().filter_map(|it| Some(it.health.as_ref()?.phase));
+    phases.filter(|phase| *phase == Phase::Rejoining).count()
 }
 
 fn clocks_differ(shard: &ShardStatus) -> bool {

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use ledgerline_protocol::{
-    Address, Epoch, Header, Key, Party, ReceiptsQuery, Refusal, SealedIds, Tag,
+    Address, Epoch, Header, Key, Party, ReceiptsQuery, Refusal, Reply, SealedIds, Tag,
 };
 
 use super::Context;
@@ -26,6 +26,8 @@ pub(crate) enum Finding {
     /// A page, with the number of the order for it.
     Page(u64, Cut),
     Strays(Strays),
+    /// An answer that needs nothing more.
+    Reply(Address, Reply),
     /// All that committed in an epoch.
     Ids(Epoch, SealedIds),
     Header {

@@ -130,6 +130,10 @@ impl Epochs {
         }
     }
 
+    pub fn sealed_elsewhere(&self, shard: ShardId) -> Epoch {
+        self.pruning.sealed_by(shard)
+    }
+
     pub fn on_foreign_seal(&mut self, cx: &mut Context, seal: Seal) {
         super::elders::on_seal(cx, &seal);
         let (shard, epoch) = (seal.report.shard, seal.report.epoch);

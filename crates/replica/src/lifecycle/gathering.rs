@@ -12,12 +12,12 @@ use ledgerline_protocol::lists::HANDED_ENTRIES;
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
     Decision, Entries, Footing, HandOver, Handed, Header, Heading, Holding, Lack, Listed, Part,
-    Party, Peer, ReplicaId, Rest, Seat, Show, Stamp, Tally, Timestamp,
+    Party, Peer, ReplicaId, Rest, Seat, Show, Signed, Stamp, Tally, Timestamp,
 };
 
 use super::lacking::Comparison;
 use super::startup::is_newest_key;
-use super::{Lifecycle, freezing};
+use super::{Lifecycle, freezing, numbers};
 use crate::admit::{validity_work_bytes, weight, whole_room_bytes};
 use crate::context::Context;
 use crate::epoch::Epochs;
@@ -67,6 +67,8 @@ struct Source {
     from: Stamp,
     until: Option<Timestamp>,
     has_listed_all: bool,
+    /// From its last page.
+    positions: Vec<Signed>,
     ask_at: Timestamp,
     unanswered: u32,
 }
@@ -197,8 +199,27 @@ impl Gathering {
         if cx.now < patient_until {
             cx.wake_by(patient_until);
         }
-        let whole = Seat::all().filter_map(|seat| Some((seat, self.sources[seat].whole()?)));
-        start_rules::suffice(&whole.collect(), &cx.viewpoint(), cx.now >= patient_until)
+        start_rules::suffice(&self.whole(), &cx.viewpoint(), self.has_waited(cx.now))
+    }
+
+    pub fn whole(&self) -> Tally<Giver> {
+        Seat::all().filter_map(|seat| Some((seat, self.sources[seat].whole()?))).collect()
+    }
+
+    /// For the peers that have yet to answer.
+    pub fn has_waited(&self, now: Timestamp) -> bool {
+        self.began.is_some_and(|began| now >= began + PATIENCE)
+    }
+
+    pub fn positions_from(&self, seat: Seat) -> &[Signed] {
+        &self.sources[seat].positions
+    }
+
+    /// Only once we have all else. Until then our positions show how far our own log goes, which a revival asks.
+    pub fn keep_positions(&self, cx: &mut Context) {
+        let positions = Seat::all().flat_map(|seat| self.positions_from(seat));
+        let others = Vec::from_iter(positions.filter(|it| it.signature.seat != cx.me.seat));
+        others.into_iter().for_each(|signed| numbers::keep_position(cx, signed.clone()));
     }
 
     /// Takes off the front of a peer's list what we do not lack, and says what to ask for next. `None` if that
@@ -286,6 +307,7 @@ impl Lifecycle {
         if giver.footing == Footing::New && !is_newest_key(cx, peer, giver.start.seated()) {
             giver.footing = Footing::Stale;
         }
+        self.reviver.note_footing(peer.seat, giver.footing);
         let is_awaited = |it: &mut Gathering| {
             let source = &it.sources[peer.seat];
             source.from == from && !source.has_listed_all && source.lacking.is_empty()
@@ -296,14 +318,16 @@ impl Lifecycle {
         if let Rest::EndWithFreezes { revocations, .. } = &rest {
             freezing::take(cx, Party::Replica(peer), revocations);
         }
-        let next = match rest {
-            Rest::From(next) => Some(next),
+        let (next, positions) = match rest {
+            Rest::From(next) => (Some(next), Vec::new()),
             Rest::End { hellos, positions } | Rest::EndWithFreezes { hellos, positions, .. } => {
-                positions.into_iter().for_each(|signed| self.take_position(cx, signed));
+                let me = cx.me.seat;
+                let ours = positions.iter().filter(|it| it.signature.seat == me);
+                ours.for_each(|signed| self.take_position(cx, signed.clone()));
                 if !hellos.into_iter().all(|hello| self.take_hello(cx, hello)) {
                     return;
                 }
-                None
+                (None, positions)
             }
         };
         // Either of those may have begun the gathering again.
@@ -327,6 +351,7 @@ impl Lifecycle {
             from,
             until: Some(until),
             has_listed_all,
+            positions,
             ..Source::default()
         };
     }

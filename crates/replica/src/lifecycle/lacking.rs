@@ -17,14 +17,20 @@ const READ_AHEAD: usize = 512;
 struct Ours {
     needs_no_part: bool,
     reached: Reached,
+    /// Whether we have the part, and grounds on which our shard can only say yes.
+    will_commit: bool,
 }
 
 impl Ours {
-    const NOTHING: Ours = Ours { needs_no_part: false, reached: Reached::Nothing };
+    const NOTHING: Ours =
+        Ours { needs_no_part: false, reached: Reached::Nothing, will_commit: false };
 
     fn of(entry: &Entry) -> Ours {
         let listed = giving::listed(entry);
+        let certified = entry.rounds().cert().map(Decision::of_round);
+        let decision = entry.outcome().or(entry.verdict_says()).or(certified);
         Ours {
+            will_commit: entry.part.is_some() && decision == Some(Decision::Commit),
             needs_no_part: listed.is_some_and(|it| it.holding != Holding::Nothing)
                 || entry.outcome() == Some(Decision::Abort),
             reached: listed.map_or(Reached::Nothing, |it| it.reached),
@@ -49,7 +55,16 @@ pub(super) struct Comparison {
 
 impl Comparison {
     pub fn lack(&mut self, cx: &Context, table: &Table, listed: Listed) -> Option<Lack> {
-        let stamp = listed.stamp;
+        self.ours(cx, table, listed.stamp)?.lack(listed)
+    }
+
+    /// Whether a transaction that has committed elsewhere has or will here.
+    pub fn will_commit(&mut self, cx: &Context, table: &Table, stamp: Stamp) -> bool {
+        self.ours(cx, table, stamp).is_none_or(|it| it.will_commit)
+    }
+
+    /// `None` if a seal covers it.
+    fn ours(&mut self, cx: &Context, table: &Table, stamp: Stamp) -> Option<Ours> {
         if cx.epoch_of(stamp) <= cx.sealed() {
             return None;
         }
@@ -57,7 +72,7 @@ impl Comparison {
             true => self.spilled(cx, table, stamp),
             false => table.get(stamp).map(Ours::of),
         };
-        ours.unwrap_or(Ours::NOTHING).lack(listed)
+        Some(ours.unwrap_or(Ours::NOTHING))
     }
 
     fn spilled(&mut self, cx: &Context, table: &Table, stamp: Stamp) -> Option<Ours> {

@@ -1,8 +1,10 @@
 //! A replica's own life: starting, helping peers to start, following the charter, and retiring.
 //!
 //! `startup` takes a start through its steps. It keeps track of start numbers and positions by `numbers`,
-//! and takes its hand-overs by `gathering` and `lacking`, which peers answer by `giving`.
+//! and takes its hand-overs by `gathering` and `lacking`, which peers answer by `giving`. After the loss of three disks
+//! it goes by `revival`, which holds the witnesses against the other shards by `cross_check`.
 
+mod cross_check;
 mod freezing;
 mod gathering;
 mod giving;
@@ -10,6 +12,7 @@ mod lacking;
 mod numbers;
 mod reconfig;
 mod retire;
+mod revival;
 mod startup;
 
 use ledgerline_protocol::quorum::REPLICAS;
@@ -22,11 +25,13 @@ use crate::table::Table;
 pub(crate) use freezing::Freezer;
 pub(crate) use numbers::on_batch;
 pub(crate) use reconfig::{on_want_amendment, tell_charter_version};
+pub use revival::{Awaited, Concern, Revival};
 
 pub(crate) struct Lifecycle {
     /// Only while the gate's stage is `Starting`.
     startup: Option<Box<startup::Startup>>,
     restarts: startup::Restarts,
+    reviver: revival::Reviver,
     /// How often each peer has started again since this process did.
     peer_starts: [u64; REPLICAS],
     log_is_damaged: bool,
@@ -35,8 +40,9 @@ pub(crate) struct Lifecycle {
 
 impl Default for Lifecycle {
     fn default() -> Lifecycle {
-        let (restarts, peer_starts, log_is_damaged, unproved) = Default::default();
-        Lifecycle { startup: Some(Box::default()), restarts, peer_starts, log_is_damaged, unproved }
+        let (restarts, reviver, peer_starts, log_is_damaged, unproved) = Default::default();
+        let startup = Some(Box::default());
+        Lifecycle { startup, restarts, reviver, peer_starts, log_is_damaged, unproved }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Keeping each seat's newest start number and position, which are believed only under its signature.
 
 use ledgerline_protocol::{
-    Peer, Position, ReplicaId, Signed, SignedBatch, StartNumber, Statement, Verified,
+    Peer, Position, ReplicaId, Seat, Signed, SignedBatch, StartNumber, Statement, Verified,
 };
 
 use super::Lifecycle;
@@ -42,7 +42,13 @@ pub(crate) fn on_batch(cx: &mut Context, peer: ReplicaId, signed: &Verified<Sign
     true
 }
 
-fn keep_position(cx: &mut Context, signed: Signed) {
+/// A seat's position, if that seat has signed it.
+pub(super) fn position(cx: &mut Context, signed: Signed) -> Option<(Seat, Position)> {
+    let position = position_in(&signed)?;
+    Some((verified(cx, position.start, signed)?.signature.seat, position))
+}
+
+pub(super) fn keep_position(cx: &mut Context, signed: Signed) {
     let known = cx.gate.hard_state().position_of(signed.signature.seat);
     let newer = position_in(&signed).filter(|position| *position > known);
     if let Some(signed) = newer.and_then(|position| verified(cx, position.start, signed)) {
@@ -92,6 +98,13 @@ impl Lifecycle {
     pub(super) fn take_position(&mut self, cx: &mut Context, signed: Signed) {
         if signed.signature.seat != cx.me.seat {
             return keep_position(cx, signed);
+        }
+        // A disk that has been put back may have brought a used mark with it.
+        if let Some((mark, claimed)) = cx.gate.revival_mark().zip(position_in(&signed))
+            && mark.is_used_by(claimed.start, cx.now)
+            && position(cx, signed.clone()).is_some()
+        {
+            cx.gate.drop_revival_mark();
         }
         let hard = cx.gate.hard_state();
         let is_ahead = |it: &Position| {

@@ -9,6 +9,7 @@ use ledgerline_protocol::{
 
 use super::Lifecycle;
 use super::gathering::Gathering;
+use super::revival::Reviver;
 use crate::context::Context;
 use crate::epoch::Epochs;
 use crate::io::Event;
@@ -124,6 +125,10 @@ fn awaits_room(cx: &Context) -> bool {
 }
 
 impl Startup {
+    pub fn gathering(&self) -> Option<&Gathering> {
+        if let Step::Gathering(gathering) = &self.step { Some(gathering) } else { None }
+    }
+
     /// Takes the next step if it can, and returns the fence once that is set.
     fn advance(
         &mut self,
@@ -131,6 +136,7 @@ impl Startup {
         table: &mut Table,
         resolver: &mut Resolver,
         epochs: &Epochs,
+        reviver: &mut Reviver,
     ) -> Option<Timestamp> {
         let has_hello = cx.gate.hard_state().start == cx.gate.hard_state().hello_of(cx.me.seat);
         let next = match &mut self.step {
@@ -145,8 +151,16 @@ impl Startup {
             }
             Step::Gathering(gathering) => {
                 let may_gather = has_hello && !is_catching_up(cx, epochs) && !awaits_room(cx);
-                let is_done = may_gather && gathering.step(cx, table, resolver);
-                is_done.then(|| Step::Fencing(Probe::default()))
+                let has_quorum = may_gather && gathering.step(cx, table, resolver);
+                if has_quorum {
+                    reviver.forget_checks();
+                }
+                (has_quorum || may_gather && reviver.step(cx, table, epochs, gathering)).then(
+                    || {
+                        gathering.keep_positions(cx);
+                        Step::Fencing(Probe::default())
+                    },
+                )
             }
             Step::Fencing(probe) => {
                 let clocks = probe.answers.by(|answer| Some(answer.clock));
@@ -238,6 +252,7 @@ impl Lifecycle {
         let Some(startup) = &mut self.startup else { return };
         cx.events.note(Event::FoundStale);
         cx.gate.become_stale();
+        self.reviver.forget_checks();
         if !matches!(startup.step, Step::Probing(_)) {
             startup.step = gather(cx);
         }
@@ -258,6 +273,7 @@ impl Lifecycle {
         let not_before = cx.now + *back_off;
         (*back_off, *last_at) = ((*back_off * 2).clamp(FIRST_BACK_OFF, LONGEST_BACK_OFF), cx.now);
         cx.events.note(Event::StartedAgain);
+        self.reviver.forget_checks();
         cx.gate.start_again();
         self.startup = Some(Box::new(Startup { shown: later, not_before, ..Startup::default() }));
     }
@@ -292,6 +308,7 @@ impl Lifecycle {
                 .answers
                 .insert(peer.seat, Answer { clock, is_stranger: remembers && position.is_none() });
             cx.hear_clock(peer, clock);
+            self.reviver.note_footing(peer.seat, footing);
         }
         seal.into_iter().for_each(|seal| _ = epochs.offer_seal(cx, table, seal));
         position.into_iter().for_each(|signed| self.take_position(cx, signed));
@@ -305,7 +322,10 @@ impl Lifecycle {
         resolver: &mut Resolver,
         epochs: &Epochs,
     ) {
-        let fence = self.startup.as_mut().and_then(|it| it.advance(cx, table, resolver, epochs));
+        self.review_revival(cx, epochs);
+        let Lifecycle { startup, reviver, .. } = self;
+        let fence =
+            startup.as_mut().and_then(|it| it.advance(cx, table, resolver, epochs, reviver));
         if let Some(fence) = fence {
             if cx.gate.hard_state().stale {
                 cx.events.note(Event::Rejoined);
@@ -313,6 +333,7 @@ impl Lifecycle {
             self.startup = None;
             cx.gate.finish_start(fence);
             cx.effects.sync_log();
+            self.review_revival(cx, epochs);
         }
         cx.gate.note_applied(cx.ledger.applied());
         // A successor's first position lets another key be replaced, so it must have the data for good.

@@ -13,7 +13,7 @@ use crate::io::{Event, Store};
 use crate::lifecycle::Freezer;
 use crate::read::CheckRequest;
 use crate::table::Table;
-use crate::{epoch, lifecycle, resolve, vote};
+use crate::{epoch, lifecycle, resolve, sync, vote};
 
 /// What answering for its health costs a replica, in bytes of reading.
 const HEALTH_WORK_BYTES: usize = 64 << 10;
@@ -147,6 +147,11 @@ impl<S: Store> Replica<S> {
             (Address::Replica(_), Message::Reply(Reply::Freezes { freezes, .. })) => {
                 self.freezer.hear(&mut self.cx, from.party(), &freezes.revocations);
             }
+            (Address::Replica(sender), Message::Reply(reply))
+                if self.lifecycle.awaits_reply(&reply) =>
+            {
+                self.lifecycle.on_reply(&self.cx, &self.table, sender, reply);
+            }
             (Address::Replica(sender), Message::Reply(reply)) => {
                 self.resolver.on_reply(&self.cx, &mut self.table, sender, reply)
             }
@@ -207,6 +212,10 @@ impl<S: Store> Replica<S> {
                 return lifecycle::on_want_amendment(cx, from, version);
             }
             Request::Freezes { tag } => (Subject::Tag(tag), Freezer::on_question(cx, from, tag)),
+            Request::Commits { tag, query } => (
+                Subject::Tag(tag),
+                sync::on_want_commits(cx, table, &self.epochs, from, tag, query),
+            ),
             Request::Freeze(_) => unreachable!("revocations are taken out of the inbox first"),
             Request::Accuse(contradiction) => return equivocation::keep(cx, *contradiction),
         };

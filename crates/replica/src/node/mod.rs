@@ -15,7 +15,7 @@ use crate::agree::{Agreement, equivocation};
 use crate::context::{Context, Finding, Screen, Screened};
 use crate::epoch::{self, Epochs};
 use crate::io::{Done, Effects, Event, Events, Job, Store, StoreError, WalRecord};
-use crate::lifecycle::{Freezer, Lifecycle};
+use crate::lifecycle::{Freezer, Lifecycle, Revival};
 use crate::read::{Disclosure, Prefetcher, Reads};
 use crate::resolve::{self, Resolver};
 use crate::state::DiskUse;
@@ -229,6 +229,7 @@ impl<S: Store> Replica<S> {
                 Finding::Receipts { from, tag, query, read } => {
                     epochs.receipts.on_read(cx, from, tag, &query, read)
                 }
+                Finding::Reply(to, reply) => cx.effects.reply(to, reply),
                 Finding::Strays(strays) => syncer.on_strays(cx, strays),
                 Finding::Ids(epoch, ids) => epochs.on_recalled(cx, epoch, ids),
                 Finding::Header { from, tag, header, put } => {
@@ -318,6 +319,11 @@ impl<S: Store> Replica<S> {
 
     pub fn phase(&self) -> Phase {
         self.cx.phase()
+    }
+
+    /// What has become of the mark that it was [started with](Recovery::revive), if any.
+    pub fn revival(&self) -> Option<&Revival> {
+        self.lifecycle.revival()
     }
 
     /// The latest time that a majority of its peers have shown.

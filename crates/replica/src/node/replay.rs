@@ -8,6 +8,7 @@ use super::{Laps, Replica};
 use crate::admit::Stopwatch;
 use crate::context::Context;
 use crate::io::{Effects, Store, WalRecord};
+use crate::safety::revival::RevivalMark;
 
 /// A replica that is reading its log.
 pub struct Recovery<S>(Replica<S>);
@@ -74,6 +75,11 @@ impl<S: Store> Recovery<S> {
     /// Its disk holds the files of a damaged log or store, whose room it may need. See [`Replica::can_be_refilled`].
     pub fn keeps_damaged_files(&mut self) {
         self.0.syncer.note_remains();
+    }
+
+    /// Lets this start go by its operator's mark.
+    pub fn revive(&mut self, mark: RevivalMark) {
+        self.0.lifecycle.revive(&mut self.0.cx, mark);
     }
 
     pub fn start(self, now: Timestamp) -> Replica<S> {

@@ -13,6 +13,7 @@
 //! | a replica learns only true outcomes | [`finality`] |
 //! | a seal is exactly what committed | [`seal_rules`] |
 //! | a replica that lost its disk contradicts nothing | [`start_rules`], [`sign_gate`], [`lease`], [`clock_rules`] |
+//! | nor do three, if the other three are honest | [`revival`] |
 //! | a store that lost a row misleads no one | [`watermark`] |
 //! | nothing commits under the wrong charter | [`tenure`] |
 
@@ -20,6 +21,7 @@ pub(crate) mod clock_rules;
 pub(crate) mod finality;
 pub(crate) mod lease;
 pub(crate) mod read_rules;
+pub(crate) mod revival;
 pub(crate) mod rounds;
 pub(crate) mod seal_rules;
 pub(crate) mod sign_gate;

@@ -14,6 +14,7 @@ use ledgerline_protocol::{
 };
 
 use super::lease::Lease;
+use super::revival::RevivalMark;
 use super::tenure::Tenure;
 
 /// A replica that is catching up goes on serving while it is no more than this many epochs behind.
@@ -104,6 +105,8 @@ pub(crate) struct Gate {
     is_catching_up: bool,
     /// Its parent's last epoch, until the store has that.
     awaited: Option<Epoch>,
+    /// Only until a start has applied its seal.
+    revival_mark: Option<RevivalMark>,
 }
 
 impl Gate {
@@ -119,6 +122,7 @@ impl Gate {
             resume_at: Epoch(0),
             is_catching_up: false,
             awaited: None,
+            revival_mark: None,
         }
     }
 
@@ -233,7 +237,25 @@ impl Gate {
         self.hard.start
     }
 
-    /// We have a quorum of hand-overs, and have read our peers' clocks since.
+    /// The mark, while it may still let this start end.
+    pub fn revival_mark(&self) -> Option<RevivalMark> {
+        self.revival_mark.filter(|_| self.stage == Stage::Starting)
+    }
+
+    /// Whether a revival lets us copy from `seat` with one source fewer.
+    pub fn trusts(&self, seat: Seat) -> bool {
+        self.revival_mark.is_some_and(|mark| mark.trusts(seat))
+    }
+
+    pub fn take_revival_mark(&mut self, mark: RevivalMark) {
+        self.revival_mark = Some(mark);
+    }
+
+    pub fn drop_revival_mark(&mut self) {
+        self.revival_mark = None;
+    }
+
+    /// We have a quorum of hand-overs, or every witness's, and have read our peers' clocks since.
     pub fn finish_start(&mut self, fence: Timestamp) {
         assert_eq!(self.stage, Stage::Starting);
         self.stage = Stage::Started;
@@ -249,12 +271,14 @@ impl Gate {
             && (applied >= self.resume_at || self.lacks_only_its_parents_seals());
         if begins {
             self.stage = Stage::Running;
+            self.drop_revival_mark();
         }
         begins
     }
 
     /// Our key has a later start than this one.
     pub fn start_again(&mut self) {
+        self.revival_mark = self.revival_mark();
         self.stage = Stage::Starting;
     }
 

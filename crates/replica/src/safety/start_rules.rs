@@ -8,6 +8,7 @@
 //!
 //! That holds whatever its own disk has lost, and also for two bad disks with no liar. A replica that is
 //! known to be stale counts for less only so that more bad disks than that stop a shard, and do not refound it.
+//! Only its operators can then go on, by the one exception to this: see [`revival`](super::revival).
 
 use std::time::Duration;
 

@@ -118,6 +118,8 @@ struct PageRequest {
     is_rehearsed: bool,
     /// How many peers are asked at first, and must agree.
     sources: usize,
+    /// The peers of which one fewer suffices, during a revival.
+    trusted: BySeat<bool>,
     sent_at: Timestamp,
     asked_first: BySeat<bool>,
     /// Who has been asked for the page itself, and when.
@@ -152,7 +154,9 @@ impl PageRequest {
     /// Whether enough peers have given the same digest as `seat`.
     fn is_seconded(&self, seat: Seat) -> bool {
         let Some(digest @ Some(_)) = self.answers.get(seat) else { return false };
+        let is_trusted = |it: &Seat| self.trusted[*it] && self.answers.get(*it) == Some(digest);
         self.answers.count(|other| other == digest) >= self.sources
+            || self.sources - 1 <= Seat::all().filter(is_trusted).count()
     }
 
     /// Whether `seat` was asked for the page, and may yet send it.
@@ -284,6 +288,8 @@ fn choose_snapshot(cx: &Context, epochs: &Epochs, least: Epoch, failures: u32) -
     let can_follow = epochs.is_in_a_gap(cx, next) && cx.peers.oldest_kept(next + 1) <= next;
     let sources = if can_follow { VOUCH + 1 } else { VOUCH };
     let reached = (sources..REPLICAS).filter_map(|count| cx.peers.applied_by(count));
+    let by_witnesses = cx.me.peers().filter(|it| cx.gate.trusts(it.seat));
+    let reached = reached.chain(by_witnesses.filter_map(|it| cx.peers.applied(it.seat)));
     let usable: Vec<Epoch> = reached.filter(|epoch| *epoch >= least).collect();
     usable.get((1 + failures as usize) % usable.len().max(1)).copied()
 }
@@ -624,6 +630,7 @@ impl Syncer {
             query,
             is_rehearsed: false,
             sources,
+            trusted: BySeat::default(),
             sent_at: cx.now,
             asked_first: BySeat::default(),
             asked_in_full: BySeat::default(),
@@ -633,6 +640,7 @@ impl Syncer {
             answers: Tally::default(),
             pages: BySeat::default(),
         };
+        cx.me.peers().for_each(|peer| request.trusted[peer.seat] = cx.gate.trusts(peer.seat));
         for (number, peer) in peers.into_iter().take(sources).enumerate() {
             request.asked_first[peer.seat] = true;
             request.ask(cx, peer, number == 0);

@@ -10,6 +10,7 @@ mod page_server;
 mod rehearsal;
 mod salvage;
 mod scrub;
+mod shared_commits;
 mod sources;
 mod sweep;
 mod tails;
@@ -22,6 +23,7 @@ use ledgerline_protocol::{Digest, MemberId, Page, ReplicaId, Tag};
 use crate::context::Context;
 pub use backup_check::{Checked, Commits, Compared, Flaw, Revocations, SealedCopy};
 pub use salvage::Salvage;
+pub(crate) use shared_commits::on_want_commits;
 pub use tails::{Tail, Tails};
 
 pub(crate) struct Syncer {

@@ -8,6 +8,7 @@ mod bounds;
 pub mod promises;
 mod quorums;
 mod replica;
+pub mod revival;
 mod savings;
 mod starting;
 
@@ -111,8 +112,8 @@ impl Shard {
         }
     }
 
-    fn acts(&self, state: &State) -> Vec<Act> {
-        let is_certified = |round: &u32| state.quorums.has(Statement::Part(Claim::Vote(*round)));
+    fn acts(&self, quorums: Quorums) -> Vec<Act> {
+        let is_certified = |round: &u32| quorums.has(Statement::Part(Claim::Vote(*round)));
         let mut acts = vec![Act::VoteYes];
         acts.extend(self.has_rival.then_some(Act::VoteForRival));
         acts.extend(self.has_seals.then_some(Act::Omit));
@@ -129,14 +130,7 @@ impl Shard {
     /// The state after a process acts, if its rules let it.
     fn act(&self, state: &State, process: Process, act: Act) -> Option<State> {
         let mut replica = state.replica(process);
-        let statement = match act {
-            Act::VoteYes => replica.vote_yes(),
-            Act::VoteForRival => replica.vote_for_rival(self.is_no(state.quorums)),
-            Act::Omit => replica.omit(),
-            Act::Ack { round } => replica.ack(round, self),
-            Act::GiveUp { cert } => replica.give_up(cert, self),
-            Act::Restart => replica.resume(self),
-        }?;
+        let statement = replica.act(act, state.quorums, self)?;
         let before = state.replica(process).rounds;
         assert!(before.may_become(replica.rounds), "{act:?} takes back some of {before:?}");
         let mut next = state.clone();
@@ -198,7 +192,7 @@ impl Model for Shard {
             (step, next)
         };
         let mut steps: Vec<_> = faults.into_iter().map(after).collect();
-        let acts = self.acts(state);
+        let acts = self.acts(state.quorums);
         for process in self.processes(state).filter(|process| self.serves(state, *process)) {
             let take =
                 |act: &Act| Some((Step::Act(process, *act), self.act(state, process, *act)?));

@@ -29,7 +29,10 @@ impl Shard {
     }
 
     pub(super) fn broken_promise(&self, state: &State) -> Option<&'static str> {
-        let quorums = state.quorums;
+        self.broken_by(state.quorums).or_else(|| self.is_stuck(state).then_some(STUCK))
+    }
+
+    pub(super) fn broken_by(&self, quorums: Quorums) -> Option<&'static str> {
         let against_a_yes = [
             (self.is_no(quorums), TWO_VERDICTS),
             (!quorums.has(Statement::Part(Vote(0))), UNFOUNDED),
@@ -37,7 +40,7 @@ impl Shard {
             (quorums.has(Statement::Omits), MISSED),
         ];
         let broken = against_a_yes.into_iter().find(|(is_so, _)| *is_so && self.is_yes(quorums));
-        broken.map(|(_, promise)| promise).or_else(|| self.is_stuck(state).then_some(STUCK))
+        broken.map(|(_, promise)| promise)
     }
 
     /// Any four that serve must come to a verdict by themselves, even if they all lose power first.

@@ -4,8 +4,9 @@ use std::cmp::Ordering;
 
 use ledgerline_replica::{Claim, Rounds};
 
+use super::Act;
 use super::bounds::{Flaw, Shard};
-use super::quorums::{Statement, Viewpoint};
+use super::quorums::{Quorums, Statement, Viewpoint};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct Replica {
@@ -24,6 +25,18 @@ pub struct Replica {
 impl Replica {
     pub fn has_entry(self) -> bool {
         self.holds || !self.rounds.is_blank()
+    }
+
+    /// What it signs, if its rules let it. It may be shown any of the `quorums`.
+    pub fn act(&mut self, act: Act, quorums: Quorums, shard: &Shard) -> Option<Statement> {
+        match act {
+            Act::VoteYes => self.vote_yes(),
+            Act::VoteForRival => self.vote_for_rival(shard.is_no(quorums)),
+            Act::Omit => self.omit(),
+            Act::Ack { round } => self.ack(round, shard),
+            Act::GiveUp { cert } => self.give_up(cert, shard),
+            Act::Restart => self.resume(shard),
+        }
     }
 
     pub fn vote_yes(&mut self) -> Option<Statement> {

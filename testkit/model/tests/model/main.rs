@@ -4,6 +4,7 @@
 
 mod credit;
 mod ordering;
+mod revival;
 mod verdicts;
 
 use std::fmt::Debug;

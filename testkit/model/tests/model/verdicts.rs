@@ -8,7 +8,7 @@ use crate::{fails, holds};
 const ANY_DISK: &[Comeback] = &[Intact, Empty, RolledBack];
 
 /// Yes votes on one part, beside a liar.
-const VOTES: Shard = Shard {
+pub const VOTES: Shard = Shard {
     has_liar: true,
     rounds: 0,
     has_rival: false,
@@ -20,10 +20,10 @@ const VOTES: Shard = Shard {
     is_rekeyed: false,
     flaw: None,
 };
-const RIVAL: Shard = Shard { has_rival: true, ..VOTES };
-const SEALS: Shard = Shard { has_seals: true, ..VOTES };
+pub const RIVAL: Shard = Shard { has_rival: true, ..VOTES };
+pub const SEALS: Shard = Shard { has_seals: true, ..VOTES };
 
-fn rounds(rounds: u32, shard: Shard) -> Shard {
+pub fn rounds(rounds: u32, shard: Shard) -> Shard {
     Shard { rounds, ..shard }
 }
 

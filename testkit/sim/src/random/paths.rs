@@ -78,6 +78,8 @@ paths! {
     TwoLossesDuringARotation "fault: a power cut during a rotation, which costs two disks",
     LossDuringTwoRotations "fault: a lost disk, and two rotations in quick succession",
     RollBackDuringARotation "fault: rollback during a rotation, which the traitor denies",
+    ThreeDisksLost "fault: three disks lost, and a revival",
+    RevivalForced "fault: a revival forced past two witnesses that lag",
     DamagedLog "fault: damaged log",
     DamagedStore "fault: damaged store",
     CorruptStore "fault: silently corrupt store",

@@ -235,7 +235,7 @@ impl Run {
     }
 
     /// Says when the new key takes the seat, unless a traitor has had the change aborted.
-    fn rotate(&mut self, seat: ReplicaId) -> Option<Timestamp> {
+    pub(super) fn rotate(&mut self, seat: ReplicaId) -> Option<Timestamp> {
         let (change, version, begins) = self.rotation(seat);
         matches!(self.world.commit(&change), Done::Committed { .. }).then(|| {
             self.world.run_until(|world| world.charter().version() == version);
@@ -244,7 +244,7 @@ impl Run {
     }
 
     /// Runs to some time from just before a change of seats until the successor has rejoined.
-    fn run_to_about(&mut self, begins: Timestamp) {
+    pub(super) fn run_to_about(&mut self, begins: Timestamp) {
         let timing = self.plan.setup.timing;
         let time = begins - ms(300) + self.dice.up_to(2 * (timing.close_after() + timing.epoch()));
         self.world.run_for(time.since(self.world.now()));

@@ -2,7 +2,7 @@
 
 use ledgerline_adversary::{Liar, LiarKind};
 use ledgerline_protocol::ReplicaId;
-use ledgerline_replica::{Change, Store};
+use ledgerline_replica::{Change, RevivalMark, Store, Witnesses};
 
 use super::settle::is_record_row;
 use crate::disk::MemoryLog;
@@ -140,6 +140,12 @@ impl World {
         self.install(replica, image.clone());
     }
 
+    /// Crashes `replica`, and gives it an earlier store and no log, as a backup has.
+    pub fn restore(&mut self, replica: ReplicaId, image: &DiskImage) {
+        self.note(|| format!("{replica} is restored from a backup"));
+        self.install(replica, DiskImage { log: self.empty_disk().log, ..image.clone() });
+    }
+
     fn install(&mut self, replica: ReplicaId, image: DiskImage) {
         self.crash(replica);
         self.lose_seeds_of(replica);
@@ -149,7 +155,27 @@ impl World {
     pub(super) fn change_disk(&mut self, index: usize, image: DiskImage) {
         let node = &mut self.nodes[index];
         (node.log, node.store, node.charter) = (image.log, image.store, node.installed.clone());
+        node.revival_mark = None;
         self.distrust_log(index);
+    }
+
+    /// What its operator does after the loss of three disks: stops it, and marks its folder.
+    pub fn mark_for_revival(
+        &mut self,
+        replica: ReplicaId,
+        witnesses: Witnesses,
+        is_forced: bool,
+    ) -> RevivalMark {
+        let made_at = self.node(replica).clock.read(self.now);
+        let mark = RevivalMark { witnesses, made_at, is_forced };
+        self.leave_mark(replica, mark);
+        mark
+    }
+
+    pub fn leave_mark(&mut self, replica: ReplicaId, mark: RevivalMark) {
+        self.kill(replica);
+        self.note(|| format!("{replica} has {mark:?}"));
+        self.node_mut(replica).revival_mark = Some(mark);
     }
 
     /// Crashes `replica`, and takes from its disk the links of the charter that it has stored.

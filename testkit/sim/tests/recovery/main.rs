@@ -33,6 +33,7 @@ mod pages;
 mod quorums;
 mod rejoining;
 mod relaying;
+mod reviving;
 mod rotating;
 mod rotating_under_load;
 mod rounds;

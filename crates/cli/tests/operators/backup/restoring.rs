@@ -384,7 +384,7 @@ async fn a_shard_survives_three_replicas_being_started_before_their_volumes_are_
     cluster.wait_ready().unwrap();
 }
 
-/// "With three or more gone it stops for good", and "are never answered inconsistently".
+/// With too many disks gone a shard stops, and requests "are never answered inconsistently".
 #[tokio::test(flavor = "multi_thread")]
 async fn a_shard_of_empty_folders_does_not_deny_what_it_has_saved() {
     let mut cluster = TestCluster::start(&Plan::default());

@@ -1,0 +1,612 @@
+//! The revival of a shard that has lost three disks. A, B and C are its witnesses, and X, Y and Z are lost.
+
+use ledgerline_commit::Done;
+use ledgerline_protocol::{
+    CommitsQuery, Decision, Draft, HandOver, Header, Level, Levels, Message, Peer, Phase, Refusal,
+    ReplicaId, Reply, Request, Rest, ShardId, SharedCommit, Stamp, Timestamp, Timing, Write,
+};
+use ledgerline_replica::{Awaited, Concern, Event, Revival, RevivalMark, Witnesses};
+use ledgerline_sim::{Fate, Rule, Setup, World, ms, raw, replica};
+
+use crate::script::*;
+
+const ELSEWHERE: ShardId = ShardId(1);
+
+fn two_shards() -> World {
+    World::new(Setup { shards: 2, ..Setup::default() })
+}
+
+fn forgetful(shards: u16) -> World {
+    let timing = Timing { retention_epochs: 2, ..Timing::default() };
+    World::new(Setup { shards, timing, ..Setup::default() })
+}
+
+fn abc() -> Witnesses {
+    "0,1,2".parse().unwrap()
+}
+
+/// Saves a transaction in both shards, and lets the outcome spread.
+#[track_caller]
+fn save_in_both(world: &mut World, name: &str) -> Header {
+    let write = |region| (format!("rec/{region}/g/{name}").into(), Write::Put(name.into()));
+    let draft = Draft { writes: ["r0", "r1"].map(write).into(), ..Draft::default() };
+    let submission = world.build(AUTHOR, &draft);
+    assert_saved(&world.commit(&submission));
+    world.run_for(ms(100));
+    submission.header
+}
+
+fn lose_three(world: &mut World) {
+    cast()[3..].iter().for_each(|it| world.wipe(*it));
+}
+
+fn mark_and_start(world: &mut World, replicas: &[ReplicaId], named: Witnesses, is_forced: bool) {
+    replicas.iter().for_each(|it| _ = world.mark_for_revival(*it, named, is_forced));
+    replicas.iter().for_each(|it| world.start(*it));
+}
+
+fn state(world: &World, replica: ReplicaId) -> Revival {
+    world.instance(replica).revival().expect("it was started with a mark").clone()
+}
+
+fn done(concerns: &[Concern]) -> Revival {
+    Revival::Done(concerns.into())
+}
+
+/// What `replica` refuses for, once it has had ample time.
+#[track_caller]
+fn refusal(world: &mut World, replica: ReplicaId) -> Vec<Concern> {
+    world.run_for(ms(20_000));
+    let Revival::Refused(concerns) = state(world, replica) else {
+        panic!("{:?}", state(world, replica));
+    };
+    assert_none_starts(world, &cast()[3..]);
+    concerns.to_vec()
+}
+
+#[track_caller]
+fn assert_none_starts(world: &mut World, replicas: &[ReplicaId]) {
+    let has_any = world.run_within(ms(30_000), |it| replicas.iter().any(|r| has_started(it, *r)));
+    assert!(!has_any, "{:?}", cast().map(|it| world.phase(it)));
+}
+
+/// The world checks every replica's data against all that has committed.
+#[track_caller]
+fn assert_revived(world: &mut World) {
+    assert_all_serve_within_a_minute(world, &cast());
+    assert!(saves_within_a_minute(world));
+    world.settle();
+}
+
+fn drop_hand_overs_to(world: &mut World, replica: ReplicaId) -> Rule {
+    drop_peer_to(world, replica, |peer| matches!(peer, Peer::HandOver(_)))
+}
+
+fn missing(header: &Header) -> Concern {
+    Concern::Missing { shard: ELSEWHERE, commits: vec![header.into()], are_more: false }
+}
+
+/// A and B lose power, and the other four go on for so long. Returns the last transaction.
+fn leave_two_behind(world: &mut World, for_ms: u64) -> Header {
+    cast()[..2].iter().for_each(|it| world.crash(*it));
+    save_in_both(world, "early");
+    world.run_for(ms(for_ms));
+    save_in_both(world, "late")
+}
+
+#[test]
+fn three_lost_disks_stop_a_shard_until_it_is_marked_and_then_nothing_is_lost() {
+    for do_witnesses_restart in [false, true] {
+        let mut world = two_shards();
+        save_in_both(&mut world, "sealed");
+        world.run_for(ms(10_000));
+        save_in_both(&mut world, "unsealed");
+        lose_three(&mut world);
+        world.heal();
+        assert_none_starts(&mut world, &cast()[3..]);
+        save(&mut world, "rec/r1/g/meanwhile", "the other shard goes on");
+
+        let marked = &cast()[if do_witnesses_restart { 0 } else { 3 }..];
+        mark_and_start(&mut world, marked, abc(), false);
+        assert_revived(&mut world);
+        let ends = Vec::from_iter(marked.iter().map(|it| state(&world, *it)));
+        assert!(ends.contains(&done(&[])), "{ends:?}");
+        assert!(ends.iter().all(|it| [done(&[]), Revival::Needless].contains(it)), "{ends:?}");
+    }
+}
+
+/// No replica knows its outcome, and only C has heard of it. Its author has the proof.
+#[test]
+fn two_witnesses_do_not_suffice_since_the_third_may_hold_the_only_trace_of_a_commit() {
+    let mut world = World::new(Setup::default());
+    let [a, b, c, ..] = cast();
+    let rules = [world.isolate(a), world.isolate(b)];
+    let secrecy = world.withhold(|packet, claim| {
+        packet.is_between_replicas() && matches!(claim, ledgerline_protocol::Statement::Ack { .. })
+    });
+    let unheard = world.drop_if(|it| matches!(it.request(), Some(Request::Decide { .. })));
+    let header = save(&mut world, KEY, "saved");
+    lose_three(&mut world);
+    rules.into_iter().chain([secrecy, unheard]).for_each(|rule| world.lift(rule));
+
+    let silence = world.drop_if(move |packet| {
+        packet.is_from(c) && matches!(packet.peer(), Some(Peer::HandOver(_)))
+    });
+    mark_and_start(&mut world, &cast()[3..], abc(), true);
+    assert_none_starts(&mut world, &cast()[3..]);
+    assert_eq!(state(&world, cast()[3]), Revival::Waiting(Awaited::HandOverOf(c.seat)));
+    world.lift(silence);
+    assert_revived(&mut world);
+    assert_eq!(world.outcome(&header), Some(Decision::Commit));
+}
+
+#[test]
+fn one_laggard_is_no_cause_to_refuse() {
+    let mut world = two_shards();
+    world.crash(cast()[0]);
+    world.run_for(ms(20_000));
+    save_in_both(&mut world, "late");
+    lose_three(&mut world);
+    mark_and_start(&mut world, &cast(), abc(), false);
+    assert_revived(&mut world);
+}
+
+#[test]
+fn two_laggards_are_refused_however_often_they_restart_and_by_force_nothing_is_lost() {
+    let mut world = two_shards();
+    let [a, b, c, x, ..] = cast();
+    leave_two_behind(&mut world, 8_000);
+    lose_three(&mut world);
+    for _ in 0..2 {
+        mark_and_start(&mut world, &cast(), abc(), false);
+        for witness in [a, b, c] {
+            let concerns = refusal(&mut world, witness);
+            let [Concern::Laggards(lags)] = &concerns[..] else { panic!("{concerns:?}") };
+            assert!(lags.iter().map(|it| it.0).eq([a.seat, b.seat]), "{lags:?}");
+            assert!(lags.iter().all(|it| (ms(7_000)..ms(10_000)).contains(&it.1)), "{lags:?}");
+        }
+    }
+    assert_eq!(state(&world, x), Revival::Waiting(Awaited::StartOf(a.seat)));
+    mark_and_start(&mut world, &cast(), abc(), true);
+    assert_revived(&mut world);
+}
+
+#[test]
+fn so_they_are_if_they_were_only_cut_off_and_stay_up() {
+    let mut world = two_shards();
+    let rules = [0, 1].map(|seat| world.isolate(cast()[seat]));
+    world.run_for(ms(3_000));
+    save_in_both(&mut world, "late");
+    lose_three(&mut world);
+    rules.into_iter().for_each(|rule| world.lift(rule));
+    mark_and_start(&mut world, &cast()[3..], abc(), false);
+    assert!(matches!(refusal(&mut world, cast()[3])[..], [Concern::Laggards(_)]));
+}
+
+/// All three logs end at the same moment, so the witnesses agree.
+#[test]
+fn a_witness_that_is_secretly_rolled_back_to_match_two_laggards_is_found_out() {
+    // The other shard has the commit only in memory, or has long sealed it and has pruned all that it may.
+    for (mut world, outage_ms) in [(two_shards(), 0), (forgetful(2), 60_000)] {
+        let [a, b, c, ..] = cast();
+        world.run_for(ms(5_000));
+        [a, b].into_iter().for_each(|it| world.crash(it));
+        let image = world.disk_image(c);
+        let hidden = save_in_both(&mut world, "hidden");
+        lose_three(&mut world);
+        world.roll_back(c, &image);
+        world.run_for(ms(outage_ms));
+
+        mark_and_start(&mut world, &cast(), abc(), false);
+        for witness in [a, b, c] {
+            assert_eq!(refusal(&mut world, witness), [missing(&hidden)]);
+        }
+        // The world would stop at a seal that leaves it out, so no fourth may start.
+        mark_and_start(&mut world, &[a, b, c], abc(), true);
+        cast()[3..].iter().for_each(|it| _ = drop_hand_overs_to(&mut world, *it));
+        assert_all_serve_within_a_minute(&mut world, &[a, b, c]);
+        assert_eq!(state(&world, a), done(&[missing(&hidden)]));
+    }
+}
+
+#[test]
+fn a_witness_that_shortens_its_log_to_match_two_laggards_is_found_out() {
+    let mut world = two_shards();
+    let [a, b, c, x, ..] = cast();
+    world.corrupt(c);
+    [a, b].into_iter().for_each(|it| world.crash(it));
+    let hidden = save_in_both(&mut world, "hidden");
+    lose_three(&mut world);
+    rewrite_peer_from(&mut world, c, |peer| {
+        if let Peer::HandOver(HandOver { listed, rest: Rest::End { positions, .. }, .. }) = peer {
+            listed.clear();
+            positions.clear();
+        }
+    });
+    world.drop_if(move |packet| packet.is_from(c) && packet.batch().is_some());
+    mark_and_start(&mut world, &[&[a, b], &cast()[3..]].concat(), abc(), false);
+    assert_eq!(refusal(&mut world, a), [missing(&hidden)]);
+    assert_eq!(state(&world, x), Revival::Waiting(Awaited::StartOf(a.seat)));
+}
+
+#[test]
+fn a_part_without_its_certificate_counts_as_missing() {
+    let mut world = two_shards();
+    let [a, b, c, ..] = cast();
+    let image = world.disk_image(c);
+    let deaf = world.drop_if(move |packet| {
+        let is_part = matches!(packet.request(), Some(Request::Prepare { .. }));
+        (packet.is_to(a) || packet.is_to(b)) && !is_part
+    });
+    let hidden = save_in_both(&mut world, "hidden");
+    assert_eq!(world.vote(a, &hidden), Some(Decision::Commit));
+    [a, b].into_iter().for_each(|it| world.crash(it));
+    lose_three(&mut world);
+    world.roll_back(c, &image);
+    world.lift(deaf);
+    // Or they would learn the outcome from the other shard.
+    world.drop_if(|packet| matches!(packet.request(), Some(Request::Inquire { .. })));
+    mark_and_start(&mut world, &cast(), abc(), false);
+    assert_eq!(refusal(&mut world, a), [missing(&hidden)]);
+}
+
+#[test]
+fn a_rolled_back_witness_that_a_peer_can_see_through_never_counts_even_by_force() {
+    let mut world = World::new(Setup::default());
+    let [a, _, c, x, ..] = cast();
+    let image = world.disk_image(c);
+    world.run_for(ms(3_000));
+    lose_three(&mut world);
+    world.roll_back(c, &image);
+    mark_and_start(&mut world, &cast(), abc(), true);
+    assert_none_starts(&mut world, &cast()[2..]);
+    assert_eq!(state(&world, c), Revival::Waiting(Awaited::OwnLog));
+    for replica in [a, x] {
+        assert_eq!(state(&world, replica), Revival::Waiting(Awaited::SoundWitness(c.seat)));
+    }
+}
+
+/// Nothing touches another shard, so only X's backup shows that the shard went on.
+#[test]
+fn a_seal_in_a_restored_backup_stops_witnesses_that_lack_its_data_and_force_takes_that() {
+    let mut world = World::new(Setup::default());
+    let [a, b, c, x, ..] = cast();
+    [a, b].into_iter().for_each(|it| world.crash(it));
+    let image = world.disk_image(c);
+    let header = save(&mut world, KEY, "saved");
+    world.run_until_sealed(header.ts() + ms(15_000));
+    let backup = world.disk_image(x);
+    lose_three(&mut world);
+    world.restore(x, &backup);
+    world.roll_back(c, &image);
+
+    mark_and_start(&mut world, &cast(), abc(), false);
+    assert_none_starts(&mut world, &cast());
+    assert!(matches!(state(&world, a), Revival::Waiting(Awaited::SealedData(_))));
+    mark_and_start(&mut world, &cast(), abc(), true);
+    assert_all_serve_within_a_minute(&mut world, &cast());
+    assert_eq!(value_at(&mut world, a, KEY).as_deref(), Some("saved"));
+}
+
+#[test]
+fn a_shard_that_has_pruned_on_the_strength_of_a_later_seal_says_so() {
+    let mut world = forgetful(2);
+    let [a, b, c, ..] = cast();
+    [a, b].into_iter().for_each(|it| world.crash(it));
+    let image = world.disk_image(c);
+    save_in_both(&mut world, "pruned");
+    world.run_for(ms(60_000));
+    lose_three(&mut world);
+    world.roll_back(c, &image);
+    mark_and_start(&mut world, &cast(), abc(), false);
+    let concerns = refusal(&mut world, a);
+    assert!(matches!(concerns[..], [Concern::LaterSeal { shard: ELSEWHERE, .. }]), "{concerns:?}");
+}
+
+#[test]
+fn one_liar_in_another_shard_can_neither_stop_a_revival_nor_cover_for_a_witness() {
+    for is_hiding in [false, true] {
+        let (mut world, liar) = (two_shards(), replica(1, 0));
+        let [a, b, c, ..] = cast();
+        world.corrupt(liar);
+        world.rule(move |packet| {
+            let is_liars = packet.is_from(liar);
+            if let (true, Message::Reply(Reply::Commits { page, .. })) =
+                (is_liars, &mut packet.message)
+            {
+                page.commits = vec![SharedCommit { stamp: page.from, author: OTHER }];
+                (page.next, page.sealed) = (None, page.sealed + 1_000_000);
+            }
+            Fate::Pass
+        });
+        [a, b].into_iter().for_each(|it| world.crash(it));
+        let image = world.disk_image(c);
+        let header = save_in_both(&mut world, "late");
+        lose_three(&mut world);
+        if is_hiding {
+            world.roll_back(c, &image);
+        }
+        mark_and_start(&mut world, &cast(), abc(), false);
+        match is_hiding {
+            true => assert_eq!(refusal(&mut world, a), [missing(&header)]),
+            false => assert_revived(&mut world),
+        }
+    }
+}
+
+#[test]
+fn a_shard_that_is_down_or_on_an_old_build_is_waited_for_and_force_lists_it() {
+    for is_old in [false, true] {
+        let mut world = two_shards();
+        let a = cast()[0];
+        for other in ELSEWHERE.replicas() {
+            match is_old {
+                true => {
+                    world.switch_build(other, Levels { newest: Level::SECOND, ..Levels::BUILT })
+                }
+                false => world.crash(other),
+            }
+        }
+        world.rule(move |packet| {
+            assert!(
+                !matches!(packet.request(), Some(Request::Commits { .. })),
+                "it cannot decode that"
+            );
+            Fate::Pass
+        });
+        lose_three(&mut world);
+        mark_and_start(&mut world, &cast(), abc(), false);
+        assert_none_starts(&mut world, &cast());
+        assert_eq!(state(&world, a), Revival::Waiting(Awaited::Shard(ELSEWHERE)));
+        mark_and_start(&mut world, &cast(), abc(), true);
+        assert_revived(&mut world);
+        assert_eq!(state(&world, a), done(&[Concern::Unchecked { shard: ELSEWHERE }]));
+    }
+}
+
+#[test]
+fn two_shards_that_are_lost_together_check_each_other() {
+    let mut world = two_shards();
+    save_in_both(&mut world, "shared");
+    let all = Vec::from_iter(world.charter().replicas());
+    all.iter().filter(|it| !abc().contains(it.seat)).for_each(|it| world.wipe(*it));
+    mark_and_start(&mut world, &all, abc(), false);
+    assert_revived(&mut world);
+}
+
+#[test]
+fn a_member_is_not_told_what_two_shards_share() {
+    let mut world = two_shards();
+    save_in_both(&mut world, "private");
+    let query = CommitsQuery { from: Stamp::default(), until: Timestamp::NEVER };
+    let replies = world.ask(raw(OTHER), cast()[0], Request::Commits { tag: 1, query });
+    let is_refusal = |it: &Reply| matches!(it, Reply::Refused { refusal: Refusal::Invalid, .. });
+    assert!(replies.iter().all(is_refusal), "{replies:?}");
+}
+
+#[test]
+fn a_lost_replica_that_comes_back_on_its_old_disk_rejoins_as_a_stale_one() {
+    let mut world = World::new(Setup::default());
+    let x = cast()[3];
+    save(&mut world, KEY, "before");
+    let found_again = world.disk_image(x);
+    lose_three(&mut world);
+    mark_and_start(&mut world, &cast(), abc(), false);
+    assert_revived(&mut world);
+    let stale = world.count(x, Event::FoundStale);
+    world.roll_back(x, &found_again);
+    start_and_await(&mut world, x);
+    assert_eq!(world.count(x, Event::FoundStale), stale + 1);
+    assert_revived(&mut world);
+}
+
+/// They were only cut off. Each now runs twice, and neither process is told of the other.
+#[test]
+fn lost_replicas_that_still_run_make_no_quorum_with_a_witness() {
+    let mut world = World::new(Setup::default());
+    let lost = &cast()[3..];
+    for replica in lost {
+        let image = world.disk_image(*replica);
+        world.wipe(*replica);
+        world.start_copy(*replica, &image);
+        world.run_for(ms(3_000));
+    }
+    lost.iter().for_each(|it| _ = world.hide_later_starts(*it));
+    world.drop_if(|packet| {
+        let is_lost = cast()[3..].iter().any(|it| packet.is_from(*it));
+        is_lost && matches!(packet.peer(), Some(Peer::HandOver(_)))
+    });
+    mark_and_start(&mut world, lost, abc(), false);
+    for number in 0..20 {
+        let rivals = [AUTHOR, OTHER].map(|it| world.put(it, KEY, &number.to_string()));
+        rivals.iter().for_each(|it| _ = world.start_commit(it));
+        world.run_for(ms(400));
+    }
+    assert!(lost.iter().all(|it| state(&world, *it) == done(&[])));
+    world.heal();
+    assert_revived(&mut world);
+}
+
+#[test]
+fn a_mark_expires_even_while_its_replica_waits() {
+    let mut world = World::new(Setup::default());
+    let [a, b, c, x, y, z] = cast();
+    lose_three(&mut world);
+    [a, b, c].into_iter().for_each(|it| world.crash(it));
+    world.mark_for_revival(x, abc(), true);
+    world.run_for(ms(5_000));
+    [y, z].into_iter().for_each(|it| _ = world.mark_for_revival(it, abc(), true));
+    world.run_for(RevivalMark::LIFETIME - ms(4_000));
+    [x, y, z].into_iter().for_each(|it| world.start(it));
+    world.run_for(ms(1_000));
+    assert_eq!(state(&world, y), Revival::Waiting(Awaited::Peers));
+    world.run_for(ms(4_000));
+    mark_and_start(&mut world, &[a, b, c], abc(), false);
+    assert_none_starts(&mut world, &[x, y, z]);
+    assert!([x, y, z].iter().all(|it| state(&world, *it) == Revival::Expired));
+}
+
+#[test]
+fn a_mark_is_good_for_one_start_even_if_it_is_put_back() {
+    let mut world = World::new(Setup::default());
+    let [.., x, y, z] = cast();
+    lose_three(&mut world);
+    let mark = world.mark_for_revival(x, abc(), false);
+    world.heal();
+    assert_revived(&mut world);
+    assert_eq!(state(&world, x), done(&[]));
+
+    // Y and Z answer its probes, so all that X lacks is a fourth hand-over.
+    world.drop_if(move |packet| {
+        (packet.is_from(y) || packet.is_from(z)) && matches!(packet.peer(), Some(Peer::HandOver(_)))
+    });
+    world.restart(x);
+    assert_none_starts(&mut world, &[x]);
+    for is_log_lost in [false, true] {
+        if is_log_lost {
+            world.wipe(x);
+        }
+        world.leave_mark(x, mark);
+        world.start(x);
+        assert_none_starts(&mut world, &[x]);
+        assert_eq!(state(&world, x), Revival::Used);
+    }
+}
+
+#[test]
+fn a_clock_that_was_once_far_ahead_does_not_use_up_later_marks() {
+    let mut world = World::new(Setup::default());
+    let a = cast()[0];
+    world.crash(a);
+    world.set_clock(a, 3_600_000);
+    world.start(a);
+    world.run_for(ms(5_000));
+    world.set_clock(a, 0);
+    start_and_await(&mut world, a);
+    world.run_for(ms(1_000));
+    lose_three(&mut world);
+    mark_and_start(&mut world, &cast(), abc(), false);
+    assert_revived(&mut world);
+}
+
+#[test]
+fn a_mark_on_a_healthy_shard_is_needless_and_is_used_up() {
+    let mut world = World::new(Setup::default());
+    mark_and_start(&mut world, &cast()[2..3], abc(), false);
+    assert_revived(&mut world);
+    assert_eq!(state(&world, cast()[2]), Revival::Needless);
+}
+
+#[test]
+fn operators_who_name_a_lost_seat_are_told_so_and_start_nothing() {
+    let mut world = World::new(Setup::default());
+    let [a, b, c, x, y, z] = cast();
+    save(&mut world, KEY, "saved");
+    lose_three(&mut world);
+    mark_and_start(&mut world, &[x], "0,1,3".parse().unwrap(), true);
+    mark_and_start(&mut world, &[y, z], "0,2,3".parse().unwrap(), true);
+    mark_and_start(&mut world, &[a, b, c], "3,4,5".parse().unwrap(), true);
+    assert_none_starts(&mut world, &cast());
+    assert_eq!(state(&world, x), Revival::Waiting(Awaited::OwnLog));
+    for replica in [a, y] {
+        assert_eq!(state(&world, replica), Revival::Waiting(Awaited::SoundWitness(x.seat)));
+    }
+    mark_and_start(&mut world, &cast(), abc(), false);
+    assert_revived(&mut world);
+}
+
+#[test]
+fn a_seat_that_has_been_revived_is_as_good_a_witness_as_any() {
+    let mut world = two_shards();
+    let [_, _, c, x, y, z] = cast();
+    save_in_both(&mut world, "saved");
+    lose_three(&mut world);
+    // Y cannot start on four hand-overs.
+    world.drop_if(move |packet| {
+        packet.is_to(y)
+            && [c, z].iter().any(|it| packet.is_from(*it))
+            && matches!(packet.peer(), Some(Peer::HandOver(_)))
+    });
+    mark_and_start(&mut world, &[y], "0,1,3".parse().unwrap(), false);
+    mark_and_start(&mut world, &[x, z], abc(), false);
+    assert_revived(&mut world);
+    assert_eq!(state(&world, y), done(&[]));
+}
+
+#[test]
+fn pruned_history_is_copied_from_the_witnesses_even_by_one_that_has_lost_its_store() {
+    let mut world = forgetful(2);
+    let [a, .., x, _, _] = cast();
+    save_in_both(&mut world, "old");
+    world.run_for(ms(60_000));
+    assert!(world.count(a, Event::HistoryPruned) > 0);
+    save_in_both(&mut world, "new");
+    lose_three(&mut world);
+    world.set_store_aside(a);
+    mark_and_start(&mut world, &cast(), abc(), false);
+    assert_revived(&mut world);
+    assert!([a, x].iter().all(|it| world.count(*it, Event::FullCopy) > 0));
+}
+
+/// Commits a change, and returns when it begins.
+fn amend(world: &mut World, edit: impl FnOnce(&mut ledgerline_protocol::Terms)) -> Timestamp {
+    let mut terms = world.next_terms(world.now() + ms(500));
+    edit(&mut terms);
+    let done = world.commit(&world.propose(terms.clone()).submission(AUTHOR, world.now() + ms(2)));
+    assert!(matches!(done, Done::Committed { .. }), "{done:?}");
+    world.run_until(|world| world.charter().version() == terms.version);
+    world.inform(AUTHOR);
+    terms.begins()
+}
+
+#[test]
+fn a_revival_goes_through_a_keys_replacement_at_any_stage() {
+    let [a, .., x, _, _] = cast();
+    // A witness's successor is one too, once it has started.
+    let cases = [0, 1_000, 2_500, 4_000, 10_000].map(|ms| (x, ms));
+    for (seat, after_ms) in cases.into_iter().chain([(a, 0), (a, 1_000), (a, 10_000)]) {
+        let mut world = two_shards();
+        save_in_both(&mut world, "saved");
+        let begins = amend(&mut world, |terms| World::replace_in(terms, seat));
+        world.run_for((begins - ms(500) + ms(after_ms)).since(world.now()));
+        lose_three(&mut world);
+        world.run_for(ms(5_000));
+        mark_and_start(&mut world, &cast(), abc(), false);
+        let is_seated = world.run_within(ms(60_000), |world| world.is_seated(seat));
+        assert!(is_seated, "{seat}, {after_ms} ms: {:?}", cast().map(|it| state(&world, it)));
+        assert_revived(&mut world);
+    }
+}
+
+#[test]
+fn a_successor_that_has_never_started_is_no_witness() {
+    let mut world = World::new(Setup::default());
+    let [a, .., x, _, _] = cast();
+    let waiting = drop_hand_overs_to(&mut world, a);
+    amend(&mut world, |terms| World::replace_in(terms, a));
+    world.run_until(|world| world.is_seated(a) && world.phase(a) == Some(Phase::Starting));
+    world.run_for(ms(1_000));
+    lose_three(&mut world);
+    world.lift(waiting);
+    mark_and_start(&mut world, &cast(), abc(), true);
+    assert_none_starts(&mut world, &cast()[3..]);
+    assert_eq!(state(&world, x), Revival::Waiting(Awaited::SoundWitness(a.seat)));
+}
+
+#[test]
+fn either_half_of_a_split_is_revived_at_any_stage() {
+    for shard in [SHARD, ELSEWHERE] {
+        for after_ms in [0, 1_000, 2_500, 4_000, 30_000] {
+            let mut world = forgetful(1);
+            (0..8).for_each(|group| _ = save(&mut world, &format!("rec/r0/g{group}/k"), "old"));
+            let begins = amend(&mut world, |terms| _ = World::split_in(terms, SHARD));
+            world.run_for((begins - ms(500) + ms(after_ms)).since(world.now()));
+            let replicas = Vec::from_iter(shard.replicas());
+            replicas[3..].iter().for_each(|it| world.wipe(*it));
+            world.run_for(ms(5_000));
+            mark_and_start(&mut world, &replicas, abc(), false);
+            assert_all_serve_within_a_minute(&mut world, &replicas);
+            assert_revived(&mut world);
+        }
+    }
+}
