@@ -7,6 +7,7 @@ from ledgerline import aio
 from ledgerline._blocking import Client, Snapshot, Transaction
 from ledgerline._common import Saved
 from ledgerline._native import Change, Charter, Feed, Proof, freeze, verify
+from ledgerline._table import TablePage
 from ledgerline._transactional import transactional
 from ledgerline.errors import (
     AlreadyExists,
@@ -39,6 +40,7 @@ __all__ = [
     "Proof",
     "Saved",
     "Snapshot",
+    "TablePage",
     "Transaction",
     "Unavailable",
     "Unknown",

@@ -1,7 +1,7 @@
 """The client for threads. It waits without the interpreter's lock, and Ctrl-C interrupts it."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing
 from typing import TypeVar
 
@@ -17,6 +17,7 @@ from ledgerline._common import (
     finished,
 )
 from ledgerline._native import Call, Change, Feed, Operation, Proof
+from ledgerline._table import MOST_ROWS, TablePage
 
 T = TypeVar("T")
 
@@ -24,6 +25,12 @@ T = TypeVar("T")
 def _wait(call: Call[T]) -> T:
     with closing(call):
         return call.wait()
+
+
+def _pages(opening: Call[_native.TableScan]) -> Iterator[TablePage]:
+    scan = _wait(opening)
+    while page := _wait(scan.next_page()):
+        yield TablePage(*page)
 
 
 class _Reader(ABC):
@@ -62,6 +69,10 @@ class Transaction(BaseTransaction, _Reader):
 
 class Snapshot(BaseSnapshot, _Reader):
     """The whole database a few seconds ago. It can be read for about a minute."""
+
+    def table(self, prefix: str, *, limit: int = MOST_ROWS) -> Iterator[TablePage]:
+        """Like `Client.table`, in this snapshot. Take the first page within its minute."""
+        return _pages(self._native.table(prefix, limit))
 
     def by_index(
         self,
@@ -139,6 +150,16 @@ class Client(BaseClient):
     def snapshot(self) -> Snapshot:
         """The whole database as it was a few seconds ago. Its reads never conflict."""
         return Snapshot(_wait(self._native.snapshot()))
+
+    def table(
+        self, prefix: str, cursor: str | None = None, *, limit: int = MOST_ROWS
+    ) -> Iterator[TablePage]:
+        """All that this member may read under a table or a prefix, as of one seal, page by page.
+
+        The first page waits about 3 s, for a seal that has all that was saved. After an exception,
+        call it again with the last page's `cursor`.
+        """
+        return _pages(self._native.table(prefix, cursor, limit))
 
     def feed(self, prefix: str, start: Start = "now") -> Feed[Change]:
         """Each change that this member may read under a table or a prefix, exactly once."""

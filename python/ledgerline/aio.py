@@ -1,7 +1,7 @@
 """The client for asyncio. It uses no thread for a call, and any call can be cancelled."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import closing
 from typing import Generic, Self, TypeVar
 
@@ -18,6 +18,7 @@ from ledgerline._common import (
     depth,
 )
 from ledgerline._native import Call, Change, Operation, Proof
+from ledgerline._table import MOST_ROWS, TablePage
 
 __all__ = ["Client", "Feed", "Snapshot", "Transaction"]
 
@@ -27,6 +28,12 @@ T = TypeVar("T")
 async def _wait(call: Call[T]) -> T:
     with closing(call):
         return await result_of(call)
+
+
+async def _pages(opening: Call[_native.TableScan]) -> AsyncIterator[TablePage]:
+    scan = await _wait(opening)
+    while page := await _wait(scan.next_page()):
+        yield TablePage(*page)
 
 
 class _Reader(ABC):
@@ -67,6 +74,10 @@ class Transaction(BaseTransaction, _Reader):
 
 class Snapshot(BaseSnapshot, _Reader):
     """The whole database a few seconds ago. It can be read for about a minute."""
+
+    def table(self, prefix: str, *, limit: int = MOST_ROWS) -> AsyncIterator[TablePage]:
+        """Like `Client.table`, in this snapshot. Take the first page within its minute."""
+        return _pages(self._native.table(prefix, limit))
 
     async def by_index(
         self,
@@ -172,6 +183,16 @@ class Client(BaseClient):
     async def snapshot(self) -> Snapshot:
         """The whole database as it was a few seconds ago. Its reads never conflict."""
         return Snapshot(await _wait(self._native.snapshot()))
+
+    def table(
+        self, prefix: str, cursor: str | None = None, *, limit: int = MOST_ROWS
+    ) -> AsyncIterator[TablePage]:
+        """All that this member may read under a table or a prefix, as of one seal, page by page.
+
+        The first page waits about 3 s, for a seal that has all that was saved. After an exception,
+        call it again with the last page's `cursor`.
+        """
+        return _pages(self._native.table(prefix, cursor, limit))
 
     def feed(self, prefix: str, start: Start = "now") -> Feed[Change]:
         """Each change that this member may read under a table or a prefix, exactly once."""

@@ -14,6 +14,7 @@ use crate::feed::{Feed, Start};
 use crate::naming::{stored_keys, stored_range};
 use crate::proof::{Charter, Proof, time_of};
 use crate::runtime::Runtime;
+use crate::table::TableScan;
 use crate::transaction;
 
 /// No caller means a longer one, and it keeps the arithmetic on deadlines in range.
@@ -148,6 +149,17 @@ impl Client {
         )
     }
 
+    fn table(&self, prefix: String, cursor: Option<String>, limit: usize) -> PyResult<Call> {
+        let client = self.client.clone();
+        TableScan::open(self.runtime, limit, async move {
+            let prefix = stored_key(client.vault(), &prefix).await?;
+            Ok(match cursor {
+                Some(cursor) => client.resume_table(prefix.as_str(), cursor.parse()?).await?,
+                None => client.table(prefix.as_str()).await?,
+            })
+        })
+    }
+
     fn outcome(&self, header: &[u8], as_receipt: bool) -> PyResult<Call> {
         let header: Header = decode(header).map_err(|_| invalid("it is not a header"))?;
         let client = self.client.clone();
@@ -221,6 +233,14 @@ impl Snapshot {
         Call::new(self.runtime, async move {
             let range = stored_range(snapshot.client().vault(), &prefix, after).await?;
             Ok(rows(snapshot.scan(range, limit).await?))
+        })
+    }
+
+    fn table(&self, prefix: String, limit: usize) -> PyResult<Call> {
+        let snapshot = self.snapshot.clone();
+        TableScan::open(self.runtime, limit, async move {
+            let prefix = stored_key(snapshot.client().vault(), &prefix).await?;
+            Ok(snapshot.table(prefix.as_str()).await?)
         })
     }
 

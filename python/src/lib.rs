@@ -15,6 +15,7 @@ mod naming;
 mod operation;
 mod proof;
 mod runtime;
+mod table;
 mod transaction;
 
 use harbor::application;
@@ -38,5 +39,6 @@ mod _native {
         harbor::run::run,
         operation::Operation,
         proof::{Charter, Proof, verify},
+        table::TableScan,
     };
 }

@@ -109,6 +109,15 @@ pub enum Expiry {
         "the feed may have missed changes, since it ran while this member could read less of it"
     )]
     Rights,
+    #[error(
+        "the listing's seal is no longer held: replicas keep it for 15 minutes after a page, for 4 hours at most, \
+         and not through a restart"
+    )]
+    Listing,
+    #[error(
+        "an amendment has narrowed what this member may read of the table since its listing began"
+    )]
+    Grants,
 }
 
 /// What made the service unavailable.
@@ -145,6 +154,11 @@ pub enum Outage {
         "nothing can be written at level 1, so first raise that with `ledgerline charter raise 2`"
     )]
     FirstLevel,
+    /// Trying again will not help.
+    #[error(
+        "a whole table can be read only from level 3, so first raise the charter with `ledgerline charter raise 3`"
+    )]
+    NoListings,
     /// It was shed without being sent. Try again later, and more slowly.
     #[error("more is being asked than can be served")]
     Overloaded,

@@ -63,6 +63,8 @@ pub use api::pace::{Pace, Turn, in_parallel, worker_threads};
 pub use api::seals::snapshot_after;
 pub use api::snapshot::Snapshot;
 pub use api::status::{ClusterStatus, ReplicaStatus, ShardStatus};
+pub use api::table_cursor::TableCursor;
+pub use api::table_scan::{TableProgress, TableScan};
 pub use api::transaction::Transaction;
 pub use attempt::holding::hides_names;
 pub use attempt::{
@@ -73,8 +75,8 @@ pub use error::{Error, Expiry, Outage};
 pub use ledgerline_protocol::{
     Change, Charter, ClockOffset, Entry, Epoch, Fields, Header, Health, IDEMPOTENCY_TABLE, Key,
     KeyRange, Kind, LOADER, Level, MemberId, Proof, ProofKind, Proposal, Reason, Refusal,
-    ReplicaId, Revocation, SecretKey, ShardId, Stamp, Stranded, Submission, TableTerms, Terms,
-    Timestamp, TransactionId, Value, Verified, Violation, Write, limits,
+    ReplicaId, Revocation, SecretKey, ShardId, Stamp, Stranded, Submission, TableRow, TableTerms,
+    Terms, Timestamp, TransactionId, Value, Verified, Violation, Write, limits,
 };
 pub use ledgerline_secrecy as secrecy;
 pub use ledgerline_transport::{FileError, read_charter, read_key, read_revocation};

@@ -18,6 +18,7 @@ use ledgerline_storage::{Backup, RocksStore, Transfer};
 use ledgerline_transport::read_charter;
 
 use self::opening::{open, require_level};
+pub(crate) use self::rows::is_internal;
 use crate::application::Application;
 use crate::charter::time;
 use crate::output::say;

@@ -123,6 +123,12 @@ impl Failure {
             Error::Unavailable(Outage::FirstLevel) => {
                 advised(Exit::Other, "See docs/operate/upgrading.md.")
             }
+            Error::Unavailable(Outage::NoListings) => {
+                advised(Exit::Other, "Until then, name each group, as in rec/r0/ward-3.")
+            }
+            Error::Expired(Expiry::Listing | Expiry::Grants) => {
+                advised(Exit::NotFound, "Run it again, to begin at a new seal.")
+            }
             Error::Unavailable(Outage::TooOld(_)) => {
                 advised(Exit::Unavailable, "See docs/operate/rolling-upgrades.md.")
             }

@@ -25,7 +25,11 @@ pub async fn patiently<T>(
 pub fn may_pass(error: &Error) -> bool {
     match error {
         Error::Unavailable(
-            Outage::Stopped | Outage::Rejected(_) | Outage::TooOld(_) | Outage::FirstLevel,
+            Outage::Stopped
+            | Outage::Rejected(_)
+            | Outage::TooOld(_)
+            | Outage::FirstLevel
+            | Outage::NoListings,
         ) => false,
         Error::Unavailable(outage) => *outage != Outage::Refused(Refusal::NotKept),
         _ => matches!(error, Error::Conflict | Error::Unknown { .. }),

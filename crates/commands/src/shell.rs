@@ -44,7 +44,7 @@ pub enum Command {
     /// Save the lines of an NDJSON file, each exactly once. Run it again to resume.
     #[command(after_help = import::LINES)]
     Import(Invocation<import::Arguments>),
-    /// Write the records under some prefixes as NDJSON. Run it again to resume.
+    /// Write tables, or the records under some prefixes, as NDJSON. Run it again to resume.
     Export(Invocation<export::Arguments>),
     /// Learn whether a transaction was saved, and get its proof.
     Outcome(Invocation<outcome::Arguments>),

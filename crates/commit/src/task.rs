@@ -60,7 +60,7 @@ impl Machine {
             Machine::Coordinator(coordinator) => {
                 Done::Unknown { header: coordinator.header().clone() }
             }
-            Machine::Read(read) => Done::Read(Err(read.expire())),
+            Machine::Read(read) => Done::Read(read.expire()),
             Machine::Check(_) => Done::Checked(Err(Doubt::TooFew)),
             Machine::Lookup(lookup) => lookup.expire(),
             Machine::RollCall(_) => Done::Quorum(false),

@@ -28,6 +28,7 @@ mod server;
 mod shared;
 mod status;
 mod survey;
+mod table;
 mod tls;
 mod token;
 

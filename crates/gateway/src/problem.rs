@@ -119,6 +119,7 @@ impl From<Error> for Problem {
             | Error::MayBeRepeat { .. }
             | Error::RequestUnstated
             | Error::Interleaved
+            | Error::Unavailable(Outage::NoListings)
             | Error::EmptyIdempotencyKey => of_type(ProblemType::Denied),
             Error::Unavailable(Outage::Refused(Refusal::NotKept)) => {
                 Problem::new(ProblemType::NotKept, Refusal::NotKept.to_string())

@@ -1,13 +1,12 @@
 //! Reading keys and ranges, as they are now or in a snapshot.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
 
 use axum::Json;
 use futures::future::try_join_all;
 use ledgerline_client::{
-    Client, Entry, Epoch, Error, Key, KeyRange, Listed, Listing, Outage, RangeRead, Snapshot,
-    Transaction, limits,
+    Client, Entry, Epoch, Error, Key, KeyRange, Listed, Listing, RangeRead, Snapshot, Transaction,
+    limits,
 };
 use ledgerline_protocol::scan_version;
 use serde::{Deserialize, Serialize};
@@ -18,10 +17,6 @@ use crate::forms::{self, Contents, Scanned, Whole};
 use crate::paging::{PageMoment, key_in};
 use crate::shared::State;
 use crate::{Body, Parameters, Problem, ProblemType};
-
-/// How long a scan waits for the seal of an epoch that has closed, and how often it asks.
-const SEAL_AWAITED_FOR: Duration = Duration::from_secs(7);
-const SEAL_ASKED_EVERY: Duration = Duration::from_millis(100);
 
 /// What one key holds.
 #[derive(Serialize, ToSchema)]
@@ -39,11 +34,11 @@ pub struct Item {
 
 impl Item {
     pub fn new(client: &Client, key: &Key, entry: &Entry) -> Item {
-        let is_counter = client.charter().locate(key).is_ok_and(|at| at.kind().is_counter());
+        let is_counter = || client.charter().locate(key).is_ok_and(|at| at.kind().is_counter());
         let (value, total) = match entry {
             Entry::Record { value, .. } => (Some(value.into()), None),
             Entry::Counter { total, .. } => (None, Some(total.to_string())),
-            Entry::Absent => (None, is_counter.then(|| "0".into())),
+            Entry::Absent => (None, is_counter().then(|| "0".into())),
         };
         Item { key: key.to_string(), version: forms::version(entry.version()), value, total }
     }
@@ -172,7 +167,8 @@ pub struct Page {
 #[utoipa::path(post, path = "/v1/scan", tag = "Reading", request_body = Scan,
     responses((status = OK, description = "The first records in the range", body = Page)))]
 pub async fn scan(shared: State, Body(mut scan): Body<Scan>) -> Result<Json<Page>, Problem> {
-    let (limit, wanted) = (page_limit(scan.limit)?, scan.limit.map_or(usize::MAX, |it| it.0));
+    let (limit, wanted) =
+        (page_limit(scan.limit, limits::SCAN_ROWS)?, scan.limit.map_or(usize::MAX, |it| it.0));
     let earlier = PageMoment::named_by(scan.after.as_deref().unwrap_or_default())?;
     let mut keys = Vec::from_iter(scan.after.iter_mut().chain(&mut scan.through));
     keys.iter_mut().for_each(|bound| bound.truncate(key_in(bound).len()));
@@ -211,18 +207,7 @@ fn page(client: &Client, found: RangeRead, epoch: Option<Epoch>) -> Page {
 
 /// One in which `range` has all that has been saved so far.
 async fn snapshot_of_now(client: &Client, range: &KeyRange) -> Result<Snapshot, Error> {
-    let (wanted, closed) = (client.await_close().await?, Instant::now());
-    loop {
-        let shard = client.charter().placing_in(wanted).locate_range(range)?.shard;
-        match client.expect_sealed(shard, wanted).await {
-            Err(Error::Unavailable(Outage::SealsStopped { .. }))
-                if closed.elapsed() < SEAL_AWAITED_FOR =>
-            {
-                tokio::time::sleep(SEAL_ASKED_EVERY).await;
-            }
-            sealed => return sealed.map(|_| client.snapshot_at(wanted)),
-        }
-    }
+    client.snapshot_of_now(|charter| Ok(vec![charter.locate_range(range)?.shard])).await
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -266,7 +251,7 @@ pub struct Rows {
 pub async fn list(shared: State, Body(list): Body<List>) -> Result<Json<Rows>, Problem> {
     let (List { index, leading, after, through, limit, epoch }, client) = (list, &shared.client);
     at_most(limits::KEY_SEGMENTS, "leading", &leading)?;
-    let limit = page_limit(limit)?;
+    let limit = page_limit(limit, limits::SCAN_ROWS)?;
     let snapshot = match snapshot_at(client, epoch).await? {
         Some(snapshot) => snapshot,
         None => client.snapshot().await?,
@@ -276,10 +261,10 @@ pub async fn list(shared: State, Body(list): Body<List>) -> Result<Json<Rows>, P
     Ok(Json(Rows { rows: rows.collect(), epoch: snapshot.epoch().0 }))
 }
 
-fn page_limit(limit: Option<Whole<usize>>) -> Result<usize, Problem> {
-    let limit = limit.map_or(limits::SCAN_ROWS, |limit| limit.0);
-    if !(1..=limits::SCAN_ROWS).contains(&limit) {
-        return Err(malformed(format!("\"limit\" must be from 1 to {}", limits::SCAN_ROWS)));
+pub(crate) fn page_limit(limit: Option<Whole<usize>>, most: usize) -> Result<usize, Problem> {
+    let limit = limit.map_or(most, |limit| limit.0);
+    if !(1..=most).contains(&limit) {
+        return Err(malformed(format!("\"limit\" must be from 1 to {most}")));
     }
     Ok(limit)
 }
@@ -312,7 +297,7 @@ pub async fn snapshot(shared: State) -> Result<Json<Moment>, Problem> {
     Ok(Json(Moment { epoch: snapshot.epoch().0, as_of: forms::date(snapshot.as_of()) }))
 }
 
-async fn snapshot_at(
+pub(crate) async fn snapshot_at(
     client: &Client,
     epoch: Option<Whole<u64>>,
 ) -> Result<Option<Snapshot>, Problem> {

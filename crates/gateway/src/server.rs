@@ -15,7 +15,7 @@ use utoipa_axum::routes;
 use crate::connections::{self, Limits};
 use crate::shared::{CONNECTIONS, Shared, StoredKey};
 use crate::{Access, AccessLog, Meter, Panel, Problem, ProblemType, Routes, Scope, Tls};
-use crate::{commit, console, feed, guard, openapi, proofs, reads, status};
+use crate::{commit, console, feed, guard, openapi, proofs, reads, status, table};
 
 const STRANGERS: usize = 2_048;
 
@@ -134,6 +134,7 @@ fn api(shared: &Arc<Shared>) -> Routes {
         .routes(routes!(reads::scan))
         .routes(routes!(reads::list))
         .routes(routes!(reads::snapshot))
+        .routes(routes!(table::table))
         .routes(routes!(proofs::outcome))
         .routes(routes!(proofs::receipt))
         .routes(routes!(proofs::provenance))

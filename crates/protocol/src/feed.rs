@@ -82,7 +82,7 @@ pub struct Scope<'a> {
 
 /// The keys of a [`Scope`] that one member may read: those that name it in one of these segments, or with `None`, all.
 #[derive(Debug, Default)]
-pub struct Readable(Vec<Option<usize>>);
+pub struct Readable(pub(crate) Vec<Option<usize>>);
 
 impl Readable {
     pub fn is_empty(&self) -> bool {

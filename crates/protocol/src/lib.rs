@@ -44,6 +44,7 @@ mod starting;
 mod starts;
 mod statement;
 mod table;
+mod table_page;
 mod tally;
 mod time;
 mod transaction;
@@ -95,6 +96,7 @@ pub use table::{
     ColumnType, Cover, CreditLine, CreditRound, Fields, IDEMPOTENCY_TABLE, Index, Kind, Location,
     Mistake, RuleId, Steps, TableId, TableTerms, TransferTerms,
 };
+pub use table_page::{Sight, TablePage, TableQuery, TableRow};
 pub use tally::Tally;
 pub use time::{ClockOffset, Epoch, Timestamp};
 pub use transaction::{Access, Header, Item, Scan, Stamp, TransactionId, Value, Version, Write};

@@ -44,6 +44,9 @@ pub const PART_BYTES: usize = 8 << 20;
 /// The most rows in one scanned range.
 pub const SCAN_ROWS: usize = 1_000;
 
+/// The most rows in a page of a whole table.
+pub const TABLE_ROWS: usize = 10_000;
+
 /// A scan stops after the row that takes it past this many bytes.
 pub const SCAN_BYTES: usize = 2 << 20;
 

@@ -199,7 +199,7 @@ pub enum Reply {
     /// Unasked: the replica's chain of charters has been amended, and reaches this version.
     CharterVersion(u32),
     Amendment(Box<Amendment>),
-    /// The key is about to be written, and the answer will follow when it has been.
+    /// The answer will follow: its key is about to be written, or its page of a table is being searched for.
     Parked {
         tag: Tag,
     },

@@ -1,11 +1,13 @@
 //! Questions about committed data, and their answers.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::at_most;
 use crate::{
     Charter, Digest, Epoch, FeedPage, FeedQuery, Hasher, Key, KeyRange, MemberTerms, ShardId,
-    Stamp, Timestamp, Value, Version, Violation, limits,
+    Stamp, TablePage, TableQuery, Timestamp, Value, Version, Violation, limits,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -47,6 +49,8 @@ pub enum Target {
         key: Key,
         since: Timestamp,
     },
+    /// From level 3: a page of a whole table, in a snapshot.
+    Table(Box<TableQuery>),
 }
 
 impl Target {
@@ -56,7 +60,7 @@ impl Target {
     }
 
     /// The shard to ask, and whether `asker` may. Anyone may follow a feed, which leaves out what
-    /// its asker may not read.
+    /// its asker may not read. So does a page of a table, which [has its own check](Charter::require_sight).
     pub fn locate(
         &self,
         charter: &Charter,
@@ -68,12 +72,10 @@ impl Target {
             }
             Target::Range { range, .. } => charter.locate_range(range)?,
             Target::Changes(query) => {
-                let after = query.from.after.as_ref();
-                if after.is_some_and(|key| key.as_str().len() > limits::KEY_BYTES) {
-                    return Err(Violation::TooLarge);
-                }
-                let holds = charter.scope(query.prefix.as_str())?.shards.contains(&query.shard);
-                return holds.then_some((query.shard, true)).ok_or(Violation::WrongShard);
+                return locate_page(charter, query.shard, &query.prefix, &query.from.after);
+            }
+            Target::Table(query) => {
+                return locate_page(charter, query.shard, &query.prefix, &query.after);
             }
         };
         let may = |asker| match self {
@@ -82,6 +84,19 @@ impl Target {
         };
         Ok((location.shard, asker.is_some_and(may)))
     }
+}
+
+fn locate_page(
+    charter: &Charter,
+    shard: ShardId,
+    prefix: &Key,
+    after: &Option<Key>,
+) -> Result<(ShardId, bool), Violation> {
+    if after.as_ref().is_some_and(|key| key.as_str().len() > limits::KEY_BYTES) {
+        return Err(Violation::TooLarge);
+    }
+    let holds = charter.scope(prefix.as_str())?.shards.contains(&shard);
+    holds.then_some((shard, true)).ok_or(Violation::WrongShard)
 }
 
 /// What one key holds.
@@ -132,6 +147,7 @@ pub enum Answer {
     Unfinished {
         through: Key,
     },
+    Table(Arc<TablePage>),
 }
 
 impl Answer {
@@ -149,6 +165,7 @@ impl Answer {
                 hasher.finish()
             }
             Answer::Changes(page) => page.digest(),
+            Answer::Table(page) => page.digest(),
             Answer::Unfinished { through } => Hasher::new("unfinished").with(through).finish(),
         }
     }

@@ -127,6 +127,7 @@ impl ReadLog {
             }
             Target::Range { range, .. } => json!({ "scan": range.prefix.as_str(), "keys": keys }),
             Target::Changes(query) => json!({ "feed": query.prefix.as_str(), "keys": keys }),
+            Target::Table(query) => json!({ "table": query.prefix.as_str(), "keys": keys }),
         };
         line["time"] = time(now).into();
         line["member"] = self.charter().member(read.member).name.as_str().into();

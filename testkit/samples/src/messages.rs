@@ -10,7 +10,8 @@ use ledgerline_protocol::{
     Level, Levels, Listed, Message, Page, PageQuery, Part, Peer, Phase, Place, Position, Query,
     Quiet, Reached, Reason, Reasons, ReceiptsQuery, Refusal, Reply, Request, Rest, Revocation, Row,
     Said, Scan, Seal, Seat, Selection, ShardId, Show, Signed, Sought, Statement, Step, Stranded,
-    Subject, Tallies, Target, Version, Violation, Walk, Watermark, Welcome,
+    Subject, TablePage, TableQuery, TableRow, Tallies, Target, Version, Violation, Walk, Watermark,
+    Welcome,
 };
 
 use crate::{
@@ -123,6 +124,8 @@ fn requests() -> Named<Request> {
     let verdicts = vec![relayed(header, (shard, 1), 4, replica(1, 0))];
     let from = Place { epoch: Epoch(1), after: Some("note/r0/m0/1".into()) };
     let feed = FeedQuery { shard, prefix: "note".into(), from, through: Epoch(2) };
+    let table =
+        TableQuery { shard, prefix: "note".into(), after: Some("note/r0/m0/1".into()), limit: 10 };
     let reads = [("note/r0/m0/1".into(), Version::Written(stamp))].into();
     let scans = vec![Scan { range: range(), version: Digest([3; 32]) }];
     let check = Check { counters: vec!["acct/m0/main".into()], ..Check::new(TS, reads, scans) };
@@ -134,6 +137,7 @@ fn requests() -> Named<Request> {
         ("read-changes", read(Target::Changes(Box::new(feed)), None)),
         ("read-counter", read(Target::Counter { key: "acct/m0/main".into(), at: TS }, None)),
         ("read-turn", read(Target::Turn { key: "note/r0/m0/1".into(), since: TS }, None)),
+        ("read-table", read(Target::Table(Box::new(table)), Some(Epoch(2)))),
         ("check", Request::Check { tag: 1, round: 1, check: Arc::new(check) }),
         ("prepare", Request::Prepare { header: header.clone(), part: part() }),
         ("withdraw", Request::Withdraw { header: header.clone() }),
@@ -192,6 +196,8 @@ fn replies() -> Named<Reply> {
         events: vec![("sealed".into(), 8)],
         contradictions: Vec::new(),
     };
+    let entry = Entry::Record { stamp, value: "text".into() };
+    let row = TableRow { key: "note/r0/m0/2".into(), entry };
     vec![
         ("absent", answer(Answer::Entry(Entry::Absent))),
         ("record", answer(Answer::Entry(Entry::Record { stamp, value: "text".into() }))),
@@ -199,6 +205,7 @@ fn replies() -> Named<Reply> {
         ("rows", answer(Answer::Rows { rows, more: true })),
         ("unfinished", answer(Answer::Unfinished { through: "rec/r0/g/9".into() })),
         ("changes", answer(Answer::Changes(Box::new(page)))),
+        ("table-page", answer(Answer::Table(TablePage { rows: vec![row], more: true }.into()))),
         ("parked", Reply::Parked { tag: 1 }),
         (
             "checked",

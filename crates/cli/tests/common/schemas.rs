@@ -14,6 +14,11 @@ parameters."query.once" = "true"
 [[operations]]
 include-path = "/v1/commit"
 checks.positive_data_acceptance.expected-statuses = ["2xx", "401", "403", "404", "409", "422", "5xx"]
+
+# Each listing that it begins waits 3 s for a seal.
+[[operations]]
+include-path = "/v1/table"
+phases.fuzzing.generation.max-examples = 10
 "#;
 
 /// Returns its report.

@@ -95,15 +95,29 @@ impl Cursor {
 }
 
 /// A cursor that was damaged in storage must not pass for another place, and skip changes.
-fn checksum(body: &[u8]) -> Check {
-    shorten(Hasher::new("cursor").with(body).finish())
+fn checksum(domain: &'static str, body: &[u8]) -> Check {
+    shorten(Hasher::new(domain).with(body).finish())
+}
+
+pub(super) fn write_checked(
+    formatter: &mut fmt::Formatter<'_>,
+    domain: &'static str,
+    body: &[u8],
+) -> fmt::Result {
+    write!(formatter, "{}{}", hex::encode(checksum(domain, body)), hex::encode(body))
+}
+
+pub(super) fn read_checked(domain: &'static str, text: &str) -> Result<Vec<u8>, Error> {
+    let bytes = hex::decode(text).map_err(|_| Error::BadCursor)?;
+    let checked = bytes.split_first_chunk().filter(|(it, body)| **it == checksum(domain, body));
+    Ok(checked.ok_or(Error::BadCursor)?.1.to_vec())
 }
 
 impl fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut body = encode(&(self.feed, &self.places));
         body.extend(self.note.iter().flat_map(encode));
-        write!(formatter, "{}{}", hex::encode(checksum(&body)), hex::encode(&body))
+        write_checked(formatter, "cursor", &body)
     }
 }
 
@@ -119,9 +133,7 @@ impl FromStr for Cursor {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Cursor, Error> {
-        let bytes = hex::decode(text).map_err(|_| Error::BadCursor)?;
-        let checked = bytes.split_first_chunk().filter(|(check, body)| **check == checksum(body));
-        let (_, body) = checked.ok_or(Error::BadCursor)?;
+        let body = &read_checked("cursor", text)?;
         let noted = |(feed, places, note)| Cursor { feed, places, note: Some(note) };
         let plain = decode(body).map(|(feed, places)| Cursor { feed, places, note: None });
         plain.or_else(|_| decode(body).map(noted)).or(Err(Error::BadCursor))

@@ -19,5 +19,7 @@ mod receipts;
 pub mod seals;
 pub mod snapshot;
 pub mod status;
+pub mod table_cursor;
+pub mod table_scan;
 mod transact;
 pub mod transaction;

@@ -1,11 +1,11 @@
 //! How far each shard has sealed, and what that explains: a wait that will not end soon, or history
 //! that is gone.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures::future::{join_all, try_join_all};
 use ledgerline_commit::Goal;
-use ledgerline_protocol::{Epoch, Header, ShardId, Timestamp};
+use ledgerline_protocol::{Charter, Epoch, Header, ShardId, Timestamp, Violation};
 
 use super::client::Client;
 use super::snapshot::Snapshot;
@@ -16,7 +16,7 @@ use crate::time::{TIMEOUT, now};
 /// timing, the newest is then 10 s old.
 const STOPPED_AFTER: Duration = Duration::from_secs(7);
 
-const POLL: Duration = Duration::from_millis(200);
+const POLL: Duration = Duration::from_millis(100);
 
 /// Waits the few seconds that it takes for all that was saved before `time` to be sealed. It fails if
 /// sealing has stopped.
@@ -51,6 +51,26 @@ impl Client {
         let epoch = self.charter().epoch_of(now + timing.skew());
         tokio::time::sleep((self.charter().end_of(epoch) + timing.close_after()).since(now)).await;
         Ok(epoch)
+    }
+
+    /// Waits for a snapshot that has all that was saved before now, in the shards that are `needed` of those that a
+    /// version of the charter has.
+    pub async fn snapshot_of_now(
+        &self,
+        needed: impl Fn(&Charter) -> Result<Vec<ShardId>, Violation>,
+    ) -> Result<Snapshot, Error> {
+        let (wanted, closed) = (self.await_close().await?, Instant::now());
+        loop {
+            let shards = needed(self.charter().placing_in(wanted))?;
+            match try_join_all(shards.into_iter().map(|it| self.expect_sealed(it, wanted))).await {
+                Err(Error::Unavailable(Outage::SealsStopped { .. }))
+                    if closed.elapsed() < STOPPED_AFTER =>
+                {
+                    tokio::time::sleep(POLL).await;
+                }
+                sealed => return sealed.map(|_| self.snapshot_at(wanted)),
+            }
+        }
     }
 
     /// The database as it was at the end of `epoch`. Replicas serve about the last minute's.

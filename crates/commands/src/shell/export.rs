@@ -1,34 +1,35 @@
-//! `ledgerline export`: records as NDJSON, in the order of their keys, and all of one moment.
+//! `ledgerline export`: records as NDJSON, all of one moment. [`tables`] exports what spans groups.
 //!
+//! Groups are exported here, in the order of their keys and at any level.
 //! The output is its own record of progress: a run resumes after the last whole line of a partial
 //! file, which takes its final name only when it is complete. A note beside it has the epoch at which it was begun.
 //! Records that have changed since they were written are corrected at the end.
 
+mod drafts;
+mod lines;
+mod tables;
+
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, BufWriter, Seek, SeekFrom, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::io::{BufRead, BufReader, Seek, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use futures::future::try_join_all;
 use ledgerline_client::{Epoch, Error, Expiry, Key, RangeRead, Transaction, Value, limits};
-use ledgerline_gateway::json::Contents;
-use ledgerline_protocol::Hasher;
-use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use self::drafts::{Drafts, cut};
+use self::lines::{Lines, Record};
 use super::member::Member;
 use super::pages::{Pages, range_under};
 use super::read::outlasted_snapshot;
-use crate::output::{
-    Replaced, Stdout, ascii_json, count, progress_bar, reader_has_gone, say, say_json, sync_file,
-};
+use crate::output::{Stdout, count, progress_bar, reader_has_gone, say, say_json, sync_file};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Each fixes a placement group, such as rec/r0/ward-3.
-    #[arg(value_name = "PREFIX", required = true)]
+    /// A table's name, and then any number of its segments, such as rec or rec/r0/ward-3.
+    #[arg(value_name = "TABLE", required = true)]
     prefixes: Vec<String>,
 
     /// The file to write. Without one it writes to standard output, and cannot resume.
@@ -36,61 +37,34 @@ pub struct Arguments {
     out: Option<PathBuf>,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Record {
-    key: String,
-    value: Contents,
-}
-
-/// Lines of records, and how many there are.
-struct Lines<W: Write> {
-    out: BufWriter<W>,
-    count: u64,
-}
-
-impl<W: Write> Lines<W> {
-    fn new(out: W) -> Self {
-        Lines { out: BufWriter::new(out), count: 0 }
-    }
-
-    fn write(&mut self, record: &Record) -> io::Result<()> {
-        self.count += 1;
-        writeln!(self.out, "{}", ascii_json(record))
-    }
-
-    fn write_all(&mut self, records: impl IntoIterator<Item = (Key, Value)>) -> io::Result<()> {
-        let record =
-            |(key, value): (Key, Value)| Record { key: key.to_string(), value: (&value).into() };
-        records.into_iter().try_for_each(|it| self.write(&record(it)))
-    }
-
-    fn write_page(&mut self, page: RangeRead) -> io::Result<()> {
-        self.write_all(page.rows.into_iter().map(|row| (row.key, row.value)))?;
-        self.out.flush()
-    }
-}
-
 pub async fn run(member: &Member, Arguments { prefixes, out }: Arguments) -> anyhow::Result<()> {
-    let mut stored = Vec::new();
+    let (mut stored, mut are_groups) = (Vec::new(), true);
     for prefix in &prefixes {
         let range = range_under(member.stored(prefix).await?.as_str());
-        let located = member.charter().locate_range(&range).map_err(Error::Denied);
-        located.map_err(|error| member.explain(error, [range.prefix.as_str()]))?;
+        let scope = member.charter().scope(range.prefix.as_str()).map_err(Error::Denied);
+        scope.map_err(|error| member.explain(error, [range.prefix.as_str()]))?;
+        are_groups &= member.charter().locate_range(&range).is_ok();
         stored.push(range.prefix.to_string());
     }
     stored.sort();
     stored.dedup_by(|later, earlier| later.starts_with(earlier.as_str()));
-    let Some(path) = out else {
-        let mut lines = Lines::new(Stdout);
-        let Some(epoch) = begin(member, &stored, &mut lines).await? else { return Ok(()) };
-        let mut pages = Pages::new(member, &stored, epoch, None);
-        return copy(&mut pages, stored.len(), &mut lines, false).await;
+    let records = match (out, are_groups) {
+        (None, true) => return print(member, &stored).await,
+        (None, false) => return tables::print(member, &stored).await,
+        (Some(path), true) => save(member, &stored, &path).await?,
+        (Some(path), false) => tables::save(member, &stored, &path).await?,
     };
-    let records = save(member, &stored, &path).await?;
     if member.json {
         return Ok(say_json(&json!({ "records": records, "one_snapshot": true }))?);
     }
     Ok(say(format!("Exported {}, from one snapshot.", count(records, "record")))?)
+}
+
+async fn print(member: &Member, prefixes: &[String]) -> anyhow::Result<()> {
+    let mut lines = Lines::new(Stdout);
+    let Some(epoch) = begin(member, prefixes, &mut lines).await? else { return Ok(()) };
+    let mut pages = Pages::new(member, prefixes, epoch, None);
+    copy(&mut pages, prefixes.len(), &mut lines, false).await
 }
 
 /// Writes all of a small export, or else waits for the snapshot at which a larger one begins.
@@ -145,28 +119,17 @@ async fn copy(
 
 /// Makes the file at `path`, and says how many records it has.
 async fn save(member: &Member, prefixes: &[String], path: &Path) -> anyhow::Result<u64> {
-    let cannot_write = || format!("cannot write {}", path.display());
-    let old = Replaced::at(path).with_context(cannot_write)?;
-    // Another export to the same file has other drafts, and is never taken for this.
-    let job = (member.charter().consortium(), member.client.name(), prefixes);
-    let job = Hasher::new("export").with(&job).finish();
-    let [partial, note, corrected] = ["partial", "begun", "corrected"]
-        .map(|it| path.with_added_extension(format!("{job:?}.{it}")));
-    let open = |path: &Path| {
-        let mut options = File::options();
-        options.read(true).write(true).create(true).truncate(false).mode(old.draft_mode());
-        let file = options.open(path)?;
-        file.try_lock().context("another export is writing it").map(|()| file)
-    };
-    let file = open(&partial).with_context(cannot_write)?;
+    let drafts = Drafts::of(member, prefixes, path)?;
+    let (file, note, cannot_write) =
+        (drafts.open(&drafts.partial)?, &drafts.note, || drafts.cannot_write());
     let mut lines = Lines::new(&file);
 
-    let mut pages = resume(member, prefixes, &note, &mut lines).await?;
+    let mut pages = resume(member, prefixes, note, &mut lines).await?;
     if pages.is_none() {
         cut(&file, 0).and_then(|()| file.sync_all()).with_context(cannot_write)?;
         lines.count = 0;
         if let Some(epoch) = begin(member, prefixes, &mut lines).await? {
-            let noted = fs::write(&note, format!("{}\n", epoch.0)).and_then(|()| sync_file(&note));
+            let noted = fs::write(note, format!("{}\n", epoch.0)).and_then(|()| sync_file(note));
             noted.with_context(cannot_write)?;
             pages = Some(Pages::new(member, prefixes, epoch, None));
         }
@@ -177,20 +140,12 @@ async fn save(member: &Member, prefixes: &[String], path: &Path) -> anyhow::Resu
         corrections = pages.corrections().await?;
     }
 
-    let publish = |file: &File, draft: &Path| {
-        old.pass_on(file)?;
-        file.sync_all().and_then(|()| fs::rename(draft, path)).and_then(|()| sync_file(path))
-    };
-    let mut records = lines.count;
     if corrections.is_empty() {
-        publish(&file, &partial).with_context(cannot_write)?;
-    } else {
-        let draft = open(&corrected).with_context(cannot_write)?;
-        records = correct(&file, corrections, &draft).with_context(cannot_write)?;
-        publish(&draft, &corrected).with_context(cannot_write)?;
+        return drafts.publish(&file, &drafts.partial).map(|()| lines.count);
     }
-    [note, partial, corrected].iter().for_each(|draft| _ = fs::remove_file(draft));
-    Ok(records)
+    let draft = drafts.open(&drafts.corrected)?;
+    let records = correct(&file, corrections, &draft).with_context(cannot_write)?;
+    drafts.publish(&draft, &drafts.corrected).map(|()| records)
 }
 
 /// Goes on after the last whole line of a partial file, unless nothing can tell what has changed since it was begun.
@@ -218,11 +173,6 @@ async fn resume<'a>(
         Err(Error::CursorExpired | Error::Expired(Expiry::Rights)) => Ok(None),
         moved => Ok(moved.map(|()| Some(pages))?),
     }
-}
-
-fn cut(mut file: &File, bytes: u64) -> io::Result<()> {
-    file.set_len(bytes)?;
-    file.seek(SeekFrom::End(0)).map(drop)
 }
 
 /// Copies the records with the `corrections` laid over them, and says how many that makes.

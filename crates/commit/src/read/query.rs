@@ -6,7 +6,7 @@ use std::time::Duration;
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, RESPONSIVE, VOUCH, VOUCH_SEALED};
 use ledgerline_protocol::{
     Answer, Digest, Entry, Key, KeyRange, Query, Quiet, Refusal, ReplicaId, Reply, Request, Seat,
-    ShardId, Stamp, Tag, Target, Timestamp, Version,
+    ShardId, Stamp, TablePage, Tag, Target, Timestamp, Version,
 };
 
 use super::quiet::QuietRead;
@@ -39,6 +39,8 @@ struct Exchange {
     pending: bool,
     /// It has said that it is waiting for a write to the key, and will answer then.
     parked: bool,
+    /// It has said so of any request, and has not answered or refused since.
+    is_at_work: bool,
     /// The latest request was for the answer itself.
     full: bool,
     /// The latest request has timed out.
@@ -101,7 +103,7 @@ impl Read {
     }
 
     pub fn receive(&mut self, from: ReplicaId, reply: Reply, context: &mut Context) {
-        let is_first = self.replies() == 0 && !self.is_of_feed();
+        let is_first = self.replies() == 0 && !self.is_long();
         let was_held = self.is_held();
         let exchange = &mut self.exchanges[from.seat.index()];
         if from.shard != self.shard || !exchange.asked {
@@ -125,6 +127,7 @@ impl Read {
             _ => return,
         }
         exchange.pending &= is_notice;
+        exchange.is_at_work = is_notice;
         // Each replica keeps a line of its own, and any two that call it must mean that it is first.
         if is_notice && matches!(self.query.target, Target::Turn { .. }) {
             let exchanges = self.exchanges;
@@ -133,7 +136,7 @@ impl Read {
         }
         if self.is_held() != was_held {
             let held_for = if was_held { Duration::ZERO } else { PARKED_FOR };
-            self.timeout_at = context.now + held_for + context.health.hedge_after(self.shard);
+            self.timeout_at = context.now + held_for + self.patience(context);
         }
     }
 
@@ -223,13 +226,23 @@ impl Read {
         Some(QuietRead { tag, asked_at, shard, key: key.clone(), version, answers })
     }
 
-    /// Why there is no answer, when the time is up.
-    pub fn expire(&self) -> ReadError {
-        match self.refusals().next() {
+    /// How it ends when the time is up.
+    pub fn expire(&self) -> Result<Answer, ReadError> {
+        if self.is_being_searched_for() {
+            return Ok(Answer::Table(TablePage::NOTHING_YET.into()));
+        }
+        Err(match self.refusals().next() {
             Some(refusal) => ReadError::Refused(refusal),
             None if self.disagreements > 0 => self.disagreement(),
             None => ReadError::Unavailable,
-        }
+        })
+    }
+
+    /// Whether an honest replica is still searching for a page of a table, and enough may yet vouch for it.
+    fn is_being_searched_for(&self) -> bool {
+        let at_work = self.exchanges.iter().filter(|it| it.is_at_work).count();
+        let answered = self.exchanges.iter().filter(|it| !it.is_at_work && it.digest.is_some());
+        self.is_of_table() && at_work >= VOUCH && at_work + answered.count() >= VOUCH_SEALED
     }
 
     fn start(&mut self, context: &mut Context) {
@@ -244,18 +257,30 @@ impl Read {
             self.ask(seat, place < full, context);
         }
         self.started = context.now;
-        let patience = match self.is_of_feed() {
+        self.timeout_at = context.now + self.patience(context);
+    }
+
+    /// How long the first replicas have, before others are asked too.
+    fn patience(&self, context: &Context) -> Duration {
+        match self.is_long() {
             true => context.health.retry_after(self.shard, 0),
             false => context.health.hedge_after(self.shard),
-        };
-        self.timeout_at = context.now + patience;
+        }
     }
 
     pub fn is_of_a_seal(&self) -> bool {
         self.query.at.is_some() || self.is_of_feed()
     }
 
-    /// A feed's page takes longer than other reads, costs more to ask for twice, and is in no hurry.
+    /// A page of a feed or of a table takes longer than other reads, costs more to ask for twice, and is in no hurry.
+    fn is_long(&self) -> bool {
+        self.is_of_feed() || self.is_of_table()
+    }
+
+    fn is_of_table(&self) -> bool {
+        matches!(self.query.target, Target::Table(_))
+    }
+
     fn is_of_feed(&self) -> bool {
         matches!(self.query.target, Target::Changes(_))
     }
@@ -320,7 +345,7 @@ impl Read {
             if pending && has_begun || exchange.is_fetching() {
                 continue;
             }
-            if pending && !is_hedge {
+            if pending && !is_hedge && !(exchange.parked && self.is_of_table()) {
                 context.health.missed(self.shard.replica(seat), context.now);
             }
             if all_heard || pending || self.answers[seat.index()].is_none() {

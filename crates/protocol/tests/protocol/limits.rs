@@ -31,6 +31,7 @@ fn the_published_limits_are_the_enforced_ones() {
         ("TABLE_INDEXES", TABLE_INDEXES),
         ("RULE_TOKENS", RULE_TOKENS),
         ("SCAN_ROWS", SCAN_ROWS),
+        ("TABLE_ROWS", TABLE_ROWS),
         ("SCAN_BYTES", SCAN_BYTES),
         ("FRAME_BYTES", FRAME_BYTES),
         ("FRAME_FIELDS", FRAME_FIELDS),

@@ -99,7 +99,7 @@ impl Lines {
             Target::Counter { key, at } => {
                 (key, first_undecided(cx, key).filter(|it| it.ts <= *at))
             }
-            Target::Range { .. } | Target::Changes(_) => return false,
+            Target::Range { .. } | Target::Changes(_) | Target::Table(_) => return false,
         };
         let is_changing = match (awaited, cx.policy.reservations(cx.now).owner(key)) {
             (Some(writer), _) => !is_stuck(table, writer),

@@ -5,6 +5,8 @@ mod feed;
 mod line;
 mod prefetch;
 mod serve;
+mod table_pages;
+mod table_scan;
 
 pub(crate) use check::CheckRequest;
 pub(crate) use prefetch::Prefetcher;

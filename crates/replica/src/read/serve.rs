@@ -8,6 +8,7 @@ use ledgerline_protocol::{
 use super::check::{CheckRequest, Checks};
 use super::feed::feed_page;
 use super::line::Lines;
+use super::table_pages::TablePages;
 use crate::admit::{SHIFTS_WAITED, Scheduler};
 use crate::context::Context;
 use crate::io::Event;
@@ -28,7 +29,7 @@ pub(super) struct Read {
 
 impl Read {
     /// Whether its answer is sent, and not only the digest. Advice need not match another replica's.
-    fn is_sent(&self, answer: &Answer) -> bool {
+    pub fn is_sent(&self, answer: &Answer) -> bool {
         self.full || matches!(answer, Answer::Unfinished { .. })
     }
 }
@@ -49,6 +50,23 @@ pub struct Disclosure {
 pub(super) struct Disclosures(Option<Vec<Disclosure>>);
 
 impl Disclosures {
+    pub fn note_answer(&mut self, read: &Read, answer: &Answer) {
+        let Address::Member { member, .. } = read.from else { return };
+        let keys = || match answer {
+            Answer::Entry(_) => Vec::new(),
+            Answer::Rows { rows, .. } => rows.iter().map(|row| row.key.clone()).collect(),
+            Answer::Changes(page) => page.changes.iter().map(|it| it.key.clone()).collect(),
+            Answer::Table(page) => page.rows.iter().map(|row| row.key.clone()).collect(),
+            Answer::Unfinished { through } => vec![through.clone()],
+        };
+        self.note(|| Disclosure {
+            member,
+            query: read.query.clone(),
+            full: read.is_sent(answer),
+            keys: keys(),
+        });
+    }
+
     pub fn note(&mut self, disclosure: impl FnOnce() -> Disclosure) {
         if let Some(kept) = &mut self.0 {
             kept.push(disclosure());
@@ -62,6 +80,7 @@ pub(crate) struct Reads {
     /// One outcome can release any number of reads.
     scheduler: Scheduler<Read>,
     checks: Checks,
+    table_pages: TablePages,
     disclosures: Disclosures,
 }
 
@@ -116,22 +135,6 @@ impl Reads {
         self.disclosures.0.replace(Vec::new()).unwrap_or_default()
     }
 
-    fn disclose(&mut self, read: &Read, answer: &Answer) {
-        let Address::Member { member, .. } = read.from else { return };
-        let keys = || match answer {
-            Answer::Entry(_) => Vec::new(),
-            Answer::Rows { rows, .. } => rows.iter().map(|row| row.key.clone()).collect(),
-            Answer::Changes(page) => page.changes.iter().map(|it| it.key.clone()).collect(),
-            Answer::Unfinished { through } => vec![through.clone()],
-        };
-        self.disclosures.note(|| Disclosure {
-            member,
-            query: read.query.clone(),
-            full: read.is_sent(answer),
-            keys: keys(),
-        });
-    }
-
     pub fn on_read(
         &mut self,
         cx: &mut Context,
@@ -146,6 +149,10 @@ impl Reads {
         cx.events.note(if is_scan { Event::ScanAsked } else { Event::ReadAsked });
         check_right(cx, member, &query)?;
         let read = Read { from, tag, query, full };
+        if let Target::Table(query) = &read.query.target {
+            let query = (**query).clone();
+            return self.table_pages.on_read(cx, &mut self.disclosures, read, query);
+        }
         let waits = self.lines.join(cx, table, member, &read);
         cx.spend_work(from.party(), cx.ledger.locks().take_work_bytes());
         if !waits {
@@ -174,6 +181,7 @@ impl Reads {
         while let Some(read) = cx.next_job(&mut self.scheduler, &mut due) {
             self.answer_late(cx, &read);
         }
+        self.table_pages.step(cx, &mut self.disclosures);
     }
 
     fn answer_late(&mut self, cx: &mut Context, read: &Read) {
@@ -202,7 +210,7 @@ impl Reads {
         let unsealed = match target {
             Target::Counter { key, at: time } => Some((key, *time)),
             Target::Key(key) | Target::Turn { key, .. } => Some((key, Timestamp::NEVER)),
-            Target::Range { .. } | Target::Changes(_) => None,
+            Target::Range { .. } | Target::Changes(_) | Target::Table(_) => None,
         };
         if let Some((key, time)) = unsealed.filter(|_| at.is_none()) {
             cx.ledger
@@ -229,13 +237,14 @@ impl Reads {
                 scanned.map_err(|CutShort| refuse_scan(cx, read.from))?
             }
             Target::Changes(query) => Answer::Changes(Box::new(feed_page(cx, read.from, query)?)),
+            Target::Table(_) => unreachable!("a page of a table is searched for in the background"),
         };
         let quiet = is_quiet(cx, &read.query)
             .then(|| Quiet { sealed: cx.ledger.applied(), viewpoint: cx.viewpoint() });
         let work_bytes =
             ANSWER_WORK_BYTES + cx.ledger.take_work_bytes() + cx.ledger.locks().take_work_bytes();
         cx.spend_work(read.from.party(), work_bytes);
-        self.disclose(read, &answer);
+        self.disclosures.note_answer(read, &answer);
         let (tag, digest) = (read.tag, answer.digest());
         let answer = read.is_sent(&answer).then_some(answer);
         cx.effects.reply(read.from, Reply::Answer { tag, digest, answer, quiet });

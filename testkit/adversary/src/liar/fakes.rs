@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use ledgerline_protocol::{
     Answer, Change, Contents, Entry, FeedPage, Header, MemberId, Part, Place, Reason, Row, Seat,
-    Signature, Signatures, Stamp, Timestamp, TransactionId, Value, Violation, Write,
+    Signature, Signatures, Stamp, TablePage, TableRow, Timestamp, TransactionId, Value, Violation,
+    Write,
 };
 use rand::RngExt;
 
@@ -41,6 +42,7 @@ pub fn answer(wire: &mut Wire, truth: Answer) -> Answer {
         }
         Answer::Entry(_) => Answer::Entry(Entry::Record { stamp: newest, value: value(wire) }),
         Answer::Changes(page) => Answer::Changes(Box::new(feed_page(wire, *page))),
+        Answer::Table(page) => Answer::Table(table_page(wire, Arc::unwrap_or_clone(page)).into()),
         // No key of the range is before this, so a client that believed it would get nowhere.
         Answer::Unfinished { through } => {
             Answer::Unfinished { through: through.as_str().trim_end_matches(|it| it != '/').into() }
@@ -100,6 +102,24 @@ fn feed_page(wire: &mut Wire, mut page: FeedPage) -> FeedPage {
             page.changes.extend([last.clone(), Change { key, ..last }]);
         }
         None => page.next = Place::start_of(page.next.epoch + 1_000),
+    }
+    page
+}
+
+/// Leaves a row out, makes one up, swaps a value, ends the table early, or cuts the page short.
+fn table_page(wire: &mut Wire, mut page: TablePage) -> TablePage {
+    let Some(last) = page.rows.last().cloned() else {
+        return TablePage { more: !page.more, ..page };
+    };
+    let place = wire.dice.random_range(0..page.rows.len());
+    match wire.dice.random_range(0..5) {
+        0 => drop(page.rows.remove(place)),
+        1 => page.rows[place] = TableRow { key: format!("{}0", last.key).into(), ..last },
+        2 => page.rows[place].entry = Entry::Record { stamp: Stamp::default(), value: value(wire) },
+        lie => {
+            page.rows.truncate(place);
+            page.more = lie == 3;
+        }
     }
     page
 }

@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 
 use ledgerline_protocol::{
     Address, Answer, Batch, Beacon, Decision, Digest, Entry, Footing, Message, Peer, Position,
-    ReplicaId, Reply, Request, Rest, Seal, Seat, Signed, SignedBatch, Statement, Tag, encode,
+    ReplicaId, Reply, Request, Rest, Seal, Seat, Signed, SignedBatch, Statement, TablePage, Tag,
+    encode,
 };
 
 use super::Tactic;
@@ -48,6 +49,9 @@ impl Stale {
                     Answer::Entry(_) => Answer::Entry(Entry::Absent),
                     Answer::Rows { .. } | Answer::Unfinished { .. } => {
                         Answer::Rows { rows: Vec::new(), more: false }
+                    }
+                    Answer::Table(_) => {
+                        Answer::Table(TablePage { rows: Vec::new(), more: false }.into())
                     }
                     // It owns up to nothing, however often it is asked.
                     Answer::Changes(mut page) => {

@@ -373,6 +373,8 @@ impl World {
                 Asked::Read(Query { target: Target::Changes(query), .. }),
                 Done::Read(Ok(Answer::Changes(page))),
             ) => self.auditor.paged(member, query, page),
+            // `tests/tables` has the model of these.
+            (Asked::Read(Query { target: Target::Table(_), .. }), _) => {}
             (Asked::Read(query), Done::Read(Ok(answer))) => self.auditor.answered(query, answer),
             (Asked::Check(check, _), Done::Checked(Ok(cleared)))
                 if ward::is_partial(&check.scans, &chain, cleared.at) => {}

@@ -19,6 +19,7 @@ mod reading;
 mod rights;
 mod sealed;
 mod starving;
+mod tables;
 
 use std::time::{Duration, Instant};
 

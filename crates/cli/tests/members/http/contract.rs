@@ -9,7 +9,7 @@ use crate::common::schemas::schemathesis;
 #[test]
 fn it_passes_every_check_of_schemathesis() {
     let report = schemathesis(&cluster_with_liars(), "/openapi.json", "", &[]);
-    assert!(report.contains("Tested: 16"), "{report}");
+    assert!(report.contains("Tested: 17"), "{report}");
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod keeping;
 mod leaps;
 mod older_charter;
 mod reading;
+mod tables;
 mod time;
 mod typing;
 

@@ -1,0 +1,287 @@
+//! Serving the pages of whole tables, and holding the snapshots that they are cut from.
+//!
+//! A page may lie beyond millions of other members' records. The search for it then goes on here, for as long as its
+//! member keeps asking, and the member hears only that it is under way. A member has one stride running at a time, and
+//! its strides take at most half of its budget for reading, so that its other reads go on.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_protocol::{
+    Address, Answer, Digest, Entry, Epoch, Level, MemberId, Party, Phase, Refusal, Reply, Subject,
+    TablePage, TableQuery, Timestamp,
+};
+
+use super::serve::{ANSWER_WORK_BYTES, Disclosures, Read, check_right};
+use super::table_scan::{Progress, Scan};
+use crate::admit::{Bucket, READING_BYTES_PER_S, Rate};
+use crate::context::Context;
+use crate::io::{Plane, Snapshot, Ticket};
+
+const SHARE: Rate = Rate { per_s: READING_BYTES_PER_S / 2, burst: 8 << 20 };
+
+/// What one member may have at once. Its next hold ends the one that it renewed longest ago.
+const HOLDS: usize = 32;
+const SEARCHES: usize = 4;
+
+/// The questions that one search will answer. An earlier one has to be asked again.
+const ASKERS: usize = 4;
+
+/// A search, or its page, is dropped when no one has asked for it for this long.
+const WANTED_FOR: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub(super) struct TablePages {
+    holds: Holds,
+    readers: BTreeMap<MemberId, Reader>,
+}
+
+#[derive(Default)]
+struct Holds {
+    /// Each member's seals and until when it has them, the soonest to end first.
+    until: BTreeMap<MemberId, VecDeque<(Epoch, Timestamp)>>,
+    snapshots: BTreeMap<Epoch, Arc<dyn Snapshot>>,
+    /// The epoch that was applied when they were last gone through.
+    reviewed_at: Option<Epoch>,
+}
+
+#[derive(Default)]
+struct Reader {
+    /// In the order of their next turns.
+    searches: VecDeque<Search>,
+    share: Bucket,
+}
+
+struct Search {
+    seal: Epoch,
+    query: TableQuery,
+    askers: VecDeque<Read>,
+    asked_at: Timestamp,
+    work_bytes: usize,
+    state: State,
+}
+
+enum State {
+    Waiting(Box<Scan>),
+    Striding(Ticket<(Progress, usize)>),
+    /// Replicas find it at different times, so it is kept until the slowest may have.
+    Found(Arc<TablePage>, Digest),
+}
+
+impl Holds {
+    /// The seal need not have been applied yet.
+    fn renew(&mut self, cx: &Context, member: MemberId, seal: Epoch) {
+        let held = self.until.entry(member).or_default();
+        held.retain(|(epoch, _)| *epoch != seal);
+        held.push_back((seal, cx.now + TableQuery::HELD_FOR));
+        held.drain(..held.len().saturating_sub(HOLDS));
+    }
+
+    /// Takes and lets go of snapshots. They keep replaced rows on the disk, so none is held when that is needed.
+    fn review(&mut self, cx: &Context) {
+        let needs_disk = cx.is_short_of_disk() || cx.ledger.metadata().copying.is_some();
+        let applied = Some(cx.ledger.applied());
+        if !needs_disk && std::mem::replace(&mut self.reviewed_at, applied) == applied {
+            return;
+        }
+        let oldest = cx.charter.epoch_of(cx.now - TableQuery::OLDEST_HELD);
+        self.until.retain(|_, held| {
+            held.retain(|(seal, until)| !needs_disk && *seal >= oldest && *until > cx.now);
+            !held.is_empty()
+        });
+        let seals = self.until.values().flatten().map(|(seal, _)| *seal);
+        self.snapshots = seals.filter_map(|it| Some((it, self.snapshot(cx, it)?))).collect();
+    }
+
+    /// The store's own comes first, since that has let go of the batches which a new snapshot keeps in memory.
+    fn snapshot(&self, cx: &Context, seal: Epoch) -> Option<Arc<dyn Snapshot>> {
+        match cx.ledger.has_snapshot(seal) {
+            true => Some(cx.ledger.store().snapshot(Some(seal))),
+            false => self.snapshots.get(&seal).cloned(),
+        }
+    }
+}
+
+impl TablePages {
+    /// For a `read` that has passed [`check_right`].
+    pub fn on_read(
+        &mut self,
+        cx: &mut Context,
+        disclosures: &mut Disclosures,
+        read: Read,
+        query: TableQuery,
+    ) -> Result<(), Refusal> {
+        let (Address::Member { member, .. }, Some(seal)) = (read.from, read.query.at) else {
+            return Err(Refusal::Invalid);
+        };
+        if cx.charter.level() < Level::THIRD {
+            return Err(Refusal::Invalid);
+        }
+        cx.require_work_budget(read.from)?;
+        cx.spend_work(read.from.party(), ANSWER_WORK_BYTES);
+        if query.is_hold() {
+            self.holds.renew(cx, member, seal);
+        }
+        let lack = if seal > cx.ledger.applied() { Refusal::NotReady } else { Refusal::NotKept };
+        let snapshot = self.holds.snapshot(cx, seal).ok_or(lack)?;
+        if query.is_hold() {
+            self.holds.snapshots.insert(seal, snapshot.clone());
+        }
+        require_sight(cx, member, seal, &query)?;
+        if query.is_hold() {
+            let page = TablePage::NOTHING_YET;
+            send(cx, disclosures, &read, &Arc::new(page.clone()), page.digest());
+            return Ok(());
+        }
+        let search = self.readers.entry(member).or_default().search(seal, query, |query| {
+            Scan::new(snapshot, cx.charter.clone(), member, seal, query)
+        })?;
+        if !search.is_found() {
+            cx.effects.reply(read.from, Reply::Parked { tag: read.tag });
+        }
+        search.askers.retain(|it| (it.from, it.tag) != (read.from, read.tag));
+        search.askers.push_back(read);
+        search.askers.drain(..search.askers.len().saturating_sub(ASKERS));
+        search.asked_at = cx.now;
+        Ok(())
+    }
+
+    /// Takes in the strides that have ended, sends the pages that are ready, and begins the next strides.
+    pub fn step(&mut self, cx: &mut Context, disclosures: &mut Disclosures) {
+        self.holds.review(cx);
+        self.readers.retain(|member, reader| {
+            reader.end_stride(cx, *member);
+            reader.searches.retain_mut(|search| search.answer(cx, disclosures, *member));
+            reader.begin_stride(cx, *member);
+            !reader.searches.is_empty()
+        });
+    }
+}
+
+/// A replica that is not serving may have yet to hear of a freeze, or of a change to the grants.
+fn require_sight(
+    cx: &Context,
+    member: MemberId,
+    seal: Epoch,
+    query: &TableQuery,
+) -> Result<(), Refusal> {
+    if cx.phase() != Phase::Serving {
+        return Err(Refusal::NotReady);
+    }
+    cx.charter.require_sight(member, query.prefix.as_str(), seal, cx.now).map_err(Refusal::Denied)
+}
+
+impl Reader {
+    /// The search for a page, which is begun if need be. To make room, the page that was cheapest to find is dropped.
+    fn search(
+        &mut self,
+        seal: Epoch,
+        query: TableQuery,
+        scan: impl FnOnce(TableQuery) -> Box<Scan>,
+    ) -> Result<&mut Search, Refusal> {
+        let searches = &mut self.searches;
+        if let Some(place) = searches.iter().position(|it| it.seal == seal && it.query == query) {
+            return Ok(&mut searches[place]);
+        }
+        if searches.len() == SEARCHES {
+            let spare = (0..SEARCHES).filter(|it| searches[*it].is_found());
+            let cheapest = spare.min_by_key(|it| searches[*it].work_bytes);
+            searches.remove(cheapest.ok_or(Refusal::Throttled)?);
+        }
+        let (state, askers) = (State::Waiting(scan(query.clone())), VecDeque::new());
+        let asked_at = Timestamp::default();
+        searches.push_back(Search { seal, query, askers, asked_at, work_bytes: 0, state });
+        Ok(searches.back_mut().expect("it has just been added"))
+    }
+
+    fn end_stride(&mut self, cx: &mut Context, member: MemberId) {
+        let ended = self.searches.iter_mut().enumerate().find_map(|(place, search)| {
+            let State::Striding(ticket) = &mut search.state else { return None };
+            Some((place, ticket.take()?))
+        });
+        let Some((place, (progress, work_bytes))) = ended else { return };
+        cx.spend_work(Party::Member(member), work_bytes);
+        self.share.charge(SHARE, work_bytes as u64, cx.now);
+        let search = self.searches.remove(place).expect("it has just been found");
+        let state = match progress {
+            Progress::Unfinished(scan) => State::Waiting(scan),
+            Progress::Page(page, digest) => State::Found(page, digest),
+            Progress::Damaged => return cx.ledger.condemn("a row does not decode"),
+        };
+        let work_bytes = search.work_bytes + work_bytes;
+        self.searches.push_back(Search { state, work_bytes, ..search });
+    }
+
+    fn begin_stride(&mut self, cx: &mut Context, member: MemberId) {
+        let is_waiting = |it: &Search| matches!(it.state, State::Waiting(_));
+        let Some(place) = self.searches.iter().position(is_waiting) else { return };
+        if self.searches.iter().any(Search::is_striding) {
+            return;
+        }
+        if !self.share.is_open(SHARE, cx.now) || !cx.may_ask_for_work(Party::Member(member)) {
+            const LEAST_PAUSE: Duration = Duration::from_millis(2);
+            return cx.wake_by(self.share.opens_at(SHARE).max(cx.now + LEAST_PAUSE));
+        }
+        let mut search = self.searches.remove(place).expect("it has just been found");
+        if let State::Waiting(scan) = search.state {
+            search.state = State::Striding(cx.jobs.start(Plane::Archive, move || scan.stride()));
+        }
+        self.searches.push_back(search);
+    }
+}
+
+impl Search {
+    fn is_found(&self) -> bool {
+        matches!(self.state, State::Found(..))
+    }
+
+    fn is_striding(&self) -> bool {
+        matches!(self.state, State::Striding(_))
+    }
+
+    /// Answers its askers if it can, and says whether it is to be kept. A stride is kept until it has been paid for.
+    fn answer(
+        &mut self,
+        cx: &mut Context,
+        disclosures: &mut Disclosures,
+        member: MemberId,
+    ) -> bool {
+        if let State::Found(page, digest) = &self.state {
+            for read in self.askers.drain(..) {
+                // The key may have been frozen, or the grants changed, during the search.
+                let allowed = check_right(cx, member, &read.query)
+                    .and_then(|()| require_sight(cx, member, self.seal, &self.query));
+                match allowed {
+                    Ok(()) => send(cx, disclosures, &read, page, *digest),
+                    Err(refusal) => {
+                        let subject = Subject::Tag(read.tag);
+                        cx.effects.reply(read.from, Reply::Refused { subject, refusal });
+                    }
+                }
+            }
+        }
+        self.is_striding() || cx.now < self.asked_at + WANTED_FOR
+    }
+}
+
+/// A page that is kept can be asked for again and again, so sending it has its own cost.
+fn send(
+    cx: &mut Context,
+    disclosures: &mut Disclosures,
+    read: &Read,
+    page: &Arc<TablePage>,
+    digest: Digest,
+) {
+    let answer = Answer::Table(page.clone());
+    disclosures.note_answer(read, &answer);
+    let answer = read.is_sent(&answer).then_some(answer);
+    if answer.is_some() {
+        let sizes = page.rows.iter().map(|row| match &row.entry {
+            Entry::Record { value, .. } => size_of_val(row) + value.len(),
+            _ => size_of_val(row),
+        });
+        cx.spend_work(read.from.party(), sizes.sum());
+    }
+    cx.effects.reply(read.from, Reply::Answer { tag: read.tag, digest, answer, quiet: None });
+}

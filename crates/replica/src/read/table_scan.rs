@@ -1,0 +1,136 @@
+//! Searching a snapshot for one page of a whole table, a stride at a time. None of this runs on the voting thread.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use ledgerline_protocol::{
+    Charter, Digest, Entry, Epoch, MemberId, Owned, Sight, TablePage, TableQuery, TableRow,
+    decode_stored, limits,
+};
+
+use crate::io::{ROW_WORK_BYTES, Snapshot};
+use crate::state::schema::{self, Stored};
+
+/// A stride ends after the row that takes its cost past this, so that other readers get their turns.
+const STRIDE_BYTES: usize = 4 << 20;
+
+/// After so many rows that are not for the asker, it is worth seeking past the rest of their run. That costs as much again.
+const ROWS_BEFORE_A_LEAP: usize = 32;
+const LEAP_WORK_BYTES: usize = ROWS_BEFORE_A_LEAP * ROW_WORK_BYTES;
+
+/// What a scan has found so far, and where it goes on. That place may be anyone's key, and never leaves the replica.
+pub(super) struct Scan {
+    snapshot: Arc<dyn Snapshot>,
+    charter: Arc<Charter>,
+    member: MemberId,
+    seal: Epoch,
+    query: TableQuery,
+    from: Vec<u8>,
+    found: Found,
+}
+
+pub(super) enum Progress {
+    Unfinished(Box<Scan>),
+    Page(Arc<TablePage>, Digest),
+    /// A row does not decode.
+    Damaged,
+}
+
+#[derive(Default)]
+struct Found {
+    rows: Vec<TableRow>,
+    bytes: usize,
+}
+
+/// Why a run of rows was left.
+enum Stop {
+    End,
+    Full,
+    Damaged,
+    GoOnAt(Vec<u8>),
+}
+
+impl Scan {
+    /// The `member` must have a [sight](Charter::sight) of the query's prefix at the `seal`.
+    pub fn new(
+        snapshot: Arc<dyn Snapshot>,
+        charter: Arc<Charter>,
+        member: MemberId,
+        seal: Epoch,
+        query: TableQuery,
+    ) -> Box<Scan> {
+        let after = query.after.as_ref().map(|key| schema::just_after(&data_row(key.as_str())));
+        let (from, found) = (after.unwrap_or_default(), Found::default());
+        Box::new(Scan { snapshot, charter, member, seal, query, from, found })
+    }
+
+    /// Takes one stride, and says what that cost, in bytes of reading.
+    pub fn stride(mut self: Box<Scan>) -> (Progress, usize) {
+        let (charter, prefix) = (self.charter.clone(), self.query.prefix.clone());
+        let sight = charter.sight(self.member, prefix.as_str(), self.seal).expect("it was checked");
+        let (owned, mut cost) = (charter.owned_in(self.seal, self.query.shard), 0);
+        let more = loop {
+            match self.run(&sight, owned, &mut cost) {
+                Stop::End => break false,
+                Stop::Full => break true,
+                Stop::Damaged => return (Progress::Damaged, cost),
+                Stop::GoOnAt(row) => self.from = row,
+            }
+            if cost >= STRIDE_BYTES {
+                return (Progress::Unfinished(self), cost);
+            }
+        };
+        let page = TablePage { rows: self.found.rows, more };
+        let digest = page.digest();
+        (Progress::Page(Arc::new(page), digest), cost)
+    }
+
+    /// Goes through rows for as long as the next is worth looking at.
+    fn run(&mut self, sight: &Sight, owned: Owned, cost: &mut usize) -> Stop {
+        let bounds = sight.bounds();
+        let (from, before) =
+            (data_row(&bounds.start).max(self.from.clone()), data_row(&bounds.end));
+        if from >= before {
+            return Stop::End;
+        }
+        let limit = (self.query.limit as usize).min(limits::TABLE_ROWS);
+        let (found, mut stop, mut passed) = (&mut self.found, Stop::End, 0);
+        let mut last_leap = String::new();
+        let mut visit = |row: &[u8], value: &[u8]| {
+            *cost += ROW_WORK_BYTES + row.len() + value.len();
+            let Ok(key) = str::from_utf8(&row[1..]) else { return Some(Stop::Damaged) };
+            if sight.shows(key) && owned.has(key) {
+                let Ok(stored) = decode_stored::<Stored>(value) else { return Some(Stop::Damaged) };
+                (passed, found.bytes) = (0, found.bytes + key.len() + stored.value_bytes());
+                found.rows.push(TableRow { key: key.into(), entry: Entry::from(stored) });
+                if found.rows.len() >= limit || found.bytes > limits::SCAN_BYTES {
+                    return Some(Stop::Full);
+                }
+            } else {
+                passed += 1;
+            }
+            if passed == ROWS_BEFORE_A_LEAP {
+                passed = 0;
+                // Most leaps among scattered keys would pass nothing. Only one that the run has not kept up with is taken.
+                let leap = sight.leap_from(key);
+                if leap.as_str() > key && leap == std::mem::replace(&mut last_leap, leap.clone()) {
+                    return Some(Stop::GoOnAt(data_row(&leap)));
+                }
+            }
+            (*cost >= STRIDE_BYTES).then(|| Stop::GoOnAt(schema::just_after(row)))
+        };
+        self.snapshot.scan(&from, &before, &mut |row, value| match visit(row, value) {
+            Some(why) => {
+                stop = why;
+                ControlFlow::Break(())
+            }
+            None => ControlFlow::Continue(()),
+        });
+        *cost += LEAP_WORK_BYTES;
+        stop
+    }
+}
+
+fn data_row(key: &str) -> Vec<u8> {
+    schema::keyed(schema::DATA, key)
+}

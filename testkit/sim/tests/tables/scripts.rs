@@ -1,0 +1,246 @@
+//! What a page tells, what it costs, how long a seal is held, and what a liar can do.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use ledgerline_adversary::LiarKind;
+use ledgerline_protocol::{Message, Reply, Subject, limits};
+use ledgerline_sim::{Fate, Hardware, client, replica};
+
+use crate::*;
+
+const SHARD: ShardId = ShardId(0);
+
+fn put_all(world: &mut World, keys: impl Iterator<Item = String>, bytes: usize) {
+    let writes = Vec::from_iter(keys.map(|key| (key.into(), Write::Put(vec![7; bytes].into()))));
+    for writes in writes.chunks(((4 << 20) / bytes.max(1)).min(limits::PART_KEYS)) {
+        commit(world, writes.to_vec());
+        world.run_for(ms(300));
+    }
+}
+
+fn mail(to: &str, ids: impl Iterator<Item = usize>) -> impl Iterator<Item = String> {
+    ids.map(move |id| format!("mail/{id:05}/{to}/m0"))
+}
+
+fn keys(page: &TablePage) -> Vec<String> {
+    page.rows.iter().map(|row| row.key.to_string()).collect()
+}
+
+fn first_page(world: &mut World, seal: Epoch) -> Result<Vec<String>, ReadError> {
+    read(world, READER, query(seal, SHARD, "mail", None, 10)).map(|page| keys(&page))
+}
+
+fn hold(world: &mut World, seal: Epoch) {
+    assert_eq!(
+        read(world, READER, query(seal, SHARD, "mail", None, 0)),
+        Ok(TablePage::NOTHING_YET)
+    );
+}
+
+/// A world with three records for the reader, and their seal.
+fn small(setup: Setup) -> (World, Epoch, Vec<String>) {
+    let mut world = World::new(setup);
+    put_all(&mut world, mail("m1", 0..3), 1);
+    let seal = seal(&mut world);
+    (world, seal, mail("m1", 0..3).collect())
+}
+
+#[test]
+fn pages_are_the_same_however_many_of_others_records_must_be_passed() {
+    let list = |others: usize| {
+        let hardware = Hardware { background_read: ms(100), ..Hardware::default() };
+        let mut world = World::new(Setup { hardware, ..setup() });
+        put_all(&mut world, mail("m1", [0, 1, 150, 299].into_iter()), 1);
+        put_all(&mut world, mail("m2", 0..others), 100_000);
+        let (seal, heard) = (seal(&mut world), Rc::new(RefCell::new(String::new())));
+        world.set_deadline(READER, ms(180));
+        let record = heard.clone();
+        world.rule(move |packet| {
+            if packet.to == client(READER) {
+                *record.borrow_mut() += &format!("{:?}", packet.message);
+            }
+            Fate::Pass
+        });
+        let (mut pages, mut after, mut waits) = (Vec::new(), None, 0);
+        while pages.last().is_none_or(|(_, more)| *more) {
+            match read(&mut world, READER, query(seal, SHARD, "mail", after.clone(), 3)).unwrap() {
+                page if page == TablePage::NOTHING_YET => waits += 1,
+                page => {
+                    after = page.rows.last().map(|row| row.key.clone());
+                    pages.push((keys(&page), page.more));
+                }
+            }
+            assert!(waits < 20, "the search makes no headway");
+        }
+        assert!(heard.borrow().contains("/m1/") && !heard.borrow().contains("/m2/"));
+        (pages, waits)
+    };
+    let ((alone, 0), (among_others, 2..)) = (list(0), list(300)) else {
+        panic!("only the long search outlasts a read");
+    };
+    assert_eq!(alone.iter().map(|(keys, _)| keys.len()).collect::<Vec<_>>(), [3, 1]);
+    assert_eq!(alone, among_others);
+}
+
+#[test]
+fn a_search_leaps_over_runs_of_others_keys_and_misses_none_of_its_own() {
+    let mut world = World::new(setup());
+    let names = ["m0", "m1-", "m1", "m10", "m2"];
+    let boxes = |to: &'static str| (0..1_000).map(move |id| format!("mail-box/{to}/{id:04}"));
+    put_all(&mut world, names.into_iter().flat_map(boxes), 100);
+    let seal = seal(&mut world);
+    let scanned = |world: &World| {
+        SHARD.replicas().map(|it| world.instance(it).store().scanned_bytes()).sum::<usize>()
+    };
+    let before = scanned(&world);
+    let page = read(&mut world, READER, query(seal, SHARD, "mail-box", None, 5_000)).unwrap();
+    assert_eq!((keys(&page), page.more), (boxes("m1").collect(), false));
+    assert!(scanned(&world) - before < 3 * 2_000 * 150, "it has gone through others' records");
+}
+
+#[test]
+fn large_values_end_a_page_early() {
+    let mut world = World::new(setup());
+    put_all(&mut world, mail("m1", 0..4), limits::VALUE_BYTES);
+    let seal = seal(&mut world);
+    assert_eq!(first_page(&mut world, seal), Ok(mail("m1", 0..2).collect()));
+}
+
+#[test]
+fn no_liar_in_any_seat_adds_hides_or_holds_up_a_record() {
+    for (kind, seat) in LiarKind::ALL.into_iter().flat_map(|kind| (0..6).map(move |n| (kind, n))) {
+        let (mut world, seal, all) = small(setup());
+        world.lie(replica(0, seat), kind);
+        for _ in 0..6 {
+            assert_eq!(first_page(&mut world, seal).as_ref(), Ok(&all), "{kind} in seat {seat}");
+        }
+    }
+}
+
+#[test]
+fn a_liar_that_says_it_is_searching_neither_delays_a_page_nor_hides_an_outage() {
+    for liar in SHARD.replicas() {
+        let (mut world, seal, all) = small(setup());
+        world.corrupt(liar);
+        world.rule(move |packet| {
+            if packet.is_from(liar)
+                && let Some(Reply::Answer { tag, .. }) = packet.reply()
+            {
+                packet.message = Message::Reply(Reply::Parked { tag: *tag });
+            }
+            Fate::Pass
+        });
+        let began = world.now();
+        assert_eq!(first_page(&mut world, seal), Ok(all));
+        assert!(world.now() < began + ms(500));
+        liar.peers().take(3).for_each(|it| world.crash(it));
+        assert!(first_page(&mut world, seal).is_err());
+    }
+}
+
+#[test]
+fn a_seal_is_held_while_its_member_asks_and_no_longer() {
+    let (mut world, held, all) = small(setup());
+    hold(&mut world, held);
+    let later = seal(&mut world);
+    commit(&mut world, [(all[0].as_str().into(), Write::Delete)]);
+    for _ in 0..2 {
+        world.run_for(TableQuery::HELD_FOR - ms(30_000));
+        assert_eq!(first_page(&mut world, held).as_ref(), Ok(&all));
+        hold(&mut world, held);
+    }
+    assert_eq!(first_page(&mut world, later), Err(NOT_KEPT));
+    world.run_for(TableQuery::HELD_FOR + ms(2_000));
+    assert_eq!(first_page(&mut world, held), Err(NOT_KEPT));
+}
+
+#[test]
+fn no_asking_keeps_a_seal_for_good() {
+    let timing = ledgerline_protocol::Timing { epoch_ms: 5_000, ..Default::default() };
+    let (mut world, seal, _) = small(Setup { timing, ..setup() });
+    let end = world.charter().end_of(seal) + TableQuery::OLDEST_HELD;
+    while world.now() < end {
+        hold(&mut world, seal);
+        world.run_for(Duration::from_mins(14));
+    }
+    assert_eq!(first_page(&mut world, seal), Err(NOT_KEPT));
+}
+
+#[test]
+fn a_disk_that_runs_short_holds_nothing() {
+    let (mut world, seal, _) = small(setup());
+    hold(&mut world, seal);
+    world.run_for(ms(70_000));
+    SHARD.replicas().for_each(|it| world.leave_only_slack(it, 0));
+    world.run_for(ms(2_000));
+    world.make_room();
+    world.run_for(ms(2_000));
+    assert_eq!(first_page(&mut world, seal), Err(NOT_KEPT));
+}
+
+#[test]
+fn a_page_that_is_found_after_a_freeze_is_not_sent() {
+    let hardware = Hardware { background_read: ms(150), ..Hardware::default() };
+    let (mut world, seal, _) = small(Setup { hardware, ..setup() });
+    let query = query(seal, SHARD, "mail", None, 10);
+    world.send(raw(READER), replica(0, 0), Request::Read { tag: 9, query, full: true });
+    world.run_for(ms(50));
+    freeze(&mut world, READER);
+    world.run_for(ms(500));
+    let replies = world.inbox(raw(READER)).iter().filter_map(|it| it.reply());
+    let replies =
+        Vec::from_iter(replies.filter(|it| it.subject() == Some(Subject::Tag(9))).cloned());
+    let refusal = Refusal::Denied(Violation::Frozen);
+    assert_eq!(
+        replies,
+        [Reply::Parked { tag: 9 }, Reply::Refused { subject: Subject::Tag(9), refusal }]
+    );
+}
+
+#[test]
+fn a_replica_gives_no_page_until_it_serves_again() {
+    let (mut world, seal, _) = small(setup());
+    let (alone, query) = (replica(0, 0), query(seal, SHARD, "mail", None, 10));
+    world.drop_if(move |packet| packet.peer().is_some() && packet.to == alone.into());
+    world.run_for(ms(5_000));
+    let replies = world.ask(raw(READER), alone, Request::Read { tag: 1, query, full: true });
+    assert_eq!(replies, [Reply::Refused { subject: Subject::Tag(1), refusal: Refusal::NotReady }]);
+}
+
+#[test]
+fn a_member_with_endless_searches_can_still_read_and_holds_up_no_other() {
+    let (mut world, _, all) = small(setup());
+    put_all(&mut world, mail("m2", 0..200), 100_000);
+    let (seal, greedy, began) = (seal(&mut world), MemberId(3), world.now());
+    let before = world.instance(replica(0, 0)).store().scanned_bytes();
+    for limit in 1..200 {
+        let query = query(seal, SHARD, "mail", None, limit);
+        for replica in SHARD.replicas() {
+            world.send(
+                raw(greedy),
+                replica,
+                Request::Read { tag: 1, query: query.clone(), full: false },
+            );
+        }
+        let key = Query { target: Target::Key("rec/r0/g/k".into()), at: None };
+        let replies =
+            world.ask(raw(greedy), replica(0, 0), Request::Read { tag: 2, query: key, full: true });
+        assert!(replies.iter().any(|it| matches!(it, Reply::Answer { tag: 2, .. })), "{replies:?}");
+    }
+    let scanned = (world.instance(replica(0, 0)).store().scanned_bytes() - before) as f64;
+    let mib_per_s = scanned / f64::from(1 << 20) / world.now().since(began).as_secs_f64();
+    assert!((60.0..90.0).contains(&mib_per_s), "{mib_per_s} MiB a second");
+    assert_eq!(first_page(&mut world, seal), Ok(all));
+}
+
+#[test]
+fn a_page_is_refused_below_level_3_and_outside_a_snapshot() {
+    let invalid = Err(ReadError::Refused(Refusal::Invalid));
+    let (mut world, seal, _) = small(Setup { level: Level::SECOND, ..setup() });
+    assert_eq!(first_page(&mut world, seal).map(drop), invalid);
+    let (mut world, seal, _) = small(setup());
+    let present = Query { at: None, ..query(seal, SHARD, "mail", None, 10) };
+    assert_eq!(read(&mut world, READER, present).map(drop), invalid);
+}
