@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ledgerline_client::{Asked, Charter, Client, Key, Options, Transaction};
+use ledgerline_client::{Asked, Charter, Client, IDEMPOTENCY_TABLE, Key, Options, Transaction};
 use ledgerline_harbor::{
     Adjudicate, ClaimId, Coordinate, Correct, Coverage, Deductible, Enrol, Line, Operation, Refund,
     Reverse, Submit, Void,
@@ -18,22 +18,26 @@ use crate::exchange::{Exchange, PROCEDURE, adjudicate, harbor_plan, pay};
 const COSTS: &str = "
 operation                      trips  reads  scans   keys  parts
 enrol                              1      2      0      2      1
-submit                             1      2      0      8      2
-adjudicate                         1      4      0     12      2
+submit                             1      1      0      8      3
+adjudicate                         1      3      0     12      2
 pay                                1      2      0     12      3
 coordinate                         1      4      0     13      4
 refund                             3      5      0     11      3
-submit another                     1      2      0      8      2
-adjudicate, deductible in use      2      5      0     13      2
-correct                            3     14      0     24      2
-adjudicate the correction          5      9      0     20      2
+submit another                     1      1      0      8      3
+adjudicate, deductible in use      2      4      0     13      2
+correct                            3     14      0     24      7
+adjudicate the correction          5      8      0     20      2
 void                               2      5      0     10      1
 reverse                            4      8      0     12      1
 ";
 
-/// The group that a key is placed by. An index row has none, since it is kept with its record.
+/// The group that a key is placed by. An index row has none, since it is kept with its record. Each of a member's notes
+/// is a group of its own, in a table that no charter lists.
 fn group_of(key: &Key, charter: &Charter) -> Option<Vec<String>> {
     let segments = Vec::from_iter(key.as_str().split('/'));
+    if segments[0] == IDEMPOTENCY_TABLE {
+        return Some(vec![key.to_string()]);
+    }
     let table = charter.terms().tables.iter().find(|it| it.name() == segments[0])?;
     let places = table.pattern.split('/').map(|it| it.trim_matches(['~', '{', '}'])).zip(segments);
     let is_placing = |name| table.group.iter().chain(&table.region).any(|it| it == name);

@@ -79,9 +79,9 @@ fn replay(trace: &str, flags: &str) -> (Value, History) {
 #[test]
 fn harbor_runs_twice_on_a_cluster_that_is_kept() {
     let dir = tempdir().unwrap();
-    for _ in 0..2 {
+    for more in ["", " --idempotency-keys"] {
         let flags = "--shards 2 --members 10 --rate 40 --seconds 4 --generators 3 --cluster kept";
-        let report = clean_run(&dir, flags);
+        let report = clean_run(&dir, &format!("{flags}{more}"));
         for key in
             ["cpu_us_per_tx", "verifications_per_tx", "replica_rss_mb_max", "cross_shard_share"]
         {

@@ -27,6 +27,8 @@ pub(crate) struct Job {
     pub largest_bytes: usize,
     /// Whether calls that are queued for a deductible, or for the hot record, may share a transaction.
     pub batches: bool,
+    /// Whether each call that moves money has an idempotency key.
+    pub idempotency_keys: bool,
     /// Keys that an earlier run may have written, each with a member that may read it.
     pub inherited: Vec<(Member, String)>,
     /// Keys to read back even if nothing is known to have written them.
@@ -157,6 +159,7 @@ impl Job {
             largest_bytes: self.largest_bytes,
             liars: self.liars.clone(),
             batches: self.batches,
+            idempotency_keys: self.idempotency_keys,
             ..Job::default()
         };
         let mut slices: Vec<Job> = (0..count as u64).map(empty).collect();

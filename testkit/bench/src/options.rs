@@ -78,6 +78,10 @@ pub struct Options {
     #[arg(long)]
     pub no_batches: bool,
 
+    /// Give an idempotency key to each of Harbor's calls that moves money.
+    #[arg(long, conflicts_with_all = ["trace", "traffic"])]
+    pub idempotency_keys: bool,
+
     /// Make the honest replicas this far from members and from each other, within a region. A slice
     /// adds no delay, so there it only states the distance, which sets the limit on the p99.
     #[arg(long, default_value_t = 0, value_name = "MS")]

@@ -171,7 +171,7 @@ impl Trial<'_> {
     fn split(&self, job: Job) -> Result<Vec<Job>> {
         // Someone else's trace is of transactions, and has asked for no batches.
         let batches = !self.options.no_batches && self.options.trace.is_none();
-        let job = Job { batches, ..job };
+        let job = Job { batches, idempotency_keys: self.options.idempotency_keys, ..job };
         const SPARE_DESCRIPTORS: usize = 64;
         // A connection to each replica and one to poll them with, and twice that for the hostile.
         let each = self.rig.charter.replicas().count() + 2;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::{FutureExt, try_join_all};
-use ledgerline_protocol::{Entry, Key, KeyRange, Value, Write};
+use ledgerline_protocol::{Entry, Key, KeyRange, Stamp, Value, Write};
 use parking_lot::Mutex;
 use tokio::sync::OwnedRwLockReadGuard;
 
@@ -81,6 +81,24 @@ impl Transaction {
         let key = key.into();
         self.view.expect_absent(&key);
         self.get(key).await
+    }
+
+    /// Relies on a record's being still as the transaction with this `stamp` wrote it, as it nearly always is. The caller
+    /// knows that version to have these `fields`, and needs nothing else of it.
+    ///
+    /// In a first attempt that costs no round trip, and is checked as any read is. If the record has changed after all,
+    /// the closure runs again. Whenever this returns `false`, the caller must read the record instead.
+    pub async fn presume_unchanged(
+        &self,
+        key: impl Into<Key>,
+        stamp: Stamp,
+        fields: &str,
+    ) -> Result<bool, Error> {
+        let key = key.into();
+        self.client.link().expect_counter(&key, false)?;
+        let _turn = self.turn_to_read(Footprint::of_read(&key)).await?;
+        let entry = Entry::Record { stamp, value: fields.into() };
+        Ok(!self.has_written(&key) && self.view.presume(key, entry))
     }
 
     /// Reads several records in one round trip, and returns them in the order of `keys`.

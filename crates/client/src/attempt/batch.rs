@@ -72,6 +72,7 @@ impl Batch {
             && self.bytes + bytes <= limits::PART_BYTES
             && self.rw_set.scans.len() + new_scans.len() <= limits::PART_SCANS;
         if !fits
+            || !call.presumed.is_empty()
             || self.concerns_others(call)
             || !self.agrees_with(call)
             || self.is_hidden_from(call)

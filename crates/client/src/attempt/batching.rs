@@ -7,6 +7,7 @@
 
 use std::sync::Arc;
 
+use futures::future::{join, join_all};
 use ledgerline_commit::Breadth;
 use ledgerline_protocol::{Entry, Key, Timestamp, Violation};
 use tokio::time::timeout;
@@ -42,7 +43,13 @@ impl Run<'_> {
             let newer = cache.last_seen(key).filter(|_| cache.outdates(key, seen));
             self.taken.insert(key.clone(), newer.unwrap_or_else(|| seen.clone()));
         }
-        self.check_assumptions(rw_set).await
+        let (member, reading) = (self.member, self.reading());
+        let fetch = async |key: &Key| {
+            let read = member.link.read_entry(key.clone(), &reading).await;
+            read.map(|entry| member.cache.confirm(key, &entry))
+        };
+        let presumed = join_all(Vec::from_iter(rw_set.presumed.keys().map(fetch)));
+        join(presumed, self.check_assumptions(rw_set)).await.1
     }
 
     /// Fails an attempt that has company, if it would be denied. Its reads then join the batch as those of any call

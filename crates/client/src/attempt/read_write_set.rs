@@ -30,6 +30,8 @@ pub(crate) struct ReadWriteSet {
     pub created: BTreeSet<Key>,
     /// Keys that were created without a look, on the assumption that they are absent.
     pub assumed_absent: Vec<Key>,
+    /// Versions that it relies on without having read them. Each value is only the record's line of fields.
+    pub presumed: BTreeMap<Key, Entry>,
     /// Keys that an earlier attempt's assumption was wrong about, with what they held.
     pub taken: BTreeMap<Key, Entry>,
     /// What it may take in place of a read, if it comes to read these keys.
@@ -60,25 +62,29 @@ impl ReadWriteSet {
     pub fn reads(&self) -> ReadWriteSet {
         let (seen, scans) = (self.seen.clone(), self.scans.clone());
         let (inherited, listed_across) = (self.inherited.clone(), self.listed_across.clone());
-        let parties = self.parties.clone();
-        ReadWriteSet { seen, scans, listed_across, inherited, parties, ..ReadWriteSet::default() }
+        let (parties, presumed) = (self.parties.clone(), self.presumed.clone());
+        let rest = ReadWriteSet::default();
+        ReadWriteSet { seen, presumed, scans, listed_across, inherited, parties, ..rest }
     }
 
     pub fn has_read(&self) -> bool {
-        !(self.seen.is_empty() && self.scans.is_empty() && self.inherited.is_empty())
+        [&self.seen, &self.presumed, &self.inherited].iter().any(|it| !it.is_empty())
+            || !self.scans.is_empty()
     }
 
     /// The versions that it relies on, whether it has read them or assumed them.
     pub fn versions(&self) -> impl Iterator<Item = (&Key, Version)> {
         let assumed = self.assumed_absent.iter().map(|key| (key, Version::Absent));
-        self.seen.iter().map(|(key, entry)| (key, entry.version())).chain(assumed)
+        let found = self.presumed.iter().chain(&self.seen);
+        found.map(|(key, entry)| (key, entry.version())).chain(assumed)
     }
 
     pub fn draft(&self) -> Draft {
         let mut draft =
             Draft { writes: self.writes.clone(), scans: self.scans.clone(), ..Draft::default() };
         draft.listed_across.clone_from(&self.listed_across);
-        self.seen.iter().for_each(|(key, entry)| draft.read(key.clone(), entry));
+        let found = self.presumed.iter().chain(&self.seen);
+        found.for_each(|(key, entry)| draft.read(key.clone(), entry));
         draft.reads.extend(self.assumed_absent.iter().map(|key| (key.clone(), Version::Absent)));
         draft
     }
@@ -98,7 +104,9 @@ impl ReadWriteSet {
 
     /// The keys that it both read and writes, in order.
     pub fn updates(&self) -> impl Iterator<Item = &Key> {
-        self.writes.keys().filter(|key| self.seen.contains_key(*key))
+        let is_found =
+            |key: &&Key| self.seen.contains_key(*key) || self.presumed.contains_key(*key);
+        self.writes.keys().filter(is_found)
     }
 
     pub fn write(&mut self, key: Key, write: Write) {
@@ -148,6 +156,9 @@ impl ReadWriteSet {
         if entry != Entry::Absent && self.assumed_absent.contains(&key) {
             self.failed_write.get_or_insert(Error::AlreadyExists { key: key.clone() });
         }
+        if self.presumed.get(&key).is_some_and(|it| it.version() != entry.version()) {
+            (self.failed_read, self.failed_write) = (Some(Error::Conflict), Some(Error::Conflict));
+        }
         let Some(Write::Add(amount)) = self.earlier.as_ref().and_then(|it| it.writes.get(&key))
         else {
             return entry;
@@ -162,6 +173,9 @@ impl ReadWriteSet {
     pub fn assume_absent(&mut self, key: &Key) -> bool {
         if let Some(write) = self.writes.get(key) {
             return *write == Write::Delete;
+        }
+        if self.presumed.contains_key(key) {
+            return false;
         }
         if let Some(entry) = self.taken.remove(key) {
             self.seen.entry(key.clone()).or_insert(entry);

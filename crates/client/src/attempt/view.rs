@@ -86,6 +86,16 @@ impl View {
         }
     }
 
+    /// Has `key` pass for the version in `entry`, unless this client knows anything of it. Says whether it does.
+    pub fn presume(&self, key: Key, entry: Entry) -> bool {
+        let mut rw_set = self.rw_set();
+        let is_unknown = self.may_guess
+            && self.member.cache.stamp(&key).is_none()
+            && !rw_set.seen.contains_key(&key)
+            && !rw_set.presumed.contains_key(&key);
+        is_unknown && rw_set.presumed.insert(key, entry).is_none()
+    }
+
     pub async fn read_range(&self, range: KeyRange, limit: usize) -> Result<RangeRead, Error> {
         self.check_time()?;
         let (found, mut pieces) =

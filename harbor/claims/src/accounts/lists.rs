@@ -50,6 +50,10 @@ pub(super) async fn note_key(transaction: &Transaction, id: &ClaimId) -> Result<
     Ok(())
 }
 
+pub(super) async fn expect_empty(transaction: &Transaction, list: Name) -> Result<(), Error> {
+    Note::Plan(list, 0).expect_none(transaction).await
+}
+
 pub(super) async fn count(transaction: &Transaction, list: Name) -> Result<usize, Error> {
     Ok(entries(transaction, list).await?.len())
 }

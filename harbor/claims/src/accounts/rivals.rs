@@ -69,6 +69,12 @@ impl Rivals {
         }
     }
 
+    /// Has a first attempt guess that no claim of the account is listed yet.
+    pub async fn expect_none(&self, transaction: &Transaction) -> Result<(), Error> {
+        let each = self.months.iter().map(|it| lists::expect_empty(transaction, *it));
+        try_join_all(each).await.map(drop)
+    }
+
     /// Reads what it takes to [enter](Self::enter) the claim whose `first` version has this id, which then waits for
     /// no round trip.
     pub async fn fetch(&self, transaction: &Transaction, first: &ClaimId) -> Result<(), Error> {

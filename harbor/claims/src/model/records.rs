@@ -603,6 +603,11 @@ pub enum Stage {
 }
 
 impl Stage {
+    /// Those of a status at this stage.
+    pub(crate) fn fields(self) -> String {
+        format!("stage={}", self.word())
+    }
+
     pub const ALL: [Stage; 6] = [
         Stage::Submitted,
         Stage::Approved,
@@ -642,7 +647,7 @@ impl Record for Status {
     const NAME: &str = "status";
 
     fn to_value(&self) -> Value {
-        value(format!("stage={}", self.stage.word()), &self.note)
+        value(self.stage.fields(), &self.note)
     }
 
     fn from_value(bytes: &[u8]) -> Option<Self> {

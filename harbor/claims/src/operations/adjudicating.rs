@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use borsh::BorshSerialize;
 use futures::try_join;
-use ledgerline_client::{Key, Transaction, Vault};
+use ledgerline_client::{Entry, Key, Transaction, Vault};
 
 use super::amending::reverse_from;
 use super::contracts::Offered;
@@ -264,16 +264,15 @@ impl Adjudicate {
     ) -> Result<(Claim, Response, Vec<String>), Error> {
         let id = &self.claim.stored(transaction.vault()).await?;
         let coverage = id.coverage();
-        let ((mut lineage, offer), status, mut plan) = try_join!(
+        let ((mut lineage, (offer, ())), mut plan) = try_join!(
             async {
                 let lineage = opened_lineage(transaction, id).await?;
                 let key = id.contract().offer_key(lineage[0].record.offer);
-                Ok((lineage, require::<Offered>(transaction, key).await?))
+                let offer = require::<Offered>(transaction, key);
+                Ok((lineage, try_join!(offer, require_submitted(transaction, id))?))
             },
-            require::<Status>(transaction, id.status_key()),
             Plan::read(transaction, &coverage),
         )?;
-        expect(&status, Stage::Submitted)?;
         let times = origin::restore_times(transaction, id, &mut lineage).await?;
         let claim = &lineage[0].record;
         self.check_denials(claim)?;
@@ -359,6 +358,21 @@ impl Adjudicate {
         .await?;
         Ok((lineage.swap_remove(0).record, response, doubts))
     }
+}
+
+/// Fails unless the stored claim `id`, which has been read, is waiting for its ruling.
+///
+/// The rules have a claim come with its status, and let that begin only as submitted. So unless both were loaded, it is
+/// enough that no one has written the status since.
+async fn require_submitted(transaction: &Transaction, id: &ClaimId) -> Result<(), Error> {
+    let under_these_rules = origin::ruled_anew_since(transaction.client());
+    if let Entry::Record { stamp, .. } = transaction.entry(id.claim_key()).await?
+        && under_these_rules.is_some_and(|since| stamp.ts.date() >= since)
+        && transaction.presume_unchanged(id.status_key(), stamp, &Stage::Submitted.fields()).await?
+    {
+        return Ok(());
+    }
+    expect(&require::<Status>(transaction, id.status_key()).await?, Stage::Submitted)
 }
 
 /// A claim, and the fees that price it.

@@ -61,6 +61,11 @@ impl Submit {
         self.after.as_deref().unwrap_or_default()
     }
 
+    /// Whether it is most likely the first claim of its account: a typed one, to a first plan, and for no stay.
+    fn opens_account(&self) -> bool {
+        self.mark.is_none() && self.after.is_none() && !has_nights(&self.lines)
+    }
+
     /// As its record has it, but for what depends on other records.
     pub(crate) fn draft(&self) -> Claim {
         let Submit { lines, reference, mark, document, .. } = self.clone();
@@ -89,7 +94,12 @@ impl Submit {
         let (cover, contract, (), ()) = try_join!(
             find_dated::<Cover>(transaction, id.coverage().coverage_key()),
             require::<Contract>(transaction, id.contract().key()),
-            Box::pin(rivals.fetch(transaction, first)),
+            Box::pin(async {
+                if earlier.is_empty() && self.opens_account() {
+                    rivals.expect_none(transaction).await?;
+                }
+                rivals.fetch(transaction, first).await
+            }),
             survey::NOTES.require(transaction),
         )?;
         let (shown, is_sound) = Shown::read(&claim)

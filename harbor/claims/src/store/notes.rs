@@ -142,6 +142,15 @@ impl Note<'_> {
         Ok(None)
     }
 
+    /// Has a first attempt [guess](Transaction::get_expecting_none) that it is not there, so that reading it asks no one.
+    pub async fn expect_none(self, transaction: &Transaction) -> Result<(), Error> {
+        let all = transaction.vault().digest_keys().await?;
+        for private in all.iter().map(Some).chain(all.is_empty().then_some(None)) {
+            transaction.get_expecting_none(self.key(transaction, private)).await?;
+        }
+        Ok(())
+    }
+
     pub async fn read<T: BorshDeserialize>(
         self,
         transaction: &Transaction,

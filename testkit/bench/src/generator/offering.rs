@@ -137,8 +137,8 @@ impl Generator {
         let batch_on = self.batch_on(arrival);
         let is_batched = batch_on.is_some();
         let timeout = clock.until(arrival.due_us.saturating_add(RETRY_US));
-        let options =
-            Options { timeout, batch_on, skip_local_checks: steps.is_some(), ..Options::default() };
+        let usual = self.idempotent(arrival).unwrap_or_default();
+        let options = Options { timeout, batch_on, skip_local_checks: steps.is_some(), ..usual };
         let attempt = |transaction: Transaction| async move {
             let began_us = clock.now_us();
             let result = self.attempt(arrival, transaction.clone(), attempts).await;
@@ -152,6 +152,12 @@ impl Generator {
         }
         let call = attempts.last_call.borrow().clone();
         self.note_result(arrival.member, result, attempts.last_reads.borrow().clone(), call)
+    }
+
+    fn idempotent(&self, arrival: &Arrival) -> Option<Options> {
+        let Work::Harbor(task) = &arrival.work else { return None };
+        let request = self.job.idempotency_keys.then(|| task.transfer(&self.job.names))??;
+        Some(Options::idempotent(request.clone()).with_request(request))
     }
 
     fn batch_on(&self, arrival: &Arrival) -> Option<Key> {

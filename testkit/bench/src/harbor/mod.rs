@@ -69,6 +69,15 @@ impl Task {
         }
     }
 
+    /// If it moves money, a text that tells it from every other task of any run.
+    pub fn transfer(&self, names: &Names) -> Option<String> {
+        let to = match self.stage {
+            Stage::Pay | Stage::Coordinate { .. } => self.counterparty(),
+            Stage::Submit { .. } | Stage::Adjudicate { .. } => return None,
+        };
+        Some(format!("{:x}-{}-{to}", names.run, self.claim.id))
+    }
+
     /// Whether any of its records is in the child of a split.
     pub fn is_moved(&self, charter: &Charter, names: &Names) -> bool {
         let is_moved = |key: &Key| {

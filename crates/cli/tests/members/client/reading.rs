@@ -1,15 +1,15 @@
 //! Transactions that only read.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_client::{Error, Options, Transaction, Violation};
+use ledgerline_client::{Error, Options, Stamp, Transaction, Violation};
 use ledgerline_cluster::Plan;
 use tokio::task::JoinSet;
 
-use super::{patient, put, run, start, write};
+use super::{patient, put, run, start, text, write};
 use crate::common::TestCluster;
 use crate::common::wire::{Wire, client_behind};
 
@@ -145,4 +145,56 @@ async fn a_busy_balance_can_be_read_from_far_away() {
     });
     let read = |transaction: Transaction| async move { transaction.counter("acct/m0/main").await };
     assert!(run(&owner, read).await.unwrap().value > 0);
+}
+
+/// Has a new client put `key`, or fail, on the presumption that it is as `stamp` wrote it. Gives what the attempt that
+/// counted knew of the record.
+async fn presuming(cluster: &TestCluster, key: &str, stamp: Stamp, fails: bool) -> String {
+    let (client, known) = (cluster.client(0).await, &Mutex::new(String::new()));
+    let work = |transaction: Transaction| async move {
+        let found = match transaction.presume_unchanged(key, stamp, "").await? {
+            true => "presumed".into(),
+            false => text(transaction.get(key).await?).unwrap(),
+        };
+        *known.lock().unwrap() = found;
+        transaction.put(key, "new");
+        if fails { Err(Error::Stranger) } else { Ok(()) }
+    };
+    assert_eq!(run(&client, work).await.err(), fails.then_some(Error::Stranger));
+    known.lock().unwrap().clone()
+}
+
+#[tokio::test]
+async fn neither_a_commit_nor_a_failure_rests_on_a_wrong_presumption() {
+    let cluster = start(2);
+    let (writer, key) = (cluster.client(0).await, KEYS[0]);
+    let stamp_of =
+        async |value| put(&writer, key, value).await.expect_commit().proof.header.stamp();
+    for fails in [false, true] {
+        let outdated = stamp_of("first").await;
+        stamp_of("second").await;
+        assert_eq!(presuming(&cluster, key, outdated, fails).await, "second");
+        // On a busy machine the first attempt may be lost for another reason.
+        let rightly = async || {
+            let known = presuming(&cluster, key, stamp_of("third").await, fails).await;
+            (known == "presumed").then_some(())
+        };
+        super::until("a right presumption spares the read", rightly).await;
+    }
+}
+
+#[tokio::test]
+async fn a_read_that_contradicts_a_presumption_voids_the_attempt() {
+    let cluster = start(2);
+    let (writer, key) = (cluster.client(0).await, KEYS[0]);
+    let outdated = put(&writer, key, "first").await.expect_commit().proof.header.stamp();
+    put(&writer, key, "second").await;
+    let work = |transaction: Transaction| async move {
+        let is_presumed = transaction.presume_unchanged(key, outdated, "").await?;
+        let found = text(transaction.get(key).await?);
+        transaction.put(KEYS[1], "new");
+        Ok((is_presumed, found.unwrap()))
+    };
+    let saved = run(&cluster.client(0).await, work).await.unwrap();
+    assert_eq!(saved.value, (false, "second".into()));
 }
