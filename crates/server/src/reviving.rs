@@ -121,12 +121,16 @@ impl Reviving {
         charter: &Charter,
         state: &Revival,
     ) -> Result<(), FolderError> {
-        let report = |concerns: &[Concern]| {
+        let report = |ending: &str, concerns: &[Concern]| {
             let lines = concerns.iter().map(|it| self.concern(charter, it));
             let lines = Vec::from_iter(lines);
             let logged = lines.iter().flat_map(|it| it.iter().take(1 + LOGGED_COMMITS));
             logged.for_each(|line| tracing::error!("{line}"));
-            folder.keep_revival_findings(&(lines.concat().join("\n") + "\n"))
+            let (now, lines) = (time(SystemTime::now().into()), lines.concat().join("\n"));
+            let me = self.me;
+            folder.keep_revival_findings(&format!(
+                "The revival of {me} was {ending} at {now}.\n{lines}\n"
+            ))
         };
         match state {
             Revival::Waiting(awaited) => {
@@ -135,7 +139,7 @@ impl Reviving {
             Revival::Refused(concerns) => tracing::error!(
                 "the revival is refused, since saved transactions may be lost: {} lists what it found. \
                  Name better witnesses, or add --force to go on regardless. {RUNBOOK}",
-                report(concerns)?.display()
+                report("refused", concerns)?.display()
             ),
             Revival::Done(concerns) if concerns.is_empty() => {
                 tracing::info!(
@@ -144,7 +148,7 @@ impl Reviving {
             }
             Revival::Done(concerns) => tracing::error!(
                 "revived by force, and the mark is used up: {} lists what is missing. {RUNBOOK}",
-                report(concerns)?.display()
+                report("forced", concerns)?.display()
             ),
             Revival::Needless => {
                 tracing::info!("started on four peers' hand-overs, and the mark is used up");

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::{REPLICAS, VOUCH, VOUCH_SEALED};
+use ledgerline_protocol::quorum::{FAULTS, REPLICAS, VOUCH, VOUCH_SEALED};
 use ledgerline_protocol::{
     CommitsPage, CommitsQuery, Epoch, Level, ReplicaId, Reply, Request, Seat, ShardId,
     SharedCommit, Stamp, Subject, Tag, Tally, Timestamp,
@@ -41,7 +41,7 @@ struct Canvass {
     lists: BySeat<List>,
     /// What we lacked when it was listed, and by whom.
     lacking: BTreeMap<SharedCommit, Tally<()>>,
-    /// Since when enough lists have been whole.
+    /// When the last list that is whole ended, if those are enough.
     enough_since: Option<Timestamp>,
 }
 
@@ -79,7 +79,10 @@ impl Canvass {
     }
 
     fn has_answered(&self, now: Timestamp) -> bool {
-        self.whole() == REPLICAS || self.enough_since.is_some_and(|since| now >= since + PATIENCE)
+        // The lists that lack the most end first, and only a liar's goes on for ever.
+        let is_listing = |it: &List| matches!(it.stage, Stage::From(_)) && now < it.silent_at;
+        let has_waited = self.enough_since.is_some_and(|since| now >= since + PATIENCE);
+        self.whole() == REPLICAS || has_waited && self.count(is_listing) <= FAULTS
     }
 
     fn is_silent(&self, now: Timestamp) -> bool {
@@ -101,8 +104,8 @@ impl Canvass {
         }
         list.stage = page.next.map_or(Stage::Whole(page.sealed), Stage::From);
         (list.ask_at, list.silent_at) = (cx.now, cx.now + SILENT_AFTER);
-        if self.whole() >= VOUCH_SEALED {
-            self.enough_since.get_or_insert(cx.now);
+        if page.next.is_none() && self.whole() >= VOUCH_SEALED {
+            self.enough_since = Some(cx.now);
         }
     }
 
@@ -182,6 +185,7 @@ impl CrossCheck {
                 if list.stage == Stage::AskingLevels && health.levels.newest >= Level::THIRD =>
             {
                 (list.stage, list.ask_at) = (Stage::From(self.query.from), cx.now);
+                list.silent_at = cx.now + SILENT_AFTER;
             }
             Reply::Commits { page, .. } => canvass.take_page(cx, table, from.seat, *page),
             _ => {}

@@ -1,12 +1,14 @@
 //! The revival of a shard that has lost three disks. A, B and C are its witnesses, and X, Y and Z are lost.
 
 use ledgerline_commit::Done;
+use ledgerline_protocol::lists::LISTED_HEADERS;
 use ledgerline_protocol::{
     CommitsQuery, Decision, Draft, HandOver, Header, Level, Levels, Message, Peer, Phase, Refusal,
-    ReplicaId, Reply, Request, Rest, ShardId, SharedCommit, Stamp, Timestamp, Timing, Write,
+    ReplicaId, Reply, Request, Rest, ShardId, SharedCommit, Stamp, Statement, Submission, Terms,
+    Timestamp, Timing, Write,
 };
 use ledgerline_replica::{Awaited, Concern, Event, Revival, RevivalMark, Witnesses};
-use ledgerline_sim::{Fate, Rule, Setup, World, ms, raw, replica};
+use ledgerline_sim::{Fate, Hardware, Rule, Setup, World, ms, raw, replica};
 
 use crate::script::*;
 
@@ -25,12 +27,16 @@ fn abc() -> Witnesses {
     "0,1,2".parse().unwrap()
 }
 
+fn in_both(world: &mut World, name: &str) -> Submission {
+    let write = |region| (format!("rec/{region}/g/{name}").into(), Write::Put(name.into()));
+    let draft = Draft { writes: ["r0", "r1"].map(write).into(), ..Draft::default() };
+    world.build(AUTHOR, &draft)
+}
+
 /// Saves a transaction in both shards, and lets the outcome spread.
 #[track_caller]
 fn save_in_both(world: &mut World, name: &str) -> Header {
-    let write = |region| (format!("rec/{region}/g/{name}").into(), Write::Put(name.into()));
-    let draft = Draft { writes: ["r0", "r1"].map(write).into(), ..Draft::default() };
-    let submission = world.build(AUTHOR, &draft);
+    let submission = in_both(world, name);
     assert_saved(&world.commit(&submission));
     world.run_for(ms(100));
     submission.header
@@ -122,7 +128,7 @@ fn two_witnesses_do_not_suffice_since_the_third_may_hold_the_only_trace_of_a_com
     let [a, b, c, ..] = cast();
     let rules = [world.isolate(a), world.isolate(b)];
     let secrecy = world.withhold(|packet, claim| {
-        packet.is_between_replicas() && matches!(claim, ledgerline_protocol::Statement::Ack { .. })
+        packet.is_between_replicas() && matches!(claim, Statement::Ack { .. })
     });
     let unheard = world.drop_if(|it| matches!(it.request(), Some(Request::Decide { .. })));
     let header = save(&mut world, KEY, "saved");
@@ -332,6 +338,66 @@ fn one_liar_in_another_shard_can_neither_stop_a_revival_nor_cover_for_a_witness(
             false => assert_revived(&mut world),
         }
     }
+}
+
+#[test]
+fn the_lists_that_end_first_do_not_settle_the_check() {
+    let mut world = two_shards();
+    let [a, b, c, ..] = cast();
+    [a, b].into_iter().for_each(|it| world.crash(it));
+    let image = world.disk_image(c);
+    let hidden = save_in_both(&mut world, "hidden");
+    lose_three(&mut world);
+    world.roll_back(c, &image);
+    // Two leave it out, and of the four that list it three are slow.
+    world.rule(|packet| {
+        let from = ELSEWHERE.replicas().position(|it| packet.is_from(it));
+        let Message::Reply(Reply::Commits { page, .. }) = &mut packet.message else {
+            return Fate::Pass;
+        };
+        match from {
+            Some(0 | 1) => page.commits.clear(),
+            Some(3..) => return Fate::Delay(ms(4_000)),
+            _ => {}
+        }
+        Fate::Pass
+    });
+    mark_and_start(&mut world, &cast(), abc(), false);
+    assert_eq!(refusal(&mut world, a), [missing(&hidden)]);
+}
+
+/// More than a page of them is in the other shard's history, and then as many in its spill.
+#[test]
+fn every_missing_commit_is_listed_however_many_pages_that_takes() {
+    let hardware = Hardware { segment_records: 1_024, ..Hardware::default() };
+    let mut world = World::new(Setup { shards: 2, hardware, ..Setup::default() });
+    let [a, b, c, ..] = cast();
+    [a, b].into_iter().for_each(|it| world.crash(it));
+    let image = world.disk_image(c);
+    let mut commits = Vec::new();
+    for are_seals_held_up in [false, true] {
+        if are_seals_held_up {
+            world.run_until_sealed(world.now());
+            world.drop_if(|packet| {
+                matches!(packet.statement(), Some(Statement::Report(it)) if it.shard == ELSEWHERE)
+            });
+        }
+        for _ in 0..LISTED_HEADERS / 16 + 8 {
+            let sent = [(); 16].map(|()| {
+                let submission = in_both(&mut world, &format!("k{}", commits.len()));
+                commits.push(SharedCommit::from(&submission.header));
+                world.start_commit(&submission)
+            });
+            sent.into_iter().for_each(|ticket| assert_saved(&world.wait(ticket)));
+        }
+    }
+    world.run_for(ms(10_000));
+    lose_three(&mut world);
+    world.roll_back(c, &image);
+    mark_and_start(&mut world, &cast(), abc(), false);
+    commits.sort();
+    let concerns = refusal(&mut world, a);
+    assert!(concerns == [Concern::Missing { shard: ELSEWHERE, commits, are_more: false }]);
 }
 
 #[test]
@@ -549,7 +615,7 @@ fn pruned_history_is_copied_from_the_witnesses_even_by_one_that_has_lost_its_sto
 }
 
 /// Commits a change, and returns when it begins.
-fn amend(world: &mut World, edit: impl FnOnce(&mut ledgerline_protocol::Terms)) -> Timestamp {
+fn amend(world: &mut World, edit: impl FnOnce(&mut Terms)) -> Timestamp {
     let mut terms = world.next_terms(world.now() + ms(500));
     edit(&mut terms);
     let done = world.commit(&world.propose(terms.clone()).submission(AUTHOR, world.now() + ms(2)));

@@ -4,11 +4,12 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::{Command, Output};
 
-use ledgerline_client::{Error, Transaction};
+use ledgerline_client::{Client, Error, Outcome, Start, Transaction};
 use ledgerline_cluster::Plan;
-use ledgerline_protocol::{Level, Phase, ReplicaId, ShardId};
+use ledgerline_protocol::{Header, Level, Phase, ReplicaId, ShardId};
 
 use super::{restore, take, text};
+use crate::common::feeds::{drain, resume, try_next};
 use crate::common::load::Load;
 use crate::common::{
     TestCluster, assert_fails_with, eventually, ledgerline, patiently, printed_by, replica,
@@ -44,6 +45,14 @@ fn revive(cluster: &mut TestCluster, flags: &[&str]) {
     }
 }
 
+async fn put_in(client: &Client, keys: &[&str]) -> Header {
+    let put = |transaction: Transaction| async move {
+        keys.iter().for_each(|key| transaction.put(*key, "saved"));
+        Ok::<_, Error>(())
+    };
+    patiently(|| client.transact(put)).await.unwrap().expect_commit().proof.header.clone()
+}
+
 #[track_caller]
 fn await_words(cluster: &TestCluster, replica: ReplicaId, words: &str) {
     eventually(&format!("{replica} says \"{words}\""), || cluster.log(replica).contains(words));
@@ -58,18 +67,20 @@ async fn a_revival_under_load_keeps_every_saved_transaction_and_balance() {
     let load = Load::start(&cluster, 1_000).await;
     load.wait_for_more(200);
     let backup = take(&cluster, replica(0, 3)).path;
+    let client = cluster.client(6).await;
+    let mut feed = patiently(|| client.feed("once", Start::Oldest)).await.unwrap();
+    let mut changes = Vec::new();
+    while changes.len() < 100 {
+        changes.extend(try_next(&mut feed).await.unwrap());
+    }
     load.wait_for_more(200);
+    let last = put_in(&client, &["rec/r0/last/1", "rec/r1/last/1"]).await;
 
     lose(&mut cluster, &seats()[3..]);
     printed_by(&restore(&backup, &cluster.data_dir(replica(0, 3))));
     seats()[3..].iter().for_each(|it| cluster.restart(*it).unwrap());
     cluster.wait_for(&seats()[3..], |health| health.phase == Phase::Rejoining).unwrap();
-    let client = cluster.client(6).await;
-    let elsewhere = |transaction: Transaction| async move {
-        transaction.put("rec/r1/meanwhile/1", "saved");
-        Ok::<_, Error>(())
-    };
-    patiently(|| client.transact(elsewhere)).await.unwrap();
+    put_in(&client, &["rec/r1/meanwhile/1"]).await;
     let (charter, key) = (cluster.charter_path(), cluster.member_key_path(client.member()));
     eventually("status names the runbook", || {
         let status = ledgerline(["status", "--charter", text(&charter), "--key", text(&key)]);
@@ -81,6 +92,17 @@ async fn a_revival_under_load_keeps_every_saved_transaction_and_balance() {
     load.wait_for_more(200);
     let audited = load.audit(&cluster).await;
     cluster.replicas().into_iter().for_each(|replica| audited.assert_held_by(&cluster, replica));
+    let outcome = patiently(|| client.outcome(&last)).await;
+    assert!(matches!(outcome, Ok(Outcome::Committed(_))), "{outcome:?}");
+    // The old cursor goes on with just what it had yet to see.
+    changes.extend(drain(&mut resume(&client, "once", &feed.cursor()).await.unwrap()).await);
+    let all = drain(&mut client.feed("once", Start::Oldest).await.unwrap()).await;
+    let [resumed, afresh] = [changes, all].map(|changes| {
+        let mut keys = Vec::from_iter(changes.into_iter().map(|it| it.key));
+        keys.sort();
+        keys
+    });
+    assert!(resumed.len() >= 2 * 600 && resumed == afresh);
     assert!(others.iter().map(|it| cluster.pid(*it)).eq(pids));
     for replica in seats() {
         assert!(!mark_file(&cluster, replica).exists(), "{replica} has kept its mark");
@@ -99,14 +121,7 @@ async fn a_witness_that_is_secretly_rolled_back_is_refused_and_force_lists_what_
     assert!(Command::new("cp").arg("-a").args([&data, &copy]).status().unwrap().success());
     cluster.resume(third).unwrap();
     let client = cluster.client(6).await;
-    let in_both = |transaction: Transaction| async move {
-        ["rec/r0/hidden/1", "rec/r1/hidden/1"]
-            .into_iter()
-            .for_each(|it| transaction.put(it, "saved"));
-        Ok::<_, Error>(())
-    };
-    let saved = patiently(|| client.transact(in_both)).await.unwrap();
-    let id = saved.expect_commit().proof.header.id().to_string();
+    let id = put_in(&client, &["rec/r0/hidden/1", "rec/r1/hidden/1"]).await.id().to_string();
     cluster.wait_until_sealed();
     lose(&mut cluster, &seats()[2..]);
     fs::rename(copy, data).unwrap();
