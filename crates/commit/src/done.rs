@@ -1,11 +1,10 @@
 //! How a task ends.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use ledgerline_protocol::{
     Answer, AuditAnswer, Entry, Freezes, Header, Health, Key, Proof, Reason, Receipts, Refusal,
-    Seal, ShardId, Timestamp, Verified,
+    Seal, Timestamp, Verified,
 };
 
 /// The result of one task of a [`Session`](crate::Session).
@@ -16,10 +15,6 @@ pub enum Done {
         proof: Option<Verified<Proof>>,
         /// Whether every shard's verdict was of round 0.
         fast: bool,
-        /// It waited for another transaction, an outage or a later round, so its time says nothing of the load.
-        held_up: bool,
-        /// How long it waited for each shard's verdict, unless it was `held_up`.
-        waits: Vec<(ShardId, Duration)>,
     },
     /// It certainly has no effect, and never will.
     Aborted {

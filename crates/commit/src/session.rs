@@ -7,9 +7,9 @@ use std::time::Duration;
 use foldhash::HashMap;
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    AuditQuery, Charter, Check, ClockOffset, Finding, Header, Key, Query, ReceiptsQuery, Refusal,
-    ReplicaId, Reply, Request, ShardId, Stamp, Subject, Submission, Tag, Target, Timestamp,
-    TransactionId, Verifier,
+    AuditQuery, Charter, Check, ClockOffset, Finding, Header, Key, Level, Query, ReceiptsQuery,
+    Refusal, ReplicaId, Reply, Request, ShardId, Stamp, Subject, Submission, Tag, Target,
+    Timestamp, TransactionId, Verifier,
 };
 
 use crate::context::Context;
@@ -331,6 +331,10 @@ impl Session {
         if matches!(reply, Reply::CharterVersion(_) | Reply::Amendment(_)) {
             return self.hear_of_charter(from, reply);
         }
+        if let Reply::QueueDelay { ms } = reply {
+            let delay = Duration::from_millis(ms.into());
+            return self.health.note_queue_delay(from, delay, self.present);
+        }
         // A replica refuses roots of a longer chain than its own, and so must fetch that first.
         if let Some(version) = longest_chain(&reply).filter(|it| *it > self.charter.version()) {
             self.follower.hear_version(from, version, &self.charter);
@@ -405,6 +409,13 @@ impl Session {
     /// Whether `shard` seems to have a replica beyond those 4, and so a quorum without its liar.
     pub fn has_spare(&self, shard: ShardId) -> bool {
         self.charter.has_shard(shard) && self.health.has_spare(shard)
+    }
+
+    /// How long our requests wait in `shard`, by its replicas' reports. Below level 3 they make none.
+    pub fn queue_delay(&self, shard: ShardId, now: Timestamp) -> Option<Duration> {
+        let level = self.charter.level_at(self.clock_offset.to_theirs(now));
+        (level >= Level::THIRD && self.charter.has_shard(shard))
+            .then(|| self.health.queue_delay(shard, now))
     }
 
     /// The timestamp for a new transaction, of which `attempt` earlier ones were overtaken.

@@ -1,6 +1,7 @@
 //! What goes over a connection. Any message may be lost, repeated or overtaken.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -216,6 +217,11 @@ pub enum Reply {
         tag: Tag,
         page: Box<CommitsPage>,
     },
+    /// From level 3, unasked: how long this member's requests wait in the replica's queues. It holds until the
+    /// next, or for [`Reply::DELAY_HOLDS_FOR`]. A replica that says nothing has no queue.
+    QueueDelay {
+        ms: u16,
+    },
 }
 
 /// Says that an answer is the key's newest state, and that the replica holds no undecided write of it.
@@ -264,6 +270,12 @@ impl Request {
 }
 
 impl Reply {
+    pub const DELAY_HOLDS_FOR: Duration = Duration::from_secs(1);
+
+    pub fn queue_delay(delay: Duration) -> Reply {
+        Reply::QueueDelay { ms: delay.as_millis().try_into().unwrap_or(u16::MAX) }
+    }
+
     pub fn subject(&self) -> Option<Subject> {
         match self {
             Reply::Answer { tag, .. }
@@ -286,7 +298,7 @@ impl Reply {
                 signed.statement.stamp().map(|it| Subject::Transaction(it.id))
             }
             Reply::Refused { subject, .. } => Some(*subject),
-            Reply::CharterVersion(_) | Reply::Amendment(_) => None,
+            Reply::CharterVersion(_) | Reply::Amendment(_) | Reply::QueueDelay { .. } => None,
         }
     }
 }
@@ -298,7 +310,7 @@ impl Reply {
 pub enum Reason {
     #[error("{0}")]
     Denied(Violation),
-    #[error("it arrived, or was still waiting, when its epoch had closed")]
+    #[error("the replica did not get to it before its epoch closed, or its author withdrew it")]
     Closed,
     #[error("something that it read has changed")]
     StaleRead,

@@ -91,6 +91,7 @@ impl Reply {
             | Reply::Amendment(_) => true,
             Reply::Answer { .. }
             | Reply::Parked { .. }
+            | Reply::QueueDelay { .. }
             | Reply::Checked { .. }
             | Reply::Header { .. }
             | Reply::Receipts { .. }

@@ -3,6 +3,7 @@
 //! On the way in that is sockets, TLS, frames, decoding, hashing and the [`Screen`]. On the way out it is the paths and
 //! MACs of what the log has signed, encoding, TLS and sockets.
 
+use std::collections::BTreeMap;
 use std::mem;
 use std::time::{Duration, Instant};
 
@@ -25,6 +26,8 @@ pub(crate) const PILES: usize = 32;
 pub(crate) struct Batch {
     pub messages: Messages,
     pub screened: Screened,
+    /// The longest of the lanes' [laps](Mailbox::laps).
+    pub delay: Duration,
 }
 
 /// From all the lanes to the voter.
@@ -35,6 +38,8 @@ pub(crate) struct Mailbox {
     pub collections: u64,
     /// When it means to do so next.
     pub next_collection: Option<Instant>,
+    /// By lane, the shortest of its last three times from one read to the next. A message waits about as long.
+    pub laps: BTreeMap<usize, Duration>,
 }
 
 /// What a lane is to write.
@@ -127,6 +132,7 @@ impl<I: Intercept> Intake<'_, I> {
     pub fn run(mut self) -> Result<(), ServerError> {
         let (_closer, mut clock) = (Closer(self.trays), Clock::default());
         let (mut read, mut rest, mut awaited_collection) = (Messages::new(), READ_EVERY, 0);
+        let (mut laps, mut lap_began) = ([Duration::ZERO; 3], Instant::now());
         while self.write_all(rest, &mut clock) {
             // A poll lasts until the voter has what it gave, so the mailbox holds no more than one poll's shares.
             let was_collected = self.mailbox.lock().collections >= awaited_collection;
@@ -136,7 +142,9 @@ impl<I: Intercept> Intake<'_, I> {
             }
             self.lane.deliver(clock.now(), self.intercept, &mut read);
             let screened = self.screen.check(read.iter().map(|(from, message)| (*from, message)));
+            laps = [laps[1], laps[2], mem::replace(&mut lap_began, Instant::now()).elapsed()];
             let mut mailbox = self.mailbox.lock();
+            mailbox.laps.insert(self.number, laps.into_iter().min().unwrap_or_default());
             if !read.is_empty() {
                 awaited_collection = mailbox.collections + 1;
                 mailbox.batch.messages.append(&mut read);

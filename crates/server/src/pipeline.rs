@@ -71,6 +71,7 @@ impl Stages<'_> {
     pub fn collect(&self, batch: &mut Batch, next: Instant) {
         let mut mailbox = self.mailbox.lock();
         mem::swap(batch, &mut mailbox.batch);
+        batch.delay = mailbox.laps.values().copied().max().unwrap_or_default();
         (mailbox.collections, mailbox.next_collection) = (mailbox.collections + 1, Some(next));
     }
 

@@ -372,7 +372,8 @@ impl Server {
     }
 
     fn step(&mut self, life: &mut Life, now: Timestamp) -> Result<Effects, ServerError> {
-        let Batch { messages, screened } = &mut life.batch;
+        let Batch { messages, screened, delay } = &mut life.batch;
+        life.replica.note_intake_delay(mem::take(delay));
         self.pace.tick_began(Tick { now, messages }, &life.replica);
         messages.drain(..).for_each(|(from, message)| life.replica.receive(from, message));
         life.replica.receive_screened(mem::take(screened));

@@ -51,6 +51,7 @@ impl Trial<'_> {
         let (setting, shares) = self.share_out(job)?;
         let arrivals = shares.iter().map(|share| share.arrivals.len()).sum();
         let mut pool = self.set_up(shares).await?;
+        let generators = pool.processes();
         let setup_time = start.elapsed();
 
         self.monitor.survey().await;
@@ -70,7 +71,7 @@ impl Trial<'_> {
             anyhow::Ok((measured, self.settle(&mut pool).await))
         };
         let (((mut totals, seal_lag), decided), faults) =
-            tokio::try_join!(under_load, async { Ok(self.inject(clock).await) })?;
+            tokio::try_join!(under_load, async { Ok(self.inject(&generators, clock).await) })?;
         // A replica may have made up for a fault only after the load.
         self.monitor.survey().await;
         totals.add_events(self.monitor.take());
@@ -211,12 +212,12 @@ impl Trial<'_> {
         Ok((self.monitor.take(), seal_lag))
     }
 
-    async fn inject(&self, clock: Clock) -> Vec<Injected> {
+    async fn inject(&self, generators: &[u32], clock: Clock) -> Vec<Injected> {
         let Trial { rig, monitor, options, duration_us, .. } = *self;
         let is_liar = |replica| rig.is_liar(replica);
         let shards = rig.charter.shards();
         let faults = faults::plan(&options.faults, shards, is_liar, duration_us, options.seed);
-        Injector::new(rig, monitor, clock).inject(&faults, duration_us).await
+        Injector::new(rig, monitor, generators, clock).inject(&faults, duration_us).await
     }
 
     /// Waits for the seal of the last epoch that any transaction, stalled or not, can be in. A seal

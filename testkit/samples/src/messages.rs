@@ -28,7 +28,8 @@ pub fn messages() -> Vec<(String, Message)> {
     }
     let peers = [on_transactions(), on_seals(), on_restarts()].concat();
     let first = [named("request", requests()), named("reply", replies()), named("peer", peers)];
-    let later = on_freezes().into_iter().chain(on_revivals());
+    let delay = vec![("queue-delay", Reply::QueueDelay { ms: 70 }.into())];
+    let later = on_freezes().into_iter().chain(on_revivals()).chain([("reply", delay)]);
     first.into_iter().chain(later.map(|(family, it)| named(family, it))).flatten().collect()
 }
 

@@ -8,12 +8,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
-use ledgerline_commit::{Done, ReadError};
+use ledgerline_commit::Done;
 use ledgerline_protocol::{Reason, ShardId, Timestamp};
 use smallvec::SmallVec;
 
-use super::gate::Gate;
-use super::trip::{QUEUEING, Trip};
+use super::gate::{CUT, Gate, Trip};
 
 /// A request weighs 1, and 1 more for every so many bytes.
 const BYTES_PER_WEIGHT: usize = 16 << 10;
@@ -61,6 +60,15 @@ impl Permit {
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
         self.weights.iter().map(|(shard, _)| *shard)
     }
+}
+
+/// What is known of the queues when a request has ended.
+pub struct Feedback<'a> {
+    pub done: &'a Done,
+    /// See [`Session::queue_delay`](ledgerline_commit::Session::queue_delay).
+    pub reported: &'a dyn Fn(ShardId) -> Option<Duration>,
+    /// How late callers are in taking their results. Their threads can be overloaded too.
+    pub lag: Duration,
 }
 
 /// A request is not to be sent, because of this shard.
@@ -177,9 +185,6 @@ impl<T> Limit<T> {
         if demand.stage == Stage::New && self.admitted == Some(demand.call) {
             demand.stage = Stage::Begun;
         }
-        if demand.stage == Stage::New {
-            demand.shards.iter().for_each(|it| self.shard(*it).gate.note_call(now));
-        }
         let until = match demand.stage {
             // Whatever is in line at the end of an overload prolongs it.
             Stage::New if demand.shards.iter().any(|it| self.shard(*it).is_overloaded(now)) => {
@@ -236,11 +241,6 @@ impl<T> Limit<T> {
         }
     }
 
-    fn could_serve(&mut self, demand: &Demand, now: Timestamp) -> bool {
-        let has_room = |gate: &Gate| gate.load(now) < 1.0 || gate.has_spare(now);
-        now < demand.send_by && demand.shards.iter().all(|it| has_room(&self.shard(*it).gate))
-    }
-
     fn remove(&mut self, id: Id) -> Waiter<T> {
         let waiter = self.waiters.remove(&id).expect("it is in line");
         self.line(waiter.shard, &waiter.demand).remove(waiter.demand.caller, id);
@@ -254,12 +254,7 @@ impl<T> Limit<T> {
             let (until, id) = *self.expiries.first()?;
             if until <= now {
                 let Waiter { request, demand, shard, .. } = self.remove(id);
-                if demand.stage == Stage::New && self.could_serve(&demand, now) {
-                    self.admit(request, demand, now);
-                    continue;
-                }
                 self.line(shard, &demand).note_shed();
-                self.shard(shard).gate.note_loss(now);
                 return Some((request, Err(Shed(shard))));
             }
             let mut open = self.shards.iter_mut().filter(|it| it.gate.load(now) < 1.0);
@@ -287,39 +282,27 @@ impl<T> Limit<T> {
         }
     }
 
-    /// Takes back a permit, and learns from how its request ended, if it was sent. The `lag` is how late
-    /// callers are in taking their results. It counts as a queue, since their threads can be overloaded too.
-    pub fn finish(&mut self, permit: Permit, done: Option<&Done>, lag: Duration, now: Timestamp) {
-        use Reason::{Abandoned, Closed, Throttled};
+    /// Takes back a permit. If its request was sent, the windows of its shards follow the `feedback`.
+    pub fn finish(&mut self, permit: Permit, feedback: Option<Feedback>, now: Timestamp) {
         for (shard, weight) in permit.weights {
             let gate = &mut self.shard(shard).gate;
-            let mut time = |took| gate.time(permit.trip, weight, took + lag, permit.sent_at, now);
-            let slack = match done {
-                Some(Done::Read(Ok(_)) | Done::Checked(Ok(_))) => time(now.since(permit.sent_at)),
-                Some(Done::Committed { waits, .. }) => {
-                    waits.iter().find(|(it, _)| *it == shard).map_or(0.0, |(_, took)| time(*took))
+            if let Some(Feedback { done, reported, lag }) = feedback {
+                // A liar can bring about later rounds, so their time says nothing.
+                if !matches!(done, Done::Committed { fast: false, .. }) {
+                    gate.time(permit.trip, now.since(permit.sent_at), now);
                 }
-                // Its call had little time left.
-                Some(Done::Read(Err(_))) if now.since(permit.sent_at) < QUEUEING => 0.0,
-                // A race can split the votes so that no two give one reason. So can a part that is late.
-                Some(Done::Aborted { reason: None, .. })
-                    if now.since(permit.sent_at) < QUEUEING =>
-                {
-                    0.0
-                }
-                Some(
-                    Done::Aborted { reason: None | Some(Throttled | Closed | Abandoned), .. }
-                    | Done::Read(Err(ReadError::Unavailable))
-                    | Done::Quorum(false)
-                    | Done::Unknown { .. },
-                ) => gate.time_out(now),
-                // A conflict says nothing of the load.
-                _ => 0.0,
-            };
-            gate.adjust(slack * f64::from(weight));
+                let growth = gate.growth(reported(shard), lag, now);
+                gate.adjust(f64::from(weight) * if is_for_load(done) { CUT } else { growth });
+            }
             gate.give_back(weight, now);
         }
     }
+}
+
+/// Whether an honest replica has said that it was sent too much, or got it too late.
+fn is_for_load(done: &Done) -> bool {
+    use Reason::{Abandoned, Closed, Throttled};
+    matches!(done, Done::Aborted { reason: Some(Throttled | Closed | Abandoned), .. })
 }
 
 #[cfg(test)]

@@ -21,7 +21,7 @@ use tokio::time::Instant;
 
 use super::chain::SharedChain;
 use super::clock::Clock;
-use crate::control::{Demand, Limit, Permit, Shed};
+use crate::control::{Demand, Feedback, Limit, Permit, Shed};
 use crate::error::{Error, Outage};
 use crate::time::now;
 
@@ -85,7 +85,6 @@ impl Ended {
 struct Shipping {
     job: Job,
     permit: Option<Permit>,
-    since: Timestamp,
 }
 
 /// A job that the session has.
@@ -94,8 +93,6 @@ struct Running {
     permit: Option<Permit>,
     /// The replicas keep it for as long as we do.
     _cargo: Option<Cargo>,
-    /// How long that took. It counts as a queue, since it fills our link.
-    shipped_in: Duration,
     sent: Option<Submission>,
     waited_for_key: bool,
 }
@@ -239,6 +236,7 @@ impl Driver {
     fn take_input(&mut self) -> io::Result<usize> {
         self.endpoint.get_mut().poll(Some(Duration::ZERO), &mut self.events)?;
         let count = self.events.len();
+        self.session.note_time(now());
         for event in self.events.drain(..) {
             match event {
                 Event::Message(Address::Replica(from), Message::Reply(reply)) => {
@@ -326,19 +324,19 @@ impl Driver {
         };
         let cargo = job.cargo.as_ref().filter(|_| !job.reply.is_closed());
         let Some(Cargo { parts, due_by }) = cargo.filter(has_quorums) else {
-            return self.start(job, permit, Duration::ZERO);
+            return self.start(job, permit);
         };
         for (shard, part) in parts {
             shard.replicas().for_each(|to| self.endpoint.get_mut().send_ahead(to, part));
         }
         let tag = self.session.call_roll(parts.iter().map(|(shard, _)| *shard), *due_by);
-        self.shipping.insert(tag, Shipping { job, permit, since: now() });
+        self.shipping.insert(tag, Shipping { job, permit });
     }
 
     fn end_shipping(&mut self, shipping: Shipping, done: &Done, now: Timestamp) {
-        let Shipping { job, permit, since } = shipping;
+        let Shipping { job, permit } = shipping;
         if *done == Done::Quorum(true) {
-            return self.start(job, permit, now.since(since));
+            return self.start(job, permit);
         }
         let mut parts = job.cargo.iter().flat_map(|cargo| &cargo.parts);
         let why = parts.find_map(|(shard, _)| self.lost_quorum(*shard, now));
@@ -347,7 +345,7 @@ impl Driver {
         drop(job.reply.send(Ended::unsent(error)));
     }
 
-    fn start(&mut self, job: Job, permit: Option<Permit>, shipped_in: Duration) {
+    fn start(&mut self, job: Job, permit: Option<Permit>) {
         let Job { cargo: _cargo, start, reply } = job;
         let started = match reply.is_closed() || self.session.in_flight() >= TASKS {
             true => Err(Outage::Overloaded.into()),
@@ -359,7 +357,7 @@ impl Driver {
         match started {
             Ok((tag, sent)) => {
                 let waited_for_key = false;
-                let running = Running { reply, permit, _cargo, shipped_in, sent, waited_for_key };
+                let running = Running { reply, permit, _cargo, sent, waited_for_key };
                 self.running.insert(tag, running);
             }
             Err(error) => {
@@ -370,7 +368,9 @@ impl Driver {
     }
 
     fn give_back(&mut self, permit: Option<Permit>, done: Option<&Done>, now: Timestamp) {
-        permit.into_iter().for_each(|permit| self.limit.finish(permit, done, self.lag, now));
+        let Some(permit) = permit else { return };
+        let reported = &|shard| self.session.queue_delay(shard, now);
+        self.limit.finish(permit, done.map(|done| Feedback { done, reported, lag: self.lag }), now);
     }
 
     fn send(&mut self, requests: Vec<(ReplicaId, Request)>) {
@@ -391,9 +391,7 @@ impl Driver {
         }
         let Some(mut running) = self.running.remove(&tag) else { return };
         let shard = running.permit.as_ref().and_then(|permit| permit.shards().next());
-        if let Some(permit) = running.permit.take() {
-            self.limit.finish(permit, Some(&done), self.lag + running.shipped_in, now);
-        }
+        self.give_back(running.permit.take(), Some(&done), now);
         if let Done::Unknown { header } = &done {
             let until = self.clock.offset().to_ours(header.ts()).min(now) + PURSUED_FOR;
             if now < until {

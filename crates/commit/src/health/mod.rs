@@ -71,6 +71,8 @@ struct Record {
     benched_until: u64,
     accused_at: Option<Timestamp>,
     suspected_until: Timestamp,
+    /// What it last reported, and until when that holds.
+    queue_delay: (Duration, Timestamp),
 }
 
 impl Record {
@@ -92,7 +94,6 @@ struct Shard {
     shuffled: [Seat; REPLICAS],
     shuffled_for: Option<Timestamp>,
     needed_at: Timestamp,
-    unreachable_at: Option<Timestamp>,
 }
 
 impl Shard {
@@ -132,19 +133,9 @@ impl HealthRecords {
     /// Opens a record for each shard that has none.
     pub fn follow(&mut self, charter: &Charter) {
         let seats = [Record::default(); REPLICAS];
-        let (verdicts, answers, reads, shuffled_for, needed_at, unreachable_at) =
-            Default::default();
+        let (verdicts, answers, reads, shuffled_for, needed_at) = Default::default();
         let shuffled = std::array::from_fn(|seat| Seat::wrapping(seat as u64));
-        let unknown = Shard {
-            seats,
-            verdicts,
-            answers,
-            reads,
-            shuffled,
-            shuffled_for,
-            needed_at,
-            unreachable_at,
-        };
+        let unknown = Shard { seats, verdicts, answers, reads, shuffled, shuffled_for, needed_at };
         self.shards.resize(charter.shards().len(), unknown);
     }
 
@@ -176,6 +167,22 @@ impl HealthRecords {
         };
     }
 
+    pub fn note_queue_delay(&mut self, replica: ReplicaId, delay: Duration, now: Timestamp) {
+        self.record(replica).queue_delay = (delay, now + Reply::DELAY_HOLDS_FOR);
+    }
+
+    /// The delay within which a quorum gets to our requests, which is the third worst. A liar can move it only from
+    /// one honest replica's report to the next.
+    pub fn queue_delay(&self, shard: ShardId, now: Timestamp) -> Duration {
+        let mut delays =
+            self.shard(shard).seats.each_ref().map(|record| match record.queue_delay {
+                (delay, until) if now < until => delay,
+                _ => Duration::ZERO,
+            });
+        delays.sort_unstable();
+        delays[OVERLAP - 1]
+    }
+
     pub fn arriving(&mut self, replica: ReplicaId, now: Timestamp) {
         self.record(replica).arriving_until = now + ARRIVING_FOR;
     }
@@ -202,12 +209,7 @@ impl HealthRecords {
     /// Whether `shard` seems to have the quorum that progress needs.
     pub fn reachable(&mut self, shard: ShardId, now: Timestamp) -> bool {
         self.need(shard, now);
-        let shard = self.shard_mut(shard);
-        let reachable = shard.has_quorum();
-        if !reachable {
-            shard.unreachable_at = Some(now);
-        }
-        reachable
+        self.shard(shard).has_quorum()
     }
 
     pub fn has_spare(&self, shard: ShardId) -> bool {
@@ -218,11 +220,6 @@ impl HealthRecords {
     pub fn has_five(&mut self, shard: ShardId, now: Timestamp) -> bool {
         self.need(shard, now);
         !self.shard(shard).is_in_doubt()
-    }
-
-    /// When `shard` was last found to lack its quorum.
-    pub fn unreachable_at(&self, shard: ShardId) -> Option<Timestamp> {
-        self.shard(shard).unreachable_at
     }
 
     fn need(&mut self, shard: ShardId, now: Timestamp) {

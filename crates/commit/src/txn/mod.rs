@@ -136,9 +136,7 @@ impl Coordinator {
         let is_news = self.decide(announcements, context);
         let done = match self.outcome.map(Ground::decision) {
             Some(Decision::Abort) => return self.aborted(context),
-            Some(Decision::Commit) if self.goal == Goal::Outcome => {
-                Some(self.committed(None, context))
-            }
+            Some(Decision::Commit) if self.goal == Goal::Outcome => Some(self.committed(None)),
             Some(Decision::Commit) => self.prove(context).map(|proof| self.report(proof, context)),
             None => None,
         };
@@ -192,20 +190,15 @@ impl Coordinator {
             unheard.for_each(|replica| context.health.did_without(replica, context.now));
         }
         match proof.verify(context.verifier) {
-            Ok(proof) => self.committed(Some(proof), context),
+            Ok(proof) => self.committed(Some(proof)),
             Err(_) => Done::Unknown { header: self.header.clone() },
         }
     }
 
-    fn committed(&self, proof: Option<Verified<Proof>>, context: &Context) -> Done {
+    fn committed(&self, proof: Option<Verified<Proof>>) -> Done {
         let is_of_round_0 = |it: &Participant| it.tally.verdict().is_some_and(|it| it.round == 0);
         let fast = self.participants.iter().all(is_of_round_0);
-        let met_outage =
-            self.header.shards().any(|shard| context.health.unreachable_at(shard) >= self.started);
-        let held_up = !fast || met_outage || self.participants.iter().any(|it| it.is_obstructed());
-        let wait = |it: &Participant| Some((it.shard(), it.wait_for_acks(self.started?)?));
-        let waits = self.participants.iter().filter(|_| !held_up).filter_map(wait).collect();
-        Done::Committed { proof, fast, held_up, waits }
+        Done::Committed { proof, fast }
     }
 
     /// The liar's ack may be among the first four, so a reason that takes a quorum needs a fifth.

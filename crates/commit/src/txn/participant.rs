@@ -1,7 +1,6 @@
 //! One touched shard: what its replicas have said, and how long they took.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use ledgerline_protocol::quorum::{BLOCKING, OVERLAP, REPLICAS, VOUCH};
 use ledgerline_protocol::{
@@ -62,7 +61,7 @@ impl Participant {
     }
 
     /// Whether an honest replica has said that it could not vote at once.
-    pub fn is_obstructed(&self) -> bool {
+    fn is_obstructed(&self) -> bool {
         self.count(|heard| heard.is_blocked || heard.refusal.is_some()) >= VOUCH
     }
 
@@ -201,13 +200,6 @@ impl Participant {
     pub fn forgive(&mut self) {
         self.tally.forgive();
         self.seats.iter_mut().for_each(|heard| heard.is_not_ready = false);
-    }
-
-    /// The last two acks do not count: one may be a liar's, and one held up by its accomplice.
-    pub fn wait_for_acks(&self, started: Timestamp) -> Option<Duration> {
-        let mut times = self.seats.each_ref().map(|it| it.acked_at.unwrap_or(Timestamp::NEVER));
-        times.sort_unstable();
-        Some(times[OVERLAP - 1]).filter(|at| *at != Timestamp::NEVER).map(|at| at.since(started))
     }
 
     fn seems_to_say_yes(&self) -> bool {

@@ -1,7 +1,5 @@
 //! Telling whether a shard has its quorum, and aiming a timestamp.
 
-use std::time::Duration;
-
 use ledgerline_commit::{Breadth, Done};
 use ledgerline_protocol::{
     Epoch, FeedQuery, Health, Phase, Place, Query, Refusal, Reply, Request, ShardId, Subject,
@@ -114,89 +112,6 @@ fn a_timestamp_goes_back_to_the_reads_but_leaves_half_of_the_grace() {
     let (session, grace) = (Script::idle().session, charter().timing().grace());
     let aims = [TS + grace, TS - grace / 4, TS - grace].map(|at| session.aim_back(TS, at));
     assert_eq!(aims, [TS, TS - grace / 4, TS - grace / 2]);
-}
-
-#[test]
-fn a_commit_says_if_an_outage_or_a_rival_held_it_up_but_not_on_one_replicas_word() {
-    let is_held_up = |meanwhile: &dyn Fn(&mut Script)| {
-        let mut script = Script::author();
-        meanwhile(&mut script);
-        (0..2).for_each(|shard| script.commits(shard, &ALL));
-        script.step();
-        let [Done::Committed { held_up, .. }] = script.done[..] else { panic!("not saved") };
-        held_up
-    };
-    let blocked_at = |seats: &'static [u64]| {
-        move |script: &mut Script| {
-            let id = script.header.id();
-            script.say(0, seats, |_| Reply::Blocked { id });
-        }
-    };
-    assert!(!is_held_up(&|script| script.run(500)));
-    assert!(!is_held_up(&blocked_at(&[3])));
-    assert!(is_held_up(&blocked_at(&[3, 4])));
-    assert!(is_held_up(&|script| {
-        script.run(500);
-        [3, 4, 5].into_iter().for_each(|seat| script.session.connected(replica(0, seat), false));
-        assert!(!reachable(script));
-    }));
-}
-
-fn waits(script: &mut Script) -> Vec<(ShardId, Duration)> {
-    script.step();
-    let [Done::Committed { waits, .. }] = &script.done[..] else { panic!("not saved") };
-    waits.clone()
-}
-
-#[test]
-fn a_commit_says_how_long_it_waited_for_each_shard() {
-    for slow in 0..2 {
-        let mut script = Script::author();
-        script.commits(1 - slow, &ALL);
-        script.run(70);
-        script.commits(slow, &ALL);
-        let took = |shard| (ShardId(shard), ms(if shard == slow { 70 } else { 0 }));
-        assert_eq!(waits(&mut script), [0, 1].map(took));
-    }
-
-    // It waited for a rival, which tells nothing of the load.
-    let mut script = Script::author();
-    let id = script.header.id();
-    script.say(0, &ALL, |_| Reply::Blocked { id });
-    script.run(500);
-    (0..2).for_each(|shard| script.commits(shard, &FOUR));
-    assert_eq!(waits(&mut script), []);
-}
-
-#[test]
-fn a_shard_is_timed_by_its_fourth_ack_whichever_seat_that_is() {
-    let mut script = Script::author();
-    for seat in [4, 1, 5, 0, 3, 2] {
-        script.run(10);
-        script.commits(0, &[seat]);
-        script.step();
-    }
-    script.commits(1, &ALL);
-    assert_eq!(waits(&mut script), [(ShardId(0), ms(40)), (ShardId(1), ms(60))]);
-}
-
-#[test]
-fn a_liar_cannot_make_its_shard_seem_slow() {
-    let mut script = Script::author();
-    script.commits(0, &ALL[..5]);
-    script.run(300);
-    script.commits(0, &[5]);
-    script.commits(1, &ALL);
-    assert_eq!(waits(&mut script), [(ShardId(0), ms(0)), (ShardId(1), ms(300))]);
-}
-
-#[test]
-fn a_later_round_is_not_taken_for_load() {
-    let mut script = Script::author();
-    script.commits(0, &FOUR);
-    script.run(500);
-    script.acks(1, &FOUR, 2);
-    assert_eq!(waits(&mut script), []);
 }
 
 #[test]

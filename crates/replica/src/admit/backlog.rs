@@ -82,6 +82,11 @@ impl Backlogs {
         self.members.values().flat_map(Backlog::firsts).map(|(_, first)| first)
     }
 
+    /// When the member's oldest waiting part came.
+    pub(super) fn oldest(&self, member: MemberId) -> Option<Timestamp> {
+        self.members.get(&member)?.firsts().map(|(_, first)| first.came).min()
+    }
+
     /// A pool that the part needs, and at which its author has a line.
     pub(super) fn line_ahead_of(&self, header: &Header) -> Option<ShardId> {
         let lines = &self.members.get(&header.author())?.lines;

@@ -105,7 +105,8 @@ pub(super) const SHARED_ROOM_BYTES: usize = 480 << 20;
 // The scheduler.
 
 /// The longest that a tick goes on with one kind of job. For the first half of that it takes them as they came.
-pub(super) const SHIFT: Duration = Duration::from_millis(50);
+/// Jobs must be put off before ticks are as long as clients allow, or a flood would shrink every member's window.
+pub(super) const SHIFT: Duration = Duration::from_millis(25);
 
 /// What a slow driver can stretch the shift for messages to, which is a heartbeat. No one is charged more for one job.
 pub(super) const LONGEST_SHIFT: Duration = Duration::from_millis(200);
@@ -125,6 +126,15 @@ pub(super) const JOBS_PER_READING: u32 = 16;
 pub(super) const SMALL_JOB_BYTES: usize = 2 << 20;
 pub(super) const ALL_LARGE_JOBS: Rate = Rate { per_s: 500_000, burst: 64_000 };
 pub(super) const OWN_LARGE_JOBS: Rate = Rate { per_s: 250_000, burst: 32_000 };
+
+// Queue delays.
+
+/// A member is told its delay at most this often, and when that has changed by as much. One of under two steps
+/// counts as none.
+pub(super) const DELAY_STEP: Duration = Duration::from_millis(15);
+
+/// The tick of a replica that never rests is at most so many times its step. The rest is the driver's work.
+pub(super) const TICK_PER_STEP: u32 = 16;
 
 // Rate limits, for each party.
 

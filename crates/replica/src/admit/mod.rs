@@ -14,10 +14,13 @@
 //! | `room` | the memory that its transactions take |
 //! | `rates` | the reading and verifying that it asks for |
 //! | `scheduler`, `meter` | its share of a tick's time, and the cost of any one of its jobs |
+//!
+//! `delays` limits nothing. It tells each member how long these limits keep it waiting.
 
 mod allowance;
 mod backlog;
 mod by_member;
+mod delays;
 mod limits;
 mod lock_time;
 mod meter;
@@ -30,10 +33,12 @@ mod scheduler;
 mod timeouts;
 mod worst_case;
 
+use std::time::Duration;
+
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS};
 use ledgerline_protocol::{
-    Charter, Check, Decision, Endorsement, Header, Key, MemberId, Part, Party, Pause, Reason,
-    ReplicaId, ShardId, Stamp, Terms, Timestamp, Value, encode,
+    Address, Charter, Check, Decision, Endorsement, Header, Key, MemberId, Part, Party, Pause,
+    Reason, ReplicaId, ShardId, Stamp, Terms, Timestamp, Value, encode,
 };
 
 use crate::safety::vote_rules::Validity;
@@ -149,6 +154,7 @@ pub(crate) struct Policy {
     pub timeouts: timeouts::Timeouts,
     quota: quota::Quota,
     pub backlogs: backlog::Backlogs,
+    pub delays: delays::Delays,
     locks_met: Allowance<LOCKS_MET>,
     lock_time: lock_time::LockTime,
     reservations: reservations::Reservations,
@@ -165,6 +171,7 @@ impl Policy {
             timeouts: timeouts::Timeouts::new(charter.timing().grace()),
             quota: quota::Quota::new(home, shards),
             backlogs: backlog::Backlogs::default(),
+            delays: delays::Delays::default(),
             locks_met: Allowance::default(),
             lock_time,
             reservations,
@@ -238,6 +245,17 @@ impl Policy {
         };
         let ends = now + self.timeouts.backlog_ends(oldest).since(clock);
         if self.quota.has_grown { now } else { ends.min(self.quota.next_release()) }
+    }
+
+    /// Ends a tick whose step `took` so long, and has the driver `tell` members their queue delays.
+    pub fn report_delays(
+        &mut self,
+        took: Duration,
+        (now, clock): (Timestamp, Timestamp),
+        tell: impl FnMut(Address, Duration),
+    ) {
+        self.delays.note_tick(took, now);
+        self.delays.report(&self.backlogs, (now, clock), tell);
     }
 
     // A transaction, from its arrival to its outcome.

@@ -12,10 +12,16 @@ use ledgerline_protocol::Party;
 
 use super::limits::{HEAD_START, LONGEST_SHIFT, SHIFT};
 
+/// When a job was put off: the number of the shift, and the meter's time.
+#[derive(Clone, Copy)]
+struct Came {
+    shift: u64,
+    time: Duration,
+}
+
 /// The jobs of all members, or of all replicas.
 struct Queue<T> {
-    /// Each with the number of the shift in which it came.
-    jobs: BTreeMap<Party, VecDeque<(u64, T)>>,
+    jobs: BTreeMap<Party, VecDeque<(Came, T)>>,
     /// The time that each party has had since the scheduler was last empty, in microseconds.
     had: BTreeMap<Party, i64>,
     /// Those that have jobs, by that. Of equals, the last to come goes first: it is no part of a burst.
@@ -35,13 +41,13 @@ impl<T> Default for Queue<T> {
 }
 
 impl<T> Queue<T> {
-    fn push(&mut self, party: Party, job: (u64, T)) {
+    fn push(&mut self, party: Party, job: (Came, T)) {
         let jobs = self.jobs.entry(party).or_default();
         if jobs.is_empty() {
             let least = self.level - HEAD_START.as_micros() as i64;
             let had = self.had.entry(party).or_insert(least);
             *had = least.max(*had);
-            self.turns.insert((*had, Reverse(job.0), party));
+            self.turns.insert((*had, Reverse(job.0.shift), party));
         }
         jobs.push_back(job);
     }
@@ -58,13 +64,13 @@ impl<T> Queue<T> {
         let had = self.had.entry(party).or_default();
         *had += took.min(LONGEST_SHIFT).as_micros() as i64;
         if let Some((came, _)) = self.jobs[&party].front() {
-            self.turns.insert((*had, Reverse(*came), party));
+            self.turns.insert((*had, Reverse(came.shift), party));
         } else {
             self.jobs.remove(&party);
         }
     }
 
-    fn retain(&mut self, mut keeps: impl FnMut(&(u64, T)) -> bool) {
+    fn retain(&mut self, mut keeps: impl FnMut(&(Came, T)) -> bool) {
         self.jobs.values_mut().for_each(|jobs| jobs.retain(&mut keeps));
         self.jobs.retain(|_, jobs| !jobs.is_empty());
         self.turns.retain(|(.., party)| self.jobs.contains_key(party));
@@ -94,6 +100,12 @@ impl<T> Scheduler<T> {
     /// Whether nothing has been put off.
     pub fn is_empty(&self) -> bool {
         self.replicas.jobs.is_empty() && self.members.jobs.is_empty()
+    }
+
+    /// For how long each party's oldest job has been put off, at this `time` by the meter.
+    pub fn waits(&self, time: Duration) -> impl Iterator<Item = (Party, Duration)> {
+        let parties = self.replicas.jobs.iter().chain(&self.members.jobs);
+        parties.filter_map(move |(it, jobs)| Some((*it, time.saturating_sub(jobs.front()?.0.time))))
     }
 
     /// Whether it is in a shift, and takes jobs as they came. It then needs no exact time.
@@ -130,8 +142,8 @@ impl<T> Scheduler<T> {
         let next = if self.is_empty() && run < SHIFT / 2 {
             arrived.next()
         } else {
-            let shift = self.shifts;
-            arrived.for_each(|(party, job)| self.queue_of(party).push(party, (shift, job)));
+            let came = Came { shift: self.shifts, time };
+            arrived.for_each(|(party, job)| self.queue_of(party).push(party, (came, job)));
             self.take_turn(time, run)
         };
         if next.is_none() {
@@ -164,7 +176,7 @@ impl<T> Scheduler<T> {
     /// Between shifts, drops the jobs that have waited through so many, and those that are not `wanted`.
     pub fn retain(&mut self, shifts: u64, mut wanted: impl FnMut(&T) -> bool) {
         for queue in [&mut self.replicas, &mut self.members] {
-            queue.retain(|(came, job)| self.shifts - came < shifts && wanted(job));
+            queue.retain(|(came, job)| self.shifts - came.shift < shifts && wanted(job));
         }
     }
 }
@@ -209,7 +221,7 @@ mod tests {
         let (honest, peer) = ((member(500), 0), (Party::Replica(replica(0, 1)), 2));
         for _ in 0..100 {
             let done = shift(&mut scheduler, crowd().chain([honest, peer, peer, peer]).collect());
-            assert!(done.iter().map(|job| job.1).sum::<u64>() <= 70, "{done:?}");
+            assert!(done.iter().map(|job| job.1).sum::<u64>() <= 52, "{done:?}");
             assert!(done.contains(&honest), "{done:?}");
             assert_eq!(done.iter().filter(|job| **job == peer).count(), 3);
             scheduler.retain(20, |_| true);
@@ -225,7 +237,7 @@ mod tests {
             let mut scheduler = Scheduler::default();
             shift(&mut scheduler, vec![(slow, 100); 5]);
             let done = shift(&mut scheduler, vec![(quick, 1); 30]);
-            assert_eq!(done.iter().filter(|job| job.0 == quick).count(), 25);
+            assert_eq!(done.iter().filter(|job| job.0 == quick).count(), 13);
         }
     }
 
@@ -236,8 +248,8 @@ mod tests {
             scheduler.make_up_for(Duration::from_millis(away_ms));
             shift(&mut scheduler, vec![(member(0), 1); arrived]).len()
         };
-        assert_eq!(done_after(100, 1_000), 50, "it had only been idle");
-        assert_eq!([150, 5, 9_000].map(|away_ms| done_after(away_ms, 0)), [150, 50, 200]);
+        assert_eq!(done_after(100, 1_000), 26, "it had only been idle");
+        assert_eq!([150, 5, 9_000].map(|away_ms| done_after(away_ms, 0)), [150, 25, 200]);
     }
 
     #[test]

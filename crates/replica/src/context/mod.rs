@@ -177,6 +177,7 @@ impl<S: Store + ?Sized> Context<S> {
         }
         if !scheduler.is_empty() {
             self.events.note(Event::PutOff);
+            self.policy.delays.note_put_off(scheduler.waits(time));
             self.wake_by(self.now);
         }
         None

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::REPLICAS;
-use ledgerline_protocol::{Address, Charter, Epoch, Health, Message, Phase, Timestamp};
+use ledgerline_protocol::{
+    Address, Charter, Epoch, Health, Level, Message, Phase, Reply, Timestamp,
+};
 
 use crate::admit::Scheduler;
 use crate::agree::{Agreement, equivocation};
@@ -111,6 +113,11 @@ impl<S: Store> Replica<S> {
         self.cx.screened = screened;
     }
 
+    /// Says how long messages wait for the driver's other threads, which members are then told.
+    pub fn note_intake_delay(&mut self, delay: Duration) {
+        self.cx.policy.delays.intake = delay;
+    }
+
     /// Does all that is due. After an error the replica must not be used again.
     pub fn step(&mut self, now: Timestamp) -> Result<Effects, StoreError> {
         lap(&mut self.laps, "driver");
@@ -118,8 +125,9 @@ impl<S: Store> Replica<S> {
         self.cx.begin_tick(now);
         self.cx.ledger.measure_room(&self.cx.charter);
         let messages = self.inbox.len();
-        self.messages
-            .make_up_for(self.cx.meter.read_stopwatch().saturating_sub(self.last_tick_ended));
+        let began = self.cx.meter.read_stopwatch();
+        self.messages.make_up_for(began.saturating_sub(self.last_tick_ended));
+        self.cx.policy.delays.note_senders(self.inbox.iter().map(|(from, _)| *from), self.cx.now);
         self.handle_inbox();
         self.cx.screened = Screened::default();
         self.freezer.spread(&mut self.cx);
@@ -145,6 +153,7 @@ impl<S: Store> Replica<S> {
             self.cx.effects.sync_log();
         }
         self.last_tick_ended = self.cx.meter.read_stopwatch();
+        self.report_delays(self.last_tick_ended.saturating_sub(began));
         self.end_tick()
     }
 
@@ -237,6 +246,15 @@ impl<S: Store> Replica<S> {
                 }
             }
         }
+    }
+
+    fn report_delays(&mut self, took: Duration) {
+        let Context { policy, effects, charter, now, clock, .. } = &mut self.cx;
+        policy.report_delays(took, (*now, *clock), |to, delay| {
+            if charter.level_at(*now) >= Level::THIRD {
+                effects.reply(to, Reply::queue_delay(delay));
+            }
+        });
     }
 
     /// Drops what may not be signed.

@@ -195,9 +195,14 @@ impl Voter {
             return;
         }
         let pending = &mut entry.pending;
+        let has_met_rivals = pending.waits_until.is_some();
         (pending.is_held_back, pending.waits_until, pending.abstains) = (false, None, None);
         if pending.is_withdrawn && cx.may_speak_of(stamp) {
-            let reason = if entry.part.is_some() { Reason::Overtaken } else { Reason::Abandoned };
+            let reason = match entry.part {
+                None => Reason::Abandoned,
+                Some(_) if has_met_rivals => Reason::Overtaken,
+                Some(_) => Reason::Closed,
+            };
             return vote(cx, table, handle, Err(reason));
         }
         let (Some(header), Some(part)) = (entry.header.clone(), entry.part.clone()) else { return };

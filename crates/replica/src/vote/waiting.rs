@@ -106,7 +106,7 @@ pub(super) fn require_unswamped(
     if cx.policy.is_swamped(header.author(), &mut table[handle].pending.usage, locks) {
         cx.events.note(Event::Swamped);
         keep_place(cx, header, part);
-        return Err(Objection::Abort(Reason::Overtaken));
+        return Err(Objection::Abort(Reason::Throttled));
     }
     Ok(())
 }

@@ -5,6 +5,7 @@ mod bad_macs;
 mod bad_signatures;
 mod equivocate;
 mod fakes;
+mod false_queue;
 mod forge;
 mod mixed;
 mod out_of_step;
@@ -17,6 +18,7 @@ mod wire;
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_protocol::{Address, Charter, Message, Peer, ReplicaId, SecretKey, Timestamp};
 
@@ -45,11 +47,16 @@ pub enum LiarKind {
     RootPerVote,
     /// Keeps changing its own start number, and claims to know of later starts of its peers.
     OutOfStep,
-    /// Changes among all the others.
+    /// Changes among all of the above.
     Mixed,
+    /// Hides its queue from members.
+    NoQueue,
+    /// Tells members that its queue has no end.
+    EndlessQueue,
 }
 
 impl LiarKind {
+    /// Those that lie about transactions or data.
     pub const ALL: [LiarKind; 11] = [
         LiarKind::Silent,
         LiarKind::Slow,
@@ -64,6 +71,9 @@ impl LiarKind {
         LiarKind::Mixed,
     ];
 
+    /// Those that lie only about their load.
+    pub const ABOUT_LOAD: [LiarKind; 2] = [LiarKind::NoQueue, LiarKind::EndlessQueue];
+
     fn tactic(self) -> Box<dyn Tactic> {
         match self {
             LiarKind::Silent => Box::new(silent::Silent),
@@ -77,6 +87,8 @@ impl LiarKind {
             LiarKind::RootPerVote => Box::new(root_per_vote::RootPerVote),
             LiarKind::OutOfStep => Box::new(out_of_step::OutOfStep),
             LiarKind::Mixed => Box::new(mixed::Mixed::new()),
+            LiarKind::NoQueue => Box::new(false_queue::FalseQueue(None)),
+            LiarKind::EndlessQueue => Box::new(false_queue::FalseQueue(Some(Duration::MAX))),
         }
     }
 }
@@ -95,6 +107,8 @@ impl fmt::Display for LiarKind {
             LiarKind::RootPerVote => "root-per-vote",
             LiarKind::OutOfStep => "out-of-step",
             LiarKind::Mixed => "mixed",
+            LiarKind::NoQueue => "no-queue",
+            LiarKind::EndlessQueue => "endless-queue",
         })
     }
 }
@@ -103,7 +117,7 @@ impl FromStr for LiarKind {
     type Err = UnknownName;
 
     fn from_str(name: &str) -> Result<Self, UnknownName> {
-        crate::named(&LiarKind::ALL, name)
+        crate::named(&[&LiarKind::ALL[..], &LiarKind::ABOUT_LOAD].concat(), name)
     }
 }
 

@@ -180,7 +180,7 @@ fn report() -> Report {
 
 #[test]
 fn names_parse_back_and_a_wrong_one_lists_the_right_ones() {
-    for kind in LiarKind::ALL {
+    for kind in LiarKind::ALL.into_iter().chain(LiarKind::ABOUT_LOAD) {
         assert_eq!(kind.to_string().parse(), Ok(kind));
     }
     assert!("honest".parse::<LiarKind>().unwrap_err().to_string().contains("bad-signatures"));

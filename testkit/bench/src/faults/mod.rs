@@ -2,6 +2,7 @@
 
 mod amending;
 mod disk;
+mod noise;
 mod plan;
 mod severable;
 mod splitting;
@@ -71,6 +72,7 @@ impl Injected {
 pub(crate) struct Injector<'a> {
     rig: &'a Rig,
     monitor: &'a Monitor<'a>,
+    generators: &'a [u32],
     clock: Clock,
     /// A fault on every shard takes this alone, and any other shares it.
     everything: RwLock<()>,
@@ -80,10 +82,15 @@ pub(crate) struct Injector<'a> {
 }
 
 impl<'a> Injector<'a> {
-    pub fn new(rig: &'a Rig, monitor: &'a Monitor<'a>, clock: Clock) -> Injector<'a> {
+    pub fn new(
+        rig: &'a Rig,
+        monitor: &'a Monitor<'a>,
+        generators: &'a [u32],
+        clock: Clock,
+    ) -> Injector<'a> {
         let shards = rig.charter.shards().map(|shard| (shard, Mutex::default())).collect();
         let (everything, back_at_us) = Default::default();
-        Injector { rig, monitor, clock, everything, shards, back_at_us }
+        Injector { rig, monitor, generators, clock, everything, shards, back_at_us }
     }
 
     /// Returns once all are over and recovered from. A fault waits for the one before it in its
@@ -130,7 +137,7 @@ impl<'a> Injector<'a> {
 
     fn struck(&self, fault: &Fault) -> Vec<ReplicaId> {
         match fault.kind {
-            FaultKind::RestartAll => self.rig.charter.replicas().collect(),
+            FaultKind::RestartAll | FaultKind::Noise => self.rig.charter.replicas().collect(),
             FaultKind::QuorumLoss => fault.victims.into(),
             FaultKind::LoseRegion => {
                 let (charter, last) = (&self.rig.charter, self.rig.charter.regions().last());
@@ -169,6 +176,11 @@ impl<'a> Injector<'a> {
                 let (answer, ()) = tokio::join!(asked, sleep(fault.length));
                 injected.was_silent = Some(!matches!(answer, Ok(Ok(_))));
                 return Ok(struck.iter().try_for_each(|it| cluster.borrow().resume(*it))?);
+            }
+            FaultKind::Noise => {
+                injected.what = "every process".into();
+                let processes = [&self.rig.processes(), self.generators].concat();
+                return noise::disturb(&processes, fault.length, fault.seed).await;
             }
             FaultKind::Partition => {
                 let cut = Cut::ALL[random.random_range(0..Cut::ALL.len())];

@@ -52,6 +52,8 @@ pub enum FaultKind {
     Amend,
     /// Split one shard, once. If it has a liar, so has its child.
     Split,
+    /// Stop every replica and generator at random for half of the time, from a tenth of the way through the run.
+    Noise,
 }
 
 impl FaultKind {
@@ -72,7 +74,7 @@ impl FaultKind {
     pub(crate) fn strikes_every_shard(self) -> bool {
         use FaultKind::*;
         self.strikes_one_of_each_shard()
-            || matches!(self, RestartAll | LoseRegion | RollingRestart | Amend | Split)
+            || matches!(self, RestartAll | LoseRegion | RollingRestart | Amend | Split | Noise)
     }
 }
 
@@ -123,6 +125,8 @@ pub(crate) fn plan(
         if kind == FaultKind::LoseRegion {
             due_us = duration_us / REGION_LOST_AFTER;
             length = Duration::from_micros(duration_us - due_us);
+        } else if kind == FaultKind::Noise {
+            (due_us, length) = (first_us, Duration::from_micros(duration_us - first_us));
         } else if kind == FaultKind::LoseEach {
             due_us = first_us;
             length = Duration::from_micros(duration_us / 2 - due_us);
@@ -137,10 +141,10 @@ pub(crate) fn plan(
     };
     let mut faults = Vec::from_iter(turns.map(fault));
     faults.sort_by_key(|fault| fault.due_us);
-    let mut has_lost_each = false;
-    faults.retain(|it| it.kind != FaultKind::LoseEach || !replace(&mut has_lost_each, true));
-    let mut has_split = false;
-    faults.retain(|it| it.kind != FaultKind::Split || !replace(&mut has_split, true));
+    for once in [FaultKind::LoseEach, FaultKind::Split, FaultKind::Noise] {
+        let mut has_come = false;
+        faults.retain(|it| it.kind != once || !replace(&mut has_come, true));
+    }
     faults
 }
 

@@ -230,6 +230,12 @@ impl World {
         self.task(ticket).into_iter().flat_map(|task| &task.idle).map(|(shard, why)| (*shard, *why))
     }
 
+    /// See [`Session::queue_delay`].
+    pub fn queue_delay(&self, member: MemberId, shard: ShardId) -> Option<Duration> {
+        let client = self.clients.iter().find(|client| client.member == member)?;
+        client.session.queue_delay(shard, client.clock.read(self.now))
+    }
+
     #[track_caller]
     pub fn wait(&mut self, ticket: Ticket) -> Done {
         self.run_until(|world| world.done(ticket).is_some());

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_client::control::{
-    self, Caller, Demand, Limit, Next, Permit, Queues, Retry, Setback, Trip,
+    self, Caller, Demand, Feedback, Limit, Next, Permit, Queues, Retry, Setback, Trip,
 };
 use ledgerline_client::{Error, Options, Outage};
 use ledgerline_commit::{Breadth, Done, Idle};
@@ -131,7 +131,8 @@ impl Calls {
         else {
             unreachable!()
         };
-        limit.finish(permit, Some(&done), Duration::ZERO, now);
+        let reported = &|shard| self.world.queue_delay(call.member, shard);
+        limit.finish(permit, Some(Feedback { done: &done, reported, lag: Duration::ZERO }), now);
         match done {
             Done::Read(Ok(Answer::Entry(entry))) => {
                 call.read.push(entry.version());

@@ -3,11 +3,16 @@
 use std::ops::Range;
 
 use ledgerline_client::Error;
-use ledgerline_protocol::{Phase, ShardId};
+use ledgerline_protocol::{Level, Phase, ShardId};
 use ledgerline_sim::{Fate, Setup, Weather, World, ms, replica};
 
 use crate::calling::Calls;
 use crate::errors;
+
+/// Only replicas' reports can tell a client that a new delay is no queue.
+fn reporting() -> World {
+    World::new(Setup { level: Level::THIRD, ..Setup::default() })
+}
 
 /// One member makes 50 calls a second, on keys of their own.
 fn offer(calls: &mut Calls, milliseconds: Range<u32>) {
@@ -30,7 +35,7 @@ fn failures(world: World, change: impl FnOnce(&mut World)) -> usize {
 #[test]
 fn no_call_is_shed_once_a_quorum_needs_clocks_that_are_behind_by_less_than_the_skew() {
     let [agreeing, apart] = [0, -240].map(|offset_ms| {
-        let mut world = World::new(Setup::default());
+        let mut world = reporting();
         (0..2).for_each(|seat| world.set_clock(replica(0, seat), offset_ms));
         world.run_for(ms(2_000));
         failures(world, |world| world.kill(replica(0, 2)))
@@ -42,14 +47,14 @@ fn no_call_is_shed_once_a_quorum_needs_clocks_that_are_behind_by_less_than_the_s
 #[test]
 fn nor_once_the_route_has_become_longer() {
     let longer = Weather { latency: ms(100), ..Weather::default() };
-    let failed = failures(World::new(Setup::default()), |world| world.set_weather(longer));
+    let failed = failures(reporting(), |world| world.set_weather(longer));
     assert_eq!(failed, 0, "bug 171: the distance is taken for a queue");
 }
 
 /// Each then takes 300 ms to answer for a while, as one does whose caches are cold and whose machine is busy.
 #[test]
 fn nor_just_after_every_replica_has_restarted() {
-    let mut calls = Calls::new(World::new(Setup::default()));
+    let mut calls = Calls::new(reporting());
     offer(&mut calls, 0..2_000);
     ShardId(0).replicas().for_each(|it| calls.world.restart(it));
     let slowness =
@@ -65,7 +70,6 @@ fn nor_just_after_every_replica_has_restarted() {
 }
 
 #[test]
-#[should_panic(expected = "bug 394:")]
 fn calls_on_keys_of_their_own_do_not_blame_rivals_for_a_shard_that_stood_still() {
     let mut calls = Calls::new(World::new(Setup { shards: 2, ..Setup::default() }));
     calls.world.set_weather(Weather { latency: ms(30), jitter: ms(30), ..Weather::default() });

@@ -3,6 +3,7 @@
 mod calling;
 mod delays;
 mod narrow_links;
+mod reports;
 mod rivals;
 mod surges;
 mod tight_quotas;

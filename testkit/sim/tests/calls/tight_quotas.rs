@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ledgerline_adversary::LiarKind;
 use ledgerline_client::Error;
-use ledgerline_protocol::{Draft, MemberId, Request, ShardId, Submission, Version};
+use ledgerline_protocol::{Draft, Level, MemberId, Request, ShardId, Submission, Version};
 use ledgerline_replica::Event;
 use ledgerline_sim::{Hardware, Setup, Weather, World, ms, raw, replica};
 use rand::RngExt;
@@ -23,16 +23,25 @@ fn busy_shards(hostile: u16) -> Calls {
     let job = Duration::from_micros(600);
     let hardware = Hardware { job, sync: ms(10), charges_for_work: true, ..Hardware::default() };
     let members = HONEST + hostile;
-    let mut world = World::new(Setup { shards: 16, members, hardware, ..Setup::default() });
+    let mut world = World::new(Setup {
+        shards: 16,
+        members,
+        hardware,
+        level: Level::THIRD,
+        ..Setup::default()
+    });
     world.set_weather(Weather { latency: ms(1), jitter: ms(1), ..Weather::default() });
     (0..2).for_each(|shard| world.lie(replica(shard, 5), LiarKind::Silent));
     (2..16).map(ShardId).flat_map(ShardId::replicas).for_each(|idle| world.crash(idle));
     Calls::new(world)
 }
 
-fn desert(world: &mut World, member: MemberId) {
-    let read = |it| (format!("rec/r{}/junk/{it}", it % 2).into(), Version::Absent);
-    let junk = Draft { reads: (0..2 * KEYS).map(read).collect(), ..Draft::default() };
+/// It has so many `keys` in each of the two shards.
+fn desert(world: &mut World, member: MemberId, keys: [usize; 2]) {
+    let reads = (0..2).flat_map(|shard| {
+        (0..keys[shard]).map(move |it| (format!("rec/r{shard}/junk/{it}").into(), Version::Absent))
+    });
+    let junk = Draft { reads: reads.collect(), ..Draft::default() };
     let Submission { header, parts } = world.build(member, &junk);
     for (shard, part) in parts {
         let prepare = Request::Prepare { header: header.clone(), part };
@@ -41,7 +50,7 @@ fn desert(world: &mut World, member: MemberId) {
 }
 
 /// Offers 600 calls a second from 1 s to 4 s, and otherwise 150. Returns how many a second were saved in the surge.
-fn surge(hostile: u16) -> usize {
+fn surge(hostile: u16, junk: [usize; 2]) -> usize {
     let mut calls = busy_shards(hostile);
     let began = calls.world.now();
     for time in 0..7_000 {
@@ -52,7 +61,7 @@ fn surge(hostile: u16) -> usize {
             calls.start(member, (0..=KEYS).map(key));
         }
         for member in (HONEST..HONEST + hostile).filter(|_| time >= 1_000 && time % 30 == 0) {
-            desert(&mut calls.world, MemberId(member));
+            desert(&mut calls.world, MemberId(member), junk);
         }
         calls.tick();
     }
@@ -75,10 +84,17 @@ fn surge(hostile: u16) -> usize {
 
 #[test]
 fn a_shard_whose_members_are_over_their_quotas_does_not_collapse() {
-    assert!(surge(0) >= 270);
+    assert!(surge(0, [0; 2]) >= 270);
 }
 
 #[test]
 fn nor_does_it_while_hostile_members_keep_their_backlogs_full() {
-    assert!(surge(3) >= 170);
+    assert!(surge(3, [KEYS; 2]) >= 170);
+}
+
+#[test]
+fn nor_if_their_parts_are_large_in_one_shard_and_small_in_the_other() {
+    for junk in [[KEYS, 1], [1, KEYS]] {
+        assert!(surge(3, junk) >= 170);
+    }
 }

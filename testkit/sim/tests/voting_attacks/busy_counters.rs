@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_adversary::LiarKind;
-use ledgerline_commit::{Done, Doubt};
+use ledgerline_commit::{Done, Doubt, Idle};
 use ledgerline_protocol::{
     Check, Draft, Entry, Finding, Key, Pause, Reason, Refusal, Reply, Request, ShardId, Statement,
     Timestamp, Write,
@@ -228,11 +228,15 @@ fn hostile_readers_keep_adds_waiting_for_at_most_two_fifths_of_the_time() {
     let payments = Vec::from_iter((0..250).map(pay_once));
     world.run_for(ms(20));
     let has_waited = |ticket: &&Ticket| match world.done(**ticket) {
-        Some(Done::Committed { held_up, fast: true, .. }) => *held_up,
+        Some(Done::Committed { fast: true, .. }) => was_kept_waiting(&world, **ticket),
         other => panic!("a payment ended in {other:?}"),
     };
     assert_eq!(payments.iter().filter(has_waited).count(), 100);
     world.settle();
+}
+
+fn was_kept_waiting(world: &World, ticket: Ticket) -> bool {
+    world.idle(ticket).any(|(_, why)| why == Idle::WaitsForKey)
 }
 
 /// For how many ms of a cycle's 2,500 a new add has to wait, and the longest that one takes, if readers ask all
@@ -260,7 +264,7 @@ fn waits_beside_readers_that_keep_asking(apart: Duration) -> (usize, Duration) {
         longest = longest.max(oldest.map_or(Duration::ZERO, |(ts, _)| world.now().since(*ts)));
     }
     let has_waited = |(_, ticket): &&(Timestamp, Ticket)| match world.wait(*ticket) {
-        Done::Committed { held_up, .. } => held_up,
+        Done::Committed { fast, .. } => !fast || was_kept_waiting(&world, *ticket),
         other => panic!("a payment ended in {other:?}"),
     };
     let waited = payments.iter().filter(has_waited).count();

@@ -1,4 +1,4 @@
-//! Many clients' limits at one shard, which is modelled as a queue and a delay.
+//! Many clients' limits at one shard, which is modelled as a delay and a queue that it reports.
 
 use ledgerline_protocol::{Answer, Entry};
 use rand::rngs::StdRng;
@@ -7,6 +7,9 @@ use rand::{RngExt, SeedableRng};
 use super::*;
 
 const SECONDS: u64 = 60;
+
+/// The longest that an overload's queue may be on average, and still drain in a few seconds.
+const QUEUEING: Duration = Duration::from_millis(300);
 
 /// A longer queue could leave a commit's outcome unknown.
 const KEPT_FOR_OUTCOME: Duration = Duration::from_millis(1_500);
@@ -35,7 +38,7 @@ impl Crowd<'_> {
     fn run(&self) -> Results {
         let ms = Duration::from_millis;
         let mut limits = Vec::from_iter((0..self.clients).map(|_| Limit::<Demand>::new(1)));
-        let mut sent = BTreeMap::<_, (usize, Demand, Permit)>::new();
+        let mut sent = BTreeMap::<_, (usize, Demand, Permit, Duration)>::new();
         let (mut random, mut results) = (StdRng::seed_from_u64(0), Results::default());
         let (mut calls, mut free_at) = (0.., Timestamp::default());
         for time in 0..SECONDS * 1_000 {
@@ -53,19 +56,20 @@ impl Crowd<'_> {
                 };
                 limits[random.random_range(0..self.clients)].request(read.clone(), read, now);
             }
-            for (_, (client, demand, permit)) in sent.extract_if(..=(now, u64::MAX), |_, _| true) {
-                let limit = &mut limits[client];
+            for (_, answered) in sent.extract_if(..=(now, u64::MAX), |_, _| true) {
+                let (client, demand, permit, waited) = answered;
+                let done = &match demand.trip {
+                    Trip::Read => Done::Read(Ok(Answer::Entry(Entry::Absent))),
+                    _ => Done::Committed { proof: None, fast: true },
+                };
+                let (limit, reported) = (&mut limits[client], &|_| Some(waited));
+                limit.finish(permit, Some(Feedback { done, reported, lag: Duration::ZERO }), now);
                 if demand.trip == Trip::Read {
-                    let done = Done::Read(Ok(Answer::Entry(Entry::Absent)));
-                    limit.finish(permit, Some(&done), Duration::ZERO, now);
                     let decide_by = demand.send_by + KEPT_FOR_OUTCOME;
                     let commit =
                         Demand { stage: Stage::Begun, trip: Trip::Commit, decide_by, ..demand };
                     limit.request(commit.clone(), commit, now);
                 } else {
-                    let waits = [(ShardId(0), now.since(permit.sent_at))].into_iter().collect();
-                    let done = Done::Committed { proof: None, fast: true, held_up: false, waits };
-                    limit.finish(permit, Some(&done), Duration::ZERO, now);
                     results.saved += 1;
                 }
             }
@@ -78,7 +82,10 @@ impl Crowd<'_> {
                     let commits = u32::from(demand.trip == Trip::Commit);
                     free_at = free_at.max(now) + ms(1_000) * commits / (self.commits_per_s)(time);
                     let answered_at = free_at + ms((self.delay)(time, demand.trip));
-                    sent.insert((answered_at, demand.call), (client, demand, permit));
+                    sent.insert(
+                        (answered_at, demand.call),
+                        (client, demand, permit, free_at.since(now)),
+                    );
                 }
             }
             results.longest_queue = results.longest_queue.max(free_at.since(now));
@@ -123,14 +130,12 @@ fn clients_that_ask_for_no_more_than_before_shed_nothing_when_answers_become_slo
 }
 
 #[test]
-#[should_panic(expected = "bug 171:")]
 fn nor_if_they_become_slower_than_any_distance() {
     let shed = shed(1, [50; 2], |_, trip| if trip == Trip::Commit { 700 } else { 2 });
     assert_eq!(shed, 0, "bug 171: the delay is taken for a queue");
 }
 
 #[test]
-#[should_panic(expected = "bug 171:")]
 fn nor_if_the_delay_jumps_about() {
     let shed = shed(1, [10; 2], |time, _| 200 + noise(time, 200, 500));
     assert_eq!(shed, 0, "bug 171: the delay is taken for a queue");
@@ -158,7 +163,7 @@ fn at_half_capacity(clients: usize) -> Results {
 }
 
 #[test]
-fn clients_give_up_their_calm_rates_at_a_shard_that_has_lost_half_of_its_capacity() {
+fn clients_slow_down_at_a_shard_that_has_lost_half_of_its_capacity() {
     for results in [2, 24].map(at_half_capacity) {
         assert!(results.mean_queue < QUEUEING, "{results:?}");
         assert!(results.longest_queue < KEPT_FOR_OUTCOME, "{results:?}");
@@ -166,8 +171,7 @@ fn clients_give_up_their_calm_rates_at_a_shard_that_has_lost_half_of_its_capacit
 }
 
 #[test]
-#[should_panic(expected = "bug 171:")]
 fn and_until_they_do_its_queue_is_at_most_600_ms() {
     let longest = at_half_capacity(2).longest_queue;
-    assert!(longest <= Duration::from_millis(600), "bug 171: its fix lets that reach {longest:?}");
+    assert!(longest <= Duration::from_millis(600), "bug 171: it reaches {longest:?}");
 }

@@ -17,12 +17,15 @@ struct Bench {
     calls: u64,
     sent: VecDeque<(u64, Permit)>,
     shed: Vec<u64>,
+    /// What the replicas report, and how late the callers are.
+    reported: Option<Duration>,
+    lag: Duration,
 }
 
 impl Bench {
     fn new() -> Bench {
-        let (calls, sent, shed) = Default::default();
-        Bench { limit: Limit::new(2), now: Timestamp(1 << 40), calls, sent, shed }
+        let ((calls, sent, shed, lag), reported) = (Default::default(), Some(Duration::ZERO));
+        Bench { limit: Limit::new(2), now: Timestamp(1 << 40), calls, sent, shed, reported, lag }
     }
 
     /// Shard 0 has a limit of 1, which a request fills.
@@ -69,7 +72,9 @@ impl Bench {
     /// Ends the oldest request in flight, and returns its call.
     fn end(&mut self, done: Option<Done>) -> u64 {
         let (call, permit) = self.sent.pop_front().unwrap();
-        self.limit.finish(permit, done.as_ref(), Duration::ZERO, self.now);
+        let (reported, lag) = (&|_| self.reported, self.lag);
+        let feedback = done.as_ref().map(|done| Feedback { done, reported, lag });
+        self.limit.finish(permit, feedback, self.now);
         self.pass(0);
         call
     }
@@ -151,15 +156,73 @@ fn retries_and_new_calls_take_turns_at_a_limit_that_does_not_grow() {
     assert_eq!([(); 5].map(|()| bench.end(None))[1..], [new[0], retries[0], new[1], retries[1]]);
 }
 
+/// The window after one full round trip that takes so many milliseconds, and ends so.
+fn window_after(bench: &mut Bench, trip: Trip, took: u64, done: &Done) -> usize {
+    let fill = |bench: &mut Bench| {
+        while bench.limit.shards[0].gate.load(bench.now) < 1.0 {
+            bench.call_with(&[0], |it| it.trip = trip);
+        }
+        bench.sent.len()
+    };
+    let sent = fill(bench);
+    bench.pass(took);
+    (0..sent).for_each(|_| _ = bench.end(Some(done.clone())));
+    fill(bench)
+}
+
+const SAVED: Done = Done::Committed { proof: None, fast: true };
+
 #[test]
-fn late_answers_that_come_all_at_once_only_halve_the_limit() {
+fn a_round_trip_changes_the_window_by_the_reported_queue_or_by_the_callers_lag() {
+    for (queue, window) in [(0, 64), (30, 48), (60, 32), (75, 24), (90, 16), (60_000, 16)] {
+        let told = Bench { reported: Some(ms(queue)), ..Bench::new() };
+        for mut bench in [told, Bench { lag: ms(queue), ..Bench::new() }] {
+            assert_eq!(window_after(&mut bench, Trip::Commit, 1, &SAVED), window, "at {queue} ms");
+        }
+    }
+}
+
+#[test]
+fn an_abort_for_load_cuts_the_window_and_a_conflict_does_not() {
+    use Reason::{Abandoned, Closed, Overtaken, StaleRead, Throttled};
+    let windows = [Throttled, Closed, Abandoned, Overtaken, StaleRead].map(|reason| {
+        let done = Done::Aborted { reason: Some(reason), refusal: None };
+        window_after(&mut Bench::new(), Trip::Commit, 1, &done)
+    });
+    assert_eq!(windows, [16, 16, 16, 64, 64]);
+}
+
+#[test]
+fn round_trips_count_as_a_queue_only_if_they_stay_too_long() {
+    let shrinks = |reported, distance, took, done: &Done| {
+        let mut bench = Bench { reported, ..Bench::new() };
+        let [_, first, second] =
+            [distance, took, took].map(|took| window_after(&mut bench, Trip::Commit, took, done));
+        second < first
+    };
+    assert_eq!([750, 800].map(|took| shrinks(Some(ms(0)), 1, took, &SAVED)), [false, true]);
+    assert_eq!([450, 500].map(|took| shrinks(None, 300, took, &SAVED)), [false, true]);
+    assert!(!shrinks(None, 1, 900, &Done::Committed { proof: None, fast: false }));
+}
+
+#[test]
+fn quick_reads_do_not_hide_a_queue_of_commits() {
     let mut bench = Bench::new();
-    (0..FULL).for_each(|_| _ = bench.call(&[0]));
-    bench.answer();
-    bench.pass(900);
-    (1..FULL).for_each(|_| bench.answer());
-    (0..FULL).for_each(|_| _ = bench.call(&[0]));
-    assert_eq!(bench.sent.len(), FULL / 2 + 1);
+    let full = window_after(&mut bench, Trip::Commit, 900, &SAVED);
+    (0..full).for_each(|_| _ = bench.end(None));
+    let read = Done::Read(Ok(Answer::Entry(Entry::Absent)));
+    assert_eq!(window_after(&mut bench, Trip::Read, 1, &read), full / 2);
+}
+
+#[test]
+fn a_window_that_is_not_used_does_not_grow() {
+    let mut bench = Bench::new();
+    for _ in 0..1_000 {
+        bench.call(&[0]);
+        bench.answer();
+    }
+    (0..100).for_each(|_| _ = bench.call(&[0]));
+    assert_eq!(bench.sent.len(), FULL + 2);
 }
 
 #[test]
@@ -172,16 +235,6 @@ fn a_slow_answer_that_a_quick_one_has_overtaken_is_no_sign_of_a_queue() {
     (0..2).for_each(|_| bench.answer());
     (0..FULL).for_each(|_| _ = bench.call(&[0]));
     assert_eq!(bench.sent.len(), FULL);
-}
-
-#[test]
-fn a_few_calls_are_sent_past_the_limit_rather_than_shed_from_a_shard_that_is_quick_again() {
-    let mut bench = Bench::overloaded();
-    (0..100).for_each(|_| _ = bench.call(&[0]));
-    bench.pass(1_990);
-    (0..3).for_each(|_| bench.answer());
-    bench.pass(10);
-    assert_eq!((bench.sent.len(), bench.shed.len()), (FULL, 98 - FULL));
 }
 
 #[test]
@@ -198,15 +251,13 @@ fn once_a_call_is_shed_the_newest_go_first_and_all_that_are_left_are_served() {
 }
 
 #[test]
-fn a_shard_that_answers_nothing_for_a_second_is_sent_no_more_and_then_one_at_a_time() {
+fn a_shard_that_answers_nothing_for_a_second_is_sent_no_more() {
     let mut bench = Bench::new();
     for _ in 0..20 {
         bench.call(&[0]);
         bench.pass(100);
     }
     assert_eq!(bench.sent.len(), 10);
-    (0..10).for_each(|_| _ = bench.end(Some(Done::Read(Err(ReadError::Unavailable)))));
-    assert_eq!(bench.sent.len(), 1);
 }
 
 /// Four calls come each millisecond, and a round trip takes 100.
