@@ -57,8 +57,8 @@ pub use admit::{Stopwatch, most_undecided};
 pub use context::{DISK_FORMAT, PREVIOUS_DISK_FORMAT, Screen, Screened};
 pub use io::{
     Change, Done, Durable, Effects, Event, Events, Fetch, Job, Log, Mail, Plane, ROW_WORK_BYTES,
-    RowChange, Rows, Scanned, Snapshot, Space, Store, StoreError, Visit, founding_record,
-    is_hard_state,
+    RowChange, Rows, Scanned, Snapshot, SortedRows, Space, Store, StoreError, Visit,
+    founding_record, is_hard_state,
 };
 pub use lifecycle::{Awaited, Concern, Revival};
 pub use node::{Laps, Recovery, Replica};

@@ -47,6 +47,11 @@ pub trait Pace {
         }
     }
 
+    /// Whether a tick first waits for all the jobs of the last. Where time is not real, no job should take any.
+    fn awaits_jobs(&self) -> bool {
+        false
+    }
+
     fn tick_began(&mut self, _tick: Tick, _replica: &Replica<RocksStore>) {}
 
     /// Whether the replica is to stop after its tick.

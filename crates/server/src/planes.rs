@@ -70,6 +70,13 @@ impl Planes {
         }
     }
 
+    /// Returns once all jobs have ended.
+    pub fn wait(&self) {
+        [&self.sealer, &self.readers, &self.peer_pages, &self.archive]
+            .into_iter()
+            .for_each(Pool::wait);
+    }
+
     /// Hands over the results so far. If a job has panicked, so does the caller.
     pub fn deliver(&self, mut receive: impl FnMut(Done)) {
         let results = mem::take(&mut *self.ended.results.lock());

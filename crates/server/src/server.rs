@@ -377,6 +377,9 @@ impl Server {
         self.pace.tick_began(Tick { now, messages }, &life.replica);
         messages.drain(..).for_each(|(from, message)| life.replica.receive(from, message));
         life.replica.receive_screened(mem::take(screened));
+        if self.pace.awaits_jobs() {
+            life.planes.wait();
+        }
         life.planes.deliver(|done| life.replica.receive_done(done));
         let effects = life.replica.step(now).map_err(ServerError::Store)?;
         life.planes.start(life.replica.take_jobs());

@@ -11,13 +11,22 @@ struct State {
     jobs: VecDeque<Job>,
     threads: Vec<JoinHandle<()>>,
     idle: usize,
+    /// Whether anyone has ever waited for it to drain.
+    is_awaited: bool,
     is_closed: bool,
+}
+
+impl State {
+    fn is_drained(&self) -> bool {
+        self.jobs.is_empty() && self.idle == self.threads.len()
+    }
 }
 
 #[derive(Default)]
 struct Shared {
     state: Mutex<State>,
     changed: Condvar,
+    drained: Condvar,
 }
 
 impl Shared {
@@ -28,6 +37,9 @@ impl Shared {
     fn next_job(&self) -> Option<Job> {
         let mut state = self.lock();
         state.idle += 1;
+        if state.is_awaited && state.is_drained() {
+            self.drained.notify_all();
+        }
         let waited = self.changed.wait_while(state, |it| it.jobs.is_empty() && !it.is_closed);
         let mut state = waited.unwrap_or_else(PoisonError::into_inner);
         state.idle -= 1;
@@ -56,6 +68,13 @@ impl Pool {
     pub fn nicer_by(mut self, niceness: i32) -> Pool {
         self.niceness = niceness;
         self
+    }
+
+    /// Returns once it has done all of its jobs.
+    pub fn wait(&self) {
+        let mut state = self.shared.lock();
+        state.is_awaited = true;
+        drop(self.shared.drained.wait_while(state, |it| !it.is_drained()));
     }
 
     /// If no thread can be had at all, the caller does the jobs itself.

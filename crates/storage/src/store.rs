@@ -72,6 +72,10 @@ const SPACE_LIFE: Duration = Duration::from_millis(100);
 const COLD_READERS: (usize, usize) = (32, 4);
 const WARM_READERS: (usize, usize) = (3, 64);
 
+/// A job that fetches rows from a disk mostly waits, so it starts other threads to wait beside it.
+const KEYS_FOR_A_HELPER: usize = 8;
+const MOST_HELPERS: usize = 31;
+
 /// RocksDB, what has yet to go into it, and the first thing that went wrong with it.
 struct Database {
     rocks: DB,
@@ -226,6 +230,21 @@ impl Snapshot for View {
     /// A background read goes through much that no one will ask for again.
     fn scan(&self, from: &[u8], before: &[u8], visit: &mut Visit<'_>) {
         self.scan_with(false, from..before, visit);
+    }
+
+    /// The caller takes keys too, so it needs no helper to start.
+    fn fetch(&self, keys: Vec<Vec<u8>>, room_bytes: usize) -> Vec<(usize, Option<Vec<u8>>)> {
+        let warmth = &self.frozen.borrow_owner().warmth;
+        let helpers = if warmth.is_cold() { keys.len() / KEYS_FOR_A_HELPER } else { 0 };
+        let fetching = Fetching::new(keys, room_bytes, |_| false);
+        let read = || fetching.read_with(|key| warmth.observe(|| self.get(key)));
+        thread::scope(|scope| {
+            for _ in 0..helpers.min(MOST_HELPERS) {
+                let _ = thread::Builder::new().name("store-rows".into()).spawn_scoped(scope, read);
+            }
+            read();
+        });
+        fetching.finish()
     }
 }
 

@@ -213,6 +213,10 @@ impl Pace for Player {
         });
     }
 
+    fn awaits_jobs(&self) -> bool {
+        true
+    }
+
     fn tick_began(&mut self, Tick { now, .. }: Tick, replica: &Replica<RocksStore>) {
         self.has_served |= replica.phase() == Phase::Serving;
         let Some(Cue { live, census, .. }) = self.shared.state.lock().cue.take() else { return };

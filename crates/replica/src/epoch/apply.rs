@@ -1,25 +1,24 @@
-//! Moving a sealed epoch from memory into the store, a slice at a time so that voting goes on.
+//! Moving a sealed epoch from memory into the store.
 //!
-//! A tick does this at a pace, through `apply_for`. Replay has no one to keep waiting, and repeats
-//! `apply_next` until nothing is left.
+//! The sealer makes [the batches](super::batches). What is left is to queue each in the store, and to forget its
+//! commits in the same step, so that they can always be read. That still looks at every key, so a tick does it at a
+//! pace, through `apply_for`. Replay has no one to keep waiting, and repeats `apply_next` until nothing is left.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_protocol::{Epoch, Part, Seal, Stamp, Version, Write};
+use ledgerline_protocol::{Epoch, Seal, Stamp};
 
 use super::Epochs;
-use super::slices::{self, CutSlice, PlacedWrite, SLICE_TRANSACTIONS, WARMED_AT_ONCE};
+use super::batches::{STRIDE_SLICES, SliceBatch, Stride};
+use super::slices::{self, CutSlice, SLICE_TRANSACTIONS, Sliced};
 use crate::context::Context;
-use crate::io::{Change, Event, Rows};
+use crate::io::{Event, Plane, Ticket};
 use crate::safety::seal_rules::RUN_EPOCHS;
 use crate::safety::sign_gate::TOLERATED_LAG_EPOCHS;
 use crate::state::LastWrite;
-use crate::state::schema::{self, Stored};
-use crate::table::Table;
-
-/// Nearly always more than a write grows by on its way into a row and the history.
-const ROW_GROWTH_BYTES: usize = 192;
+use crate::table::{Commit, Table};
 
 /// A tick applies one more slice for every so many messages that it took in. A transaction brings at
 /// least two, so however long ticks get, the store is filled faster than transactions arrive.
@@ -39,14 +38,43 @@ const SPREAD_WHEN_BEHIND: f64 = 0.1;
 
 /// Large parts are few messages and many slices. So once the next epoch has closed, and its seal is
 /// waiting for this one to be applied, a tick applies at least this many.
-const SLICES_WHEN_LATE: usize = 64;
+const SLICES_WHEN_LATE: usize = STRIDE_SLICES;
 
 pub(super) struct Applying {
     seal: Seal,
-    next_row: u32,
-    rest: std::vec::IntoIter<CutSlice>,
+    sliced: Arc<Sliced>,
+    /// How many of its slices the store has.
+    stored: usize,
+    next: Next,
     /// What may be left on disk of the next epoch's commits, which its report will need all at once.
     spilled: Range<Stamp>,
+}
+
+/// The batches of the next few slices.
+enum Next {
+    Begun(Ticket<Vec<SliceBatch>>),
+    Ready(std::vec::IntoIter<SliceBatch>),
+}
+
+impl Applying {
+    fn is_complete(&self) -> bool {
+        self.stored == self.sliced.slices.len()
+    }
+
+    /// Has the sealer go on, once the store has all that it has made.
+    fn begin_stride(&mut self, cx: &mut Context) {
+        if matches!(&self.next, Next::Ready(rest) if rest.len() == 0) && !self.is_complete() {
+            let stride = Stride::new(cx, self.sliced.clone(), self.stored);
+            self.next = Next::Begun(cx.jobs.start(Plane::Sealer, || stride.run()));
+        }
+    }
+
+    fn take_batch(&mut self) -> Option<SliceBatch> {
+        if let Next::Begun(ticket) = &mut self.next {
+            self.next = Next::Ready(ticket.take()?.into_iter());
+        }
+        if let Next::Ready(rest) = &mut self.next { rest.next() } else { None }
+    }
 }
 
 fn is_late(cx: &Context) -> bool {
@@ -80,56 +108,24 @@ pub(crate) fn check_chain(cx: &mut Context, seal: &Seal) -> bool {
     false
 }
 
-fn apply_slice(cx: &mut Context, table: &mut Table, slice: &CutSlice, place: &[u8]) {
-    let mut transactions = Vec::with_capacity(slice.stamps.len());
-    for stamps in slice.stamps.chunks(WARMED_AT_ONCE) {
-        table.warm_commits(cx, stamps);
-        transactions.extend(stamps.iter().map(|stamp| table.evict(cx, *stamp)));
+fn apply_slice(
+    cx: &mut Context,
+    table: &mut Table,
+    (slice, commits): (&CutSlice, &[Commit]),
+    batch: SliceBatch,
+) {
+    if !batch.is_sound {
+        cx.ledger.condemn("a row does not decode");
     }
-    let parts = transactions.iter().map(|it| it.committed_part().expect("it has committed"));
-    let parts = Vec::from_iter(parts);
-    let writes = &slice.writes;
-    let bytes = parts.iter().map(|part| part.bytes()).sum::<usize>();
-    let mut rows = Rows::with_capacity(writes.len() + 2, bytes + writes.len() * ROW_GROWTH_BYTES);
-    for writes in slices::by_key(writes) {
-        let stored = stored_after(cx, &slice.stamps, &parts, writes);
-        schema::push_data(&mut rows, &writes[0].item(&parts).key, stored.as_ref());
-    }
+    batch.counters.iter().for_each(|(key, row)| cx.ledger.check_counter(key, *row));
+    table.drop_commits(cx, &slice.stamps);
     let epoch = cx.ledger.applied_or_applying();
-    cx.ledger.note_written(slices::by_key(writes).map(|writes| {
+    cx.ledger.note_written(slices::by_key(&slice.writes).map(|writes| {
         let last = writes[writes.len() - 1];
-        (
-            &last.item(&parts).key,
-            LastWrite::of(epoch, &slice.stamps, last.by.into(), last.write(&parts)),
-        )
+        let write = LastWrite::of(epoch, &slice.stamps, last.by.into(), last.write(commits));
+        (&last.item(commits).key, write)
     }));
-    rows.push((place, Some(&slice.history_row)));
-    let firsts = slices::by_key(writes).map(|writes| writes[0]);
-    let keys = firsts.filter(|first| !creates(&parts, *first)).map(|first| &first.item(&parts).key);
-    let replaced = cx.ledger.keep_replaced(keys.filter(|key| !cx.charter.is_index_row(key)));
-    cx.ledger.write([rows, replaced].map(Change::Rows).into());
-}
-
-/// Most writes do, and have no row to replace. But a copy of a change to the charter may have come first.
-fn creates(parts: &[&Part], write: PlacedWrite) -> bool {
-    write.item(parts).read == Some(Version::Absent)
-        && parts[usize::from(write.by)].charter_record().is_none()
-}
-
-/// What one key holds after its writes. Only an add depends on what it held before.
-fn stored_after(
-    cx: &Context,
-    stamps: &[Stamp],
-    parts: &[&Part],
-    writes: &[PlacedWrite],
-) -> Option<Stored> {
-    let (key, first) = (&writes[0].item(parts).key, writes[0].write(parts));
-    let mut stored =
-        if matches!(first, Write::Add(_)) { cx.ledger.counter_to_add_to(key) } else { None };
-    for placed in writes {
-        stored = Stored::after(stored, stamps[usize::from(placed.by)], placed.write(parts));
-    }
-    stored
+    cx.ledger.write_slice(batch.rows, batch.kept);
 }
 
 impl Epochs {
@@ -163,76 +159,92 @@ impl Epochs {
         steps > 0
     }
 
-    /// Applies one slice, or ends an epoch that has none left.
+    /// Begins an epoch, applies one slice, or ends an epoch that has none left. Says whether it could do any of those.
     fn take_applying_step(&mut self, cx: &mut Context, table: &mut Table) -> bool {
-        if self.applying.is_none() {
-            self.begin_applying(cx, table);
-        }
-        let Some(mut applying) = self.applying.take() else { return false };
-        if let Some(slice) = applying.rest.next() {
-            if applying.next_row > 1 {
-                cx.events.note(Event::FurtherSlice);
-            }
-            apply_slice(
-                cx,
-                table,
-                &slice,
-                &schema::history(applying.seal.report.epoch, applying.next_row),
-            );
-            applying.next_row += 1;
-            if slice.has_many_rows {
-                let share = slice.stamps.len() as f64 / f64::from(applying.seal.report.count);
-                self.next_slice_at = self.next_slice_at + spread(cx).mul_f64(share);
-            }
-            table.restore_some_commits(cx, &mut applying.spilled);
-            self.applying = Some(applying);
-        } else {
+        let has_begun = self.applying.is_none() && self.begin_applying(cx, table);
+        if let Some(Applying { seal, sliced, .. }) = self.applying.take_if(|it| it.is_complete()) {
             cx.events.note(Event::EpochApplied);
-            self.reach(cx, table, applying.seal);
+            if !sliced.slices.is_empty() {
+                cx.jobs.free(sliced);
+            }
+            self.reach(cx, table, seal);
             // Peers answer each beacon with the next seal, and a gap may be dozens long.
             if self.is_in_a_gap(cx, cx.ledger.applied() + 1) {
                 self.send_beacons(cx);
             }
+        } else if !self.apply_next_slice(cx, table) {
+            return has_begun;
         }
         cx.wake_by(cx.now);
         true
     }
 
-    /// Begins on the next epoch if it is sealed, and we hold all that committed in it.
-    fn begin_applying(&mut self, cx: &mut Context, table: &mut Table) {
+    /// If its batch is not ready, the sealer's result will cause a tick.
+    fn apply_next_slice(&mut self, cx: &mut Context, table: &mut Table) -> bool {
+        let Some(applying) = &mut self.applying else { return false };
+        let Some(batch) = applying.take_batch() else { return false };
+        if applying.stored > 0 {
+            cx.events.note(Event::FurtherSlice);
+        }
+        let slice = &applying.sliced.slices[applying.stored];
+        apply_slice(cx, table, (slice, applying.sliced.commits_of(slice)), batch);
+        if slice.has_many_rows {
+            let share = slice.stamps.len() as f64 / f64::from(applying.seal.report.count);
+            self.next_slice_at = self.next_slice_at + spread(cx).mul_f64(share);
+        }
+        applying.stored += 1;
+        applying.begin_stride(cx);
+        table.restore_some_commits(cx, &mut applying.spilled);
+        true
+    }
+
+    /// Begins on the next epoch if it is sealed, and we hold all that committed in it. Says whether it has.
+    fn begin_applying(&mut self, cx: &mut Context, table: &mut Table) -> bool {
         let epoch = cx.ledger.applied() + 1;
-        if !cx.ledger.room.takes_epoch(epoch) {
-            return;
-        }
-        let store = cx.ledger.metadata();
-        let copy_is_ahead =
-            store.copying.is_some() || store.frontier > epoch || store.base >= epoch;
-        if copy_is_ahead || !self.seals.get(&epoch).is_some_and(|seal| check_chain(cx, seal)) {
-            return;
-        }
-        let ids = table.committed_ids(cx);
-        let mut unsettled = table.unsettled().range(cx.stamps(epoch, epoch));
-        let lacks_a_part =
-            unsettled.any(|stamp| table.get(*stamp).is_some_and(|it| it.lacks_committed_part()));
-        let seal = &self.seals[&epoch];
-        if lacks_a_part || !ids.matches(&seal.report) {
-            return;
-        }
-        let seal = seal.clone();
-        if self.own_report(cx, table).history != seal.report.history {
-            return;
-        }
+        let Some(sliced) = self.slices_of_seal(cx, table, epoch) else { return false };
         if !cx.poll_seeds_before(epoch) {
-            return;
+            return false;
         }
-        self.archive.remember(seal.clone(), ids);
+        let seal = self.seals[&epoch].clone();
+        self.cutter.clear();
+        self.archive.remember(seal.clone(), sliced.ids.clone());
         cx.ledger.begin_applying(&seal);
-        let rest = self.sliced.take().expect("our report stands for them").slices.into_iter();
-        let spilled = cx.stamps(epoch + 1, epoch + 1);
-        self.applying = Some(Applying { seal, next_row: 1, rest, spilled });
+        let (next, spilled) = (Next::Ready(Default::default()), cx.stamps(epoch + 1, epoch + 1));
+        self.applying.insert(Applying { seal, sliced, stored: 0, next, spilled }).begin_stride(cx);
         // The time that a late seal took to gather counts, or long ticks would never gain on the clock.
         let earliest = if is_late(cx) { cx.now - spread(cx) } else { cx.now };
         self.next_slice_at = self.next_slice_at.clamp(earliest, cx.now);
+        true
+    }
+
+    /// Our own slices of the next `epoch`, if they are what its seal says, and the store can take them.
+    fn slices_of_seal(
+        &mut self,
+        cx: &mut Context,
+        table: &mut Table,
+        epoch: Epoch,
+    ) -> Option<Arc<Sliced>> {
+        self.awaits_slices = false;
+        let store = cx.ledger.metadata();
+        let copy_is_ahead =
+            store.copying.is_some() || store.frontier > epoch || store.base >= epoch;
+        if copy_is_ahead || !cx.ledger.room.takes_epoch(epoch) {
+            return None;
+        }
+        let report = self.seals.get(&epoch).filter(|seal| check_chain(cx, seal))?.report;
+        let sliced = self.cutter.slices(cx, table);
+        self.awaits_slices = sliced.is_none() && self.cutter.count() == report.count as usize;
+        sliced.filter(|it| it.ids.matches(&report) && it.history == report.history)
+    }
+
+    /// Has the sealer cut the next epoch while this one is applied, so that held-up seals follow one another closely.
+    pub(super) fn cut_ahead(&mut self, cx: &mut Context, table: &mut Table) {
+        let epoch = cx.ledger.applied_or_applying() + 1;
+        let is_in_memory = self.applying.as_ref().is_some_and(|it| it.spilled.is_empty());
+        let is_settled = || table.unsettled().range(cx.stamps(epoch, epoch)).next().is_none();
+        if is_in_memory && epoch <= cx.closed() && is_settled() {
+            self.cutter.slices(cx, table);
+        }
     }
 
     /// The store now holds exactly the state at `seal`, whether we applied it or copied it from peers.

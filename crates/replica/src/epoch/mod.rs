@@ -2,7 +2,9 @@
 
 mod apply;
 mod archive;
+mod batches;
 mod beacon;
+mod cutting;
 mod elders;
 mod headers;
 mod pruning;
@@ -26,9 +28,10 @@ pub(crate) struct Epochs {
     reports: seal::Reports,
     /// Whether our last beacon said that we have started, and that we abstain.
     announced: [bool; 2],
-    early: slices::Early,
-    sliced: Option<slices::Sliced>,
+    cutter: cutting::Cutter,
     applying: Option<apply::Applying>,
+    /// Whether the next epoch is sealed, and the sealer is cutting as many commits as the seal has.
+    awaits_slices: bool,
     next_slice_at: Timestamp,
     archive: archive::Archive,
     pruning: pruning::Pruning,
@@ -45,12 +48,13 @@ impl Epochs {
         self.seals.contains_key(&epoch)
     }
 
+    /// Or is only waiting for the sealer to begin.
     pub fn is_applying(&self) -> bool {
-        self.applying.is_some()
+        self.applying.is_some() || self.awaits_slices
     }
 
     /// Forgets all that a damaged log said.
     pub fn forget_seals(&mut self) {
-        (self.seals, self.reports, self.sliced) = Default::default();
+        (self.seals, self.reports, self.cutter) = Default::default();
     }
 }

@@ -81,6 +81,11 @@ fn next_report(cx: &Context, ids: &SealedIds) -> Report {
     }
 }
 
+/// What we would report on the epoch after the applied one.
+fn own_report(cx: &Context, sliced: &Sliced) -> Report {
+    Report { history: sliced.history, ..next_report(cx, &sliced.ids) }
+}
+
 /// Whether `seal` shows that `epoch` follows the applied one, and that nothing has committed from then on.
 fn is_empty_from(cx: &Context, epoch: Epoch, seal: &Seal) -> bool {
     let if_empty = Report { epoch, ..next_report(cx, &SealedIds::new([])) };
@@ -153,9 +158,10 @@ impl Epochs {
         let is_ours = epoch >= cx.charter.first_epoch(cx.me.shard);
         // The seed comes first, since the epoch may hold a transaction that waits for the child.
         if !(is_ours && cx.poll_seeds_before(epoch) && self.may_report(cx, table, epoch)) {
-            return self.early.cut_one(cx, table);
+            return self.cut_ahead(cx, table);
         }
-        let report = self.own_report(cx, table);
+        let Some(sliced) = self.cutter.slices(cx, table) else { return };
+        let report = own_report(cx, &sliced);
         let repeat_at = cx.now + REPORT_PATIENCE;
         match &mut self.reports.round {
             Some(round) if round.report == report && cx.now < round.repeat_at => {
@@ -188,14 +194,6 @@ impl Epochs {
             cx.effects.tell_signed(cx.me.shard.replicas(), statement, Peer::Report);
         }
         cx.wake_by(repeat_at);
-    }
-
-    /// What we would report on the epoch after the applied one. We must have every commit's part.
-    pub(super) fn own_report(&mut self, cx: &mut Context, table: &mut Table) -> Report {
-        let ids = table.committed_ids(cx);
-        let on_ids = next_report(cx, &ids);
-        self.sliced.take_if(|old| Report { history: on_ids.history, ..old.report } != on_ids);
-        self.sliced.get_or_insert_with(|| Sliced::new(cx, table, on_ids, &mut self.early)).report
     }
 
     /// An empty epoch changes no state, so the empty ones after it need not wait for its seal.

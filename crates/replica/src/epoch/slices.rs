@@ -1,24 +1,21 @@
-//! An epoch's commits, cut into the slices of its history.
+//! An epoch's commits, cut into the slices of its history. This is the sealer's work, and needs only the commits.
 //!
 //! Each slice ends with the digest of the next, and the report has that of the first. So a seal vouches
 //! for every row of its history, and through those for what the epoch wrote.
 
-use ledgerline_protocol::{
-    Digest, Epoch, Hasher, Header, Item, Level, Part, Report, Stamp, Write, encode,
-};
+use std::ops::Range;
+use std::sync::Arc;
 
-use crate::context::Context;
+use ledgerline_protocol::{Digest, Hasher, Item, Level, SealedIds, Stamp, Write, encode};
+
 use crate::state::schema::{self, Slice, Written};
-use crate::table::{Entry, Table, warm_headers, warm_parts};
+use crate::table::{Commit, Commits};
 
 /// A slice ends once it has reached any of these. They shape the history, which every replica must
 /// write alike.
 pub(super) const SLICE_TRANSACTIONS: usize = 256;
 const SLICE_WRITES: usize = 1_024;
 const SLICE_BYTES: usize = 2 << 20;
-
-/// So many transactions fit in a processor's cache, with room to spare.
-pub(super) const WARMED_AT_ONCE: usize = 64;
 
 /// Names a write by its transaction's place in the slice, and its item's place in that one's part.
 #[derive(Clone, Copy)]
@@ -30,126 +27,92 @@ pub(super) struct PlacedWrite {
 }
 
 impl PlacedWrite {
-    pub fn item<'a>(self, parts: &[&'a Part]) -> &'a Item {
-        &parts[usize::from(self.by)].items[usize::from(self.item)]
+    pub fn item(self, commits: &[Commit]) -> &Item {
+        &commits[usize::from(self.by)].part.items[usize::from(self.item)]
     }
 
-    pub fn write<'a>(self, parts: &[&'a Part]) -> &'a Write {
-        self.item(parts).write.as_ref().expect("it names a write")
+    pub fn write(self, commits: &[Commit]) -> &Write {
+        self.item(commits).write.as_ref().expect("it names a write")
     }
 }
 
 pub(super) struct CutSlice {
+    /// Its place among the epoch's commits.
+    commits: Range<usize>,
     pub stamps: Vec<Stamp>,
     /// In the order of their keys, and each key's in serial order.
     pub writes: Vec<PlacedWrite>,
+    /// Of its parts.
+    pub bytes: usize,
     /// Rows take far longer to apply than the bytes of documents.
     pub has_many_rows: bool,
     pub history_row: Vec<u8>,
 }
 
-/// Our report on the epoch after the applied one, and the slices that it stands for.
+/// An epoch's slices, and what a report says of them.
 pub(super) struct Sliced {
-    pub report: Report,
+    commits: Arc<Commits>,
+    pub ids: Arc<SealedIds>,
     pub slices: Vec<CutSlice>,
+    /// The digest of the first.
+    pub history: Digest,
 }
 
 impl Sliced {
-    /// Completes a report on ids. We must have the part of each.
-    pub fn new(cx: &Context, table: &Table, mut report: Report, early: &mut Early) -> Sliced {
-        let entries = table.range(cx.stamps(report.epoch, report.epoch));
-        let commits = Vec::from_iter(entries.filter(|it| it.committed_part().is_some()));
-        let (mut rest, mut slices) = (&commits[..], Vec::new());
-        let level = level_of(cx, report.epoch);
-        let early =
-            (early.of == Some((report.epoch, level))).then(|| std::mem::take(&mut early.slices));
-        let mut early = early.into_iter().flatten();
-        while !rest.is_empty() {
-            // Stamps stand for all that is in their parts, and say where a full slice ends.
-            let is_next = |it: &CutSlice| {
-                rest.iter().map(|it| &it.stamp).take(it.stamps.len()).eq(&it.stamps)
-            };
-            let slice = early.next().filter(is_next).unwrap_or_else(|| cut(rest, level).0);
-            rest = &rest[slice.stamps.len()..];
+    pub fn new(commits: Arc<Commits>, level: Level) -> Sliced {
+        let (mut slices, mut done) = (Vec::new(), 0);
+        while done < commits.len() {
+            let slice = cut(&commits, done, level);
+            done = slice.commits.end;
             slices.push(slice);
         }
-        for slice in slices.iter_mut().rev() {
-            report.history = schema::chain_slice(&mut slice.history_row, report.history);
-        }
-        Sliced { report, slices }
+        let chain = |next, slice: &mut CutSlice| schema::chain_slice(&mut slice.history_row, next);
+        let history = slices.iter_mut().rev().fold(Digest::default(), chain);
+        let ids = SealedIds::new(commits.iter().map(|it| it.header.id())).into();
+        Sliced { commits, ids, slices, history }
+    }
+
+    pub fn commits_of(&self, slice: &CutSlice) -> &[Commit] {
+        &self.commits[slice.commits.clone()]
     }
 }
 
-/// Full slices that were cut before their epoch closed, one in each tick, since to cut all would make a tick long.
-/// A commit that comes later voids its own and those after it.
-#[derive(Default)]
-pub(super) struct Early {
-    of: Option<(Epoch, Level)>,
-    slices: Vec<CutSlice>,
-    /// Where the next begins, unless the last has been cut.
-    next: Option<Stamp>,
-}
-
-impl Early {
-    pub fn cut_one(&mut self, cx: &Context, table: &Table) {
-        let epoch = cx.ledger.applied_or_applying() + 1;
-        let (stamps, level) = (cx.stamps(epoch, epoch), level_of(cx, epoch));
-        if self.of != Some((epoch, level)) {
-            *self =
-                Early { of: Some((epoch, level)), slices: Vec::new(), next: Some(stamps.start) };
-        }
-        let has_settled = cx.clock >= stamps.end.ts + cx.charter.timing().close_after() / 2;
-        let Some(next) = self.next.take_if(|_| has_settled && epoch > cx.closed()) else { return };
-        let commits = table.range(next..stamps.end).filter(|it| it.committed_part().is_some());
-        if let (slice, true) = cut(&Vec::from_iter(commits.take(SLICE_TRANSACTIONS)), level) {
-            self.next = slice.stamps.last().map(|last| last.next());
-            self.slices.push(slice);
-        }
-    }
-}
-
-fn level_of(cx: &Context, epoch: Epoch) -> Level {
-    cx.charter.level_at(cx.charter.end_of(epoch - 1))
-}
-
-/// The slice that some commits begin with, and whether it is full.
-fn cut(commits: &[&Entry], level: Level) -> (CutSlice, bool) {
+/// The slice that begins with the commit at `first`.
+fn cut(all: &[Commit], first: usize, level: Level) -> CutSlice {
     let most = if level >= Level::TRIAL { 2 } else { SLICE_TRANSACTIONS };
-    let warmed = commits.chunks(WARMED_AT_ONCE).inspect(|entries| {
-        warm_headers(entries);
-        warm_parts(entries);
-    });
-    let (mut slice, mut writes, mut bytes) = (Vec::new(), 0, 0);
-    for entry in warmed.flatten() {
-        let part = entry.committed_part().expect("it has committed");
-        slice.push((entry.header(), part));
-        writes += part.writes().count();
-        bytes += part.bytes();
-        let has_many_rows = slice.len() >= most || writes >= SLICE_WRITES;
-        if has_many_rows || bytes >= SLICE_BYTES {
-            return (describe(&slice, has_many_rows), true);
-        }
+    let (mut end, mut writes, mut bytes, mut has_many_rows) = (first, 0, 0, false);
+    while end < all.len() && !has_many_rows && bytes < SLICE_BYTES {
+        writes += all[end].part.writes().count();
+        bytes += all[end].part.bytes();
+        end += 1;
+        has_many_rows = end - first >= most || writes >= SLICE_WRITES;
     }
-    (describe(&slice, false), false)
+    let commits = &all[first..end];
+    let (stamps, writes) =
+        (commits.iter().map(|it| it.header.stamp()).collect(), sorted_writes(commits));
+    let history_row = describe(commits, &writes);
+    CutSlice { commits: first..end, stamps, writes, bytes, has_many_rows, history_row }
 }
 
-fn describe(commits: &[(&Header, &Part)], has_many_rows: bool) -> CutSlice {
-    let (headers, parts): (Vec<&Header>, Vec<&Part>) = commits.iter().copied().unzip();
-    let writes = sorted_writes(&parts);
-    let (keys, written): (Vec<&str>, Vec<Written>) = by_key(&writes)
-        .map(|writes| (writes[0].item(&parts).key.as_str(), net_effect(&parts, writes)))
+fn describe(commits: &[Commit], writes: &[PlacedWrite]) -> Vec<u8> {
+    let headers = Vec::from_iter(commits.iter().map(|it| &it.header));
+    let (keys, written): (Vec<&str>, Vec<Written>) = by_key(writes)
+        .map(|writes| (writes[0].item(commits).key.as_str(), net_effect(commits, writes)))
         .unzip();
     let salt =
-        parts.iter().fold(&mut Hasher::new("salts"), |all, part| all.with(&part.salt)).finish();
-    let slice =
-        Slice { keys: &keys, headers: &headers, written: &written, salt, next: Digest::default() };
-    let stamps = headers.iter().map(|header| header.stamp()).collect();
-    CutSlice { stamps, writes, has_many_rows, history_row: encode(&slice) }
+        commits.iter().fold(&mut Hasher::new("salts"), |all, it| all.with(&it.part.salt)).finish();
+    encode(&Slice {
+        keys: &keys,
+        headers: &headers,
+        written: &written,
+        salt,
+        next: Digest::default(),
+    })
 }
 
-fn sorted_writes(parts: &[&Part]) -> Vec<PlacedWrite> {
+fn sorted_writes(commits: &[Commit]) -> Vec<PlacedWrite> {
     let mut writes = Vec::with_capacity(2 * SLICE_WRITES);
-    for (by, part) in (0..).zip(parts) {
+    for (by, Commit { part, .. }) in (0..).zip(commits) {
         let written = part.items.iter().zip(0..).filter(|(item, _)| item.write.is_some());
         writes.extend(written.map(|(Item { key, .. }, item)| (key.as_str(), by, item)));
     }
@@ -160,18 +123,18 @@ fn sorted_writes(parts: &[&Part]) -> Vec<PlacedWrite> {
     writes.iter().map(place).collect()
 }
 
-pub(super) fn by_key(writes: &[PlacedWrite]) -> impl Iterator<Item = &[PlacedWrite]> {
+pub(super) fn by_key(writes: &[PlacedWrite]) -> impl Iterator<Item = &[PlacedWrite]> + Clone {
     writes.chunk_by(|_, next| next.is_further)
 }
 
 /// Of one key's writes. It owes nothing to the store, so an altered row changes no report.
-fn net_effect(parts: &[&Part], writes: &[PlacedWrite]) -> Written {
-    let add = |placed: &PlacedWrite| match placed.write(parts) {
+fn net_effect(commits: &[Commit], writes: &[PlacedWrite]) -> Written {
+    let add = |placed: &PlacedWrite| match placed.write(commits) {
         Write::Add(amount) => Some((placed.by, *amount)),
         _ => None,
     };
     let last = writes[writes.len() - 1];
-    match last.write(parts) {
+    match last.write(commits) {
         Write::Put(value) => {
             Written::Put { by: last.by, digest: (!value.is_empty()).then(|| value.digest()) }
         }

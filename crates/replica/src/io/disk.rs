@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use ledgerline_protocol::{Epoch, ShardId};
 
-use super::{RowChange, Rows};
+use super::{RowChange, Rows, SortedRows};
 
 /// The vote log: an append-only sequence of records.
 ///
@@ -103,6 +103,16 @@ pub trait Snapshot: Send + Sync {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>>;
 
     fn scan(&self, from: &[u8], before: &[u8], visit: &mut Visit<'_>);
+
+    /// Reads the keys, and gives each row with its key's place. Their waits for the disk may overlap. No more are
+    /// begun once they fill the room.
+    fn fetch(&self, keys: Vec<Vec<u8>>, mut room_bytes: usize) -> Vec<(usize, Option<Vec<u8>>)> {
+        Vec::from_iter(keys.iter().enumerate().map_while(|(place, key)| {
+            let row = (room_bytes > 0).then(|| self.get(key))?;
+            room_bytes = room_bytes.saturating_sub(row.as_ref().map_or(0, Vec::len));
+            Some((place, row))
+        }))
+    }
 }
 
 /// What a [`Store`] takes of its disk, and what is left.
@@ -143,10 +153,20 @@ pub type Visit<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Change {
-    Put { key: Vec<u8>, value: Vec<u8> },
-    Delete { key: Vec<u8> },
-    DeleteRange { from: Vec<u8>, before: Vec<u8> },
+    Put {
+        key: Vec<u8>,
+        value: Vec<u8>,
+    },
+    Delete {
+        key: Vec<u8>,
+    },
+    DeleteRange {
+        from: Vec<u8>,
+        before: Vec<u8>,
+    },
     Rows(Rows),
+    /// A store takes these most cheaply as a batch of their own.
+    Sorted(SortedRows),
 }
 
 impl Change {
@@ -157,6 +177,7 @@ impl Change {
             Change::Delete { key } => (Some((&key[..], None)), None),
             Change::DeleteRange { .. } => (None, None),
             Change::Rows(rows) => (None, Some(rows)),
+            Change::Sorted(sorted) => (None, Some(sorted.rows())),
         };
         one.into_iter().chain(many.into_iter().flat_map(Rows::iter))
     }

@@ -96,6 +96,18 @@ impl Jobs {
         ticket
     }
 
+    /// Has the sealer drop what is made of many allocations.
+    pub fn free(&mut self, garbage: impl Send + 'static) {
+        self.0.push(Job::unawaited(Plane::Sealer, move || drop(garbage)));
+    }
+
+    /// Does them all here, where no one is kept waiting, and says whether there were any.
+    pub fn run_now(&mut self) -> bool {
+        let were_any = !self.0.is_empty();
+        self.0.drain(..).filter_map(Job::run).for_each(Done::deliver);
+        were_any
+    }
+
     pub fn take(&mut self) -> Vec<Job> {
         std::mem::take(&mut self.0)
     }

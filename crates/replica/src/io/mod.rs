@@ -19,7 +19,7 @@ pub use jobs::{Done, Job, Plane};
 pub(crate) use jobs::{Jobs, Ticket};
 pub(crate) use own_batches::OwnBatches;
 pub(crate) use peers::{BySeat, Peers};
-pub use rows::{RowChange, Rows};
+pub use rows::{RowChange, Rows, SortedRows};
 pub(crate) use timers::{Timer, Timers};
 pub(crate) use wal_record::{Citation, Cited, Name, WalRecord};
 pub use wal_record::{founding_record, is_hard_state};

@@ -1,11 +1,15 @@
 //! Many rows in one buffer.
 
+use std::hash::BuildHasher;
+use std::sync::LazyLock;
+
 use borsh::BorshSerialize;
+use foldhash::quality::RandomState;
 
 /// A row's key, and its value or `None` to delete it.
 pub type RowChange<'a> = (&'a [u8], Option<&'a [u8]>);
 
-/// Puts and deletes, end to end. The thread that votes writes them and the store's thread reads and
+/// Puts and deletes, end to end. One thread writes them and the store's reads and
 /// frees them, which costs each far less than two allocations for every row would.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Rows {
@@ -72,18 +76,44 @@ impl Rows {
     }
 
     /// Puts them in the order of their keys, and keeps only the last for each.
-    pub fn sort(&mut self) {
+    pub fn sorted(mut self) -> SortedRows {
         let key = |place: &Place| place.row(&self.bytes).0;
         if !self.places.is_sorted_by(|one, other| key(one) < key(other)) {
             self.places.reverse();
             self.places.sort_by_key(key);
             self.places.dedup_by_key(|place| key(place));
         }
+        let hashes = self.iter().map(|(key, _)| SortedRows::hash_of(key)).collect();
+        SortedRows { rows: self, hashes }
     }
 
     /// The rows from `key` on, if they are sorted.
     pub fn starting_at(&self, key: &[u8]) -> impl Iterator<Item = RowChange<'_>> + use<'_> {
         let first = self.places.partition_point(|place| place.row(&self.bytes).0 < key);
         self.places[first..].iter().map(|place| place.row(&self.bytes))
+    }
+}
+
+/// Rows as a store queues them, so that it need not look at any: in the order of their keys, each of which comes once
+/// and has been hashed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SortedRows {
+    rows: Rows,
+    hashes: Vec<u32>,
+}
+
+impl SortedRows {
+    /// It differs from process to process.
+    pub fn hash_of(key: &[u8]) -> u32 {
+        static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
+        HASHER.hash_one(key) as u32
+    }
+
+    pub fn rows(&self) -> &Rows {
+        &self.rows
+    }
+
+    pub fn hashes(&self) -> &[u32] {
+        &self.hashes
     }
 }

@@ -62,7 +62,7 @@ impl<S: Store> Recovery<S> {
             Ok(WalRecord::Frozen(member, revocation)) => cx.replay_revocation(member, revocation),
             Ok(WalRecord::HardState(logged)) => {
                 cx.gate.replay(*logged);
-                while epochs.apply_next(cx, table) || table.spill(cx) {}
+                while epochs.apply_next(cx, table) || cx.jobs.run_now() || table.spill(cx) {}
             }
         }
     }

@@ -343,6 +343,12 @@ impl<S: Store + ?Sized> Ledger<S> {
 
     /// Writes the batch together with the metadata, and keeps its data at hand.
     pub fn write(&mut self, mut batch: Vec<Change>) {
+        batch.push(schema::put(schema::start(schema::METADATA), &self.metadata));
+        self.write_rows(batch);
+    }
+
+    /// The same without the metadata.
+    pub(super) fn write_rows(&mut self, batch: Vec<Change>) {
         for change in &batch {
             if schema::clears_data(change) {
                 self.keys.forget_rows();
@@ -362,7 +368,6 @@ impl<S: Store + ?Sized> Ledger<S> {
             }
         }
         if self.damage.get().is_none() {
-            batch.push(schema::put(schema::start(schema::METADATA), &self.metadata));
             self.store.write(batch);
         }
     }

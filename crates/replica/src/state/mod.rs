@@ -32,5 +32,6 @@ pub(crate) use ranges::{CutShort, Found, Reach};
 pub(crate) use recent::{LastWrite, Watermarks};
 pub use room::DiskUse;
 pub(crate) use scratch::ScratchRows;
-pub(crate) use warm::{Warming, touch, warm};
+pub(crate) use undo::{Keeping, Kept};
+pub(crate) use warm::{Warming, warm};
 pub(crate) use writers::Writers;

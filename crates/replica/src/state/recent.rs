@@ -193,13 +193,18 @@ impl<S: Store + ?Sized> Ledger<S> {
         last.filter(|last| last.effect == Effect::Added)
     }
 
-    /// What a sealed add is to be made to. Once it was made to an old row, nothing would show the loss.
+    /// What a sealed add is to be made to.
     pub fn counter_to_add_to(&self, key: &Key) -> Option<Stored> {
-        let (stored, last) = (self.stored(key), self.last_add(key));
-        if last.is_some_and(|last| !last.is_shown_by(stored.as_ref().map(Stored::stamp))) {
+        let stored = self.stored(key);
+        self.check_counter(key, stored.as_ref().map(Stored::stamp));
+        stored
+    }
+
+    /// Before a sealed add is made to a `row` with this last add. Afterwards nothing would show that it was an old one.
+    pub fn check_counter(&self, key: &Key, row: Option<Stamp>) {
+        if self.last_add(key).is_some_and(|last| !last.is_shown_by(row)) {
             self.condemn("a counter has lost an add");
         }
-        stored
     }
 
     /// Whether some keys and ranges show all that the history wrote to them after the `watermark`.

@@ -14,8 +14,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::{Charter, Entry, Epoch, Key, Stamp, Timestamp, Value};
 
 use super::ledger::{KEY_WORK_BYTES, Ledger, SEEK_WORK_BYTES, SNAPSHOT_LIFE};
-use super::schema::{self, Need, REPLACED, RecordRow, Stored};
-use crate::io::{Change, Rows, Store};
+use super::schema::{self, Metadata, REPLACED, RecordRow, Stored};
+use crate::io::{Change, Rows, Snapshot, SortedRows, Store};
 
 /// The most that is kept of one epoch. A few bytes can delete a document, and must not hold up the seals.
 const REPLACED_BYTES: u64 = 32 << 20;
@@ -87,9 +87,63 @@ impl Undo {
         REPLACED[self.place()]
     }
 
-    fn note_kept(&mut self, rows: &Rows, loaded_bytes: usize) {
-        self.is_used[self.place()] |= rows.iter().len() > 0;
-        self.loaded_bytes = loaded_bytes;
+    /// Says whether that changes what is stored of it.
+    fn note_kept(&mut self, kept: Kept) -> bool {
+        let before = (self.oldest, self.is_used);
+        self.is_used[self.place()] |= kept.has_rows;
+        self.loaded_bytes = kept.loaded_bytes;
+        kept.lost.into_iter().for_each(|epoch| self.lose_through(epoch));
+        (self.oldest, self.is_used) != before
+    }
+}
+
+/// Finds the rows to keep of the epoch that is being applied, or of a copy. It can be given to a job.
+pub(crate) struct Keeping {
+    epoch: Epoch,
+    began: Timestamp,
+    space: u8,
+    most_bytes: usize,
+    kept: Kept,
+}
+
+/// How that has gone so far. The ledger must be told before it stores the rows.
+#[derive(Clone, Copy)]
+#[must_use]
+pub(crate) struct Kept {
+    has_rows: bool,
+    loaded_bytes: usize,
+    /// The epoch, once it has replaced a row that was not kept.
+    lost: Option<Epoch>,
+}
+
+impl Keeping {
+    /// Adds to `rows` what to keep of `keys`, which are about to be written in the same batch. What the epoch has
+    /// written itself, before a crash or in another slice, is no loss.
+    pub fn keep(
+        &mut self,
+        store: &dyn Snapshot,
+        keys: &[impl Borrow<Key>],
+        rows: &mut Rows,
+    ) -> Kept {
+        let Keeping { epoch, began, space, most_bytes, ref mut kept } = *self;
+        if kept.lost.is_some() {
+            return *kept;
+        }
+        let room_bytes = most_bytes.saturating_sub(kept.loaded_bytes);
+        let names = keys.iter().map(|key| schema::keyed(schema::DATA, key.borrow().as_str()));
+        let fetched = store.fetch(names.collect(), room_bytes);
+        if room_bytes == 0 || fetched.len() < keys.len() {
+            kept.lost = Some(epoch);
+            return *kept;
+        }
+        for (place, row) in fetched {
+            kept.loaded_bytes += row.as_ref().map_or(0, Vec::len);
+            if let Some(row) = row.filter(|row| stamp_of(row).is_some_and(|it| it.ts < began)) {
+                rows.push((&schema::replaced(space, keys[place].borrow(), epoch), Some(&row)));
+                kept.has_rows = true;
+            }
+        }
+        *kept
     }
 }
 
@@ -102,53 +156,43 @@ pub(crate) struct Inherited {
 }
 
 impl<S: Store + ?Sized> Ledger<S> {
-    /// The rows to keep of `keys`, which the epoch that is being applied, or a copy, is about to write. They
-    /// must be stored in the same batch. What it has written itself, before a crash or in another slice, is no loss.
-    pub fn keep_replaced(&mut self, keys: impl Iterator<Item = impl Borrow<Key>>) -> Rows {
-        let (epoch, began) = (self.applied() + 1, self.metadata().applied_until);
-        if self.metadata().undo.oldest >= epoch {
-            return Rows::default();
+    pub fn keeping(&self) -> Keeping {
+        let (epoch, Metadata { undo, applied_until, .. }) = (self.applied() + 1, self.metadata());
+        let lost = (undo.oldest >= epoch).then_some(epoch);
+        Keeping {
+            epoch,
+            began: *applied_until,
+            space: undo.space(),
+            most_bytes: (self.room.space.free_bytes / FREE_ONE_IN).min(REPLACED_BYTES) as usize,
+            kept: Kept { has_rows: false, loaded_bytes: undo.loaded_bytes, lost },
         }
-        let mut kept = Rows::default();
-        let (mut missing, mut loaded_bytes) = (Vec::new(), self.metadata().undo.loaded_bytes);
-        let space = self.metadata().undo.space();
-        let mut keep = |key: &Key, row: Option<&[u8]>| {
-            if let Some(row) = row.filter(|row| stamp_of(row).is_some_and(|it| it.ts < began)) {
-                kept.push((&schema::replaced(space, key, epoch), Some(row)));
-            }
-            row.map_or(0, <[u8]>::len)
-        };
-        // The vote on a write has usually read its row.
-        for key in keys {
-            match self.keys.with_row(key.borrow(), Need::Whole, |row| keep(key.borrow(), row)) {
-                Some(bytes) => loaded_bytes += bytes,
-                None => missing.push(key),
-            }
-        }
-        let wanted = missing.iter().map(|key| schema::keyed(schema::DATA, key.borrow().as_str()));
-        let most_bytes = (self.room.space.free_bytes / FREE_ONE_IN).min(REPLACED_BYTES);
-        let room_bytes = (most_bytes as usize).saturating_sub(loaded_bytes);
-        let fetched = self.store().fetch(wanted.collect(), room_bytes)();
-        if room_bytes == 0 || fetched.len() < missing.len() {
-            self.undo_mut().lose_through(epoch);
-            return Rows::default();
-        }
-        for (place, row) in fetched {
-            loaded_bytes += keep(missing[place].borrow(), row.as_deref());
-        }
-        self.undo_mut().note_kept(&kept, loaded_bytes);
-        kept
     }
 
-    /// The same for `changes` that were copied from a seal whose epoch `ended` then. A long copy keeps
+    /// Stores one slice of the epoch that is being applied, with the rows that were `kept` for it. Those seldom change
+    /// the metadata, and then a crash between the two batches only leaves it too cautious.
+    pub fn write_slice(&mut self, rows: SortedRows, kept: Kept) {
+        if self.undo_mut().note_kept(kept) {
+            self.write(Vec::new());
+        }
+        self.write_rows(vec![Change::Sorted(rows)]);
+    }
+
+    /// The rows to keep of `changes` that were copied from a seal whose epoch `ended` then. A long copy keeps
     /// nothing, since the snapshots from before it are too old already.
     pub(super) fn keep_copied_over(&mut self, changes: &[Change], ended: Timestamp) -> Rows {
         if ended > self.metadata().applied_until + SNAPSHOT_LIFE {
             let next = self.applied() + 1;
             self.undo_mut().lose_through(next);
         }
-        let rows = changes.iter().flat_map(Change::rows).filter(|(row, _)| schema::is_data(row));
-        self.keep_replaced(rows.filter_map(|(row, _)| schema::key_of(row)))
+        let (mut keeping, mut replaced) = (self.keeping(), Rows::default());
+        if keeping.kept.lost.is_none() {
+            let rows =
+                changes.iter().flat_map(Change::rows).filter(|(row, _)| schema::is_data(row));
+            let keys = Vec::from_iter(rows.filter_map(|(row, _)| schema::key_of(row)));
+            let kept = keeping.keep(&*self.store().snapshot(None), &keys, &mut replaced);
+            self.undo_mut().note_kept(kept);
+        }
+        replaced
     }
 
     /// Adds the rows that the kept records had in their indexes, before this process takes its first snapshot.

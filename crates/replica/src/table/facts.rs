@@ -115,7 +115,7 @@ impl Table {
             self.unsettled.remove(&stamp);
         }
         if fact.is_commit() {
-            self.committed_ids.take_if(|(counted, _)| *counted == cx.epoch_of(stamp));
+            self.listed.note_commit(cx.epoch_of(stamp));
         }
         if was_waiting && self[handle].talk.said.is_none() {
             self.to_vote.insert(stamp);

@@ -5,6 +5,7 @@
 //! while seals are held up.
 
 mod askers;
+mod commits;
 mod entry;
 mod facts;
 mod pending;
@@ -22,20 +23,19 @@ use std::time::Duration;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use ledgerline_protocol::{
-    Address, Epoch, Header, MemberId, Part, Said, SealedIds, Stamp, Timestamp,
-};
+use ledgerline_protocol::{Address, Epoch, Header, MemberId, Part, Said, Stamp, Timestamp};
 use slab::Slab;
 
 use crate::admit::Charge;
 use crate::context::Context;
 use crate::safety::vote_rules::Lock;
 pub(crate) use askers::Askers;
+pub(crate) use commits::{Commit, Commits};
 pub(crate) use entry::Entry;
 pub(crate) use pending::Pending;
 pub(crate) use proofs::{KeptBatch, PATH_BYTES, Proof, Proofs};
 pub(crate) use talk::{Heard, Talk};
-pub(crate) use warming::{warm_headers, warm_parts};
+use warming::WARMED_AT_ONCE;
 
 /// Names an entry until that is applied or spilled, which no lookup brings about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,8 +77,7 @@ pub(crate) struct Table {
     waiters: BTreeSet<(Stamp, Stamp)>,
     /// The parts whose locks have changed, until the reads that wait for their keys have been told.
     pub relocked: Vec<Arc<Part>>,
-    /// The ids that we know to have committed in the next epoch to apply.
-    committed_ids: Option<(Epoch, Arc<SealedIds>)>,
+    listed: commits::Listed,
     /// The starts that this process has finished.
     starts: u32,
     /// In replay, the last epoch with a record that rests on one which the log no longer has.
@@ -275,20 +274,6 @@ impl Table {
         &self.unsettled
     }
 
-    /// The ids that we know to have committed in the epoch after the applied one.
-    pub fn committed_ids(&mut self, cx: &mut Context) -> Arc<SealedIds> {
-        let epoch = cx.ledger.applied() + 1;
-        if let Some((_, ids)) = self.committed_ids.as_ref().filter(|(counted, _)| *counted == epoch)
-        {
-            return ids.clone();
-        }
-        self.restore_commits(cx, epoch);
-        let committed = self.range(cx.stamps(epoch, epoch)).filter(|it| it.is_committed());
-        let ids = Arc::new(SealedIds::new(committed.map(|it| it.stamp.id)));
-        self.committed_ids = Some((epoch, ids.clone()));
-        ids
-    }
-
     /// Takes a transaction, and all that hangs on it, out of memory.
     pub fn evict(&mut self, cx: &mut Context, stamp: Stamp) -> Box<Entry> {
         let handle = self.order.remove(&stamp).expect("only a known one is evicted");
@@ -304,6 +289,16 @@ impl Table {
         entry
     }
 
+    /// Drops commits that are going into the store.
+    pub fn drop_commits(&mut self, cx: &mut Context, stamps: &[Stamp]) {
+        let mut evicted = Vec::with_capacity(stamps.len());
+        for stamps in stamps.chunks(WARMED_AT_ONCE) {
+            self.warm_commits(cx, stamps);
+            evicted.extend(stamps.iter().map(|stamp| self.evict(cx, *stamp)));
+        }
+        cx.jobs.free(evicted);
+    }
+
     /// Drops all that is left of the epochs through `epoch`, with a last `look` at each transaction.
     pub fn drop_through(
         &mut self,
@@ -313,9 +308,13 @@ impl Table {
     ) {
         self.drop_spilled_through(cx, epoch);
         let end = cx.stamps(epoch, epoch).end;
+        let mut evicted = Vec::new();
         while let Some((&stamp, &handle)) = self.order.range(..end).next() {
             look(cx, &self[handle]);
-            self.evict(cx, stamp);
+            evicted.push(self.evict(cx, stamp));
+        }
+        if !evicted.is_empty() {
+            cx.jobs.free(evicted);
         }
         self.to_vote = self.to_vote.split_off(&end);
     }
@@ -325,7 +324,7 @@ impl Table {
         while let Some((&stamp, _)) = self.order.first_key_value() {
             self.evict(cx, stamp);
         }
-        self.committed_ids = None;
+        self.listed = Default::default();
         cx.ledger.clear_spill();
     }
 }

@@ -4,7 +4,10 @@ use ledgerline_protocol::{Item, Key, Message, Query, Request, Stamp, Target, Wri
 
 use super::{Entry, Table};
 use crate::context::Context;
-use crate::state::{Warming, touch, warm};
+use crate::state::{Warming, warm};
+
+/// So many transactions fit in a processor's cache, with room to spare.
+pub(super) const WARMED_AT_ONCE: usize = 64;
 
 /// No quota has paid for warming, so it takes only so many of a part's keys, and of the parts that wait for a vote.
 const WARMED_ITEMS: usize = 16;
@@ -80,20 +83,16 @@ impl Table {
         entries
     }
 
-    /// For applying them.
-    pub fn warm_commits(&self, cx: &Context, stamps: &[Stamp]) {
+    /// For dropping them.
+    pub(super) fn warm_commits(&self, cx: &Context, stamps: &[Stamp]) {
         let entries = self.warm_with_locks(cx, stamps.iter().copied());
-        warm_parts(&entries);
+        warm_items(&entries);
         cx.ledger.locks().warm(items(&entries).map(|item| &item.key));
-        warm(items(&entries).map(|item| match &item.write {
-            Some(Write::Put(value)) => touch(value),
-            _ => 0,
-        }));
     }
 }
 
 /// With the beginning of each part.
-pub(crate) fn warm_headers(entries: &[&Entry]) {
+pub(super) fn warm_headers(entries: &[&Entry]) {
     let headers = entries.iter().flat_map(|entry| &entry.header);
     warm(headers.map(|it| {
         it.ts().0 as usize ^ it.shards().len() ^ usize::from(it.id().0.0[0] ^ it.shared().0[0])
@@ -102,12 +101,16 @@ pub(crate) fn warm_headers(entries: &[&Entry]) {
     warm(parts.map(|it| it.bytes() + it.items.len() + it.scans.len() + usize::from(it.salt[0])));
 }
 
-/// Their items, and their values' digests.
-pub(crate) fn warm_parts(entries: &[&Entry]) {
+fn warm_items(entries: &[&Entry]) {
     warm(
         items(entries)
             .map(|it| it.key.as_str().bytes().last().map_or(0, usize::from) + it.access() as usize),
     );
+}
+
+/// Their items, and their values' digests.
+fn warm_parts(entries: &[&Entry]) {
+    warm_items(entries);
     warm(items(entries).map(|item| {
         let value = if let Some(Write::Put(value)) = &item.write { value.len() } else { 0 };
         value + item.quote.as_ref().and_then(|it| it.bytes().next()).map_or(0, usize::from)

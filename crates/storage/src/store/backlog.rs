@@ -84,7 +84,7 @@ impl Queue {
         self.written += run.len() as u64;
         self.clears = self.batches.iter().any(|batch| batch.clears());
         self.keys.clear();
-        self.batches.iter().for_each(|batch| self.keys.add(batch.fingerprints()));
+        self.batches.iter().for_each(|batch| self.keys.add(batch.hashes()));
         let due = self.callbacks.partition_point(|(due, _)| *due <= self.written);
         self.callbacks.drain(..due).map(|(_, callback)| callback).collect()
     }
@@ -111,7 +111,7 @@ impl Backlog {
         let mut queue = self.once_shrunk(|queue| !queue.holds_runs(FULL_RUNS));
         queue.bytes += batch.bytes();
         queue.clears |= batch.clears();
-        queue.keys.add(batch.fingerprints());
+        queue.keys.add(batch.hashes());
         queue.batches.push_back(Arc::new(batch));
         if queue.is_ripe() {
             drop(queue);

@@ -4,10 +4,9 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use ledgerline_protocol::RowKey;
-use ledgerline_replica::{Change, RowChange, Rows, Visit};
+use ledgerline_replica::{Change, RowChange, Rows, SortedRows, Visit};
 use rocksdb::WriteBatch;
 
-use super::key_filter::Fingerprint;
 use super::vouching::{MAC_BYTES, vouch};
 
 /// What a row takes in a batch beyond its key and value, at most.
@@ -17,13 +16,16 @@ const ROW_OVERHEAD_BYTES: usize = 16 + MAC_BYTES;
 pub struct Batch {
     /// In the order of their starts.
     cleared: Vec<Range<Vec<u8>>>,
-    /// In the order of their keys, each of which comes once.
-    rows: Rows,
-    fingerprints: Vec<Fingerprint>,
+    rows: SortedRows,
 }
 
 impl Batch {
-    pub fn new(changes: Vec<Change>) -> Batch {
+    pub fn new(mut changes: Vec<Change>) -> Batch {
+        if let [Change::Sorted(_)] = changes[..]
+            && let Some(Change::Sorted(rows)) = changes.pop()
+        {
+            return Batch { cleared: Vec::new(), rows };
+        }
         let (mut cleared, mut rows) = (Vec::new(), Rows::default());
         for change in changes {
             match change {
@@ -36,31 +38,29 @@ impl Batch {
             }
         }
         cleared.sort_by(|one, other| one.start.cmp(&other.start));
-        rows.sort();
-        let fingerprints = rows.iter().map(|(key, _)| Fingerprint::of(key)).collect();
-        Batch { cleared, rows, fingerprints }
+        Batch { cleared, rows: rows.sorted() }
     }
 
     pub fn bytes(&self) -> usize {
-        self.rows.bytes() + self.fingerprints.len() * ROW_OVERHEAD_BYTES
+        self.rows.rows().bytes() + self.hashes().len() * ROW_OVERHEAD_BYTES
     }
 
     pub fn clears(&self) -> bool {
         !self.cleared.is_empty()
     }
 
-    pub fn fingerprints(&self) -> &[Fingerprint] {
-        &self.fingerprints
+    pub fn hashes(&self) -> &[u32] {
+        self.rows.hashes()
     }
 
     /// The keys that it gives a value, in order.
     pub fn puts_from<'a>(&'a self, from: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
-        self.rows.starting_at(from).filter_map(|(key, value)| value.map(|_| key))
+        self.rows.rows().starting_at(from).filter_map(|(key, value)| value.map(|_| key))
     }
 
     /// What it leaves under `key`, or `None` if it does not touch that.
     fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
-        match self.rows.starting_at(key).next() {
+        match self.rows.rows().starting_at(key).next() {
             Some((found, value)) if found == key => Some(value),
             _ => {
                 let holds = |range: &Range<Vec<u8>>| *range.start <= *key && *key < *range.end;
@@ -90,7 +90,7 @@ pub fn for_rocks(run: &[Arc<Batch>], row_key: &RowKey) -> WriteBatch {
         merged.delete_range(&range.start, &range.end);
     }
     // The sort is stable, and merges the stretches that it finds in order.
-    let mut rows = Vec::from_iter(run.iter().rev().flat_map(|batch| batch.rows.iter()));
+    let mut rows = Vec::from_iter(run.iter().rev().flat_map(|batch| batch.rows.rows().iter()));
     rows.sort_by_key(|(key, _)| *key);
     rows.dedup_by_key(|(key, _)| *key);
     let mut stored = Vec::new();
@@ -125,7 +125,7 @@ pub fn scan_through(
     visit: &mut Visit<'_>,
 ) -> ControlFlow<()> {
     let Some((newest, older)) = batches.split_last() else { return base(range, visit) };
-    let ours = newest.rows.starting_at(range.start);
+    let ours = newest.rows.rows().starting_at(range.start);
     let mut ours = ours.take_while(|(key, _)| *key < range.end).peekable();
     let show = |(key, value): RowChange<'_>, visit: &mut Visit<'_>| {
         value.map_or(ControlFlow::Continue(()), |value| visit(key, value))
