@@ -7,7 +7,7 @@ use crate::encoding::at_most;
 use crate::limits::SHARDS;
 use crate::quorum::VOUCH;
 use crate::{
-    Decision, Header, Invalid, Membership, Receipt, ShardId, Signatures, Statement, Verdict,
+    Decision, Header, Invalid, Membership, Party, Receipt, ShardId, Signatures, Statement, Verdict,
     Verifier,
 };
 
@@ -124,6 +124,20 @@ impl Evidence {
             }
             Evidence::Sealed(ref receipt) => receipt.verify(header, verifier).map(Shown::Outcome),
         }
+    }
+
+    /// The same, with all its signatures verified as one batch. The `sender` is who passed it on.
+    pub fn verify_from(
+        &self,
+        sender: Party,
+        header: &Header,
+        verifier: &mut Verifier,
+    ) -> Result<Shown, Invalid> {
+        for (shard, list) in self.signatures() {
+            list.signatures().for_each(|it| verifier.expect(sender, shard, header.ts(), it));
+        }
+        verifier.verify_expected();
+        self.verify(header, verifier)
     }
 
     /// Each list of signatures, with the shard that it claims to be from.

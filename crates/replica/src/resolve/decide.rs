@@ -59,7 +59,7 @@ impl Resolver {
         {
             return;
         }
-        match evidence.verify(header, &mut cx.verifier) {
+        match evidence.verify_from(from.party(), header, &mut cx.verifier) {
             Ok(shown) => self.on_shown(cx, table, from, header, shown),
             // It costs as much as a forgery, even if each signature in it is good.
             Err(_) => cx.policy.spend(from.party(), Work::Forgery, 1, cx.now),
