@@ -91,9 +91,9 @@ impl Agreement {
             let Some(handle) = self.alarms.next_due(cx, table) else { break };
             table.wake(Stage::Agree, handle);
         }
-        for (handle, asker) in std::mem::take(&mut table.to_answer) {
+        for (handle, asker, is_new) in std::mem::take(&mut table.to_answer) {
             if let Some(entry) = table.live(handle) {
-                telling::answer_asker(cx, entry, asker);
+                telling::answer_asker(cx, entry, asker, is_new);
             }
         }
         while let Some(handle) = table.next_for(Stage::Agree) {

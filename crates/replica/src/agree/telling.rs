@@ -135,12 +135,15 @@ fn send_verdict(cx: &mut Context, entry: &Entry, to: Address) {
     }
 }
 
-/// The ack has MACs for the other shards, and the verdict serves if the acks that it has are out of step.
-pub(super) fn answer_asker(cx: &mut Context, entry: &Entry, asker: Address) {
-    if cx.may_speak_of(entry.stamp) {
+/// Our ack has MACs for the other shards, and is much the smaller. The verdict is for an asker that our ack cannot
+/// bring to it, or that asks again: the acks that it has may be too few, or out of step.
+pub(super) fn answer_asker(cx: &mut Context, entry: &Entry, asker: Address, is_new: bool) {
+    let is_enough = |round| is_new && entry.talk.said() == Some(Claim::Ack(round));
+    if cx.may_speak_of(entry.stamp) && entry.state().verdict().is_none_or(is_enough) {
         send_ack(cx, entry, asker);
+    } else {
+        send_verdict(cx, entry, asker);
     }
-    send_verdict(cx, entry, asker);
 }
 
 /// Tells those who were waiting of a new verdict, unless our ack of round 0 has told them all that it can.

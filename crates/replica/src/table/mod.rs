@@ -69,8 +69,8 @@ pub(crate) struct Table {
     /// Writers whose versions we lack, each with the author of a part that cites it.
     pub cited: Vec<(Stamp, MemberId)>,
     queues: [VecDeque<Handle>; 2],
-    /// Who has just asked for our ack or the verdict.
-    pub to_answer: Vec<(Handle, Address)>,
+    /// Who has just asked for our ack or the verdict, and whether for the first time.
+    pub to_answer: Vec<(Handle, Address, bool)>,
     /// Our votes and acks, until a batch takes them.
     pub unsent: Vec<Said>,
     /// Pairs of a transaction and one that is waiting for it.
@@ -197,7 +197,7 @@ impl Table {
         entry.talk.named_at.get_or_insert(cx.now);
         let is_new = entry.askers.add(from, entry.header().author());
         if entry.state.verdict().is_some() || entry.rounds().cert().is_some() {
-            self.to_answer.push((handle, from));
+            self.to_answer.push((handle, from, is_new));
         }
         self.wake(Stage::Agree, handle);
         is_new
