@@ -144,15 +144,26 @@ impl Session {
 
     /// Takes a transaction to its outcome as its author, and if it commits, to its proof.
     pub fn commit(&mut self, submission: Submission, deadline: Timestamp) -> Tag {
-        self.settle(submission, Goal::Proof, deadline)
+        self.settle(submission, Goal::Proof, None, deadline)
     }
 
     /// Takes anyone's transaction to its outcome, which may mean aborting it after its grace.
     pub fn finish(&mut self, header: Header, goal: Goal, deadline: Timestamp) -> Tag {
-        self.settle(Submission { header, parts: Vec::new() }, goal, deadline)
+        self.settle(Submission { header, parts: Vec::new() }, goal, None, deadline)
     }
 
-    fn settle(&mut self, submission: Submission, goal: Goal, deadline: Timestamp) -> Tag {
+    /// Asks only `shard` about a transaction, until it says no or knows the outcome, and tells no one what it finds.
+    pub fn await_outcome(&mut self, header: Header, shard: ShardId, deadline: Timestamp) -> Tag {
+        self.settle(Submission { header, parts: Vec::new() }, Goal::Outcome, Some(shard), deadline)
+    }
+
+    fn settle(
+        &mut self,
+        submission: Submission,
+        goal: Goal,
+        only: Option<ShardId>,
+        deadline: Timestamp,
+    ) -> Tag {
         let Submission { header, parts } = submission;
         let tag = self.new_tag();
         if header.check_form(&self.charter).is_err() {
@@ -162,7 +173,7 @@ impl Session {
         let parts = parts.into_iter().map(|(_, part)| part).collect();
         let due = self.clock_offset.to_ours(header.ts());
         let coordinator =
-            Coordinator::new(header, due, parts, goal, deadline, self.charter.timing());
+            Coordinator::new(header, due, parts, goal, only, deadline, self.charter.timing());
         self.start(tag, Machine::Coordinator(Box::new(coordinator)), deadline)
     }
 

@@ -17,7 +17,7 @@ pub(super) const THOROUGH_RETRY: u32 = 2;
 impl Coordinator {
     pub(super) fn start(&mut self, context: &mut Context) {
         self.started = Some(context.now.max(self.due));
-        for participant in &self.participants {
+        for participant in self.participants.iter().filter(|it| it.is_among(self.only)) {
             for replica in participant.shard().replicas() {
                 let header = self.header.clone();
                 match participant.part.clone() {
@@ -65,8 +65,9 @@ impl Coordinator {
 
     fn ask_again(&mut self, context: &mut Context) {
         let Some(ground) = self.outcome else {
-            let is_asked =
-                |it: &&mut Participant| self.retries >= THOROUGH_RETRY || lacks_verdict(it);
+            let is_asked = |it: &&mut Participant| {
+                it.is_among(self.only) && (self.retries >= THOROUGH_RETRY || lacks_verdict(it))
+            };
             let asked = self.participants.iter_mut().filter(is_asked);
             return asked
                 .for_each(|it| ask_for_verdict(&self.header, self.grace_ends, it, context));

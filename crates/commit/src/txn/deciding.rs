@@ -94,7 +94,9 @@ impl Coordinator {
         while let Some(ground) = self.seeming_ground(context) {
             if self.verify(ground, context.verifier) {
                 self.outcome = Some(ground);
-                self.announce(ground, announcements, context);
+                if self.only.is_none() {
+                    self.announce(ground, announcements, context);
+                }
                 return true;
             }
         }

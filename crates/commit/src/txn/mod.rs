@@ -37,6 +37,8 @@ pub(crate) struct Coordinator {
     /// The header's timestamp, by our clock.
     due: Timestamp,
     goal: Goal,
+    /// The one shard that it asks, if it leaves the rest to that shard's finishers.
+    only: Option<ShardId>,
     is_author: bool,
     grace_ends: Timestamp,
     participants: Vec<Participant>,
@@ -58,6 +60,7 @@ impl Coordinator {
         due: Timestamp,
         parts: Vec<Arc<Part>>,
         goal: Goal,
+        only: Option<ShardId>,
         deadline: Timestamp,
         timing: &Timing,
     ) -> Coordinator {
@@ -66,6 +69,7 @@ impl Coordinator {
         let participant = |shard| Participant::new(shard, &header, parts.next());
         Coordinator {
             goal,
+            only,
             is_author,
             due,
             grace_ends: due + timing.grace(),

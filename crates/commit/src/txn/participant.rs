@@ -56,6 +56,11 @@ impl Participant {
         self.tally.shard
     }
 
+    /// Whether it is the `only` shard, or there is no such limit.
+    pub fn is_among(&self, only: Option<ShardId>) -> bool {
+        only.is_none_or(|only| only == self.shard())
+    }
+
     pub fn count(&self, is_so: impl Fn(&Heard) -> bool) -> usize {
         self.seats.iter().filter(|heard| is_so(heard)).count()
     }

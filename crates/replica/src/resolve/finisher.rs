@@ -2,6 +2,9 @@
 //!
 //! A finisher inquires of every touched shard, and passes the answers on. It runs the author's own state
 //! machine. A replica has one only for what it holds, so members' quotas bound their number.
+//!
+//! If all the replicas of a wide transaction did that, it would cost the square of its width. So they ask only its
+//! first shard, whose finishers ask the rest.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -21,6 +24,32 @@ use crate::io::{Event, Timer};
 use crate::safety::finality::Decided;
 use crate::safety::vote_rules::Lock;
 use crate::table::{Entry, Handle, Table};
+
+/// A transaction that names more shards than this is wide.
+const NARROW_SHARDS: usize = 4;
+
+/// The shard that finishes a wide transaction for the others.
+fn finishing_shard(header: &Header) -> Option<ShardId> {
+    header.shards().next().filter(|_| header.shards().len() > NARROW_SHARDS)
+}
+
+/// The shard to which we leave a transaction, unless finishing it has failed once.
+///
+/// Only a replica that asks every shard can find that the author has withheld a part, and charge it for the stall.
+/// So some do all the same, by a lot that the author cannot foresee: about six, whatever the width.
+fn left_to(cx: &mut Context, entry: &Entry) -> Option<ShardId> {
+    let header = entry.header();
+    let first = finishing_shard(header).filter(|it| *it != cx.me.shard && !entry.is_stuck())?;
+    (!cx.fresh_nonce().is_multiple_of(header.shards().len() as u64)).then_some(first)
+}
+
+/// Has a held part finished soon, if an honest replica has left that to our shard.
+pub(super) fn hasten_if_left_to_us(cx: &mut Context, table: &mut Table, handle: Handle) {
+    let entry = &table[handle];
+    if finishing_shard(entry.header()) == Some(cx.me.shard) && entry.askers.has_honest_replica() {
+        table.hasten(cx, entry.stamp, false);
+    }
+}
 
 pub(super) struct Finishers {
     session: Session,
@@ -47,6 +76,7 @@ impl Finishers {
         if pending.usage.prepared_at().is_none() {
             pending.usage.prepared(cx.now);
             self.fresh.push_back((cx.now, stamp));
+            hasten_if_left_to_us(cx, table, handle);
             let is_queued = |waiter| table.get(waiter).is_some_and(|it| it.lock == Lock::Queued);
             if table.waiters_of(stamp).any(is_queued) {
                 table.hasten(cx, stamp, true);
@@ -76,10 +106,19 @@ impl Finishers {
         }
     }
 
-    fn start(&mut self, cx: &mut Context, header: &Header, deadline: Timestamp) -> Tag {
+    fn start(
+        &mut self,
+        cx: &mut Context,
+        header: &Header,
+        left_to: Option<ShardId>,
+        deadline: Timestamp,
+    ) -> Tag {
         let (_, tag) = self.running.entry(header.id()).or_insert_with(|| {
             cx.events.note(Event::FinisherStarted);
-            let tag = self.session.finish(header.clone(), Goal::Outcome, deadline);
+            let tag = match left_to {
+                Some(shard) => self.session.await_outcome(header.clone(), shard, deadline),
+                None => self.session.finish(header.clone(), Goal::Outcome, deadline),
+            };
             self.headers.insert(tag, header.clone());
             (header.stamp(), tag)
         });
@@ -162,7 +201,7 @@ impl Resolver {
     /// Starts a finisher for any transaction that names this shard, unless it has one.
     pub fn finish(&mut self, cx: &mut Context, header: &Header) {
         let deadline = cx.now + cx.policy.timeouts.finisher_life();
-        self.finishers.start(cx, header, deadline);
+        self.finishers.start(cx, header, None, deadline);
     }
 
     /// It is our turn to finish a transaction.
@@ -198,7 +237,8 @@ impl Resolver {
         {
             finishers.give_up(cx, table, handle);
         } else if has_verdict {
-            finishers.start(cx, &header, deadline);
+            let left_to = left_to(cx, entry);
+            finishers.start(cx, &header, left_to, deadline);
             return;
         } else {
             cx.timers.set(stamp, Timer::Finish, stuck_at);
@@ -206,7 +246,8 @@ impl Resolver {
         // Any number may be waiting for a dead shard, and a crowd can show each replica different parts. But some can be
         // ended only by a receipt, or by our peers' outcomes: other shards turn an old key away once they have sealed its time.
         if finishers.speculative.len() < SPECULATIVE_FINISHERS {
-            let tag = finishers.start(cx, &header, deadline);
+            let left_to = left_to(cx, &table[handle]);
+            let tag = finishers.start(cx, &header, left_to, deadline);
             finishers.speculative.insert(tag);
         }
     }

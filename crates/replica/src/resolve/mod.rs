@@ -109,6 +109,9 @@ fn answer(cx: &mut Context, table: &mut Table, handle: Handle, to: Address) {
     if is_waiting && is_new && matches!(to, Address::Replica(_)) {
         table.to_vote.insert(entry.stamp);
     }
+    if is_new && matches!(to, Address::Replica(_)) && table[handle].is_held() {
+        finisher::hasten_if_left_to_us(cx, table, handle);
+    }
 }
 
 fn send_outcome(cx: &mut Context, entry: &Entry, to: Address) {

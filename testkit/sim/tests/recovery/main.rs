@@ -49,3 +49,4 @@ mod timers;
 mod two_faults;
 mod two_sources;
 mod viewpoints;
+mod wide;
