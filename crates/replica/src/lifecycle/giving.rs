@@ -1,4 +1,4 @@
-//! Answering a peer that is starting. Nothing is remembered of it but its number.
+//! Answering a peer that is starting. Nothing is remembered of it but its number, and how much it has been handed.
 
 use std::ops::{ControlFlow, Range};
 
@@ -8,9 +8,10 @@ use ledgerline_protocol::{
     ReplicaId, Rest, Show, Stamp, StartNumber, Tag, Timestamp, Welcome,
 };
 
-use crate::admit::{PASSING_WORK_BYTES, weight};
-use crate::context::Context;
+use crate::admit::{Bucket, PASSING_WORK_BYTES, Rate, weight};
+use crate::context::{Context, EPOCHS_IN_MEMORY};
 use crate::epoch::Epochs;
+use crate::io::{BySeat, Event};
 use crate::state::page_format::PAGE_BYTES;
 use crate::table::{Entry, Table};
 
@@ -19,6 +20,41 @@ const BATCHES_PER_PAGE: usize = 4;
 
 /// About what the signatures of a certificate or a verdict take.
 const QUORUM_BYTES: usize = 2 << 10;
+
+/// A seat that the shard can spare is handed our whole table so many times at once, and once more in so many epochs.
+const TABLES_AT_ONCE: u64 = 2;
+const EPOCHS_FOR_A_TABLE: u32 = 30;
+
+/// A smaller table counts as this many entries.
+const SMALLEST_TABLE: usize = 4_096;
+
+/// Spaces out the hand-overs to each seat, since a liar can start, or ask, as often as it likes. An honest seat that
+/// runs out waits a few seconds, until what it lacks is sealed.
+#[derive(Default)]
+pub(super) struct Spacing(BySeat<Bucket>);
+
+impl Spacing {
+    /// Pays for so many `entries`, unless it is too soon. That costs nothing while the shard may need `peer`.
+    pub fn pay(
+        &mut self,
+        cx: &mut Context,
+        table: &Table,
+        peer: ReplicaId,
+        entries: usize,
+    ) -> bool {
+        let can_spare = cx.is_ready()
+            && cx.closed() <= cx.ledger.applied() + EPOCHS_IN_MEMORY
+            && cx.me.peers().all(|it| it == peer || !cx.is_absent(it.seat));
+        let table_us = (cx.charter.timing().epoch() * EPOCHS_FOR_A_TABLE).as_micros() as u64;
+        let rate = Rate { per_s: 1_000_000, burst: TABLES_AT_ONCE * table_us };
+        let cost_us = table_us * entries as u64 / table.len().max(SMALLEST_TABLE) as u64;
+        let is_paid = !can_spare || self.0[peer.seat].spend(rate, cost_us, cx.now);
+        if !is_paid {
+            cx.events.note(Event::PeerThrottled);
+        }
+        is_paid
+    }
+}
 
 pub(super) fn welcome(cx: &mut Context, epochs: &Epochs, peer: ReplicaId, nonce: Tag) {
     let welcome = Welcome {

@@ -34,15 +34,16 @@ pub(crate) struct Lifecycle {
     reviver: revival::Reviver,
     /// How often each peer has started again since this process did.
     peer_starts: [u64; REPLICAS],
+    hand_overs: giving::Spacing,
     log_is_damaged: bool,
     unproved: Option<reconfig::Unproved>,
 }
 
 impl Default for Lifecycle {
     fn default() -> Lifecycle {
-        let (restarts, reviver, peer_starts, log_is_damaged, unproved) = Default::default();
-        let startup = Some(Box::default());
-        Lifecycle { startup, restarts, reviver, peer_starts, log_is_damaged, unproved }
+        let (restarts, reviver, peer_starts, hand_overs) = Default::default();
+        let (startup, log_is_damaged, unproved) = (Some(Box::default()), false, None);
+        Lifecycle { startup, restarts, reviver, peer_starts, hand_overs, log_is_damaged, unproved }
     }
 }
 
@@ -76,7 +77,9 @@ impl Lifecycle {
                     giving::list(cx, table, epochs, peer, start, (from, until));
                 }
             }
-            Peer::WantEntries { start, lacks } if self.has_probed() => {
+            Peer::WantEntries { start, lacks }
+                if self.has_probed() && self.hand_overs.pay(cx, table, peer, lacks.len()) =>
+            {
                 giving::hand(cx, table, epochs, peer, start, &lacks);
             }
             Peer::HandOver(page) => self.on_hand_over(cx, table, epochs, peer, page),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Decision, Digest, Draft, Evidence, Hasher, Header, MemberId, Peer, Reply, Request, Said,
+    Decision, Digest, Draft, Evidence, Hasher, Header, Lack, MemberId, Peer, Reply, Request, Said,
     ShardId, Signatures, Stamp, Statement, Step, Submission, TransactionId, Verdict, Version,
     Write,
 };
@@ -151,4 +151,27 @@ fn a_crowd_cannot_have_a_replica_ask_again_and_again_for_every_version_that_it_m
     world.run_for(ms(1_000));
     assert!(world.count(victim, Event::Behind) >= 2_000);
     assert!((9_000..20_000).contains(&fetches.get()), "{} questions", fetches.get());
+}
+
+/// A table counts as 4,096 entries or more, which is 16 of these questions.
+#[test]
+fn a_seat_is_handed_the_table_only_twice_in_a_row_unless_the_shard_needs_it() {
+    let (mut world, [liar, victim, other, ..]) = (World::new(Setup::default()), cast());
+    world.corrupt(liar);
+    let answers_in_two_seconds = |world: &mut World| {
+        let (seen, now) = (world.inbox(liar).len(), world.now());
+        let start = world.viewpoint_of(liar, now).start_of(liar.seat);
+        let lack = Lack { stamp: Stamp { ts: now, ..Stamp::default() }, part: true, quorum: true };
+        for _ in 0..200 {
+            world.send(liar, victim, Peer::WantEntries { start, lacks: vec![lack; 256] });
+            world.run_for(ms(10));
+        }
+        let peers = world.inbox(liar)[seen..].iter().filter_map(|packet| packet.peer());
+        peers.filter(|it| matches!(it, Peer::Entries(_))).count()
+    };
+    let spaced = answers_in_two_seconds(&mut world);
+    assert!((32..36).contains(&spaced), "{spaced} answers");
+    world.crash(other);
+    world.run_for(ms(1_500));
+    assert_eq!(answers_in_two_seconds(&mut world), 200);
 }
