@@ -65,6 +65,10 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Where each microsecond goes](where-the-time-goes.md)
 - [Three stages side by side](pipeline.md). *Gone:* stages that meet at each beat, for [free ones](free-running-stages.md)
 - [Taking pure work off the thread that votes](screening.md)
+- [Verifying signatures at intake](signatures-at-intake.md)
+- [A second library for Ed25519, as a first opinion](first-opinion.md). *Not taken*
+- [Finishing a transaction that names every shard](wide-transactions.md)
+- [What a liar's false starts cost its peers](false-starts.md)
 - [Less work for each part](less-for-each-part.md)
 - [One table of keys, and warming](key-table.md)
 - [The fleet, with five votes](five-vote-fleet.md)
