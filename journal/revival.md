@@ -60,7 +60,11 @@ give the witnesses a lease. A marked start instead waits a second for a fourth h
 | Seed 902 | A clock that was once an hour ahead had dated a start number in the future, so every mark counted as used |
 | Seed 3000000000113 | A child that waited for its parent's seed refused to list its commits, and the parent waited for that list |
 
-Those seeds are of a build that drew the loss in 8% of runs, and the last of one that drew it in all.
+Those seeds are of a build that drew the loss in 8% of runs, and the last of one that drew it in all. Reading the code found
+one more: the check ended 2 s after any three lists, and those that lack the most end first.
+
+The model searches rivals and seals with all three seats revived beside their old processes, in about 4 million states. With two
+rounds it revives only one seat. With two, a first version ran out of its 8 GB.
 
 ## What is left
 

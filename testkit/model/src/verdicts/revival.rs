@@ -99,8 +99,26 @@ impl Revival {
         self.flaw == Some(flaw)
     }
 
+    /// Whether the old processes will never speak again.
+    fn are_lost(&self, state: &State) -> bool {
+        !self.lost_run_on && state.witnesses.iter().any(|it| it.handed_to != 0)
+    }
+
+    /// Drops what can make no more difference, so that there are fewer states.
+    fn forget(&self, state: &mut State) {
+        if self.are_lost(state) {
+            // A fence needs only whether one had spoken. What it has signed may still join a quorum.
+            for old in &mut state.old {
+                old.replica = Replica { holds: old.replica.has_entry(), ..Replica::default() };
+            }
+        }
+        for speaker in state.witnesses.iter_mut().chain(&mut state.new) {
+            self.shard.forget_in(&mut speaker.replica);
+        }
+    }
+
     fn speakers(&self, state: &State) -> impl Iterator<Item = Process> {
-        let are_lost = !self.lost_run_on && state.witnesses.iter().any(|it| it.handed_to != 0);
+        let are_lost = self.are_lost(state);
         let old = (0..LOST).filter(move |_| !are_lost).map(Process::Old);
         let new = (0..LOST).filter(|seat| state.started & 1 << seat != 0).map(Process::New);
         (0..WITNESSES).map(Process::Witness).chain(old).chain(new)
@@ -183,6 +201,7 @@ impl Model for Revival {
                 (Step::HandOver { witness, asker: seat }, self.hand_over(state, witness, seat))
             }));
         }
+        steps.iter_mut().for_each(|(_, next)| self.forget(next));
         steps
     }
 

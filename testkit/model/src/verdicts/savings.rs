@@ -4,6 +4,7 @@ use ledgerline_replica::Claim::{self, Ack, Vote};
 
 use super::bounds::{FRAGILE, Shard};
 use super::quorums::{Signed, Statement, Viewpoint};
+use super::replica::Replica;
 use super::{Process, State};
 
 impl Shard {
@@ -20,10 +21,12 @@ impl Shard {
                 state.seats.iter_mut().for_each(|seat| seat.signed[index] = Signed::default());
             }
         }
-        for replica in state.seats.iter_mut().map(|seat| &mut seat.replica) {
-            replica.holds &= self.has_rival || self.has_seals || replica.rounds.is_blank();
-            replica.is_fenced &= replica.rounds.next() == 0;
-        }
+        state.seats.iter_mut().for_each(|seat| self.forget_in(&mut seat.replica));
+    }
+
+    pub(super) fn forget_in(&self, replica: &mut Replica) {
+        replica.holds &= self.has_rival || self.has_seals || replica.rounds.is_blank();
+        replica.is_fenced &= replica.rounds.next() == 0;
     }
 
     /// Whether a seat would sign, if it were shown the certificate that this takes.

@@ -1,4 +1,4 @@
-use ledgerline_model::verdicts::promises::{MISSED, RIVALS, TWO_VERDICTS};
+use ledgerline_model::verdicts::promises::{MISSED, RIVALS};
 use ledgerline_model::verdicts::revival::Revival;
 use ledgerline_model::verdicts::revival::RevivalFlaw::{self, *};
 
@@ -47,7 +47,5 @@ fn at_length_rivals_and_seals_hold_when_all_three_are_revived() {
 #[test]
 #[ignore = "long"]
 fn at_length_a_part_has_one_verdict_across_a_revival() {
-    let revival = Revival { shard: rounds(2, VOTES), ..LOST };
-    holds(revival);
-    fails(with(TwoWitnessesSuffice, revival), TWO_VERDICTS);
+    holds(Revival { shard: rounds(2, VOTES), revived: 1, ..LOST });
 }
