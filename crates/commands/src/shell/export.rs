@@ -40,6 +40,11 @@ pub struct Arguments {
 pub async fn run(member: &Member, Arguments { prefixes, out }: Arguments) -> anyhow::Result<()> {
     let (mut stored, mut are_groups) = (Vec::new(), true);
     for prefix in &prefixes {
+        if prefix.split('/').any(|it| it == "*" || it.starts_with('{') && it.ends_with('}')) {
+            eprintln!(
+                "Warning: each segment is taken as it is typed. For all of a table, give only its name."
+            );
+        }
         let range = range_under(member.stored(prefix).await?.as_str());
         let scope = member.charter().scope(range.prefix.as_str()).map_err(Error::Denied);
         scope.map_err(|error| member.explain(error, [range.prefix.as_str()]))?;

@@ -134,9 +134,9 @@ impl TablePages {
             send(cx, disclosures, &read, &Arc::new(page.clone()), page.digest());
             return Ok(());
         }
-        let search = self.readers.entry(member).or_default().search(seal, query, |query| {
-            Scan::new(snapshot, cx.charter.clone(), member, seal, query)
-        })?;
+        let charter = cx.charter.clone();
+        let scan = |query| Scan::new(snapshot, charter, member, seal, query);
+        let search = self.readers.entry(member).or_default().search(cx, seal, query, scan)?;
         if !search.is_found() {
             cx.effects.reply(read.from, Reply::Parked { tag: read.tag });
         }
@@ -176,6 +176,7 @@ impl Reader {
     /// The search for a page, which is begun if need be. To make room, the page that was cheapest to find is dropped.
     fn search(
         &mut self,
+        cx: &mut Context,
         seal: Epoch,
         query: TableQuery,
         scan: impl FnOnce(TableQuery) -> Box<Scan>,
@@ -187,10 +188,10 @@ impl Reader {
         if searches.len() == SEARCHES {
             let spare = (0..SEARCHES).filter(|it| searches[*it].is_found());
             let cheapest = spare.min_by_key(|it| searches[*it].work_bytes);
-            searches.remove(cheapest.ok_or(Refusal::Throttled)?);
+            cx.jobs.free(searches.remove(cheapest.ok_or(Refusal::Throttled)?));
         }
         let (state, askers) = (State::Waiting(scan(query.clone())), VecDeque::new());
-        let asked_at = Timestamp::default();
+        let asked_at = cx.now;
         searches.push_back(Search { seal, query, askers, asked_at, work_bytes: 0, state });
         Ok(searches.back_mut().expect("it has just been added"))
     }
