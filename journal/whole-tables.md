@@ -70,7 +70,22 @@ throttled: a planted bug shows that.
 
 ## Figures
 
-FIGURES
+Two shards, all 12 replicas and the client on four shared cores of a machine whose load was about 55. Records have keys of
+18 bytes and values of 100. The shell and the Python module were built without optimisation, and the rest with it. Each figure is the
+range of three runs, and leaves out the wait of about 3 s for a seal, except the shell's.
+
+| | 100 records | 1,000,000 records | records a second, in the worst run |
+|---|---|---|---|
+| Rust | 3 to 6 ms | 2.0 to 2.5 s | 405,000 |
+| Python | 9 to 13 ms | 2.8 to 3.2 s | 315,000 |
+| HTTP, parsed by Python | 3 to 4 ms | 7.0 to 7.9 s | 127,000 |
+| `export --out`, with the wait | 2.9 to 3.1 s | 8.9 to 10.1 s | 99,000, or about 140,000 without the wait |
+
+Beside a forging liar in each shard, in one run each: Python read 4,000,000 records in 8.9 s, resuming 80 s after its first page. A member
+with 4 of those records, scattered, found them in 8.6 s after the wait, and 7.9 s over HTTP. That is its share: about 250,000 rows a second in each shard.
+At that rate a shard's 100 million small rows take 7 minutes.
+
+The model passed 60 seeds. Seven bugs are planted in `tables.toml`.
 
 ## Not built
 

@@ -18,6 +18,7 @@ __all__ = [
     "Proof",
     "Ruling",
     "Snapshot",
+    "TableScan",
     "Transaction",
     "accept",
     "account_key",
