@@ -1,12 +1,13 @@
 //! **Invariant: a waiting part is one that has yet to arrive. It has no entry, permit, lock or vote, and when it
-//! leaves it passes every guard anew. So a backlog does nothing that its author could not do by sending later.**
+//! leaves it passes every guard anew. Round 0 waits for it no longer than for a part that we abstain on.
+//! So a backlog lets its author hold no key for longer than it could without one.**
 //!
 //! A part that is over its author's quota waits here. If it were refused, each replica would refuse other parts, by
 //! when its permits came back, and their votes would split. Waiting parts leave first in, first out, so every
 //! replica admits a connection's parts in the order in which they were sent.
 //! A backlog has a line for each pool, so that parts which wait for a dead shard hold up no others.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use ledgerline_protocol::{Address, Header, MemberId, Part, ShardId, Stamp, Timestamp};
@@ -60,7 +61,8 @@ impl Backlog {
 #[derive(Default)]
 pub(crate) struct Backlogs {
     members: BTreeMap<MemberId, Backlog>,
-    /// Each of those once. A member that has had a turn goes to the back, and one that could not use it stays ahead.
+    stamps: BTreeSet<Stamp>,
+    /// Each of the members once. A member that has had a turn goes to the back, and one that could not use it stays ahead.
     turns: VecDeque<MemberId>,
     /// How many at the front have been passed over in this round.
     passed: usize,
@@ -69,6 +71,10 @@ pub(crate) struct Backlogs {
 impl Backlogs {
     pub(super) fn is_empty(&self) -> bool {
         self.members.is_empty()
+    }
+
+    pub fn holds(&self, stamp: Stamp) -> bool {
+        self.stamps.contains(&stamp)
     }
 
     pub fn get_mut(&mut self, header: &Header) -> Option<&mut Waiting> {
@@ -106,6 +112,7 @@ impl Backlogs {
         });
         backlog.bytes += waiting.weight();
         backlog.arrivals += 1;
+        self.stamps.insert(waiting.header.stamp());
         backlog.places.insert(waiting.header.stamp(), (pool, backlog.arrivals));
         backlog.lines.entry(pool).or_default().insert(backlog.arrivals, waiting);
     }
@@ -115,6 +122,7 @@ impl Backlogs {
         let (pool, number) = places.remove(&header.stamp())?;
         let waiting = lines.get_mut(&pool)?.remove(&number)?;
         *bytes -= waiting.weight();
+        self.stamps.remove(&header.stamp());
         lines.retain(|_, line| !line.is_empty());
         if lines.is_empty() {
             self.members.remove(&header.author());

@@ -51,6 +51,11 @@ pub(super) fn ends_at(cx: &Context, entry: &Entry) -> Option<(Timestamp, Option<
     let is_lacked = entry.may_vote() && entry.part.is_none() && !pending.was_taken_in;
     let late = ts + timing.grace() + timing.skew() + wait;
     let limit = cx.policy.timeouts.waits_until(ts).max(pending.waits_until.unwrap_or_default());
+    // Replicas admit a backlog at different times. A part that waits here gets as long as one that we abstain on, which
+    // its author could bring about anyway. Once finishers ask for it, it holds keys or a seal, and gets no more.
+    let is_excused =
+        is_lacked && cx.policy.backlogs.holds(entry.stamp) && !entry.askers.has_honest_replica();
+    let due = if is_excused { late } else { ts + timing.grace() };
     // A part that an honest peer holds is fetched after one wait, and has another to come.
     let fetched = talk.vouched_at.map_or(earliest, |vouched_at| vouched_at + 2 * wait);
     let last = by_our_clock(late.max(limit + timing.skew() + wait));
@@ -62,7 +67,7 @@ pub(super) fn ends_at(cx: &Context, entry: &Entry) -> Option<(Timestamp, Option<
         ((out >= VOUCH || abstains) && !pending.is_held_back, by_our_clock(late), pending.abstains),
         (
             is_lacked && !abstains,
-            by_our_clock(ts + timing.grace()).max(fetched).min(last).min(closes),
+            by_our_clock(due).max(fetched).min(last).min(closes),
             Some(Reason::Abandoned),
         ),
         (true, last, pending.abstains),

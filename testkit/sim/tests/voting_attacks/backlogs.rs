@@ -4,7 +4,9 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use ledgerline_commit::Done;
-use ledgerline_protocol::{Decision, Reason, Refusal, Reply, Request, Subject, Submission, Timing};
+use ledgerline_protocol::{
+    Decision, MemberId, Reason, Refusal, Reply, Request, Subject, Submission, Timing,
+};
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, Rule, Setup, World, client, ms, raw};
 
@@ -77,6 +79,49 @@ fn copies_of_a_waiting_part_take_no_more_room() {
     let mut answer = |it| refusal(&world.ask(raw(HONEST), seats(0)[0], prepare(it)));
     assert_eq!([&first, &first, &second].map(&mut answer), [None, None, Some(Refusal::Throttled)]);
     world.lift(votes);
+    world.settle();
+}
+
+/// Two replicas admit a write at once. At the other four it waits until so long after its time.
+fn admitted_by_two(author: MemberId, waits_ms: u64) -> (World, Submission) {
+    let mut world = World::new(Setup::default());
+    world.run_for(ms(1_000));
+    let spared = world.rule(|it| match it.request() {
+        Some(Request::Prepare { .. }) if seats(0)[..2].iter().any(|to| it.is_to(*to)) => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    let ts = world.now() + ms(450) - ms(waits_ms);
+    world.fill_quota(author, world.now() + ms(450));
+    world.lift(spared);
+    world.run_for(ts.since(world.now()));
+    let write = world.build_at(author, &draft([], [(X, put("split"))]), ts);
+    world.prepare(&write, seats(0));
+    (world, write)
+}
+
+#[test]
+fn a_part_that_peers_have_admitted_is_not_given_up_at_its_grace_while_it_waits() {
+    let (mut world, write) = admitted_by_two(HONEST, 400);
+    world.run_for(ms(450));
+    assert_eq!(world.outcome(&write.header), Some(Decision::Commit));
+    world.settle();
+}
+
+#[test]
+fn but_it_is_when_an_abstention_would_be() {
+    let (mut world, write) = admitted_by_two(ATTACKER, 600);
+    world.run_for((write.header.ts() + ms(500)).since(world.now()));
+    assert_eq!(world.outcome(&write.header), Some(Decision::Abort));
+    world.settle();
+}
+
+/// With one replica down, a rival needs the vote of one of the two.
+#[test]
+fn or_at_its_grace_if_someone_waits_for_its_keys() {
+    let (mut world, write) = admitted_by_two(ATTACKER, 440);
+    world.crash(seats(0)[5]);
+    world.run(HONEST, draft([], [(X, put("next"))]));
+    assert!(world.now() < write.header.ts() + ms(300));
     world.settle();
 }
 
