@@ -68,6 +68,10 @@ pub struct Arguments {
     #[arg(long, value_name = "MIB", default_value_t = (DEFAULT_CACHE_BYTES >> 20) as u32)]
     cache_mib: u32,
 
+    /// The memory that it may count on, which sizes its room for transactions [default: the machine's, or its cgroup's]
+    #[arg(long, value_name = "MIB", env = "LEDGERLINE_MEMORY_MIB")]
+    memory_mib: Option<u32>,
+
     /// No flag sets it.
     #[arg(skip = Levels::BUILT)]
     levels: Levels,
@@ -88,6 +92,7 @@ impl Arguments {
             monitor: self.monitor,
             read_log: self.read_log,
             cache_bytes: (self.cache_mib as usize) << 20,
+            memory_bytes: self.memory_mib.map(|mib| (mib as usize) << 20),
             levels: self.levels,
         })
     }

@@ -19,6 +19,8 @@ pub struct Config {
     pub read_log: Option<PathBuf>,
     /// The most that the store's cache grows to.
     pub cache_bytes: usize,
+    /// The memory that it may count on, if not all of the machine's.
+    pub memory_bytes: Option<usize>,
     /// [`Levels::BUILT`], unless a test has it play another build.
     pub levels: Levels,
 }

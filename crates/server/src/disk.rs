@@ -270,6 +270,7 @@ mod tests {
             monitor: None,
             read_log: None,
             cache_bytes: ledgerline_storage::DEFAULT_CACHE_BYTES,
+            memory_bytes: None,
             levels: Levels::BUILT,
         };
         (Disk::lock(folder.path(), owner).unwrap(), config, owner)

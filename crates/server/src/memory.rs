@@ -1,9 +1,10 @@
-//! Touching memory before it is needed.
+//! How much memory there is, and touching some before it is needed.
 //!
 //! The first touch of a page can take milliseconds in a virtual machine. A replica that met its
 //! first burst with an untouched heap would pay that inside its ticks, at the worst time.
 
 use std::hint::black_box;
+use std::path::Path;
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -26,6 +27,23 @@ const LOWEST_PRIORITY: i32 = 19;
 
 /// Much more than this in one piece would bypass the allocator, and be unmapped when it is freed.
 const PIECE_BYTES: usize = 4 << 20;
+
+/// The machine's memory, or less if a cgroup limits this process. It is 0 where the kernel does not say.
+pub(crate) fn machine_bytes() -> usize {
+    memory_by(|path| fs::read_to_string(path).unwrap_or_default())
+}
+
+fn memory_by(read: impl Fn(&Path) -> String) -> usize {
+    let field = |path: &str, name| {
+        read(Path::new(path)).lines().find_map(|it| Some(it.strip_prefix(name)?.trim().to_owned()))
+    };
+    let kib =
+        field("/proc/meminfo", "MemTotal:").and_then(|it| it.strip_suffix(" kB")?.parse().ok());
+    let own =
+        Path::new("/sys/fs/cgroup").join(field("/proc/self/cgroup", "0::/").unwrap_or_default());
+    let limits = own.ancestors().filter_map(|it| read(&it.join("memory.max")).trim().parse().ok());
+    limits.fold(kib.unwrap_or(0) << 10, usize::min)
+}
 
 /// Touches memory until the process has grown by so many bytes, and frees it. That helps only if the
 /// allocator keeps what is freed.
@@ -65,6 +83,21 @@ pub(crate) fn warm_heap_aside(charter: &Charter, has_run_before: bool) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_memory_is_the_least_that_the_machine_and_the_cgroups_allow() {
+        let under = |slice: &str| {
+            memory_by(|path| match path.to_str().unwrap() {
+                "/proc/meminfo" => "MemTotal:       4000 kB\nMemFree: 1 kB\n".into(),
+                "/proc/self/cgroup" => "0::/system.slice/replica.service\n".into(),
+                "/sys/fs/cgroup/system.slice/replica.service/memory.max" => "max\n".into(),
+                "/sys/fs/cgroup/system.slice/memory.max" => slice.into(),
+                _ => String::new(),
+            })
+        };
+        assert_eq!(["max\n", "9000000\n", "5000\n"].map(under), [4_096_000, 4_096_000, 5_000]);
+        assert_eq!(memory_by(|_| String::new()), 0);
+    }
 
     #[test]
     fn a_heap_that_has_grown_by_itself_is_not_warmed_again() {

@@ -19,7 +19,7 @@ use crate::disk::{Disk, links_of, longest_chain, unless_unwritable};
 use crate::disk_watch::DiskWatch;
 use crate::intake::Batch;
 use crate::load::Load;
-use crate::memory::warm_heap_aside;
+use crate::memory::{self, warm_heap_aside};
 use crate::metrics::Metrics;
 use crate::network::Network;
 use crate::pipeline::{LogStage, Stages, side_by_side};
@@ -260,6 +260,7 @@ impl Server {
         let store = self.disk.open_store(&self.config, self.mark)?;
         let mut recovery = Recovery::new(self.mac_keys.clone(), verifier, store, self.pace.seed());
         recovery.speak(self.config.levels);
+        recovery.size_for(self.config.memory_bytes.unwrap_or_else(memory::machine_bytes));
         let started = Instant::now();
         recovery.time_with(Box::new(move || started.elapsed()));
         let log = self.disk.replay_log(&mut recovery, self.mark)?;

@@ -122,6 +122,7 @@ impl Tapped {
             monitor: None,
             read_log: None,
             cache_bytes: ledgerline_storage::DEFAULT_CACHE_BYTES,
+            memory_bytes: None,
         };
         let findings = Arc::<Findings>::default();
         let tap = Tap { me: replica, findings: findings.clone() };

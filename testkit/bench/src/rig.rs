@@ -110,10 +110,11 @@ impl Rig {
         }
         let remote = options.slice.is_some();
         let reused = remote || Cluster::exists(&dir);
-        let cluster = match reused {
+        let mut cluster = match reused {
             true => Cluster::open(dir)?,
             false => Cluster::create(dir, &stretched(plan(options, trace)?, options.stretch))?,
         };
+        cluster.memory_mib = None;
         let _turn = take_turn(cluster.dir(), options.slice.unwrap_or(Slice::WHOLE))?;
         let charter = cluster.charter().clone();
         let mut liars = BTreeMap::new();

@@ -30,6 +30,8 @@ pub struct Cluster {
     replica_keys: BTreeMap<ReplicaId, SecretKey>,
     liars: BTreeMap<ReplicaId, String>,
     binary: PathBuf,
+    /// What each replica is told that it has, since they share one machine. `None` lets each count on all of it.
+    pub memory_mib: Option<u32>,
     subcommands: BTreeMap<ReplicaId, Vec<String>>,
     children: BTreeMap<ReplicaId, Child>,
     ports: Vec<Ports>,
@@ -126,6 +128,7 @@ impl Cluster {
         let replica_key = |replica| Ok((replica, read_key(folder.key(replica))?));
         let liar = |replica| Some((replica, fs::read_to_string(folder.liar(replica)).ok()?));
         Ok(Cluster {
+            memory_mib: Some(1_024),
             member_keys: members
                 .map(|member| Ok(read_key(folder.key(&member.name))?))
                 .collect::<Result<_>>()?,
@@ -293,6 +296,7 @@ impl Cluster {
         command.arg("--charter").arg(charter);
         command.arg("--key").arg(self.folder.key(replica));
         command.arg("--data").arg(self.folder.data(replica));
+        command.envs(self.memory_mib.map(|mib| ("LEDGERLINE_MEMORY_MIB", mib.to_string())));
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
 
         let child = process::spawn(command).map_err(at(&self.binary))?;

@@ -42,6 +42,7 @@ impl Folder {
             monitor: None,
             read_log: None,
             cache_bytes: DEFAULT_CACHE_BYTES,
+            memory_bytes: None,
             levels: Levels::BUILT,
         })
     }

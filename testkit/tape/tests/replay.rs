@@ -43,6 +43,7 @@ fn start_shard(dir: &Path, tape: &Path) -> Arc<Charter> {
             monitor: None,
             read_log: None,
             cache_bytes: DEFAULT_CACHE_BYTES,
+            memory_bytes: None,
             levels: Levels::BUILT,
         };
         let taping = Taping { tape: Some(tape.into()), recorded: me == replica(0, 0), stretch: 1 };

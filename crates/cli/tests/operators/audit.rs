@@ -150,6 +150,7 @@ fn run_here<I: Intercept + Send + 'static>(
         monitor: None,
         read_log: None,
         cache_bytes: ledgerline_storage::DEFAULT_CACHE_BYTES,
+        memory_bytes: None,
     };
     let is_stopped = Arc::<AtomicBool>::default();
     let intercept = intercept(NoScrub { is_stopped: is_stopped.clone() });

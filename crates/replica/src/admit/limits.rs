@@ -98,9 +98,15 @@ pub(crate) const TRANSACTION_BYTES: usize = 2 << 10;
 /// What each of a part's keys and ranges takes, with its lock, however short it is on the wire.
 pub(super) const ITEM_BYTES: usize = 400;
 
-/// The room that is each member's own, and the room that all share.
+/// The room that is each member's own.
 pub(super) const OWN_ROOM_BYTES: usize = 4 << 20;
-pub(super) const SHARED_ROOM_BYTES: usize = 480 << 20;
+
+/// The room that all share is a third of the machine's memory, between these bounds. A replica must hold whatever its
+/// peers commit, so the most is what the smallest machine in `docs/operate/sizing.md` gets. All that follow that guide
+/// then admit the same parts, and none can overrun another.
+pub(super) const MEMORY_PER_SHARED_ROOM: usize = 3;
+pub(super) const LEAST_SHARED_ROOM_BYTES: usize = 480 << 20;
+pub(super) const MOST_SHARED_ROOM_BYTES: usize = 1_200 << 20;
 
 // The scheduler.
 

@@ -466,6 +466,10 @@ impl Policy {
 
     // Memory.
 
+    pub fn size_for(&mut self, memory_bytes: usize) {
+        self.room.memory_bytes = memory_bytes;
+    }
+
     pub fn has_room(&self, member: MemberId, weight: usize) -> bool {
         self.room.fits(member, weight)
     }
@@ -509,9 +513,10 @@ mod tests {
 
     /// Forty insurers send parts of 6 keys and 1 KB, and one of them every sixth. Each is undecided for 150 ms, which is
     /// two round trips of 70, and then in memory for 3.7 s. Counts those that are refused in 5 s.
-    fn refused_of_honest_work(shards: u16, per_s: usize, crowd: u16) -> usize {
+    fn refused_of_honest_work(shards: u16, per_s: usize, crowd: u16, memory_bytes: usize) -> usize {
         let mut policy = Policy::new(ShardId(0), charter());
         policy.quota = quota::Quota::new(ShardId(0), shards.into());
+        policy.size_for(memory_bytes);
         let items = vec![Item::new("k", None, Some(Write::Put(vec![0; 160].into()))); 6];
         let part = Part::new(Contents { items, ..Contents::default() });
         let header = |member: usize, number: usize| {
@@ -560,8 +565,14 @@ mod tests {
     fn no_honest_part_is_refused_at_25000_a_second_nor_at_8000_beside_a_crowd() {
         let settings = [(8_000, 0), (25_000, 0), (8_000, 102)];
         let refused = [2, 4, 16].map(|shards| {
-            settings.map(|(per_s, crowd)| refused_of_honest_work(shards, per_s, crowd))
+            settings.map(|(per_s, crowd)| refused_of_honest_work(shards, per_s, crowd, 0))
         });
         assert_eq!(refused, [[0; 3]; 3]);
+    }
+
+    #[test]
+    fn nor_at_35000_on_a_machine_with_the_memory_for_that() {
+        let refuses = [0, 4 << 30].map(|memory| refused_of_honest_work(16, 35_000, 0, memory) > 0);
+        assert_eq!(refuses, [true, false]);
     }
 }

@@ -11,8 +11,8 @@ use smallvec::SmallVec;
 
 use super::by_member::ByMember;
 use super::limits::{
-    EARNED_QUOTA_BYTES, HELD_PER_FREE, OWN_QUOTA_BYTES, OWN_ROOM_BYTES, SHARED_QUOTA_BYTES,
-    SHARED_ROOM_BYTES, SMALL_PART_BYTES,
+    EARNED_QUOTA_BYTES, HELD_PER_FREE, LEAST_SHARED_ROOM_BYTES, OWN_QUOTA_BYTES, OWN_ROOM_BYTES,
+    SHARED_QUOTA_BYTES, SMALL_PART_BYTES,
 };
 
 /// The sizes of a pool's three tiers, in bytes. The first is for each member.
@@ -91,7 +91,7 @@ impl Pool {
                 // The largest of all take shared room, which junk must leave to what commits.
                 Tier::Extra => {
                     let has_room =
-                        self.all.held_bytes.iter().sum::<usize>() < SHARED_ROOM_BYTES / 4;
+                        self.all.held_bytes.iter().sum::<usize>() < LEAST_SHARED_ROOM_BYTES / 4;
                     held == bytes && (bytes <= OWN_ROOM_BYTES || has_room)
                 }
             }

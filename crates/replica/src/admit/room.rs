@@ -3,7 +3,10 @@
 use ledgerline_protocol::{MemberId, Part, Shared, lists};
 
 use super::by_member::ByMember;
-use super::limits::{ITEM_BYTES, OWN_ROOM_BYTES, SHARED_ROOM_BYTES, TRANSACTION_BYTES};
+use super::limits::{
+    ITEM_BYTES, LEAST_SHARED_ROOM_BYTES, MEMORY_PER_SHARED_ROOM, MOST_SHARED_ROOM_BYTES,
+    OWN_ROOM_BYTES, TRANSACTION_BYTES,
+};
 use crate::state::page_format::PAGE_BYTES;
 
 // A page of a hand-over is cut by weight, and must not be too long a list.
@@ -26,9 +29,16 @@ pub(super) struct Room {
     by_member: ByMember<usize>,
     total: usize,
     shared: usize,
+    /// The machine's, if the driver has said.
+    pub memory_bytes: usize,
 }
 
 impl Room {
+    fn shared_bytes(&self) -> usize {
+        (self.memory_bytes / MEMORY_PER_SHARED_ROOM)
+            .clamp(LEAST_SHARED_ROOM_BYTES, MOST_SHARED_ROOM_BYTES)
+    }
+
     fn beyond_own(bytes: usize) -> usize {
         bytes.saturating_sub(OWN_ROOM_BYTES)
     }
@@ -36,7 +46,7 @@ impl Room {
     pub fn fits(&self, member: MemberId, bytes: usize) -> bool {
         let held = self.by_member.get(member);
         let (before, after) = (Self::beyond_own(held), Self::beyond_own(held + bytes));
-        after <= SHARED_ROOM_BYTES.saturating_sub(self.shared - before + after)
+        after <= self.shared_bytes().saturating_sub(self.shared - before + after)
     }
 
     /// One of the member's transactions has changed its weight.
@@ -78,11 +88,20 @@ mod tests {
     }
 
     #[test]
+    fn the_shared_room_grows_with_the_machine_and_is_the_same_from_4_gb_on() {
+        let grabbed_mib = [0, 1 << 30, 3 << 30, 3_900_000_000, 1 << 40].map(|memory_bytes| {
+            (grab(&mut Room { memory_bytes, ..Room::default() }, MemberId(0)) - OWN_ROOM_BYTES)
+                >> 20
+        });
+        assert_eq!(grabbed_mib, [240, 240, 512, 600, 600]);
+    }
+
+    #[test]
     fn members_that_take_all_they_can_leave_room_for_the_largest_value() {
         let mut room = Room::default();
-        assert_eq!(grab(&mut room, MemberId(0)), OWN_ROOM_BYTES + SHARED_ROOM_BYTES / 2);
+        assert_eq!(grab(&mut room, MemberId(0)), OWN_ROOM_BYTES + LEAST_SHARED_ROOM_BYTES / 2);
         (1..100).for_each(|member| _ = grab(&mut room, MemberId(member)));
-        assert!(room.total() <= SHARED_ROOM_BYTES + 100 * OWN_ROOM_BYTES);
+        assert!(room.total() <= LEAST_SHARED_ROOM_BYTES + 100 * OWN_ROOM_BYTES);
         assert!(room.fits(MemberId(100), 2 * VALUE_BYTES));
     }
 }

@@ -2,7 +2,10 @@
 
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS};
 
-use super::limits::{BACKLOG_BYTES, OWN_ROOM_BYTES, SHARED_ROOM_BYTES, SMALL_PART_BYTES};
+use super::limits::{
+    BACKLOG_BYTES, LEAST_SHARED_ROOM_BYTES, MOST_SHARED_ROOM_BYTES, OWN_ROOM_BYTES,
+    SMALL_PART_BYTES,
+};
 use super::quota::Sizes;
 
 /// The most parts that so many `members` can have undecided at one replica, with so many `commits` in its memory.
@@ -22,7 +25,7 @@ const fn most_in_pool(
 
 /// The most memory that so many members' transactions can take at a replica, with those in their backlogs.
 pub(crate) const fn whole_room_bytes(members: usize) -> usize {
-    SHARED_ROOM_BYTES + members * OWN_ROOM_BYTES
+    MOST_SHARED_ROOM_BYTES + members * OWN_ROOM_BYTES
 }
 
 /// What a crowd of 102 can leave there, however much it has committed.
@@ -37,8 +40,9 @@ pub(crate) const UNDECIDED_AT_A_REPLICA: usize = {
     let for_one_shard = honest * at_a_replica + (shards - 1) * in_another_shard;
     // Each takes 23 µs. A seal of 4.5 s, and a write within 2 s, both leave 1.5 s for that.
     assert!(at_a_replica <= 7_622 && for_one_shard * 23 <= 1_500_000);
-    assert!(whole_room_bytes(crowd) <= 888 << 20);
+    assert!(whole_room_bytes(crowd) <= 1_608 << 20);
+    assert!(LEAST_SHARED_ROOM_BYTES + crowd * OWN_ROOM_BYTES <= 888 << 20);
     // A waiting part is not undecided, since no one has to vote on it. Junk that waits leaves the room to what commits.
-    assert!(crowd * BACKLOG_BYTES <= SHARED_ROOM_BYTES / 4);
+    assert!(crowd * BACKLOG_BYTES <= LEAST_SHARED_ROOM_BYTES / 4);
     at_a_replica
 };

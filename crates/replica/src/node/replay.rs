@@ -41,6 +41,11 @@ impl<S: Store> Recovery<S> {
         self.0.cx.levels = levels;
     }
 
+    /// Sizes the room for transactions by the machine's memory. Without this it is the least.
+    pub fn size_for(&mut self, memory_bytes: usize) {
+        self.0.cx.policy.size_for(memory_bytes);
+    }
+
     /// Sets how much its transactions may take in memory before old ones are moved to the store.
     pub fn spill_beyond(&mut self, bytes: usize) {
         self.0.table.spill_beyond(bytes);

@@ -257,6 +257,7 @@ fn lie(cluster: &mut TestCluster, liar: ReplicaId) {
         monitor: None,
         read_log: None,
         cache_bytes: ledgerline_storage::DEFAULT_CACHE_BYTES,
+        memory_bytes: None,
     };
     std::thread::spawn(|| ledgerline_server::run(config, NoScrub));
     cluster.wait_for(&[liar], |health| health.phase == Phase::Serving).unwrap();

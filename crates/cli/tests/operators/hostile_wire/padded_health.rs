@@ -80,6 +80,7 @@ fn cluster_with_liar() -> (TestCluster, Arc<AtomicBool>) {
         monitor: None,
         read_log: None,
         cache_bytes: ledgerline_storage::DEFAULT_CACHE_BYTES,
+        memory_bytes: None,
     };
     std::thread::spawn(move || ledgerline_server::run(config, wordy));
     eventually("all six serve", || {

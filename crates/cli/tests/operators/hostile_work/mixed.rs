@@ -15,7 +15,7 @@ use crate::common::{account_of, with_accounts};
 /// As many as the exchange has. The honest member is the first after the crowd.
 const MEMBERS: u16 = 340;
 
-/// What `docs/internals/stalls.md` gives as the most that a replica's process takes, for so small a store.
+/// What `docs/internals/stalls.md` gives as the most that a replica's process takes, for so small a store and the least room.
 const MOST_MIB: u64 = 1_804;
 
 /// An attacker's connections. It reads no answers, and dials again whenever it has been cut off.
