@@ -9,17 +9,17 @@ use std::time::Duration;
 use ledgerline_protocol::Timestamp;
 
 /// The queue at which a window stands still. A commit passes three or four such queues.
-pub(super) const TARGET: Duration = Duration::from_millis(60);
+const TARGET: Duration = Duration::from_millis(60);
 
 /// The most that one answer takes from a window, for each unit of its weight.
-pub(super) const CUT: f64 = -0.5;
+const CUT: f64 = -0.5;
 
 /// No replica sees a queue on the way to it. So a round trip counts as one beyond this, which distance and a noisy
 /// machine do not explain.
 const LONGEST_TRIP: Duration = Duration::from_millis(700);
 
-/// Below level 3 the replicas' own queues show in no other way. A round trip then counts as one once it is this much
-/// longer than the quickest in one or two such periods.
+/// Below level 3 there are no reports, and just after a loss they have missed something. A round trip then counts as a
+/// queue once it is this much longer than the quickest in one or two such periods.
 const UNREPORTED_SLACK: Duration = Duration::from_millis(90);
 const DISTANCE_PERIOD: Duration = Duration::from_secs(30);
 
@@ -79,16 +79,15 @@ impl Times {
         self.distance.note(took, DISTANCE_PERIOD, now);
     }
 
-    /// One that is slow by itself was waiting for a silent replica, and not in a queue.
-    fn quickest(&self, now: Timestamp) -> Duration {
-        let [before, last] = self.last_two;
-        if now.since(self.at) < RECENT { before.min(last) } else { Duration::ZERO }
+    fn recent(&self, now: Timestamp) -> [Duration; 2] {
+        if now.since(self.at) < RECENT { self.last_two } else { Default::default() }
     }
 
-    /// The queue that they show beyond any that `is_reported`.
+    /// The queue that they show beyond any that `is_reported`. One that is slow by itself waited for a silent replica.
     fn queue(&self, is_reported: bool, now: Timestamp) -> Duration {
         let unreported = LONGEST_TRIP.min(self.distance.least() + UNREPORTED_SLACK);
-        self.quickest(now).saturating_sub(if is_reported { LONGEST_TRIP } else { unreported })
+        let [before, last] = self.recent(now);
+        before.min(last).saturating_sub(if is_reported { LONGEST_TRIP } else { unreported })
     }
 }
 
@@ -101,12 +100,20 @@ pub(super) struct Gate {
     times: [Times; 3],
     /// Since when it has had requests in flight, and no answer.
     silent_since: Timestamp,
+    lost_at: Timestamp,
 }
 
 impl Default for Gate {
     fn default() -> Gate {
-        let (used, in_flight, times) = Default::default();
-        Gate { window: HEADROOM.into(), used, in_flight, times, silent_since: Timestamp::NEVER }
+        let (used, in_flight, times, lost_at) = Default::default();
+        Gate {
+            window: HEADROOM.into(),
+            used,
+            in_flight,
+            times,
+            silent_since: Timestamp::NEVER,
+            lost_at,
+        }
     }
 }
 
@@ -140,16 +147,23 @@ impl Gate {
         self.times[trip as usize].note(took, now);
     }
 
-    /// Whether the last two round trips of some kind both took longer than this.
+    /// Whether the last round trip of some kind took longer than this.
     pub fn is_slower_than(&self, time: Duration, now: Timestamp) -> bool {
-        self.times.iter().any(|it| it.quickest(now) > time)
+        self.times.iter().any(|it| it.recent(now)[1] > time)
     }
 
     /// By what share of itself the window would change, if the queue stayed as it is for a round trip.
     pub fn growth(&self, reported: Option<Duration>, lag: Duration, now: Timestamp) -> f64 {
-        let timed = self.times.iter().map(|it| it.queue(reported.is_some(), now));
+        let is_reported = reported.is_some() && now.since(self.lost_at) >= RECENT;
+        let timed = self.times.iter().map(|it| it.queue(is_reported, now));
         let queue = timed.chain(reported).fold(lag, Duration::max);
         (1.0 - queue.div_duration_f64(TARGET)).max(CUT)
+    }
+
+    /// Notes a transaction that the shard did not get to in time, and returns the growth for that.
+    pub fn lose(&mut self, now: Timestamp) -> f64 {
+        self.lost_at = now;
+        CUT
     }
 
     /// Changes the window `by` so much. It stays near what has been in flight, since only that much has been

@@ -12,10 +12,13 @@ use ledgerline_commit::Done;
 use ledgerline_protocol::{Reason, ShardId, Timestamp};
 use smallvec::SmallVec;
 
-use super::gate::{CUT, Gate, Trip};
+use super::gate::{Gate, Trip};
 
 /// A request weighs 1, and 1 more for every so many bytes.
 const BYTES_PER_WEIGHT: usize = 16 << 10;
+
+/// A race can split the votes so that no two give one reason. An abort that takes longer than this was a timer's.
+const RACE_ENDS_IN: Duration = Duration::from_millis(300);
 
 /// For whom work is being done. Unless the program says otherwise, there is only one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -287,22 +290,32 @@ impl<T> Limit<T> {
         for (shard, weight) in permit.weights {
             let gate = &mut self.shard(shard).gate;
             if let Some(Feedback { done, reported, lag }) = feedback {
+                let took = now.since(permit.sent_at);
                 // A liar can bring about later rounds, so their time says nothing.
                 if !matches!(done, Done::Committed { fast: false, .. }) {
-                    gate.time(permit.trip, now.since(permit.sent_at), now);
+                    gate.time(permit.trip, took, now);
                 }
-                let growth = gate.growth(reported(shard), lag, now);
-                gate.adjust(f64::from(weight) * if is_for_load(done) { CUT } else { growth });
+                let growth = match is_lost(done, took) {
+                    true => gate.lose(now),
+                    false => gate.growth(reported(shard), lag, now),
+                };
+                gate.adjust(f64::from(weight) * growth);
             }
             gate.give_back(weight, now);
         }
     }
 }
 
-/// Whether an honest replica has said that it was sent too much, or got it too late.
-fn is_for_load(done: &Done) -> bool {
+/// Whether a transaction came to nothing for load or for lateness. A conflict says nothing of those.
+fn is_lost(done: &Done, took: Duration) -> bool {
     use Reason::{Abandoned, Closed, Throttled};
-    matches!(done, Done::Aborted { reason: Some(Throttled | Closed | Abandoned), .. })
+    match done {
+        Done::Aborted { reason: Some(reason), .. } => {
+            matches!(reason, Throttled | Closed | Abandoned)
+        }
+        Done::Aborted { reason: None, .. } | Done::Unknown { .. } => took > RACE_ENDS_IN,
+        _ => false,
+    }
 }
 
 #[cfg(test)]

@@ -110,7 +110,9 @@ fn a_part_that_peers_have_admitted_is_not_given_up_at_its_grace_while_it_waits()
 #[test]
 fn but_it_is_when_an_abstention_would_be() {
     let (mut world, write) = admitted_by_two(ATTACKER, 600);
-    world.run_for((write.header.ts() + ms(500)).since(world.now()));
+    world.run_until(|world| world.outcome(&write.header).is_some());
+    let took = world.now().since(write.header.ts());
+    assert!((ms(450)..ms(500)).contains(&took), "{took:?}");
     assert_eq!(world.outcome(&write.header), Some(Decision::Abort));
     world.settle();
 }

@@ -436,8 +436,8 @@ fn one_member_cannot_have_the_jobs_of_others_capped() {
     let mut requests = Vec::from_iter(parts);
     requests.push((RIVAL, prepare(&world.build_at(RIVAL, &scans, ts + ms(1)))));
     let replies = flood(&mut world, requests);
-    // About 4 would take all the time that large jobs may have at once.
-    let served = replies.iter().filter(|it| !is_throttled(it)).count();
+    // About 4 would take all the time that large jobs may have at once, and one member may have half of that.
+    let served = replies[..200].iter().filter(|it| !is_throttled(it)).count();
     assert!(served < 3, "{served} were served");
     assert!(
         matches!(&replies[199..], [last, No(Some(Reason::StaleRead))] if is_throttled(last)),

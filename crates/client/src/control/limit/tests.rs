@@ -206,6 +206,16 @@ fn round_trips_count_as_a_queue_only_if_they_stay_too_long() {
 }
 
 #[test]
+fn for_a_second_after_a_loss_a_much_shorter_trip_counts_as_a_queue_that_no_replica_sees() {
+    let mut bench = Bench::new();
+    let given_up = Done::Aborted { reason: None, refusal: None };
+    let rounds =
+        [(1, SAVED), (400, SAVED), (400, given_up), (400, SAVED), (400, SAVED), (400, SAVED)];
+    let windows = rounds.map(|(took, done)| window_after(&mut bench, Trip::Commit, took, &done));
+    assert_eq!(windows, [64, 128, 64, 32, 16, 32]);
+}
+
+#[test]
 fn quick_reads_do_not_hide_a_queue_of_commits() {
     let mut bench = Bench::new();
     let full = window_after(&mut bench, Trip::Commit, 900, &SAVED);
