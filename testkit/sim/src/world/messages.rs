@@ -73,12 +73,17 @@ impl World {
 
     /// Takes all of a new member's quota in the first shard, with parts that keep it `until` their time comes.
     pub fn fill_quota(&mut self, member: MemberId, until: Timestamp) {
+        self.fill_quota_at(&Vec::from_iter(ShardId(0).replicas()), member, until);
+    }
+
+    /// The same, at only some of its `replicas`.
+    pub fn fill_quota_at(&mut self, replicas: &[ReplicaId], member: MemberId, until: Timestamp) {
         for (number, keys) in [1_000; 19].into_iter().chain([1; 120]).enumerate() {
             let read = |it| (format!("rec/r0/filling-{number}/{it}").into(), Version::Absent);
             let draft = Draft { reads: (0..keys).map(read).collect(), ..Draft::default() };
             let Submission { header, parts } = self.build_at(member, &draft, until);
             let prepare = Request::Prepare { header, part: parts[0].1.clone() };
-            ShardId(0).replicas().for_each(|to| self.send(raw(member), to, prepare.clone()));
+            replicas.iter().for_each(|to| self.send(raw(member), *to, prepare.clone()));
         }
         self.run_for(ms(5));
     }

@@ -86,16 +86,12 @@ fn copies_of_a_waiting_part_take_no_more_room() {
 fn admitted_by_two(author: MemberId, waits_ms: u64) -> (World, Submission) {
     let mut world = World::new(Setup::default());
     world.run_for(ms(1_000));
-    let spared = world.rule(|it| match it.request() {
-        Some(Request::Prepare { .. }) if seats(0)[..2].iter().any(|to| it.is_to(*to)) => Fate::Drop,
-        _ => Fate::Pass,
-    });
     let ts = world.now() + ms(450) - ms(waits_ms);
-    world.fill_quota(author, world.now() + ms(450));
-    world.lift(spared);
+    world.fill_quota_at(&seats(0)[2..], author, world.now() + ms(450));
     world.run_for(ts.since(world.now()));
     let write = world.build_at(author, &draft([], [(X, put("split"))]), ts);
     world.prepare(&write, seats(0));
+    assert_eq!(world.votes(&write.header).iter().flatten().count(), 2);
     (world, write)
 }
 
