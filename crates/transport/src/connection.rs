@@ -42,6 +42,8 @@ pub(crate) struct Connection {
     pub staged_bytes: usize,
     /// When it must be written to even if nothing more is sent.
     pub deferred_until: Option<Instant>,
+    /// When something was read that no write has followed in time.
+    pub unanswered_since: Option<Instant>,
     /// The socket is full or still connecting, and will say when it has room.
     pub congested: bool,
     /// The stream has an end, which no further event will announce.
@@ -61,6 +63,7 @@ impl Connection {
             readable: false,
             staged_bytes: 0,
             deferred_until: None,
+            unanswered_since: None,
             congested: matches!(stage, Stage::Dialling(_)),
             hung_up: false,
             write_error: None,

@@ -1,5 +1,6 @@
 //! All of one party's connections.
 
+mod acknowledging;
 mod couriers;
 mod governing;
 mod lanes;
@@ -8,7 +9,7 @@ mod reading;
 mod shedding;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, BinaryHeap};
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::io;
 use std::mem;
 use std::net::SocketAddr;
@@ -110,6 +111,8 @@ pub struct Endpoint {
     staging: Staging,
     /// Connections with a message that is waiting for company, and until when.
     deferred: BinaryHeap<Reverse<(Instant, ConnectionId)>>,
+    /// Connections that have been read, and when, until the kernel has stopped waiting for an answer.
+    unanswered: VecDeque<(Instant, ConnectionId)>,
     /// What the next poll will return.
     events: Vec<Event>,
     /// Where every socket is read into.
@@ -159,6 +162,7 @@ impl Endpoint {
             arriving: BTreeSet::new(),
             staging: Staging::default(),
             deferred: BinaryHeap::new(),
+            unanswered: VecDeque::new(),
             events: Vec::new(),
             scratch: vec![0; READ_BYTES].into(),
             frames: Vec::new(),
@@ -285,6 +289,7 @@ impl Endpoint {
 
     /// Writes what was queued. What a socket does not take now goes out during later polls.
     pub fn flush(&mut self) {
+        self.expect_answers_again();
         let mut staging = mem::take(&mut self.staging);
         staging.drain(|id, staged| self.write_with(id, staged));
         self.staging = staging;
@@ -321,6 +326,9 @@ impl Endpoint {
         self.accounts.of(connection.stage.party()).output_bytes -= written;
         if connection.hung_up && !mem::replace(&mut connection.readable, true) {
             self.readable.push(id);
+        }
+        if written > 0 {
+            self.note_write(id);
         }
     }
 
@@ -367,6 +375,7 @@ impl Endpoint {
         self.note_readiness();
         self.take_arrivals();
         self.read_fairly();
+        self.expect_answers_again();
         self.shed_excess();
         self.run_timers();
         self.run_dials();

@@ -42,3 +42,9 @@ pub(crate) fn tune(socket: &TcpStream) -> io::Result<()> {
 pub(crate) fn probe_after(socket: &TcpStream, silence: Duration) -> io::Result<()> {
     Ok(sockopt::set_tcp_keepidle(socket, silence)?)
 }
+
+/// Has the next acknowledgement wait for an answer to ride with. If that fails, it costs only a packet.
+pub(crate) fn expect_answers(socket: &TcpStream) {
+    #[cfg(target_os = "linux")]
+    let _ = sockopt::set_tcp_quickack(socket, false);
+}

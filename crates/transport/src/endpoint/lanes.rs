@@ -165,7 +165,7 @@ impl Endpoint {
     ) -> Result<(), Fault> {
         self.watch(id, &mut connection.stream.socket)?;
         self.accounts.of(None).input_bytes += connection.inbox.held_bytes();
-        connection.readable = true;
+        (connection.readable, connection.unanswered_since) = (true, None);
         self.connections.insert(connection);
         self.readable.push(id);
         self.frames = frames;

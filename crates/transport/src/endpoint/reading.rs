@@ -133,6 +133,9 @@ impl Endpoint {
                 };
             }
 
+            if count > 0 {
+                self.note_read(id);
+            }
             if let Some(sender) = greeter {
                 let cost = Cost { charge, debt: extra.of_the_crowd * FIELD_CHARGE_BYTES };
                 if let Some(lane) = self.lanes.elsewhere(sender) {
