@@ -13,10 +13,8 @@ use parking_lot::{Condvar, Mutex};
 
 use crate::clock::Clock;
 use crate::network::{self, Lane, Messages};
+use crate::timetable::{Collection, READ_EVERY, Timetable};
 use crate::{Intercept, ServerError};
-
-/// The least rest between two reads. A lane does not wait on its sockets, since it would be woken for each packet.
-pub(crate) const READ_EVERY: Duration = Duration::from_millis(1);
 
 /// The most piles of mail that wait for one lane. Beyond that the log waits, and so the voter does.
 pub(crate) const PILES: usize = 32;
@@ -36,8 +34,7 @@ pub(crate) struct Mailbox {
     pub batch: Batch,
     /// How often the voter has emptied it.
     pub collections: u64,
-    /// When it means to do so next.
-    pub next_collection: Option<Instant>,
+    pub next_collection: Option<Collection>,
     /// By lane, the shortest of its last three times from one read to the next. A message waits about as long.
     pub laps: BTreeMap<usize, Duration>,
 }
@@ -131,11 +128,18 @@ impl<I: Intercept> Intake<'_, I> {
     /// Until the trays are closed. It reads only when it has written all that it was given.
     pub fn run(mut self) -> Result<(), ServerError> {
         let (_closer, mut clock) = (Closer(self.trays), Clock::default());
-        let (mut read, mut rest, mut awaited_collection) = (Messages::new(), READ_EVERY, 0);
+        let (mut timetable, mut alarm) = (Timetable::new(Instant::now()), Timestamp::NEVER);
+        let (mut read, mut awaited_collection, mut next) = (Messages::new(), 0, None);
         let (mut laps, mut lap_began) = ([Duration::ZERO; 3], Instant::now());
-        while self.write_all(rest, &mut clock) {
+        while self.write_all(timetable.due(next), &mut alarm, &mut clock) {
+            let (began, mailbox) = (Instant::now(), self.mailbox.lock());
+            let was_collected = mailbox.collections >= awaited_collection;
+            next = mailbox.next_collection;
+            drop(mailbox);
+            if !timetable.is_due(next, began) {
+                continue;
+            }
             // A poll lasts until the voter has what it gave, so the mailbox holds no more than one poll's shares.
-            let was_collected = self.mailbox.lock().collections >= awaited_collection;
             match was_collected {
                 true => self.lane.poll(Duration::ZERO)?,
                 false => self.lane.read_on()?,
@@ -143,6 +147,7 @@ impl<I: Intercept> Intake<'_, I> {
             self.lane.deliver(clock.now(), self.intercept, &mut read);
             let screened = self.screen.check(read.iter().map(|(from, message)| (*from, message)));
             laps = [laps[1], laps[2], mem::replace(&mut lap_began, Instant::now()).elapsed()];
+            timetable.note_read(next, began, lap_began);
             let mut mailbox = self.mailbox.lock();
             mailbox.laps.insert(self.number, laps.into_iter().min().unwrap_or_default());
             if !read.is_empty() {
@@ -150,25 +155,20 @@ impl<I: Intercept> Intake<'_, I> {
                 mailbox.batch.messages.append(&mut read);
                 mailbox.batch.screened.join(screened);
             }
-            rest = self.rest_before(mailbox.next_collection);
+            next = mailbox.next_collection;
         }
         Ok(())
     }
 
-    /// Only the last read before a tick decides how fresh its batch is, and each read costs a call of the kernel for
-    /// each connection. So a lane rests for half of the time that is left. The front also keeps the intercept's time.
-    fn rest_before(&self, collection: Option<Instant>) -> Duration {
-        let left = collection.filter(|_| self.number > 0).map(|it| it - Instant::now());
-        READ_EVERY.max(left.unwrap_or_default() / 2)
-    }
-
-    /// Waits up to the `rest` for mail, and writes until there is no more. Says whether more may come.
-    fn write_all(&mut self, rest: Duration, clock: &mut Clock) -> bool {
+    /// Waits for mail `until` then or the intercept's `alarm`, and writes until there is no more. Says whether more
+    /// may come.
+    fn write_all(&mut self, until: Instant, alarm: &mut Timestamp, clock: &mut Clock) -> bool {
         let tray = &self.trays.0[self.number];
+        let rest = (until - Instant::now()).min(READ_EVERY.max(alarm.since(clock.now())));
         let mut outgoing = tray.take(rest);
         loop {
             let is_closed = outgoing.is_closed;
-            self.write(clock.now(), outgoing);
+            self.write(clock.now(), outgoing, alarm);
             if is_closed || tray.outgoing.lock().mail.is_empty() {
                 return !is_closed;
             }
@@ -177,12 +177,13 @@ impl<I: Intercept> Intake<'_, I> {
     }
 
     /// All the piles share one write to each connection.
-    fn write(&mut self, now: Timestamp, Outgoing { mail, mut intercepted, .. }: Outgoing) {
+    fn write(&mut self, now: Timestamp, outgoing: Outgoing, alarm: &mut Timestamp) {
+        let Outgoing { mail, mut intercepted, .. } = outgoing;
         let mut piles = mail.into_iter().map(Mail::into_messages);
         let mut messages = piles.next().unwrap_or_default();
         piles.for_each(|mut more| messages.append(&mut more));
-        if self.number == 0 || !messages.is_empty() {
-            messages = self.intercept.lock().outbound(now, messages);
+        if self.number == 0 || !messages.is_empty() || *alarm <= now {
+            messages = self.intercept(now, messages, alarm);
             self.pass_on_strays(&mut messages);
         }
         if !intercepted.is_empty() {
@@ -190,6 +191,17 @@ impl<I: Intercept> Intake<'_, I> {
             messages = intercepted;
         }
         self.lane.write(messages);
+    }
+
+    /// The intercept's next wake is kept by the front, and by the lane that last changed it.
+    fn intercept(&self, now: Timestamp, messages: Messages, alarm: &mut Timestamp) -> Messages {
+        let mut intercept = self.intercept.lock();
+        let before = intercept.next_wake();
+        let messages = intercept.outbound(now, messages);
+        let wake = intercept.next_wake();
+        let is_ours = self.number == 0 || wake != before || wake == *alarm;
+        *alarm = if is_ours { wake } else { Timestamp::NEVER };
+        messages
     }
 
     fn pass_on_strays(&self, messages: &mut Messages) {

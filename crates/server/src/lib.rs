@@ -29,6 +29,7 @@ mod reviving;
 mod seeding;
 mod server;
 mod stop;
+mod timetable;
 mod upgrade;
 mod wire;
 

@@ -39,6 +39,11 @@ pub trait Pace {
         advice
     }
 
+    /// How far apart ticks are meant to be while the stages run side by side. The lanes read by it.
+    fn beat(&mut self, advice: Duration) -> Duration {
+        advice
+    }
+
     /// Lets messages gather. With threads, the next tick takes what has been read when this returns.
     fn rest_until(&mut self, then: Instant, _has_threads: bool) {
         let rest = then.saturating_duration_since(Instant::now());

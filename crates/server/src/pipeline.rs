@@ -28,6 +28,7 @@ use prometheus_client::metrics::histogram::Histogram;
 
 use crate::intake::{Batch, Closer, Intake, Mailbox, Trays};
 use crate::network::Network;
+use crate::timetable::Collection;
 use crate::{Intercept, ServerError};
 
 pub(crate) struct LogStage {
@@ -48,10 +49,9 @@ impl LogStage {
     }
 
     fn run(&mut self, batches: Receiver<Effects>, trays: &Trays) -> Result<(), ServerError> {
-        for mut effects in batches {
-            // These promise nothing of their own batch, but may rest on the last, which is durable by now.
-            let immediate = effects.take_immediate();
-            if !trays.post(immediate.into()) || !trays.post(self.commit(effects)?) {
+        for effects in batches {
+            // Answers to reads could leave before the sync, but would then need writes and wake-ups of their own.
+            if !trays.post(self.commit(effects)?) {
                 break;
             }
         }
@@ -68,7 +68,7 @@ pub(crate) struct Stages<'a> {
 impl Stages<'_> {
     /// Exchanges an empty `batch` for a full one, so that the room for messages is used again. The lanes are told
     /// when to have the `next` one ready.
-    pub fn collect(&self, batch: &mut Batch, next: Instant) {
+    pub fn collect(&self, batch: &mut Batch, next: Collection) {
         let mut mailbox = self.mailbox.lock();
         mem::swap(batch, &mut mailbox.batch);
         batch.delay = mailbox.laps.values().copied().max().unwrap_or_default();
@@ -137,8 +137,8 @@ mod tests {
     use ledgerline_transport::{Endpoint, Event};
 
     use super::*;
-    use crate::intake::READ_EVERY;
     use crate::network::Messages;
+    use crate::timetable::READ_EVERY;
 
     const LANES: usize = 2;
 
@@ -212,7 +212,7 @@ mod tests {
         let voted = side_by_side(&mut network, &mut log, screens(&voter), |stages| {
             let mut batch = Batch::default();
             member.until(|_| {
-                stages.collect(&mut batch, Instant::now());
+                stages.collect(&mut batch, Collection { at: Instant::now(), beat: READ_EVERY });
                 !batch.messages.is_empty()
             });
             batch.messages.into_iter().for_each(|(from, message)| voter.receive(from, message));
@@ -276,7 +276,7 @@ mod tests {
         assert!(answers >= BATCHES, "{answers} answers");
     }
 
-    /// Keeps all that is sent for a while, as a distance does. Only the front is then sure to ask for it.
+    /// Keeps all that is sent for a while, as a distance does. The front may be the first to ask for it.
     struct Delay(Vec<(Timestamp, (Address, Message))>);
 
     impl Intercept for Delay {

@@ -29,6 +29,7 @@ use crate::remains::Remains;
 use crate::reviving::Reviving;
 use crate::seeding::SeedWatch;
 use crate::stop::StopSignal;
+use crate::timetable::Collection;
 use crate::wire::Sockets;
 use crate::{Config, Intercept, Pace, ServerError, Tick, Wire};
 
@@ -47,7 +48,7 @@ const MOST_LANES: usize = 4;
 /// While the stages run side by side, ticks are this far apart at so many messages a second, and closer
 /// in proportion at fewer. Each costs a sync, a signature, and a packet for each client that it answers.
 const LONGEST_BEAT: Duration = Duration::from_millis(8);
-const LONGEST_BEAT_FROM: f64 = 24_000.0;
+const LONGEST_BEAT_FROM: f64 = 12_000.0;
 
 /// Keeps a disk that damages whatever is written to it from causing a busy loop.
 const LEAST_TIME_BETWEEN_STARTS: Duration = Duration::from_secs(1);
@@ -343,9 +344,10 @@ impl Server {
         loop {
             self.pace.rest_until(next_tick, true);
             let fullness = (self.cadence.messages_per_s() / LONGEST_BEAT_FROM).min(1.0);
-            next_tick = Instant::now() + LONGEST_BEAT.mul_f64(fullness);
+            let beat = self.pace.beat(LONGEST_BEAT.mul_f64(fullness));
+            next_tick = Instant::now() + beat;
             // Before the clock is read, so that no message is judged by a time before it came.
-            stages.collect(&mut life.batch, next_tick);
+            stages.collect(&mut life.batch, Collection { at: next_tick, beat });
             let (began, now) = (Instant::now(), self.pace.time(life.clock.now()));
             if !self.wants_threads(began)
                 || self.is_stopping()

@@ -207,6 +207,10 @@ impl Pace for Player {
         self.has_threads && self.has_served
     }
 
+    fn beat(&mut self, _: Duration) -> Duration {
+        Duration::ZERO
+    }
+
     fn rest_until(&mut self, _: Instant, has_threads: bool) {
         self.shared.changed.wait_while(&mut self.shared.state.lock(), |state| {
             has_threads && !state.is_over && !state.cue.as_ref().is_some_and(|cue| cue.is_handed_on)

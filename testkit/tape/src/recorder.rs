@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{io, mem, thread};
 
 use anyhow::{Context, Result};
@@ -49,7 +49,7 @@ impl Taping {
         };
         // A replica that has been killed is started again with the same flags.
         let is_recorded = recorded && !folder.tape().exists();
-        let beat = Beat { folder, stretch, load: None, next_tick: None };
+        let beat = Beat { folder, stretch, load: None, period: None };
         run_on_beat(beat, is_recorded, config, Box::new(intercept))
     }
 }
@@ -138,16 +138,17 @@ struct Beat {
     stretch: u32,
     /// Once the benchmark has said when that is.
     load: Option<Range<Timestamp>>,
-    next_tick: Option<Instant>,
+    /// Once it has served.
+    period: Option<Duration>,
 }
 
 impl Pace for Beat {
     fn wants_threads(&mut self, _: bool) -> bool {
-        self.next_tick.is_some()
+        self.period.is_some()
     }
 
-    fn rest_until(&mut self, then: Instant, has_threads: bool) {
-        ().rest_until(self.next_tick.map_or(then, |beat| beat.max(then)), has_threads);
+    fn beat(&mut self, advice: Duration) -> Duration {
+        self.period.unwrap_or(advice)
     }
 
     fn tick_began(&mut self, Tick { now, .. }: Tick, replica: &Replica<RocksStore>) {
@@ -155,8 +156,8 @@ impl Pace for Beat {
         // Loading has long chains of reads, which would run out of time.
         let is_stretched = self.load.as_ref().is_some_and(|load| load.contains(&now));
         let period = BUSY_BEAT * if is_stretched { self.stretch } else { 1 };
-        if self.next_tick.is_some() || replica.phase() == Phase::Serving {
-            self.next_tick = Some(Instant::now() + period);
+        if self.period.is_some() || replica.phase() == Phase::Serving {
+            self.period = Some(period);
         }
     }
 }
@@ -184,8 +185,8 @@ impl Pace for Recorder {
         self.beat.wants_threads(advice)
     }
 
-    fn rest_until(&mut self, then: Instant, has_threads: bool) {
-        self.beat.rest_until(then, has_threads);
+    fn beat(&mut self, advice: Duration) -> Duration {
+        self.beat.beat(advice)
     }
 
     fn tick_began(&mut self, tick: Tick, replica: &Replica<RocksStore>) {
