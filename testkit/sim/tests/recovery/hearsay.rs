@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Decision, Digest, Draft, Evidence, Hasher, Header, Lack, MemberId, Peer, Reply, Request, Said,
-    ShardId, Signatures, Stamp, Statement, Step, Submission, TransactionId, Verdict, Version,
+    Decision, Digest, Draft, Evidence, Hasher, Header, Lack, MemberId, Peer, Phase, Reply, Request,
+    Said, ShardId, Signatures, Stamp, Statement, Step, Submission, TransactionId, Verdict, Version,
     Write,
 };
 use ledgerline_replica::Event;
@@ -174,4 +174,16 @@ fn a_seat_is_handed_the_table_only_twice_in_a_row_unless_the_shard_needs_it() {
     world.crash(other);
     world.run_for(ms(1_500));
     assert_eq!(answers_in_two_seconds(&mut world), 200);
+}
+
+/// This is the worst that the spacing of hand-overs can do to an honest seat.
+#[test]
+fn a_seat_that_is_handed_nothing_starts_once_what_it_lacks_is_sealed() {
+    let (mut world, [_, seat, ..]) = (World::new(Setup::default()), cast());
+    world.crash(seat);
+    save(&mut world, KEY, "missed");
+    drop_peer_to(&mut world, seat, |peer| matches!(peer, Peer::Entries(_)));
+    world.start(seat);
+    assert!(world.run_within(ms(10_000), |world| world.phase(seat) == Some(Phase::Serving)));
+    assert_eq!(value_at(&mut world, seat, KEY).as_deref(), Some("missed"));
 }
