@@ -14,7 +14,8 @@ use clap::Parser;
 use ledgerline_sim::planted::{self, Bug, repository};
 
 /// All that a build needs.
-const SOURCES: [&str; 6] = [".cargo", "Cargo.toml", "Cargo.lock", "crates", "python", "testkit"];
+const SOURCES: [&str; 7] =
+    [".cargo", "Cargo.toml", "Cargo.lock", "crates", "harbor", "python", "testkit"];
 
 /// Building this test builds the simulator's program too. Built alone, that would get dependencies
 /// with other features than the tests', and so a second build of everything.
