@@ -39,9 +39,12 @@ recorded run saved only 86% of what was offered. The builds took turns, three ti
 | of which requests | 12.0, 11.4, 9.8 | 9.9, 9.8, 9.8 |
 | all threads, in lookups | 62.3, 61.2, 58.3 | 61.6, 58.1, 59.4 |
 
-That is 14% of the voter, and no change in all. We have not confirmed it live. A live intake thread reads more often
-than the voter ticks, so it verifies fewer signatures together, and one alone costs 50 µs where one of four costs 32.
-The tape hands over a whole tick at once, and cannot show that.
+That is 14% of the voter, and no change in all.
+
+Live, the recorded replica's voter spent 8.5 µs on batches before, and 1.1 in one later run. That build had other changes
+too, so its totals say nothing of this one. A live intake thread reads more often than the voter ticks, so it verifies
+fewer signatures together, and one alone costs 50 µs where one of four costs 32. We have not measured that loss. The tape
+hands over a whole tick at once, and cannot show it.
 
 ## What is left in the requests
 
