@@ -6,13 +6,13 @@
 
 use std::sync::Arc;
 
-use ledgerline_protocol::{Access, Item, Key, Part, Stamp, Write};
+use ledgerline_protocol::{Access, Item, Key, KeyRange, Part, Stamp, Write};
 use slab::Slab;
 use smallvec::SmallVec;
 
-use super::key_order::{KeyOrder, Listing};
 use super::unsealed::Unsealed;
 use super::warm::warm;
+use super::written::Written;
 use crate::safety::vote_rules::Lock;
 
 const ACCESSES: [Access; 3] = [Access::Read, Access::Add, Access::Write];
@@ -33,7 +33,6 @@ pub(super) struct Holder {
     part: Arc<Part>,
     /// Those of its items whose keys are shared, and where.
     shares: SmallVec<[(u16, u32); 2]>,
-    listing: Option<Listing>,
 }
 
 /// The locks of one kind on one key. Keeping the kinds apart is what lets thousands of adds, or
@@ -140,7 +139,7 @@ impl<'a> OnKey<'a> {
 pub(super) struct Holders {
     holders: Slab<Holder>,
     shared: Slab<SharedKey>,
-    order: KeyOrder,
+    written: Written,
 }
 
 fn small(number: usize) -> u32 {
@@ -165,8 +164,10 @@ impl Holders {
         }
     }
 
-    pub fn order(&self) -> &KeyOrder {
-        &self.order
+    /// The keys in a range that are locked for a write, in order, and how many runs have to be asked for them.
+    pub fn written_in<'a>(&'a self, range: &'a KeyRange) -> (impl Iterator<Item = &'a Key>, usize) {
+        let key_of = |(holder, item)| self.key_at(Place::Alone { holder, item });
+        (self.written.within(range).map(key_of), self.written.runs())
     }
 
     pub fn touch(&self, place: Place) -> usize {
@@ -195,9 +196,10 @@ impl Holders {
 
     /// Takes in a part that has no lock. Each of its items must then be [locked](Self::lock).
     pub fn add(&mut self, stamp: Stamp, part: &Arc<Part>, lock: Lock) -> Handle {
-        let listing = self.order.add(part);
-        let new = Holder { stamp, lock, part: part.clone(), shares: SmallVec::new(), listing };
-        Handle(small(self.holders.insert(new)))
+        let new = Holder { stamp, lock, part: part.clone(), shares: SmallVec::new() };
+        let holder = small(self.holders.insert(new));
+        self.written.add(holder, part);
+        Handle(holder)
     }
 
     /// Adds an item's lock to the `others` on its key, and says where they all are now.
@@ -241,8 +243,8 @@ impl Holders {
 
     /// Names each place that has become `void`, with the key whose locks may have been there.
     pub fn remove(&mut self, &Handle(holder): &Handle, mut void: impl FnMut(&Self, &Key, Place)) {
-        let Holder { part, shares, listing, .. } = self.holders.remove(holder as usize);
-        listing.into_iter().for_each(|listing| self.order.remove(listing));
+        let Holder { part, shares, .. } = self.holders.remove(holder as usize);
+        self.written.remove(holder);
         for (item, number) in shares {
             if self.shared.get(number as usize).is_some_and(|shared| shared.users == 0) {
                 self.shared.remove(number as usize);

@@ -24,8 +24,8 @@ use super::slots::{Position, Slot, Slots, Targets};
 use super::warm::{Warming, warm};
 use crate::safety::vote_rules::Lock;
 
-/// What it costs to search one more run of locked keys, in bytes of reading.
-const RUN_WORK_BYTES: usize = 256;
+/// What it costs to ask one more run of locked keys, in bytes of reading.
+const RUN_WORK_BYTES: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct KeyTable {
@@ -116,10 +116,9 @@ impl KeyTable {
 
     /// The keys in a range that anyone has locked for a write, in order.
     pub fn written_in<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a Key> {
-        let order = self.holders.order();
-        self.work_bytes
-            .update(|work| work + order.runs_in_use().saturating_sub(1) * RUN_WORK_BYTES);
-        order.within(range)
+        let (keys, runs) = self.holders.written_in(range);
+        self.work_bytes.update(|work| work + runs.saturating_sub(1) * RUN_WORK_BYTES);
+        keys
     }
 
     /// Has a `look` at as much of a key's row as there is a `need` for, if that is cached, or at its absence.
@@ -179,7 +178,7 @@ impl KeyTable {
         mut holds: impl FnMut(&Key, &LastWrite) -> bool,
     ) -> bool {
         let is_last = |key: &str, position| self.is_last_write(key, position);
-        self.last_writes.all_puts_in(range, is_last, |key, write| holds(&key.into(), write))
+        self.last_writes.puts_in(range, is_last).all(|(key, write)| holds(&key.into(), write))
     }
 
     /// The keys that were last written in some epochs.

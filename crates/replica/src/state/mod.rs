@@ -3,8 +3,8 @@
 mod bloom;
 mod conflicts;
 mod debits;
+mod families;
 mod holders;
-mod key_order;
 mod key_table;
 mod last_writes;
 mod ledger;
@@ -24,6 +24,7 @@ mod undo;
 mod unsealed;
 mod warm;
 mod writers;
+mod written;
 
 pub(crate) use holders::Handle;
 pub(crate) use key_table::KeyTable;
